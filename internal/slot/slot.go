@@ -1,0 +1,44 @@
+// Package slot maps a request's stream and key to a digest, a slot and a cell.
+//
+// The mapping is part of the disk and wire formats: every gateway must route a
+// duplicate to the cell that holds its original, so it can never change. A slot
+// is the first two bytes of the digest and a cell owns a contiguous range of
+// slots, so the keys of a slot are adjacent in a store ordered by digest.
+package slot
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Count is the number of slots.
+const Count = 1 << 16
+
+// Digest identifies a stream and key. It is a truncated SHA-256, so a client
+// cannot construct a key that collides with a key of another stream.
+type Digest [16]byte
+
+// Hash returns the digest of stream and key.
+func Hash(stream, key string) Digest {
+	var buffer [192]byte
+	// The length prefix separates ("ab", "c") from ("a", "bc").
+	input := binary.AppendUvarint(buffer[:0], uint64(len(stream)))
+	input = append(append(input, stream...), key...)
+	sum := sha256.Sum256(input)
+	return Digest(sum[:])
+}
+
+// Slot returns the slot that the digest belongs to.
+func (d Digest) Slot() uint16 {
+	return binary.BigEndian.Uint16(d[:])
+}
+
+// Of returns the slot of stream and key.
+func Of(stream, key string) uint16 {
+	return Hash(stream, key).Slot()
+}
+
+// CellOf returns the index, in [0, cellCount), of the cell that owns slot.
+func CellOf(slot uint16, cellCount int) int {
+	return int(slot) * cellCount / Count
+}
