@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/metricsserver"
+	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/transport"
+)
+
+// nodeFlags are the flags that `vireo log`, `gateway` and `worker` share.
+type nodeFlags struct {
+	clusterDirectory   string
+	name               string
+	dialProxy          string
+	metricsAddress     string
+	allowRemoteMetrics bool
+	logLevel           slog.Level
+}
+
+// nodeEnvironment is what nodeFlags provide to a running node.
+type nodeEnvironment struct {
+	*config.Node
+	Name   string
+	Dialer transport.Dialer
+	Logger *slog.Logger
+	// Registry holds the collectors that --metrics-listen serves.
+	Registry *prometheus.Registry
+}
+
+func addNodeFlags(command *cobra.Command) *nodeFlags {
+	node := new(nodeFlags)
+	flags := command.Flags()
+	flags.StringVar(&node.clusterDirectory, "cluster-dir", "", "`directory` that \"vireo init\" wrote for this role (required)")
+	flags.StringVar(&node.name, "name", "", "`name` of this node, unique in the cluster (required)")
+	flags.StringVar(&node.dialProxy, "dial-proxy", "", "SOCKS5 proxy `URL` for connections to other nodes")
+	flags.StringVar(&node.metricsAddress, "metrics-listen", "", "`address` for /metrics and /debug/pprof/ (default: none)")
+	flags.BoolVar(&node.allowRemoteMetrics, "metrics-allow-remote", false, "allow --metrics-listen on a non-loopback address, without TLS")
+	flags.TextVar(&node.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	return node
+}
+
+// runNode loads the credentials of role and calls run, serving metrics until
+// it returns.
+func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(nodeEnvironment) error) error {
+	if node.clusterDirectory == "" || node.name == "" {
+		return errors.New("--cluster-dir and --name are required")
+	}
+	loaded, err := config.LoadNode(node.clusterDirectory)
+	if err != nil {
+		return fmt.Errorf("--cluster-dir: %w", err)
+	}
+	if loaded.Credentials.Role != role {
+		return fmt.Errorf("--cluster-dir %s holds credentials for role %q, expected %q", node.clusterDirectory, loaded.Credentials.Role, role)
+	}
+	environment := nodeEnvironment{
+		Node:     loaded,
+		Name:     node.name,
+		Dialer:   transport.Dialer{Credentials: loaded.Credentials, Proxy: node.dialProxy},
+		Logger:   slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: node.logLevel})).With("node", node.name),
+		Registry: prometheus.NewRegistry(),
+	}
+	if node.metricsAddress != "" {
+		environment.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		server, err := metricsserver.Start(ctx, node.metricsAddress, node.allowRemoteMetrics, environment.Registry)
+		if err != nil {
+			return fmt.Errorf("--metrics-listen: %w", err)
+		}
+		defer server.Close()
+		environment.Logger.Info("serving metrics", "address", server.Addr)
+	}
+	return run(environment)
+}

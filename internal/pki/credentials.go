@@ -1,0 +1,93 @@
+// Package pki issues and loads the certificates of a cluster.
+//
+// One authority signs every certificate of one cluster. A node certificate
+// carries its role as a DNS name under the reserved .invalid domain, so that
+// standard host name verification checks the role and no certificate depends
+// on a node's address.
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"strings"
+)
+
+// Role is what a node may do in its cluster.
+type Role string
+
+// The roles of a node.
+const (
+	RoleLog     Role = "log"
+	RoleGateway Role = "gateway"
+	RoleWorker  Role = "worker"
+)
+
+const roleDomain = ".role.vireo.invalid"
+
+// DNSName returns the subject alternative name that proves the role.
+func (role Role) DNSName() string { return string(role) + roleDomain }
+
+// Credentials let a node prove its role and verify its peers. They are
+// immutable and safe for concurrent use.
+type Credentials struct {
+	Role        Role
+	Certificate tls.Certificate
+	// Roots holds only the cluster's authority.
+	Roots *x509.CertPool
+
+	bundle []byte
+}
+
+// EncodePEM returns the certificate, the authority's certificate and the
+// private key, in the form that Load reads.
+func (credentials *Credentials) EncodePEM() []byte { return credentials.bundle }
+
+// Load reads credentials from the PEM file at path.
+func Load(path string) (*Credentials, error) {
+	bundle, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read credentials: %w", err)
+	}
+	credentials, err := parseCredentials(bundle)
+	if err != nil {
+		return nil, fmt.Errorf("credentials %s: %w", path, err)
+	}
+	return credentials, nil
+}
+
+func parseCredentials(bundle []byte) (*Credentials, error) {
+	certificate, err := tls.X509KeyPair(bundle, bundle)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(certificate.Certificate); count != 2 {
+		return nil, fmt.Errorf("found %d certificates, expected the node's and the authority's", count)
+	}
+	root, err := x509.ParseCertificate(certificate.Certificate[1])
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(root)
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+		return nil, err
+	}
+	role := ReadRole(certificate.Leaf)
+	if role == "" {
+		return nil, fmt.Errorf("certificate %q names no role", certificate.Leaf.Subject.CommonName)
+	}
+	certificate.Certificate = certificate.Certificate[:1]
+	return &Credentials{Role: role, Certificate: certificate, Roots: roots, bundle: bundle}, nil
+}
+
+// ReadRole returns the role in a node certificate, or "" if it has none.
+func ReadRole(certificate *x509.Certificate) Role {
+	for _, name := range certificate.DNSNames {
+		if role, found := strings.CutSuffix(name, roleDomain); found {
+			return Role(role)
+		}
+	}
+	return ""
+}

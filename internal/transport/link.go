@@ -1,0 +1,326 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// MaxFrameBytes limits the encoded size of one message.
+const MaxFrameBytes = 64 << 20
+
+const (
+	// A frame is a big-endian uint32 length and that many bytes of protobuf.
+	headerBytes = 4
+	// keepaliveHeader is a frame by itself. Length 0 is an empty message.
+	keepaliveHeader = math.MaxUint32
+
+	maxQueuedMessages = 1 << 16
+	maxQueuedBytes    = 4 * MaxFrameBytes
+	// writeChunkBytes is how much is coalesced into one write. It also bounds
+	// the buffer that an idle link retains.
+	writeChunkBytes = 256 << 10
+
+	tickInterval = time.Second
+	// Ticks are counted, not time, so that a process that resumes from a pause
+	// reads what its peers sent before it declares them silent.
+	maxStalledTicks = 5
+)
+
+// The causes for which a link closes itself.
+var (
+	ErrQueueOverflow = errors.New("send queue overflowed")
+	ErrPeerSilent    = errors.New("peer is unresponsive")
+)
+
+// Message is a protobuf message with vtprotobuf's encoder.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// Unmarshaler is a protobuf message with vtprotobuf's aliasing decoder.
+type Unmarshaler interface {
+	UnmarshalVTUnsafe(buffer []byte) error
+}
+
+type queuedMessage struct {
+	message   Message
+	sizeBytes int
+}
+
+// Link carries messages in order in both directions. Receive is for one
+// goroutine at a time; every other method is safe for concurrent use. Any
+// error closes the link, and later calls return the first error.
+type Link struct {
+	connection net.Conn
+	wake       chan struct{}
+	closed     chan struct{}
+
+	mutex       sync.Mutex
+	queue       []queuedMessage
+	queuedBytes int
+	err         error
+	timer       *time.Timer
+
+	// writeMutex is taken before mutex. Its holder owns spareQueue and buffer.
+	writeMutex sync.Mutex
+	spareQueue []queuedMessage
+	buffer     []byte
+
+	header           [headerBytes]byte
+	reading, writing stallDetector
+	hasWritten       atomic.Bool // a message was written since the last tick
+	needsKeepalive   atomic.Bool
+}
+
+// NewLink takes ownership of connection.
+func NewLink(connection net.Conn) *Link {
+	link := &Link{connection: connection, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	link.mutex.Lock()
+	link.timer = time.AfterFunc(tickInterval, link.checkLiveness)
+	link.mutex.Unlock()
+	go link.runWriter()
+	return link
+}
+
+// Send queues message and never blocks. It is encoded later, on another
+// goroutine, so the caller must not modify it afterwards.
+func (link *Link) Send(message Message) error {
+	if err := link.enqueueMessage(message); err != nil {
+		return err
+	}
+	link.wakeWriter()
+	return nil
+}
+
+// Write sends message, after any queued ones, on the caller's goroutine. The
+// caller may reuse message once Write has returned.
+func (link *Link) Write(message Message) error {
+	if err := link.enqueueMessage(message); err != nil {
+		return err
+	}
+	return link.writeQueue()
+}
+
+// Flush waits until the messages queued so far have reached the kernel.
+func (link *Link) Flush(ctx context.Context) error {
+	result := make(chan error, 1)
+	go func() { result <- link.writeQueue() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Receive decodes the next message. Each has its own buffer, which its bytes
+// and string fields alias.
+func (link *Link) Receive(message Unmarshaler) error {
+	sizeBytes := uint32(keepaliveHeader)
+	for sizeBytes == keepaliveHeader {
+		if err := link.readFull(link.header[:]); err != nil {
+			return link.fail(err)
+		}
+		sizeBytes = binary.BigEndian.Uint32(link.header[:])
+	}
+	if sizeBytes > MaxFrameBytes {
+		return link.fail(fmt.Errorf("received a frame of %d bytes, limit is %d", sizeBytes, MaxFrameBytes))
+	}
+	frame := make([]byte, sizeBytes)
+	if err := link.readFull(frame); err != nil {
+		return link.fail(err)
+	}
+	if err := message.UnmarshalVTUnsafe(frame); err != nil {
+		return link.fail(fmt.Errorf("decode %T: %w", message, err))
+	}
+	return nil
+}
+
+// Close drops queued messages and unblocks every call. It never blocks.
+func (link *Link) Close() error {
+	_ = link.fail(net.ErrClosed)
+	return nil
+}
+
+// Done returns a channel that is closed when the link is.
+func (link *Link) Done() <-chan struct{} { return link.closed }
+
+// RemoteAddr returns the peer's address.
+func (link *Link) RemoteAddr() net.Addr { return link.connection.RemoteAddr() }
+
+// fail closes the link if it is open, and returns the first cause.
+func (link *Link) fail(cause error) error {
+	link.mutex.Lock()
+	isFirst := link.err == nil
+	if isFirst {
+		link.err, link.queue = cause, nil
+		link.timer.Stop()
+	}
+	cause = link.err
+	link.mutex.Unlock()
+	if isFirst {
+		close(link.closed)
+		connection := link.connection
+		// TLS's close_notify can block on a full socket, and length-prefixed
+		// frames do not need it to detect truncation.
+		if secure, isTLS := connection.(*tls.Conn); isTLS {
+			connection = secure.NetConn()
+		}
+		_ = connection.Close()
+	}
+	return cause
+}
+
+func (link *Link) enqueueMessage(message Message) error {
+	sizeBytes := message.SizeVT()
+	if sizeBytes > MaxFrameBytes {
+		return link.fail(fmt.Errorf("%T has %d bytes, limit is %d", message, sizeBytes, MaxFrameBytes))
+	}
+	link.mutex.Lock()
+	if link.err != nil || len(link.queue) == maxQueuedMessages || link.queuedBytes+sizeBytes > maxQueuedBytes {
+		link.mutex.Unlock()
+		return link.fail(ErrQueueOverflow)
+	}
+	link.queue = append(link.queue, queuedMessage{message, sizeBytes})
+	link.queuedBytes += sizeBytes
+	link.mutex.Unlock()
+	return nil
+}
+
+func (link *Link) wakeWriter() {
+	select {
+	case link.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (link *Link) runWriter() {
+	for {
+		select {
+		case <-link.wake:
+		case <-link.closed:
+			return
+		}
+		if link.writeQueue() != nil {
+			return
+		}
+	}
+}
+
+// writeQueue encodes and writes every queued message.
+func (link *Link) writeQueue() error {
+	link.writeMutex.Lock()
+	defer link.writeMutex.Unlock()
+	link.mutex.Lock()
+	messages, err := link.queue, link.err
+	link.queue, link.queuedBytes = link.spareQueue, 0
+	link.mutex.Unlock()
+	link.spareQueue = messages[:0]
+	defer clear(messages)
+	if err != nil {
+		return err
+	}
+
+	if len(messages) > 0 {
+		link.hasWritten.Store(true)
+	} else if link.needsKeepalive.Swap(false) {
+		link.buffer = binary.BigEndian.AppendUint32(link.buffer, keepaliveHeader)
+	}
+	for _, queued := range messages {
+		if link.buffer, err = appendFrame(link.buffer, queued); err != nil {
+			return link.fail(err)
+		}
+		if len(link.buffer) >= writeChunkBytes {
+			if err := link.writeBuffer(); err != nil {
+				return err
+			}
+		}
+	}
+	err = link.writeBuffer()
+	if cap(link.buffer) > 2*writeChunkBytes {
+		link.buffer = nil
+	}
+	return err
+}
+
+func appendFrame(buffer []byte, queued queuedMessage) ([]byte, error) {
+	buffer = slices.Grow(buffer, headerBytes+queued.sizeBytes)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(queued.sizeBytes))
+	end := len(buffer) + queued.sizeBytes
+	if _, err := queued.message.MarshalToSizedBufferVT(buffer[len(buffer):end]); err != nil {
+		return nil, fmt.Errorf("encode %T: %w", queued.message, err)
+	}
+	return buffer[:end], nil
+}
+
+func (link *Link) writeBuffer() error {
+	// Writing in chunks keeps a large frame on a slow network from looking stalled.
+	for chunk := range slices.Chunk(link.buffer, writeChunkBytes) {
+		link.writing.beginCall()
+		_, err := link.connection.Write(chunk)
+		link.writing.endCall()
+		if err != nil {
+			return link.fail(err)
+		}
+	}
+	link.buffer = link.buffer[:0]
+	return nil
+}
+
+func (link *Link) readFull(buffer []byte) error {
+	for len(buffer) > 0 {
+		link.reading.beginCall()
+		count, err := link.connection.Read(buffer)
+		link.reading.endCall()
+		if buffer = buffer[count:]; err != nil && len(buffer) > 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkLiveness runs once per tick. One timer per link is cheaper than moving
+// a connection deadline on every frame.
+func (link *Link) checkLiveness() {
+	if link.reading.countTick() >= maxStalledTicks || link.writing.countTick() >= maxStalledTicks {
+		_ = link.fail(ErrPeerSilent)
+		return
+	}
+	if !link.hasWritten.Swap(false) {
+		link.needsKeepalive.Store(true)
+		link.wakeWriter()
+	}
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	if link.err == nil {
+		link.timer.Reset(tickInterval)
+	}
+}
+
+// stallDetector counts the ticks that one blocking call has lasted.
+type stallDetector struct {
+	// ticks is 0 outside a call, and 1 plus the elapsed ticks inside one.
+	ticks atomic.Int32
+}
+
+func (detector *stallDetector) beginCall() { detector.ticks.Store(1) }
+func (detector *stallDetector) endCall()   { detector.ticks.Store(0) }
+
+// countTick returns the number of ticks, this one included, in the current call.
+func (detector *stallDetector) countTick() int32 {
+	ticks := detector.ticks.Load()
+	if ticks > 0 && detector.ticks.CompareAndSwap(ticks, ticks+1) {
+		return ticks
+	}
+	return 0
+}

@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	minReconnectDelay = 20 * time.Millisecond
+	maxReconnectDelay = time.Second
+)
+
+// ServeFunc uses link until it fails or ctx is cancelled. The PeerSet closes
+// link when ctx is cancelled and when the function returns.
+type ServeFunc func(ctx context.Context, address string, link *Link) error
+
+// PeerSet keeps one link to each of a changing set of log nodes.
+type PeerSet struct {
+	dialer  Dialer
+	channel Channel
+	serve   ServeFunc
+	logger  *slog.Logger
+	changed chan struct{}
+
+	mutex     sync.Mutex
+	addresses []string
+}
+
+// NewPeerSet returns a set that connects to addresses once Run is called.
+func NewPeerSet(dialer Dialer, channel Channel, addresses []string, serve ServeFunc, logger *slog.Logger) *PeerSet {
+	set := &PeerSet{dialer: dialer, channel: channel, serve: serve, logger: logger, changed: make(chan struct{}, 1)}
+	set.SetAddresses(addresses)
+	return set
+}
+
+// SetAddresses replaces the peers; links to those that remain are unaffected.
+// It never blocks. An empty list is ignored, since no peer could correct it.
+func (set *PeerSet) SetAddresses(addresses []string) {
+	if len(addresses) == 0 {
+		return
+	}
+	set.mutex.Lock()
+	set.addresses = slices.Clone(addresses)
+	set.mutex.Unlock()
+	select {
+	case set.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Run returns once ctx is cancelled and every ServeFunc has returned.
+func (set *PeerSet) Run(ctx context.Context) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	cancels := make(map[string]context.CancelFunc)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-set.changed:
+		}
+		set.mutex.Lock()
+		addresses := set.addresses
+		set.mutex.Unlock()
+		for address, cancel := range cancels {
+			if !slices.Contains(addresses, address) {
+				cancel()
+				delete(cancels, address)
+			}
+		}
+		for _, address := range addresses {
+			if cancels[address] == nil {
+				peerContext, cancel := context.WithCancel(ctx)
+				cancels[address] = cancel
+				goroutines.Go(func() { set.maintainLink(peerContext, address) })
+			}
+		}
+	}
+}
+
+func (set *PeerSet) maintainLink(ctx context.Context, address string) {
+	delay := minReconnectDelay
+	hasWarned := false
+	for {
+		startTime := time.Now()
+		isConnected, err := set.serveLink(ctx, address)
+		if ctx.Err() != nil {
+			return
+		}
+		// Only a link that lasted resets the backoff: a peer that accepts and
+		// closes at once must not be redialled in a tight loop.
+		if isConnected && time.Since(startTime) > maxReconnectDelay {
+			delay, hasWarned = minReconnectDelay, false
+		}
+		// A peer that is down is routine. Anything else, such as a rejected
+		// certificate, is reported once per outage.
+		level := slog.LevelDebug
+		if !hasWarned && !errors.Is(err, syscall.ECONNREFUSED) {
+			level, hasWarned = slog.LevelWarn, true
+		}
+		set.logger.Log(ctx, level, "link to log node is down", "address", address, "error", err)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		}
+		delay = min(2*delay, maxReconnectDelay)
+	}
+}
+
+func (set *PeerSet) serveLink(ctx context.Context, address string) (isConnected bool, err error) {
+	connection, err := set.dialer.Dial(ctx, address, set.channel)
+	if err != nil {
+		return false, err
+	}
+	link := NewLink(connection)
+	defer link.Close()
+	defer context.AfterFunc(ctx, func() { _ = link.Close() })()
+	return true, set.serve(ctx, address, link)
+}
