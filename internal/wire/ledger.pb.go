@@ -24,6 +24,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SinkChange_Kind int32
+
+const (
+	SinkChange_KIND_UNSPECIFIED SinkChange_Kind = 0
+	// Ignored if the sink exists or the number of sinks is at its limit.
+	SinkChange_KIND_REGISTER SinkChange_Kind = 1
+	// Ignored unless the sink exists and offset is between its offset and the
+	// end of the feed.
+	SinkChange_KIND_ACKNOWLEDGE SinkChange_Kind = 2
+	SinkChange_KIND_REMOVE      SinkChange_Kind = 3
+)
+
+// Enum value maps for SinkChange_Kind.
+var (
+	SinkChange_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_REGISTER",
+		2: "KIND_ACKNOWLEDGE",
+		3: "KIND_REMOVE",
+	}
+	SinkChange_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_REGISTER":    1,
+		"KIND_ACKNOWLEDGE": 2,
+		"KIND_REMOVE":      3,
+	}
+)
+
+func (x SinkChange_Kind) Enum() *SinkChange_Kind {
+	p := new(SinkChange_Kind)
+	*p = x
+	return p
+}
+
+func (x SinkChange_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SinkChange_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_ledger_proto_enumTypes[0].Descriptor()
+}
+
+func (SinkChange_Kind) Type() protoreflect.EnumType {
+	return &file_internal_wire_ledger_proto_enumTypes[0]
+}
+
+func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SinkChange_Kind.Descriptor instead.
+func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{7, 0}
+}
+
 // LogEntry is applied field by field, in the order of the field numbers.
 type LogEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -37,7 +92,8 @@ type LogEntry struct {
 	Retries     []*Retry       `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
 	Completions []*Completion  `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
 	// The scheduler's encoded cost model, which a new leader starts from.
-	Model         []byte `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	Model         []byte        `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	SinkChanges   []*SinkChange `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +180,13 @@ func (x *LogEntry) GetCompletions() []*Completion {
 func (x *LogEntry) GetModel() []byte {
 	if x != nil {
 		return x.Model
+	}
+	return nil
+}
+
+func (x *LogEntry) GetSinkChanges() []*SinkChange {
+	if x != nil {
+		return x.SinkChanges
 	}
 	return nil
 }
@@ -535,12 +598,72 @@ func (x *Completion) GetEffects() []*StageEffect {
 	return nil
 }
 
+type SinkChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          SinkChange_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=vireo.wire.SinkChange_Kind" json:"kind,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkChange) Reset() {
+	*x = SinkChange{}
+	mi := &file_internal_wire_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkChange) ProtoMessage() {}
+
+func (x *SinkChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
+func (*SinkChange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SinkChange) GetKind() SinkChange_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return SinkChange_KIND_UNSPECIFIED
+}
+
+func (x *SinkChange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SinkChange) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 var File_internal_wire_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xdf\x02\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\x9a\x03\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -549,7 +672,8 @@ const file_internal_wire_ledger_proto_rawDesc = "" +
 	"\aintents\x18\x05 \x03(\v2\x12.vireo.wire.IntentR\aintents\x12+\n" +
 	"\aretries\x18\x06 \x03(\v2\x11.vireo.wire.RetryR\aretries\x128\n" +
 	"\vcompletions\x18\a \x03(\v2\x16.vireo.wire.CompletionR\vcompletions\x12\x14\n" +
-	"\x05model\x18\b \x01(\fR\x05model\"\x9d\x01\n" +
+	"\x05model\x18\b \x01(\fR\x05model\x129\n" +
+	"\fsink_changes\x18\t \x03(\v2\x16.vireo.wire.SinkChangeR\vsinkChanges\"\x9d\x01\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -581,7 +705,17 @@ const file_internal_wire_ledger_proto_rawDesc = "" +
 	"Completion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.vireo.v1.OutcomeR\aoutcome\x121\n" +
-	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffectsB!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
+	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\"\xc1\x01\n" +
+	"\n" +
+	"SinkChange\x12/\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1b.vireo.wire.SinkChange.KindR\x04kind\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"V\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rKIND_REGISTER\x10\x01\x12\x14\n" +
+	"\x10KIND_ACKNOWLEDGE\x10\x02\x12\x0f\n" +
+	"\vKIND_REMOVE\x10\x03B!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_ledger_proto_rawDescOnce sync.Once
@@ -595,43 +729,48 @@ func file_internal_wire_ledger_proto_rawDescGZIP() []byte {
 	return file_internal_wire_ledger_proto_rawDescData
 }
 
-var file_internal_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_ledger_proto_goTypes = []any{
-	(*LogEntry)(nil),            // 0: vireo.wire.LogEntry
-	(*Accept)(nil),              // 1: vireo.wire.Accept
-	(*Checkpoint)(nil),          // 2: vireo.wire.Checkpoint
-	(*StageEffect)(nil),         // 3: vireo.wire.StageEffect
-	(*Intent)(nil),              // 4: vireo.wire.Intent
-	(*Retry)(nil),               // 5: vireo.wire.Retry
-	(*Completion)(nil),          // 6: vireo.wire.Completion
-	(*vireov1.Chain)(nil),       // 7: vireo.v1.Chain
-	(*vireov1.RequestID)(nil),   // 8: vireo.v1.RequestID
-	(*vireov1.Request)(nil),     // 9: vireo.v1.Request
-	(*vireov1.StageTiming)(nil), // 10: vireo.v1.StageTiming
-	(*vireov1.Outcome)(nil),     // 11: vireo.v1.Outcome
+	(SinkChange_Kind)(0),        // 0: vireo.wire.SinkChange.Kind
+	(*LogEntry)(nil),            // 1: vireo.wire.LogEntry
+	(*Accept)(nil),              // 2: vireo.wire.Accept
+	(*Checkpoint)(nil),          // 3: vireo.wire.Checkpoint
+	(*StageEffect)(nil),         // 4: vireo.wire.StageEffect
+	(*Intent)(nil),              // 5: vireo.wire.Intent
+	(*Retry)(nil),               // 6: vireo.wire.Retry
+	(*Completion)(nil),          // 7: vireo.wire.Completion
+	(*SinkChange)(nil),          // 8: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),       // 9: vireo.v1.Chain
+	(*vireov1.RequestID)(nil),   // 10: vireo.v1.RequestID
+	(*vireov1.Request)(nil),     // 11: vireo.v1.Request
+	(*vireov1.StageTiming)(nil), // 12: vireo.v1.StageTiming
+	(*vireov1.Outcome)(nil),     // 13: vireo.v1.Outcome
 }
 var file_internal_wire_ledger_proto_depIdxs = []int32{
-	7,  // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
-	1,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
-	2,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
-	4,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
-	5,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
-	6,  // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	8,  // 6: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	9,  // 7: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	8,  // 8: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	3,  // 9: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	10, // 10: vireo.wire.Checkpoint.stages:type_name -> vireo.v1.StageTiming
-	8,  // 11: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	8,  // 12: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	8,  // 13: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	11, // 14: vireo.wire.Completion.outcome:type_name -> vireo.v1.Outcome
-	3,  // 15: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	2,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
+	3,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
+	5,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
+	6,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
+	7,  // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
+	8,  // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	10, // 7: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	11, // 8: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	10, // 9: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	4,  // 10: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	12, // 11: vireo.wire.Checkpoint.stages:type_name -> vireo.v1.StageTiming
+	10, // 12: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	10, // 13: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	10, // 14: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	13, // 15: vireo.wire.Completion.outcome:type_name -> vireo.v1.Outcome
+	4,  // 16: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	0,  // 17: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_ledger_proto_init() }
@@ -644,13 +783,14 @@ func file_internal_wire_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_ledger_proto_rawDesc), len(file_internal_wire_ledger_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_ledger_proto_goTypes,
 		DependencyIndexes: file_internal_wire_ledger_proto_depIdxs,
+		EnumInfos:         file_internal_wire_ledger_proto_enumTypes,
 		MessageInfos:      file_internal_wire_ledger_proto_msgTypes,
 	}.Build()
 	File_internal_wire_ledger_proto = out.File
