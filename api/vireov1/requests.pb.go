@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// GatewayState tells a caller with several gateways which ones to prefer.
+type GatewayState int32
+
+const (
+	GatewayState_GATEWAY_STATE_SERVING GatewayState = 0
+	// The gateway cannot reach the leader of some cell.
+	GatewayState_GATEWAY_STATE_NO_LEADER GatewayState = 1
+	// The gateway exits once its open calls have ended.
+	GatewayState_GATEWAY_STATE_DRAINING GatewayState = 2
+)
+
+// Enum value maps for GatewayState.
+var (
+	GatewayState_name = map[int32]string{
+		0: "GATEWAY_STATE_SERVING",
+		1: "GATEWAY_STATE_NO_LEADER",
+		2: "GATEWAY_STATE_DRAINING",
+	}
+	GatewayState_value = map[string]int32{
+		"GATEWAY_STATE_SERVING":   0,
+		"GATEWAY_STATE_NO_LEADER": 1,
+		"GATEWAY_STATE_DRAINING":  2,
+	}
+)
+
+func (x GatewayState) Enum() *GatewayState {
+	p := new(GatewayState)
+	*p = x
+	return p
+}
+
+func (x GatewayState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GatewayState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_vireov1_requests_proto_enumTypes[0].Descriptor()
+}
+
+func (GatewayState) Type() protoreflect.EnumType {
+	return &file_api_vireov1_requests_proto_enumTypes[0]
+}
+
+func (x GatewayState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GatewayState.Descriptor instead.
+func (GatewayState) EnumDescriptor() ([]byte, []int) {
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{0}
+}
+
 type Status int32
 
 const (
@@ -71,11 +123,11 @@ func (x Status) String() string {
 }
 
 func (Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_vireov1_requests_proto_enumTypes[0].Descriptor()
+	return file_api_vireov1_requests_proto_enumTypes[1].Descriptor()
 }
 
 func (Status) Type() protoreflect.EnumType {
-	return &file_api_vireov1_requests_proto_enumTypes[0]
+	return &file_api_vireov1_requests_proto_enumTypes[1]
 }
 
 func (x Status) Number() protoreflect.EnumNumber {
@@ -84,7 +136,7 @@ func (x Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status.Descriptor instead.
 func (Status) EnumDescriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{0}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{1}
 }
 
 // Request is the immutable content of a submission.
@@ -340,6 +392,7 @@ type ReplyBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	Pong          uint64                 `protobuf:"varint,2,opt,name=pong,proto3" json:"pong,omitempty"`
+	State         GatewayState           `protobuf:"varint,3,opt,name=state,proto3,enum=vireo.v1.GatewayState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +439,13 @@ func (x *ReplyBatch) GetPong() uint64 {
 		return x.Pong
 	}
 	return 0
+}
+
+func (x *ReplyBatch) GetState() GatewayState {
+	if x != nil {
+		return x.State
+	}
+	return GatewayState_GATEWAY_STATE_SERVING
 }
 
 type Reply struct {
@@ -769,11 +829,12 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"elapsed_us\x18\x06 \x01(\x03R\telapsedUs\x12\x16\n" +
 	"\x06resend\x18\a \x01(\bR\x06resend\x12\x1d\n" +
 	"\n" +
-	"transit_us\x18\b \x01(\x03R\ttransitUs\"K\n" +
+	"transit_us\x18\b \x01(\x03R\ttransitUs\"y\n" +
 	"\n" +
 	"ReplyBatch\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.vireo.v1.ReplyR\areplies\x12\x12\n" +
-	"\x04pong\x18\x02 \x01(\x04R\x04pong\"\x8a\x02\n" +
+	"\x04pong\x18\x02 \x01(\x04R\x04pong\x12,\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x16.vireo.v1.GatewayStateR\x05state\"\x8a\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x122\n" +
@@ -802,7 +863,11 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x06run_us\x18\x03 \x01(\rR\x05runUs\x12\x1d\n" +
 	"\n" +
 	"batch_size\x18\x04 \x01(\rR\tbatchSize\x12\x1a\n" +
-	"\battempts\x18\x05 \x01(\rR\battempts*\x84\x01\n" +
+	"\battempts\x18\x05 \x01(\rR\battempts*b\n" +
+	"\fGatewayState\x12\x19\n" +
+	"\x15GATEWAY_STATE_SERVING\x10\x00\x12\x1b\n" +
+	"\x17GATEWAY_STATE_NO_LEADER\x10\x01\x12\x1a\n" +
+	"\x16GATEWAY_STATE_DRAINING\x10\x02*\x84\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_ACCEPTED\x10\x01\x12\x13\n" +
@@ -825,37 +890,39 @@ func file_api_vireov1_requests_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_requests_proto_rawDescData
 }
 
-var file_api_vireov1_requests_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_vireov1_requests_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_vireov1_requests_proto_goTypes = []any{
-	(Status)(0),         // 0: vireo.v1.Status
-	(*Request)(nil),     // 1: vireo.v1.Request
-	(*CallBatch)(nil),   // 2: vireo.v1.CallBatch
-	(*Call)(nil),        // 3: vireo.v1.Call
-	(*ReplyBatch)(nil),  // 4: vireo.v1.ReplyBatch
-	(*Reply)(nil),       // 5: vireo.v1.Reply
-	(*RequestID)(nil),   // 6: vireo.v1.RequestID
-	(*Error)(nil),       // 7: vireo.v1.Error
-	(*Outcome)(nil),     // 8: vireo.v1.Outcome
-	(*StageTiming)(nil), // 9: vireo.v1.StageTiming
+	(GatewayState)(0),   // 0: vireo.v1.GatewayState
+	(Status)(0),         // 1: vireo.v1.Status
+	(*Request)(nil),     // 2: vireo.v1.Request
+	(*CallBatch)(nil),   // 3: vireo.v1.CallBatch
+	(*Call)(nil),        // 4: vireo.v1.Call
+	(*ReplyBatch)(nil),  // 5: vireo.v1.ReplyBatch
+	(*Reply)(nil),       // 6: vireo.v1.Reply
+	(*RequestID)(nil),   // 7: vireo.v1.RequestID
+	(*Error)(nil),       // 8: vireo.v1.Error
+	(*Outcome)(nil),     // 9: vireo.v1.Outcome
+	(*StageTiming)(nil), // 10: vireo.v1.StageTiming
 }
 var file_api_vireov1_requests_proto_depIdxs = []int32{
-	3,  // 0: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
-	1,  // 1: vireo.v1.Call.request:type_name -> vireo.v1.Request
-	5,  // 2: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
-	0,  // 3: vireo.v1.Reply.status:type_name -> vireo.v1.Status
-	6,  // 4: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
-	8,  // 5: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
-	7,  // 6: vireo.v1.Reply.error:type_name -> vireo.v1.Error
-	7,  // 7: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
-	9,  // 8: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
-	2,  // 9: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
-	4,  // 10: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 0: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
+	2,  // 1: vireo.v1.Call.request:type_name -> vireo.v1.Request
+	6,  // 2: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
+	0,  // 3: vireo.v1.ReplyBatch.state:type_name -> vireo.v1.GatewayState
+	1,  // 4: vireo.v1.Reply.status:type_name -> vireo.v1.Status
+	7,  // 5: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
+	9,  // 6: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
+	8,  // 7: vireo.v1.Reply.error:type_name -> vireo.v1.Error
+	8,  // 8: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
+	10, // 9: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
+	3,  // 10: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
+	5,  // 11: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_requests_proto_init() }
@@ -868,7 +935,7 @@ func file_api_vireov1_requests_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_requests_proto_rawDesc), len(file_api_vireov1_requests_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,

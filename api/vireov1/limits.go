@@ -1,0 +1,30 @@
+package vireov1
+
+import (
+	"fmt"
+	"unicode/utf8"
+)
+
+// MaxTraceparentBytes limits Request.Traceparent; a longer value is ignored.
+const MaxTraceparentBytes = 128
+
+// CheckRequestLimits returns the first limit that a request's fields exceed, or nil.
+func CheckRequestLimits(stream, key, documentType string, payloadBytes int) *Error {
+	var message string
+	switch {
+	case payloadBytes > MaxPayloadBytes:
+		return &Error{Code: CodePayloadTooLarge, Message: fmt.Sprintf(
+			"the payload exceeds the limit of %d bytes; send a reference to the document instead", MaxPayloadBytes)}
+	case stream == "" || len(stream) > MaxKeyBytes:
+		message = fmt.Sprintf("the stream name has %d bytes; expected 1 to %d", len(stream), MaxKeyBytes)
+	case key == "" || len(key) > MaxKeyBytes:
+		message = fmt.Sprintf("the idempotency key has %d bytes; expected 1 to %d", len(key), MaxKeyBytes)
+	case len(documentType) > MaxTypeBytes:
+		message = fmt.Sprintf("type has %d bytes; expected at most %d", len(documentType), MaxTypeBytes)
+	case !utf8.ValidString(stream) || !utf8.ValidString(key) || !utf8.ValidString(documentType):
+		message = "the stream name, the idempotency key and type must be valid UTF-8"
+	default:
+		return nil
+	}
+	return &Error{Code: CodeInvalidRequest, Message: message}
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// Request is one submission, or for Get the name of an earlier one.
+type Request struct {
+	Stream string
+	// Key is the idempotency key. If it is empty, Submit generates one.
+	Key string
+	// Payload must not be modified until the call has its answer.
+	Payload []byte
+	// SizeBytes and Type describe the document that the payload refers to.
+	// A SizeBytes of 0 selects the payload's length.
+	SizeBytes int64
+	Type      string
+	// Deadline counts from StartedAt; 0 selects the stream's deadline.
+	Deadline time.Duration
+	// Traceparent is the W3C trace context that the stages receive.
+	Traceparent string
+
+	// StartedAt is the time of the key's first attempt, from time.Now in this
+	// process. If it is zero, the deadline counts from this call, and the
+	// outcome of a key that already exists is late.
+	StartedAt time.Time
+	// Resend must be set if an earlier call with this key ended as StatusUnknown.
+	Resend bool
+	// NoWait ends the call at StatusAccepted instead of at the outcome.
+	NoWait bool
+}
+
+// Status is the kind of an Answer.
+type Status string
+
+// The statuses of an Answer.
+const (
+	// StatusSucceeded and StatusFailed are the request's immutable outcome.
+	StatusSucceeded Status = "succeeded"
+	StatusFailed    Status = "failed"
+	// StatusAccepted means durably logged; Get reads the outcome later.
+	StatusAccepted Status = "accepted"
+	// StatusRefused means that the call added nothing and will never run.
+	StatusRefused Status = "refused"
+	// StatusUnknown means that the request may or may not be accepted. Submit
+	// the same key with Request.Resend.
+	StatusUnknown Status = "unknown"
+	// StatusError means that the call is invalid, unauthorized, conflicting or
+	// names an absent key.
+	StatusError Status = "error"
+)
+
+// Answer is the state of a request as one call saw it.
+type Answer struct {
+	Status Status
+	Key    string
+	// RequestID is set if the request is known to be accepted.
+	RequestID *pb.RequestID
+	Result    []byte
+	// Error is the cause of a failure, a refusal, an unknown or an error.
+	Error *Error
+	// Late is set on an outcome unless this process received it inside the
+	// deadline, by its own monotonic clock.
+	Late bool
+	// CompletedLate is part of the outcome: the cluster finished after the deadline.
+	CompletedLate bool
+	// Duplicate is set if the key was accepted before the attempt that was answered.
+	Duplicate bool
+	// Stages has one entry per stage reached, in chain order.
+	Stages []*pb.StageTiming
+	// Elapsed is the time from Request.StartedAt to this answer.
+	Elapsed time.Duration
+	// Attempts counts the times that the call was sent to a gateway.
+	Attempts int
+}
+
+// Error names a cause. Code is one of the Code constants of package vireov1.
+type Error struct {
+	Code    string
+	Message string
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s: %s", e.Code, e.Message) }
+
+// Handler receives the progress of an asynchronous call. Its methods run on the
+// client's goroutines, or on the caller's for a local refusal, so they must not
+// block.
+type Handler interface {
+	// HandleAccepted is called at most once, before HandleAnswer, as soon as the
+	// request is known to be accepted.
+	HandleAccepted(id *pb.RequestID)
+	// HandleAnswer is called exactly once.
+	HandleAnswer(Answer)
+}
+
+// HandlerFunc is a Handler that needs only the final answer.
+type HandlerFunc func(Answer)
+
+// HandleAccepted does nothing.
+func (HandlerFunc) HandleAccepted(*pb.RequestID) {}
+
+// HandleAnswer calls f.
+func (f HandlerFunc) HandleAnswer(answer Answer) { f(answer) }
+
+// convertError copies cause, whose strings alias a whole batch of replies.
+func convertError(cause *pb.Error) *Error {
+	if cause == nil {
+		return nil
+	}
+	return &Error{Code: strings.Clone(cause.Code), Message: strings.Clone(cause.Message)}
+}
+
+func convertOutcome(outcome *pb.Outcome) Answer {
+	answer := Answer{
+		Status:        StatusSucceeded,
+		Result:        bytes.Clone(outcome.GetResult()),
+		Error:         convertError(outcome.GetError()),
+		CompletedLate: outcome.GetCompletedLate(),
+		Stages:        outcome.GetStages(),
+	}
+	if answer.Error != nil {
+		answer.Status = StatusFailed
+	}
+	return answer
+}

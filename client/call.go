@@ -1,0 +1,127 @@
+package client
+
+import (
+	"crypto/rand"
+	"sync/atomic"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// callOverheadBytes approximates the encoded size of a call without its payload.
+const callOverheadBytes = 128
+
+// call is one Submit or Get, over all of its attempts. It has one owner at a
+// time: the caller, a session or the resend queue. Only the owner touches the
+// fields that are not atomic.
+type call struct {
+	request Request
+	handler Handler
+	isGet   bool
+	// isTimed means that request.StartedAt is known to be the key's first attempt.
+	isTimed bool
+	// isInDoubt means that an attempt may have been accepted, which rules out a refusal.
+	isInDoubt    bool
+	isRedirected bool
+	attemptCount int
+	// failureCount and firstFailureAt cover the attempts since the last progress.
+	failureCount   int
+	firstFailureAt time.Time
+	resendAt       time.Time
+	lastCause      *Error
+
+	acceptedID atomic.Pointer[pb.RequestID]
+	// isAbandoned is set when a blocking caller has returned; it stops resends.
+	isAbandoned atomic.Bool
+}
+
+func newCall(request Request, isGet bool, handler Handler) *call {
+	c := &call{request: request, handler: handler, isGet: isGet, isInDoubt: request.Resend}
+	c.isTimed = !request.StartedAt.IsZero()
+	if !c.isTimed {
+		c.request.StartedAt = time.Now()
+	}
+	if request.Key == "" && !isGet {
+		c.request.Key, c.isTimed = rand.Text(), true
+	}
+	if request.SizeBytes == 0 {
+		c.request.SizeBytes = int64(len(request.Payload))
+	}
+	return c
+}
+
+// isRead reports whether the next attempt only reads. A request that is known
+// to be accepted is never submitted again, so it cannot run twice even if its
+// key has expired.
+func (c *call) isRead() bool { return c.isGet || c.acceptedID.Load() != nil }
+
+func (c *call) getSizeBytes() int {
+	if c.isRead() {
+		return callOverheadBytes
+	}
+	return callOverheadBytes + len(c.request.Payload)
+}
+
+// encode fills message, whose Request is allocated, with the next attempt.
+func (c *call) encode(message *pb.Call, now time.Time) {
+	message.Get = c.isRead()
+	message.WaitForOutcome = !c.request.NoWait
+	message.ElapsedUs = max(0, now.Sub(c.request.StartedAt).Microseconds())
+	message.Request.Stream, message.Request.Key = c.request.Stream, c.request.Key
+	if message.Get {
+		return
+	}
+	message.Resend = c.isInDoubt
+	message.DeadlineUs = c.request.Deadline.Microseconds()
+	message.Request.Payload = c.request.Payload
+	message.Request.SizeBytes = c.request.SizeBytes
+	message.Request.Type = c.request.Type
+	message.Request.Traceparent = c.request.Traceparent
+}
+
+// recordAccepted handles a reply that proves acceptance.
+func (c *call) recordAccepted(reply *pb.Reply) {
+	c.failureCount = 0
+	if c.acceptedID.Load() != nil {
+		return
+	}
+	if reply.Duplicate && !c.isGet && !c.isInDoubt {
+		// Some other call made the first attempt, at an unknown time.
+		c.isTimed = false
+	} else if !reply.Duplicate && !c.isGet {
+		c.isTimed = true
+	}
+	c.acceptedID.Store(reply.RequestId)
+	c.handler.HandleAccepted(reply.RequestId)
+}
+
+func (c *call) finishWithOutcome(reply *pb.Reply) {
+	answer := c.completeAnswer(convertOutcome(reply.Outcome))
+	answer.Duplicate = reply.Duplicate
+	deadline := time.Duration(reply.DeadlineUs) * time.Microsecond
+	answer.Late = answer.CompletedLate || !c.isTimed || answer.Elapsed > deadline
+	c.handler.HandleAnswer(answer)
+}
+
+func (c *call) finish(answer Answer) { c.handler.HandleAnswer(c.completeAnswer(answer)) }
+
+func (c *call) completeAnswer(answer Answer) Answer {
+	answer.Key = c.request.Key
+	answer.RequestID = c.acceptedID.Load()
+	answer.Elapsed = time.Since(c.request.StartedAt)
+	answer.Attempts = c.attemptCount
+	return answer
+}
+
+// finishUnresolved ends a call that cannot continue, with the strongest status
+// that its attempts prove. statusIfUnsent applies if none can have been accepted.
+func (c *call) finishUnresolved(statusIfUnsent Status, cause *Error) {
+	status := statusIfUnsent
+	switch {
+	case c.acceptedID.Load() != nil:
+		status = StatusAccepted
+	case c.isInDoubt && !c.isGet, c.isGet && status == StatusRefused:
+		status = StatusUnknown
+	}
+	c.finish(Answer{Status: status, Error: cause})
+}

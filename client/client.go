@@ -1,0 +1,258 @@
+// Package client is the Go SDK for submitting requests to a Vireo cluster.
+//
+// A Client keeps one gRPC stream to each gateway and sends concurrent calls in
+// batches. It maintains these invariants:
+//
+//   - Every call gets exactly one Answer.
+//   - A call whose attempt may have been accepted is resent under the same key,
+//     and is never reported as refused.
+//   - A refusal for overload is never retried, and resends after an unknown
+//     draw on one budget, so the client does not amplify an overload.
+//   - An outcome is late unless this process's monotonic clock proves otherwise.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+const (
+	defaultResendTimeout = 30 * time.Second
+	// maxQueuedBytes bounds the calls that wait to be written to one gateway.
+	maxQueuedBytes = 32 << 20
+)
+
+var errClosed = errors.New("the client is closed")
+
+// Config describes how to reach a cluster.
+type Config struct {
+	// Addresses lists the gateways as "https://HOST:PORT" or "http://HOST:PORT".
+	// A bare "HOST:PORT" uses TLS unless the host is loopback.
+	Addresses []string
+	Token     string
+	// TLS configures TLS connections; nil trusts the system's roots.
+	TLS *tls.Config
+	// ResendTimeout limits how long a call is resent without progress before it
+	// ends as StatusUnknown or StatusAccepted. 0 selects 30 s.
+	ResendTimeout time.Duration
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	gateways  []*gateway
+	resends   *resendQueue
+	nextIndex atomic.Uint64
+	cancel    context.CancelCauseFunc
+	tasks     sync.WaitGroup
+}
+
+// Dial returns once a gateway has answered, and keeps connecting to all of
+// them until Close. It fails when ctx ends or a gateway rejects the token.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("no gateway address is configured")
+	}
+	if config.ResendTimeout == 0 {
+		config.ResendTimeout = defaultResendTimeout
+	}
+	c := &Client{resends: newResendQueue(config.ResendTimeout)}
+	for _, address := range config.Addresses {
+		gateway, err := newGateway(address, config)
+		if err != nil {
+			return nil, err
+		}
+		c.gateways = append(c.gateways, gateway)
+	}
+	var runContext context.Context
+	runContext, c.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
+	for _, gateway := range c.gateways {
+		c.tasks.Go(func() { gateway.run(runContext, c) })
+	}
+	c.tasks.Go(func() { c.resends.run(runContext, c.dispatch) })
+	if err := c.waitForGateway(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Client) waitForGateway(ctx context.Context) error {
+	for c.pickSession() == nil {
+		cause := c.describeOutage()
+		if cause.Code == pb.CodeUnauthenticated {
+			return cause
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w (%w)", cause, ctx.Err())
+		case <-time.After(time.Millisecond):
+		}
+	}
+	return nil
+}
+
+// Close answers every open call with what is known about it, and releases the
+// connections. It must not be called from a Handler.
+func (c *Client) Close() {
+	c.cancel(errClosed)
+	c.tasks.Wait()
+}
+
+// Submit sends request and waits for its answer. The error is nil for
+// StatusSucceeded and for the StatusAccepted of Request.NoWait; otherwise it is
+// Answer.Error or the error of ctx. The Answer is meaningful in every case.
+func (c *Client) Submit(ctx context.Context, request Request) (Answer, error) {
+	return c.waitForAnswer(ctx, request, false)
+}
+
+// Get reads the request named by request.Stream and request.Key, and waits for
+// its outcome unless request.NoWait is set. It returns as Submit does.
+func (c *Client) Get(ctx context.Context, request Request) (Answer, error) {
+	return c.waitForAnswer(ctx, request, true)
+}
+
+// SubmitAsync is Submit without blocking. It uses no goroutine or timer per call.
+func (c *Client) SubmitAsync(request Request, handler Handler) {
+	c.start(newCall(request, false, handler))
+}
+
+// GetAsync is Get without blocking.
+func (c *Client) GetAsync(request Request, handler Handler) {
+	c.start(newCall(request, true, handler))
+}
+
+func (c *Client) waitForAnswer(ctx context.Context, request Request, isGet bool) (Answer, error) {
+	answers := make(chan Answer, 1)
+	call := newCall(request, isGet, HandlerFunc(func(answer Answer) { answers <- answer }))
+	c.start(call)
+	select {
+	case answer := <-answers:
+		if answer.Error != nil {
+			return answer, answer.Error
+		}
+		return answer, nil
+	case <-ctx.Done():
+		call.isAbandoned.Store(true)
+		answer := Answer{Status: StatusUnknown, Key: call.request.Key, RequestID: call.acceptedID.Load()}
+		if answer.RequestID != nil {
+			answer.Status = StatusAccepted
+		}
+		return answer, ctx.Err()
+	}
+}
+
+func (c *Client) start(call *call) {
+	// An oversized message would end the stream, and with it other calls.
+	if cause := pb.CheckRequestLimits(call.request.Stream, call.request.Key, call.request.Type, len(call.request.Payload)); cause != nil {
+		call.finish(Answer{Status: StatusError, Error: convertError(cause)})
+		return
+	}
+	if len(call.request.Traceparent) > pb.MaxTraceparentBytes {
+		call.request.Traceparent = "" // W3C trace context: an invalid header is ignored
+	}
+	c.resends.recordCall()
+	c.dispatch(call)
+}
+
+// dispatch passes call to a session, or handles the lack of one.
+func (c *Client) dispatch(call *call) {
+	for {
+		session := c.pickSession()
+		if session == nil {
+			c.handleUndeliverable(call, c.describeOutage())
+			return
+		}
+		if session.queue.GetByteCount() > maxQueuedBytes {
+			c.handleUndeliverable(call, &Error{pb.CodeOverloaded, "the client's send queue is full"})
+			return
+		}
+		if session.add(call) {
+			return
+		}
+	}
+}
+
+func (c *Client) handleUndeliverable(call *call, cause *Error) {
+	switch {
+	case cause.Code == pb.CodeUnauthenticated:
+		call.finishUnresolved(StatusError, cause)
+	case call.isInDoubt || call.isRead():
+		c.resends.add(call, cause)
+	default:
+		call.finish(Answer{Status: StatusRefused, Error: cause})
+	}
+}
+
+// pickSession rotates over the serving gateways. Without one it returns any
+// open session, or nil.
+func (c *Client) pickSession() *session {
+	var fallback *session
+	first := c.nextIndex.Add(1)
+	for offset := range uint64(len(c.gateways)) {
+		session := c.gateways[(first+offset)%uint64(len(c.gateways))].session.Load()
+		if session == nil {
+			continue
+		}
+		if session.isServing() {
+			return session
+		}
+		fallback = session
+	}
+	return fallback
+}
+
+func (c *Client) hasServingSession(except *session) bool {
+	for _, gateway := range c.gateways {
+		if session := gateway.session.Load(); session != nil && session != except && session.isServing() {
+			return true
+		}
+	}
+	return false
+}
+
+// describeOutage explains why no session is open.
+func (c *Client) describeOutage() *Error {
+	cause := &Error{pb.CodeUnavailable, "no gateway has answered"}
+	for _, gateway := range c.gateways {
+		if failure := gateway.lastFailure.Load(); failure != nil && cause.Code != pb.CodeUnauthenticated {
+			cause = failure
+		}
+	}
+	return cause
+}
+
+// Admin returns the control-plane service, which needs an admin token.
+func (c *Client) Admin() pb.AdminClient { return pb.NewAdminClient(c.Conn()) }
+
+// Conn returns a connection for the other generated clients of package vireov1.
+// Each RPC goes to a gateway that is answering at that time.
+func (c *Client) Conn() grpc.ClientConnInterface { return routedConn{c} }
+
+type routedConn struct{ client *Client }
+
+func (r routedConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	session := r.client.pickSession()
+	if session == nil {
+		return status.Error(codes.Unavailable, r.client.describeOutage().Message)
+	}
+	return session.conn.Invoke(ctx, method, request, reply, options...)
+}
+
+func (r routedConn) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	session := r.client.pickSession()
+	if session == nil {
+		return nil, status.Error(codes.Unavailable, r.client.describeOutage().Message)
+	}
+	return session.conn.NewStream(ctx, description, method, options...)
+}

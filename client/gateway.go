@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/grpccodec"
+)
+
+const (
+	reconnectDelay = 100 * time.Millisecond
+	// windowBytes replaces gRPC's window estimation, which costs a ping per message.
+	windowBytes = 4 << 20
+	// maxMessageBytes admits control-plane replies, such as a page of effects.
+	maxMessageBytes = 64 << 20
+)
+
+// gateway keeps one session open to one address.
+type gateway struct {
+	target      string
+	dialOptions []grpc.DialOption
+	// session is nil unless the gateway has answered on an open stream.
+	session     atomic.Pointer[session]
+	lastFailure atomic.Pointer[Error]
+}
+
+func newGateway(address string, config Config) (*gateway, error) {
+	target, usesTLS, err := parseAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	transportCredentials := insecure.NewCredentials()
+	if usesTLS {
+		transportCredentials = credentials.NewTLS(config.TLS)
+	}
+	return &gateway{target: target, dialOptions: []grpc.DialOption{
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithPerRPCCredentials(bearerToken(config.Token)),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(4 * windowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+	}}, nil
+}
+
+func parseAddress(address string) (target string, usesTLS bool, err error) {
+	text := address
+	if !strings.Contains(text, "://") {
+		text = "//" + text
+	}
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Hostname() == "" {
+		return "", false, fmt.Errorf("gateway address %q: expected https://HOST:PORT, http://HOST:PORT or HOST:PORT", address)
+	}
+	host, port := parsed.Hostname(), parsed.Port()
+	switch parsed.Scheme {
+	case "http":
+	case "https":
+		usesTLS = true
+	case "":
+		usesTLS = host != "localhost" && !net.ParseIP(host).IsLoopback()
+	default:
+		return "", false, fmt.Errorf("gateway address %q: scheme %q is neither http nor https", address, parsed.Scheme)
+	}
+	if port == "" && usesTLS {
+		port = "443"
+	} else if port == "" {
+		port = "80"
+	}
+	return net.JoinHostPort(host, port), usesTLS, nil
+}
+
+func (g *gateway) run(ctx context.Context, client *Client) {
+	for {
+		g.lastFailure.Store(g.describeFailure(g.runSession(ctx, client)))
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reconnectDelay + rand.N(reconnectDelay)):
+		}
+	}
+}
+
+// runSession uses a new connection, because the previous one may lead to a
+// host that has vanished.
+func (g *gateway) runSession(ctx context.Context, client *Client) error {
+	conn, err := grpc.NewClient("passthrough:///"+g.target, g.dialOptions...)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close() }()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stream, err := pb.NewRequestsClient(conn).Exchange(ctx, grpc.ForceCodecV2(grpccodec.Codec{}))
+	if err != nil {
+		return err
+	}
+	return newSession(client, g, conn, stream).run(ctx, cancel)
+}
+
+func (g *gateway) describeFailure(err error) *Error {
+	cause := &Error{pb.CodeUnavailable, fmt.Sprintf("gateway %s: %s", g.target, status.Convert(err).Message())}
+	if status.Code(err) == codes.Unauthenticated {
+		cause.Code = pb.CodeUnauthenticated
+	}
+	return cause
+}
+
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+// RequireTransportSecurity is false because parseAddress has made that decision.
+func (bearerToken) RequireTransportSecurity() bool { return false }
