@@ -1,0 +1,98 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"example.com/vireo/workloads"
+)
+
+// Load reads and validates a workload file. A path that names no file but a
+// built-in workload, such as "reference", selects that workload.
+func Load(path string) (*Workload, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if builtin, builtinErr := LoadBuiltin(path); builtinErr == nil {
+			return builtin, nil
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read workload: %w", err)
+	}
+	workload, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("workload %s: %w", path, err)
+	}
+	return workload, nil
+}
+
+// LoadBuiltin returns the embedded workload with the given name, such as "demo".
+func LoadBuiltin(name string) (*Workload, error) {
+	data, err := workloads.Files.ReadFile(name + ".json")
+	if err != nil {
+		return nil, fmt.Errorf("read built-in workload: %w", err)
+	}
+	return Parse(data)
+}
+
+// Parse decodes and validates the content of a workload file.
+func Parse(data []byte) (*Workload, error) {
+	workload := new(Workload)
+	if err := decodeStrict(data, workload); err != nil {
+		return nil, err
+	}
+	if err := workload.Validate(); err != nil {
+		return nil, err
+	}
+	return workload, nil
+}
+
+// decodeStrict decodes one JSON value, in UTF-8 or in the encoding that a byte
+// order mark names, and refuses unknown keys.
+func decodeStrict(data []byte, value any) error {
+	data, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
+	if err != nil {
+		return fmt.Errorf("decode text: %w", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return describeJSONError(data, err)
+	}
+	end := decoder.InputOffset()
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return fmt.Errorf("line %d: unexpected text after the top-level object", countLines(data, end))
+	}
+	return nil
+}
+
+func describeJSONError(data []byte, err error) error {
+	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: invalid JSON: %w", countLines(data, syntaxError.Offset), err)
+	}
+	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return fmt.Errorf("line %d: key %q: expected %s, got %s",
+			countLines(data, typeError.Offset), typeError.Field, typeError.Type.Kind(), typeError.Value)
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("invalid JSON: the file is empty or truncated")
+	}
+	// The standard library has no error type for an unknown key.
+	if key, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
+		return fmt.Errorf("unknown key %s", key)
+	}
+	return err
+}
+
+func countLines(data []byte, offset int64) int {
+	return 1 + bytes.Count(data[:offset], []byte("\n"))
+}
