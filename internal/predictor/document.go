@@ -1,0 +1,110 @@
+package predictor
+
+import "math/bits"
+
+const (
+	// knotCount sizes carry a cost: 0 bytes, then 1 KiB to 1 GiB in factors of 4.
+	knotCount     = 12
+	firstKnotBits = 10
+	maxSizeBytes  = 1 << (firstKnotBits + 2*(knotCount-2))
+
+	// typeSlotCount includes slot 0, which all types without a slot share.
+	typeSlotCount    = 12
+	maxTypeNameBytes = 255
+	// typeEpochUses is the number of documents over which type frequencies are compared.
+	typeEpochUses = 4096
+	// maxTypeCandidates bounds the types without a slot that are counted in one epoch.
+	maxTypeCandidates = 256
+	// minTypeUses is the count in one epoch from which a type can take a slot.
+	minTypeUses = 4
+)
+
+// Document is a size and a type, reduced to table indexes.
+type Document struct {
+	// weight in [0, 1] interpolates between knot and knot+1.
+	weight   float32
+	knot     uint8
+	typeSlot uint8
+}
+
+func newDocument(sizeBytes int64, typeSlot uint8) Document {
+	size := min(max(sizeBytes, 0), maxSizeBytes-1)
+	knot := (bits.Len64(uint64(size)>>firstKnotBits) + 1) / 2
+	lower, upper := knotSize(knot), knotSize(knot+1)
+	return Document{weight: float32(size-lower) / float32(upper-lower), knot: uint8(knot), typeSlot: typeSlot}
+}
+
+func knotSize(knot int) int64 {
+	if knot == 0 {
+		return 0
+	}
+	return 1 << (firstKnotBits + 2*(knot-1))
+}
+
+// sizeRank increases with the size.
+func (d Document) sizeRank() float32 { return float32(d.knot) + d.weight }
+
+// typeTable gives the most frequent document types a slot each. Clients choose
+// the type names, so a rare type must not keep a slot from a frequent one.
+type typeTable struct {
+	// names[slot] is empty for an unassigned slot.
+	names [typeSlotCount]string
+	slots map[string]uint8
+	// uses is halved and candidates is cleared at the end of each epoch.
+	uses       [typeSlotCount]int
+	candidates map[string]int
+	epochUses  int
+}
+
+func newTypeTable() typeTable {
+	return typeTable{slots: map[string]uint8{}, candidates: map[string]int{}}
+}
+
+// recordUse returns the slot of name, and whether this call assigned it.
+func (t *typeTable) recordUse(name string) (slot uint8, reassigned bool) {
+	if t.epochUses++; t.epochUses == typeEpochUses {
+		t.epochUses = 0
+		clear(t.candidates)
+		for i := range t.uses {
+			t.uses[i] /= 2
+		}
+	}
+	if slot, found := t.slots[name]; found {
+		t.uses[slot]++
+		return slot, false
+	}
+	count := t.candidates[name] + 1
+	if name == "" || len(name) > maxTypeNameBytes || (count == 1 && len(t.candidates) == maxTypeCandidates) {
+		return 0, false
+	}
+	t.candidates[name] = count
+	slot = t.findLeastUsedSlot()
+	if count < minTypeUses || count <= 2*t.uses[slot] {
+		return 0, false
+	}
+	delete(t.candidates, name)
+	t.assign(slot, name)
+	t.uses[slot] = count
+	return slot, true
+}
+
+func (t *typeTable) findLeastUsedSlot() uint8 {
+	least := uint8(1)
+	for slot := least; slot < typeSlotCount; slot++ {
+		if t.names[slot] == "" {
+			return slot
+		}
+		if t.uses[slot] < t.uses[least] {
+			least = slot
+		}
+	}
+	return least
+}
+
+func (t *typeTable) assign(slot uint8, name string) {
+	if name == "" {
+		return
+	}
+	delete(t.slots, t.names[slot])
+	t.names[slot], t.slots[name] = name, slot
+}

@@ -1,0 +1,121 @@
+package predictor
+
+import "math"
+
+// The filter estimates the padding and the logarithms of the other parameters
+// of a curve. Logarithms keep the costs positive without a constrained fit.
+const (
+	setupIndex     = 0
+	paddingIndex   = 1
+	firstKnotIndex = 2
+	firstTypeIndex = firstKnotIndex + knotCount
+	parameterCount = firstTypeIndex + typeSlotCount
+)
+
+// Prior variances of the parameters.
+const (
+	scaleVariance   = 25   // all costs together
+	setupVariance   = 1    // the setup against the item costs
+	slopeVariance   = 0.1  // the change of log cost per knot
+	bendVariance    = 0.3  // smooth deviations from that line
+	bendLengthKnots = 2    // the distance over which they correlate
+	paddingVariance = 0.05 // the padding share
+	typeVariance    = 0.25 // each type's factor
+	centerKnot      = 4    // 64 KiB
+)
+
+// scaleDrift is the variance added to the common scale per observation. A
+// slowdown usually affects all costs alike, so the scale adapts within tens of
+// batches while the shape of the curve averages over thousands.
+const scaleDrift = 1e-5
+
+type vector [parameterCount]float64
+
+// covariance is the state of an extended Kalman filter besides the curve itself.
+type covariance [parameterCount]vector
+
+func isCostIndex(i int) bool { return i != paddingIndex && i < firstTypeIndex }
+
+// priorCovariance excludes the common scale. It ties neighbouring knots
+// together, so that a size without observations follows the observed slope.
+func priorCovariance(i, j int) float64 {
+	switch {
+	case i >= firstKnotIndex && i < firstTypeIndex && j >= firstKnotIndex && j < firstTypeIndex:
+		x, y := float64(i-firstKnotIndex-centerKnot), float64(j-firstKnotIndex-centerKnot)
+		distance := math.Sqrt(3) * math.Abs(x-y) / bendLengthKnots
+		return slopeVariance*x*y + bendVariance*(1+distance)*math.Exp(-distance)
+	case i != j:
+		return 0
+	case i == setupIndex:
+		return setupVariance
+	case i == paddingIndex:
+		return paddingVariance
+	default:
+		return typeVariance
+	}
+}
+
+// blendWithPrior replaces the given share of the covariance by the prior. This
+// forgets old observations without the unbounded growth that exponential
+// forgetting causes for parameters that no batch exercises.
+func (c *covariance) blendWithPrior(share float64) {
+	for i := range c {
+		for j := range c[i] {
+			c[i][j] += share * (priorCovariance(i, j) - c[i][j])
+		}
+	}
+}
+
+func (c *covariance) addScaleVariance(variance float64) {
+	for i := range firstTypeIndex {
+		for j := range firstTypeIndex {
+			if isCostIndex(i) && isCostIndex(j) {
+				c[i][j] += variance
+			}
+		}
+	}
+}
+
+// resetParameter makes parameter i independent, with its prior variance.
+func (c *covariance) resetParameter(i int) {
+	for j := range c {
+		c[i][j], c[j][i] = 0, 0
+	}
+	c[i][i] = priorCovariance(i, i)
+}
+
+// project returns the covariance of each parameter with a prediction that has
+// the given gradient, and the variance of that prediction.
+func (c *covariance) project(gradient *vector) (cross vector, variance float64) {
+	for i, derivative := range gradient {
+		if derivative == 0 {
+			continue
+		}
+		row := &c[i]
+		for j := range row {
+			cross[j] += derivative * row[j]
+		}
+	}
+	for i, derivative := range gradient {
+		variance += derivative * cross[i]
+	}
+	return cross, max(variance, 0)
+}
+
+// condition removes the uncertainty that one observation resolves.
+func (c *covariance) condition(cross *vector, innovationVariance float64) {
+	var scaled vector
+	inverse := 1 / math.Sqrt(innovationVariance)
+	for i, value := range cross {
+		scaled[i] = value * inverse
+	}
+	for i, factor := range scaled {
+		if factor == 0 {
+			continue
+		}
+		row := &c[i]
+		for j := range row {
+			row[j] -= factor * scaled[j]
+		}
+	}
+}

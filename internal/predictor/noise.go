@@ -1,0 +1,80 @@
+package predictor
+
+import "math"
+
+const (
+	minVariance  = 1e-4
+	maxVariance  = 4
+	minNoiseGain = 0.004
+)
+
+// noise splits the variance of log(run time) into a part per batch and a part
+// per item. A batch of many small items is predictable; one that a single
+// large document dominates is not. The fields are exported for encoding/binary.
+type noise struct {
+	Batch float64
+	Item  float64
+}
+
+func newPriorNoise() noise { return noise{Batch: 0.01, Item: 0.1} }
+
+func (n noise) variance(concentration float64) float64 { return n.Batch + n.Item*concentration }
+
+func (n noise) isValid() bool {
+	return n.Batch >= minVariance && n.Batch <= maxVariance && n.Item >= minVariance && n.Item <= maxVariance
+}
+
+// observe takes one stochastic gradient step on the Gaussian likelihood, in
+// the logarithm of each part.
+func (n *noise) observe(residual, concentration float64, observations uint64) {
+	variance := n.variance(concentration)
+	gain := max(minNoiseGain, 4/float64(observations+40))
+	step := gain * (min(residual*residual/variance, outlierDeviations*outlierDeviations) - 1)
+	batchShare := n.Batch / variance
+	n.Batch = clamp(n.Batch*(1+step*batchShare), minVariance, maxVariance)
+	n.Item = clamp(n.Item*(1+step*(1-batchShare)), minVariance, maxVariance)
+}
+
+const (
+	// replicaPriorVariance is the uncertainty about a replica without observations.
+	replicaPriorVariance = 0.005
+	minReplicaGain       = 0.04
+	// replicaShrinkage pulls each replica toward its profile. Without it the
+	// profile's scale and the replicas' slowdowns could drift apart in opposite
+	// directions, since only their product is observed.
+	replicaShrinkage = 0.002
+	maxLogSlowdown   = 7
+)
+
+// Replica is the speed of one worker relative to its profile. The zero value
+// is a replica without observations.
+type Replica struct {
+	logSlowdown  float64
+	observations int
+	// lastOutlier is the previous residual if it was an outlier, otherwise 0.
+	lastOutlier float64
+}
+
+// Slowdown returns the replica's run time divided by the profile's.
+func (r *Replica) Slowdown() float64 { return exponential(r.logSlowdown) }
+
+func (r *Replica) variance() float64 { return replicaPriorVariance / float64(1+r.observations) }
+
+// observe treats one outlier as a stall, and two in a row on the same side as
+// a change of the replica's speed.
+func (r *Replica) observe(residual, limit float64) {
+	isOutlier := math.Abs(residual) > limit
+	if isOutlier && residual*r.lastOutlier > 0 {
+		r.logSlowdown += math.Copysign(min(math.Abs(residual), math.Abs(r.lastOutlier)), residual)
+		r.observations, isOutlier = 0, false
+	} else {
+		gain := max(minReplicaGain, 1/float64(r.observations+3))
+		r.logSlowdown += gain*clamp(residual, -limit, limit) - replicaShrinkage*r.logSlowdown
+		r.observations++
+	}
+	r.logSlowdown = clamp(r.logSlowdown, -maxLogSlowdown, maxLogSlowdown)
+	r.lastOutlier = 0
+	if isOutlier {
+		r.lastOutlier = residual
+	}
+}

@@ -1,0 +1,147 @@
+package predictor
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// warmObservations is the number of batches after which a profile is trusted.
+	warmObservations = 32
+	// outlierDeviations limits the influence of one batch, such as a stalled one.
+	outlierDeviations = 3
+	// shiftObservations consecutive outliers on one side mean that the costs
+	// changed, so the filter reopens the common scale.
+	shiftObservations = 6
+	// Every forgetInterval observations the covariance moves toward the prior
+	// by forgetShare.
+	forgetInterval = 64
+	forgetShare    = 2e-4
+	// annealObservations sets how fast the observation noise is believed. Early
+	// updates are linearized far from the truth and must not look precise.
+	annealObservations = 64
+	// restoredPriorShare is the uncertainty of a curve taken from a snapshot.
+	restoredPriorShare = 0.01
+	minRunTime         = time.Microsecond
+)
+
+// Profile is the learned cost of one version of one stage.
+type Profile struct {
+	version      string
+	curve        curve
+	covariance   covariance
+	noise        noise
+	observations uint64
+	// outlierRun counts consecutive outliers; it is negative for fast ones.
+	outlierRun int
+	scratch    evaluation
+}
+
+// Prediction is the distribution of one batch's run time.
+type Prediction struct {
+	Mean time.Duration
+	// Deviation is the standard deviation, without rare stalls.
+	Deviation time.Duration
+}
+
+func newProfile(start curve, observations uint64) *Profile {
+	profile := &Profile{curve: start, noise: newPriorNoise(), observations: observations}
+	if profile.IsWarm() {
+		profile.covariance.blendWithPrior(restoredPriorShare)
+	} else {
+		profile.covariance.blendWithPrior(1)
+		profile.covariance.addScaleVariance(scaleVariance)
+	}
+	return profile
+}
+
+func restoreProfile(stage stageSnapshot) *Profile {
+	profile := newProfile(stage.Curve, stage.Observations)
+	profile.noise = stage.Noise
+	return profile
+}
+
+// IsWarm reports whether the profile has enough observations to be trusted.
+func (p *Profile) IsWarm() bool { return p.observations >= warmObservations }
+
+// SetupCost returns the run time that a batch takes regardless of its items.
+func (p *Profile) SetupCost() time.Duration { return time.Duration(p.curve.Setup) }
+
+// ItemCost returns the run time that document adds to a batch, without padding.
+func (p *Profile) ItemCost(document Document) time.Duration {
+	return time.Duration(max(p.curve.itemCost(document), 1))
+}
+
+// SizeCost returns ItemCost without the factor of the document's type.
+func (p *Profile) SizeCost(document Document) time.Duration {
+	return time.Duration(p.curve.sizeCost(document))
+}
+
+// Padding returns the share, in [0, 1], of the difference to the SizeCost of
+// the batch's largest document that every other item also pays.
+func (p *Profile) Padding() float64 { return p.curve.Padding }
+
+// Variances returns the squared coefficients of variation of a whole batch's
+// run time and of one item's cost.
+func (p *Profile) Variances() (batch, item float64) { return p.noise.Batch, p.noise.Item }
+
+// PredictBatch returns the run time of documents on a replica.
+func (p *Profile) PredictBatch(documents []Document, replica *Replica) Prediction {
+	p.curve.evaluate(documents, &p.scratch)
+	mean := min(p.scratch.runTime*replica.Slowdown(), maxCost)
+	deviation := mean * math.Sqrt(p.noise.variance(p.scratch.concentration))
+	return Prediction{Mean: time.Duration(max(mean, 1)), Deviation: time.Duration(deviation)}
+}
+
+// Observe learns from the run time of documents on a replica.
+func (p *Profile) Observe(documents []Document, replica *Replica, runTime time.Duration) {
+	batch := &p.scratch
+	p.curve.evaluate(documents, batch)
+	noiseVariance := p.noise.variance(batch.concentration)
+	// Adding half the variance makes the curve estimate the mean, not the median.
+	residual := math.Log(float64(max(runTime, minRunTime))/(batch.runTime*replica.Slowdown())) + noiseVariance/2
+
+	p.covariance.addScaleVariance(scaleDrift)
+	cross, modelVariance := p.covariance.project(&batch.gradient)
+	annealing := float64(annealObservations) / float64(annealObservations+p.observations)
+	innovationVariance := modelVariance + noiseVariance + replica.variance() + 0.1*annealing*annealing
+	limit := outlierDeviations * math.Sqrt(innovationVariance)
+	clipped := clamp(residual, -limit, limit)
+
+	var step vector
+	gain := clipped / innovationVariance
+	for i, value := range cross {
+		step[i] = value * gain
+	}
+	p.curve.applyStep(&step)
+	p.covariance.condition(&cross, innovationVariance)
+	p.observations++
+	if p.IsWarm() {
+		p.noise.observe(clipped, batch.concentration, p.observations-warmObservations)
+		replica.observe(residual, limit)
+	}
+	p.detectShift(residual, limit)
+	if p.observations%forgetInterval == 0 {
+		p.covariance.blendWithPrior(forgetShare)
+	}
+}
+
+func (p *Profile) detectShift(residual, limit float64) {
+	switch {
+	case residual > limit:
+		p.outlierRun = max(p.outlierRun, 0) + 1
+	case residual < -limit:
+		p.outlierRun = min(p.outlierRun, 0) - 1
+	default:
+		p.outlierRun = 0
+	}
+	if p.outlierRun >= shiftObservations || p.outlierRun <= -shiftObservations {
+		p.outlierRun = 0
+		p.covariance.addScaleVariance(residual * residual)
+	}
+}
+
+func (p *Profile) resetType(slot uint8) {
+	p.curve.TypeFactor[slot] = p.curve.TypeFactor[0]
+	p.covariance.resetParameter(firstTypeIndex + int(slot))
+}

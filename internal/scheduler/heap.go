@@ -1,0 +1,73 @@
+package scheduler
+
+import "time"
+
+// heapEntry keeps the key beside the pointer, so that sifting does not load requests.
+type heapEntry struct {
+	key     time.Duration
+	request *Request
+}
+
+// requestHeap is a 4-ary min-heap. container/heap would allocate for each
+// entry and call through an interface for each comparison.
+type requestHeap []heapEntry
+
+const heapArity = 4
+
+func (h *requestHeap) push(key time.Duration, request *Request) {
+	*h = append(*h, heapEntry{})
+	entries := *h
+	index := len(entries) - 1
+	for index > 0 {
+		parent := (index - 1) / heapArity
+		if entries[parent].key <= key {
+			break
+		}
+		entries[index] = entries[parent]
+		index = parent
+	}
+	entries[index] = heapEntry{key, request}
+}
+
+// pop removes the entry with the smallest key, which is h[0].
+func (h *requestHeap) pop() heapEntry {
+	entries := *h
+	count := len(entries) - 1
+	top, moved := entries[0], entries[count]
+	entries[count] = heapEntry{}
+	*h = entries[:count]
+	if count == 0 {
+		return top
+	}
+	index := 0
+	for first := 1; first < count; first = index*heapArity + 1 {
+		least := first
+		for child := first + 1; child < min(first+heapArity, count); child++ {
+			if entries[child].key < entries[least].key {
+				least = child
+			}
+		}
+		if entries[least].key >= moved.key {
+			break
+		}
+		entries[index] = entries[least]
+		index = least
+	}
+	entries[index] = moved
+	return top
+}
+
+// sumCostBefore returns the cost of the requests whose key is below limit. It
+// visits only those requests and their children.
+func (h requestHeap) sumCostBefore(limit time.Duration) time.Duration { return h.sumSubtree(0, limit) }
+
+func (h requestHeap) sumSubtree(index int, limit time.Duration) time.Duration {
+	if index >= len(h) || h[index].key >= limit {
+		return 0
+	}
+	sum := h[index].request.cost
+	for child := 1; child <= heapArity; child++ {
+		sum += h.sumSubtree(index*heapArity+child, limit)
+	}
+	return sum
+}

@@ -1,0 +1,93 @@
+package scheduler
+
+import (
+	"time"
+
+	"example.com/vireo/internal/predictor"
+)
+
+// Request is allocated by the caller, usually inside its own struct.
+type Request struct {
+	Owner     any
+	Stream    int
+	SizeBytes int64
+	Type      string
+	// Deadline is the time by which Finish should be called.
+	Deadline time.Duration
+	// Bytes is the size of the payload and the current input. The caller sets
+	// it before each Enqueue.
+	Bytes int
+	// LostAttempts counts the attempts at the current stage that ended in a
+	// crash or a timeout, and FailedAttempts those that count against
+	// Stage.max_attempts. The caller sets both before each Enqueue.
+	LostAttempts, FailedAttempts int
+
+	// visit identifies the current stay at a stage, or is 0 between stages.
+	// Values never recur, so an item of an old batch cannot match.
+	visit    uint64
+	document predictor.Document
+	addedAt  time.Duration
+	// enqueuedAt is the start of the visit, and completedAt the end of the previous one.
+	enqueuedAt, completedAt time.Duration
+	// cost is the predicted run time that the request adds to a batch of its stage.
+	cost time.Duration
+	// stageDeadline is the end of the stage budget. The policy's queue sets it.
+	stageDeadline time.Duration
+	stage         int32
+	// attempts counts the dispatches of this visit; liveAttempts counts those
+	// that can still end it.
+	attempts, liveAttempts int32
+	hasCompletedStage      bool
+}
+
+// Add registers a new or recovered request.
+func (s *Scheduler) Add(now time.Duration, request *Request) {
+	request.document = s.model.DescribeDocument(request.SizeBytes, request.Type)
+	request.addedAt = now
+	request.hasCompletedStage = false
+}
+
+// Enqueue makes request ready for the stage with index stageIndex.
+func (s *Scheduler) Enqueue(now time.Duration, request *Request, stageIndex int) {
+	stage := s.stages[stageIndex]
+	if request.hasCompletedStage {
+		stage.entryDelay.add(now - request.completedAt)
+	}
+	request.stage = int32(stageIndex)
+	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
+	request.enqueuedAt = now
+	request.cost = stage.profile().ItemCost(request.document)
+	stage.meanItemCost.add(request.cost)
+	s.beginVisit(request)
+	s.pushRequest(now, request)
+}
+
+// Finish reports that the outcome of request has committed.
+func (s *Scheduler) Finish(now time.Duration, request *Request) {
+	if request.hasCompletedStage && request.visit == 0 {
+		s.outcomeDelay.add(now - request.completedAt)
+		s.policy.observeOutcome(now, request)
+	}
+	request.visit = 0
+}
+
+func (s *Scheduler) beginVisit(request *Request) {
+	s.lastVisit++
+	request.visit = s.lastVisit
+	request.liveAttempts = 0
+	request.hasCompletedStage = false
+}
+
+// pushRequest puts request in the queue that its attempt counts call for.
+func (s *Scheduler) pushRequest(now time.Duration, request *Request) {
+	stage := s.stages[request.stage]
+	pool := s.getPool(stage, s.policy.selectPool(request.Stream))
+	stage.queuedCount++
+	stage.queuedWork += request.cost
+	if request.LostAttempts > 0 {
+		pool.suspects.push(request)
+	} else {
+		pool.queue.push(now, request)
+	}
+	pool.requestDispatch()
+}

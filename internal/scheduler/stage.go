@@ -1,0 +1,87 @@
+package scheduler
+
+import (
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/predictor"
+)
+
+// Defaults for stage limits that the chain leaves at 0.
+const (
+	defaultMaxAttempts  = 3
+	defaultBatchTimeout = 30 * time.Second
+)
+
+// stage is the state of one stage that all policies share.
+type stage struct {
+	index       int
+	name        string
+	effect      pb.EffectMode
+	maxBatch    int
+	maxAttempts int
+	timeout     time.Duration
+	model       *predictor.Model
+	pools       []*pool
+
+	// queuedCount and queuedWork cover every request that waits for a batch.
+	queuedCount  int
+	queuedWork   time.Duration
+	runningCount int
+
+	meanItemCost movingAverage
+	// entryDelay is the time from the previous stage's result to Enqueue.
+	entryDelay movingAverage
+	// dispatchLatency is the time that a batch and its result spend in transit.
+	dispatchLatency movingAverage
+	counters        stageCounters
+}
+
+func newStage(index int, config *pb.Stage, model *predictor.Model) *stage {
+	created := &stage{index: index, name: config.GetName(), effect: config.GetEffect(), model: model}
+	created.configure(config)
+	return created
+}
+
+func (s *stage) configure(config *pb.Stage) {
+	s.maxBatch = max(int(config.GetMaxBatch()), 1)
+	s.maxAttempts, s.timeout = defaultMaxAttempts, defaultBatchTimeout
+	if attempts := config.GetMaxAttempts(); attempts > 0 {
+		s.maxAttempts = int(attempts)
+	}
+	if timeout := config.GetTimeoutUs(); timeout > 0 {
+		s.timeout = time.Duration(timeout) * time.Microsecond
+	}
+}
+
+// profile returns the learned cost of the stage.
+func (s *stage) profile() *predictor.Profile { return s.model.Primary(s.index) }
+
+func (s *stage) isAtMostOnce() bool { return s.effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE }
+
+// pool is a set of interchangeable workers of one stage, with their queue.
+// Only the baselines that split the fleet have several pools per stage.
+type pool struct {
+	stage    *stage
+	index    int
+	queue    queue
+	suspects suspectQueue
+	workers  []*Worker
+	// idle workers have no batch. Each prefetchable worker has one that is about to end.
+	idle, prefetchable workerSet
+	// wakeAt is the earliest time at which dispatchPool can have an effect.
+	wakeAt time.Duration
+}
+
+// getPool returns the pool of stage with the given index, creating it if needed.
+func (s *Scheduler) getPool(stage *stage, index int) *pool {
+	for len(stage.pools) <= index {
+		created := &pool{stage: stage, index: len(stage.pools), wakeAt: Never}
+		created.queue = s.policy.newQueue(created)
+		stage.pools = append(stage.pools, created)
+	}
+	return stage.pools[index]
+}
+
+// requestDispatch makes the next Schedule examine the pool.
+func (p *pool) requestDispatch() { p.wakeAt = -Never }
