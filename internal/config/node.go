@@ -20,13 +20,13 @@ const (
 
 // Member is one log node of a cell.
 type Member struct {
-	Name    string `json:"name"`
-	Address string `json:"address"`
+	Name    string `json:"name" yaml:"name,required"`
+	Address string `json:"address" yaml:"address,required"`
 }
 
 // Cell is one Raft group.
 type Cell struct {
-	Members []Member `json:"members"`
+	Members []Member `json:"members" yaml:"members,required"`
 }
 
 // ListAddresses returns the address of each member.

@@ -1,0 +1,152 @@
+package config
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+const (
+	maxNameBytes = 128
+	maxBatchSize = 1 << 16
+	// maxDeadline keeps a stage budget inside StageTiming's uint32 microseconds.
+	maxDeadline  = time.Hour
+	maxTimeout   = 24 * time.Hour
+	maxRetention = 10 * 365 * 24 * time.Hour
+
+	// AllStreams in a token's stream list matches every stream.
+	AllStreams = "*"
+)
+
+// fieldError is a validation error at a path such as "streams[2].deadline",
+// which Parse maps to a line.
+type fieldError struct {
+	path, cause string
+}
+
+func (err *fieldError) Error() string { return err.path + ": " + err.cause }
+
+// validator keeps the first failed check, so that rules read as a list.
+type validator struct {
+	err error
+}
+
+func (v *validator) require(condition bool, path, format string, arguments ...any) {
+	if !condition && v.err == nil {
+		v.err = &fieldError{path, fmt.Sprintf(format, arguments...)}
+	}
+}
+
+func (v *validator) requireName(path, name string, seen map[string]bool) {
+	v.require(name != "", path, "is required")
+	v.require(len(name) <= maxNameBytes, path, "has %d bytes, limit is %d", len(name), maxNameBytes)
+	v.require(utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl), path, "%q is not printable UTF-8", name)
+	v.require(name == strings.TrimSpace(name), path, "%q begins or ends with white space", name)
+	v.require(name != AllStreams && name != "." && name != "..", path, "%q is reserved", name)
+	v.require(!seen[name], path, "%q is used twice", name)
+	seen[name] = true
+}
+
+func (v *validator) requireDuration(path string, microseconds int64, limit time.Duration) {
+	v.require(microseconds > 0 && microseconds <= limit.Microseconds(), path,
+		"is %v, expected more than 0 and at most %v", toDuration(microseconds), limit)
+}
+
+func (v *validator) requireRate(path string, rate float64) {
+	v.require(rate >= 0 && !math.IsInf(rate, 0), path, "is %v, expected a finite number of requests per second, 0 or more", rate)
+}
+
+func toDuration(microseconds int64) time.Duration {
+	return time.Duration(microseconds) * time.Microsecond
+}
+
+// ValidateChain checks a chain by itself. The scheduler checks its policy.
+func ValidateChain(chain *pb.Chain) error {
+	var v validator
+	stageCount := len(chain.GetStages())
+	v.require(stageCount >= 1 && stageCount <= pb.MaxStageCount, "stages", "has %d entries, expected 1 to %d", stageCount, pb.MaxStageCount)
+	stageNames, streamNames, tokenNames := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for index, stage := range chain.GetStages() {
+		v.validateStage(fmt.Sprintf("stages[%d]", index), stage, stageNames)
+	}
+	v.require(len(chain.GetStreams()) > 0, "streams", "needs at least one entry")
+	for index, stream := range chain.GetStreams() {
+		v.validateStream(fmt.Sprintf("streams[%d]", index), stream, streamNames)
+	}
+	for index, token := range chain.GetTokens() {
+		path := fmt.Sprintf("tokens[%d]", index)
+		v.requireName(path+".name", token.GetName(), tokenNames)
+		v.require(len(token.GetSha256()) == sha256.Size, path+".sha256", "has %d bytes, expected %d", len(token.GetSha256()), sha256.Size)
+		for _, name := range token.GetStreams() {
+			v.require(name == AllStreams || streamNames[name], path+".streams", "stream %q does not exist", name)
+		}
+	}
+	return v.err
+}
+
+func (v *validator) validateStage(path string, stage *pb.Stage, names map[string]bool) {
+	v.requireName(path+".name", stage.GetName(), names)
+	_, isKnown := pb.EffectMode_name[int32(stage.GetEffect())]
+	v.require(isKnown && stage.GetEffect() != pb.EffectMode_EFFECT_MODE_UNSPECIFIED, path+".effect",
+		"must be none, transactional, idempotent or at_most_once")
+	v.require(stage.GetMaxBatch() >= 1 && stage.GetMaxBatch() <= maxBatchSize, path+".max_batch", "is %d, expected 1 to %d", stage.GetMaxBatch(), maxBatchSize)
+	v.requireDuration(path+".timeout", stage.GetTimeoutUs(), maxTimeout)
+	v.require(stage.GetMaxAttempts() >= 1, path+".max_attempts", "is 0, expected 1 or more")
+}
+
+func (v *validator) validateStream(path string, stream *pb.Stream, names map[string]bool) {
+	v.requireName(path+".name", stream.GetName(), names)
+	v.requireDuration(path+".deadline", stream.GetDeadlineUs(), maxDeadline)
+	v.requireDuration(path+".min_deadline", stream.GetMinDeadlineUs(), toDuration(stream.GetDeadlineUs()))
+	v.requireDuration(path+".retention", stream.GetRetentionUs(), maxRetention)
+	v.requireRate(path+".reserved_rate", stream.GetReservedRate())
+	v.requireRate(path+".max_rate", stream.GetMaxRate())
+	v.require(stream.GetMaxRate() == 0 || stream.GetMaxRate() >= stream.GetReservedRate(), path+".max_rate",
+		"%v is below reserved_rate %v", stream.GetMaxRate(), stream.GetReservedRate())
+}
+
+// ValidateChainChange checks that next is valid and may replace current.
+// Logged requests refer to stages and streams by index, and were accepted under
+// their stages' effect modes, so none of those may change.
+func ValidateChainChange(current, next *pb.Chain) error {
+	v := validator{err: ValidateChain(next)}
+	v.require(len(next.GetStages()) == len(current.GetStages()), "stages",
+		"has %d entries but the cluster has %d; stages are fixed when a cluster is created", len(next.GetStages()), len(current.GetStages()))
+	v.require(len(next.GetStreams()) >= len(current.GetStreams()), "streams", "cannot be removed; pause the stream instead")
+	if v.err != nil {
+		return v.err
+	}
+	for index, stage := range current.GetStages() {
+		nextStage := next.GetStages()[index]
+		v.require(nextStage.GetName() == stage.GetName() && nextStage.GetEffect() == stage.GetEffect(), fmt.Sprintf("stages[%d]", index),
+			"is %q (%s) but the cluster has %q (%s); stage names and effects are fixed when a cluster is created",
+			nextStage.GetName(), FormatEffect(nextStage.GetEffect()), stage.GetName(), FormatEffect(stage.GetEffect()))
+	}
+	for index, stream := range current.GetStreams() {
+		nextName := next.GetStreams()[index].GetName()
+		v.require(nextName == stream.GetName(), fmt.Sprintf("streams[%d].name", index),
+			"is %q but the cluster has %q; streams can only be appended", nextName, stream.GetName())
+	}
+	v.require(slices.ContainsFunc(next.GetTokens(), (*pb.Token).GetAdmin) || !slices.ContainsFunc(current.GetTokens(), (*pb.Token).GetAdmin),
+		"tokens", "the last admin token cannot be revoked; create another first")
+	return v.err
+}
+
+const effectPrefix = "EFFECT_MODE_"
+
+// FormatEffect returns mode as the cluster file spells it.
+func FormatEffect(mode pb.EffectMode) string {
+	return strings.ToLower(strings.TrimPrefix(mode.String(), effectPrefix))
+}
+
+// ParseEffect returns EFFECT_MODE_UNSPECIFIED for an unknown name.
+func ParseEffect(name string) pb.EffectMode {
+	return pb.EffectMode(pb.EffectMode_value[effectPrefix+strings.ToUpper(name)])
+}

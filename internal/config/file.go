@@ -1,0 +1,201 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// Defaults for keys that a cluster file omits.
+const (
+	DefaultMaxBatch    = 64
+	DefaultTimeout     = 30 * time.Second
+	DefaultMaxAttempts = 3
+	DefaultRetention   = 24 * time.Hour
+	defaultReplicas    = 1
+)
+
+// File is a cluster file. docs/configuration.md describes each key.
+type File struct {
+	Policy   string   `yaml:"policy"`
+	Stages   []Stage  `yaml:"stages"`
+	Streams  []Stream `yaml:"streams"`
+	Cells    []Cell   `yaml:"cells"`
+	Gateways Gateways `yaml:"gateways"`
+
+	// Directory holds the file; stage commands run in it.
+	Directory string `yaml:"-"`
+}
+
+// Stage is one step of the chain.
+type Stage struct {
+	Name        string        `yaml:"name,required"`
+	Effect      string        `yaml:"effect,required"`
+	MaxBatch    uint32        `yaml:"max_batch,positive"`
+	Timeout     time.Duration `yaml:"timeout,positive"`
+	MaxAttempts uint32        `yaml:"max_attempts,positive"`
+
+	// The remaining keys tell `vireo up` how to run the stage.
+	Replicas    int      `yaml:"replicas,positive"`
+	HandlerURL  string   `yaml:"handler_url"`
+	Concurrency int      `yaml:"concurrency,positive"`
+	Command     []string `yaml:"command"`
+}
+
+// Stream is one team's traffic class.
+type Stream struct {
+	Name         string        `yaml:"name,required"`
+	Deadline     time.Duration `yaml:"deadline,required"`
+	MinDeadline  time.Duration `yaml:"min_deadline,positive"`
+	ReservedRate float64       `yaml:"reserved_rate"`
+	MaxRate      float64       `yaml:"max_rate,positive"`
+	Retention    time.Duration `yaml:"retention,positive"`
+	Paused       bool          `yaml:"paused"`
+}
+
+// Gateways describes how clients reach the cluster.
+type Gateways struct {
+	// Hosts are the DNS names and IP addresses in the gateways' certificate.
+	Hosts []string `yaml:"hosts"`
+}
+
+// Load reads and validates the cluster file at path.
+func Load(path string) (*File, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := Parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	file.Directory, err = filepath.Abs(filepath.Dir(path))
+	return file, err
+}
+
+// Parse validates the content of a cluster file and fills in its defaults.
+func Parse(content []byte) (*File, error) {
+	file := new(File)
+	lines, err := decodeStrict(content, file)
+	if err == nil {
+		file.fillDefaults()
+		err = file.validate()
+	}
+	if invalid, isField := errors.AsType[*fieldError](err); isField {
+		return nil, fmt.Errorf("line %d: %w", lines.findLine(invalid.path), err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// fillDefaults may treat zero as absent: an explicit zero was refused.
+func (file *File) fillDefaults() {
+	for index := range file.Stages {
+		stage := &file.Stages[index]
+		stage.MaxBatch = cmp.Or(stage.MaxBatch, DefaultMaxBatch)
+		stage.Timeout = cmp.Or(stage.Timeout, DefaultTimeout)
+		stage.MaxAttempts = cmp.Or(stage.MaxAttempts, DefaultMaxAttempts)
+		stage.Replicas = cmp.Or(stage.Replicas, defaultReplicas)
+	}
+	for index := range file.Streams {
+		stream := &file.Streams[index]
+		stream.MinDeadline = cmp.Or(stream.MinDeadline, stream.Deadline)
+		stream.Retention = cmp.Or(stream.Retention, DefaultRetention)
+	}
+}
+
+// Chain returns the replicated part of the file, without version or tokens.
+func (file *File) Chain() *pb.Chain {
+	chain := &pb.Chain{Policy: file.Policy}
+	for _, stage := range file.Stages {
+		chain.Stages = append(chain.Stages, &pb.Stage{
+			Name:        stage.Name,
+			Effect:      ParseEffect(stage.Effect),
+			MaxBatch:    stage.MaxBatch,
+			TimeoutUs:   stage.Timeout.Microseconds(),
+			MaxAttempts: stage.MaxAttempts,
+		})
+	}
+	for _, stream := range file.Streams {
+		chain.Streams = append(chain.Streams, &pb.Stream{
+			Name:          stream.Name,
+			DeadlineUs:    stream.Deadline.Microseconds(),
+			MinDeadlineUs: stream.MinDeadline.Microseconds(),
+			ReservedRate:  stream.ReservedRate,
+			MaxRate:       stream.MaxRate,
+			RetentionUs:   stream.Retention.Microseconds(),
+			Paused:        stream.Paused,
+		})
+	}
+	return chain
+}
+
+func (file *File) validate() error {
+	v := validator{err: ValidateChain(file.Chain())}
+	for index, stage := range file.Stages {
+		v.validateHandler(fmt.Sprintf("stages[%d]", index), stage)
+	}
+	v.validateCells(file.Cells)
+	for index, host := range file.Gateways.Hosts {
+		v.require(net.ParseIP(host) != nil || hostPattern.MatchString(host), fmt.Sprintf("gateways.hosts[%d]", index),
+			"%q is not a DNS name or an IP address", host)
+	}
+	return v.err
+}
+
+func (v *validator) validateHandler(path string, stage Stage) {
+	if stage.HandlerURL == "" {
+		v.require(stage.Concurrency == 0, path+".concurrency", "applies only to a stage with a handler_url")
+		return
+	}
+	expanded := ExpandPort(stage.HandlerURL, 1)
+	parsed, err := url.Parse(expanded)
+	v.require(err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != "", path+".handler_url",
+		"%q is not an http or https URL", stage.HandlerURL)
+	hasPortVariable := expanded != stage.HandlerURL
+	v.require(!hasPortVariable || len(stage.Command) > 0, path+".handler_url", "uses $PORT, which needs a command")
+	v.require(hasPortVariable || len(stage.Command) == 0 || stage.Replicas == 1, path+".handler_url",
+		"must use $PORT, because each of the %d replicas runs its own copy of command", stage.Replicas)
+}
+
+// ExpandPort replaces $PORT and ${PORT} in a stage's handler_url or command.
+func ExpandPort(text string, port int) string {
+	return portPattern.ReplaceAllLiteralString(text, strconv.Itoa(port))
+}
+
+var (
+	portPattern = regexp.MustCompile(`\$PORT\b|\$\{PORT\}`)
+	hostPattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
+	// A member's name is also the name of its data directory.
+	memberNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+)
+
+func (v *validator) validateCells(cells []Cell) {
+	names, addresses := map[string]bool{}, map[string]bool{}
+	for cellIndex, cell := range cells {
+		path := fmt.Sprintf("cells[%d].members", cellIndex)
+		v.require(len(cell.Members) == 3 || len(cell.Members) == 5, path, "has %d entries, expected 3 or 5", len(cell.Members))
+		for index, member := range cell.Members {
+			path := fmt.Sprintf("%s[%d]", path, index)
+			v.requireName(path+".name", member.Name, names)
+			v.require(memberNamePattern.MatchString(member.Name), path+".name", "%q may hold only letters, digits, '.', '_' and '-'", member.Name)
+			host, port, _ := net.SplitHostPort(member.Address)
+			number, err := strconv.ParseUint(port, 10, 16)
+			v.require(host != "" && err == nil && number != 0, path+".address", "%q is not HOST:PORT", member.Address)
+			v.require(!addresses[strings.ToLower(member.Address)], path+".address", "%q is used twice", member.Address)
+			addresses[strings.ToLower(member.Address)] = true
+		}
+	}
+}
