@@ -142,7 +142,10 @@ type Header struct {
 	Streams      []string         `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty"`
 	PayloadBytes uint32           `protobuf:"varint,6,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	// The workload as JSON, with the seed and the durations that were used.
-	Workload      []byte `protobuf:"bytes,7,opt,name=workload,proto3" json:"workload,omitempty"`
+	Workload []byte `protobuf:"bytes,7,opt,name=workload,proto3" json:"workload,omitempty"`
+	// The stages drew poison documents with the load generator's seed, so
+	// Submission.poison_stage is exact.
+	PoisonKnown   bool `protobuf:"varint,8,opt,name=poison_known,json=poisonKnown,proto3" json:"poison_known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +227,13 @@ func (x *Header) GetWorkload() []byte {
 		return x.Workload
 	}
 	return nil
+}
+
+func (x *Header) GetPoisonKnown() bool {
+	if x != nil {
+		return x.PoisonKnown
+	}
+	return false
 }
 
 // Trailer ends a file, so that a truncated file is never taken for a short run.
@@ -345,12 +355,14 @@ func (x *Block) GetEffects() []*Effect {
 
 // Submission is the first attempt to submit a document.
 type Submission struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DocumentId    uint64                 `protobuf:"fixed64,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
-	Stream        uint32                 `protobuf:"varint,2,opt,name=stream,proto3" json:"stream,omitempty"`
-	ScheduledUs   int64                  `protobuf:"varint,3,opt,name=scheduled_us,json=scheduledUs,proto3" json:"scheduled_us,omitempty"`
-	DeadlineUs    int64                  `protobuf:"varint,4,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
-	SizeBytes     int64                  `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DocumentId  uint64                 `protobuf:"fixed64,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
+	Stream      uint32                 `protobuf:"varint,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	ScheduledUs int64                  `protobuf:"varint,3,opt,name=scheduled_us,json=scheduledUs,proto3" json:"scheduled_us,omitempty"`
+	DeadlineUs  int64                  `protobuf:"varint,4,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	SizeBytes   int64                  `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The stage that fails this document on every attempt.
+	PoisonStage   *uint32 `protobuf:"varint,6,opt,name=poison_stage,json=poisonStage,proto3,oneof" json:"poison_stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +432,13 @@ func (x *Submission) GetSizeBytes() int64 {
 	return 0
 }
 
+func (x *Submission) GetPoisonStage() uint32 {
+	if x != nil && x.PoisonStage != nil {
+		return *x.PoisonStage
+	}
+	return 0
+}
+
 // Reply is an answer as the SDK handed it to its caller.
 type Reply struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -431,10 +450,17 @@ type Reply struct {
 	Status     vireov1.Status     `protobuf:"varint,5,opt,name=status,proto3,enum=vireo.v1.Status" json:"status,omitempty"`
 	RequestId  *vireov1.RequestID `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The cause of a refusal, an error or a failed outcome.
-	Code          string `protobuf:"bytes,7,opt,name=code,proto3" json:"code,omitempty"`
-	Result        []byte `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
-	CompletedLate bool   `protobuf:"varint,9,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
-	Late          bool   `protobuf:"varint,10,opt,name=late,proto3" json:"late,omitempty"`
+	Code string `protobuf:"bytes,7,opt,name=code,proto3" json:"code,omitempty"`
+	// The result's first 8 * (1 + stage count) bytes, and the XXH64 of all of it.
+	// They are enough to verify a result of any size.
+	ResultHeader []byte `protobuf:"bytes,8,opt,name=result_header,json=resultHeader,proto3" json:"result_header,omitempty"`
+	ResultDigest uint64 `protobuf:"fixed64,9,opt,name=result_digest,json=resultDigest,proto3" json:"result_digest,omitempty"`
+	// The length of Outcome.stages.
+	StagesReached uint32 `protobuf:"varint,10,opt,name=stages_reached,json=stagesReached,proto3" json:"stages_reached,omitempty"`
+	CompletedLate bool   `protobuf:"varint,11,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
+	Late          bool   `protobuf:"varint,12,opt,name=late,proto3" json:"late,omitempty"`
+	// How long before received_us the SDK read its clock to decide late.
+	HandoverUs    int64 `protobuf:"varint,13,opt,name=handover_us,json=handoverUs,proto3" json:"handover_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,11 +544,25 @@ func (x *Reply) GetCode() string {
 	return ""
 }
 
-func (x *Reply) GetResult() []byte {
+func (x *Reply) GetResultHeader() []byte {
 	if x != nil {
-		return x.Result
+		return x.ResultHeader
 	}
 	return nil
+}
+
+func (x *Reply) GetResultDigest() uint64 {
+	if x != nil {
+		return x.ResultDigest
+	}
+	return 0
+}
+
+func (x *Reply) GetStagesReached() uint32 {
+	if x != nil {
+		return x.StagesReached
+	}
+	return 0
 }
 
 func (x *Reply) GetCompletedLate() bool {
@@ -539,6 +579,13 @@ func (x *Reply) GetLate() bool {
 	return false
 }
 
+func (x *Reply) GetHandoverUs() int64 {
+	if x != nil {
+		return x.HandoverUs
+	}
+	return 0
+}
+
 // Effect is a side effect as the system outside the cluster saw it.
 type Effect struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -546,8 +593,8 @@ type Effect struct {
 	Source     Source                 `protobuf:"varint,2,opt,name=source,proto3,enum=vireo.history.Source" json:"source,omitempty"`
 	Stage      uint32                 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	RequestId  *vireov1.RequestID     `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The stage's output in the execution that produced the effect.
-	Output []byte `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
+	// The digest and nonces of the execution that produced the effect.
+	Header []byte `protobuf:"bytes,5,opt,name=header,proto3" json:"header,omitempty"`
 	// The index service saw this attempt and kept an earlier write instead.
 	Discarded     bool `protobuf:"varint,6,opt,name=discarded,proto3" json:"discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -612,9 +659,9 @@ func (x *Effect) GetRequestId() *vireov1.RequestID {
 	return nil
 }
 
-func (x *Effect) GetOutput() []byte {
+func (x *Effect) GetHeader() []byte {
 	if x != nil {
-		return x.Output
+		return x.Header
 	}
 	return nil
 }
@@ -630,7 +677,7 @@ var File_internal_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_history_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/history/history.proto\x12\rvireo.history\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xda\x01\n" +
+	"\x1einternal/history/history.proto\x12\rvireo.history\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xfd\x01\n" +
 	"\x06Header\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
@@ -639,14 +686,15 @@ const file_internal_history_history_proto_rawDesc = "" +
 	"\x06stages\x18\x04 \x03(\v2\x0f.vireo.v1.StageR\x06stages\x12\x18\n" +
 	"\astreams\x18\x05 \x03(\tR\astreams\x12#\n" +
 	"\rpayload_bytes\x18\x06 \x01(\rR\fpayloadBytes\x12\x1a\n" +
-	"\bworkload\x18\a \x01(\fR\bworkload\"o\n" +
+	"\bworkload\x18\a \x01(\fR\bworkload\x12!\n" +
+	"\fpoison_known\x18\b \x01(\bR\vpoisonKnown\"o\n" +
 	"\aTrailer\x12@\n" +
 	"\x10complete_sources\x18\x01 \x03(\x0e2\x15.vireo.history.SourceR\x0fcompleteSources\x12\"\n" +
 	"\fmeasurements\x18\x02 \x01(\fR\fmeasurements\"\xa5\x01\n" +
 	"\x05Block\x12;\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x19.vireo.history.SubmissionR\vsubmissions\x12.\n" +
 	"\areplies\x18\x02 \x03(\v2\x14.vireo.history.ReplyR\areplies\x12/\n" +
-	"\aeffects\x18\x03 \x03(\v2\x15.vireo.history.EffectR\aeffects\"\xa8\x01\n" +
+	"\aeffects\x18\x03 \x03(\v2\x15.vireo.history.EffectR\aeffects\"\xe1\x01\n" +
 	"\n" +
 	"Submission\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
@@ -656,7 +704,9 @@ const file_internal_history_history_proto_rawDesc = "" +
 	"\vdeadline_us\x18\x04 \x01(\x03R\n" +
 	"deadlineUs\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\"\xda\x02\n" +
+	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x12&\n" +
+	"\fpoison_stage\x18\x06 \x01(\rH\x00R\vpoisonStage\x88\x01\x01B\x0f\n" +
+	"\r_poison_stage\"\xd4\x03\n" +
 	"\x05Reply\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
 	"documentId\x12+\n" +
@@ -668,11 +718,15 @@ const file_internal_history_history_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x122\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\v2\x13.vireo.v1.RequestIDR\trequestId\x12\x12\n" +
-	"\x04code\x18\a \x01(\tR\x04code\x12\x16\n" +
-	"\x06result\x18\b \x01(\fR\x06result\x12%\n" +
-	"\x0ecompleted_late\x18\t \x01(\bR\rcompletedLate\x12\x12\n" +
-	"\x04late\x18\n" +
-	" \x01(\bR\x04late\"\xd8\x01\n" +
+	"\x04code\x18\a \x01(\tR\x04code\x12#\n" +
+	"\rresult_header\x18\b \x01(\fR\fresultHeader\x12#\n" +
+	"\rresult_digest\x18\t \x01(\x06R\fresultDigest\x12%\n" +
+	"\x0estages_reached\x18\n" +
+	" \x01(\rR\rstagesReached\x12%\n" +
+	"\x0ecompleted_late\x18\v \x01(\bR\rcompletedLate\x12\x12\n" +
+	"\x04late\x18\f \x01(\bR\x04late\x12\x1f\n" +
+	"\vhandover_us\x18\r \x01(\x03R\n" +
+	"handoverUs\"\xd8\x01\n" +
 	"\x06Effect\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
 	"documentId\x12-\n" +
@@ -680,7 +734,7 @@ const file_internal_history_history_proto_rawDesc = "" +
 	"\x05stage\x18\x03 \x01(\rR\x05stage\x122\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\v2\x13.vireo.v1.RequestIDR\trequestId\x12\x16\n" +
-	"\x06output\x18\x05 \x01(\fR\x06output\x12\x1c\n" +
+	"\x06header\x18\x05 \x01(\fR\x06header\x12\x1c\n" +
 	"\tdiscarded\x18\x06 \x01(\bR\tdiscarded*L\n" +
 	"\bCallKind\x12\x14\n" +
 	"\x10CALL_KIND_SUBMIT\x10\x00\x12\x17\n" +
@@ -742,6 +796,7 @@ func file_internal_history_history_proto_init() {
 	if File_internal_history_history_proto != nil {
 		return
 	}
+	file_internal_history_history_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -19,7 +19,7 @@ func writeHistory(t testing.TB, documentCount int) []byte {
 			for id := uint64(sender); id < uint64(documentCount); id += senderCount {
 				writer.RecordSubmission(&Submission{DocumentId: id, ScheduledUs: int64(id)})
 				writer.RecordReply(&Reply{DocumentId: id, ReceivedUs: 1})
-				writer.RecordReply(&Reply{DocumentId: id, ReceivedUs: 2, Result: make([]byte, 256)})
+				writer.RecordReply(&Reply{DocumentId: id, ReceivedUs: 2, ResultHeader: make([]byte, 256)})
 				writer.RecordEffect(&Effect{DocumentId: id, Source: Source_SOURCE_FEED})
 			}
 		})
@@ -110,7 +110,7 @@ func (w failingWriter) Write([]byte) (int, error) { return 0, w.err }
 func TestWriteErrorIsReportedAndDoesNotBlockRecording(t *testing.T) {
 	expected := errors.New("disk full")
 	writer := NewWriter(failingWriter{expected}, &Header{})
-	reply := &Reply{Result: make([]byte, blockBytes)}
+	reply := &Reply{ResultHeader: make([]byte, blockBytes)}
 	for range 2 * queuedBlockLimit {
 		writer.RecordReply(reply)
 	}

@@ -1,0 +1,74 @@
+package checker
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const wordBytes = 8
+
+// hashChain rebuilds the outputs of the simulated stages from a document ID and
+// one nonce per stage. It deliberately repeats the format that package simstage
+// documents, so that a fault in that package cannot hide itself.
+//
+// It keeps the last execution that it built, because a request's effects are
+// normally prefixes of its result.
+type hashChain struct {
+	stageCount, payloadBytes int
+
+	documentID uint64
+	nonces     []byte
+	digests    []uint64 // one for each nonce
+	input      []byte   // the payload, followed by the last stage's output
+	output     []byte   // the suffix of input
+}
+
+func newHashChain(stageCount, payloadBytes int) *hashChain {
+	return &hashChain{stageCount: stageCount, payloadBytes: payloadBytes}
+}
+
+// isRightResult reports whether the result with this header and XXH64 digest is
+// the output of some execution of the whole chain on the document.
+func (h *hashChain) isRightResult(documentID uint64, header []byte, digest uint64) bool {
+	return h.isRightHeader(documentID, h.stageCount-1, header) && xxhash.Sum64(h.output) == digest
+}
+
+// isRightHeader reports whether header starts the stage's output in some execution.
+func (h *hashChain) isRightHeader(documentID uint64, stage int, header []byte) bool {
+	if len(header) != wordBytes*(stage+2) {
+		return false
+	}
+	if nonces := header[wordBytes:]; documentID != h.documentID || !bytes.HasPrefix(h.nonces, nonces) {
+		h.execute(documentID, nonces)
+	}
+	return h.digests[stage] == binary.LittleEndian.Uint64(header)
+}
+
+func (h *hashChain) execute(documentID uint64, nonces []byte) {
+	h.documentID, h.nonces, h.digests = documentID, nonces, h.digests[:0]
+	h.input = binary.LittleEndian.AppendUint64(h.input[:0], documentID)
+	h.input = appendPadding(h.input, h.payloadBytes, documentID)
+	payloadEnd := len(h.input)
+	for end := wordBytes; end <= len(nonces); end += wordBytes {
+		digest := xxhash.Sum64(h.input)
+		h.digests = append(h.digests, digest)
+		h.input = binary.LittleEndian.AppendUint64(h.input[:payloadEnd], digest)
+		h.input = append(h.input, nonces[:end]...)
+		h.input = appendPadding(h.input, payloadEnd+h.payloadBytes, digest^binary.LittleEndian.Uint64(nonces[end-wordBytes:]))
+	}
+	h.output = h.input[payloadEnd:]
+}
+
+// appendPadding extends prefix to length with the SplitMix64 words of state.
+func appendPadding(prefix []byte, length int, state uint64) []byte {
+	length = max(length, len(prefix))
+	for len(prefix) < length {
+		state += 0x9e3779b97f4a7c15
+		word := (state ^ state>>30) * 0xbf58476d1ce4e5b9
+		word = (word ^ word>>27) * 0x94d049bb133111eb
+		prefix = binary.LittleEndian.AppendUint64(prefix, word^word>>31)
+	}
+	return prefix[:length]
+}
