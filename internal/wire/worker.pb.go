@@ -32,7 +32,8 @@ type FromWorker struct {
 	// once per link and term; the leader dispatches nothing before it.
 	ReadyTerm uint64       `protobuf:"varint,2,opt,name=ready_term,json=readyTerm,proto3" json:"ready_term,omitempty"`
 	Result    *BatchResult `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	// The ID of a batch that was revoked before it started and will never run.
+	// The ID of a batch that never started and will never run: it was revoked, or
+	// the worker returns it because its handler is unavailable.
 	RevokedBatch uint64 `protobuf:"varint,4,opt,name=revoked_batch,json=revokedBatch,proto3" json:"revoked_batch,omitempty"`
 	// The worker asks for no more batches and waits for ToWorker.drained.
 	Drain         bool `protobuf:"varint,5,opt,name=drain,proto3" json:"drain,omitempty"`
@@ -505,9 +506,12 @@ type ItemResult struct {
 	// The effect of a transactional stage; empty means none.
 	Effect []byte `protobuf:"bytes,2,opt,name=effect,proto3" json:"effect,omitempty"`
 	// The output is the request's result; later stages are skipped.
-	Final         bool           `protobuf:"varint,3,opt,name=final,proto3" json:"final,omitempty"`
-	Error         *vireov1.Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	Retryable     bool           `protobuf:"varint,5,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Final     bool           `protobuf:"varint,3,opt,name=final,proto3" json:"final,omitempty"`
+	Error     *vireov1.Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Retryable bool           `protobuf:"varint,5,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	// The handler panicked or its service did not answer, so the attempt counts as
+	// lost and may have had its effect. Error is set and retryable is not.
+	InDoubt       bool `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +581,13 @@ func (x *ItemResult) GetRetryable() bool {
 	return false
 }
 
+func (x *ItemResult) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
 var File_internal_wire_worker_proto protoreflect.FileDescriptor
 
 const file_internal_wire_worker_proto_rawDesc = "" +
@@ -623,14 +634,15 @@ const file_internal_wire_worker_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06run_us\x18\x03 \x01(\x03R\x05runUs\x12\x17\n" +
 	"\await_us\x18\x04 \x01(\x03R\x06waitUs\x12,\n" +
-	"\x05items\x18\x05 \x03(\v2\x16.vireo.wire.ItemResultR\x05items\"\x97\x01\n" +
+	"\x05items\x18\x05 \x03(\v2\x16.vireo.wire.ItemResultR\x05items\"\xb2\x01\n" +
 	"\n" +
 	"ItemResult\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\fR\x06effect\x12\x14\n" +
 	"\x05final\x18\x03 \x01(\bR\x05final\x12%\n" +
 	"\x05error\x18\x04 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12\x1c\n" +
-	"\tretryable\x18\x05 \x01(\bR\tretryableB!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
+	"\tretryable\x18\x05 \x01(\bR\tretryable\x12\x19\n" +
+	"\bin_doubt\x18\x06 \x01(\bR\ainDoubtB!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_worker_proto_rawDescOnce sync.Once
