@@ -1,0 +1,110 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// maxListedStreams bounds the streams that the text report lists, worst first.
+const maxListedStreams = 6
+
+// WriteText writes the report for a terminal.
+func (r *Report) WriteText(output io.Writer) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "Workload %s, seed %d, policy %s: %d replicas (lower bound %d) for %g s\n\n",
+		r.Workload, r.Seed, r.Policy, r.Replicas, r.LowerBound, r.DurationSeconds)
+	text.WriteString(FormatTable(r.listStageRows()) + "\n")
+	text.WriteString(FormatTable(r.listStreamRows()) + "\n")
+	for _, line := range r.listFindings() {
+		text.WriteString(line + "\n")
+	}
+	_, err := io.WriteString(output, text.String())
+	return err
+}
+
+// FormatTable aligns rows of cells in columns, to the right.
+func FormatTable(rows [][]string) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	for _, row := range rows {
+		_, _ = fmt.Fprintln(table, strings.Join(row, "\t")+"\t")
+	}
+	_ = table.Flush() // a strings.Builder never fails
+	return text.String()
+}
+
+// FormatShare formats a share as a percentage. It rounds down, so that a miss
+// never reads as a pass.
+func FormatShare(share float64) string {
+	return fmt.Sprintf("%.2f%%", math.Floor(share*1e4+1e-9)/100)
+}
+
+func formatRow(name, format string, values ...any) []string {
+	return append([]string{name}, strings.Split(fmt.Sprintf(format, values...), "|")...)
+}
+
+func (r *Report) listStageRows() [][]string {
+	rows := [][]string{{"stage", "replicas", "utilization", "mean batch", "queue ms", "run ms", "error p50", "error p99"}}
+	for i, stage := range r.Stages {
+		rows = append(rows, formatRow(stage.Name, "%d|%.1f%%|%.1f|%.1f|%.1f|%.0f%%|%.0f%%", r.ReplicasPerStage[i], 100*stage.Utilization,
+			stage.MeanBatch, stage.MeanQueueMs, stage.MeanRunMs, 100*stage.PredictionError.P50, 100*stage.PredictionError.P99))
+	}
+	return rows
+}
+
+func (r *Report) listStreamRows() [][]string {
+	formatCounts := func(name string, counts Counts) []string {
+		return formatRow(name, "%d|%s|%d|%d|%d|%d", counts.Offered, FormatShare(counts.OnTimeShare()), counts.Late, counts.Failed, counts.Refused, counts.Unknown)
+	}
+	rows := [][]string{{"worst streams", "offered", "on time", "late", "failed", "refused", "unknown", "deadline ms", "p50 ms", "p99 ms"}}
+	streams := slices.SortedStableFunc(slices.Values(r.Streams), func(a, b Stream) int { return cmp.Compare(a.OnTimeShare(), b.OnTimeShare()) })
+	for _, stream := range streams[:min(len(streams), maxListedStreams)] {
+		rows = append(rows, append(formatCounts(stream.Name, stream.Counts),
+			formatRow(fmt.Sprint(stream.DeadlineMs), "%.0f|%.0f", stream.LatencyMs.P50, stream.LatencyMs.P99)...))
+	}
+	return append(rows, formatCounts(fmt.Sprintf("all %d", len(streams)), r.Counts))
+}
+
+// listFindings returns the sentences that end a report; the verdict is last.
+func (r *Report) listFindings() []string {
+	var lines []string
+	if total, ok := r.SumReplicaTime(); ok {
+		lines = append(lines, fmt.Sprintf("Replica time: %.1f items, %.1f setup, %.1f padding, %.1f stalls, %.1f idle.",
+			total.Items, total.Setup, total.Padding, total.Stall, total.Idle))
+	}
+	if r.Refused > 0 {
+		lines = append(lines, fmt.Sprintf("Refusal latency: p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.2f ms.",
+			r.RefusalMs.P50, r.RefusalMs.P99, r.RefusalMs.P999, r.RefusalMs.Max))
+	}
+	if cpu := r.CPUMicrosPerRequest; cpu != nil {
+		lines = append(lines, fmt.Sprintf("CPU per request: log nodes %.1f µs, gateways %.1f µs, workers %.1f µs.", cpu.Log, cpu.Gateway, cpu.Worker))
+	}
+	if r.ServiceTimeRatio != nil {
+		lines = append(lines, fmt.Sprintf("Measured over modelled service time: %.3f.", *r.ServiceTimeRatio))
+	}
+	for _, violation := range r.Violations {
+		lines = append(lines, fmt.Sprintf("VIOLATION of %s (%d requests): %s", violation.Promise, violation.Count, violation.Description))
+	}
+	verdict := "holds"
+	if !r.Holds {
+		verdict = "does NOT hold"
+	}
+	return append(lines, fmt.Sprintf("The fleet %s the workload: worst stream %s on time (%.0f%% required), largest documents %s (%.0f%% required).",
+		verdict, FormatShare(r.FindWorstStream().OnTimeShare()), 100*RequiredOnTime, FormatShare(r.OnTimeLargestPercent), 100*RequiredOnTimeLargest))
+}
+
+// SumReplicaTime returns the replica time of all stages, or false if the run was not simulated.
+func (r *Report) SumReplicaTime() (total ReplicaTime, ok bool) {
+	for _, stage := range r.Stages {
+		if spent := stage.ReplicaTime; spent != nil {
+			total = ReplicaTime{total.Items + spent.Items, total.Setup + spent.Setup, total.Padding + spent.Padding, total.Stall + spent.Stall, total.Idle + spent.Idle}
+			ok = true
+		}
+	}
+	return total, ok
+}

@@ -1,0 +1,44 @@
+package workload
+
+// Fleet is the number of replicas in each cell, pool and stage, indexed in that
+// order. Only the policies that partition their workers have more than one pool.
+type Fleet [][][]int
+
+// Placement identifies one replica of a fleet.
+type Placement struct {
+	Cell, Pool, Stage int
+	// Index is unique within the stage, over all cells and pools.
+	Index int
+}
+
+// ListPlacements returns every replica, ordered by cell, pool and stage.
+func (f Fleet) ListPlacements() []Placement {
+	var placements []Placement
+	nextIndex := make(map[int]int)
+	for cell, pools := range f {
+		for pool, stages := range pools {
+			for stage, count := range stages {
+				for range count {
+					placements = append(placements, Placement{cell, pool, stage, nextIndex[stage]})
+					nextIndex[stage]++
+				}
+			}
+		}
+	}
+	return placements
+}
+
+// CountPerStage returns the replicas of each stage, over all cells and pools.
+func (f Fleet) CountPerStage() []int {
+	if len(f) == 0 {
+		return nil
+	}
+	counts := make([]int, len(f[0][0]))
+	for _, placement := range f.ListPlacements() {
+		counts[placement.Stage]++
+	}
+	return counts
+}
+
+// CountReplicas returns the size of the fleet.
+func (f Fleet) CountReplicas() int { return len(f.ListPlacements()) }
