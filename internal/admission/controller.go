@@ -1,0 +1,260 @@
+package admission
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"gonum.org/v1/gonum/floats"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/predictor"
+	"example.com/vireo/internal/scheduler"
+	"example.com/vireo/internal/wire"
+)
+
+const (
+	// byteBudget bounds the bytes of unfinished requests in a cell.
+	byteBudget = 1 << 30
+
+	// modelInterval is how often a gateway receives the cost model.
+	modelInterval = 100 * time.Millisecond
+
+	// coldBatchesPerWorker bounds the unfinished requests while nothing is known
+	// about costs, in full batches per worker.
+	coldBatchesPerWorker = 2
+)
+
+// State is the leader's state at the time of a grant.
+type State struct {
+	Scheduler *scheduler.Scheduler
+	// UnfinishedBytes counts the payloads and stage outputs held in memory.
+	UnfinishedBytes int64
+	// CommitDelay is the age of the oldest record that has not yet committed.
+	CommitDelay time.Duration
+	StorageFull bool
+}
+
+// Controller issues a cell's credits for one term.
+type Controller struct {
+	chain     *pb.Chain
+	cellCount int
+	streams   []streamTraffic
+	gateways  []*gatewayTraffic
+	backlog   backlog
+	platform  platformLimit
+	stageWork []float64 // offered item work by stage; decays with costMemory
+
+	plannedAt   time.Duration // negative before the first plan
+	model       predictor.Snapshot
+	workers     []float64 // by stage
+	capacity    float64   // work per second; 0 while the model is cold
+	allocations []allocation
+}
+
+// gatewayTraffic is one gateway's part of the demand.
+type gatewayTraffic struct {
+	id          int
+	seenAt      time.Duration
+	modelSentAt time.Duration
+	requests    []float64 // by stream; decays with rateMemory
+}
+
+// NewController returns the controller for one of cellCount cells.
+func NewController(chain *pb.Chain, cellCount int) *Controller {
+	controller := &Controller{
+		cellCount: max(cellCount, 1),
+		backlog:   backlog{buckets: map[time.Duration]*dueBucket{}},
+		platform:  newPlatformLimit(),
+		stageWork: make([]float64, len(chain.Stages)),
+		workers:   make([]float64, len(chain.Stages)),
+		plannedAt: -1,
+	}
+	controller.UpdateChain(chain)
+	return controller
+}
+
+// UpdateChain adopts a new version of the chain.
+func (c *Controller) UpdateChain(chain *pb.Chain) {
+	c.chain = chain
+	for index, stream := range chain.Streams {
+		if index == len(c.streams) {
+			c.streams = append(c.streams, streamTraffic{})
+		}
+		c.streams[index].configure(stream, c.cellCount)
+	}
+}
+
+// Track adds an accepted request to the backlog until its Ticket is released.
+func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, payloadBytes int) Ticket {
+	c.platform.windowBytes += float64(payloadBytes + requestOverheadBytes)
+	return c.backlog.add(now, dueAt, c.streams[stream].work)
+}
+
+// Release removes a finished request from the backlog.
+func (c *Controller) Release(ticket Ticket) { c.backlog.remove(ticket) }
+
+// Grant records a gateway's demand and answers it.
+func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand, state State) *wire.Grant {
+	gateway := c.recordDemand(now, gatewayID, demand)
+	c.platform.observe(now, state.CommitDelay)
+	if c.plannedAt < 0 || now-c.plannedAt >= DemandInterval*3/4 || len(c.allocations) != len(c.streams) {
+		c.updatePlan(now, state.Scheduler)
+	}
+	grant := &wire.Grant{Sequence: demand.Sequence}
+	if now-gateway.modelSentAt >= modelInterval && c.model.IsWarm() {
+		// A model that cannot be encoded leaves the gateway with its previous one.
+		grant.Model, _ = c.model.MarshalBinary()
+		gateway.modelSentAt = now
+	}
+	switch {
+	case state.StorageFull:
+		grant.RefusalCode = pb.CodeStorageFull
+	case slices.Contains(c.workers, 0):
+		grant.RefusalCode = pb.CodeUnavailable
+	default:
+		freeBytes := float64(byteBudget - state.UnfinishedBytes - int64(c.backlog.requestCount)*requestOverheadBytes)
+		grant.Bytes = int64(min(freeBytes/float64(len(c.gateways)), c.platform.byteCapacity*planPeriod))
+		grant.Streams = c.buildCredits(gateway)
+	}
+	return grant
+}
+
+func (c *Controller) recordDemand(now time.Duration, gatewayID int, demand *wire.Demand) *gatewayTraffic {
+	c.gateways = slices.DeleteFunc(c.gateways, func(gateway *gatewayTraffic) bool {
+		return gateway.id != gatewayID && now-gateway.seenAt > grantLifetime
+	})
+	index := slices.IndexFunc(c.gateways, func(gateway *gatewayTraffic) bool { return gateway.id == gatewayID })
+	if index < 0 {
+		index = len(c.gateways)
+		c.gateways = append(c.gateways, &gatewayTraffic{id: gatewayID, modelSentAt: now - modelInterval})
+	}
+	gateway := c.gateways[index]
+	gateway.requests = append(gateway.requests, make([]float64, len(c.streams)-len(gateway.requests))...)
+	floats.Scale(1-getSmoothingWeight((now-gateway.seenAt).Seconds(), rateMemory), gateway.requests)
+	gateway.seenAt = now
+	for _, offered := range demand.Streams {
+		if int(offered.Stream) < len(c.streams) {
+			c.streams[offered.Stream].record(offered)
+			gateway.requests[offered.Stream] += float64(offered.Requests)
+		}
+	}
+	if len(demand.StageWork) == len(c.stageWork) {
+		floats.Add(c.stageWork, demand.StageWork)
+	}
+	return gateway
+}
+
+func (c *Controller) updatePlan(now time.Duration, core *scheduler.Scheduler) {
+	elapsed := DemandInterval.Seconds()
+	if c.plannedAt >= 0 {
+		elapsed = max(now-c.plannedAt, time.Millisecond).Seconds()
+	}
+	c.plannedAt = now
+	wasWarm := c.model.IsWarm()
+	c.model = core.CostModel()
+	for stage, load := range core.Load(now).Stages {
+		c.workers[stage] = float64(load.Workers)
+	}
+	for index := range c.streams {
+		if !wasWarm {
+			c.streams[index].smoothed = offeredTotals{} // cold gates report no real costs
+		}
+		c.streams[index].updateRate(elapsed)
+	}
+	floats.Scale(1-getSmoothingWeight(elapsed, costMemory), c.stageWork)
+	c.updateCosts(elapsed)
+	if c.capacity == 0 {
+		c.allocations = c.allocateCold()
+		return
+	}
+	horizons := listHorizons(c.streams)
+	next := plan{
+		streams: c.streams, capacity: c.capacity, byteCapacity: c.platform.byteCapacity,
+		horizons: horizons, backlog: c.backlog.sumWorkDue(now, horizons),
+	}
+	c.allocations = next.allocate()
+}
+
+// updateCosts derives each stream's cost per request, and the capacity: the
+// whole-chain work per second at which the first stage is saturated.
+func (c *Controller) updateCosts(elapsed float64) {
+	meanItemWork := getMeanItemWork(c.streams)
+	setupTime, maxBatch := c.getBatching()
+	var itemWorkRate, batchRate float64
+	for index := range c.streams {
+		stream := &c.streams[index]
+		stream.updateCost(meanItemWork, setupTime, maxBatch)
+		itemWorkRate += stream.rate * stream.itemWork
+		batchRate += stream.rate / stream.batchSize
+	}
+	offeredWork := floats.Sum(c.stageWork)
+	if !c.model.IsWarm() || offeredWork < minimumWork || itemWorkRate < minimumWork {
+		return // an idle cell keeps its last capacity
+	}
+	var utilization float64
+	for stage, work := range c.stageWork {
+		stageRate := itemWorkRate*work/offeredWork + batchRate*c.model.SetupCost(stage).Seconds()
+		utilization = max(utilization, stageRate/max(c.workers[stage], 1))
+	}
+	c.capacity = (itemWorkRate + batchRate*setupTime) / utilization
+	for index := range c.streams {
+		c.streams[index].updateProtectedRate(elapsed, meanItemWork)
+	}
+}
+
+// getBatching returns the chain's setup time in seconds, and the batch size at
+// which that setup costs as much per request as it does with full batches.
+func (c *Controller) getBatching() (setupTime, maxBatch float64) {
+	if !c.model.IsWarm() {
+		return 0, 1
+	}
+	var setupPerItem float64
+	for index, stage := range c.chain.Stages {
+		setup := max(c.model.SetupCost(index).Seconds(), minimumWork)
+		setupTime += setup
+		setupPerItem += setup / float64(stage.MaxBatch)
+	}
+	return setupTime, setupTime / setupPerItem
+}
+
+// allocateCold bounds the request count, since work cannot be predicted yet.
+func (c *Controller) allocateCold() []allocation {
+	var requestLimit float64
+	for index, stage := range c.chain.Stages {
+		requestLimit += coldBatchesPerWorker * c.workers[index] * float64(stage.MaxBatch)
+	}
+	allocations := make([]allocation, len(c.streams))
+	for index := range allocations {
+		room := max(requestLimit-float64(c.backlog.requestCount), 0) * c.streams[index].work
+		allocations[index] = allocation{limited: room == 0, room: room}
+	}
+	return allocations
+}
+
+// CheckReservations returns an error if next raises the reserved work above
+// what the present fleet can serve. It accepts any chain while the model is cold.
+func (c *Controller) CheckReservations(next *pb.Chain) error {
+	if c.capacity == 0 {
+		return nil
+	}
+	meanItemWork := getMeanItemWork(c.streams)
+	setupTime, maxBatch := c.getBatching()
+	var currentWork, nextWork float64
+	for index, stream := range next.Streams {
+		var traffic streamTraffic
+		if index < len(c.streams) {
+			traffic = c.streams[index]
+			currentWork += traffic.reservedRate * traffic.work
+		}
+		traffic.configure(stream, c.cellCount)
+		traffic.updateCost(meanItemWork, setupTime, maxBatch)
+		nextWork += traffic.reservedRate * traffic.work
+	}
+	if nextWork > c.capacity && nextWork > currentWork*(1+1e-9) {
+		return fmt.Errorf("the reserved rates need %.0f%% of the fleet's capacity; add workers or lower reserved_rate",
+			math.Ceil(100*nextWork/c.capacity))
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package admission
+
+import (
+	"math"
+
+	"example.com/vireo/internal/wire"
+)
+
+const (
+	// A stream whose demand fits gets headroom times its offered rate, so that a
+	// rise is not refused before the next Demand reports it.
+	headroom = 2
+
+	// Bucket depths, in seconds of the granted rate.
+	openDepth    = 0.1
+	limitedDepth = 0.02
+	// minimumDepthRequests absorbs the randomness of a slow stream.
+	minimumDepthRequests = 4
+)
+
+// buildCredits converts the cell's allocations into one gateway's share.
+func (c *Controller) buildCredits(gateway *gatewayTraffic) []*wire.StreamCredit {
+	storage := make([]wire.StreamCredit, len(c.streams))
+	credits := make([]*wire.StreamCredit, len(c.streams))
+	for index := range c.streams {
+		stream, allocated, credit := &c.streams[index], c.allocations[index], &storage[index]
+		credits[index] = credit
+		share := c.getGatewayShare(gateway, index)
+		rate, depth := allocated.rate*share, limitedDepth
+		switch {
+		case allocated.limited:
+		case math.IsInf(stream.maxRate, 1):
+			rate, depth = max(headroom*allocated.rate, stream.protectedRate)*share, openDepth
+			credit.BorrowLimit = float32(allocated.room * stream.itemWork / stream.work / float64(len(c.gateways)))
+		default: // a capped stream cannot borrow, so its bucket enforces the cap
+			rate, depth = stream.maxRate*share, openDepth
+		}
+		credit.Rate = float32(rate * stream.itemWork)
+		credit.Depth = float32((rate*depth + minimumDepthRequests) * stream.itemWork)
+		credit.Capped = rate >= 0.99*stream.maxRate*share
+	}
+	return credits
+}
+
+// getGatewayShare returns the gateway's part of a stream's recent requests. One
+// request is added to each gateway's count, so that none is left with nothing.
+func (c *Controller) getGatewayShare(gateway *gatewayTraffic, stream int) float64 {
+	total := float64(len(c.gateways))
+	for _, other := range c.gateways {
+		if stream < len(other.requests) {
+			total += other.requests[stream]
+		}
+	}
+	return (gateway.requests[stream] + 1) / total
+}

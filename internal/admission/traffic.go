@@ -1,0 +1,141 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/wire"
+)
+
+// Time constants of the moving averages, in seconds.
+const (
+	rateMemory     = 0.1
+	costMemory     = 0.5
+	baselineMemory = 600
+)
+
+const (
+	// burstAllowance is how many seconds of its reserved rate a stream may send
+	// above that rate before the surplus counts as a flood.
+	burstAllowance = 5.0
+
+	// costTolerance is how far a stream's relative cost per request may rise
+	// above its long-term mean before its reserved rate shrinks in proportion.
+	costTolerance = 1.25
+
+	// batchDeadlineShare is the share of a deadline that is assumed to go to
+	// running batches, the rest being queueing and commits.
+	batchDeadlineShare = 0.7
+)
+
+// streamTraffic is the leader's estimate of what one stream offers to the cell.
+type streamTraffic struct {
+	deadline     float64 // seconds
+	reservedRate float64 // requests per second, this cell's share
+	maxRate      float64 // likewise; +Inf without a cap
+
+	pending  offeredTotals // since the last update
+	smoothed offeredTotals // decays with costMemory
+
+	rate      float64 // offered requests per second
+	itemWork  float64 // per request, in the gates' unit
+	work      float64 // per request, with its share of batch setup
+	batchSize float64
+	bytes     float64 // per request, with requestOverheadBytes
+
+	// burstUsed is in [0, burstAllowance]. It grows with offered rather than
+	// admitted traffic, so that a flood cannot stretch its allowance.
+	burstUsed float64
+
+	// The stream's item work relative to all streams': its long-term mean, and
+	// how long that has been observed. Drift of the whole model cancels out.
+	baselineCost, baselineAge float64
+	// protectedRate is reservedRate, reduced if the documents have become costlier.
+	protectedRate float64
+}
+
+type offeredTotals struct{ requests, work, bytes float64 }
+
+func (s *streamTraffic) configure(stream *pb.Stream, cellCount int) {
+	s.deadline = (time.Duration(stream.DeadlineUs) * time.Microsecond).Seconds()
+	s.reservedRate = stream.ReservedRate / float64(cellCount)
+	s.protectedRate = s.reservedRate
+	s.maxRate = math.Inf(1)
+	if stream.MaxRate > 0 {
+		s.maxRate = stream.MaxRate / float64(cellCount)
+	}
+}
+
+func (s *streamTraffic) record(demand *wire.StreamDemand) {
+	s.pending.requests += float64(demand.Requests)
+	s.pending.work += demand.Work
+	s.pending.bytes += float64(demand.PayloadBytes)
+}
+
+// updateRate folds the demand of the last elapsed seconds into the averages.
+func (s *streamTraffic) updateRate(elapsed float64) {
+	rate := s.pending.requests / elapsed
+	s.rate += (rate - s.rate) * getSmoothingWeight(elapsed, rateMemory)
+	if s.protectedRate > 0 {
+		s.burstUsed = min(max(s.burstUsed+(rate/s.protectedRate-1)*elapsed, 0), burstAllowance)
+	}
+	kept := 1 - getSmoothingWeight(elapsed, costMemory)
+	if s.pending.requests > 0 {
+		s.smoothed = offeredTotals{
+			requests: s.smoothed.requests*kept + s.pending.requests,
+			work:     s.smoothed.work*kept + s.pending.work,
+			bytes:    s.smoothed.bytes*kept + s.pending.bytes,
+		}
+	}
+	s.pending = offeredTotals{}
+}
+
+// hasBurstAllowance leaves a gap below the limit of burstUsed, so that a stream
+// that hovers around its reserved rate after a flood does not flap.
+func (s *streamTraffic) hasBurstAllowance() bool {
+	return s.protectedRate > 0 && s.burstUsed < 0.95*burstAllowance
+}
+
+// updateCost derives the cost per request. A stream that has sent nothing is
+// assumed to cost meanItemWork.
+func (s *streamTraffic) updateCost(meanItemWork, setupTime, maxBatch float64) {
+	s.itemWork, s.bytes = meanItemWork, requestOverheadBytes
+	if s.smoothed.requests > 0 {
+		s.itemWork = s.smoothed.work / s.smoothed.requests
+		s.bytes += s.smoothed.bytes / s.smoothed.requests
+	}
+	s.batchSize = min(max((batchDeadlineShare*s.deadline-setupTime)/s.itemWork, 1), maxBatch)
+	s.work = s.itemWork + setupTime/s.batchSize
+}
+
+// updateProtectedRate charges the reservation in work instead of requests.
+func (s *streamTraffic) updateProtectedRate(elapsed, meanItemWork float64) {
+	if s.smoothed.requests == 0 {
+		return
+	}
+	relativeCost := s.itemWork / meanItemWork
+	s.baselineAge = min(s.baselineAge+elapsed, baselineMemory)
+	s.baselineCost += (relativeCost - s.baselineCost) * elapsed / s.baselineAge
+	s.protectedRate = s.reservedRate * min(1, costTolerance*s.baselineCost/relativeCost)
+}
+
+// getMeanItemWork averages over the active streams by reservation, which a
+// flood cannot shift, or evenly if nothing is reserved.
+func getMeanItemWork(streams []streamTraffic) float64 {
+	var work, weight float64
+	for index := range streams {
+		if stream := &streams[index]; stream.smoothed.requests > 0 {
+			work += (stream.reservedRate + 1) * stream.smoothed.work / stream.smoothed.requests
+			weight += stream.reservedRate + 1
+		}
+	}
+	if weight == 0 {
+		return minimumWork
+	}
+	return work / weight
+}
+
+func getSmoothingWeight(elapsed, memory float64) float64 {
+	return 1 - math.Exp(-elapsed/memory)
+}
