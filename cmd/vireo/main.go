@@ -29,6 +29,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newWorkerCommand(),
+		newIndexServiceCommand(),
 	// commands
 	)
 	return root

@@ -47,7 +47,7 @@
 //	                      3 appended (at_most_once, always applied)
 //	key length    1 byte
 //	effect length 1 byte
-//	key           the idempotency key, "CLUSTER:REQUEST_ID:STAGE_INDEX"
+//	key           the idempotency key, "CLUSTER:REQUEST_ID:STAGE_NAME"
 //	effect
 //
 // An incomplete last record was never acknowledged and is ignored.

@@ -1,6 +1,11 @@
 package simstage
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/rand/v2"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 const wordBytes = 8
 
@@ -11,6 +16,45 @@ func EncodePayload(documentID uint64, payloadBytes int) []byte {
 	binary.LittleEndian.PutUint64(payload, documentID)
 	fillPadding(payload[wordBytes:], documentID)
 	return payload
+}
+
+// countEffectBytes returns the length of effect[stageIndex].
+func countEffectBytes(stageIndex int) int { return (3 + stageIndex) * wordBytes }
+
+// countOutputBytes returns the length of output[stageIndex].
+func countOutputBytes(stageIndex, payloadBytes int) int {
+	return max(payloadBytes, countEffectBytes(stageIndex)-wordBytes)
+}
+
+// readDocumentID returns a payload's first word. A shorter payload, such as one
+// typed by hand, is extended with zeros.
+func readDocumentID(payload []byte) uint64 {
+	var word [wordBytes]byte
+	copy(word[:], payload)
+	return binary.LittleEndian.Uint64(word[:])
+}
+
+// fillEffect executes a stage: it fills effect, whose length gives the stage,
+// with a new nonce.
+func fillEffect(effect, payload, input []byte) {
+	var digest xxhash.Digest
+	digest.Reset()
+	_, _ = digest.Write(payload) // never fails
+	_, _ = digest.Write(input)
+	binary.LittleEndian.PutUint64(effect, readDocumentID(payload))
+	binary.LittleEndian.PutUint64(effect[wordBytes:], digest.Sum64())
+	nonceOffset := len(effect) - wordBytes
+	if len(input) > wordBytes {
+		copy(effect[2*wordBytes:nonceOffset], input[wordBytes:])
+	}
+	binary.LittleEndian.PutUint64(effect[nonceOffset:], rand.Uint64())
+}
+
+// fillOutput fills output with that of the execution that produced effect.
+func fillOutput(output, effect []byte) {
+	header := effect[wordBytes:]
+	seed := binary.LittleEndian.Uint64(header) ^ binary.LittleEndian.Uint64(header[len(header)-wordBytes:])
+	fillPadding(output[copy(output, header):], seed)
 }
 
 // fillPadding fills padding with the SplitMix64 sequence of seed.

@@ -1,0 +1,111 @@
+package rawio
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Timer sleeps on a timerfd. It is for one goroutine at a time.
+type Timer struct {
+	file *os.File
+	raw  syscall.RawConn
+}
+
+// NewTimer returns a timer that the caller must close.
+func NewTimer() (*Timer, error) {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create timerfd: %w", err)
+	}
+	file := os.NewFile(uintptr(descriptor), "timerfd")
+	raw, err := file.SyscallConn()
+	return &Timer{file: file, raw: raw}, err
+}
+
+// SleepUntil never returns nil before deadline.
+func (timer *Timer) SleepUntil(deadline time.Time) error {
+	var errno syscall.Errno
+	err := timer.raw.Read(func(descriptor uintptr) (isDone bool) {
+		remaining := time.Until(deadline)
+		if remaining <= 0 {
+			return true
+		}
+		// Arming the timer clears its expiration count, so it is never read.
+		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(remaining.Nanoseconds())}
+		_, _, errno = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0) //nolint:gosec // the system call takes a pointer
+		return errno != 0
+	})
+	if errno != 0 {
+		return os.NewSyscallError("timerfd_settime", errno)
+	}
+	return err
+}
+
+// Close releases the timer's file descriptor.
+func (timer *Timer) Close() error { return timer.file.Close() }
+
+type rawConnection struct {
+	net.Conn
+	raw syscall.RawConn
+}
+
+// WrapConnection returns connection with cheaper Read and Write methods.
+// Deadlines and Close work as before.
+func WrapConnection(connection net.Conn) (net.Conn, error) {
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
+		return nil, fmt.Errorf("%T has no file descriptor", connection)
+	}
+	raw, err := socket.SyscallConn()
+	return &rawConnection{Conn: connection, raw: raw}, err
+}
+
+func (connection *rawConnection) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	count, err := transferBytes(connection.raw.Read, unix.SYS_READ, buffer)
+	if count == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return count, err
+}
+
+func (connection *rawConnection) Write(buffer []byte) (int, error) {
+	written := 0
+	for written < len(buffer) {
+		count, err := transferBytes(connection.raw.Write, unix.SYS_WRITE, buffer[written:])
+		if err != nil {
+			return written, err
+		}
+		written += count
+	}
+	return written, nil
+}
+
+// transferBytes repeats one read or write system call until it makes progress.
+// poll waits in the network poller each time that its argument returns false.
+func transferBytes(poll func(func(uintptr) bool) error, call uintptr, buffer []byte) (int, error) {
+	var count uintptr
+	var errno syscall.Errno
+	err := poll(func(descriptor uintptr) (isDone bool) {
+		for errno = unix.EINTR; errno == unix.EINTR; {
+			count, _, errno = unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer))) //nolint:gosec // the system call takes a pointer
+		}
+		return errno != unix.EAGAIN
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case errno != 0:
+		return 0, errno
+	}
+	return int(count), nil
+}

@@ -1,0 +1,26 @@
+//go:build !linux
+
+package rawio
+
+import (
+	"net"
+	"time"
+)
+
+// Timer sleeps with time.Sleep.
+type Timer struct{}
+
+// NewTimer returns a timer that the caller must close.
+func NewTimer() (*Timer, error) { return &Timer{}, nil }
+
+// SleepUntil never returns before deadline.
+func (*Timer) SleepUntil(deadline time.Time) error {
+	time.Sleep(time.Until(deadline))
+	return nil
+}
+
+// Close does nothing.
+func (*Timer) Close() error { return nil }
+
+// WrapConnection returns connection.
+func WrapConnection(connection net.Conn) (net.Conn, error) { return connection, nil }

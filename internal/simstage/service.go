@@ -1,0 +1,142 @@
+package simstage
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+
+	"example.com/vireo/internal/rawio"
+)
+
+// The first byte of a connection to the index service selects its protocol.
+const (
+	// Each frame of records is answered by a frame that holds the first write of
+	// each duplicate. A frame is a little-endian uint32 length and that many bytes.
+	protocolWrites = 'W'
+	// One controlRequest and its replies, as JSON.
+	protocolControl = 'C'
+)
+
+const (
+	frameHeaderBytes = 4
+	maxFrameBytes    = 64 << 20
+)
+
+// ServeIndex runs the index service until ctx is cancelled or its record file
+// fails. It stands for a system outside the cluster, and takes no credentials.
+func ServeIndex(ctx context.Context, listener net.Listener, recordPath string, logger *slog.Logger) error {
+	defer listener.Close()
+	store, err := openIndex(recordPath)
+	if err != nil {
+		return err
+	}
+	serveContext, stop := context.WithCancelCause(ctx)
+	context.AfterFunc(serveContext, func() { _ = listener.Close() })
+	s := &service{index: store, board: newConditionsBoard(), stop: stop}
+	var connections sync.WaitGroup
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			stop(err)
+			break
+		}
+		connections.Go(func() {
+			defer connection.Close()
+			defer context.AfterFunc(serveContext, func() { _ = connection.Close() })()
+			logger.Debug("connection ended", "error", s.serveConnection(connection))
+		})
+	}
+	connections.Wait()
+	if ctx.Err() != nil {
+		return store.file.Close()
+	}
+	return errors.Join(context.Cause(serveContext), store.file.Close())
+}
+
+type service struct {
+	index *index
+	board *conditionsBoard
+	stop  context.CancelCauseFunc
+}
+
+func (s *service) serveConnection(connection net.Conn) error {
+	reader := bufio.NewReader(connection)
+	switch protocol, err := reader.ReadByte(); {
+	case err != nil:
+		return err
+	case protocol == protocolWrites:
+		return s.serveWrites(bufio.NewReaderSize(reader, 16<<10), connection)
+	case protocol == protocolControl:
+		return s.board.serveControl(reader, connection)
+	default:
+		return fmt.Errorf("unknown protocol %q", protocol)
+	}
+}
+
+func (s *service) serveWrites(reader io.Reader, writer io.Writer) (err error) {
+	var writes, reply []byte
+	for {
+		if writes, err = readFrame(reader, writes); err != nil {
+			return err
+		}
+		if err := validateWrites(writes); err != nil {
+			return err
+		}
+		if reply, err = s.index.applyWrites(writes, beginFrame(reply)); err != nil {
+			s.stop(err)
+			return err
+		}
+		if err := writeFrame(writer, reply); err != nil {
+			return err
+		}
+	}
+}
+
+// beginFrame empties buffer and reserves the header that writeFrame fills.
+func beginFrame(buffer []byte) []byte {
+	return append(buffer[:0], make([]byte, frameHeaderBytes)...)
+}
+
+func writeFrame(writer io.Writer, frame []byte) error {
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
+	_, err := writer.Write(frame)
+	return err
+}
+
+// readFrame returns the next frame's content, reusing buffer.
+func readFrame(reader io.Reader, buffer []byte) ([]byte, error) {
+	buffer = beginFrame(buffer)
+	if _, err := io.ReadFull(reader, buffer); err != nil {
+		return nil, err
+	}
+	sizeBytes := int(binary.LittleEndian.Uint32(buffer))
+	if sizeBytes > maxFrameBytes {
+		return nil, fmt.Errorf("frame has %d bytes, limit is %d", sizeBytes, maxFrameBytes)
+	}
+	buffer = slices.Grow(buffer[:0], sizeBytes)[:sizeBytes]
+	_, err := io.ReadFull(reader, buffer)
+	return buffer, err
+}
+
+// dialService opens a connection to the index service for protocol.
+func dialService(ctx context.Context, address string, protocol byte) (net.Conn, error) {
+	direct, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("connect to the index service: %w", err)
+	}
+	connection, err := rawio.WrapConnection(direct)
+	if err == nil {
+		_, err = connection.Write([]byte{protocol})
+	}
+	if err != nil {
+		return nil, errors.Join(err, direct.Close())
+	}
+	return connection, nil
+}

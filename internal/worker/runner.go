@@ -1,0 +1,92 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/wire"
+)
+
+// runBatches returns when the worker has left its leader, or ctx is cancelled.
+func (s *session) runBatches(ctx context.Context) {
+	for ctx.Err() == nil {
+		batch, hasBatch := s.waitForBatch()
+		if !hasBatch {
+			s.flushResults(ctx)
+			return
+		}
+		s.runBatch(ctx, &batch)
+	}
+}
+
+// waitForBatch takes the next batch from the queue. It joins a new leader on the
+// way, since nothing runs here, and returns false when no batch can follow.
+func (s *session) waitForBatch() (queuedBatch, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; ; s.changed.Wait() {
+		switch leader := s.leader; {
+		case leader != nil && len(leader.queue) > 0:
+			batch := leader.queue[0]
+			leader.queue = slices.Delete(leader.queue, 0, 1)
+			return batch, true
+		case s.isLeaving && (leader == nil || !leader.hasJoined || leader.isDrained):
+			return queuedBatch{}, false
+		case leader != nil && !leader.hasJoined:
+			leader.hasJoined = true
+			_ = leader.link.Send(&wire.FromWorker{ReadyTerm: leader.term})
+			s.Logger.Debug("joined the leader", "term", leader.term)
+		}
+	}
+}
+
+func (s *session) runBatch(ctx context.Context, batch *queuedBatch) {
+	timeout := time.Duration(batch.TimeoutUs) * time.Microsecond
+	batchContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	stopWatchdog := context.AfterFunc(batchContext, func() {
+		s.stop(fmt.Errorf("%w: %d items ran longer than %s", ErrBatchTimeout, len(batch.Items), timeout))
+	})
+	startTime := time.Now()
+	items, err := s.Executor.ExecuteBatch(batchContext, batch.Batch, batch.arrivalTime)
+	runTime := time.Since(startTime)
+	if !stopWatchdog() {
+		<-ctx.Done()
+		return
+	}
+	if err != nil {
+		s.markUnavailable(err, batch)
+		return
+	}
+
+	// An attempt in doubt suggests that the executor has died. Checking before
+	// the result is sent keeps the leader from retrying on this worker.
+	isInDoubt := func(item *wire.ItemResult) bool { return item.InDoubt }
+	if slices.ContainsFunc(items, isInDoubt) {
+		runTime = 0 // not a sample of the stage's cost
+		if err := checkReadiness(ctx, s.Executor); err != nil {
+			s.markUnavailable(err, nil)
+		}
+	}
+	message := &wire.FromWorker{Result: &wire.BatchResult{
+		Term: batch.Term, Id: batch.Id, Items: items,
+		RunUs: runTime.Microseconds(), WaitUs: startTime.Sub(batch.arrivalTime).Microseconds(),
+	}}
+	if s.AsyncResults {
+		_ = batch.link.Send(message)
+	} else {
+		_ = batch.link.Write(message)
+	}
+}
+
+// flushResults cannot wait for long, because a stalled link closes itself.
+func (s *session) flushResults(ctx context.Context) {
+	s.mutex.Lock()
+	leader := s.leader
+	s.mutex.Unlock()
+	if leader != nil {
+		_ = leader.link.Flush(ctx)
+	}
+}

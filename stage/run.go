@@ -1,0 +1,100 @@
+package stage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"strconv"
+
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/transport"
+	"example.com/vireo/internal/wire"
+	"example.com/vireo/internal/worker"
+)
+
+// ErrBatchTimeout is wrapped in the error of Run when a batch runs longer than
+// its stage's timeout. The handler may still be running, so exit the process.
+var ErrBatchTimeout = worker.ErrBatchTimeout
+
+// Options describes one replica. ClusterDirectory, Name and Stage are required.
+type Options struct {
+	// ClusterDirectory is the directory that `vireo init` wrote for workers.
+	ClusterDirectory string
+	// Name identifies the replica in logs and in `vireo status`.
+	Name string
+	// Stage is the stage's name in the chain.
+	Stage string
+	// Cell is the index of the cell to serve.
+	Cell int
+	// Version names the handler's code. The cluster learns a cost model for each.
+	Version string
+	// Pool is the replica's partition under the policies that split the fleet.
+	Pool int
+	// DialProxy is the URL of a SOCKS5 proxy for reaching the log nodes.
+	DialProxy string
+	// AsyncResults starts the next batch before the previous result is sent,
+	// which shortens the gap between batches. Set it for a handler that mostly
+	// waits. It is off by default because a handler that keeps every core busy
+	// would delay the result. See journal/worker-runtime.md.
+	AsyncResults bool
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Run serves batches until ctx is cancelled, finishes the batches that it has
+// been sent, and returns nil. It reconnects by itself. It returns an error for
+// invalid options, an unknown stage or a batch timeout.
+func Run(ctx context.Context, options Options, handler Handler) error {
+	if options.ClusterDirectory == "" || options.Name == "" || options.Stage == "" {
+		return errors.New("ClusterDirectory, Name and Stage are required")
+	}
+	node, err := config.LoadNode(options.ClusterDirectory)
+	switch {
+	case err != nil:
+		return err
+	case node.Credentials.Role != pki.RoleWorker:
+		return fmt.Errorf("%s holds credentials for role %q, expected %q", options.ClusterDirectory, node.Credentials.Role, pki.RoleWorker)
+	case options.Cell < 0 || options.Cell >= len(node.Cells):
+		return fmt.Errorf("cell is %d, expected 0 to %d", options.Cell, len(node.Cells)-1)
+	case options.Pool < 0:
+		return fmt.Errorf("pool is %d, expected 0 or more", options.Pool)
+	}
+	logger := cmp.Or(options.Logger, slog.Default())
+	return worker.Run(ctx, worker.Config{
+		Hello: &wire.WorkerHello{
+			Name: options.Name, Incarnation: rand.Uint64(), Stage: options.Stage, Version: options.Version,
+			Cell: uint32(options.Cell), Pool: uint32(options.Pool),
+		},
+		Dialer:       transport.Dialer{Credentials: node.Credentials, Proxy: options.DialProxy},
+		Addresses:    node.Cells[options.Cell].ListAddresses(),
+		Executor:     &executor{handler: handler, clusterID: node.ClusterID, stageName: options.Stage, logger: logger},
+		AsyncResults: options.AsyncResults,
+		Logger:       logger,
+	})
+}
+
+// LoadOptions returns the options that `vireo up` passes to a stage's command in
+// VIREO_CLUSTER_DIR, VIREO_NAME, VIREO_STAGE, VIREO_CELL, VIREO_VERSION and
+// VIREO_DIAL_PROXY. The first three are required.
+func LoadOptions() (Options, error) {
+	options := Options{
+		ClusterDirectory: os.Getenv("VIREO_CLUSTER_DIR"),
+		Name:             os.Getenv("VIREO_NAME"),
+		Stage:            os.Getenv("VIREO_STAGE"),
+		Version:          os.Getenv("VIREO_VERSION"),
+		DialProxy:        os.Getenv("VIREO_DIAL_PROXY"),
+	}
+	if options.ClusterDirectory == "" || options.Name == "" || options.Stage == "" {
+		return options, errors.New("VIREO_CLUSTER_DIR, VIREO_NAME and VIREO_STAGE must be set")
+	}
+	var err error
+	if options.Cell, err = strconv.Atoi(cmp.Or(os.Getenv("VIREO_CELL"), "0")); err != nil {
+		return options, fmt.Errorf("VIREO_CELL: %w", err)
+	}
+	return options, nil
+}

@@ -1,0 +1,115 @@
+// Package stage turns a Go function into one replica of a Vireo stage.
+//
+// A replica receives batches from its cell's leader and runs them one at a
+// time. What happens to an item depends on how its attempt ends:
+//
+//   - A Result without Err passes its Output to the next stage.
+//   - A Result with Err fails that request, and only that one, with the code
+//     "stage_error". If Err is marked Retryable, the item is tried again.
+//   - A panic, an error from HandleBatch, an Err marked InDoubt, a crash and a
+//     timeout leave the attempt in doubt. An at_most_once stage then fails the
+//     request with "effect_unknown"; any other stage tries it again, in a
+//     smaller batch and up to the stage's attempt limit.
+package stage
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// Item is one request at this stage. Its slices must not be modified. They and
+// its strings share the memory of the whole batch, so copy what you retain.
+type Item struct {
+	// RequestID identifies the request in its cluster.
+	RequestID string
+	// IdempotencyKey is the same for every attempt of this request at this
+	// stage, and differs for any other request, stage or cluster. An idempotent
+	// stage writes under it.
+	IdempotencyKey string
+	// Stream and Key are the names under which the client submitted the request.
+	Stream, Key string
+	// Payload is the request's original payload, and Input is the previous
+	// stage's output, which is empty at the first stage.
+	Payload, Input []byte
+	// SizeBytes and Type describe the document that Payload refers to.
+	SizeBytes int64
+	Type      string
+	// Deadline is the end of this stage's share of the request's deadline. It is
+	// advice: an item that is past it must still be processed.
+	Deadline time.Time
+	// Attempt counts this request's attempts at this stage, from 1.
+	Attempt int
+	// Traceparent is the client's W3C trace context, or "".
+	Traceparent string
+}
+
+// Result is what a stage returns for one item. Output and Effect are limited to
+// 256 KiB each and must not be modified after the handler has returned.
+type Result struct {
+	// Output is the next stage's input, or the request's result at the last stage.
+	Output []byte
+	// Effect is a transactional stage's side effect as data. It appears once in
+	// the effect feed. Empty means none.
+	Effect []byte
+	// Final makes Output the request's result and skips the later stages.
+	Final bool
+	// Err fails the item; the other fields are then ignored. Its text reaches
+	// the client.
+	Err error
+}
+
+// Handler processes batches. Calls never overlap.
+type Handler interface {
+	// HandleBatch returns one result per item, in order. An error leaves every
+	// item in doubt, unless it wraps ErrUnavailable. ctx ends at the stage's
+	// timeout, and not when the replica is asked to drain.
+	HandleBatch(ctx context.Context, items []Item) ([]Result, error)
+}
+
+// HandlerFunc is a function that implements Handler.
+type HandlerFunc func(ctx context.Context, items []Item) ([]Result, error)
+
+// HandleBatch calls f.
+func (f HandlerFunc) HandleBatch(ctx context.Context, items []Item) ([]Result, error) {
+	return f(ctx, items)
+}
+
+// ReadinessChecker is implemented by a Handler that depends on something that
+// can be down. It is asked at start and after an attempt in doubt, and the
+// replica takes no batches until it returns nil.
+type ReadinessChecker interface {
+	CheckReadiness(ctx context.Context) error
+}
+
+// ErrUnavailable, wrapped in the error of HandleBatch, promises that no item was
+// started. The batch goes to another replica without using up an attempt.
+var ErrUnavailable = errors.New("handler is unavailable")
+
+type retryableError struct{ error }
+
+func (err retryableError) Unwrap() error { return err.error }
+
+type inDoubtError struct{ error }
+
+func (err inDoubtError) Unwrap() error { return err.error }
+
+// Retryable marks an item's error as temporary, and promises that the attempt
+// had no effect: the item is tried again, even at an at_most_once stage.
+// Retryable(nil) is nil.
+func Retryable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return retryableError{err}
+}
+
+// InDoubt marks an item's error as one after which its effect may or may not
+// have been applied, such as a lost reply. It takes precedence over Retryable.
+// InDoubt(nil) is nil.
+func InDoubt(err error) error {
+	if err == nil {
+		return nil
+	}
+	return inDoubtError{err}
+}
