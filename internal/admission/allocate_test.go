@@ -1,0 +1,123 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"testing"
+	"time"
+)
+
+// newTraffic returns a stream whose requests each take 1 ms of work.
+func newTraffic(deadline, reservedRate, rate, burstUsed float64) streamTraffic {
+	return streamTraffic{
+		deadline: deadline, reservedRate: reservedRate, protectedRate: reservedRate, maxRate: math.Inf(1),
+		rate: rate, work: 0.001, bytes: requestOverheadBytes, burstUsed: burstUsed,
+	}
+}
+
+// runFluidModel offers streams to a fleet that serves 1,000 requests/s in
+// deadline order. It returns the admitted rates of the last second, and the
+// work that was served after its deadline.
+func runFluidModel(streams []streamTraffic, byteCapacity float64) (rates []float64, lateWork float64) {
+	const step, duration = 10 * time.Millisecond, 20 * time.Second
+	unfinished := backlog{buckets: map[time.Duration]*dueBucket{}}
+	var queue []Ticket
+	rates = make([]float64, len(streams))
+	for now := time.Duration(0); now < duration; now += step {
+		horizons := listHorizons(streams)
+		next := plan{streams: streams, capacity: 1, byteCapacity: byteCapacity, horizons: horizons, backlog: unfinished.sumWorkDue(now, horizons)}
+		for index, allocated := range next.allocate() {
+			dueAt := now + time.Duration(streams[index].deadline*1e9)
+			queue = append(queue, unfinished.add(now, dueAt, allocated.rate*step.Seconds()*streams[index].work))
+			if now >= duration-time.Second {
+				rates[index] += allocated.rate * step.Seconds()
+			}
+		}
+		slices.SortStableFunc(queue, func(a, b Ticket) int { return cmp.Compare(a.bucket.dueAt, b.bucket.dueAt) })
+		for budget := step.Seconds(); budget > 0 && len(queue) > 0; {
+			head := &queue[0]
+			served := min(budget, head.work)
+			if head.bucket.dueAt < now {
+				lateWork += served
+			}
+			budget, head.work, head.bucket.work = budget-served, head.work-served, head.bucket.work-served
+			if head.work == 0 {
+				unfinished.remove(*head)
+				queue = queue[1:]
+			}
+		}
+	}
+	return rates, lateWork
+}
+
+func TestAllocationFillsTheFleetWithoutLateness(t *testing.T) {
+	capped := newTraffic(1, 100, 500, 0)
+	capped.maxRate = 200
+	for name, test := range map[string]struct {
+		streams      []streamTraffic
+		byteCapacity float64
+		expected     []float64
+	}{
+		"traffic that fits is not limited, even without a reservation": {
+			[]streamTraffic{newTraffic(0.2, 300, 300, 0), newTraffic(2, 0, 600, 0)}, math.Inf(1), []float64{300, 600}},
+		"a tight flood gets only what the others leave": {
+			[]streamTraffic{newTraffic(0.2, 100, 5000, burstAllowance), newTraffic(2, 600, 600, 0)}, math.Inf(1), []float64{400, 600}},
+		"a burst goes before a flood": {
+			[]streamTraffic{newTraffic(1, 100, 5000, burstAllowance), newTraffic(1, 200, 700, 0)}, math.Inf(1), []float64{300, 700}},
+		"floods share in proportion to their reservations": {
+			[]streamTraffic{newTraffic(1, 100, 5000, burstAllowance), newTraffic(1, 300, 5000, burstAllowance)}, math.Inf(1), []float64{250, 750}},
+		"reservations beyond the fleet are cut in proportion": {
+			[]streamTraffic{newTraffic(1, 1000, 1000, 0), newTraffic(1, 3000, 3000, 0)}, math.Inf(1), []float64{250, 750}},
+		"max_rate holds in an idle fleet": {[]streamTraffic{capped}, math.Inf(1), []float64{200}},
+		"the platform limits bytes": {
+			[]streamTraffic{newTraffic(1, 100, 900, 0)}, 400 * requestOverheadBytes, []float64{400}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rates, lateWork := runFluidModel(test.streams, test.byteCapacity)
+			for index, expected := range test.expected {
+				if math.Abs(rates[index]-expected) > 0.03*expected {
+					t.Errorf("admitted rates = %.0f, expected %.0f", rates, test.expected)
+				}
+			}
+			if lateWork > 0 {
+				t.Errorf("%.3f s of work was late", lateWork)
+			}
+		})
+	}
+}
+
+func TestCostlierDocumentsShrinkTheProtectedRate(t *testing.T) {
+	stream := newTraffic(1, 100, 100, 0)
+	stream.smoothed.requests, stream.itemWork = 1, 0.001
+	stream.updateProtectedRate(300, 0.001)
+	stream.itemWork = 0.01
+	stream.updateProtectedRate(0.02, 0.01)
+	if stream.protectedRate != 100 {
+		t.Fatalf("protectedRate = %v after all streams drifted alike, expected 100", stream.protectedRate)
+	}
+	stream.updateProtectedRate(0.02, 0.001)
+	if stream.protectedRate > 13 {
+		t.Fatalf("protectedRate = %v after a tenfold cost, expected about 12.5", stream.protectedRate)
+	}
+}
+
+func TestPlatformLimitReactsToAStandingDelayOnly(t *testing.T) {
+	limit := newPlatformLimit()
+	now := time.Duration(0)
+	observeSecond := func(getDelay func(step int) time.Duration) {
+		for step := range 50 {
+			now += DemandInterval
+			limit.windowBytes += 2 << 20
+			limit.observe(now, getDelay(step))
+		}
+	}
+	observeSecond(func(step int) time.Duration { return time.Duration(30+200*(step%2)) * time.Millisecond })
+	if limit.byteCapacity < initialByteCapacity {
+		t.Fatalf("byteCapacity = %.0f after a slow disk with pauses, expected no decrease", limit.byteCapacity)
+	}
+	observeSecond(func(int) time.Duration { return 80 * time.Millisecond })
+	if limit.byteCapacity > 100<<20 {
+		t.Fatalf("byteCapacity = %.0f after a standing delay at 100 MiB/s, expected less than that", limit.byteCapacity)
+	}
+}
