@@ -30,8 +30,8 @@ type Request struct {
 	AcceptLatency time.Duration
 	// Code is the cause of a refusal or a failure.
 	Code string
-
-	id *pb.RequestID
+	// ID is nil unless the request was accepted.
+	ID *pb.RequestID
 }
 
 // requestCheck applies the rules to one document that was submitted once.
@@ -90,7 +90,7 @@ func (c *requestCheck) countEvidence(reply *history.Reply) {
 		c.found.evidence.Unknowns++
 	case reply.Kind == history.CallKind_CALL_KIND_GET && !isUnknown && reply.Status != pb.Status_STATUS_REFUSED:
 		c.found.evidence.Reads++
-	case reply.Kind == history.CallKind_CALL_KIND_DUPLICATE && reply.Status == pb.Status_STATUS_FINISHED:
+	case reply.Kind != history.CallKind_CALL_KIND_SUBMIT && reply.Status == pb.Status_STATUS_FINISHED:
 		c.found.evidence.Duplicates++
 	}
 }
@@ -125,8 +125,8 @@ func (c *requestCheck) checkDelivery(reply *history.Reply) {
 
 func (c *requestCheck) checkRefusal(reply *history.Reply) {
 	switch {
-	case reply.Kind == history.CallKind_CALL_KIND_GET:
-		// A refused read says nothing about its key.
+	case reply.Kind == history.CallKind_CALL_KIND_GET, reply.Kind == history.CallKind_CALL_KIND_DUPLICATE:
+		// The refusal concerns only this call and says nothing about its key.
 	case c.unknown != nil || c.accept != nil:
 		c.report(ruleRefusedInDoubt, "%v refused with %q at %v", reply.Kind, reply.Code, getReceiptTime(reply))
 	default:
@@ -168,14 +168,16 @@ func (c *requestCheck) checkOutcome() {
 
 func (c *requestCheck) getVerdict() Request {
 	request := Request{Submission: c.submission}
-	getLatency := func(reply *history.Reply) time.Duration { return toDuration(reply.ReceivedUs - c.submission.ScheduledUs) }
+	getLatency := func(reply *history.Reply) time.Duration {
+		return toDuration(reply.ReceivedUs - c.submission.ScheduledUs)
+	}
 	if c.accept == nil {
 		if c.refusal != nil {
 			request.Verdict, request.Latency, request.Code = Refused, getLatency(c.refusal), c.refusal.Code
 		}
 		return request
 	}
-	request.Verdict, request.AcceptLatency, request.id = Failed, getLatency(c.accept), c.accept.RequestId
+	request.Verdict, request.AcceptLatency, request.ID = Failed, getLatency(c.accept), c.accept.RequestId
 	if c.outcome != nil {
 		request.Latency, request.Code = getLatency(c.outcome), c.outcome.Code
 	}

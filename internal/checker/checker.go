@@ -71,8 +71,8 @@ func Check(files []*history.Reader, visit func(Request)) (*Result, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, request := range requests {
-				if request.id != nil && !usedIDs.add(request.id) {
-					found.add(ruleRequestIDReused, request.DocumentId, "request ID %s also names another key", request.id.Format())
+				if request.ID != nil && !usedIDs.add(request.ID) {
+					found.add(ruleRequestIDReused, request.DocumentId, "request ID %s also names another key", request.ID.Format())
 				}
 				visit(request)
 			}
@@ -87,15 +87,10 @@ func Check(files []*history.Reader, visit func(Request)) (*Result, error) {
 	return &Result{Violations: total.listViolations(), Evidence: total.evidence}, nil
 }
 
-// newRun requires exactly one file for each shard, because the effects of a
-// missing shard's requests would look like effects of requests never sent.
-// A file with shard_count 0 holds effects only.
 func newRun(files []*history.Reader) (*run, error) {
 	var header *history.Header
-	var sources []history.Source
 	shardNames := map[uint32]string{}
 	for _, file := range files {
-		sources = append(sources, file.Trailer.CompleteSources...)
 		if file.Header.ShardCount == 0 {
 			continue
 		}
@@ -112,19 +107,29 @@ func newRun(files []*history.Reader) (*run, error) {
 	if header == nil {
 		return nil, errors.New("no file holds the requests of a run")
 	}
-	for shard := range header.ShardCount {
-		if _, exists := shardNames[shard]; !exists {
-			return nil, fmt.Errorf("the history of shard %d/%d is missing", shard, header.ShardCount)
-		}
-	}
 	if len(header.Stages) == 0 || len(header.Stages) > pb.MaxStageCount || header.PayloadBytes > pb.MaxPayloadBytes {
 		return nil, fmt.Errorf("invalid header: %d stages, payload_bytes %d", len(header.Stages), header.PayloadBytes)
 	}
 	r := &run{header: header}
 	for _, stage := range header.Stages {
-		r.complete = append(r.complete, slices.Contains(sources, getSource(stage.Effect)))
+		r.complete = append(r.complete, isSourceComplete(files, getSource(stage.Effect)))
 	}
 	return r, nil
+}
+
+// isSourceComplete reports whether one file without a shard, or else every
+// shard's file, holds all effects from source.
+func isSourceComplete(files []*history.Reader, source history.Source) bool {
+	isInEveryShard := true
+	for _, file := range files {
+		isComplete := slices.Contains(file.Trailer.CompleteSources, source)
+		if file.Header.ShardCount > 0 {
+			isInEveryShard = isInEveryShard && isComplete
+		} else if isComplete {
+			return true
+		}
+	}
+	return isInEveryShard
 }
 
 func (r *run) listUncheckedStages() []string {

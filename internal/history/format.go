@@ -8,7 +8,7 @@
 //
 // A file is the line "vireo-history 1\n" and a sequence of frames:
 //
-//	tag       uint16  a partition index, tagHeader or tagTrailer
+//	tag       uint16  a partition index, tagHeader, tagStatus or tagTrailer
 //	length    uint32  of the body
 //	checksum  uint32  CRC-32C of tag, length and body
 //	body              a message of history.proto, compressed as one S2 block
@@ -34,6 +34,7 @@ const (
 	formatLine    = formatName + "1\n"
 	partitionBits = 8
 
+	tagStatus  = 0xfffd
 	tagHeader  = 0xfffe
 	tagTrailer = 0xffff
 

@@ -30,22 +30,26 @@ type CallKind int32
 const (
 	// The first attempt, and the resends that resolve its unknown answers.
 	CallKind_CALL_KIND_SUBMIT CallKind = 0
-	// A duplicate submission of a key that was already answered.
-	CallKind_CALL_KIND_DUPLICATE CallKind = 1
-	CallKind_CALL_KIND_GET       CallKind = 2
+	// A further submission of an accepted key, marked as a resend.
+	CallKind_CALL_KIND_RESEND CallKind = 1
+	// A further submission of an accepted key, not marked, so it may be refused.
+	CallKind_CALL_KIND_DUPLICATE CallKind = 2
+	CallKind_CALL_KIND_GET       CallKind = 3
 )
 
 // Enum value maps for CallKind.
 var (
 	CallKind_name = map[int32]string{
 		0: "CALL_KIND_SUBMIT",
-		1: "CALL_KIND_DUPLICATE",
-		2: "CALL_KIND_GET",
+		1: "CALL_KIND_RESEND",
+		2: "CALL_KIND_DUPLICATE",
+		3: "CALL_KIND_GET",
 	}
 	CallKind_value = map[string]int32{
 		"CALL_KIND_SUBMIT":    0,
-		"CALL_KIND_DUPLICATE": 1,
-		"CALL_KIND_GET":       2,
+		"CALL_KIND_RESEND":    1,
+		"CALL_KIND_DUPLICATE": 2,
+		"CALL_KIND_GET":       3,
 	}
 )
 
@@ -135,17 +139,17 @@ func (Source) EnumDescriptor() ([]byte, []int) {
 type Header struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The prefix of every idempotency key of the run.
-	RunId        string           `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Shard        uint32           `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	RunId string `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Shard uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// 0 for a file that holds only effects.
 	ShardCount   uint32           `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	Stages       []*vireov1.Stage `protobuf:"bytes,4,rep,name=stages,proto3" json:"stages,omitempty"`
-	Streams      []string         `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty"`
-	PayloadBytes uint32           `protobuf:"varint,6,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	PayloadBytes uint32           `protobuf:"varint,5,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	// The workload as JSON, with the seed and the durations that were used.
-	Workload []byte `protobuf:"bytes,7,opt,name=workload,proto3" json:"workload,omitempty"`
+	Workload []byte `protobuf:"bytes,6,opt,name=workload,proto3" json:"workload,omitempty"`
 	// The stages drew poison documents with the load generator's seed, so
 	// Submission.poison_stage is exact.
-	PoisonKnown   bool `protobuf:"varint,8,opt,name=poison_known,json=poisonKnown,proto3" json:"poison_known,omitempty"`
+	PoisonKnown   bool `protobuf:"varint,7,opt,name=poison_known,json=poisonKnown,proto3" json:"poison_known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,13 +212,6 @@ func (x *Header) GetStages() []*vireov1.Stage {
 	return nil
 }
 
-func (x *Header) GetStreams() []string {
-	if x != nil {
-		return x.Streams
-	}
-	return nil
-}
-
 func (x *Header) GetPayloadBytes() uint32 {
 	if x != nil {
 		return x.PayloadBytes
@@ -239,8 +236,8 @@ func (x *Header) GetPoisonKnown() bool {
 // Trailer ends a file, so that a truncated file is never taken for a short run.
 type Trailer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sources whose every effect is in this file. The checker reports a
-	// missing effect only for a source that some file of the run covers.
+	// The sources of which this file holds every effect: those of its own shard's
+	// requests, or of all requests if the file has no shard.
 	CompleteSources []Source `protobuf:"varint,1,rep,packed,name=complete_sources,json=completeSources,proto3,enum=vireo.history.Source" json:"complete_sources,omitempty"`
 	// What the load generator measured beside the requests, as JSON.
 	Measurements  []byte `protobuf:"bytes,2,opt,name=measurements,proto3" json:"measurements,omitempty"`
@@ -292,6 +289,59 @@ func (x *Trailer) GetMeasurements() []byte {
 	return nil
 }
 
+// StatusSample is what a cell's leader reported at one instant.
+type StatusSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReceivedUs    int64                  `protobuf:"varint,1,opt,name=received_us,json=receivedUs,proto3" json:"received_us,omitempty"`
+	Status        *vireov1.CellStatus    `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusSample) Reset() {
+	*x = StatusSample{}
+	mi := &file_internal_history_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusSample) ProtoMessage() {}
+
+func (x *StatusSample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_history_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusSample.ProtoReflect.Descriptor instead.
+func (*StatusSample) Descriptor() ([]byte, []int) {
+	return file_internal_history_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StatusSample) GetReceivedUs() int64 {
+	if x != nil {
+		return x.ReceivedUs
+	}
+	return 0
+}
+
+func (x *StatusSample) GetStatus() *vireov1.CellStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
 // Block holds records of one partition, in the order of recording.
 type Block struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +354,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_internal_history_history_proto_msgTypes[2]
+	mi := &file_internal_history_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +366,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_history_history_proto_msgTypes[2]
+	mi := &file_internal_history_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +379,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_internal_history_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_history_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Block) GetSubmissions() []*Submission {
@@ -362,14 +412,16 @@ type Submission struct {
 	DeadlineUs  int64                  `protobuf:"varint,4,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
 	SizeBytes   int64                  `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The stage that fails this document on every attempt.
-	PoisonStage   *uint32 `protobuf:"varint,6,opt,name=poison_stage,json=poisonStage,proto3,oneof" json:"poison_stage,omitempty"`
+	PoisonStage *uint32 `protobuf:"varint,6,opt,name=poison_stage,json=poisonStage,proto3,oneof" json:"poison_stage,omitempty"`
+	// How long after scheduled_us the load generator passed it to the SDK.
+	LagUs         int64 `protobuf:"varint,7,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_internal_history_history_proto_msgTypes[3]
+	mi := &file_internal_history_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +433,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_history_history_proto_msgTypes[3]
+	mi := &file_internal_history_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +446,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_internal_history_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_history_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Submission) GetDocumentId() uint64 {
@@ -439,12 +491,19 @@ func (x *Submission) GetPoisonStage() uint32 {
 	return 0
 }
 
+func (x *Submission) GetLagUs() int64 {
+	if x != nil {
+		return x.LagUs
+	}
+	return 0
+}
+
 // Reply is an answer as the SDK handed it to its caller.
 type Reply struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	DocumentId uint64                 `protobuf:"fixed64,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
 	Kind       CallKind               `protobuf:"varint,2,opt,name=kind,proto3,enum=vireo.history.CallKind" json:"kind,omitempty"`
-	// When the call began; 0 for CALL_KIND_SUBMIT.
+	// When the call began.
 	StartedUs  int64              `protobuf:"varint,3,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"`
 	ReceivedUs int64              `protobuf:"varint,4,opt,name=received_us,json=receivedUs,proto3" json:"received_us,omitempty"`
 	Status     vireov1.Status     `protobuf:"varint,5,opt,name=status,proto3,enum=vireo.v1.Status" json:"status,omitempty"`
@@ -467,7 +526,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_history_history_proto_msgTypes[4]
+	mi := &file_internal_history_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +538,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_history_history_proto_msgTypes[4]
+	mi := &file_internal_history_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +551,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_history_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_history_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reply) GetDocumentId() uint64 {
@@ -603,7 +662,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_history_history_proto_msgTypes[5]
+	mi := &file_internal_history_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +674,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_history_history_proto_msgTypes[5]
+	mi := &file_internal_history_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +687,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_history_history_proto_rawDescGZIP(), []int{5}
+	return file_internal_history_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Effect) GetDocumentId() uint64 {
@@ -677,24 +736,27 @@ var File_internal_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_history_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/history/history.proto\x12\rvireo.history\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xfd\x01\n" +
+	"\x1einternal/history/history.proto\x12\rvireo.history\x1a\x17api/vireov1/admin.proto\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xe3\x01\n" +
 	"\x06Header\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12'\n" +
-	"\x06stages\x18\x04 \x03(\v2\x0f.vireo.v1.StageR\x06stages\x12\x18\n" +
-	"\astreams\x18\x05 \x03(\tR\astreams\x12#\n" +
-	"\rpayload_bytes\x18\x06 \x01(\rR\fpayloadBytes\x12\x1a\n" +
-	"\bworkload\x18\a \x01(\fR\bworkload\x12!\n" +
-	"\fpoison_known\x18\b \x01(\bR\vpoisonKnown\"o\n" +
+	"\x06stages\x18\x04 \x03(\v2\x0f.vireo.v1.StageR\x06stages\x12#\n" +
+	"\rpayload_bytes\x18\x05 \x01(\rR\fpayloadBytes\x12\x1a\n" +
+	"\bworkload\x18\x06 \x01(\fR\bworkload\x12!\n" +
+	"\fpoison_known\x18\a \x01(\bR\vpoisonKnown\"o\n" +
 	"\aTrailer\x12@\n" +
 	"\x10complete_sources\x18\x01 \x03(\x0e2\x15.vireo.history.SourceR\x0fcompleteSources\x12\"\n" +
-	"\fmeasurements\x18\x02 \x01(\fR\fmeasurements\"\xa5\x01\n" +
+	"\fmeasurements\x18\x02 \x01(\fR\fmeasurements\"]\n" +
+	"\fStatusSample\x12\x1f\n" +
+	"\vreceived_us\x18\x01 \x01(\x03R\n" +
+	"receivedUs\x12,\n" +
+	"\x06status\x18\x02 \x01(\v2\x14.vireo.v1.CellStatusR\x06status\"\xa5\x01\n" +
 	"\x05Block\x12;\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x19.vireo.history.SubmissionR\vsubmissions\x12.\n" +
 	"\areplies\x18\x02 \x03(\v2\x14.vireo.history.ReplyR\areplies\x12/\n" +
-	"\aeffects\x18\x03 \x03(\v2\x15.vireo.history.EffectR\aeffects\"\xe1\x01\n" +
+	"\aeffects\x18\x03 \x03(\v2\x15.vireo.history.EffectR\aeffects\"\xf8\x01\n" +
 	"\n" +
 	"Submission\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
@@ -705,7 +767,8 @@ const file_internal_history_history_proto_rawDesc = "" +
 	"deadlineUs\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x12&\n" +
-	"\fpoison_stage\x18\x06 \x01(\rH\x00R\vpoisonStage\x88\x01\x01B\x0f\n" +
+	"\fpoison_stage\x18\x06 \x01(\rH\x00R\vpoisonStage\x88\x01\x01\x12\x15\n" +
+	"\x06lag_us\x18\a \x01(\x03R\x05lagUsB\x0f\n" +
 	"\r_poison_stage\"\xd4\x03\n" +
 	"\x05Reply\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
@@ -735,11 +798,12 @@ const file_internal_history_history_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\v2\x13.vireo.v1.RequestIDR\trequestId\x12\x16\n" +
 	"\x06header\x18\x05 \x01(\fR\x06header\x12\x1c\n" +
-	"\tdiscarded\x18\x06 \x01(\bR\tdiscarded*L\n" +
+	"\tdiscarded\x18\x06 \x01(\bR\tdiscarded*b\n" +
 	"\bCallKind\x12\x14\n" +
-	"\x10CALL_KIND_SUBMIT\x10\x00\x12\x17\n" +
-	"\x13CALL_KIND_DUPLICATE\x10\x01\x12\x11\n" +
-	"\rCALL_KIND_GET\x10\x02*T\n" +
+	"\x10CALL_KIND_SUBMIT\x10\x00\x12\x14\n" +
+	"\x10CALL_KIND_RESEND\x10\x01\x12\x17\n" +
+	"\x13CALL_KIND_DUPLICATE\x10\x02\x12\x11\n" +
+	"\rCALL_KIND_GET\x10\x03*T\n" +
 	"\x06Source\x12\x16\n" +
 	"\x12SOURCE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSOURCE_FEED\x10\x01\x12\x10\n" +
@@ -759,36 +823,39 @@ func file_internal_history_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_history_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_history_history_proto_goTypes = []any{
-	(CallKind)(0),             // 0: vireo.history.CallKind
-	(Source)(0),               // 1: vireo.history.Source
-	(*Header)(nil),            // 2: vireo.history.Header
-	(*Trailer)(nil),           // 3: vireo.history.Trailer
-	(*Block)(nil),             // 4: vireo.history.Block
-	(*Submission)(nil),        // 5: vireo.history.Submission
-	(*Reply)(nil),             // 6: vireo.history.Reply
-	(*Effect)(nil),            // 7: vireo.history.Effect
-	(*vireov1.Stage)(nil),     // 8: vireo.v1.Stage
-	(vireov1.Status)(0),       // 9: vireo.v1.Status
-	(*vireov1.RequestID)(nil), // 10: vireo.v1.RequestID
+	(CallKind)(0),              // 0: vireo.history.CallKind
+	(Source)(0),                // 1: vireo.history.Source
+	(*Header)(nil),             // 2: vireo.history.Header
+	(*Trailer)(nil),            // 3: vireo.history.Trailer
+	(*StatusSample)(nil),       // 4: vireo.history.StatusSample
+	(*Block)(nil),              // 5: vireo.history.Block
+	(*Submission)(nil),         // 6: vireo.history.Submission
+	(*Reply)(nil),              // 7: vireo.history.Reply
+	(*Effect)(nil),             // 8: vireo.history.Effect
+	(*vireov1.Stage)(nil),      // 9: vireo.v1.Stage
+	(*vireov1.CellStatus)(nil), // 10: vireo.v1.CellStatus
+	(vireov1.Status)(0),        // 11: vireo.v1.Status
+	(*vireov1.RequestID)(nil),  // 12: vireo.v1.RequestID
 }
 var file_internal_history_history_proto_depIdxs = []int32{
-	8,  // 0: vireo.history.Header.stages:type_name -> vireo.v1.Stage
+	9,  // 0: vireo.history.Header.stages:type_name -> vireo.v1.Stage
 	1,  // 1: vireo.history.Trailer.complete_sources:type_name -> vireo.history.Source
-	5,  // 2: vireo.history.Block.submissions:type_name -> vireo.history.Submission
-	6,  // 3: vireo.history.Block.replies:type_name -> vireo.history.Reply
-	7,  // 4: vireo.history.Block.effects:type_name -> vireo.history.Effect
-	0,  // 5: vireo.history.Reply.kind:type_name -> vireo.history.CallKind
-	9,  // 6: vireo.history.Reply.status:type_name -> vireo.v1.Status
-	10, // 7: vireo.history.Reply.request_id:type_name -> vireo.v1.RequestID
-	1,  // 8: vireo.history.Effect.source:type_name -> vireo.history.Source
-	10, // 9: vireo.history.Effect.request_id:type_name -> vireo.v1.RequestID
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 2: vireo.history.StatusSample.status:type_name -> vireo.v1.CellStatus
+	6,  // 3: vireo.history.Block.submissions:type_name -> vireo.history.Submission
+	7,  // 4: vireo.history.Block.replies:type_name -> vireo.history.Reply
+	8,  // 5: vireo.history.Block.effects:type_name -> vireo.history.Effect
+	0,  // 6: vireo.history.Reply.kind:type_name -> vireo.history.CallKind
+	11, // 7: vireo.history.Reply.status:type_name -> vireo.v1.Status
+	12, // 8: vireo.history.Reply.request_id:type_name -> vireo.v1.RequestID
+	1,  // 9: vireo.history.Effect.source:type_name -> vireo.history.Source
+	12, // 10: vireo.history.Effect.request_id:type_name -> vireo.v1.RequestID
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_history_history_proto_init() }
@@ -796,14 +863,14 @@ func file_internal_history_history_proto_init() {
 	if File_internal_history_history_proto != nil {
 		return
 	}
-	file_internal_history_history_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_history_history_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_history_history_proto_rawDesc), len(file_internal_history_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

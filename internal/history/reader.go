@@ -14,8 +14,9 @@ type Reader struct {
 	Header  *Header
 	Trailer *Trailer
 
-	input  io.ReaderAt
-	blocks [PartitionCount][]extent
+	input    io.ReaderAt
+	blocks   [PartitionCount][]extent
+	statuses []extent
 }
 
 // extent locates a whole frame in the file.
@@ -49,6 +50,18 @@ func (r *Reader) ReadPartition(partition int, block *Block) error {
 	return nil
 }
 
+// VisitStatuses passes the file's status samples to visit, in the order of recording.
+func (r *Reader) VisitStatuses(visit func(*StatusSample)) error {
+	for _, frame := range r.statuses {
+		sample := &StatusSample{}
+		if err := r.readMessage(frame, sample); err != nil {
+			return fmt.Errorf("%s: %w", r.Name, err)
+		}
+		visit(sample)
+	}
+	return nil
+}
+
 func (r *Reader) checkFormatLine() error {
 	buffer := make([]byte, len(formatLine))
 	if _, err := r.input.ReadAt(buffer, 0); err != nil && !errors.Is(err, io.EOF) {
@@ -78,6 +91,8 @@ func (r *Reader) indexFrames() error {
 			}
 		case offset != firstOffset && tag < PartitionCount:
 			r.blocks[tag] = append(r.blocks[tag], frame)
+		case offset != firstOffset && tag == tagStatus:
+			r.statuses = append(r.statuses, frame)
 		case offset != firstOffset && tag == tagTrailer:
 			if count, _ := r.input.ReadAt(make([]byte, 1), offset+int64(frame.length)); count > 0 {
 				return fmt.Errorf("data follows the trailer at offset %d", offset)

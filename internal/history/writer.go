@@ -75,6 +75,11 @@ func (w *Writer) RecordEffect(effect *Effect) {
 	w.appendRecord(effect.DocumentId, fieldEffects, effect)
 }
 
+// RecordStatus adds sample to the history.
+func (w *Writer) RecordStatus(sample *StatusSample) {
+	w.queue <- queuedMessage{tagStatus, appendMessage(nil, sample, sample.SizeVT())}
+}
+
 // Close writes the remaining records and the trailer. No Record call may
 // overlap or follow it.
 func (w *Writer) Close(trailer *Trailer) error {
@@ -126,6 +131,9 @@ func (w *Writer) writeFrames(output io.Writer) error {
 		}
 		frame = encodeFrame(frame, queued.tag, queued.encoded)
 		_, err = output.Write(frame)
+		if cap(queued.encoded) < blockBytes {
+			continue
+		}
 		select {
 		case w.spare <- queued.encoded[:0]:
 		default:

@@ -40,14 +40,14 @@ type Collector struct {
 	streams          []streamTotals
 	stages           []stageTotals
 	timeline         []Counts
-	refusals         latencies
+	refusals         Latencies
 	cells            map[int]*cellSamples
 }
 
 type streamTotals struct {
 	counts    Counts
 	sizes     sizeRanks
-	latencies latencies
+	latencies Latencies
 }
 
 // NewCollector returns an empty collector for one run of w.
@@ -81,11 +81,11 @@ func (c *Collector) Record(result Result) {
 	switch result.Verdict {
 	case OnTime:
 		stream.sizes.onTime.add(sizeBucket, 1)
-		stream.latencies.add(result.Latency)
+		stream.latencies.Add(result.Latency)
 	case Late:
-		stream.latencies.add(result.Latency)
+		stream.latencies.Add(result.Latency)
 	case Refused:
-		c.refusals.add(result.Latency)
+		c.refusals.Add(result.Latency)
 	case Failed, Unknown:
 	}
 }
@@ -139,7 +139,7 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 		Cells:            len(fleet),
 		ReplicasPerStage: fleet.CountPerStage(),
 		LowerBound:       c.workload.LowerBound(),
-		RefusalMs:        c.refusals.summarize(),
+		RefusalMs:        c.refusals.Summarize(),
 		Violations:       []Violation{},
 	}
 	if fleet == nil {
@@ -157,7 +157,7 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 			DeadlineMs:           c.workload.Streams[i].DeadlineMs,
 			Counts:               totals.counts,
 			OnTimeLargestPercent: computeShare(totals.sizes.countBetween(0.99, 1)),
-			LatencyMs:            totals.latencies.summarize(),
+			LatencyMs:            totals.latencies.Summarize(),
 		})
 	}
 	for decile := range report.OnTimeBySizeDecile {

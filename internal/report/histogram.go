@@ -55,23 +55,25 @@ func (h histogram) findQuantile(probability float64) int {
 	return -1
 }
 
-// latencies is a distribution of times. Its quantiles are rounded up.
-type latencies struct {
+// Latencies is a distribution of times. Its quantiles are rounded up.
+type Latencies struct {
 	microseconds histogram
 	maximum      time.Duration
 }
 
-func (l *latencies) add(latency time.Duration) {
+// Add counts one time.
+func (l *Latencies) Add(latency time.Duration) {
 	l.microseconds.add(findBucket(latency.Microseconds()), 1)
 	l.maximum = max(l.maximum, latency)
 }
 
-func (l *latencies) merge(other *latencies) {
+func (l *Latencies) merge(other *Latencies) {
 	l.microseconds.merge(other.microseconds)
 	l.maximum = max(l.maximum, other.maximum)
 }
 
-func (l *latencies) summarize() Quantiles {
+// Summarize returns the quantiles of the distribution.
+func (l *Latencies) Summarize() Quantiles {
 	maximumMs := float64(l.maximum) / float64(time.Millisecond)
 	quantileMs := func(probability float64) float64 {
 		return min(maximumMs, computeUpperLimit(l.microseconds.findQuantile(probability))/1000)
