@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newWorkerCommand(),
 		newIndexServiceCommand(),
+		newInitCommand(),
 	// commands
 	)
 	return root

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/provision"
+)
+
+const initSummary = `Created the cluster in %s. Copy each part to where it is used:
+
+  log/ and data/NAME/  to log node NAME, as --cluster-dir and --data-dir
+  gateway/             to each gateway, as --cluster-dir
+  worker/              to each worker, as --cluster-dir
+  ca.pem               to clients, to verify the gateways
+  client.token         is valid for every stream
+  admin.token          is for "vireo config", "vireo token" and "vireo status"
+
+Move each data/NAME/ only once, and keep no copy of it.
+`
+
+func newInitCommand() *cobra.Command {
+	var configPath, outputDirectory string
+	command := &cobra.Command{
+		Use:   "init --config FILE --output-dir DIR",
+		Short: "Bootstrap a new cluster, once",
+		Long: `Creates the certificates, tokens and log directories of a new cluster from a
+cluster file that lists its cells. It never overwrites an existing cluster.`,
+		Example: "  vireo init --config vireo.yaml --output-dir ./production",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			file, err := config.Load(configPath)
+			if err != nil {
+				return err
+			}
+			if len(file.Cells) == 0 {
+				return fmt.Errorf("%s: cells is required, with the name and address of each log node; \"vireo up\" runs a local cluster without it", configPath)
+			}
+			options := provision.Options{Chain: file.Chain(), Cells: file.Cells, GatewayHosts: file.Gateways.Hosts}
+			if err := provision.Create(provision.Layout(outputDirectory), options); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), initSummary, outputDirectory)
+			return err
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "", "cluster `file` in YAML (required)")
+	command.Flags().StringVar(&outputDirectory, "output-dir", "", "`directory` to create (required)")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
+	return command
+}

@@ -1,0 +1,76 @@
+package chainedit
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// setting is a key of the cluster file with its value.
+type setting struct {
+	key   string
+	value any
+}
+
+// ListChanges describes, one line each, how the policy, stages and streams
+// changed, using the cluster file's keys.
+func (result Result) ListChanges() []string {
+	before, after := result.Before, result.After
+	changes := compareSettings("chain", listChainSettings(before), listChainSettings(after))
+	for index, stage := range after.GetStages() {
+		subject := fmt.Sprintf("stage %q", stage.GetName())
+		changes = append(changes, compareSettings(subject, listStageSettings(before.GetStages()[index]), listStageSettings(stage))...)
+	}
+	for index, stream := range after.GetStreams() {
+		subject, settings := fmt.Sprintf("stream %q", stream.GetName()), listStreamSettings(stream)
+		if index < len(before.GetStreams()) {
+			changes = append(changes, compareSettings(subject, listStreamSettings(before.GetStreams()[index]), settings)...)
+			continue
+		}
+		values := make([]string, len(settings))
+		for index, setting := range settings {
+			values[index] = fmt.Sprintf("%s %v", setting.key, setting.value)
+		}
+		changes = append(changes, fmt.Sprintf("+ %s: %s", subject, strings.Join(values, ", ")))
+	}
+	return changes
+}
+
+func compareSettings(subject string, before, after []setting) (changes []string) {
+	for index, setting := range after {
+		if setting != before[index] {
+			changes = append(changes, fmt.Sprintf("~ %s: %s %v -> %v", subject, setting.key, before[index].value, setting.value))
+		}
+	}
+	return changes
+}
+
+func listChainSettings(chain *pb.Chain) []setting {
+	return []setting{{"policy", cmp.Or(chain.GetPolicy(), defaultPolicy)}}
+}
+
+func listStageSettings(stage *pb.Stage) []setting {
+	return []setting{
+		{"max_batch", stage.GetMaxBatch()},
+		{"timeout", time.Duration(stage.GetTimeoutUs()) * time.Microsecond},
+		{"max_attempts", stage.GetMaxAttempts()},
+	}
+}
+
+func listStreamSettings(stream *pb.Stream) []setting {
+	var maxRate any = "unlimited"
+	if stream.GetMaxRate() > 0 {
+		maxRate = stream.GetMaxRate()
+	}
+	return []setting{
+		{"deadline", time.Duration(stream.GetDeadlineUs()) * time.Microsecond},
+		{"min_deadline", time.Duration(stream.GetMinDeadlineUs()) * time.Microsecond},
+		{"reserved_rate", stream.GetReservedRate()},
+		{"max_rate", maxRate},
+		{"retention", time.Duration(stream.GetRetentionUs()) * time.Microsecond},
+		{"paused", stream.GetPaused()},
+	}
+}

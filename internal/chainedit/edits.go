@@ -1,0 +1,67 @@
+package chainedit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// ApplyFile returns the edit that gives a chain the policy, stages and streams
+// of a cluster file. Streams are matched by name, and tokens are preserved.
+func ApplyFile(file *pb.Chain) Edit {
+	return func(chain *pb.Chain) error {
+		for _, stream := range chain.GetStreams() {
+			if findByName(file.GetStreams(), stream.GetName()) < 0 {
+				return fmt.Errorf("stream %q is in the cluster but not in the file; a stream cannot be removed, so list it with paused: true", stream.GetName())
+			}
+		}
+		for _, stream := range file.GetStreams() {
+			if index := findByName(chain.GetStreams(), stream.GetName()); index >= 0 {
+				chain.Streams[index] = stream
+			} else {
+				chain.Streams = append(chain.Streams, stream)
+			}
+		}
+		chain.Stages = file.GetStages()
+		if cmp.Or(chain.GetPolicy(), defaultPolicy) != cmp.Or(file.GetPolicy(), defaultPolicy) {
+			chain.Policy = file.GetPolicy()
+		}
+		return nil
+	}
+}
+
+// defaultPolicy is what an empty Chain.Policy selects.
+const defaultPolicy = "deadline"
+
+// AddToken returns the edit that adds token.
+func AddToken(token *pb.Token) Edit {
+	return func(chain *pb.Chain) error {
+		index := findByName(chain.GetTokens(), token.GetName())
+		if index < 0 {
+			chain.Tokens = append(chain.Tokens, token)
+		} else if !proto.Equal(chain.GetTokens()[index], token) {
+			return fmt.Errorf("token %q exists; revoke it or choose another name", token.GetName())
+		}
+		return nil
+	}
+}
+
+// RevokeToken returns the edit that removes the token called name.
+func RevokeToken(name string) Edit {
+	return func(chain *pb.Chain) error {
+		index := findByName(chain.GetTokens(), name)
+		if index < 0 {
+			return fmt.Errorf("token %q does not exist", name)
+		}
+		chain.Tokens = slices.Delete(chain.Tokens, index, index+1)
+		return nil
+	}
+}
+
+func findByName[T interface{ GetName() string }](items []T, name string) int {
+	return slices.IndexFunc(items, func(item T) bool { return item.GetName() == name })
+}

@@ -1,0 +1,73 @@
+package localcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+)
+
+// Ports come from below the ephemeral ranges of Linux (32768), macOS (49152) and
+// gVisor (16000), so no outgoing connection takes the port of a stopped node.
+const (
+	firstPort = 10000
+	portCount = 6000
+)
+
+// portSet reserves TCP ports for child processes. It holds the UDP port of the
+// same number as a lock: other clusters on the machine honour it, it does not
+// obstruct the child, and the kernel releases it if this process dies.
+type portSet struct {
+	mutex sync.Mutex
+	locks map[string]net.PacketConn
+}
+
+func (ports *portSet) reserveAny() (string, error) {
+	var err error
+	for _, offset := range rand.Perm(portCount) {
+		address := fmt.Sprintf("127.0.0.1:%d", firstPort+offset)
+		if err = ports.reserve(address); err == nil {
+			return address, nil
+		}
+	}
+	return "", fmt.Errorf("no port from %d to %d is free: %w", firstPort, firstPort+portCount-1, err)
+}
+
+// hold is reserve for an address that this set may have reserved already.
+func (ports *portSet) hold(address string) error {
+	ports.mutex.Lock()
+	_, isHeld := ports.locks[address]
+	ports.mutex.Unlock()
+	if isHeld {
+		return nil
+	}
+	return ports.reserve(address)
+}
+
+func (ports *portSet) reserve(address string) error {
+	lock, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	probe, err := net.Listen("tcp", address)
+	if err != nil {
+		_ = lock.Close()
+		return err
+	}
+	ports.mutex.Lock()
+	defer ports.mutex.Unlock()
+	if ports.locks == nil {
+		ports.locks = make(map[string]net.PacketConn)
+	}
+	ports.locks[address] = lock
+	return probe.Close()
+}
+
+func (ports *portSet) releaseAll() {
+	ports.mutex.Lock()
+	defer ports.mutex.Unlock()
+	for _, lock := range ports.locks {
+		_ = lock.Close()
+	}
+	clear(ports.locks)
+}

@@ -1,0 +1,178 @@
+// Package provision creates everything that a new cluster needs: credentials,
+// tokens and bootstrapped log directories.
+//
+// The output directory appears atomically and is never overwritten, so a
+// cluster is bootstrapped at most once. Every file is private to its owner. The
+// authority's key is not written anywhere: no file can issue a certificate.
+package provision
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/scheduler"
+)
+
+// The names of the tokens that a new cluster has.
+const (
+	AdminTokenName  = "admin"
+	ClientTokenName = "client"
+)
+
+// Layout is the path of an output directory. Its methods name the contents.
+type Layout string
+
+// GetRoleDirectory returns the --cluster-dir of the nodes that have role.
+func (layout Layout) GetRoleDirectory(role pki.Role) string {
+	return filepath.Join(string(layout), string(role))
+}
+
+// GetDataDirectory returns the --data-dir of the log node called name.
+func (layout Layout) GetDataDirectory(name string) string {
+	return filepath.Join(string(layout), "data", name)
+}
+
+// GetAuthorityPath returns the path of the certificate that clients trust.
+func (layout Layout) GetAuthorityPath() string { return filepath.Join(string(layout), "ca.pem") }
+
+// GetTokenPath returns the path of the secret of the token called name.
+func (layout Layout) GetTokenPath(name string) string {
+	return filepath.Join(string(layout), name+".token")
+}
+
+// ReadToken returns the secret of the token called name.
+func (layout Layout) ReadToken(name string) (string, error) {
+	content, err := os.ReadFile(layout.GetTokenPath(name))
+	return strings.TrimSpace(string(content)), err
+}
+
+// Options describes a new cluster.
+type Options struct {
+	Chain *pb.Chain
+	Cells []config.Cell
+	// GatewayHosts are added to loopback in the gateways' certificate.
+	GatewayHosts []string
+}
+
+// CheckChain reports whether a leader could schedule chain.
+func CheckChain(chain *pb.Chain) error {
+	if err := config.ValidateChain(chain); err != nil {
+		return err
+	}
+	_, err := scheduler.New(scheduler.Config{Chain: chain, CellCount: 1})
+	return err
+}
+
+// Create writes a new cluster to layout, which must be absent or empty.
+func Create(layout Layout, options Options) error {
+	if err := CheckChain(options.Chain); err != nil {
+		return err
+	}
+	target := filepath.Clean(string(layout))
+	if entries, err := os.ReadDir(target); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; a cluster is bootstrapped only once", target)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(target), 0o700); err != nil {
+		return err
+	}
+	staging, err := os.MkdirTemp(filepath.Dir(target), ".vireo-init-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(staging)
+	if err := writeCluster(Layout(staging), options); err != nil {
+		return err
+	}
+	// Remove fails on a directory that has gained content since the check.
+	if err := os.Remove(target); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(staging, target); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(target))
+}
+
+func writeCluster(layout Layout, options Options) error {
+	topology := config.Topology{ClusterID: strings.ToLower(rand.Text()[:16]), Cells: options.Cells}
+	files, err := issueCredentials(layout, topology, options.GatewayHosts)
+	if err != nil {
+		return err
+	}
+	adminSecret, adminToken := config.GenerateToken(AdminTokenName, nil, true)
+	clientSecret, clientToken := config.GenerateToken(ClientTokenName, []string{config.AllStreams}, false)
+	files[layout.GetTokenPath(AdminTokenName)] = []byte(adminSecret + "\n")
+	files[layout.GetTokenPath(ClientTokenName)] = []byte(clientSecret + "\n")
+	for path, content := range files {
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return err
+		}
+		if err := renameio.WriteFile(path, content, 0o600); err != nil {
+			return err
+		}
+	}
+	chain := proto.CloneOf(options.Chain)
+	chain.Version, chain.Tokens = 1, []*pb.Token{adminToken, clientToken}
+	if err := bootstrapCells(layout, topology, chain); err != nil {
+		return err
+	}
+	return filepath.WalkDir(string(layout), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		return syncDirectory(path)
+	})
+}
+
+// issueCredentials returns the content of each role's files, by path.
+func issueCredentials(layout Layout, topology config.Topology, gatewayHosts []string) (map[string][]byte, error) {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	server, err := authority.IssueServer(append([]string{"localhost", "127.0.0.1", "::1"}, gatewayHosts...))
+	if err != nil {
+		return nil, err
+	}
+	topologyJSON, err := json.MarshalIndent(topology, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	files := map[string][]byte{layout.GetAuthorityPath(): authority.EncodeCertificate()}
+	files[filepath.Join(layout.GetRoleDirectory(pki.RoleGateway), config.ServerCertificateFileName)] = server
+	for _, role := range []pki.Role{pki.RoleLog, pki.RoleGateway, pki.RoleWorker} {
+		credentials, err := authority.Issue(role)
+		if err != nil {
+			return nil, err
+		}
+		files[filepath.Join(layout.GetRoleDirectory(role), config.CredentialsFileName)] = credentials.EncodePEM()
+		files[filepath.Join(layout.GetRoleDirectory(role), config.TopologyFileName)] = append(topologyJSON, '\n')
+	}
+	return files, nil
+}
+
+func bootstrapCells(Layout, config.Topology, *pb.Chain) error {
+	return errors.New("this build has no log node")
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
