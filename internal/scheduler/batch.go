@@ -24,8 +24,10 @@ type Batch struct {
 	sentAt    time.Duration
 	// expectedAt is the predicted time of the call of Complete.
 	expectedAt time.Duration
-	// isAbandoned means that the batch no longer counts as a live attempt.
-	isAbandoned bool
+	escalation escalation
+	hedgeAt    time.Duration
+	// isReleased means that the batch no longer counts as a live attempt.
+	isReleased  bool
 	hasSuspects bool
 }
 
@@ -73,13 +75,23 @@ func (b *batchBuilder) begin(now time.Duration, worker *Worker) {
 	profile := stage.profile()
 	clear(b.requests)
 	*b = batchBuilder{
-		worker: worker, resultBase: now + stage.dispatchLatency.value(), maxCount: stage.maxBatch,
+		worker: worker, resultBase: now + stage.dispatchLatency.value(), maxCount: worker.health.limitBatchSize(stage.maxBatch),
 		requests: b.requests[:0], documents: b.documents[:0],
-		profile: profile, setup: profile.SetupCost(), padding: profile.Padding(), slowdown: worker.replica.Slowdown(),
+		profile: profile, setup: profile.SetupCost(), padding: profile.Padding(), slowdown: worker.slowdown(),
+	}
+	if worker.health.isStraggler && worker.set == &worker.pool.idle {
+		b.maxCount = 1
 	}
 	if count := len(worker.batches); count > 0 {
 		b.resultBase = max(b.resultBase, worker.batches[count-1].expectedAt)
 	}
+}
+
+// reset empties the batch.
+func (b *batchBuilder) reset() {
+	clear(b.requests)
+	b.requests, b.documents = b.requests[:0], b.documents[:0]
+	b.bytes, b.itemSum, b.sizeCostSum, b.largestSizeCost = 0, 0, 0, 0
 }
 
 // hasRoomFor reports whether request fits the count and byte limits. An empty

@@ -5,43 +5,46 @@ import (
 	"time"
 )
 
-// dispatchPool gives a batch to each ready worker of pool for which there is one.
+// dispatchPool offers a batch to the ready workers of pool, best first.
 func (s *Scheduler) dispatchPool(now time.Duration, pool *pool) {
-	retryAt := Never
-	for worker := pool.selectWorker(); worker != nil; worker = pool.selectWorker() {
-		builder := &s.builder
-		builder.begin(now, worker)
-		hasSuspects := pool.suspects.fillBatch(builder)
-		if !hasSuspects && pool.queue.length() > 0 {
-			retryAt = pool.queue.fillBatch(now, builder)
-		}
-		if len(builder.requests) == 0 {
-			break
-		}
-		retryAt = Never
-		pool.stage.queuedCount -= len(builder.requests)
-		pool.stage.queuedWork -= builder.itemSum
-		s.sendBatch(now, builder).hasSuspects = hasSuspects
+	retryAt := s.offerBatches(now, pool, &pool.idle)
+	if len(pool.idle) == 0 {
+		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.prefetchable), s.offerBatches(now, pool, &pool.stragglers))
 	}
 	pool.wakeAt = retryAt
 }
 
-// selectWorker returns the worker that can start a batch soonest, or nil.
-func (p *pool) selectWorker() *Worker {
-	switch {
-	case len(p.idle) > 0:
-		return p.idle[0]
-	case len(p.prefetchable) > 0:
-		return p.prefetchable[0]
-	default:
-		return nil
+// offerBatches dispatches to the members of workers until one gets no batch. It
+// returns the time at which the queue asked to be offered a worker again.
+func (s *Scheduler) offerBatches(now time.Duration, pool *pool, workers *workerSet) time.Duration {
+	builder := &s.builder
+	for len(*workers) > 0 && (pool.queue.length() > 0 || len(pool.suspects.entries) > 0) {
+		builder.begin(now, (*workers)[0])
+		if workers == &pool.idle && pool.suspects.fillBatch(builder) {
+			s.sendBatch(now, builder).hasSuspects = true
+			continue
+		}
+		// A suspect takes the next idle worker: prefetching would leave none.
+		if pool.queue.length() == 0 || (workers == &pool.prefetchable && pool.suspects.canDispatch(pool)) {
+			break
+		}
+		if retryAt := pool.queue.fillBatch(now, builder); len(builder.requests) == 0 {
+			return retryAt
+		}
+		pool.stage.recordDequeue(len(builder.requests), builder.itemSum)
+		s.sendBatch(now, builder)
 	}
+	return Never
 }
 
 // sendBatch turns the content of builder into a decision.
 func (s *Scheduler) sendBatch(now time.Duration, builder *batchBuilder) *Batch {
 	worker := builder.worker
 	prediction := worker.profile.PredictBatch(builder.documents, &worker.replica)
+	worker.versionFactor = 1
+	if worker.profile != builder.profile {
+		worker.versionFactor = float64(prediction.Mean) / float64(builder.profile.PredictBatch(builder.documents, &worker.replica).Mean)
+	}
 	s.lastBatchID++
 	batch := &Batch{
 		ID: s.lastBatchID, Stage: worker.Stage, Worker: worker, Predicted: prediction.Mean,
@@ -64,35 +67,49 @@ func (s *Scheduler) sendBatch(now time.Duration, builder *batchBuilder) *Batch {
 }
 
 // Complete reports the result of batch, also if it was hedged or given up.
-// runTime is the time in the handler, and waitTime the time at the worker
-// before that. For each item that is not Superseded, the caller then calls
-// Enqueue, Finish or Retry.
+// runTime is the time in the handler, or 0 if the handler did not finish, and
+// waitTime the time at the worker before that. For each item that is not
+// Superseded, the caller then calls Enqueue, Finish, Retry or Lose.
 func (s *Scheduler) Complete(now time.Duration, batch *Batch, runTime, waitTime time.Duration) {
 	worker := batch.Worker
-	isKnown := worker.detachBatch(batch)
-	documents := s.builder.documents[:0]
+	isLive := s.releaseBatch(batch)
 	for i := range batch.Items {
 		item := &batch.Items[i]
-		documents = append(documents, item.document)
-		if item.Superseded = !isKnown || batch.isAbandoned || !item.isCurrent(); !item.Superseded {
-			item.Request.visit, item.Request.completedAt, item.Request.hasCompletedStage = 0, now, true
+		if item.Superseded = !isLive || !item.isCurrent(); !item.Superseded {
+			request := item.Request
+			request.visit, request.completedAt, request.lastWorker = 0, now, worker
 		}
 	}
-	s.builder.documents = documents
-	if !isKnown {
+	if !worker.detachBatch(batch) {
 		return
 	}
-	stage := worker.pool.stage
-	s.releaseBatch(batch)
-	worker.profile.Observe(documents, &worker.replica, runTime)
-	stage.dispatchLatency.add(max(now-batch.sentAt-waitTime-runTime, 0))
-	stage.counters.recordBatch(batch, runTime)
+	s.learnFromBatch(now, batch, runTime, waitTime)
 	if len(worker.batches) > 0 {
 		next := worker.batches[0]
-		next.expectedAt = max(now, next.sentAt+stage.dispatchLatency.value()) + next.Predicted
+		next.expectedAt = max(now, next.sentAt+worker.pool.stage.dispatchLatency.value()) + next.Predicted
 	}
 	s.updateWorker(now, worker)
 	s.buffers.completed = append(s.buffers.completed, batch)
+}
+
+func (s *Scheduler) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTime time.Duration) {
+	worker := batch.Worker
+	stage := worker.pool.stage
+	if runTime > 0 {
+		documents := s.builder.documents[:0]
+		for i := range batch.Items {
+			documents = append(documents, batch.Items[i].document)
+		}
+		s.builder.documents = documents
+		worker.profile.Observe(documents, &worker.replica, runTime)
+		stage.dispatchLatency.addDelay(now - batch.sentAt - waitTime - runTime)
+	}
+	if worker.profile != stage.profile() && stage.workersByProfile[worker.profile] > stage.workersByProfile[stage.profile()] {
+		stage.selectPrimaryProfile()
+	}
+	worker.health.observeResult(now, len(batch.Items), worker.slowdown())
+	worker.pool.earnHedgeCredit()
+	stage.counters.recordBatch(batch, runTime)
 }
 
 // detachBatch removes batch from the worker's list and reports whether it was there.
@@ -107,10 +124,10 @@ func (w *Worker) detachBatch(batch *Batch) bool {
 // releaseBatch ends the accounting of batch as a live attempt. It reports
 // whether this call did so.
 func (s *Scheduler) releaseBatch(batch *Batch) bool {
-	if batch.isAbandoned {
+	if batch.isReleased {
 		return false
 	}
-	batch.isAbandoned = true
+	batch.isReleased = true
 	pool := batch.Worker.pool
 	pool.stage.runningCount -= len(batch.Items)
 	if batch.hasSuspects {

@@ -33,25 +33,30 @@ type Request struct {
 	cost time.Duration
 	// stageDeadline is the end of the stage budget. The policy's queue sets it.
 	stageDeadline time.Duration
-	stage         int32
+	// hopelessAt is the start time from which the request cannot be on time.
+	hopelessAt time.Duration
+	stage      int32
 	// attempts counts the dispatches of this visit; liveAttempts counts those
 	// that can still end it.
 	attempts, liveAttempts int32
-	hasCompletedStage      bool
+	// hedgeCount counts the overdue batches of this visit.
+	hedgeCount int32
+	// lastWorker ran the batch that ended the last visit; it is nil during a visit.
+	lastWorker *Worker
 }
 
 // Add registers a new or recovered request.
 func (s *Scheduler) Add(now time.Duration, request *Request) {
 	request.document = s.model.DescribeDocument(request.SizeBytes, request.Type)
 	request.addedAt = now
-	request.hasCompletedStage = false
+	request.lastWorker = nil
 }
 
 // Enqueue makes request ready for the stage with index stageIndex.
 func (s *Scheduler) Enqueue(now time.Duration, request *Request, stageIndex int) {
 	stage := s.stages[stageIndex]
-	if request.hasCompletedStage {
-		stage.entryDelay.add(now - request.completedAt)
+	if request.lastWorker != nil {
+		stage.entryDelay.addDelay(now - request.completedAt)
 	}
 	request.stage = int32(stageIndex)
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
@@ -59,13 +64,16 @@ func (s *Scheduler) Enqueue(now time.Duration, request *Request, stageIndex int)
 	request.cost = stage.profile().ItemCost(request.document)
 	stage.meanItemCost.add(request.cost)
 	s.beginVisit(request)
+	request.stageDeadline = request.Deadline
 	s.pushRequest(now, request)
+	stage.demand.addRequest(request, stage.profile().SetupCost(), stage.maxBatch)
+	s.demandStartedAt = min(s.demandStartedAt, now)
 }
 
 // Finish reports that the outcome of request has committed.
 func (s *Scheduler) Finish(now time.Duration, request *Request) {
-	if request.hasCompletedStage && request.visit == 0 {
-		s.outcomeDelay.add(now - request.completedAt)
+	if request.lastWorker != nil {
+		s.outcomeDelay.addDelay(now - request.completedAt)
 		s.policy.observeOutcome(now, request)
 	}
 	request.visit = 0
@@ -74,8 +82,8 @@ func (s *Scheduler) Finish(now time.Duration, request *Request) {
 func (s *Scheduler) beginVisit(request *Request) {
 	s.lastVisit++
 	request.visit = s.lastVisit
-	request.liveAttempts = 0
-	request.hasCompletedStage = false
+	request.liveAttempts, request.hedgeCount = 0, 0
+	request.lastWorker = nil
 }
 
 // pushRequest puts request in the queue that its attempt counts call for.
@@ -85,7 +93,7 @@ func (s *Scheduler) pushRequest(now time.Duration, request *Request) {
 	stage.queuedCount++
 	stage.queuedWork += request.cost
 	if request.LostAttempts > 0 {
-		pool.suspects.push(request)
+		pool.suspects.push(request, false)
 	} else {
 		pool.queue.push(now, request)
 	}

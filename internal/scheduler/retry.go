@@ -6,63 +6,81 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
-// Retry reports that the handler returned a retryable error for request.
+// Retry reports, after Complete, that the handler returned a retryable error
+// for request.
 func (s *Scheduler) Retry(now time.Duration, request *Request) {
+	s.recordItemFailure(now, request.lastWorker)
 	s.beginVisit(request)
 	request.FailedAttempts++
-	s.requeueOrFail(now, request)
+	s.retryOrFail(now, request)
 }
 
-// ConfirmRevocation reports that batch has not started and never will.
+// Lose reports, after Complete, that the attempt of request is in doubt
+// although its worker is still connected, as after a panic in the handler.
+func (s *Scheduler) Lose(now time.Duration, request *Request) {
+	s.recordItemFailure(now, request.lastWorker)
+	s.beginVisit(request)
+	s.loseAttempt(now, request, request.lastWorker.health.lastBatchSize)
+}
+
+// ConfirmRevocation reports that batch has not started and never will. A
+// worker may return a batch without having been asked to.
 func (s *Scheduler) ConfirmRevocation(now time.Duration, batch *Batch) {
 	if !batch.Worker.detachBatch(batch) {
 		return
 	}
 	s.withdrawAttempts(batch, func(request *Request) {
 		request.attempts--
-		s.pushRequest(now, request)
+		s.requeueUnlessLive(now, request)
 	})
 	s.updateWorker(now, batch.Worker)
 }
 
-// abandonBatch handles a batch whose fate will never be known. wasRunning is
-// false for a prefetched batch, whose requests cannot have caused the loss.
-func (s *Scheduler) abandonBatch(now time.Duration, batch *Batch, wasRunning bool) {
-	s.withdrawAttempts(batch, func(request *Request) {
-		if !wasRunning && !s.stages[batch.Stage].isAtMostOnce() {
-			s.pushRequest(now, request)
-			return
-		}
-		request.LostAttempts++
-		// Only a request that ran alone is known to be the cause, so the
-		// neighbours of a poison document use up no attempts.
-		if len(batch.Items) == 1 {
-			request.FailedAttempts++
-		}
-		s.requeueOrFail(now, request)
-	})
+// abandonBatches handles the batches of a worker that closed its connection or
+// exceeded the batch timeout.
+func (s *Scheduler) abandonBatches(now time.Duration, worker *Worker) {
+	isAtMostOnce := worker.pool.stage.isAtMostOnce()
+	for position, batch := range worker.batches {
+		s.withdrawAttempts(batch, func(request *Request) {
+			// A prefetched batch did not cause the loss, but it may have started.
+			if position == 0 || isAtMostOnce {
+				s.loseAttempt(now, request, len(batch.Items))
+			} else {
+				s.requeueUnlessLive(now, request)
+			}
+		})
+	}
 }
 
 // withdrawAttempts ends the attempts in batch, and calls handle for each
-// request that has neither a result nor another live attempt.
+// request whose visit has not ended.
 func (s *Scheduler) withdrawAttempts(batch *Batch, handle func(*Request)) {
 	if !s.releaseBatch(batch) {
 		return
 	}
 	for i := range batch.Items {
 		if item := &batch.Items[i]; item.isCurrent() {
-			if item.Request.liveAttempts--; item.Request.liveAttempts == 0 {
-				handle(item.Request)
-			}
+			item.Request.liveAttempts--
+			handle(item.Request)
 		}
 	}
 }
 
-func (s *Scheduler) requeueOrFail(now time.Duration, request *Request) {
+// loseAttempt counts the loss against Stage.max_attempts only if request ran
+// alone, so the neighbours of a poison document use up no attempts.
+func (s *Scheduler) loseAttempt(now time.Duration, request *Request, batchSize int) {
+	request.LostAttempts++
+	if batchSize == 1 {
+		request.FailedAttempts++
+	}
+	s.retryOrFail(now, request)
+}
+
+func (s *Scheduler) retryOrFail(now time.Duration, request *Request) {
 	stage := s.stages[request.stage]
 	if !stage.isAtMostOnce() && request.FailedAttempts < stage.maxAttempts {
 		s.pending.Retried = append(s.pending.Retried, request)
-		s.pushRequest(now, request)
+		s.requeueUnlessLive(now, request)
 		return
 	}
 	code := pb.CodeAttemptsExhausted
@@ -71,4 +89,10 @@ func (s *Scheduler) requeueOrFail(now time.Duration, request *Request) {
 	}
 	request.visit = 0
 	s.pending.Failures = append(s.pending.Failures, Failure{Request: request, Code: code})
+}
+
+func (s *Scheduler) requeueUnlessLive(now time.Duration, request *Request) {
+	if request.liveAttempts == 0 {
+		s.pushRequest(now, request)
+	}
 }

@@ -77,6 +77,8 @@ type Scheduler struct {
 	timers    workerTimers
 	// outcomeDelay is the time from the end of a request's last batch to Finish.
 	outcomeDelay movingAverage
+	// demandStartedAt is the start of the demand meters' interval, or Never while they are idle.
+	demandStartedAt time.Duration
 
 	// pending collects decisions between calls of Schedule; the two are swapped.
 	pending, returned *Decisions
@@ -89,7 +91,7 @@ type Scheduler struct {
 // New returns a scheduler without workers or requests.
 func New(config Config) (*Scheduler, error) {
 	s := &Scheduler{
-		chain: config.Chain, cellCount: max(config.CellCount, 1),
+		chain: config.Chain, cellCount: max(config.CellCount, 1), demandStartedAt: Never,
 		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
 	}
 	var err error
@@ -145,7 +147,7 @@ func (s *Scheduler) EncodeModel() []byte {
 func (s *Scheduler) Schedule(now time.Duration) *Decisions {
 	s.buffers.recycle()
 	s.expireWorkerTimers(now)
-	wakeAt := Never
+	wakeAt := s.closeDemandInterval(now)
 	for _, stage := range s.stages {
 		for _, pool := range stage.pools {
 			if pool.wakeAt <= now {

@@ -23,6 +23,8 @@ type stage struct {
 	timeout     time.Duration
 	model       *predictor.Model
 	pools       []*pool
+	// workersByProfile counts the connected workers of each version.
+	workersByProfile map[*predictor.Profile]int
 
 	// queuedCount and queuedWork cover every request that waits for a batch.
 	queuedCount  int
@@ -34,11 +36,15 @@ type stage struct {
 	entryDelay movingAverage
 	// dispatchLatency is the time that a batch and its result spend in transit.
 	dispatchLatency movingAverage
+	demand          demandMeter
 	counters        stageCounters
 }
 
 func newStage(index int, config *pb.Stage, model *predictor.Model) *stage {
-	created := &stage{index: index, name: config.GetName(), effect: config.GetEffect(), model: model}
+	created := &stage{
+		index: index, name: config.GetName(), effect: config.GetEffect(), model: model,
+		workersByProfile: map[*predictor.Profile]int{},
+	}
 	created.configure(config)
 	return created
 }
@@ -59,6 +65,18 @@ func (s *stage) profile() *predictor.Profile { return s.model.Primary(s.index) }
 
 func (s *stage) isAtMostOnce() bool { return s.effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE }
 
+func (s *stage) recordDequeue(count int, work time.Duration) {
+	s.queuedCount -= count
+	s.queuedWork -= work
+}
+
+func (s *stage) sumLateWork(now time.Duration) (sum time.Duration) {
+	for _, pool := range s.pools {
+		sum += pool.queue.sumLateWork(now)
+	}
+	return sum
+}
+
 // pool is a set of interchangeable workers of one stage, with their queue.
 // Only the baselines that split the fleet have several pools per stage.
 type pool struct {
@@ -67,8 +85,11 @@ type pool struct {
 	queue    queue
 	suspects suspectQueue
 	workers  []*Worker
-	// idle workers have no batch. Each prefetchable worker has one that is about to end.
-	idle, prefetchable workerSet
+	// idle workers have no batch, and each prefetchable worker has one that is
+	// about to end. stragglers are idle too, but get only what the others leave.
+	idle, prefetchable, stragglers workerSet
+	// hedgeDebt is the number of recent hedges that completed batches have not yet paid for.
+	hedgeDebt float64
 	// wakeAt is the earliest time at which dispatchPool can have an effect.
 	wakeAt time.Duration
 }

@@ -71,10 +71,7 @@ func (s *Scheduler) Load(now time.Duration) Load {
 		workerCount := stage.countUsableWorkers()
 		load.Stages[index] = StageLoad{
 			Workers: workerCount, Utilization: stage.counters.sampleUtilization(now, workerCount),
-			Queued: stage.queuedCount, QueuedWork: stage.queuedWork,
-		}
-		for _, pool := range stage.pools {
-			load.Stages[index].LateWork += pool.queue.sumLateWork(now)
+			Queued: stage.queuedCount, QueuedWork: stage.queuedWork, LateWork: stage.sumLateWork(now),
 		}
 	}
 	return load
@@ -84,7 +81,7 @@ func (s *stage) countUsableWorkers() int {
 	count := 0
 	for _, pool := range s.pools {
 		for _, worker := range pool.workers {
-			if !worker.isDraining {
+			if worker.isUsable() {
 				count++
 			}
 		}
@@ -103,7 +100,7 @@ func (s *Scheduler) Stats() []*pb.StageStatus {
 			Batches: counters.batches, Items: counters.items, BusyUs: counters.busy.Microseconds(),
 			PredictionErrorCounts: slices.Clone(counters.predictionErrors[:]),
 			QueueUs:               counters.queue.Microseconds(), RunUs: counters.run.Microseconds(),
-			BudgetUs: counters.budget.Microseconds(),
+			BudgetUs: counters.budget.Microseconds(), DesiredReplicas: uint32(stage.demand.estimateReplicas()),
 		}
 	}
 	return statuses

@@ -25,6 +25,9 @@ type Worker struct {
 	pool    *pool
 	profile *predictor.Profile
 	replica predictor.Replica
+	// versionFactor is the run time under profile over that under the stage's primary profile.
+	versionFactor float64
+	health        workerHealth
 	// batches holds the dispatched batches without an answer, oldest first.
 	batches             []*Batch
 	isDraining, removed bool
@@ -39,14 +42,24 @@ type Worker struct {
 // BatchCount returns the number of dispatched batches that the worker has not answered.
 func (w *Worker) BatchCount() int { return len(w.batches) }
 
+// slowdown returns the worker's run time over that of the stage's primary profile.
+func (w *Worker) slowdown() float64 { return w.replica.Slowdown() * w.versionFactor }
+
+// isUsable reports whether the worker is expected to take further batches.
+func (w *Worker) isUsable() bool {
+	return !w.isDraining && (len(w.batches) == 0 || w.batches[0].escalation < escalationHedged)
+}
+
 // AddWorker makes a worker available for batches.
 func (s *Scheduler) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 	pool := s.getPool(s.stages[options.Stage], min(max(options.Pool, 0), maxPoolIndex))
 	worker := &Worker{
-		WorkerOptions: options, pool: pool, timerIndex: -1,
+		WorkerOptions: options, pool: pool, timerIndex: -1, versionFactor: 1,
 		profile: s.model.ProfileOf(options.Stage, options.Version),
 	}
+	worker.health = newWorkerHealth(now, pool, worker.profile)
 	pool.workers = append(pool.workers, worker)
+	pool.stage.workersByProfile[worker.profile]++
 	s.updateWorker(now, worker)
 	return worker
 }
@@ -65,28 +78,21 @@ func (s *Scheduler) RemoveWorker(now time.Duration, worker *Worker) {
 		return
 	}
 	worker.removed = true
-	for position, batch := range worker.batches {
-		s.abandonBatch(now, batch, position == 0)
-	}
+	s.abandonBatches(now, worker)
 	worker.batches = nil
 	pool := worker.pool
 	pool.workers = slices.DeleteFunc(pool.workers, func(other *Worker) bool { return other == worker })
+	if pool.stage.workersByProfile[worker.profile]--; pool.stage.workersByProfile[worker.profile] == 0 {
+		delete(pool.stage.workersByProfile, worker.profile)
+	}
 	s.updateWorker(now, worker)
 }
 
 // updateWorker derives the set and the timer of worker from its batches.
 func (s *Scheduler) updateWorker(now time.Duration, worker *Worker) {
-	var set *workerSet
-	timerAt := Never
-	switch {
-	case worker.removed || worker.isDraining:
-	case len(worker.batches) == 0:
-		set = &worker.pool.idle
-	case len(worker.batches) == 1:
-		timerAt = worker.batches[0].expectedAt - worker.pool.stage.dispatchLatency.value()
-		if timerAt <= now {
-			set, timerAt = &worker.pool.prefetchable, Never
-		}
+	set, timerAt := worker.selectSet(now)
+	if len(worker.batches) > 0 {
+		timerAt = min(timerAt, nextEscalationAt(worker.batches[0]))
 	}
 	if set != worker.set {
 		worker.moveTo(set)
@@ -97,9 +103,43 @@ func (s *Scheduler) updateWorker(now time.Duration, worker *Worker) {
 	s.timers.reset(worker, timerAt)
 }
 
+// selectSet returns the set that the worker belongs in, or nil, and the time at
+// which that changes without an event.
+func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Duration) {
+	pool, health := w.pool, &w.health
+	switch {
+	case w.removed || w.isDraining:
+		return nil, Never
+	case now < health.suspendedUntil:
+		return nil, health.suspendedUntil
+	case len(w.batches) == 0 && health.isStraggler && now < health.probeAt:
+		return &pool.stragglers, health.probeAt
+	case len(w.batches) == 0:
+		return &pool.idle, Never
+	case !w.canPrefetch():
+		return nil, Never
+	}
+	if prefetchAt := w.batches[0].expectedAt - pool.stage.dispatchLatency.value(); now < prefetchAt {
+		return nil, prefetchAt
+	}
+	return &pool.prefetchable, Never
+}
+
+// canPrefetch reports whether the end of the worker's only batch is predictable
+// enough to queue another one behind it.
+func (w *Worker) canPrefetch() bool {
+	running := w.batches[0]
+	return len(w.batches) == 1 && running.escalation == escalationNone && !running.hasSuspects &&
+		!w.health.isStraggler && w.health.limitBatchSize(w.pool.stage.maxBatch) == w.pool.stage.maxBatch
+}
+
 func (s *Scheduler) expireWorkerTimers(now time.Duration) {
 	for s.timers.earliest() <= now {
-		s.updateWorker(now, s.timers[0])
+		worker := s.timers[0]
+		if len(worker.batches) > 0 && nextEscalationAt(worker.batches[0]) <= now {
+			s.escalate(now, worker)
+		}
+		s.updateWorker(now, worker)
 	}
 }
 

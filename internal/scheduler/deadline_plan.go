@@ -1,0 +1,123 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	planInterval = 10 * time.Millisecond
+	// batchOverhead is what a batch costs the platform, whatever the handler does.
+	batchOverhead = 100 * time.Microsecond
+	// fullBatchFactor allows for requests that are larger than the stage's mean.
+	fullBatchFactor = 1.5
+)
+
+type chainPlan struct {
+	stages    []stagePlan
+	updatedAt time.Duration
+	// tightDeadline is the shortest deadline that requests have had recently.
+	tightDeadline time.Duration
+	levels        []float64
+}
+
+type stagePlan struct {
+	setup time.Duration
+	// transit is the unavoidable time from this stage's result to Finish, without item costs.
+	transit time.Duration
+	// laterWait is the expected queue time at the later stages.
+	laterWait        time.Duration
+	urgentWait       movingAverage
+	weight, fullTime float64
+	itemRisk         float64
+	curve            []budgetPoint
+	tightRunTime     time.Duration
+}
+
+// budgetPoint starts a linear segment of the map from slack to item time.
+type budgetPoint struct{ slack, itemTime, slope float64 }
+
+func newChainPlan(stageCount int) chainPlan {
+	return chainPlan{stages: make([]stagePlan, stageCount), updatedAt: -Never}
+}
+
+func (p *deadlinePolicy) updatePlan(now time.Duration) {
+	plan, s := &p.plan, p.scheduler
+	if now-plan.updatedAt < planInterval {
+		return
+	}
+	plan.updatedAt = now
+	transit, laterWait := s.outcomeDelay.value(), time.Duration(0)
+	var ownCost time.Duration
+	for index, stage := range slices.Backward(s.stages) {
+		current := &plan.stages[index]
+		itemCost := float64(max(stage.meanItemCost.value(), 1))
+		current.setup, current.transit, current.laterWait = stage.profile().SetupCost(), transit, laterWait
+		current.weight = math.Sqrt(float64(current.setup+batchOverhead) * itemCost)
+		current.fullTime = fullBatchFactor * float64(stage.maxBatch-1) * itemCost
+		_, itemVariance := stage.profile().Variances()
+		current.itemRisk = 1 + p.tuning.ownDeviations*math.Sqrt(itemVariance)
+		plan.buildCurve(index)
+		transit += current.setup + stage.dispatchLatency.value() + stage.entryDelay.value()
+		laterWait += scaleDuration(current.urgentWait.value(), p.tuning.waitPlan)
+		ownCost += stage.meanItemCost.value()
+	}
+	plan.tightDeadline = Never
+	var slack time.Duration
+	for i := range p.classes.classes {
+		if class := &p.classes.classes[i]; class.isUsed && now-class.activeAt < classIdleTimeout && class.deadline.value() > transit {
+			plan.tightDeadline = class.deadline.value()
+			slack = scaleDuration(plan.tightDeadline, 1-class.margin) - transit - laterWait - ownCost
+			break
+		}
+	}
+	for index, stage := range s.stages {
+		current := &plan.stages[index]
+		itemTime := current.allotItemTime(slack)
+		slack -= itemTime
+		current.tightRunTime = current.setup + stage.meanItemCost.value() + max(itemTime, scaleDuration(current.setup, p.tuning.minItemTime))
+		if plan.tightDeadline == Never {
+			current.tightRunTime = Never / 16
+		}
+	}
+}
+
+// buildCurve divides slack between stage index and the later ones.
+func (c *chainPlan) buildCurve(index int) {
+	stages := c.stages[index:]
+	own := &stages[0]
+	c.levels = append(c.levels[:0], 0)
+	var totalFullTime float64
+	for i := range stages {
+		c.levels = append(c.levels, stages[i].fullTime/stages[i].weight)
+		totalFullTime += stages[i].fullTime
+	}
+	slices.Sort(c.levels)
+	own.curve = own.curve[:0]
+	for _, level := range slices.Compact(c.levels) {
+		point := budgetPoint{itemTime: min(level*own.weight, own.fullTime), slope: own.fullTime / max(totalFullTime, 1)}
+		for i := range stages {
+			point.slack += min(level*stages[i].weight, stages[i].fullTime)
+		}
+		if count := len(own.curve); count > 0 {
+			previous := &own.curve[count-1]
+			previous.slope = (point.itemTime - previous.itemTime) / max(point.slack-previous.slack, 1)
+		}
+		own.curve = append(own.curve, point)
+	}
+}
+
+// allotItemTime returns the share of slack that other items of the batch may take.
+func (p *stagePlan) allotItemTime(slack time.Duration) time.Duration {
+	value := float64(max(slack, 0))
+	index := len(p.curve) - 1
+	if index > 0 && value < p.curve[1].slack {
+		index = 0
+	}
+	for p.curve[index].slack > value {
+		index--
+	}
+	point := &p.curve[index]
+	return time.Duration(point.itemTime + (value-point.slack)*point.slope)
+}

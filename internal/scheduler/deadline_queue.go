@@ -1,0 +1,222 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	windowBatches = 6
+	maxSkips      = 8
+	// minRunTime is the shortest batch that is worth its cost to the platform.
+	minRunTime = 20 * batchOverhead
+	lateLinger = 100 * time.Millisecond
+)
+
+type deadlineQueue struct {
+	policy *deadlinePolicy
+	pool   *pool
+	plan   *stagePlan
+	// waiting is keyed by the latest start time.
+	waiting    orderedQueue
+	late       requestHeap
+	lateCredit time.Duration
+	lateWork   time.Duration
+	indexes    []int
+}
+
+func (q *deadlineQueue) length() int { return q.waiting.length() + len(q.late) }
+
+func (q *deadlineQueue) windowSize() int { return windowBatches * max(q.pool.stage.maxBatch, 8) }
+
+func (q *deadlineQueue) sumLateWork(now time.Duration) time.Duration {
+	sum := q.lateWork + q.waiting.backlog.sumCostBefore(now)
+	for _, entry := range q.waiting.window {
+		if entry.request.stageDeadline < now {
+			sum += entry.request.cost
+		}
+	}
+	return sum
+}
+
+func (q *deadlineQueue) push(now time.Duration, request *Request) {
+	p := q.policy
+	class, deadline := p.getClass(request), request.Deadline-request.addedAt
+	if request.stage == 0 {
+		class.activeAt = now
+		class.deadline.add(deadline)
+	}
+	p.updatePlan(now)
+	ownCost, ownRisk := request.cost, request.cost
+	for _, later := range p.scheduler.stages[request.stage+1:] {
+		cost := later.profile().ItemCost(request.document)
+		ownCost += cost
+		ownRisk += scaleDuration(cost, p.plan.stages[later.index].itemRisk)
+	}
+	base := request.Deadline - q.plan.transit - q.plan.setup
+	request.hopelessAt = base - ownCost + (ownCost+q.plan.transit+q.plan.setup)/16
+	key := base - ownRisk - q.plan.laterWait - scaleDuration(deadline, class.margin)
+	request.stageDeadline = now + q.plan.setup + request.cost + q.plan.allotItemTime(key-now)
+	request.stageDeadline = max(request.stageDeadline, now+(key-now)/2)
+	q.waiting.push(key, request, q.windowSize())
+}
+
+type candidate struct {
+	score, need float64
+	runTime     time.Duration
+	nextAnchor  int
+}
+
+func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) time.Duration {
+	tuning := &q.policy.tuning
+	q.demoteHopeless(builder.resultBase)
+	maxRunTime := q.limitBlocking(builder)
+	isLateReady := len(q.late) >= builder.maxCount || (len(q.late) > 0 && now-q.late[0].request.enqueuedAt >= lateLinger)
+	if isLateReady && q.lateCredit > 0 {
+		q.lateCredit -= q.fillLate(builder, maxRunTime)
+		return Never
+	}
+	window := q.waiting.window
+	anchor, isStraggler := 0, builder.worker.set == &q.pool.stragglers
+	for isStraggler && anchor < len(window) && q.plan.setup+q.plan.allotItemTime(window[anchor].key-builder.resultBase) < scaleDuration(q.plan.tightRunTime, builder.slowdown) {
+		anchor++
+	}
+	for anchor < len(window) {
+		c := q.buildCandidate(now, builder, anchor, maxRunTime)
+		if c.score >= tuning.readyScore {
+			q.commit(now, builder, c)
+			return Never
+		}
+		builder.reset()
+		anchor = c.nextAnchor
+	}
+	isIdle := len(builder.worker.batches) == 0
+	if isLateReady || (isIdle && len(window) == 0) {
+		q.fillLate(builder, maxRunTime)
+		return Never
+	}
+	if len(window) == 0 || isStraggler || (!isIdle && len(q.waiting.backlog) == 0) {
+		return Never
+	}
+	c := q.buildCandidate(now, builder, 0, maxRunTime)
+	if c.runTime < minRunTime {
+		head := window[0]
+		if releaseAt := head.request.enqueuedAt + min(minRunTime-c.runTime, (head.key-head.request.enqueuedAt)/64); releaseAt > now {
+			builder.reset()
+			return releaseAt
+		}
+	}
+	q.commit(now, builder, c)
+	return Never
+}
+
+func (q *deadlineQueue) commit(now time.Duration, builder *batchBuilder, c candidate) {
+	q.waiting.removeAll(q.indexes)
+	q.lateCredit = min(q.lateCredit+scaleDuration(c.runTime, q.policy.tuning.lateShare), 1)
+	tight := q.policy.plan.tightDeadline
+	for _, request := range builder.requests {
+		if request.Deadline-request.addedAt <= tight+tight/8 {
+			q.plan.urgentWait.add(min(now-request.enqueuedAt, q.plan.tightRunTime))
+		}
+	}
+}
+
+func (q *deadlineQueue) demoteHopeless(startAt time.Duration) {
+	for {
+		q.waiting.refillWindow(q.windowSize())
+		q.indexes = q.indexes[:0]
+		for index, entry := range q.waiting.window {
+			if entry.key >= startAt {
+				break
+			}
+			if entry.request.hopelessAt < startAt {
+				q.indexes = append(q.indexes, index)
+				q.late.push(entry.request.Deadline, entry.request)
+				q.lateWork += entry.request.cost
+			}
+		}
+		if len(q.indexes) == 0 {
+			return
+		}
+		q.waiting.removeAll(q.indexes)
+	}
+}
+
+func (q *deadlineQueue) fillLate(builder *batchBuilder, maxRunTime time.Duration) (runTime time.Duration) {
+	for len(q.late) > 0 && builder.hasRoomFor(q.late[0].request) {
+		longer := builder.predictWith(q.late[0].request)
+		if longer > maxRunTime && len(builder.requests) > 0 {
+			break
+		}
+		runTime = longer
+		builder.add(q.late.pop().request)
+	}
+	q.lateWork -= builder.itemSum
+	return runTime
+}
+
+// limitBlocking returns the longest batch that keeps a worker available for urgent requests.
+func (q *deadlineQueue) limitBlocking(builder *batchBuilder) time.Duration {
+	limit := scaleDuration(q.plan.tightRunTime, q.policy.tuning.blocking)
+	for _, worker := range q.pool.workers {
+		if worker != builder.worker && worker.isUsable() && !worker.health.isStraggler {
+			if count := len(worker.batches); count == 0 || worker.batches[count-1].expectedAt <= builder.resultBase+limit {
+				return q.pool.stage.timeout / 4
+			}
+		}
+	}
+	return max(limit, q.plan.tightRunTime)
+}
+
+func (q *deadlineQueue) buildCandidate(now time.Duration, builder *batchBuilder, anchor int, maxRunTime time.Duration) candidate {
+	tuning, plan, window := &q.policy.tuning, q.plan, q.waiting.window
+	q.indexes = q.indexes[:0]
+	c := candidate{nextAnchor: len(window)}
+	minItemTime := max(scaleDuration(plan.setup, tuning.minItemTime), minRunTime-plan.setup)
+	minNeed := 1 / float64(builder.maxCount)
+	batchVariance, itemVariance := builder.profile.Variances()
+	isLast := q.pool.stage.index == len(q.policy.plan.stages)-1
+	limit := maxRunTime
+	var anchorItemTime time.Duration
+	var squareSum float64
+	for index, skips := anchor, 0; index < len(window); index++ {
+		request := window[index].request
+		slack := window[index].key - builder.resultBase
+		itemTime := max(plan.allotItemTime(slack), minItemTime)
+		if index == anchor {
+			anchorItemTime = scaleDuration(itemTime, tuning.anchorStep)
+		} else if itemTime > anchorItemTime {
+			c.nextAnchor = min(c.nextAnchor, index)
+		}
+		if skips >= maxSkips || !builder.hasRoomFor(request) {
+			c.nextAnchor = min(c.nextAnchor, index)
+			if skips < maxSkips && len(builder.requests) < builder.maxCount {
+				c.score = 1
+			}
+			break
+		}
+		runTime := builder.predictWith(request)
+		ownLimit := min(plan.setup+request.cost+itemTime, maxRunTime)
+		cost := float64(request.cost)
+		risk := time.Duration(0)
+		if isLast {
+			risk = time.Duration(tuning.lastDeviations * math.Sqrt(batchVariance*float64(runTime)*float64(runTime)+itemVariance*(squareSum+cost*cost)))
+			if runTime < plan.setup+minItemTime {
+				risk = 0
+			}
+		}
+		if index > anchor && runTime+risk > min(limit, ownLimit) {
+			skips++
+			continue
+		}
+		builder.add(request)
+		squareSum += cost * cost
+		q.indexes = append(q.indexes, index)
+		limit, c.runTime = min(limit, ownLimit), runTime
+		inverse := 1 / float64(max(ownLimit-plan.setup-risk, request.cost))
+		need := max(cost*inverse*builder.slowdown, minNeed)
+		c.need += need
+		c.score += need * (1 + tuning.waitWeight*float64(now-request.enqueuedAt)*inverse)
+	}
+	return c
+}

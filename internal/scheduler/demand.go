@@ -1,0 +1,71 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	demandInterval = time.Second
+	// demandIntervals is the number of intervals whose peak is held, so that a
+	// fleet does not shrink between bursts.
+	demandIntervals = 10
+	// The desired fleet is demandHeadroom times the peak demand, plus
+	// poolingHeadroom times its square root, because small pools queue longer
+	// at the same utilization.
+	demandHeadroom  = 1.05
+	poolingHeadroom = 0.75
+	// backlogDrainTime is how fast the desired fleet would clear late work.
+	backlogDrainTime = 2 * time.Second
+)
+
+// demandMeter estimates the workers that a stage needs. Utilization cannot tell
+// that, because batches shrink until they keep all workers busy. The meter
+// instead charges each request its item cost and its share of the setup of the
+// largest batch that its budget allows, which does not depend on the fleet.
+type demandMeter struct {
+	work float64
+	// history holds the demand of the last intervals, in workers.
+	history [demandIntervals]float64
+}
+
+func (m *demandMeter) addRequest(request *Request, setup time.Duration, maxBatch int) {
+	cost := float64(request.cost)
+	itemTime := float64(max(request.stageDeadline-request.enqueuedAt, 2*setup) - setup)
+	m.work += cost + float64(setup)*max(cost/max(itemTime, cost), 1/float64(maxBatch))
+}
+
+func (m *demandMeter) closeInterval(elapsed, lateWork time.Duration) {
+	copy(m.history[1:], m.history[:])
+	m.history[0] = m.work/float64(elapsed) + float64(lateWork)/float64(backlogDrainTime)
+	m.work = 0
+}
+
+func (m *demandMeter) isIdle() bool { return m.work == 0 && slices.Max(m.history[:]) == 0 }
+
+func (m *demandMeter) estimateReplicas() int {
+	peak := slices.Max(m.history[:])
+	return max(int(math.Ceil(demandHeadroom*peak+poolingHeadroom*math.Sqrt(peak))), 1)
+}
+
+// closeDemandInterval ends the current interval if it is over, and returns the
+// time of the next call, which is Never once all meters have decayed.
+func (s *Scheduler) closeDemandInterval(now time.Duration) time.Duration {
+	if s.demandStartedAt == Never {
+		return Never
+	}
+	if elapsed := now - s.demandStartedAt; elapsed >= demandInterval {
+		s.demandStartedAt = Never
+		for _, stage := range s.stages {
+			lateWork := time.Duration(0)
+			if len(stage.workersByProfile) > 0 {
+				lateWork = stage.sumLateWork(now)
+			}
+			if stage.demand.closeInterval(elapsed, lateWork); !stage.demand.isIdle() {
+				s.demandStartedAt = now
+			}
+		}
+	}
+	return min(s.demandStartedAt+demandInterval, Never)
+}
