@@ -12,6 +12,7 @@ import (
 
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/rawio"
 	"example.com/vireo/internal/transport"
 	"example.com/vireo/internal/wire"
 	"example.com/vireo/internal/worker"
@@ -70,7 +71,7 @@ func Run(ctx context.Context, options Options, handler Handler) error {
 			Name: options.Name, Incarnation: rand.Uint64(), Stage: options.Stage, Version: options.Version,
 			Cell: uint32(options.Cell), Pool: uint32(options.Pool),
 		},
-		Dialer:       transport.Dialer{Credentials: node.Credentials, Proxy: options.DialProxy},
+		Dialer:       transport.Dialer{Credentials: node.Credentials, Proxy: options.DialProxy, DialSocket: rawio.Dial},
 		Addresses:    node.Cells[options.Cell].ListAddresses(),
 		Executor:     &executor{handler: handler, clusterID: node.ClusterID, stageName: options.Stage, logger: logger},
 		AsyncResults: options.AsyncResults,

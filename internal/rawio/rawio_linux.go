@@ -1,6 +1,8 @@
 package rawio
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -56,15 +58,18 @@ type rawConnection struct {
 	raw syscall.RawConn
 }
 
-// WrapConnection returns connection with cheaper Read and Write methods.
-// Deadlines and Close work as before.
-func WrapConnection(connection net.Conn) (net.Conn, error) {
-	socket, isSocket := connection.(syscall.Conn)
-	if !isSocket {
-		return nil, fmt.Errorf("%T has no file descriptor", connection)
+// Dial is net.Dialer.DialContext for a stream socket with cheaper Read and Write
+// methods. Deadlines and Close work as usual.
+func Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
 	}
-	raw, err := socket.SyscallConn()
-	return &rawConnection{Conn: connection, raw: raw}, err
+	raw, err := connection.(syscall.Conn).SyscallConn() //nolint:forcetypeassert // true of every connection of package net
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return &rawConnection{Conn: connection, raw: raw}, nil
 }
 
 func (connection *rawConnection) Read(buffer []byte) (int, error) {

@@ -3,6 +3,7 @@
 package rawio
 
 import (
+	"context"
 	"net"
 	"time"
 )
@@ -22,5 +23,7 @@ func (*Timer) SleepUntil(deadline time.Time) error {
 // Close does nothing.
 func (*Timer) Close() error { return nil }
 
-// WrapConnection returns connection.
-func WrapConnection(connection net.Conn) (net.Conn, error) { return connection, nil }
+// Dial is net.Dialer.DialContext.
+func Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, network, address)
+}

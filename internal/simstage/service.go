@@ -127,16 +127,12 @@ func readFrame(reader io.Reader, buffer []byte) ([]byte, error) {
 
 // dialService opens a connection to the index service for protocol.
 func dialService(ctx context.Context, address string, protocol byte) (net.Conn, error) {
-	direct, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := rawio.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the index service: %w", err)
 	}
-	connection, err := rawio.WrapConnection(direct)
-	if err == nil {
-		_, err = connection.Write([]byte{protocol})
-	}
-	if err != nil {
-		return nil, errors.Join(err, direct.Close())
+	if _, err := connection.Write([]byte{protocol}); err != nil {
+		return nil, errors.Join(err, connection.Close())
 	}
 	return connection, nil
 }

@@ -14,11 +14,26 @@ import (
 	"example.com/vireo/internal/pki"
 )
 
+// SocketDialFunc has the signature of net.Dialer.DialContext.
+type SocketDialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// DialContext implements proxy.ContextDialer.
+func (dial SocketDialFunc) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	return dial(ctx, network, address)
+}
+
+// Dial implements proxy.Dialer.
+func (dial SocketDialFunc) Dial(network, address string) (net.Conn, error) {
+	return dial(context.Background(), network, address)
+}
+
 // Dialer opens connections to log nodes.
 type Dialer struct {
 	Credentials *pki.Credentials
 	// Proxy is the URL of a SOCKS5 proxy, or "" to connect directly.
 	Proxy string
+	// DialSocket, if set, replaces net.Dialer.DialContext.
+	DialSocket SocketDialFunc
 }
 
 // Dial returns a connection on which both sides have verified each other's
@@ -57,7 +72,10 @@ func (dialer Dialer) Dial(ctx context.Context, address string, channel Channel) 
 
 // DialTCP opens an unauthenticated connection, through the proxy if one is set.
 func (dialer Dialer) DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	direct := new(net.Dialer)
+	direct := dialer.DialSocket
+	if direct == nil {
+		direct = new(net.Dialer).DialContext
+	}
 	if dialer.Proxy == "" {
 		return direct.DialContext(ctx, "tcp", address)
 	}
