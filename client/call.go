@@ -85,7 +85,7 @@ func (c *call) recordAccepted(reply *pb.Reply) {
 	if c.acceptedID.Load() != nil {
 		return
 	}
-	if reply.Duplicate && !c.isGet && !c.isInDoubt {
+	if reply.Duplicate && !c.isGet && !c.isInDoubt && !reply.Resent {
 		// Some other call made the first attempt, at an unknown time.
 		c.isTimed = false
 	} else if !reply.Duplicate && !c.isGet {

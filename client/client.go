@@ -16,6 +16,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,7 @@ type Client struct {
 	gateways  []*gateway
 	resends   *resendQueue
 	nextIndex atomic.Uint64
+	layout    atomic.Pointer[pb.ClusterLayout]
 	cancel    context.CancelCauseFunc
 	tasks     sync.WaitGroup
 }
@@ -231,6 +233,12 @@ func (c *Client) describeOutage() *Error {
 	}
 	return cause
 }
+
+// ListStageNames returns the chain's stages in order, as Answer.Stages has them.
+func (c *Client) ListStageNames() []string { return slices.Clone(c.layout.Load().GetStageNames()) }
+
+// CountCells returns the number of cells, which control-plane requests name by index.
+func (c *Client) CountCells() int { return int(c.layout.Load().GetCellCount()) }
 
 // Admin returns the control-plane service, which needs an admin token.
 func (c *Client) Admin() pb.AdminClient { return pb.NewAdminClient(c.Conn()) }

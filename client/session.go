@@ -186,6 +186,9 @@ func (s *session) receiveReplies() error {
 		}
 		s.silentTicks.Store(0)
 		s.state.Store(int32(batch.State))
+		if batch.Layout != nil {
+			s.client.layout.Store(batch.Layout)
+		}
 		if batch.Pong != 0 {
 			s.recordRoundTrip(time.Since(s.openedAt) - time.Duration(batch.Pong-1))
 			s.gateway.session.Store(s)

@@ -389,10 +389,12 @@ func (x *Call) GetTransitUs() int64 {
 }
 
 type ReplyBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
-	Pong          uint64                 `protobuf:"varint,2,opt,name=pong,proto3" json:"pong,omitempty"`
-	State         GatewayState           `protobuf:"varint,3,opt,name=state,proto3,enum=vireo.v1.GatewayState" json:"state,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	Pong    uint64                 `protobuf:"varint,2,opt,name=pong,proto3" json:"pong,omitempty"`
+	State   GatewayState           `protobuf:"varint,3,opt,name=state,proto3,enum=vireo.v1.GatewayState" json:"state,omitempty"`
+	// Set in the first message of an Exchange only.
+	Layout        *ClusterLayout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,67 @@ func (x *ReplyBatch) GetState() GatewayState {
 	return GatewayState_GATEWAY_STATE_SERVING
 }
 
+func (x *ReplyBatch) GetLayout() *ClusterLayout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+// ClusterLayout is fixed when a cluster is created.
+type ClusterLayout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names of Outcome.stages.
+	StageNames    []string `protobuf:"bytes,1,rep,name=stage_names,json=stageNames,proto3" json:"stage_names,omitempty"`
+	CellCount     uint32   `protobuf:"varint,2,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterLayout) Reset() {
+	*x = ClusterLayout{}
+	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterLayout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterLayout) ProtoMessage() {}
+
+func (x *ClusterLayout) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterLayout.ProtoReflect.Descriptor instead.
+func (*ClusterLayout) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ClusterLayout) GetStageNames() []string {
+	if x != nil {
+		return x.StageNames
+	}
+	return nil
+}
+
+func (x *ClusterLayout) GetCellCount() uint32 {
+	if x != nil {
+		return x.CellCount
+	}
+	return 0
+}
+
 type Reply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Tag       uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -459,14 +522,17 @@ type Reply struct {
 	// The request's whole deadline, counted from its first attempt.
 	DeadlineUs int64 `protobuf:"varint,6,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
 	// The key was accepted before this call.
-	Duplicate     bool `protobuf:"varint,7,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Duplicate bool `protobuf:"varint,7,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// The gateway resent the call after a leader change, so the original of a
+	// duplicate may be this call itself.
+	Resent        bool `protobuf:"varint,8,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	mi := &file_api_vireov1_requests_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +544,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	mi := &file_api_vireov1_requests_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +557,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -543,6 +609,13 @@ func (x *Reply) GetDuplicate() bool {
 	return false
 }
 
+func (x *Reply) GetResent() bool {
+	if x != nil {
+		return x.Resent
+	}
+	return false
+}
+
 // RequestID never recurs: a sequence number is used once in a Raft term.
 type RequestID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -555,7 +628,7 @@ type RequestID struct {
 
 func (x *RequestID) Reset() {
 	*x = RequestID{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[5]
+	mi := &file_api_vireov1_requests_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +640,7 @@ func (x *RequestID) String() string {
 func (*RequestID) ProtoMessage() {}
 
 func (x *RequestID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[5]
+	mi := &file_api_vireov1_requests_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +653,7 @@ func (x *RequestID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestID.ProtoReflect.Descriptor instead.
 func (*RequestID) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RequestID) GetCell() uint32 {
@@ -614,7 +687,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[6]
+	mi := &file_api_vireov1_requests_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +699,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[6]
+	mi := &file_api_vireov1_requests_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +712,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Error) GetCode() string {
@@ -670,7 +743,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[7]
+	mi := &file_api_vireov1_requests_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +755,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[7]
+	mi := &file_api_vireov1_requests_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +768,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetResult() []byte {
@@ -739,7 +812,7 @@ type StageTiming struct {
 
 func (x *StageTiming) Reset() {
 	*x = StageTiming{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[8]
+	mi := &file_api_vireov1_requests_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +824,7 @@ func (x *StageTiming) String() string {
 func (*StageTiming) ProtoMessage() {}
 
 func (x *StageTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[8]
+	mi := &file_api_vireov1_requests_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +837,7 @@ func (x *StageTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTiming.ProtoReflect.Descriptor instead.
 func (*StageTiming) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StageTiming) GetBudgetUs() uint32 {
@@ -829,12 +902,18 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"elapsed_us\x18\x06 \x01(\x03R\telapsedUs\x12\x16\n" +
 	"\x06resend\x18\a \x01(\bR\x06resend\x12\x1d\n" +
 	"\n" +
-	"transit_us\x18\b \x01(\x03R\ttransitUs\"y\n" +
+	"transit_us\x18\b \x01(\x03R\ttransitUs\"\xaa\x01\n" +
 	"\n" +
 	"ReplyBatch\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.vireo.v1.ReplyR\areplies\x12\x12\n" +
 	"\x04pong\x18\x02 \x01(\x04R\x04pong\x12,\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x16.vireo.v1.GatewayStateR\x05state\"\x8a\x02\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x16.vireo.v1.GatewayStateR\x05state\x12/\n" +
+	"\x06layout\x18\x04 \x01(\v2\x17.vireo.v1.ClusterLayoutR\x06layout\"O\n" +
+	"\rClusterLayout\x12\x1f\n" +
+	"\vstage_names\x18\x01 \x03(\tR\n" +
+	"stageNames\x12\x1d\n" +
+	"\n" +
+	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xa2\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x122\n" +
@@ -844,7 +923,8 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12\x1f\n" +
 	"\vdeadline_us\x18\x06 \x01(\x03R\n" +
 	"deadlineUs\x12\x1c\n" +
-	"\tduplicate\x18\a \x01(\bR\tduplicate\"O\n" +
+	"\tduplicate\x18\a \x01(\bR\tduplicate\x12\x16\n" +
+	"\x06resent\x18\b \x01(\bR\x06resent\"O\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -891,38 +971,40 @@ func file_api_vireov1_requests_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_requests_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_vireov1_requests_proto_goTypes = []any{
-	(GatewayState)(0),   // 0: vireo.v1.GatewayState
-	(Status)(0),         // 1: vireo.v1.Status
-	(*Request)(nil),     // 2: vireo.v1.Request
-	(*CallBatch)(nil),   // 3: vireo.v1.CallBatch
-	(*Call)(nil),        // 4: vireo.v1.Call
-	(*ReplyBatch)(nil),  // 5: vireo.v1.ReplyBatch
-	(*Reply)(nil),       // 6: vireo.v1.Reply
-	(*RequestID)(nil),   // 7: vireo.v1.RequestID
-	(*Error)(nil),       // 8: vireo.v1.Error
-	(*Outcome)(nil),     // 9: vireo.v1.Outcome
-	(*StageTiming)(nil), // 10: vireo.v1.StageTiming
+	(GatewayState)(0),     // 0: vireo.v1.GatewayState
+	(Status)(0),           // 1: vireo.v1.Status
+	(*Request)(nil),       // 2: vireo.v1.Request
+	(*CallBatch)(nil),     // 3: vireo.v1.CallBatch
+	(*Call)(nil),          // 4: vireo.v1.Call
+	(*ReplyBatch)(nil),    // 5: vireo.v1.ReplyBatch
+	(*ClusterLayout)(nil), // 6: vireo.v1.ClusterLayout
+	(*Reply)(nil),         // 7: vireo.v1.Reply
+	(*RequestID)(nil),     // 8: vireo.v1.RequestID
+	(*Error)(nil),         // 9: vireo.v1.Error
+	(*Outcome)(nil),       // 10: vireo.v1.Outcome
+	(*StageTiming)(nil),   // 11: vireo.v1.StageTiming
 }
 var file_api_vireov1_requests_proto_depIdxs = []int32{
 	4,  // 0: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
 	2,  // 1: vireo.v1.Call.request:type_name -> vireo.v1.Request
-	6,  // 2: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
+	7,  // 2: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
 	0,  // 3: vireo.v1.ReplyBatch.state:type_name -> vireo.v1.GatewayState
-	1,  // 4: vireo.v1.Reply.status:type_name -> vireo.v1.Status
-	7,  // 5: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
-	9,  // 6: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
-	8,  // 7: vireo.v1.Reply.error:type_name -> vireo.v1.Error
-	8,  // 8: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
-	10, // 9: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
-	3,  // 10: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
-	5,  // 11: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 4: vireo.v1.ReplyBatch.layout:type_name -> vireo.v1.ClusterLayout
+	1,  // 5: vireo.v1.Reply.status:type_name -> vireo.v1.Status
+	8,  // 6: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
+	10, // 7: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
+	9,  // 8: vireo.v1.Reply.error:type_name -> vireo.v1.Error
+	9,  // 9: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
+	11, // 10: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
+	3,  // 11: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
+	5,  // 12: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_requests_proto_init() }
@@ -936,7 +1018,7 @@ func file_api_vireov1_requests_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_requests_proto_rawDesc), len(file_api_vireov1_requests_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,10 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newGatewayCommand(),
+		newSubmitCommand(),
+		newGetCommand(),
+		newStatusCommand(),
 		newWorkerCommand(),
 		newIndexServiceCommand(),
 		newInitCommand(),

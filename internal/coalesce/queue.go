@@ -32,17 +32,19 @@ func NewQueue[T any](interval time.Duration) *Queue[T] {
 	return &Queue[T]{interval: interval, wake: make(chan struct{}, 1)}
 }
 
-// Push appends an item of sizeBytes. It never blocks.
-func (q *Queue[T]) Push(item T, sizeBytes int) {
+// Push appends an item of sizeBytes and returns the total size of the queued
+// items. It never blocks.
+func (q *Queue[T]) Push(item T, sizeBytes int) (byteCount int) {
 	q.mutex.Lock()
 	q.items = append(q.items, item)
 	q.sizes = append(q.sizes, sizeBytes)
 	q.byteCount += sizeBytes
-	isFirst := len(q.items) == 1
+	isFirst, byteCount := len(q.items) == 1, q.byteCount
 	q.mutex.Unlock()
 	if isFirst {
 		q.Wake()
 	}
+	return byteCount
 }
 
 // Wake makes Take return even if the queue is empty.

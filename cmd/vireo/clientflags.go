@@ -1,0 +1,116 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/client"
+)
+
+const dialTimeout = 3 * time.Second
+
+// clientFlags say how a command reaches a cluster. A flag overrides its
+// environment variable, and both override cluster.json.
+type clientFlags struct {
+	urls          string
+	token         string
+	authorityPath string
+	clusterPath   string
+	needsAdmin    bool
+}
+
+// clusterManifest is the part of cluster.json that a client needs.
+type clusterManifest struct {
+	URL           string   `json:"url"`
+	GatewayURLs   []string `json:"gateway_urls"`
+	Token         string   `json:"token"`
+	AdminToken    string   `json:"admin_token"`
+	AuthorityPath string   `json:"ca_file"`
+}
+
+// addClientFlags adds persistent flags, so subcommands of command inherit them.
+// needsAdmin selects the admin token of cluster.json and of the environment.
+func addClientFlags(command *cobra.Command, needsAdmin bool) *clientFlags {
+	connection := &clientFlags{needsAdmin: needsAdmin}
+	tokenUsage := "bearer `token` ($VIREO_TOKEN)"
+	if needsAdmin {
+		tokenUsage = "admin `token` ($VIREO_ADMIN_TOKEN, or else $VIREO_TOKEN)"
+	}
+	flags := command.PersistentFlags()
+	flags.StringVar(&connection.urls, "url", "", "comma-separated gateway `URLs` ($VIREO_URL)")
+	flags.StringVar(&connection.token, "token", "", tokenUsage)
+	flags.StringVar(&connection.authorityPath, "ca-file", "", "PEM `file` of the authority that signed the gateways' certificate ($VIREO_CA_FILE)")
+	flags.StringVar(&connection.clusterPath, "cluster", "", "`path` of the cluster.json, or the data directory, of \"vireo up\" ($VIREO_CLUSTER)")
+	return connection
+}
+
+// dial connects to the cluster. The caller closes the client.
+func (connection *clientFlags) dial(ctx context.Context) (*client.Client, error) {
+	config, err := connection.buildConfig()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return client.Dial(ctx, config)
+}
+
+func (connection *clientFlags) buildConfig() (client.Config, error) {
+	manifest, err := readClusterManifest(cmp.Or(connection.clusterPath, os.Getenv("VIREO_CLUSTER")))
+	if err != nil {
+		return client.Config{}, fmt.Errorf("--cluster: %w", err)
+	}
+	token := cmp.Or(connection.token, os.Getenv("VIREO_TOKEN"), manifest.Token)
+	if connection.needsAdmin {
+		token = cmp.Or(connection.token, os.Getenv("VIREO_ADMIN_TOKEN"), manifest.AdminToken, token)
+	}
+	config := client.Config{Token: strings.TrimSpace(token), Addresses: strings.FieldsFunc(
+		cmp.Or(connection.urls, os.Getenv("VIREO_URL"), strings.Join(manifest.GatewayURLs, ","), manifest.URL),
+		func(character rune) bool { return character == ',' || character == ' ' })}
+	if len(config.Addresses) == 0 || config.Token == "" {
+		return config, errors.New("pass --cluster with the data directory of \"vireo up\", or --url and --token (or set VIREO_CLUSTER, or VIREO_URL and VIREO_TOKEN)")
+	}
+	if path := cmp.Or(connection.authorityPath, os.Getenv("VIREO_CA_FILE"), manifest.AuthorityPath); path != "" {
+		certificates, err := os.ReadFile(path)
+		if err != nil {
+			return config, fmt.Errorf("--ca-file: %w", err)
+		}
+		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !config.TLS.RootCAs.AppendCertsFromPEM(trimByteOrderMark(certificates)) {
+			return config, fmt.Errorf("--ca-file: %s holds no PEM certificate", path)
+		}
+	}
+	return config, nil
+}
+
+// readClusterManifest returns an empty manifest for an empty path.
+func readClusterManifest(path string) (manifest clusterManifest, err error) {
+	if path == "" {
+		return manifest, nil
+	}
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, "cluster.json")
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return manifest, fmt.Errorf("%w (\"vireo up\" writes the file once it is serving)", err)
+	}
+	if err := json.Unmarshal(trimByteOrderMark(content), &manifest); err != nil {
+		return manifest, fmt.Errorf("%s: %w", path, err)
+	}
+	return manifest, nil
+}
+
+func trimByteOrderMark(content []byte) []byte { return bytes.TrimPrefix(content, []byte("\uFEFF")) }

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/gateway"
+	"example.com/vireo/internal/pki"
+)
+
+func newGatewayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Run a gateway, which serves HTTP and gRPC to clients on one port",
+		Long: "Run a gateway, which serves HTTP and gRPC to clients on one port.\n\n" +
+			"A loopback address is served without TLS, and any other with TLS.\n" +
+			"SIGTERM drains the gateway: it finishes its open calls and then exits.",
+		Example: "  vireo gateway --cluster-dir /etc/vireo/gateway --name gateway-1 --listen :8443",
+		Args:    cobra.NoArgs,
+	}
+	node := addNodeFlags(command)
+	var options gateway.Options
+	flags := command.Flags()
+	address := flags.String("listen", "127.0.0.1:8080", "`address` to serve clients on")
+	certificatePath := flags.String("tls-certificate", "", "PEM `file` with a certificate chain and its key; also turns TLS on for loopback (default: server.pem in --cluster-dir)")
+	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "serve a non-loopback address without TLS, for use behind a TLS proxy")
+	flags.DurationVar(&options.CommitTimeout, "commit-timeout", gateway.DefaultCommitTimeout, "time until a call without a reply from a leader is answered as unknown")
+	flags.DurationVar(&options.LateMargin, "late-margin", gateway.DefaultLateMargin, "network round trip to HTTP clients; an outcome with less time left is late")
+	flags.DurationVar(&options.DrainDelay, "drain-delay", gateway.DefaultDrainDelay, "time after SIGTERM in which /readyz fails but new calls are still served")
+	flags.DurationVar(&options.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout, "time to wait for open calls after --drain-delay")
+	command.MarkFlagsMutuallyExclusive("tls-certificate", "allow-plaintext")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if min(options.CommitTimeout, options.LateMargin, options.DrainDelay, options.DrainTimeout) <= 0 {
+			return fmt.Errorf("--commit-timeout, --late-margin, --drain-delay and --drain-timeout must be positive")
+		}
+		ctx := command.Context()
+		return node.runNode(ctx, pki.RoleGateway, func(environment nodeEnvironment) error {
+			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", *address)
+			if err != nil {
+				return fmt.Errorf("--listen: %w", err)
+			}
+			if *certificatePath == "" && !options.AllowPlaintext && !gateway.IsLoopback(listener) {
+				*certificatePath = filepath.Join(node.clusterDirectory, config.ServerCertificateFileName)
+			}
+			if *certificatePath != "" {
+				certificate, err := tls.LoadX509KeyPair(*certificatePath, *certificatePath)
+				if err != nil {
+					return fmt.Errorf("load the TLS certificate for %s: %w", *address, err)
+				}
+				options.Certificate = &certificate
+			}
+			options.Name, options.Cells, options.Dialer = environment.Name, environment.Cells, environment.Dialer
+			options.Logger, options.Registerer = environment.Logger, environment.Registry
+			return gateway.New(options).Serve(ctx, listener)
+		})
+	}
+	return command
+}

@@ -1,0 +1,22 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/client"
+)
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get --stream STREAM --key KEY",
+		Short: "Print the state or the outcome of a request",
+		Long: "Print the state or the outcome of a request as JSON.\n" +
+			"\"late\" is always true, because this delivery is not timed; \"completed_late\" is the cluster's verdict.",
+		Example: "  vireo get --cluster ./data --stream team-01 --key invoice-7 --wait outcome",
+		Args:    cobra.NoArgs,
+	}
+	call := addCallFlags(command, "accept")
+	_ = command.MarkFlagRequired("key")
+	command.RunE = func(command *cobra.Command, _ []string) error { return call.run(command, (*client.Client).Get) }
+	return command
+}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/clusterstatus"
+)
+
+const statusTimeout = 5 * time.Second
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "status",
+		Short:   "Show each cell's members, stages and streams",
+		Long:    "Show each cell's members, stages and streams. Counts start when a cell's leader does.\nThe exit status is 1 if a cell has no leader.",
+		Example: "  vireo status --cluster ./data\n  vireo status --url https://gateway.example:8443 --token \"$ADMIN_TOKEN\" --json",
+		Args:    cobra.NoArgs,
+	}
+	connection := addClientFlags(command, true)
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, err := connection.dial(command.Context())
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), statusTimeout)
+		defer cancel()
+		cells, readError := clusterstatus.ReadCells(ctx, cluster.Admin(), cluster.CountCells())
+		write := clusterstatus.WriteText
+		if *isJSON {
+			write = clusterstatus.WriteJSON
+		}
+		if err := write(command.OutOrStdout(), cells); err != nil {
+			return errors.Join(readError, fmt.Errorf("write the status: %w", err))
+		}
+		return readError
+	}
+	return command
+}

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+	"example.com/vireo/internal/answerjson"
+)
+
+func newSubmitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "submit --stream STREAM [FILE]",
+		Short: "Send a request and print its answer",
+		Long: "Send a request and print its answer as JSON. The payload is FILE, --data or standard input.\n" +
+			"The exit status is 0 if the request succeeded or, with --wait accept, was accepted.",
+		Example: "  vireo submit --cluster ./data --stream team-01 --data 's3://inbox/a.pdf' --size-bytes 120000 --type pdf\n" +
+			"  vireo submit --cluster ./data --stream team-01 --key invoice-7 --raw invoice.pdf > result",
+		Args: cobra.MaximumNArgs(1),
+	}
+	call := addCallFlags(command, "outcome")
+	flags := command.Flags()
+	data := flags.String("data", "", "the payload, as `text`")
+	flags.Int64Var(&call.request.SizeBytes, "size-bytes", 0, "size of the document that the payload refers to (default: the payload's length)")
+	flags.StringVar(&call.request.Type, "type", "", "`type` of the document")
+	flags.DurationVar(&call.request.Deadline, "deadline", 0, "deadline, such as 500ms (default: the stream's)")
+	flags.BoolVar(&call.request.Resend, "resend", false, "an earlier attempt with this --key ended as unknown")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		switch {
+		case call.request.Resend && call.request.Key == "":
+			return fmt.Errorf("--resend needs the --key of the first attempt")
+		case flags.Changed("data") && len(arguments) > 0:
+			return fmt.Errorf("pass either FILE or --data, not both")
+		case flags.Changed("data"):
+			call.request.Payload = []byte(*data)
+		default:
+			if call.request.Payload, err = readPayload(command.InOrStdin(), arguments); err != nil {
+				return err
+			}
+		}
+		return call.run(command, (*client.Client).Submit)
+	}
+	return command
+}
+
+// readPayload reads one byte beyond the limit, so that the client reports the excess.
+func readPayload(input io.Reader, arguments []string) ([]byte, error) {
+	if len(arguments) > 0 && arguments[0] != "-" {
+		file, err := os.Open(arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = file.Close() }()
+		input = file
+	}
+	return io.ReadAll(io.LimitReader(input, pb.MaxPayloadBytes+1))
+}
+
+// callFlags are the flags that `vireo submit` and `vireo get` share.
+type callFlags struct {
+	connection *clientFlags
+	request    client.Request
+	wait       string
+	timeout    time.Duration
+	isRaw      bool
+}
+
+func addCallFlags(command *cobra.Command, defaultWait string) *callFlags {
+	call := &callFlags{connection: addClientFlags(command, false)}
+	flags := command.Flags()
+	flags.StringVar(&call.request.Stream, "stream", "", "`name` of the stream (required)")
+	flags.StringVar(&call.request.Key, "key", "", "idempotency `key` of the request")
+	flags.StringVar(&call.wait, "wait", defaultWait, "what to wait for: accept or outcome")
+	flags.DurationVar(&call.timeout, "timeout", time.Minute, "how long to wait")
+	flags.BoolVar(&call.isRaw, "raw", false, "print only the result's bytes")
+	_ = command.MarkFlagRequired("stream")
+	return call
+}
+
+func (call *callFlags) run(command *cobra.Command, send func(*client.Client, context.Context, client.Request) (client.Answer, error)) error {
+	if call.wait != "accept" && call.wait != "outcome" {
+		return fmt.Errorf("--wait is %q; expected accept or outcome", call.wait)
+	}
+	call.request.NoWait = call.wait == "accept"
+	cluster, err := call.connection.dial(command.Context())
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	ctx, cancel := context.WithTimeout(command.Context(), call.timeout)
+	defer cancel()
+	answer, callError := send(cluster, ctx, call.request)
+	switch {
+	case answer.Status == client.StatusError:
+	case !call.isRaw:
+		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		err = encoder.Encode(convertAnswer(call.request.Stream, answer, cluster.ListStageNames()))
+	case answer.Status == client.StatusAccepted && callError == nil:
+		return fmt.Errorf("request %q is accepted and has no result yet", answer.Key)
+	default:
+		_, err = command.OutOrStdout().Write(answer.Result)
+	}
+	if callError != nil {
+		return fmt.Errorf("request %q: %s: %w", answer.Key, answer.Status, callError)
+	}
+	return err
+}
+
+func convertAnswer(stream string, answer client.Answer, stageNames []string) *answerjson.Document {
+	reply := &pb.Reply{RequestId: answer.RequestID}
+	if answer.Error != nil {
+		reply.Error = &pb.Error{Code: answer.Error.Code, Message: answer.Error.Message}
+	}
+	switch answer.Status {
+	case client.StatusSucceeded, client.StatusFailed:
+		reply.Status = pb.Status_STATUS_FINISHED
+		reply.Outcome = &pb.Outcome{Result: answer.Result, Error: reply.Error, CompletedLate: answer.CompletedLate, Stages: answer.Stages}
+	case client.StatusAccepted:
+		reply.Status = pb.Status_STATUS_ACCEPTED
+	case client.StatusRefused:
+		reply.Status = pb.Status_STATUS_REFUSED
+	default:
+		reply.Status = pb.Status_STATUS_UNKNOWN
+	}
+	document := answerjson.NewDocument(stream, answer.Key, reply, stageNames)
+	if document.Outcome != nil {
+		document.Late = answer.Late
+	}
+	return document
+}

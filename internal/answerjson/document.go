@@ -1,0 +1,88 @@
+// Package answerjson defines the JSON form of an answer, which the HTTP API and
+// the command line share. api/openapi.yaml describes it.
+package answerjson
+
+import pb "example.com/vireo/api/vireov1"
+
+// Document is the state of one request.
+type Document struct {
+	Stream    string `json:"stream"`
+	Key       string `json:"key"`
+	RequestID string `json:"request_id,omitempty"`
+	Status    string `json:"status"`
+	// Reason is the error code of a refusal or an unknown.
+	Reason string `json:"reason,omitempty"`
+	*Outcome
+	Error *Error `json:"error"`
+}
+
+// Outcome holds the fields that only a finished request has.
+type Outcome struct {
+	CompletedLate bool    `json:"completed_late"`
+	Late          bool    `json:"late"`
+	Result        []byte  `json:"result"`
+	Stages        []Stage `json:"stages"`
+}
+
+// Error names a cause.
+type Error struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// Stage is the request's time at one stage.
+type Stage struct {
+	Name      string  `json:"name"`
+	BudgetMs  float64 `json:"budget_ms"`
+	QueueMs   float64 `json:"queue_ms"`
+	RunMs     float64 `json:"run_ms"`
+	BatchSize uint32  `json:"batch_size"`
+	Attempts  uint32  `json:"attempts"`
+}
+
+// NewDocument converts a reply other than STATUS_ERROR. Late starts as
+// CompletedLate; the caller adds its own judgement.
+func NewDocument(stream, key string, reply *pb.Reply, stageNames []string) *Document {
+	document := &Document{Stream: stream, Key: key}
+	if reply.RequestId != nil {
+		document.RequestID = reply.RequestId.Format()
+	}
+	cause := reply.Error
+	switch reply.Status {
+	case pb.Status_STATUS_ACCEPTED:
+		document.Status = "accepted"
+	case pb.Status_STATUS_FINISHED:
+		document.Status, document.Outcome = "succeeded", newOutcome(reply.Outcome, stageNames)
+		if cause = reply.Outcome.GetError(); cause != nil {
+			document.Status = "failed"
+		}
+	case pb.Status_STATUS_REFUSED:
+		document.Status, document.Reason = "refused", cause.GetCode()
+	default:
+		document.Status, document.Reason = "unknown", cause.GetCode()
+	}
+	if cause != nil {
+		document.Error = &Error{cause.Code, cause.Message}
+	}
+	return document
+}
+
+func newOutcome(outcome *pb.Outcome, stageNames []string) *Outcome {
+	converted := &Outcome{
+		CompletedLate: outcome.GetCompletedLate(), Late: outcome.GetCompletedLate(),
+		Result: outcome.GetResult(), Stages: make([]Stage, len(outcome.GetStages())),
+	}
+	if converted.Result == nil && outcome.GetError() == nil {
+		converted.Result = []byte{} // an empty result is "", and only a failure has null
+	}
+	for index, timing := range outcome.GetStages() {
+		converted.Stages[index] = Stage{
+			BudgetMs: float64(timing.BudgetUs) / 1000, QueueMs: float64(timing.QueueUs) / 1000, RunMs: float64(timing.RunUs) / 1000,
+			BatchSize: timing.BatchSize, Attempts: timing.Attempts,
+		}
+		if index < len(stageNames) {
+			converted.Stages[index].Name = stageNames[index]
+		}
+	}
+	return converted
+}

@@ -1,0 +1,98 @@
+// Package clusterstatus reads the status of every cell and formats it for
+// `vireo status`. One cell without a leader does not hide the others.
+package clusterstatus
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// ReadCells returns the cells that answered, in order, and the others' errors.
+func ReadCells(ctx context.Context, admin pb.AdminClient, cellCount int) ([]*pb.CellStatus, error) {
+	cells, failures := make([]*pb.CellStatus, cellCount), make([]error, cellCount)
+	var calls sync.WaitGroup
+	for cell := range cellCount {
+		calls.Go(func() {
+			var err error
+			if cells[cell], err = admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: uint32(cell)}); err != nil {
+				failures[cell] = fmt.Errorf("cell %d: %s", cell, status.Convert(err).Message())
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(cells, func(cell *pb.CellStatus) bool { return cell == nil }), errors.Join(failures...)
+}
+
+// WriteJSON writes {"cells": [...]} in the protobuf JSON mapping.
+func WriteJSON(output io.Writer, cells []*pb.CellStatus) error {
+	documents := make([]json.RawMessage, len(cells))
+	for index, cell := range cells {
+		var err error
+		if documents[index], err = (protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}).Marshal(cell); err != nil {
+			return err
+		}
+	}
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(map[string]any{"cells": documents})
+}
+
+// WriteText writes a summary and three tables for each cell.
+func WriteText(output io.Writer, cells []*pb.CellStatus) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	for _, cell := range cells {
+		fmt.Fprintf(table, "Cell %d of %d: leader %s for %v (term %d), policy %s, chain version %d, %d unfinished requests\n",
+			cell.Cell, cell.CellCount, cell.Leader, (time.Duration(cell.UptimeUs) * time.Microsecond).Round(time.Second),
+			cell.Term, cmp.Or(cell.Policy, "deadline"), cell.ChainVersion, cell.UnfinishedRequests)
+		fmt.Fprintf(table, "Gateways: %s\n", strings.Join(cell.Gateways, ", "))
+		writeMembers(table, cell)
+		writeStages(table, cell.Stages)
+		writeStreams(table, cell.Streams)
+		fmt.Fprintln(table)
+	}
+	return table.Flush()
+}
+
+func writeMembers(table io.Writer, cell *pb.CellStatus) {
+	fmt.Fprintln(table, "\nMEMBER\tADDRESS\tROLE\tREACHABLE\tLAG (ENTRIES)")
+	for _, member := range cell.Members {
+		role := "learner"
+		if member.Name == cell.Leader {
+			role = "leader"
+		} else if member.Voter {
+			role = "follower"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%d\n", member.Name, member.Address, role, member.Active, member.LagEntries)
+	}
+}
+
+func writeStages(table io.Writer, stages []*pb.StageStatus) {
+	fmt.Fprintln(table, "\nSTAGE\tWORKERS\tDESIRED\tQUEUED\tRUNNING\tMEAN BATCH\tQUEUE MS\tRUN MS\tBUDGET MS")
+	for _, stage := range stages {
+		itemCount := float64(max(stage.Items, 1))
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\n",
+			stage.Name, stage.Workers, stage.DesiredReplicas, stage.Queued, stage.Running, float64(stage.Items)/float64(max(stage.Batches, 1)),
+			float64(stage.QueueUs)/itemCount/1000, float64(stage.RunUs)/itemCount/1000, float64(stage.BudgetUs)/itemCount/1000)
+	}
+}
+
+func writeStreams(table io.Writer, streams []*pb.StreamStatus) {
+	fmt.Fprintln(table, "\nSTREAM\tACCEPTED\tON TIME\tLATE\tFAILED")
+	for _, stream := range streams {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\n", stream.Name, stream.Accepted, stream.OnTime, stream.Late, stream.Failed)
+	}
+}

@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/dynamicpb"
+)
+
+// encodedMessage passes through the codec without being decoded.
+type encodedMessage []byte
+
+func (m *encodedMessage) SizeVT() int { return len(*m) }
+
+func (m *encodedMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer, *m), nil
+}
+
+func (m *encodedMessage) UnmarshalVTUnsafe(buffer []byte) error {
+	*m = buffer
+	return nil
+}
+
+// forwardControlCall serves every gRPC method that the gateway does not
+// implement. A method of package vireo.v1 that takes one request, with a uint32
+// field "cell", is forwarded to the leader of that cell.
+func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error {
+	token, err := g.catalogs.authenticateStream(downstream.Context())
+	if err != nil {
+		return err
+	}
+	if cause := checkAdmin(token); cause != nil {
+		return status.Error(codes.PermissionDenied, cause.Message)
+	}
+	var request encodedMessage
+	if err := downstream.RecvMsg(&request); err != nil {
+		return err
+	}
+	method, _ := grpc.MethodFromServerStream(downstream)
+	cell, err := readCellField(method, request)
+	if err != nil {
+		return err
+	}
+	conn, err := g.findControlConn(cell)
+	if err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithCancelCause(downstream.Context())
+	defer cancel(nil)
+	go func() { cancel(g.catalogs.watchToken(ctx, token)) }()
+	go func() {
+		select {
+		case <-g.closing:
+			cancel(status.Error(codes.Unavailable, "the gateway has stopped"))
+		case <-ctx.Done():
+		}
+	}()
+	err = relayReplies(ctx, conn, method, &request, downstream)
+	switch {
+	case status.Code(err) != codes.Canceled:
+		return err
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	default:
+		return status.Errorf(codes.Unavailable, "the leader of cell %d changed during the call", cell)
+	}
+}
+
+func (g *Gateway) findControlConn(cell uint64) (*grpc.ClientConn, error) {
+	if cell >= uint64(len(g.routes)) {
+		return nil, status.Errorf(codes.InvalidArgument, "cell is %d; expected 0 to %d", cell, len(g.routes)-1)
+	}
+	if conn := g.routes[cell].getControlConn(); conn != nil {
+		return conn, nil
+	}
+	return nil, status.Errorf(codes.Unavailable, "cell %d has no leader", cell)
+}
+
+// readCellField decodes request by the descriptor of method, "/SERVICE/NAME".
+func readCellField(method string, request []byte) (uint64, error) {
+	name := protoreflect.FullName(strings.ReplaceAll(strings.TrimPrefix(method, "/"), "/", "."))
+	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(name)
+	descriptor, isMethod := found.(protoreflect.MethodDescriptor)
+	if !isMethod || descriptor.ParentFile().Package() != "vireo.v1" || descriptor.IsStreamingClient() {
+		return 0, status.Errorf(codes.Unimplemented, "unknown method %q", method)
+	}
+	field := descriptor.Input().Fields().ByName("cell")
+	if field == nil || field.Kind() != protoreflect.Uint32Kind {
+		return 0, status.Errorf(codes.Unimplemented, "the request of method %q has no uint32 field named cell", method)
+	}
+	message := dynamicpb.NewMessage(descriptor.Input())
+	if err := proto.Unmarshal(request, message); err != nil {
+		return 0, status.Errorf(codes.InvalidArgument, "decode %s: %v", descriptor.Input().FullName(), err)
+	}
+	return message.Get(field).Uint(), nil
+}
+
+func relayReplies(ctx context.Context, conn *grpc.ClientConn, method string, request *encodedMessage, downstream grpc.ServerStream) error {
+	upstream, err := conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, method)
+	if err != nil {
+		return err
+	}
+	if err := upstream.SendMsg(request); err != nil {
+		return err
+	}
+	for {
+		var reply encodedMessage
+		if err := upstream.RecvMsg(&reply); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := downstream.SendMsg(&reply); err != nil {
+			return err
+		}
+	}
+}

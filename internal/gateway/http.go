@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// httpRoute is one operation of api/openapi.yaml.
+type httpRoute struct {
+	method, path string
+	handler      http.HandlerFunc
+}
+
+func (g *Gateway) listHTTPRoutes() []httpRoute {
+	return []httpRoute{
+		{http.MethodPost, "/v1/streams/{stream}/requests", g.serveSubmit},
+		{http.MethodGet, "/v1/streams/{stream}/requests/{key...}", g.serveGet},
+		{http.MethodGet, "/healthz", serveHealth},
+		{http.MethodGet, "/readyz", g.serveReadiness},
+	}
+}
+
+func (g *Gateway) newHTTPHandler() http.Handler {
+	mux := http.NewServeMux()
+	for _, route := range g.listHTTPRoutes() {
+		mux.HandleFunc(route.path, func(response http.ResponseWriter, request *http.Request) {
+			if request.Method == route.method || request.Method == http.MethodHead && route.method == http.MethodGet {
+				route.handler(response, request)
+				return
+			}
+			response.Header().Set("Allow", route.method)
+			g.writeError(response, http.StatusMethodNotAllowed, newInvalidError("the method is %s; expected %s", request.Method, route.method))
+		})
+	}
+	mux.HandleFunc("/", func(response http.ResponseWriter, _ *http.Request) {
+		// The code differs from not_found, which proves that a key is absent.
+		g.writeError(response, http.StatusNotFound, newInvalidError("no such endpoint; submit with POST /v1/streams/{stream}/requests"))
+	})
+	return mux
+}
+
+func serveHealth(response http.ResponseWriter, _ *http.Request) {
+	_, _ = response.Write([]byte("alive\n"))
+}
+
+// serveReadiness reports ready while any cell is live: if one cell has no
+// leader, removing every gateway from service would stop the others too.
+func (g *Gateway) serveReadiness(response http.ResponseWriter, _ *http.Request) {
+	state := g.getState()
+	isReady := false
+	for _, route := range g.routes {
+		isReady = isReady || route.isLive.Load()
+	}
+	if !isReady || state == pb.GatewayState_GATEWAY_STATE_DRAINING {
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_, _ = response.Write([]byte(strings.ToLower(strings.TrimPrefix(state.String(), "GATEWAY_STATE_")) + "\n"))
+}

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+func listSubmitParameters() []string {
+	return []string{"size_bytes", "type", "deadline_ms", "wait", "elapsed_ms"}
+}
+
+func listGetParameters() []string { return []string{"wait", "elapsed_ms"} }
+
+// httpCall is an HTTP request as a call of the gRPC API.
+type httpCall struct {
+	message *pb.Call
+	// isTimed means that the time of the key's first attempt is known even if
+	// the request turns out to be a duplicate.
+	isTimed      bool
+	hasSizeBytes bool
+}
+
+// parseHTTPCall reads everything but the body. The message has its stream, key
+// and Resend even on an error.
+func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	message := &pb.Call{Get: isGet, WaitForOutcome: !isGet, Resend: query.Has("elapsed_ms"), Request: &pb.Request{Stream: request.PathValue("stream")}}
+	parsed := httpCall{message: message, isTimed: message.Resend, hasSizeBytes: query.Has("size_bytes")}
+	allowed := listGetParameters()
+	if isGet {
+		message.Request.Key = request.PathValue("key")
+	} else {
+		allowed = listSubmitParameters()
+		message.Request.Key = request.Header.Get("Idempotency-Key")
+		message.Request.Traceparent = request.Header.Get("Traceparent")
+	}
+	if message.Request.Key == "" && !isGet {
+		if message.Resend {
+			return parsed, newInvalidError("elapsed_ms marks a resend, which needs the Idempotency-Key of the first attempt")
+		}
+		message.Request.Key, parsed.isTimed = rand.Text(), true
+	}
+	if err != nil {
+		return parsed, newInvalidError("the query is malformed: %v", err)
+	}
+	for name, values := range query {
+		if !slices.Contains(allowed, name) {
+			return parsed, newInvalidError("unknown query parameter %q; expected one of %s", name, strings.Join(allowed, ", "))
+		}
+		if len(values) > 1 {
+			return parsed, newInvalidError("query parameter %s is given %d times", name, len(values))
+		}
+		if expected := setParameter(message, name, values[0]); expected != "" {
+			return parsed, newInvalidError("%s is %q; expected %s", name, values[0], expected)
+		}
+	}
+	return parsed, nil
+}
+
+// setParameter returns "", or a description of the values that name accepts.
+func setParameter(message *pb.Call, name, value string) (expected string) {
+	var isValid bool
+	switch name {
+	case "type":
+		message.Request.Type = value
+		return ""
+	case "wait":
+		message.WaitForOutcome = value == "outcome"
+		isValid, expected = message.WaitForOutcome || value == "accept", "accept or outcome"
+	case "size_bytes":
+		sizeBytes, err := strconv.ParseInt(value, 10, 64)
+		message.Request.SizeBytes = sizeBytes
+		isValid, expected = err == nil, "a whole number of bytes"
+	case "deadline_ms":
+		message.DeadlineUs, isValid = parseMilliseconds(value)
+		isValid, expected = isValid && message.DeadlineUs > 0, "a positive number of milliseconds"
+	case "elapsed_ms":
+		message.ElapsedUs, isValid = parseMilliseconds(value)
+		expected = "a number of milliseconds, at least 0"
+	}
+	if isValid {
+		return ""
+	}
+	return expected
+}
+
+func parseMilliseconds(text string) (microseconds int64, isValid bool) {
+	milliseconds, err := strconv.ParseFloat(text, 64)
+	// NaN fails both comparisons.
+	isValid = err == nil && milliseconds >= 0 && milliseconds < math.MaxInt64/1e6
+	return int64(milliseconds * 1000), isValid
+}
+
+// readPayload reads at most maxBytes and one more byte, which exceeds the limit
+// if the body has no declared length.
+func readPayload(request *http.Request, maxBytes int64) ([]byte, error) {
+	payload := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
+	_, err := payload.ReadFrom(io.LimitReader(request.Body, maxBytes+1))
+	return payload.Bytes(), err
+}

@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"net/http"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// maxOutcomeWait is how long after its deadline an HTTP call still waits for
+// the outcome, before it answers 202.
+const maxOutcomeWait = 30 * time.Second
+
+// httpResponder holds the accept and the last reply of one call.
+type httpResponder chan *pb.Reply
+
+func (r httpResponder) sendReply(reply *pb.Reply, _ bool) { r <- reply }
+
+func (g *Gateway) serveSubmit(response http.ResponseWriter, request *http.Request) {
+	g.serveCall(response, request, false)
+}
+
+func (g *Gateway) serveGet(response http.ResponseWriter, request *http.Request) {
+	g.serveCall(response, request, true)
+}
+
+func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request, isGet bool) {
+	readAt := g.getTime()
+	arrivedAt := g.stalls.getEarliestArrival(readAt)
+	parsed, parseError := parseHTTPCall(request, isGet)
+	message := parsed.message
+	message.TransitUs = g.options.LateMargin.Microseconds()
+
+	authorization := request.Header.Get("Authorization")
+	token, cause := g.catalogs.authenticate(authorization)
+	if cause == nil {
+		cause = parseError
+	}
+	if cause == nil && !isGet {
+		cause = g.receivePayload(response, request, parsed)
+	}
+	var c *call
+	if cause == nil {
+		c, cause = g.newCall(token, message, readAt)
+	}
+	if cause != nil {
+		g.writeReply(response, message.Request, newLocalReply(message, cause), nil)
+		return
+	}
+
+	name := &pb.Request{Stream: message.Request.Stream, Key: message.Request.Key}
+	startedAt := arrivedAt - fromMicroseconds(message.ElapsedUs)
+	isTimed := parsed.isTimed
+	reply := g.waitForReply(request, c)
+	if cause := g.checkAccess(authorization, name.Stream); cause != nil && reply.Outcome != nil {
+		reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause} // revoked while the call waited
+	}
+	isTimed = isTimed || !isGet && !reply.Duplicate
+	g.writeReply(response, name, reply, func() (isLate bool) {
+		return !isTimed || g.getTime()-startedAt+g.options.LateMargin > fromMicroseconds(reply.DeadlineUs)
+	})
+}
+
+func (g *Gateway) checkAccess(authorization, stream string) *pb.Error {
+	token, cause := g.catalogs.authenticate(authorization)
+	if cause == nil {
+		_, cause = g.catalogs.current.Load().findStream(token, stream)
+	}
+	return cause
+}
+
+// newLocalReply answers a call that did not reach its route.
+func newLocalReply(message *pb.Call, cause *pb.Error) *pb.Reply {
+	switch {
+	case cause.Code != pb.CodeUnavailable && cause.Code != pb.CodeOverloaded:
+		return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}
+	case message.Get || message.Resend:
+		return &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: cause}
+	default:
+		return &pb.Reply{Status: pb.Status_STATUS_REFUSED, Error: cause}
+	}
+}
+
+// receivePayload reads the body into parsed.message, within the gateway's buffer limit.
+func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Request, parsed httpCall) *pb.Error {
+	content := parsed.message.Request
+	if cause := pb.CheckRequestLimits(content.Stream, content.Key, content.Type, int(min(request.ContentLength, pb.MaxPayloadBytes+1))); cause != nil {
+		return cause
+	}
+	maxBytes := request.ContentLength
+	if maxBytes < 0 {
+		maxBytes = pb.MaxPayloadBytes
+	}
+	defer g.bufferedBytes.Add(-maxBytes)
+	if g.bufferedBytes.Add(maxBytes) > maxBufferedBytes {
+		return &pb.Error{Code: pb.CodeOverloaded, Message: "the gateway's buffers are full"}
+	}
+	controller := http.NewResponseController(response)
+	_ = controller.SetReadDeadline(time.Now().Add(clientTimeout))
+	payload, err := readPayload(request, maxBytes)
+	if err != nil {
+		return newInvalidError("read the body: %v", err)
+	}
+	// A deadline that passed during the wait would cancel the request's context.
+	_ = controller.SetReadDeadline(time.Time{})
+	content.Payload = payload
+	if !parsed.hasSizeBytes {
+		content.SizeBytes = int64(len(payload))
+	}
+	return nil
+}
+
+// waitForReply starts c and returns its last reply, or the latest one if the
+// wait ends first.
+func (g *Gateway) waitForReply(request *http.Request, c *call) *pb.Reply {
+	replies := make(httpResponder, 2)
+	c.responder = replies
+	timeout := time.NewTimer(c.deadline + maxOutcomeWait)
+	defer timeout.Stop()
+	c.route.startCalls(c)
+
+	latest := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{
+		Code: pb.CodeUnavailable, Message: "the gateway stopped waiting; resend the same key",
+	}}
+	for {
+		select {
+		case latest = <-replies:
+			if latest.Status == pb.Status_STATUS_ACCEPTED && c.waitForOutcome {
+				continue
+			}
+			return latest
+		case <-request.Context().Done():
+		case <-timeout.C:
+		case <-g.expired:
+		}
+		c.route.abandonCall(c)
+		return latest
+	}
+}
