@@ -38,9 +38,11 @@ type LedgerState struct {
 	FeedStart   uint64 `protobuf:"varint,7,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"`
 	FeedEnd     uint64 `protobuf:"varint,8,opt,name=feed_end,json=feedEnd,proto3" json:"feed_end,omitempty"`
 	// The retention of the effects before this offset has ended.
-	FeedExpired   uint64          `protobuf:"varint,9,opt,name=feed_expired,json=feedExpired,proto3" json:"feed_expired,omitempty"`
-	FeedExpiries  []*FeedExpiry   `protobuf:"bytes,10,rep,name=feed_expiries,json=feedExpiries,proto3" json:"feed_expiries,omitempty"`
-	Sinks         []*vireov1.Sink `protobuf:"bytes,11,rep,name=sinks,proto3" json:"sinks,omitempty"`
+	FeedExpired  uint64          `protobuf:"varint,9,opt,name=feed_expired,json=feedExpired,proto3" json:"feed_expired,omitempty"`
+	FeedExpiries []*FeedExpiry   `protobuf:"bytes,10,rep,name=feed_expiries,json=feedExpiries,proto3" json:"feed_expiries,omitempty"`
+	Sinks        []*vireov1.Sink `protobuf:"bytes,11,rep,name=sinks,proto3" json:"sinks,omitempty"`
+	// The term of the entry at index.
+	Term          uint64 `protobuf:"varint,12,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +152,13 @@ func (x *LedgerState) GetSinks() []*vireov1.Sink {
 		return x.Sinks
 	}
 	return nil
+}
+
+func (x *LedgerState) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type UnfinishedRequest struct {
@@ -498,7 +507,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\x19internal/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1ainternal/wire/ledger.proto\"\x9d\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1ainternal/wire/ledger.proto\"\xb1\x03\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -514,7 +523,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\ffeed_expired\x18\t \x01(\x04R\vfeedExpired\x12;\n" +
 	"\rfeed_expiries\x18\n" +
 	" \x03(\v2\x16.vireo.wire.FeedExpiryR\ffeedExpiries\x12$\n" +
-	"\x05sinks\x18\v \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\"\xe2\x01\n" +
+	"\x05sinks\x18\v \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12\x12\n" +
+	"\x04term\x18\f \x01(\x04R\x04term\"\xe2\x01\n" +
 	"\x11UnfinishedRequest\x12*\n" +
 	"\x06accept\x18\x01 \x01(\v2\x12.vireo.wire.AcceptR\x06accept\x126\n" +
 	"\n" +

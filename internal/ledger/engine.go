@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
+
+	"example.com/vireo/internal/wire"
+)
+
+// The writer's queue holds about two seconds of peak traffic. When it is full,
+// Apply blocks, which in turn stops the Raft log from accepting proposals.
+const (
+	maxQueuedTasks = 16384
+	maxQueuedBytes = 384 << 20
+	// entryOverheadBytes makes entries without data count against byte limits.
+	entryOverheadBytes = 64
+)
+
+// task is one element of the writer's queue.
+type task struct {
+	changes   []change
+	byteCount int64
+	// captured, if not nil, receives the state after every earlier task.
+	captured chan<- *wire.LedgerState
+}
+
+// engine is an open store and the goroutines that maintain it. Restore replaces
+// the whole engine.
+type engine struct {
+	directory string
+	options   Options
+	progress  *progress
+	db        *pebble.DB
+
+	writer     writer
+	tasks      chan task
+	queueBytes *semaphore.Weighted
+
+	// captures holds at most one element, because isPersisting guards it.
+	captures chan *wire.LedgerState
+	// stateFileMutex is held while the state file is replaced or put in a snapshot.
+	stateFileMutex sync.Mutex
+	stateFileBytes atomic.Int64
+	isPersisting   atomic.Bool
+
+	expirer expirer
+
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// openEngine also returns the position of the state file.
+func openEngine(directory string, options Options, progress *progress) (*engine, position, error) {
+	saved, err := readStateFile(options.FS, directory)
+	if err != nil {
+		return nil, position{}, err
+	}
+	db, err := openDB(directory, saved.Index, newPebbleOptions(options, progress.fail))
+	if err != nil {
+		return nil, position{}, err
+	}
+	state := newState(saved)
+	e := &engine{
+		directory: directory, options: options, progress: progress, db: db,
+		writer:     writer{state: state, encoder: newEncoder(), batch: db.NewBatch(), capturedClockUS: state.clockUS},
+		tasks:      make(chan task, maxQueuedTasks),
+		queueBytes: semaphore.NewWeighted(maxQueuedBytes),
+		captures:   make(chan *wire.LedgerState, 1),
+	}
+	progress.durable.Store(state.getView())
+	progress.publishStored(state.getView())
+	e.checkFreeSpace()
+	head := state.position
+	var ctx context.Context
+	ctx, e.stop = context.WithCancel(context.Background())
+	if !options.Synchronous {
+		e.goroutines.Go(e.runWriter)
+		e.goroutines.Go(func() { e.runPersister(ctx) })
+		e.goroutines.Go(func() { e.runExpirer(ctx) })
+	}
+	return e, head, nil
+}
+
+// openDB checks that Pebble holds the writes up to stateIndex. Pebble accepts a
+// truncated manifest as a torn write and would open without the newest tables.
+func openDB(directory string, stateIndex uint64, options *pebble.Options) (*pebble.DB, error) {
+	db, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	storeIndex, err := readProgress(db)
+	if err == nil && storeIndex < stateIndex {
+		err = fmt.Errorf("the store is corrupt: its tables end at log index %d and its state file at %d", storeIndex, stateIndex)
+	}
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
+}
+
+func readProgress(db *pebble.DB) (uint64, error) {
+	value, closer, err := db.Get(makeProgressKey())
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	index := binary.BigEndian.Uint64(value)
+	return index, closer.Close()
+}
+
+func (e *engine) close() error {
+	close(e.tasks)
+	e.stop()
+	e.goroutines.Wait()
+	return errors.Join(e.writer.batch.Close(), e.db.Close())
+}
+
+func (e *engine) submit(work task) {
+	if e.options.Synchronous {
+		e.runTask(work, true)
+		return
+	}
+	// Acquire fails only if its context ends, and the writer always releases.
+	_ = e.queueBytes.Acquire(context.Background(), work.getQueueWeight())
+	e.tasks <- work
+}
+
+// getQueueWeight lets a task above the limit pass when it is alone.
+func (t task) getQueueWeight() int64 {
+	return min(t.byteCount, maxQueuedBytes)
+}
+
+// captureState returns the state after every submitted task.
+func (e *engine) captureState() *wire.LedgerState {
+	captured := make(chan *wire.LedgerState, 1)
+	e.submit(task{captured: captured})
+	return <-captured
+}
+
+// report records err, if it is not nil, as the ledger's failure.
+func (e *engine) report(action string, err error) {
+	if err != nil {
+		e.progress.fail(fmt.Errorf("%s in %s: %w", action, e.directory, err))
+	}
+}

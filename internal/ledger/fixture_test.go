@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.uber.org/goleak"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/raftlog"
+	"example.com/vireo/internal/wire"
+)
+
+func TestMain(m *testing.M) {
+	goleak.VerifyTestMain(m)
+}
+
+// failer is the part of testing.TB that rapid.T also has.
+type failer interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+}
+
+const testDirectory = "/ledger"
+
+func check(t failer, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+}
+
+func makeChain(version uint64, shortRetention time.Duration) *pb.Chain {
+	return &pb.Chain{
+		Version: version,
+		Stages:  []*pb.Stage{{Name: "scan"}, {Name: "redact"}, {Name: "index"}},
+		Streams: []*pb.Stream{
+			{Name: "short", RetentionUs: shortRetention.Microseconds()},
+			{Name: "long", RetentionUs: time.Hour.Microseconds()},
+		},
+	}
+}
+
+func encodeEntry(t failer, index uint64, entry *wire.LogEntry) raftlog.Entry {
+	data, err := entry.MarshalVT()
+	check(t, err)
+	return raftlog.Entry{Index: index, Term: 1 + index/7, Data: data}
+}
+
+// fixture is a ledger and the log that drives it.
+type fixture struct {
+	*Ledger
+	t         *testing.T
+	directory string
+	options   Options
+	log       []raftlog.Entry
+	clock     time.Duration
+	sequence  uint64
+}
+
+// newFixture applies a chain whose stream "short" retains outcomes for a minute.
+func newFixture(t *testing.T, directory string, options Options) *fixture {
+	f := &fixture{t: t, directory: directory, options: options}
+	var err error
+	f.Ledger, err = Open(directory, options)
+	check(t, err)
+	t.Cleanup(func() { check(t, f.Close()) })
+	f.commit(&wire.LogEntry{Chain: makeChain(1, time.Minute)})
+	return f
+}
+
+func newMemoryFixture(t *testing.T) *fixture {
+	return newFixture(t, testDirectory, Options{FS: vfs.NewMem(), Synchronous: true})
+}
+
+func (f *fixture) commit(entry *wire.LogEntry) {
+	f.t.Helper()
+	entry.ClockUs = f.clock.Microseconds()
+	f.log = append(f.log, encodeEntry(f.t, uint64(len(f.log)+1), entry))
+	check(f.t, f.Apply(f.log[len(f.log)-1:]))
+	check(f.t, f.WaitUntilStored(f.t.Context(), uint64(len(f.log))))
+}
+
+func (f *fixture) advanceClock(duration time.Duration) {
+	f.clock += duration
+	f.commit(&wire.LogEntry{})
+}
+
+// finish logs one request per key with the given result, also as its one effect.
+func (f *fixture) finish(stream, result string, keys ...string) {
+	f.t.Helper()
+	entry := &wire.LogEntry{}
+	for _, key := range keys {
+		f.sequence++
+		id := &pb.RequestID{Term: 1, Sequence: f.sequence}
+		entry.Accepts = append(entry.Accepts, &wire.Accept{Id: id, Request: &pb.Request{Stream: stream, Key: key}})
+		entry.Completions = append(entry.Completions, &wire.Completion{
+			Id: id, Outcome: &pb.Outcome{Result: []byte(result)}, Effects: []*wire.StageEffect{{Stage: 1, Data: []byte(result)}},
+		})
+	}
+	f.commit(entry)
+}
+
+func (f *fixture) changeSink(kind wire.SinkChange_Kind, name string, offset uint64) {
+	f.commit(&wire.LogEntry{SinkChanges: []*wire.SinkChange{{Kind: kind, Name: name, Offset: offset}}})
+}
+
+// expectResult checks a key's result; "" means that the key is absent.
+func (f *fixture) expectResult(stream, key, expected string) {
+	f.t.Helper()
+	records, err := f.Lookup([]*pb.Request{{Stream: stream, Key: key}})
+	check(f.t, err)
+	actual := ""
+	if records[0] != nil {
+		actual = string(records[0].Outcome.Result)
+	}
+	if actual != expected {
+		f.t.Fatalf("result of %s/%s = %q, expected %q", stream, key, actual, expected)
+	}
+}
+
+// restart reopens the ledger and replays the log after its durable index.
+func (f *fixture) restart() {
+	f.t.Helper()
+	check(f.t, f.Close())
+	reopened, err := Open(f.directory, f.options)
+	check(f.t, err)
+	f.Ledger = reopened
+	index, _ := f.DurablePosition()
+	check(f.t, f.Apply(f.log[index:]))
+	check(f.t, f.WaitUntilStored(f.t.Context(), uint64(len(f.log))))
+}
+
+// countKeys returns the number of keys with prefix in the store, expired or not.
+func (f *fixture) countKeys(prefix byte) int {
+	_, iterator, err := f.engine.openIterator()
+	check(f.t, err)
+	keyCount := 0
+	for iterator.SeekGE([]byte{prefix}); iterator.Valid() && iterator.Key()[0] == prefix; iterator.Next() {
+		keyCount++
+	}
+	check(f.t, iterator.Close())
+	return keyCount
+}

@@ -1,0 +1,301 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/raftlog"
+	"example.com/vireo/internal/wire"
+)
+
+func makeKeys(prefix string, keyCount int) []string {
+	keys := make([]string, keyCount)
+	for index := range keys {
+		keys[index] = prefix + strconv.Itoa(index)
+	}
+	return keys
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+func TestOutcomeExpiresByTheLogClockAlone(t *testing.T) {
+	f := newMemoryFixture(t)
+	f.finish("short", "first", "k")
+	f.advanceClock(time.Minute - time.Microsecond)
+	f.expectResult("short", "k", "first")
+	f.expectResult("long", "k", "")
+	f.advanceClock(time.Microsecond)
+	f.expectResult("short", "k", "")
+}
+
+func TestShorterRetentionDoesNotExpireEarlierOutcomes(t *testing.T) {
+	f := newMemoryFixture(t)
+	f.finish("short", "before", "old")
+	f.commit(&wire.LogEntry{Chain: makeChain(2, time.Second)})
+	f.finish("short", "after", "new")
+	f.advanceClock(30 * time.Second)
+	f.expectResult("short", "old", "before")
+	f.expectResult("short", "new", "")
+}
+
+func TestDeletingAnExpiredOutcomeKeepsTheNewOutcomeOfItsKey(t *testing.T) {
+	f := newFixture(t, testDirectory, Options{FS: vfs.NewMem(), Synchronous: true, PersistInterval: time.Hour})
+	f.finish("short", "first", "k")
+	f.advanceClock(time.Minute)
+	f.finish("short", "second", "k")
+	f.expectResult("short", "k", "second")
+	check(t, f.Flush())
+	if keyCount := f.countKeys(indexPrefix); keyCount != 1 {
+		t.Fatalf("the index has %d keys, expected 1", keyCount)
+	}
+	f.expectResult("short", "k", "second")
+}
+
+func TestKeysSurviveCompactionSnapshotAndRestart(t *testing.T) {
+	f := newFixture(t, filepath.Join(t.TempDir(), "ledger"), Options{})
+	keys := makeKeys("k", 2000)
+	f.finish("long", "kept", keys...)
+	f.finish("short", "expired", keys...)
+	f.advanceClock(2 * time.Minute)
+	waitUntil(t, "the expired keys are deleted", func() bool { return f.countKeys(indexPrefix) == len(keys) })
+	check(t, f.engine.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	snapshot := filepath.Join(t.TempDir(), "snapshot")
+	_, err := f.Snapshot(snapshot)
+	check(t, err)
+	check(t, f.Restore(snapshot))
+	f.restart()
+	for _, key := range keys {
+		f.expectResult("long", key, "kept")
+		f.expectResult("short", key, "")
+	}
+}
+
+func TestStateLevelsOffUnderEndlessNewKeys(t *testing.T) {
+	const keysPerRound, roundInterval = 50, 10 * time.Second
+	f := newMemoryFixture(t)
+	for round := range 100 {
+		f.finish("short", "result", makeKeys(strconv.Itoa(round)+"-", keysPerRound)...)
+		f.advanceClock(roundInterval)
+	}
+	const retainedRounds = int(time.Minute/roundInterval) + 1
+	state := f.engine.writer.state
+	for name, excess := range map[string]int{
+		"index keys":          f.countKeys(indexPrefix) - retainedRounds*keysPerRound,
+		"record blocks":       f.countKeys(recordPrefix) - retainedRounds,
+		"feed blocks":         f.countKeys(feedPrefix) - retainedRounds,
+		"feed expiries":       len(state.feed.expiries) - retainedRounds,
+		"unfinished requests": len(state.unfinished),
+	} {
+		if excess > 0 {
+			t.Errorf("%d more %s than the retention needs", excess, name)
+		}
+	}
+}
+
+// diskUsageFS reports a 100 GB disk with availableBytes free.
+type diskUsageFS struct {
+	vfs.FS
+	availableBytes *atomic.Uint64
+}
+
+func (d diskUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100e9, AvailBytes: d.availableBytes.Load()}, nil
+}
+
+func TestFullDiskIsSignalledAndForgetsNoKey(t *testing.T) {
+	disk := diskUsageFS{vfs.NewMem(), &atomic.Uint64{}}
+	disk.availableBytes.Store(50e9)
+	f := newFixture(t, testDirectory, Options{FS: disk})
+	f.finish("long", "kept", "k")
+	if f.StorageFull() {
+		t.Fatal("StorageFull with half of the disk free")
+	}
+	disk.availableBytes.Store(1e9)
+	waitUntil(t, "StorageFull is true", f.StorageFull)
+	f.expectResult("long", "k", "kept")
+	disk.availableBytes.Store(50e9)
+	waitUntil(t, "StorageFull is false", func() bool { return !f.StorageFull() })
+}
+
+func TestFeedIsNeverTrimmedPastASink(t *testing.T) {
+	f := newMemoryFixture(t)
+	expectStart := func(expected uint64) {
+		t.Helper()
+		check(t, f.Flush())
+		effects, err := f.ReadFeed(expected, 1<<20)
+		check(t, err)
+		if start := f.GetFeedStatus().StartOffset; start != expected || len(effects) != 10-int(expected) {
+			t.Fatalf("the feed starts at %d and has %d effects, expected a start of %d", start, len(effects), expected)
+		}
+	}
+	f.finish("short", "effect", makeKeys("k", 10)...)
+	f.changeSink(wire.SinkChange_KIND_REGISTER, "fast", 0)
+	f.changeSink(wire.SinkChange_KIND_REGISTER, "slow", 0)
+	f.changeSink(wire.SinkChange_KIND_ACKNOWLEDGE, "fast", 10)
+	f.advanceClock(time.Hour)
+	expectStart(0)
+	f.changeSink(wire.SinkChange_KIND_ACKNOWLEDGE, "slow", 4)
+	expectStart(4)
+	if _, err := f.ReadFeed(3, 1<<20); !errors.Is(err, ErrOffsetOutOfRange) {
+		t.Fatalf("a read before the start returned %v", err)
+	}
+	f.changeSink(wire.SinkChange_KIND_REMOVE, "slow", 0)
+	expectStart(10)
+}
+
+func TestWaitForEffectEndsWithAnEffectOrWithClose(t *testing.T) {
+	f := newFixture(t, testDirectory, Options{FS: vfs.NewMem()})
+	results := make(chan error)
+	for offset := range uint64(2) {
+		go func() { results <- f.WaitForEffect(context.Background(), offset) }()
+	}
+	f.finish("short", "effect", "k")
+	check(t, <-results)
+	check(t, f.Close())
+	if err := <-results; !errors.Is(err, ErrClosed) {
+		t.Fatalf("WaitForEffect returned %v, expected ErrClosed", err)
+	}
+}
+
+func TestApplyContinuesWhileTheDiskIsStuck(t *testing.T) {
+	var gate sync.RWMutex
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate {
+			gate.RLock()
+			defer gate.RUnlock()
+		}
+		return nil
+	}))
+	f := newFixture(t, testDirectory, Options{FS: disk})
+	gate.Lock()
+	for round := range 20 {
+		f.finish("long", "result", strconv.Itoa(round))
+		f.advanceClock(10 * time.Second)
+	}
+	f.expectResult("long", "19", "result")
+	index, _ := f.DurablePosition()
+	gate.Unlock()
+	if index != 0 {
+		t.Fatalf("the durable index reached %d on a stuck disk", index)
+	}
+}
+
+func TestWriteErrorStopsTheLedger(t *testing.T) {
+	injector := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
+	f := newFixture(t, testDirectory, Options{FS: errorfs.Wrap(vfs.NewMem(), injector)})
+	f.finish("long", "result", "k")
+	injector.On()
+	flushError := f.Flush()
+	injector.Off()
+	_, lookupError := f.Lookup([]*pb.Request{{Stream: "long", Key: "k"}})
+	for name, err := range map[string]error{"Flush": flushError, "Lookup": lookupError, "Apply": f.Apply(nil)} {
+		if err == nil || !strings.Contains(err.Error(), "injected error") {
+			t.Errorf("%s returned %v, expected the write error", name, err)
+		}
+	}
+}
+
+func TestLookupIsCorrectDuringRestore(t *testing.T) {
+	f := newFixture(t, testDirectory, Options{FS: vfs.NewMem()})
+	f.finish("long", "kept", "k")
+	check(t, f.Flush())
+	_, err := f.Snapshot("/snapshot")
+	check(t, err)
+	var isDone atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer isDone.Store(true)
+	readers.Go(func() {
+		for !isDone.Load() {
+			if records, err := f.Lookup([]*pb.Request{{Stream: "long", Key: "k"}}); err != nil || records[0] == nil {
+				t.Errorf("Lookup = %v, %v", records, err)
+				return
+			}
+		}
+	})
+	for range 20 {
+		check(t, f.Restore("/snapshot"))
+	}
+}
+
+func TestApplyRejectsAGapInTheLog(t *testing.T) {
+	f := newMemoryFixture(t)
+	if err := f.Apply([]raftlog.Entry{{Index: 3}}); err == nil || !strings.Contains(err.Error(), "expected log index 2") {
+		t.Fatalf("Apply returned %v", err)
+	}
+}
+
+func TestOnCommitSeesTheChainOfItsEntry(t *testing.T) {
+	var f *fixture
+	var version uint64
+	f = newFixture(t, testDirectory, Options{FS: vfs.NewMem(), OnCommit: func(entry raftlog.Entry, _ *wire.LogEntry) {
+		if entry.Index == 2 {
+			version = f.Chain().Version
+		}
+	}})
+	f.commit(&wire.LogEntry{Chain: makeChain(2, time.Minute)})
+	if version != 2 {
+		t.Fatalf("OnCommit saw chain version %d, expected 2", version)
+	}
+}
+
+func TestDataIsPrivateAndLocked(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "ledger")
+	f := newFixture(t, directory, Options{})
+	f.finish("long", "secret", "k")
+	check(t, f.Flush())
+	if _, err := Open(directory, Options{}); err == nil {
+		t.Fatal("a second Open of the same directory succeeded")
+	}
+	check(t, f.Close())
+	check(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Size() > 0 && info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s has mode %v", path, info.Mode())
+		}
+		return err
+	}))
+}
+
+func TestHashContentCoversPayloadSizeAndTypeOnly(t *testing.T) {
+	original := HashContent(&pb.Request{Payload: []byte("ab"), SizeBytes: 1, Type: "c"})
+	if HashContent(&pb.Request{Payload: []byte("ab"), SizeBytes: 1, Type: "c", Traceparent: "other"}) != original {
+		t.Error("the trace context changes the hash")
+	}
+	for _, request := range []*pb.Request{
+		{Payload: []byte("a"), SizeBytes: 1, Type: "bc"},
+		{Payload: []byte("ax"), SizeBytes: 1, Type: "c"},
+		{Payload: []byte("ab"), SizeBytes: 2, Type: "c"},
+		{Payload: []byte("ab"), SizeBytes: 1, Type: "x"},
+	} {
+		if HashContent(request) == original {
+			t.Errorf("%v has the hash of the original", request)
+		}
+	}
+}
+
+func TestStoredRecordCoversEveryFieldOfAnOutcome(t *testing.T) {
+	outcomeFields := (&pb.Outcome{}).ProtoReflect().Descriptor().Fields().Len()
+	timingFields := (&pb.StageTiming{}).ProtoReflect().Descriptor().Fields().Len()
+	if outcomeFields != 4 || timingFields != timingFieldCount {
+		t.Fatal("pb.Outcome or pb.StageTiming has changed: update wire.StoredRecord and formatVersion")
+	}
+}

@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/vireo/internal/raftlog"
+	"example.com/vireo/internal/wire"
+)
+
+// Options configures a Ledger. The zero value is valid.
+type Options struct {
+	// Logger receives storage errors. Nil discards them.
+	Logger *slog.Logger
+	// OnCommit is called by Apply for every entry, before any storage work.
+	// Chain, Clock and Model already reflect the entry. The ledger retains both
+	// arguments, so OnCommit must not modify them.
+	OnCommit func(raftlog.Entry, *wire.LogEntry)
+	// FS holds the ledger's directory and its snapshots. Nil selects the
+	// operating system's file system.
+	FS vfs.FS
+	// Synchronous does all storage work inside Apply, so that StoredIndex and
+	// DurablePosition depend on the calls alone, as a seeded simulation requires.
+	// It also disables compaction, so it suits only small stores.
+	Synchronous bool
+	// PersistInterval is the log-clock time after which the state is made
+	// durable. Zero selects 5 s.
+	PersistInterval time.Duration
+	// PersistBytes is the volume of entries after which the state is made
+	// durable sooner. An entry counts as its data plus 64 bytes. Zero selects
+	// 512 MiB.
+	PersistBytes int64
+	// CacheBytes limits the cache of Bloom filters and blocks. Lookups of new
+	// keys stay in memory while it exceeds 1.25 bytes per retained outcome. Zero
+	// selects 1 GiB.
+	CacheBytes int64
+}
+
+func (o Options) withDefaults() Options {
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.OnCommit == nil {
+		o.OnCommit = func(raftlog.Entry, *wire.LogEntry) {}
+	}
+	if o.FS == nil {
+		o.FS = privateFS{vfs.Default}
+	}
+	o.PersistInterval = cmp.Or(o.PersistInterval, 5*time.Second)
+	o.PersistBytes = cmp.Or(o.PersistBytes, 512<<20)
+	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<30)
+	return o
+}

@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const (
+	memTableBytes = 64 << 20
+	// maxMemTables lets the writer continue through a slow flush.
+	maxMemTables    = 4
+	bloomBitsPerKey = 10
+)
+
+// newPebbleOptions passes corruption and background errors to fail.
+func newPebbleOptions(options Options, fail func(error)) *pebble.Options {
+	comparer := *pebble.DefaultComparer
+	comparer.Name = "vireo.ledger.v1"
+	comparer.Split = func(key []byte) int { return min(len(key), indexPrefixSize) }
+	result := &pebble.Options{
+		FS:                 options.FS,
+		Comparer:           &comparer,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		DisableWAL:         true,
+		ErrorIfNotExists:   true,
+		Logger:             pebbleLogger{options.Logger},
+		// Pebble charges memtables to the cache.
+		CacheSize:                   options.CacheBytes + maxMemTables*memTableBytes,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: maxMemTables,
+		// A deep level 0 slows lookups, but a write stall would stop the cell.
+		L0StopWritesThreshold:       1000,
+		LBaseMaxBytes:               1 << 30,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
+		DisableAutomaticCompactions: options.Synchronous,
+		DisableTableStats:           options.Synchronous,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { fail(fmt.Errorf("flush or compact the store: %w", err)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				fail(fmt.Errorf("the store is corrupt: %s: %w", info.Path, info.Details))
+			},
+		},
+	}
+	for level := range result.Levels {
+		result.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+		// A table has one filter block, which a cache miss loads whole.
+		result.TargetFileSizes[level] = 32 << 20
+	}
+	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// Ending a table where the key prefix changes keeps blocks out of the
+	// compactions of the index.
+	result.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, []byte{startKey[0] + 1}, nil
+	}
+	return result
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when it cannot continue safely.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("pebble: " + fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"context"
+	"sync/atomic"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// view is an immutable summary of the state at one log index. It bounds what a
+// read may see of the store.
+type view struct {
+	index       uint64
+	term        uint64
+	clockUS     int64
+	recordCount uint64
+	feedStart   uint64
+	feedEnd     uint64
+	sinks       []*pb.Sink
+	// superseded is closed when a newer view replaces this one as progress.stored.
+	superseded chan struct{}
+}
+
+// progress is what the storage goroutines publish. It outlives an engine.
+type progress struct {
+	stored      atomic.Pointer[view]
+	durable     atomic.Pointer[view]
+	storageFull atomic.Bool
+	// failure is cancelled with the first storage error, or with ErrClosed.
+	failure context.Context
+	fail    context.CancelCauseFunc
+}
+
+func (p *progress) getError() error {
+	return context.Cause(p.failure)
+}
+
+func (p *progress) publishStored(next *view) {
+	next.superseded = make(chan struct{})
+	if previous := p.stored.Swap(next); previous != nil {
+		close(previous.superseded)
+	}
+}
+
+func (p *progress) waitUntil(ctx context.Context, condition func(*view) bool) error {
+	for {
+		current := p.stored.Load()
+		if condition(current) {
+			return nil
+		}
+		select {
+		case <-current.superseded:
+		case <-p.failure.Done():
+			return p.getError()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/wire"
+)
+
+// defaultRetention applies to a stream that the chain gives no retention.
+const defaultRetention = 24 * time.Hour
+
+// maxRetention keeps every expiry within the 48 bits that a key has for it.
+const maxRetention = 100 * 365 * 24 * time.Hour
+
+// change is a decoded entry and the position after it.
+type change struct {
+	position position
+	entry    *wire.LogEntry
+}
+
+// output is what one entry adds to the store.
+type output struct {
+	// firstRecord is the number of outcomes before those of this entry.
+	firstRecord uint64
+	finished    []finishedRequest
+	// firstOffset is the feed offset of effects[0].
+	firstOffset uint64
+	effects     []emittedEffect
+}
+
+type finishedRequest struct {
+	accept  *wire.Accept
+	outcome *pb.Outcome
+	// expiryMS is the first log clock at which the outcome is absent.
+	expiryMS uint64
+}
+
+type emittedEffect struct {
+	accept *wire.Accept
+	stage  string
+	data   []byte
+}
+
+type requestID struct {
+	term, sequence uint64
+	cell           uint32
+}
+
+func convertID(id *pb.RequestID) requestID {
+	return requestID{term: id.GetTerm(), sequence: id.GetSequence(), cell: id.GetCell()}
+}
+
+// state is the in-memory state machine. It does no I/O.
+type state struct {
+	position
+	// unfinished holds immutable values, so that a capture can share them.
+	unfinished  map[requestID]*wire.UnfinishedRequest
+	recordCount uint64
+	feed        feedState
+	// retentions is derived from chain and keyed by stream name.
+	retentions map[string]time.Duration
+}
+
+func newState(saved *wire.LedgerState) *state {
+	s := &state{
+		position:    position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model},
+		unfinished:  make(map[requestID]*wire.UnfinishedRequest, len(saved.Unfinished)),
+		recordCount: saved.RecordCount,
+		feed: feedState{
+			start: saved.FeedStart, end: saved.FeedEnd, expired: saved.FeedExpired,
+			expiries: saved.FeedExpiries, sinks: saved.Sinks,
+		},
+	}
+	s.setChain(saved.Chain)
+	for _, request := range saved.Unfinished {
+		s.unfinished[convertID(request.Accept.GetId())] = request
+	}
+	return s
+}
+
+// capture returns a copy that later entries do not modify. Its unfinished
+// requests are unordered, so that another goroutine can do the sorting.
+func (s *state) capture() *wire.LedgerState {
+	unfinished := make([]*wire.UnfinishedRequest, 0, len(s.unfinished))
+	for _, request := range s.unfinished {
+		unfinished = append(unfinished, request)
+	}
+	return &wire.LedgerState{
+		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model,
+		Unfinished: unfinished, RecordCount: s.recordCount,
+		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
+		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks,
+	}
+}
+
+func (s *state) getView() *view {
+	return &view{
+		index: s.index, term: s.term, clockUS: s.clockUS, recordCount: s.recordCount,
+		feedStart: s.feed.start, feedEnd: s.feed.end, sinks: s.feed.sinks,
+	}
+}
+
+func sortByID(requests []*wire.UnfinishedRequest) {
+	slices.SortFunc(requests, func(a, b *wire.UnfinishedRequest) int {
+		x, y := convertID(a.Accept.GetId()), convertID(b.Accept.GetId())
+		return cmp.Or(cmp.Compare(x.term, y.term), cmp.Compare(x.sequence, y.sequence), cmp.Compare(x.cell, y.cell))
+	})
+}
+
+func (s *state) setChain(chain *pb.Chain) {
+	s.chain = chain
+	s.retentions = make(map[string]time.Duration, len(chain.GetStreams()))
+	for _, stream := range chain.GetStreams() {
+		if stream.RetentionUs > 0 {
+			s.retentions[stream.Name] = time.Duration(min(stream.RetentionUs, maxRetention.Microseconds())) * time.Microsecond
+		}
+	}
+}
+
+func (s *state) getRetention(accept *wire.Accept) time.Duration {
+	return cmp.Or(s.retentions[accept.Request.GetStream()], defaultRetention)
+}
+
+// apply applies one entry and overwrites out with what the store must add.
+func (s *state) apply(c change, out *output) {
+	if c.position.chain != s.chain {
+		s.setChain(c.position.chain)
+	}
+	s.position = c.position
+	*out = output{firstRecord: s.recordCount, finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0]}
+	for _, accept := range c.entry.Accepts {
+		s.applyAccept(accept)
+	}
+	for _, checkpoint := range c.entry.Checkpoints {
+		s.applyCheckpoint(checkpoint, out)
+	}
+	for _, intent := range c.entry.Intents {
+		s.applyIntent(intent)
+	}
+	for _, retry := range c.entry.Retries {
+		s.applyRetry(retry)
+	}
+	for _, completion := range c.entry.Completions {
+		s.applyCompletion(completion, out)
+	}
+	for _, sinkChange := range c.entry.SinkChanges {
+		s.feed.changeSink(sinkChange)
+	}
+	s.feed.trim(s.clockUS)
+}
+
+func (s *state) applyAccept(accept *wire.Accept) {
+	if id := convertID(accept.Id); s.unfinished[id] == nil {
+		s.unfinished[id] = &wire.UnfinishedRequest{Accept: accept}
+	}
+}
+
+func (s *state) applyCheckpoint(checkpoint *wire.Checkpoint, out *output) {
+	id := convertID(checkpoint.Id)
+	request := s.unfinished[id]
+	if request == nil || request.Checkpoint != nil && checkpoint.Stage <= request.Checkpoint.Stage {
+		return
+	}
+	s.emitEffects(request.Accept, checkpoint.Effects, out)
+	s.unfinished[id] = &wire.UnfinishedRequest{
+		Accept:     request.Accept,
+		Checkpoint: &wire.Checkpoint{Id: checkpoint.Id, Stage: checkpoint.Stage, Input: checkpoint.Input, Stages: checkpoint.Stages},
+	}
+}
+
+// copyForUpdate replaces a request by a copy and returns the copy. It returns
+// nil if the request is finished or has a checkpoint beyond stage.
+func (s *state) copyForUpdate(id requestID, stage uint32) *wire.UnfinishedRequest {
+	request := s.unfinished[id]
+	if request == nil || stage < request.Checkpoint.GetStage() {
+		return nil
+	}
+	updated := &wire.UnfinishedRequest{
+		Accept: request.Accept, Checkpoint: request.Checkpoint,
+		HasIntent: request.HasIntent, IntentStage: request.IntentStage, Retry: request.Retry,
+	}
+	s.unfinished[id] = updated
+	return updated
+}
+
+func (s *state) applyIntent(intent *wire.Intent) {
+	for _, id := range intent.Ids {
+		switch request := s.copyForUpdate(convertID(id), intent.Stage); {
+		case request == nil:
+		case !intent.Revoked:
+			request.HasIntent, request.IntentStage = true, intent.Stage
+		case request.IntentStage == intent.Stage:
+			request.HasIntent, request.IntentStage = false, 0
+		}
+	}
+}
+
+func (s *state) applyRetry(retry *wire.Retry) {
+	if request := s.copyForUpdate(convertID(retry.Id), retry.Stage); request != nil {
+		request.Retry = retry
+	}
+}
+
+func (s *state) applyCompletion(completion *wire.Completion, out *output) {
+	id := convertID(completion.Id)
+	request := s.unfinished[id]
+	if request == nil {
+		return
+	}
+	delete(s.unfinished, id)
+	s.emitEffects(request.Accept, completion.Effects, out)
+	// Rounding up never shortens the retention.
+	expiryUS := s.clockUS + s.getRetention(request.Accept).Microseconds()
+	out.finished = append(out.finished, finishedRequest{accept: request.Accept, outcome: completion.Outcome, expiryMS: uint64(expiryUS+999) / 1000})
+	s.recordCount++
+}
+
+func (s *state) emitEffects(accept *wire.Accept, effects []*wire.StageEffect, out *output) {
+	if len(effects) == 0 {
+		return
+	}
+	stages := s.chain.GetStages()
+	for _, effect := range effects {
+		emitted := emittedEffect{accept: accept, data: effect.Data}
+		if int(effect.Stage) < len(stages) {
+			emitted.stage = stages[effect.Stage].Name
+		}
+		out.effects = append(out.effects, emitted)
+	}
+	s.feed.extend(len(effects), s.clockUS, s.getRetention(accept))
+}

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// maxBatchBytes bounds how long the writer groups queued tasks before readers
+// see them. Pebble reuses the buffers of batches up to 1 MiB.
+const maxBatchBytes = 512 << 10
+
+// stateBytesPerInterval lengthens the persist interval for a large state file,
+// so that a backlog of large payloads is not rewritten every few seconds.
+const stateBytesPerInterval = 128 << 20
+
+// writer is the data of the writer goroutine.
+type writer struct {
+	state   *state
+	output  output
+	encoder *encoder
+	batch   *pebble.Batch
+	// capturedClockUS and uncapturedBytes describe the last capture for the persister.
+	capturedClockUS int64
+	uncapturedBytes int64
+}
+
+func (e *engine) runWriter() {
+	for work := range e.tasks {
+		e.runTask(work, len(e.tasks) == 0)
+		e.queueBytes.Release(work.getQueueWeight())
+	}
+}
+
+// runTask updates the in-memory state even after a storage error, so that
+// Unfinished never omits a request.
+func (e *engine) runTask(work task, isLast bool) {
+	w := &e.writer
+	for _, c := range work.changes {
+		w.state.apply(c, &w.output)
+		e.report("encode records", w.encoder.encode(w.batch, &w.output))
+	}
+	w.uncapturedBytes += work.byteCount
+	isPersistDue := e.isPersistDue()
+	if isLast || isPersistDue || work.captured != nil || w.batch.Len() >= maxBatchBytes {
+		e.commitBatch()
+	}
+	if work.captured != nil {
+		work.captured <- w.state.capture()
+	}
+	if isPersistDue {
+		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
+		e.startPersist(w.state.capture())
+	}
+}
+
+func (e *engine) commitBatch() {
+	w := &e.writer
+	defer w.batch.Reset()
+	if e.progress.getError() != nil || w.state.index == e.progress.stored.Load().index {
+		return
+	}
+	err := w.batch.Set(makeProgressKey(), binary.BigEndian.AppendUint64(nil, w.state.index), nil)
+	if err == nil {
+		err = w.batch.Commit(pebble.NoSync)
+	}
+	if err != nil {
+		e.report("write a batch", err)
+		return
+	}
+	e.progress.publishStored(w.state.getView())
+}
+
+func (e *engine) isPersistDue() bool {
+	w := &e.writer
+	if w.uncapturedBytes == 0 || e.isPersisting.Load() {
+		return false
+	}
+	scale := 1 + e.stateFileBytes.Load()/stateBytesPerInterval
+	return w.uncapturedBytes >= scale*e.options.PersistBytes ||
+		w.state.clockUS-w.capturedClockUS >= scale*e.options.PersistInterval.Microseconds()
+}
