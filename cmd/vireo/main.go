@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		newWorkerCommand(),
 		newIndexServiceCommand(),
 		newInitCommand(),
+		newSimCommand(),
 	// commands
 	)
 	return root

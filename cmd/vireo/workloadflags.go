@@ -1,0 +1,73 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"example.com/vireo/internal/plan"
+	"example.com/vireo/internal/workload"
+)
+
+// workloadFlags selects a workload and the fleet that runs it.
+type workloadFlags struct {
+	flags            *pflag.FlagSet
+	path             string
+	replicas         string
+	cellCount        int
+	policy           string
+	seed             uint64
+	warmup, duration time.Duration
+}
+
+// addWorkloadFlags adds every flag but --replicas; see addReplicasFlag.
+func addWorkloadFlags(command *cobra.Command) *workloadFlags {
+	f := &workloadFlags{flags: command.Flags()}
+	f.flags.StringVar(&f.path, "workload", "", "workload `file`, or the name of a built-in one such as demo or reference")
+	f.flags.IntVar(&f.cellCount, "cells", 1, "number of cells")
+	f.flags.StringVar(&f.policy, "policy", "deadline", "deadline, slack, tiers, priority, fifo or silo, optionally followed by :key=value,...")
+	f.flags.Uint64Var(&f.seed, "seed", 0, "random seed (default: the workload's)")
+	f.flags.DurationVar(&f.warmup, "warmup", 0, "time before measurement starts (default: the workload's)")
+	f.flags.DurationVar(&f.duration, "duration", 0, "measured time (default: the workload's)")
+	return f
+}
+
+func (f *workloadFlags) addReplicasFlag() *workloadFlags {
+	f.flags.StringVar(&f.replicas, "replicas", "", "fleet size as a total `N`, or N1,N2,... per stage (default: an estimate with room to spare)")
+	return f
+}
+
+// loadWorkload reads the workload and applies the flags that override it.
+func (f *workloadFlags) loadWorkload() (*workload.Workload, error) {
+	if f.path == "" {
+		return nil, errors.New("--workload is required")
+	}
+	w, err := workload.Load(f.path)
+	if err != nil {
+		return nil, err
+	}
+	return w, f.applyOverrides(w)
+}
+
+func (f *workloadFlags) applyOverrides(w *workload.Workload) error {
+	if f.flags.Changed("seed") {
+		w.Seed = f.seed
+	}
+	if f.flags.Changed("warmup") {
+		w.WarmupSeconds = f.warmup.Seconds()
+	}
+	if f.flags.Changed("duration") {
+		w.DurationSeconds = f.duration.Seconds()
+	}
+	if err := w.Validate(); err != nil {
+		return fmt.Errorf("--warmup or --duration: %w", err)
+	}
+	return nil
+}
+
+func (f *workloadFlags) buildFleet(w *workload.Workload) (workload.Fleet, error) {
+	return plan.ParseFleet(w, f.policy, f.replicas, f.cellCount)
+}

@@ -1,0 +1,134 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/stat"
+
+	"example.com/vireo/internal/workload"
+)
+
+const (
+	// typicalRunShare is the share of its deadline that a request spends in
+	// batches when a fleet has a little room to spare.
+	typicalRunShare = 0.6
+	// staffingFactor is the spare capacity of a stage, in square roots of its
+	// load. Small stages need relatively more to keep the same waiting time.
+	staffingFactor = 0.5
+	// burstDeviations is how far above its mean a pool's rate is taken to peak.
+	burstDeviations = 3
+	// minBatchMs stands for the platform's own cost, so that free stages still get replicas.
+	minBatchMs, minItemMs = 0.1, 0.005
+)
+
+// poolModel estimates the replicas that each stage of one pool needs.
+type poolModel struct {
+	workload  *workload.Workload
+	cellCount int
+	streams   []streamModel
+}
+
+type streamModel struct {
+	*workload.Stream
+	// itemMs and typeFactors are means, by stage.
+	itemMs, typeFactors []float64
+}
+
+func (p *poolModel) addStream(index int) {
+	model := streamModel{Stream: &p.workload.Streams[index]}
+	for i := range p.workload.Stages {
+		cost := &p.workload.Stages[i].Cost
+		model.itemMs = append(model.itemMs, max(cost.MeanItemMs(model.Stream), minItemMs))
+		model.typeFactors = append(model.typeFactors, cost.MeanTypeFactor(model.Stream))
+	}
+	p.streams = append(p.streams, model)
+}
+
+// estimateReplicas returns the pool's size at its peak rate.
+func (p *poolModel) estimateReplicas() float64 {
+	return floats.Sum(p.computeDemand(typicalRunShare, p.estimatePeakFactor()))
+}
+
+// fitDemand returns the demand of each stage at the batch sizes that just use
+// up the given replicas. A larger fleet runs smaller batches, which moves
+// demand to the stages with a high setup cost.
+func (p *poolModel) fitDemand(replicas float64) []float64 {
+	low, high := 0.0, 1.0
+	for range 12 {
+		if middle := (low + high) / 2; floats.Sum(p.computeDemand(middle, 1.1)) > replicas {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return p.computeDemand(high, 1.1)
+}
+
+// computeDemand returns the replicas of each stage if every request spends
+// runShare of its deadline in batches, at rateFactor times the mean rate.
+func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
+	stages := p.workload.Stages
+	demand := make([]float64, len(stages))
+	for _, stream := range p.streams {
+		for i, batchSize := range stream.chooseBatchSizes(stages, runShare*stream.DeadlineMs) {
+			costMs := getSetupMs(&stages[i])/batchSize + stream.itemMs[i] + stream.estimatePaddingMs(&stages[i].Cost, i, batchSize)
+			demand[i] += rateFactor * stream.MeanRate() * costMs / 1000
+		}
+	}
+	for i, load := range demand {
+		demand[i] += staffingFactor * math.Sqrt(load*float64(p.cellCount))
+	}
+	return demand
+}
+
+func getSetupMs(stage *workload.Stage) float64 { return max(stage.Cost.SetupMs, minBatchMs) }
+
+// chooseBatchSizes minimizes the setup cost per request, given the total time
+// of its batches. The optimum makes each size proportional to sqrt(setup / item).
+func (s *streamModel) chooseBatchSizes(stages []workload.Stage, runMs float64) []float64 {
+	weightSum := 0.0
+	for i := range stages {
+		runMs -= getSetupMs(&stages[i])
+		weightSum += math.Sqrt(getSetupMs(&stages[i]) * s.itemMs[i])
+	}
+	sizes := make([]float64, len(stages))
+	for i := range stages {
+		sizes[i] = min(max(runMs/weightSum*math.Sqrt(getSetupMs(&stages[i])/s.itemMs[i]), 1), float64(stages[i].MaxBatch))
+	}
+	return sizes
+}
+
+// estimatePaddingMs returns the padding per document in a batch of random sizes.
+func (s *streamModel) estimatePaddingMs(cost *workload.Cost, stage int, batchSize float64) float64 {
+	if cost.Padding == 0 {
+		return 0
+	}
+	// Blom's approximation of the expected largest of batchSize samples.
+	largest := s.SizeKiB.QuantileSizeTerm(cost.SizeExponent, (batchSize-0.375)/(batchSize+0.25))
+	return cost.SizeMs * cost.Padding * s.typeFactors[stage] * max(largest-s.SizeKiB.MeanSizeTerm(cost.SizeExponent), 0)
+}
+
+// estimatePeakFactor returns the pool's peak work over its mean work. Bursts
+// have independent phases, while rate series run in step.
+func (p *poolModel) estimatePeakFactor() float64 {
+	var mean, seriesPeak, burstVariance, burstLimit float64
+	for _, stream := range p.streams {
+		work := stream.MeanRate() * floats.Sum(stream.itemMs)
+		mean += work
+		if series := stream.RateSeries; series != nil && work > 0 {
+			work *= slices.Max(series.Factors) / stat.Mean(series.Factors, nil)
+		}
+		seriesPeak += work
+		if burst := stream.Burst; burst != nil {
+			above, below := work*(burst.Factor*burst.BaseFactor()-1), work*(1-burst.BaseFactor())
+			burstVariance += above * below
+			burstLimit += max(above, -below)
+		}
+	}
+	if mean == 0 {
+		return 1
+	}
+	return (seriesPeak + min(burstDeviations*math.Sqrt(burstVariance), burstLimit)) / mean
+}

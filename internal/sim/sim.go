@@ -1,0 +1,92 @@
+// Package sim runs the production scheduler, predictor and admission control
+// against a workload on a virtual clock. It models what surrounds them: clients,
+// gateways, the network, the replicated log and the workers.
+//
+// A run is a pure function of its Config. Cells share nothing, so each has its
+// own clock and goroutine. The processor time of the platform itself is not
+// modelled, except as part of the delays in Platform.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/vireo/internal/report"
+	"example.com/vireo/internal/workload"
+)
+
+// Platform holds the delays that the cluster adds to the work of the stages.
+type Platform struct {
+	// RoundTrip is the median time of a message and its answer between two processes.
+	RoundTrip time.Duration
+	// Commit is the median time from a proposal to its commit.
+	Commit time.Duration
+	// Jitter is the sigma of the log-normal factor on each of those delays. The
+	// 99th percentile is exp(2.33 * Jitter) times the median.
+	Jitter float64
+	// BatchOverhead is the time that a worker spends on a batch beyond its modelled cost.
+	BatchOverhead time.Duration
+	// Failover is the time from the loss of a leader to the start of its successor.
+	Failover time.Duration
+}
+
+// NewLocalPlatform returns the delays of a cluster on one machine.
+func NewLocalPlatform() Platform {
+	return Platform{
+		RoundTrip: 400 * time.Microsecond, Commit: 2 * time.Millisecond, Jitter: 0.6,
+		BatchOverhead: 150 * time.Microsecond, Failover: 400 * time.Millisecond,
+	}
+}
+
+func (p Platform) validate() error {
+	if min(p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover) < 0 || max(p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover) > time.Minute {
+		return fmt.Errorf("round trip %v, commit delay %v, batch overhead %v and failover %v must each be between 0 and 1m",
+			p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover)
+	}
+	if !(p.Jitter >= 0 && p.Jitter <= 2) {
+		return fmt.Errorf("jitter must be between 0 and 2, got %g", p.Jitter)
+	}
+	return nil
+}
+
+// Config describes one run.
+type Config struct {
+	Workload *workload.Workload
+	Policy   string
+	Fleet    workload.Fleet
+	Platform Platform
+	// AdmitAll disables admission control, to measure a scheduling policy by itself.
+	AdmitAll bool
+	// StopAtMissRatio, if positive, ends the run once a stream has missed this
+	// multiple of the misses that a whole run allows it. The report then covers
+	// only the requests that had ended.
+	StopAtMissRatio float64
+}
+
+// Run simulates the workload and returns its report.
+func Run(ctx context.Context, config Config) (*report.Report, error) {
+	if err := config.Platform.validate(); err != nil {
+		return nil, err
+	}
+	cells := make([]*cell, len(config.Fleet))
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range cells {
+		cells[index] = newCell(&config, index)
+		group.Go(func() error { return cells[index].run(ctx) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	collector := report.NewCollector(config.Workload)
+	isStopped := false
+	for _, finished := range cells {
+		collector.Merge(finished.collector)
+		isStopped = isStopped || finished.isStopped
+	}
+	result := collector.BuildReport(config.Policy, config.Fleet)
+	result.Holds = result.Holds && !isStopped
+	return result, nil
+}
