@@ -1,0 +1,221 @@
+package bench
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/checker"
+	"example.com/vireo/internal/history"
+	"example.com/vireo/internal/report"
+	"example.com/vireo/internal/workload"
+)
+
+// Analyze checks one run and reports on it. paths names the history of every
+// shard and, optionally, record files of the index service.
+func Analyze(paths []string) (*Report, error) {
+	var readers []*history.Reader
+	var recordPaths []string
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = file.Close() }()
+		reader, err := history.NewReader(path, file)
+		switch {
+		case errors.Is(err, history.ErrNotHistory):
+			recordPaths = append(recordPaths, path)
+		case err != nil:
+			return nil, err
+		default:
+			readers = append(readers, reader)
+		}
+	}
+	if len(readers) == 0 {
+		return nil, fmt.Errorf("%v: %w", paths, history.ErrNotHistory)
+	}
+	for shard := range readers[0].Header.ShardCount {
+		if !slices.ContainsFunc(readers, func(r *history.Reader) bool { return r.Header.Shard == shard }) {
+			return nil, fmt.Errorf("the history of shard %d/%d is missing", shard, readers[0].Header.ShardCount)
+		}
+	}
+	if len(recordPaths) > 0 {
+		file, err := createUnlinkedFile()
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = file.Close() }()
+		records, err := convertServiceRecords(recordPaths, readers, file)
+		if err != nil {
+			return nil, err
+		}
+		readers = append(readers, records)
+	}
+	return analyzeHistories(readers)
+}
+
+// convertServiceRecords writes the run's part of the record files to output, as a history.
+func convertServiceRecords(paths []string, run []*history.Reader, output *os.File) (*history.Reader, error) {
+	measured, err := mergeMeasurements(run)
+	if err != nil {
+		return nil, err
+	}
+	writer := history.NewWriter(output, &history.Header{})
+	for _, path := range paths {
+		if importErr := importServiceRecords(path, measured.IDRanges.contains, writer); importErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s is neither a history nor a record file of the index service: %w", path, importErr))
+		}
+	}
+	if err := errors.Join(err, writer.Close(&history.Trailer{CompleteSources: serviceSources, Measurements: []byte("{}")})); err != nil {
+		return nil, err
+	}
+	return history.NewReader("service records", output)
+}
+
+func mergeMeasurements(readers []*history.Reader) (*measurements, error) {
+	total := &measurements{IDRanges: idRanges{}}
+	for _, reader := range readers {
+		var part measurements
+		if err := json.Unmarshal(reader.Trailer.Measurements, &part); err != nil {
+			return nil, fmt.Errorf("%s: measurements: %w", reader.Name, err)
+		}
+		if part.Fleet != nil {
+			total.Fleet, total.Usage = part.Fleet, part.Usage
+		}
+		total.GeneratorCPU += part.GeneratorCPU
+		total.ServiceTimeRatio = cmp.Or(total.ServiceTimeRatio, part.ServiceTimeRatio)
+		total.Exits = append(total.Exits, part.Exits...)
+		total.Faults = append(total.Faults, part.Faults...)
+		total.Warnings = append(total.Warnings, part.Warnings...)
+		for cell, limits := range part.IDRanges {
+			total.IDRanges.add(cell, limits[0])
+			total.IDRanges.add(cell, limits[1])
+		}
+	}
+	return total, nil
+}
+
+// analysis accumulates a run's requests and status samples.
+type analysis struct {
+	workload  *workload.Workload
+	measured  *measurements
+	collector *report.Collector
+	result    *Report
+
+	policy             string
+	terms              map[uint32]uint64
+	lags, acceptDelays report.Latencies
+}
+
+// analyzeHistories expects readers[0] to be a shard's history.
+func analyzeHistories(readers []*history.Reader) (*Report, error) {
+	w, err := workload.Parse(readers[0].Header.Workload)
+	if err != nil {
+		return nil, fmt.Errorf("%s: workload: %w", readers[0].Name, err)
+	}
+	for _, reader := range readers {
+		if reader.Header.ShardCount > 0 && !slices.Equal(reader.Header.Workload, readers[0].Header.Workload) {
+			return nil, fmt.Errorf("%s and %s differ in workload, seed or duration", readers[0].Name, reader.Name)
+		}
+	}
+	measured, err := mergeMeasurements(readers)
+	if err != nil {
+		return nil, err
+	}
+	a := &analysis{
+		workload: w, measured: measured, collector: report.NewCollector(w), terms: map[uint32]uint64{},
+		result: &Report{RunID: readers[0].Header.RunId, Faults: measured.Faults, FailureCodes: map[string]int{}, RefusalCodes: map[string]int{}},
+	}
+	slices.SortFunc(a.result.Faults, func(x, y Fault) int { return cmp.Compare(x.Seconds, y.Seconds) })
+	for _, reader := range readers {
+		if err := reader.VisitStatuses(a.recordStatus); err != nil {
+			return nil, err
+		}
+	}
+	verdict, err := checker.Check(readers, a.recordRequest)
+	if err != nil {
+		return nil, err
+	}
+	return a.buildReport(verdict), nil
+}
+
+func (a *analysis) recordStatus(sample *history.StatusSample) {
+	at, status := time.Duration(sample.ReceivedUs)*time.Microsecond, sample.GetStatus()
+	cell := status.GetCell()
+	if term, isKnown := a.terms[cell]; isKnown && status.GetTerm() > term {
+		began := at - time.Duration(status.GetUptimeUs())*time.Microsecond
+		a.result.Elections = append(a.result.Elections, Election{a.toSeconds(began), cell, status.GetTerm(), status.GetLeader()})
+	} else if isKnown && status.GetTerm() < term {
+		return // A deposed leader answered.
+	}
+	a.terms[cell], a.policy = status.GetTerm(), status.GetPolicy()
+	a.collector.RecordStatus(at, int(cell), status.GetStages())
+}
+
+// toSeconds converts an instant to the report's time, which counts from the end of warm-up.
+func (a *analysis) toSeconds(at time.Duration) float64 { return (at - a.workload.Warmup()).Seconds() }
+
+var reportVerdicts = [...]report.Verdict{
+	checker.Unknown: report.Unknown,
+	checker.Refused: report.Refused,
+	checker.OnTime:  report.OnTime,
+	checker.Late:    report.Late,
+	checker.Failed:  report.Failed,
+}
+
+func (a *analysis) recordRequest(request checker.Request) {
+	at := time.Duration(request.ScheduledUs) * time.Microsecond
+	if !a.collector.IsMeasured(at) || int(request.Stream) >= len(a.workload.Streams) {
+		return
+	}
+	a.collector.Record(report.Result{
+		At: at, Stream: int(request.Stream), SizeBytes: request.SizeBytes, Verdict: reportVerdicts[request.Verdict], Latency: request.Latency,
+	})
+	a.lags.Add(time.Duration(request.LagUs) * time.Microsecond)
+	switch request.Verdict {
+	case checker.Refused:
+		a.result.RefusalCodes[request.Code]++
+	case checker.Failed:
+		a.result.FailureCodes[cmp.Or(request.Code, "violation")]++
+	}
+	if request.ID == nil {
+		return
+	}
+	a.acceptDelays.Add(request.AcceptLatency)
+	for index := range a.result.Faults {
+		a.result.Faults[index].recordAccept(request.ID.Cell, a.toSeconds(at), a.toSeconds(at+request.AcceptLatency))
+	}
+}
+
+func (a *analysis) buildReport(verdict *checker.Result) *Report {
+	r, measured := a.result, a.measured
+	r.Report = a.collector.BuildReport(a.policy, measured.Fleet)
+	for _, violation := range verdict.Violations {
+		converted := report.Violation{Promise: violation.Promise, Description: violation.Name + ": " + violation.Description, Count: violation.Count}
+		for _, example := range violation.Examples {
+			converted.Requests = append(converted.Requests, fmt.Sprintf("document %d: %s", example.DocumentID, example.Detail))
+		}
+		r.Violations = append(r.Violations, converted)
+	}
+	r.Checked, r.Usage, r.UnexpectedExits, r.Warnings = verdict.Evidence, measured.Usage, measured.Exits, measured.Warnings
+	r.ServiceTimeRatio = measured.ServiceTimeRatio
+	r.AcceptMs = a.acceptDelays.Summarize()
+	r.Generator = Generator{LagMs: a.lags.Summarize(), Cores: measured.GeneratorCPU.Seconds() / r.DurationSeconds}
+	if measured.Usage != nil {
+		perRequest := func(role string) float64 {
+			return measured.Usage[role].Cores * r.DurationSeconds * 1e6 / float64(max(r.Offered, 1))
+		}
+		r.CPUMicrosPerRequest = &report.CPUUsage{Log: perRequest("log"), Gateway: perRequest("gateway"), Worker: perRequest("worker")}
+	}
+	r.WorstSecond = findWorstSecond(r.Timeline)
+	for index := range r.Faults {
+		r.Faults[index].OnTimeAgainMs = findRecoveryMs(r.Timeline, r.Faults[index].Seconds)
+	}
+	r.addValidityWarnings()
+	return r
+}

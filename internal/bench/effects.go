@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/history"
+	"example.com/vireo/internal/simstage"
+)
+
+const (
+	wordBytes = 8
+	feedWait  = 100 * time.Millisecond
+)
+
+// decodeEffect splits a simulated stage's effect. Malformed data yields a record
+// that the checker rejects.
+func decodeEffect(source history.Source, id *pb.RequestID, stage int, data []byte) *history.Effect {
+	effect := &history.Effect{Source: source, RequestId: id, Stage: uint32(stage)}
+	if len(data) >= wordBytes {
+		effect.DocumentId, effect.Header = binary.LittleEndian.Uint64(data), data[wordBytes:]
+	}
+	return effect
+}
+
+// serviceSources are the sources that the index service's record file covers.
+var serviceSources = []history.Source{history.Source_SOURCE_INDEX, history.Source_SOURCE_SINK}
+
+// importServiceRecords copies the records for which isOfRun holds from the index
+// service's record file into a history.
+func importServiceRecords(path string, isOfRun func(*pb.RequestID) bool, output *history.Writer) error {
+	return simstage.ReadRecords(path, func(record simstage.Record) error {
+		id, stage, err := parseIdempotencyKey(record.Key)
+		if err != nil || !isOfRun(id) {
+			return err
+		}
+		effect := decodeEffect(history.Source_SOURCE_INDEX, id, stage, record.Effect)
+		effect.Discarded = record.Kind == simstage.RecordDuplicate
+		if record.Kind == simstage.RecordAppended {
+			effect.Source = history.Source_SOURCE_SINK
+		}
+		output.RecordEffect(effect)
+		return nil
+	})
+}
+
+// parseIdempotencyKey parses "CLUSTER:CELL-TERM-SEQUENCE:STAGE".
+func parseIdempotencyKey(key string) (*pb.RequestID, int, error) {
+	_, rest, _ := strings.Cut(key, ":")
+	var numbers [4]uint64
+	for index, separator := range [...]string{"-", "-", ":", " "} {
+		var field string
+		var err error
+		field, rest, _ = strings.Cut(rest, separator)
+		if numbers[index], err = strconv.ParseUint(field, 10, 64); err != nil {
+			return nil, 0, fmt.Errorf("idempotency key %q is not CLUSTER:CELL-TERM-SEQUENCE:STAGE", key)
+		}
+	}
+	return &pb.RequestID{Cell: uint32(numbers[0]), Term: numbers[1], Sequence: numbers[2]}, int(numbers[3]), nil
+}
+
+// importFeed copies the effects of the generator's own keys from one cell's
+// feed, between offset and the feed's current end.
+func (g *generator) importFeed(ctx context.Context, feed pb.FeedClient, cell uint32, offset uint64) error {
+	bounds, err := callWithRetries(ctx, feed.GetFeedStatus, &pb.GetFeedStatusRequest{Cell: cell})
+	if err != nil {
+		return err
+	}
+	for offset < bounds.EndOffset {
+		page, err := callWithRetries(ctx, feed.ReadFeed, &pb.ReadFeedRequest{Cell: cell, Offset: offset, WaitUs: feedWait.Microseconds()})
+		if err != nil {
+			return fmt.Errorf("offset %d: %w", offset, err)
+		}
+		for _, effect := range page.Effects {
+			if effect.Offset != offset {
+				return fmt.Errorf("got offset %d, expected %d", effect.Offset, offset)
+			}
+			offset++
+			if strings.HasPrefix(effect.Key, g.keyPrefix) {
+				g.history.RecordEffect(decodeEffect(history.Source_SOURCE_FEED, effect.RequestId, g.workload.StageIndex(effect.Stage), effect.Data))
+			}
+		}
+	}
+	return nil
+}
+
+// callWithRetries repeats an idempotent call while its cell has no leader.
+func callWithRetries[Request, Response any](ctx context.Context, method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	for {
+		response, err := method(ctx, request)
+		if status.Code(err) != codes.Unavailable || !sleepUntil(ctx, time.Now().Add(feedWait)) {
+			return response, err
+		}
+	}
+}
+
+// idRanges holds the lowest and highest request ID that a run saw in each cell.
+// They separate its service records from those of other runs on the same cluster.
+type idRanges map[uint32][2]idPosition
+
+// idPosition is a term and a sequence number.
+type idPosition [2]uint64
+
+func (r idRanges) add(cell uint32, position idPosition) {
+	limits, exists := r[cell]
+	if !exists || slices.Compare(position[:], limits[0][:]) < 0 {
+		limits[0] = position
+	}
+	if !exists || slices.Compare(position[:], limits[1][:]) > 0 {
+		limits[1] = position
+	}
+	r[cell] = limits
+}
+
+func (r idRanges) contains(id *pb.RequestID) bool {
+	limits, position := r[id.Cell], []uint64{id.Term, id.Sequence}
+	return slices.Compare(position, limits[0][:]) >= 0 && slices.Compare(position, limits[1][:]) <= 0
+}

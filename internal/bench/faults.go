@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/workload"
+)
+
+// faultInjector applies a workload's faults to a local cluster, at their times.
+type faultInjector struct {
+	run     *loadRun
+	cluster *localcluster.Cluster
+
+	mutex sync.Mutex
+	// isFaulty marks the nodes under a fault, which no other fault may draw.
+	isFaulty map[*localcluster.Node]bool
+}
+
+func newFaultInjector(run *loadRun, cluster *localcluster.Cluster) *faultInjector {
+	return &faultInjector{run: run, cluster: cluster, isFaulty: map[*localcluster.Node]bool{}}
+}
+
+func (f *faultInjector) injectFaults(ctx context.Context) {
+	w := f.run.workload
+	if hasFault(w, workload.FaultRollback) && sleepUntil(ctx, f.run.getMeasurementStart()) {
+		if err := applyToNodes(f.cluster.Nodes(localcluster.RoleLog), (*localcluster.Node).CopyData); err != nil {
+			f.run.measurements.addWarning("The data directories could not be copied for rollback: %v.", err)
+		}
+	}
+	var faults sync.WaitGroup
+	for index, fault := range w.Faults {
+		faults.Go(func() {
+			if err := f.injectFault(ctx, index); err != nil && ctx.Err() == nil {
+				f.run.measurements.addWarning("The fault %q of %s at %g s did not run as specified: %v.", fault.Kind, fault.Target, fault.AtSeconds, err)
+			}
+		})
+	}
+	faults.Wait()
+}
+
+// injectFault applies one fault and undoes it, unless ctx ends first.
+func (f *faultInjector) injectFault(ctx context.Context, index int) error {
+	run, fault := f.run, &f.run.workload.Faults[index]
+	start, end := fault.Bounds(run.workload.Warmup())
+	if start >= run.workload.End() || !sleepUntil(ctx, run.start.Add(start)) {
+		return nil
+	}
+	nodes, err := f.claimTargets(ctx, index)
+	if err != nil {
+		return err
+	}
+	apply, undo := getFaultActions(ctx, fault)
+	record := Fault{Kind: fault.Kind, Target: fault.Target, Seconds: (run.getElapsed() - run.workload.Warmup()).Seconds()}
+	for _, node := range nodes {
+		record.Nodes = append(record.Nodes, node.Name)
+		if fault.Target == workload.TargetLeader {
+			record.LeaderCells = append(record.LeaderCells, uint32(node.Cell))
+		}
+	}
+	if err := applyToNodes(nodes, apply); err != nil {
+		return err
+	}
+	run.measurements.addFault(record)
+	run.disturbances.add(start)
+	run.printProgress("Fault: %s %s: %s", fault.Kind, fault.Target, strings.Join(record.Nodes, " "))
+	if end == workload.Never || !sleepUntil(ctx, run.start.Add(end)) {
+		return nil
+	}
+	run.disturbances.add(end)
+	run.printProgress("Undo: %s %s", fault.Kind, fault.Target)
+	defer f.releaseTargets(nodes)
+	return applyToNodes(nodes, undo)
+}
+
+type nodeAction func(*localcluster.Node) error
+
+func getFaultActions(ctx context.Context, fault *workload.Fault) (apply, undo nodeAction) {
+	type node = localcluster.Node
+	setSlowdown := func(factor float64) nodeAction {
+		return func(n *node) error { return n.SetSlowdown(ctx, factor) }
+	}
+	actions := map[workload.FaultKind][2]nodeAction{
+		workload.FaultKill:      {(*node).Kill, (*node).Start},
+		workload.FaultWipe:      {(*node).Wipe, (*node).Start},
+		workload.FaultRollback:  {(*node).Rollback, (*node).Start},
+		workload.FaultPause:     {(*node).Pause, (*node).Resume},
+		workload.FaultPartition: {(*node).Partition, func(n *node) error { n.Heal(); return nil }},
+		workload.FaultSlow:      {setSlowdown(fault.Factor), setSlowdown(1)},
+	}[fault.Kind]
+	return actions[0], actions[1]
+}
+
+// applyToNodes acts on all nodes at once, as a correlated failure does.
+func applyToNodes(nodes []*localcluster.Node, action nodeAction) error {
+	errs := make([]error, len(nodes))
+	var actions sync.WaitGroup
+	for index, node := range nodes {
+		actions.Go(func() { errs[index] = action(node) })
+	}
+	actions.Wait()
+	return errors.Join(errs...)
+}
+
+// claimTargets draws a fault's targets and marks them as faulty. It leaves out
+// any log node whose loss would leave its cell without a majority.
+func (f *faultInjector) claimTargets(ctx context.Context, index int) ([]*localcluster.Node, error) {
+	candidates, err := f.listCandidates(ctx, &f.run.workload.Faults[index])
+	if err != nil {
+		return nil, err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	candidates = slices.DeleteFunc(candidates, func(node *localcluster.Node) bool { return f.isFaulty[node] })
+	// Drawing all candidates in order lets a later one replace one that is left out.
+	w := f.run.workload.Clone()
+	count := max(w.Faults[index].Count, 1)
+	w.Faults[index].Count = len(candidates)
+	var targets []*localcluster.Node
+	for _, drawn := range w.DrawFaultTargets(index, len(candidates)) {
+		if node := candidates[drawn]; len(targets) < count && f.canFailLocked(node) {
+			f.isFaulty[node], targets = true, append(targets, node)
+		}
+	}
+	if len(targets) == 0 {
+		return nil, errors.New("every candidate is already faulty or is needed for a majority")
+	}
+	return targets, nil
+}
+
+func (f *faultInjector) releaseTargets(nodes []*localcluster.Node) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, node := range nodes {
+		delete(f.isFaulty, node)
+	}
+}
+
+func (f *faultInjector) canFailLocked(candidate *localcluster.Node) bool {
+	if candidate.Role != localcluster.RoleLog {
+		return true
+	}
+	members := f.listNodes(func(node *localcluster.Node) bool {
+		return node.Role == localcluster.RoleLog && node.Cell == candidate.Cell
+	})
+	majority := len(members)/2 + 1
+	return len(slices.DeleteFunc(members, func(node *localcluster.Node) bool { return f.isFaulty[node] })) > majority
+}
+
+func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Fault) ([]*localcluster.Node, error) {
+	role, stage := fault.SplitTarget()
+	switch role {
+	case workload.TargetWorker:
+		return f.listNodes(func(node *localcluster.Node) bool {
+			return node.Role == localcluster.RoleWorker && (stage == workload.AnyTarget || stage == node.Stage)
+		}), nil
+	case workload.TargetGateway:
+		return f.cluster.Nodes(localcluster.RoleGateway), nil
+	}
+	var leaders []*localcluster.Node
+	for cell := range f.run.feedOffsets {
+		leader, err := f.cluster.FindLeader(ctx, cell)
+		if err != nil {
+			return nil, fmt.Errorf("find the leader of cell %d: %w", cell, err)
+		}
+		leaders = append(leaders, leader)
+	}
+	return f.listNodes(func(node *localcluster.Node) bool {
+		return node.Role == localcluster.RoleLog && slices.Contains(leaders, node) == (role == workload.TargetLeader)
+	}), nil
+}
+
+func (f *faultInjector) listNodes(isSelected func(*localcluster.Node) bool) []*localcluster.Node {
+	return slices.DeleteFunc(f.cluster.Nodes(), func(node *localcluster.Node) bool { return !isSelected(node) })
+}

@@ -1,0 +1,302 @@
+// Package bench measures a real cluster from its clients' point of view.
+//
+// A run sends a workload's arrivals on an open loop, injects its faults, and
+// writes everything that it observes to a history file. The report is computed
+// from history files alone (Analyze), so a run on several load machines is
+// reported by the same code as a run on one, and a request counts as on time
+// only after the checker has verified its result.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime/debug"
+	"strconv"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+	"example.com/vireo/internal/history"
+	"example.com/vireo/internal/simstage"
+	"example.com/vireo/internal/workload"
+)
+
+const (
+	// DefaultDrainTimeout covers a hanging poison document, which uses up one
+	// stage timeout for each attempt and for each halving of its batch.
+	DefaultDrainTimeout = 2 * time.Minute
+	// startDelay lets the run's goroutines start before the first arrival.
+	startDelay = 100 * time.Millisecond
+	// loadGCPercent trades memory for fewer collections while sending.
+	loadGCPercent = 400
+)
+
+// Options applies to every run.
+type Options struct {
+	Workload *workload.Workload
+	// HistoryPath is where the history is kept; empty selects a temporary file.
+	HistoryPath string
+	// DrainTimeout limits the wait for outcomes after the last arrival, and then
+	// the probes; 0 selects DefaultDrainTimeout.
+	DrainTimeout time.Duration
+	// Progress receives a line about once a second.
+	Progress io.Writer
+}
+
+// Target describes a running cluster, and the part of the load to send to it.
+type Target struct {
+	Client client.Config
+	// AdminToken gives access to the cells' status and the effect feed. If it is
+	// empty, Client.Token is tried, and the run goes without them if that fails.
+	AdminToken string
+	// IndexAddress is optional. The index service starts the workload's cost
+	// events and supplies the service time ratio.
+	IndexAddress string
+	// Shard's zero value selects all arrivals.
+	Shard Shard
+	// StartAt is the start of warm-up, which all shards must share; zero means now.
+	StartAt time.Time
+}
+
+// loadRun is one load generator's part of a run.
+type loadRun struct {
+	*generator
+	Options
+	target Target
+	// admin is nil without an admin token.
+	admin *client.Client
+	// feedOffsets holds each cell's end offset from before the run.
+	feedOffsets  []uint64
+	file         *os.File
+	sources      []history.Source
+	measurements measurements
+}
+
+// RunTarget sends the workload to a running cluster and reports on this shard.
+// It injects no faults.
+func RunTarget(ctx context.Context, options Options, target Target) (*Report, error) {
+	run, err := startLoadRun(ctx, options, target, false)
+	if err != nil {
+		return nil, err
+	}
+	defer run.release()
+	if err := run.execute(ctx); err != nil {
+		return nil, err
+	}
+	return run.finish()
+}
+
+// startLoadRun connects to the cluster and fixes the start time. The caller must
+// call release.
+func startLoadRun(ctx context.Context, options Options, target Target, isPoisonKnown bool) (*loadRun, error) {
+	target.Shard.Count = max(target.Shard.Count, 1)
+	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
+	w := options.Workload
+	r := &loadRun{Options: options, target: target, generator: &generator{
+		workload: w, shard: target.Shard, disturbances: newDisturbances(w.End()), idRanges: idRanges{},
+	}}
+	var err error
+	if r.clients, err = dialClients(ctx, target.Client, w, target.Shard); err != nil {
+		return nil, err
+	}
+	if err = r.connectAdmin(ctx); err == nil {
+		err = r.createHistory(isPoisonKnown)
+	}
+	if err != nil {
+		r.release()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *loadRun) connectAdmin(ctx context.Context) error {
+	config := r.target.Client
+	config.Token = cmp.Or(r.target.AdminToken, config.Token)
+	admin, err := dialClient(ctx, config)
+	if err != nil {
+		return fmt.Errorf("admin token: %w", err)
+	}
+	feed := pb.NewFeedClient(admin.Conn())
+	for cell, cellCount := uint32(0), uint32(1); cell < cellCount; cell++ {
+		bounds, err := callWithRetries(ctx, feed.GetFeedStatus, &pb.GetFeedStatusRequest{Cell: cell})
+		if err != nil {
+			admin.Close()
+			if status.Code(err) == codes.PermissionDenied && r.target.AdminToken == "" {
+				r.printProgress("No admin token: the report will have no stage figures, and the effect feed will not be checked.")
+				return nil
+			}
+			return fmt.Errorf("get the feed status of cell %d: %w", cell, err)
+		}
+		r.feedOffsets, cellCount = append(r.feedOffsets, bounds.EndOffset), bounds.CellCount
+	}
+	r.admin = admin
+	return nil
+}
+
+func (r *loadRun) createHistory(isPoisonKnown bool) error {
+	now, w := time.Now(), r.workload
+	startAt := cmp.Or(r.target.StartAt, now.Add(startDelay))
+	if startAt.Before(now) {
+		return fmt.Errorf("the start time passed %v before the load generator was ready", now.Sub(startAt).Round(time.Millisecond))
+	}
+	r.start = now.Add(startAt.Sub(now)) // keeps the monotonic reading
+	encodedWorkload, err := json.Marshal(w)
+	if err != nil {
+		return err
+	}
+	if r.HistoryPath == "" {
+		r.file, err = createUnlinkedFile()
+	} else {
+		r.file, err = os.Create(r.HistoryPath)
+	}
+	if err != nil {
+		return fmt.Errorf("create the history: %w", err)
+	}
+	header := &history.Header{
+		RunId:        strconv.FormatInt(startAt.UnixNano(), 36),
+		Shard:        uint32(r.shard.Index),
+		ShardCount:   uint32(r.shard.Count),
+		Stages:       w.Chain("").Stages,
+		PayloadBytes: uint32(w.PayloadBytes),
+		Workload:     encodedWorkload,
+		PoisonKnown:  isPoisonKnown,
+	}
+	r.keyPrefix = fmt.Sprintf("%s-%d-", header.RunId, header.Shard)
+	r.history = history.NewWriter(r.file, header)
+	return nil
+}
+
+// createUnlinkedFile returns a temporary file that not even SIGKILL leaves behind.
+func createUnlinkedFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "vireo-history-")
+	if err != nil {
+		return nil, err
+	}
+	return file, os.Remove(file.Name())
+}
+
+// execute sends the load and gathers the evidence. Each of tasks runs beside
+// it, with a context that ends when every request has its final answer.
+func (r *loadRun) execute(ctx context.Context, tasks ...func(context.Context)) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(loadGCPercent))
+	if address := r.target.IndexAddress; address != "" && r.shard.Index == 0 {
+		if err := simstage.SetConditions(ctx, address, simstage.Conditions{MeasurementStart: r.getMeasurementStart()}); err != nil {
+			return fmt.Errorf("index service: %w", err)
+		}
+	}
+	tasks = append(tasks, r.showProgress, r.measureOwnCPU)
+	if r.shard.Index == 0 {
+		for cell := range r.feedOffsets {
+			tasks = append(tasks, func(ctx context.Context) { r.pollStatus(ctx, uint32(cell)) })
+		}
+	}
+	taskContext, stopTasks := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	for _, task := range tasks {
+		running.Go(func() { task(taskContext) })
+	}
+	err := r.sendArrivals(ctx)
+	if err == nil {
+		r.waitForAnswers(ctx)
+	}
+	stopTasks()
+	running.Wait()
+	if err == nil && ctx.Err() == nil {
+		r.gatherEvidence(ctx)
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (r *loadRun) waitForAnswers(ctx context.Context) {
+	sleepUntil(ctx, r.start.Add(r.workload.End()+startDelay)) // for the tasks' last samples
+	ctx, cancel := context.WithTimeout(ctx, r.DrainTimeout)
+	defer cancel()
+	if !waitUntil(ctx, func() bool { return r.openRequests.Load() == 0 }) {
+		r.measurements.addWarning("%d requests had no final answer %v after the last arrival.", r.openRequests.Load(), r.DrainTimeout)
+	}
+}
+
+func (r *loadRun) getMeasurementStart() time.Time { return r.start.Add(r.workload.Warmup()) }
+
+// gatherEvidence turns each failure into a warning, because the history of a
+// cluster that has stopped answering is the one most worth checking.
+func (r *loadRun) gatherEvidence(ctx context.Context) {
+	r.printProgress("Reading keys again, and the side effects.")
+	probeContext, cancel := context.WithTimeout(ctx, r.DrainTimeout)
+	defer cancel()
+	if r.probeKeys(probeContext) != nil {
+		r.measurements.addWarning("The probes after the run did not finish in %v.", r.DrainTimeout)
+	}
+	r.close()
+	if r.admin != nil {
+		var err error
+		for cell, offset := range r.feedOffsets {
+			err = errors.Join(err, r.importFeed(ctx, pb.NewFeedClient(r.admin.Conn()), uint32(cell), offset))
+		}
+		if err != nil {
+			r.measurements.addWarning("The effect feed could not be read: %v.", err)
+		} else {
+			r.sources = append(r.sources, history.Source_SOURCE_FEED)
+		}
+	}
+	if address := r.target.IndexAddress; address != "" {
+		if times, err := simstage.FetchServiceTimes(ctx, address); err != nil {
+			r.measurements.addWarning("The service times could not be read: %v.", err)
+		} else {
+			r.measurements.ServiceTimeRatio = new(computeServiceTimeRatio(times))
+		}
+	}
+}
+
+// computeServiceTimeRatio returns 1 for stages without cost, which cannot run too fast.
+func computeServiceTimeRatio(times simstage.ServiceTimes) float64 {
+	if times.Modelled == 0 {
+		return 1
+	}
+	return times.Busy.Seconds() / times.Modelled.Seconds()
+}
+
+// finish completes the history and analyzes it.
+func (r *loadRun) finish() (*Report, error) {
+	r.printProgress("Checking the history.")
+	if err := r.closeHistory(); err != nil {
+		return nil, fmt.Errorf("write the history: %w", err)
+	}
+	reader, err := history.NewReader(r.file.Name(), r.file)
+	if err != nil {
+		return nil, err
+	}
+	return analyzeHistories([]*history.Reader{reader})
+}
+
+func (r *loadRun) closeHistory() error {
+	writer := r.history
+	r.history, r.measurements.IDRanges = nil, r.idRanges
+	encoded, err := json.Marshal(&r.measurements)
+	return errors.Join(err, writer.Close(&history.Trailer{CompleteSources: r.sources, Measurements: encoded}))
+}
+
+// release frees the run's resources. It leaves no history of an unfinished run,
+// whose open requests would read as violations.
+func (r *loadRun) release() {
+	r.close()
+	if r.admin != nil {
+		r.admin.Close()
+	}
+	if r.history != nil {
+		_ = r.closeHistory()
+		_ = r.file.Truncate(0)
+	}
+	if r.file != nil {
+		_ = r.file.Close()
+	}
+}

@@ -1,0 +1,120 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/workload"
+)
+
+// startTimeout allows for thousands of workers on a busy machine.
+const startTimeout = 3 * time.Minute
+
+// Local describes the cluster that RunLocal starts.
+type Local struct {
+	Policy string
+	Fleet  workload.Fleet
+	// Work is "sleep" or "burn".
+	Work string
+	// DataDirectory must be empty or absent, and is kept after the run. If it is
+	// not set, a temporary directory is used and deleted.
+	DataDirectory string
+	// Profile writes CPU profiles of the measured interval to DataDirectory/profiles.
+	Profile bool
+	// Binary is the vireo executable; empty selects this process's own.
+	Binary string
+}
+
+// RunLocal starts a cluster on this machine, runs the workload with its faults,
+// stops the cluster and reports.
+func RunLocal(ctx context.Context, options Options, local Local) (*Report, error) {
+	if local.DataDirectory == "" {
+		directory, err := os.MkdirTemp("", "vireo-bench-")
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = os.RemoveAll(directory) }()
+		local.DataDirectory = directory
+	} else if entries, err := os.ReadDir(local.DataDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("data directory: %w", err)
+	} else if len(entries) > 0 {
+		return nil, fmt.Errorf("data directory %s is not empty: a run starts without data and without a cost profile", local.DataDirectory)
+	}
+	options.printProgress("Starting a cluster with %d replicas %v.", local.Fleet.CountReplicas(), local.Fleet.CountPerStage())
+	cluster, err := startCluster(ctx, options.Workload, local)
+	if err != nil {
+		return nil, fmt.Errorf("start the cluster: %w", err)
+	}
+	defer cluster.Stop()
+	target := Target{
+		Client:       cluster.NewClientConfig(cluster.Token),
+		AdminToken:   cluster.AdminToken,
+		IndexAddress: cluster.IndexAddress,
+	}
+	run, err := startLoadRun(ctx, options, target, true)
+	if err != nil {
+		return nil, err
+	}
+	defer run.release()
+	if err := run.executeOnCluster(ctx, cluster, local); err != nil {
+		return nil, err
+	}
+	cluster.Stop()
+	if err := importServiceRecords(cluster.RecordFile, func(*pb.RequestID) bool { return true }, run.history); err != nil {
+		return nil, fmt.Errorf("read the index service's records: %w", err)
+	}
+	run.sources = append(run.sources, serviceSources...)
+	return run.finish()
+}
+
+func startCluster(ctx context.Context, w *workload.Workload, local Local) (*localcluster.Cluster, error) {
+	encoded, err := json.Marshal(w)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return localcluster.Start(ctx, localcluster.Options{
+		Binary:        local.Binary,
+		DataDirectory: local.DataDirectory,
+		Chain:         w.Chain(local.Policy),
+		Replicas:      local.Fleet,
+		Simulation:    &localcluster.Simulation{Workload: encoded, Seed: w.Seed, Work: local.Work},
+		Partitionable: hasFault(w, workload.FaultPartition),
+	})
+}
+
+func hasFault(w *workload.Workload, kind workload.FaultKind) bool {
+	return slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Kind == kind })
+}
+
+func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localcluster.Cluster, local Local) error {
+	if err := cluster.SetMeasurementStart(ctx, r.getMeasurementStart()); err != nil {
+		return err
+	}
+	tasks := []func(context.Context){
+		newFaultInjector(r, cluster).injectFaults,
+		func(ctx context.Context) { r.measureUsage(ctx, cluster) },
+	}
+	if local.Profile {
+		tasks = append(tasks, func(ctx context.Context) { r.collectProfiles(ctx, cluster, local.DataDirectory) })
+	}
+	if err := r.execute(ctx, tasks...); err != nil {
+		return err
+	}
+	r.measurements.Fleet = local.Fleet
+	for _, exit := range cluster.ListUnexpectedExits() {
+		r.measurements.Exits = append(r.measurements.Exits, Exit{
+			Seconds: exit.Time.Sub(r.getMeasurementStart()).Seconds(), Node: exit.Node.Name, Status: exit.Status,
+		})
+	}
+	return nil
+}

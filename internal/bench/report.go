@@ -1,0 +1,230 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/vireo/internal/checker"
+	"example.com/vireo/internal/report"
+	"example.com/vireo/internal/workload"
+)
+
+const (
+	stepsPerSecond = int(time.Second / report.TimelineStep)
+	// maxLagMs is the generator lag, at the 99th percentile, beyond which it
+	// would decide whether a refusal meets its 10 ms.
+	maxLagMs = 5
+	// maxListedItems limits the exits and examples that the text report lists.
+	maxListedItems = 5
+)
+
+// Report adds what only a real cluster has to the report that the simulator
+// shares. Times in seconds count from the end of warm-up.
+type Report struct {
+	// RunID starts every key of the run: "RUN_ID-SHARD-DOCUMENT_ID".
+	RunID string `json:"run_id"`
+	// AcceptMs is the time from the scheduled send to the accept.
+	AcceptMs        report.Quantiles     `json:"accept_ms"`
+	WorstSecond     Window               `json:"worst_second"`
+	RefusalCodes    map[string]int       `json:"refusal_codes"`
+	FailureCodes    map[string]int       `json:"failure_codes"`
+	Generator       Generator            `json:"generator"`
+	Usage           map[string]RoleUsage `json:"usage,omitempty"`
+	Faults          []Fault              `json:"faults,omitempty"`
+	Elections       []Election           `json:"elections,omitempty"`
+	UnexpectedExits []Exit               `json:"unexpected_exits,omitempty"`
+	Checked         checker.Evidence     `json:"checked"`
+	Warnings        []string             `json:"warnings,omitempty"`
+	*report.Report
+}
+
+// Generator describes the load generators themselves.
+type Generator struct {
+	// LagMs is the time from the scheduled send to the actual one. It is part of
+	// every latency in the report.
+	LagMs report.Quantiles `json:"lag_ms"`
+	Cores float64          `json:"cores"`
+}
+
+// Window is the on-time share of the requests offered in one second.
+type Window struct {
+	Seconds float64 `json:"t_s"`
+	OnTime  float64 `json:"on_time"`
+}
+
+// Fault is an injected fault and the cluster's recovery from it.
+type Fault struct {
+	Seconds float64            `json:"t_s"`
+	Kind    workload.FaultKind `json:"kind"`
+	Target  string             `json:"target"`
+	Nodes   []string           `json:"nodes"`
+	// LeaderCells lists the cells that lost their leader.
+	LeaderCells []uint32 `json:"leader_cells,omitempty"`
+	// AcceptsResumeMs holds, for each of LeaderCells, the time until a client saw
+	// it accept a request that was sent after the fault.
+	AcceptsResumeMs map[uint32]float64 `json:"accepts_resume_ms,omitempty"`
+	// OnTimeAgainMs is the time until 99% of new requests were on time for a
+	// whole second. It is null if that never happened.
+	OnTimeAgainMs *float64 `json:"on_time_again_ms"`
+}
+
+// Election is a new term, as status polling saw it.
+type Election struct {
+	Seconds float64 `json:"t_s"`
+	Cell    uint32  `json:"cell"`
+	Term    uint64  `json:"term"`
+	Leader  string  `json:"leader"`
+}
+
+// Exit is a node's exit that no fault caused. Poison documents cause some.
+type Exit struct {
+	Seconds float64 `json:"t_s"`
+	Node    string  `json:"node"`
+	Status  string  `json:"status"`
+}
+
+func (f *Fault) recordAccept(cell uint32, sentSeconds, acceptedSeconds float64) {
+	if sentSeconds < f.Seconds || !slices.Contains(f.LeaderCells, cell) {
+		return
+	}
+	if f.AcceptsResumeMs == nil {
+		f.AcceptsResumeMs = map[uint32]float64{}
+	}
+	delayMs := 1000 * (acceptedSeconds - f.Seconds)
+	if earliest, exists := f.AcceptsResumeMs[cell]; !exists || delayMs < earliest {
+		f.AcceptsResumeMs[cell] = delayMs
+	}
+}
+
+// computeWindow covers up to one second from the start of entries.
+func computeWindow(entries []report.TimelineEntry) Window {
+	var counts report.Counts
+	for _, entry := range entries[:min(len(entries), stepsPerSecond)] {
+		counts.Add(entry.Counts)
+	}
+	return Window{entries[0].Seconds, counts.OnTimeShare()}
+}
+
+func findWorstSecond(timeline []report.TimelineEntry) Window {
+	worst := computeWindow(timeline)
+	for start := 1; start+stepsPerSecond <= len(timeline); start++ {
+		if window := computeWindow(timeline[start:]); window.OnTime < worst.OnTime {
+			worst = window
+		}
+	}
+	return worst
+}
+
+// findRecoveryMs returns the time from a fault to the first timeline step that
+// is 99% on time, by itself and with the second that it starts.
+func findRecoveryMs(timeline []report.TimelineEntry, faultSeconds float64) *float64 {
+	for index, entry := range timeline {
+		isAfterFault := entry.Seconds+report.TimelineStep.Seconds() > faultSeconds
+		if isAfterFault && min(entry.OnTimeShare(), computeWindow(timeline[index:]).OnTime) >= report.RequiredOnTime {
+			return new(1000 * max(0, entry.Seconds-faultSeconds))
+		}
+	}
+	return nil
+}
+
+func (r *Report) addValidityWarnings() {
+	if lag := r.Generator.LagMs.P99; lag > maxLagMs {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("The load generator ran %.1f ms behind at p99: its machine was overloaded, which inflates every latency.", lag))
+	}
+	if ratio := r.ServiceTimeRatio; ratio != nil && *ratio < 1 {
+		r.Warnings = append(r.Warnings, "The run is invalid: the simulated stages were faster than their model.")
+	}
+	if stages := r.Checked.UncheckedStages; len(stages) > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("The history holds no complete record of the effects of: %s.", strings.Join(stages, ", ")))
+	}
+}
+
+// WriteText writes the report for a terminal.
+func (r *Report) WriteText(output io.Writer) error {
+	var text strings.Builder
+	text.WriteString("\n")
+	if len(r.Faults) > 0 {
+		text.WriteString(report.FormatTable(r.listFaultRows()) + "\n")
+	}
+	if len(r.Usage) > 0 {
+		text.WriteString(report.FormatTable(r.listUsageRows()) + "\n")
+	}
+	for _, line := range r.listFindings() {
+		text.WriteString(line + "\n")
+	}
+	if _, err := io.WriteString(output, text.String()+"\n"); err != nil {
+		return err
+	}
+	return r.Report.WriteText(output)
+}
+
+func (r *Report) listFaultRows() [][]string {
+	rows := [][]string{{"at", "fault", "nodes", "accepts resume", "99% on time again"}}
+	for _, fault := range r.Faults {
+		resume, recovery := "", "never"
+		if len(fault.AcceptsResumeMs) < len(fault.LeaderCells) {
+			resume = "never"
+		} else if len(fault.LeaderCells) > 0 {
+			resume = fmt.Sprintf("%.0f ms", slices.Max(slices.Collect(maps.Values(fault.AcceptsResumeMs))))
+		}
+		if fault.OnTimeAgainMs != nil {
+			recovery = fmt.Sprintf("%.0f ms", *fault.OnTimeAgainMs)
+		}
+		rows = append(rows, []string{fmt.Sprintf("%.1f s", fault.Seconds), fmt.Sprintf("%s %s", fault.Kind, fault.Target), fmt.Sprint(len(fault.Nodes)), resume, recovery})
+	}
+	return rows
+}
+
+func (r *Report) listUsageRows() [][]string {
+	rows := [][]string{{"role", "cores", "peak MiB", "MiB/min"}}
+	for _, role := range slices.Sorted(maps.Keys(r.Usage)) {
+		usage := r.Usage[role]
+		rows = append(rows, []string{role, fmt.Sprintf("%.2f", usage.Cores), fmt.Sprintf("%.0f", usage.PeakResidentMiB), fmt.Sprintf("%+.0f", usage.TrendMiBPerMinute)})
+	}
+	return rows
+}
+
+func (r *Report) listFindings() []string {
+	lag, checked := r.Generator.LagMs, r.Checked
+	lines := []string{
+		fmt.Sprintf("Load generator: %.2f cores; lag p50 %.2f ms, p99 %.2f ms, max %.1f ms.", r.Generator.Cores, lag.P50, lag.P99, lag.Max),
+		fmt.Sprintf("Accept latency: p50 %.1f ms, p99 %.1f ms. Elections: %d. Worst second: %s on time, at %.1f s.",
+			r.AcceptMs.P50, r.AcceptMs.P99, len(r.Elections), report.FormatShare(r.WorstSecond.OnTime), r.WorstSecond.Seconds),
+	}
+	if len(r.RefusalCodes) > 0 {
+		lines = append(lines, "Refusals: "+formatCodes(r.RefusalCodes))
+	}
+	if len(r.FailureCodes) > 0 {
+		lines = append(lines, "Failures: "+formatCodes(r.FailureCodes))
+	}
+	if count := len(r.UnexpectedExits); count > 0 {
+		lines = append(lines, fmt.Sprintf("Exits that no fault caused: %d.", count))
+		for _, exit := range r.UnexpectedExits[:min(count, maxListedItems)] {
+			lines = append(lines, fmt.Sprintf("  %s at %.1f s: %s", exit.Node, exit.Seconds, exit.Status))
+		}
+	}
+	lines = append(lines, fmt.Sprintf("Checked %d requests, %d reads, %d duplicates and %d effects: %d rules violated.",
+		checked.Requests, checked.Reads, checked.Duplicates, checked.Effects, len(r.Violations)))
+	for _, violation := range r.Violations {
+		lines = append(lines, "  "+violation.Description)
+		for _, example := range violation.Requests[:min(len(violation.Requests), maxListedItems)] {
+			lines = append(lines, "    "+example)
+		}
+	}
+	for _, warning := range r.Warnings {
+		lines = append(lines, "WARNING: "+warning)
+	}
+	return lines
+}
+
+func formatCodes(counts map[string]int) string {
+	var parts []string
+	for _, code := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[code], code))
+	}
+	return strings.Join(parts, ", ") + "."
+}
