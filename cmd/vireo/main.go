@@ -37,6 +37,9 @@ func newRootCommand() *cobra.Command {
 		newIndexServiceCommand(),
 		newInitCommand(),
 		newSimCommand(),
+		newDemoCommand(),
+		newBenchCommand(),
+		newCheckCommand(),
 	// commands
 	)
 	return root

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/bench"
+	"example.com/vireo/internal/plan"
+	"example.com/vireo/internal/workload"
+)
+
+const demoPolicy = "deadline"
+
+func newDemoCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Run a small cluster under load for 20 seconds, and report",
+		Long: "Starts three log nodes, two gateways and a few dozen simulated workers as separate processes, sends them\n" +
+			"1,500 requests/s, checks every answer, and compares the fleet with those that other schedulers need.\n" +
+			"It fits two cores, and leaves no process or file behind.",
+		Args: cobra.NoArgs,
+	}
+	outputs := addReportFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := outputs.checkOutputPaths(); err != nil {
+			return err
+		}
+		return runDemo(command.Context(), outputs, command.OutOrStdout(), command.ErrOrStderr())
+	}
+	return command
+}
+
+func runDemo(ctx context.Context, outputs *reportFlags, output, progress io.Writer) error {
+	w, err := workload.LoadBuiltin("demo")
+	if err != nil {
+		return err
+	}
+	fleet, err := plan.ParseFleet(w, demoPolicy, "", 1)
+	if err != nil {
+		return err
+	}
+	_, _ = fmt.Fprintf(progress, "%d teams send %.0f requests/s through one shared chain of %d stages.\n", len(w.Streams), w.TotalRate(), len(w.Stages))
+	result, err := bench.RunLocal(ctx, bench.Options{Workload: w, Progress: progress}, bench.Local{Policy: demoPolicy, Fleet: fleet})
+	if err != nil {
+		return err
+	}
+	return outputs.writeReport(output, result)
+}
