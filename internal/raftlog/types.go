@@ -1,84 +1,37 @@
 package raftlog
 
-import (
-	"errors"
+import "example.com/vireo/internal/raftlog/replica"
+
+// The types that a node shares with its deterministic core.
+type (
+	// Entry is a committed log entry.
+	Entry = replica.Entry
+	// StateMachine is the replicated state that the log drives.
+	StateMachine = replica.StateMachine
+	// Observer is told when this node gains and loses leadership.
+	Observer = replica.Observer
+	// Member identifies a log node.
+	Member = replica.Member
+	// State is a node's role in its cell.
+	State = replica.State
+	// Status is a node's view of its cell.
+	Status = replica.Status
+	// MemberStatus describes one member.
+	MemberStatus = replica.MemberStatus
 )
-
-// ErrNotLeader reports that this node does not lead the requested term.
-var ErrNotLeader = errors.New("this log node is not the leader")
-
-// Entry is a committed log entry.
-type Entry struct {
-	Index, Term uint64
-	// Data is empty for entries that raftlog wrote for itself. It must not be
-	// modified.
-	Data []byte
-	// Live is true if the entry was received from the leader that wrote it,
-	// during its term, and false if it was replayed from disk or inherited.
-	Live bool
-}
-
-// StateMachine is the replicated state that the log drives.
-type StateMachine interface {
-	// Apply receives committed entries, in order and without gaps, on the apply
-	// goroutine. An error stops the node.
-	Apply(entries []Entry) error
-	// DurableIndex returns the index up to which the state survives a power
-	// loss. After a restart, Apply resumes at DurableIndex()+1. It may be called
-	// on any goroutine and must not block on I/O.
-	DurableIndex() uint64
-	// Snapshot creates directory and fills it with the state as of index, which
-	// is at least the last DurableIndex. It may be called on any goroutine.
-	Snapshot(directory string) (index uint64, err error)
-	// Restore atomically and durably replaces the state by the snapshot in
-	// directory, whose files it may move. It is called on the apply goroutine.
-	Restore(directory string) error
-}
-
-// Observer is told when this node gains and loses leadership. Its methods run
-// on the apply goroutine, in order with StateMachine.Apply.
-type Observer interface {
-	// BeginLeading follows the application of the first entry of term.
-	BeginLeading(term uint64)
-	// EndLeading follows every BeginLeading, before any entry of a later term
-	// is applied.
-	EndLeading(term uint64)
-}
-
-// Member identifies a log node.
-type Member struct {
-	Name    string
-	Address string
-}
-
-// State is a node's role in its cell.
-type State string
 
 // The states of a node.
 const (
-	// StateRecovering follows every restart: the node neither votes nor
-	// acknowledges entries until it has rejoined.
-	StateRecovering State = "recovering"
-	StateLearner    State = "learner"
-	StateFollower   State = "follower"
-	StateCandidate  State = "candidate"
-	StateLeader     State = "leader"
+	StateRecovering = replica.StateRecovering
+	StateLearner    = replica.StateLearner
+	StateFollower   = replica.StateFollower
+	StateCandidate  = replica.StateCandidate
+	StateLeader     = replica.StateLeader
 )
 
-// Status is a node's view of its cell.
-type Status struct {
-	State State
-	Term  uint64
-	// Leader is the leader's name, or "" if none is known.
-	Leader       string
-	CommitIndex  uint64
-	AppliedIndex uint64
-	Members      []MemberStatus
-}
-
-// MemberStatus describes one member. Only a leader sets Active and LagEntries.
-type MemberStatus struct {
-	Name, Address string
-	Voter, Active bool
-	LagEntries    uint64
-}
+var (
+	// ErrNotLeader reports that this node does not lead the requested term.
+	ErrNotLeader = replica.ErrNotLeader
+	// ErrChangeInProgress means that the call can be repeated in a moment.
+	ErrChangeInProgress = replica.ErrChangeInProgress
+)

@@ -1,0 +1,208 @@
+package replica
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/vireo/internal/raftlog/logpb"
+)
+
+const (
+	// activeTicks is how recently a follower must have answered to be active.
+	activeTicks = 30
+	// lagSampleTicks is the period at which the commit index is sampled. A
+	// follower has caught up if it has applied the older of two samples.
+	lagSampleTicks = 10
+)
+
+// leadership is the state of one term as the leader.
+type leadership struct {
+	term uint64
+	// isAnnounced is set once the term's first entry is committed.
+	isAnnounced bool
+	// isEnding is set by a transfer, after which every proposal is dropped.
+	isEnding bool
+	// membershipIndex is the entry of the last proposed membership.
+	membershipIndex uint64
+	followers       map[uint64]*followerState
+	commitSamples   [2]uint64
+	// overtakenTicks is how long the quorum has been ahead of the running write.
+	overtakenTicks int
+	barriers       barrierQueue
+}
+
+type followerState struct {
+	contactTick         int64
+	appliedIndex        uint64
+	isReceivingSnapshot bool
+	// snapshotTick is the earliest start of the next transfer.
+	snapshotTick int64
+}
+
+func (r *Replica) beginLeadership() {
+	r.leadership = &leadership{term: r.term, followers: map[uint64]*followerState{}, commitSamples: [2]uint64{r.commit, r.commit}}
+	r.config.Logger.Info("elected leader", "term", r.term)
+}
+
+func (r *Replica) announceLeadership() {
+	if l := r.leadership; l != nil && !l.isAnnounced && r.log.terms.GetTerm(r.commit) == l.term {
+		l.isAnnounced = true
+		r.applier.notices = append(r.applier.notices, leadershipNotice{index: r.commit, term: l.term, isBeginning: true})
+	}
+}
+
+func (r *Replica) endLeadership() {
+	l := r.leadership
+	if l == nil {
+		return
+	}
+	r.leadership = nil
+	l.barriers.failAll()
+	if l.isAnnounced {
+		r.applier.notices = append(r.applier.notices, leadershipNotice{index: r.commit, term: l.term})
+	}
+	r.resetElectionTimer(voteTicks, r.id)
+	r.config.Logger.Info("no longer the leader", "term", l.term)
+}
+
+// isLeading reports whether the Observer has been, or is about to be, told that
+// this node leads term.
+func (r *Replica) isLeading(term uint64) bool {
+	return r.leadership != nil && r.leadership.term == term && r.leadership.isAnnounced
+}
+
+// Propose appends entries to the log. They are dropped only if the leadership
+// of term is ending, and then so are all later ones.
+func (r *Replica) Propose(term uint64, payloads [][]byte) {
+	if !r.isLeading(term) || r.leadership.isEnding {
+		return
+	}
+	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.id)}
+	for _, data := range payloads {
+		message.Entries = append(message.Entries, &raftpb.Entry{Data: data})
+	}
+	if err := r.raft.Step(message); err != nil {
+		r.config.Logger.Warn("resigning, because too many bytes are uncommitted", "term", term, "limit_bytes", maxBacklogBytes)
+		r.restartRaft()
+	}
+	r.advance()
+}
+
+func (r *Replica) observeFollower(message *logpb.RaftMessage) {
+	l := r.leadership
+	if l == nil || message.Term != l.term {
+		return
+	}
+	follower := l.followers[message.From]
+	if follower == nil {
+		follower = &followerState{}
+		l.followers[message.From] = follower
+	}
+	follower.contactTick, follower.appliedIndex = r.ticks, max(follower.appliedIndex, message.Applied)
+}
+
+func (r *Replica) isActive(id uint64) bool {
+	follower := r.leadership.followers[id]
+	return id == r.id || follower != nil && r.ticks-follower.contactTick < activeTicks
+}
+
+// isCaughtUp reports whether the node could take part in a quorum, or lead,
+// without delaying anything.
+func (r *Replica) isCaughtUp(id uint64) bool {
+	if id == r.id {
+		return true
+	}
+	recentIndex := r.leadership.commitSamples[0]
+	return r.isActive(id) && r.leadership.followers[id].appliedIndex >= recentIndex && r.findMatch(id) >= max(recentIndex, r.membership.Index)
+}
+
+// findMatch returns the last index that the node has made durable.
+func (r *Replica) findMatch(id uint64) (match uint64) {
+	r.raft.WithProgress(func(visitedID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if visitedID == id {
+			match = progress.Match
+		}
+	})
+	return match
+}
+
+// findSlowestMatch returns the index after which some member may need entries.
+func (r *Replica) findSlowestMatch() uint64 {
+	match := r.commit
+	if r.leadership != nil {
+		r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+			match = min(match, progress.Match)
+		})
+	}
+	return match
+}
+
+func (r *Replica) tickLeader() {
+	l := r.leadership
+	r.election.contactTick = r.ticks
+	r.raft.Tick()
+	status := r.raft.BasicStatus()
+	if status.RaftState != raft.StateLeader {
+		return
+	}
+	if l.isEnding && status.LeadTransferee == raft.None {
+		// The transfer timed out. The term cannot go on with a gap in it.
+		r.advance()
+		r.restartRaft()
+		return
+	}
+	if r.ticks%lagSampleTicks == 0 {
+		l.commitSamples = [2]uint64{l.commitSamples[1], r.commit}
+	}
+	r.watchDisk()
+	r.startSnapshots()
+	r.advanceMembership()
+}
+
+// watchDisk hands leadership over if the followers' disks work and this one does
+// not. If all are slow, a transfer would only add to the delay.
+func (r *Replica) watchDisk() {
+	l := r.leadership
+	if l.overtakenTicks++; !r.isDiskStalled() || r.commit <= r.findMatch(r.id) {
+		l.overtakenTicks = 0
+	}
+	if l.overtakenTicks >= lagSampleTicks && !l.isEnding && r.startTransfer() == nil {
+		r.config.Logger.Warn("transferring leadership, because the disk is stalled", "term", l.term)
+	}
+}
+
+// TransferLeadership begins to hand the leadership to the voter that is most up
+// to date. If it returns nil, this node's term ends whether or not that succeeds.
+func (r *Replica) TransferLeadership() error {
+	if r.leadership == nil {
+		return ErrNotLeader
+	}
+	defer r.advance()
+	return r.startTransfer()
+}
+
+func (r *Replica) startTransfer() error {
+	l := r.leadership
+	if l.isEnding {
+		return nil
+	}
+	var targetID, targetIndex uint64
+	for _, member := range r.membership.Members {
+		id := member.VoterId
+		if id == r.id || !r.isActive(id) || findReplacement(r.membership, member.Name) != nil {
+			continue
+		}
+		if index := min(l.followers[id].appliedIndex, r.findMatch(id)); targetID == 0 || index > targetIndex {
+			targetID, targetIndex = id, index
+		}
+	}
+	if targetID == 0 {
+		return errors.New("no other voter is active")
+	}
+	l.isEnding = true
+	r.raft.TransferLeader(targetID)
+	return nil
+}

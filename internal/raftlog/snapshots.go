@@ -1,0 +1,162 @@
+package raftlog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"example.com/vireo/internal/raftlog/logpb"
+	"example.com/vireo/internal/raftlog/replica"
+	"example.com/vireo/internal/raftlog/snapshot"
+	"example.com/vireo/internal/transport"
+)
+
+// snapshotBytesPerSecond leaves most of a disk and a 10 Gbit/s link to the log,
+// and sends 30 GB before the peak load fills the default Limits.MaxLogBytes.
+const snapshotBytesPerSecond = 256 << 20
+
+type snapshotTransfer struct {
+	member                Member
+	id                    uint64
+	cancel                context.CancelFunc
+	sentBytes, totalBytes atomic.Int64
+}
+
+func (n *Node) getSnapshotRoot() string {
+	return n.options.FS.PathJoin(n.options.Directory, "snapshots")
+}
+
+// startSnapshotLocked cancels any transfer to the same member that an earlier
+// term began, or that is addressed to an earlier process.
+func (n *Node) startSnapshotLocked(member Member, id uint64) {
+	if earlier := n.transfers[member.Name]; earlier != nil {
+		earlier.cancel()
+	}
+	ctx, cancel := context.WithCancel(n.lifetime)
+	transfer := &snapshotTransfer{member: member, id: id, cancel: cancel}
+	n.transfers[member.Name] = transfer
+	n.goroutines.Go(func() {
+		defer cancel()
+		directory := n.options.FS.PathJoin(n.getSnapshotRoot(), "outgoing-"+rand.Text())
+		installedIndex, err := n.sendSnapshot(ctx, transfer, directory)
+		if err := errors.Join(err, n.options.FS.RemoveAll(directory)); err != nil {
+			n.options.Logger.Warn("a snapshot was not delivered", "member", member.Name, "error", err)
+		}
+		n.withReplica(func(r *replica.Replica) {
+			if n.transfers[member.Name] == transfer {
+				delete(n.transfers, member.Name)
+				r.FinishSnapshot(id, installedIndex)
+			}
+		})
+	})
+}
+
+func (n *Node) sendSnapshot(ctx context.Context, transfer *snapshotTransfer, directory string) (installedIndex uint64, err error) {
+	if err := n.options.FS.MkdirAll(n.getSnapshotRoot(), 0o700); err != nil {
+		return 0, err
+	}
+	index, err := n.options.StateMachine.Snapshot(directory)
+	if err != nil {
+		return 0, err
+	}
+	var header *logpb.SnapshotHeader
+	n.withReplica(func(r *replica.Replica) { header, err = r.DescribeSnapshot(transfer.id, index) })
+	if err != nil {
+		return 0, err
+	}
+	if header.Files, err = snapshot.ListFiles(n.options.FS, directory); err != nil {
+		return 0, err
+	}
+	if err := n.streamSnapshot(ctx, transfer, header, directory); err != nil {
+		return 0, err
+	}
+	return index, nil
+}
+
+func (n *Node) streamSnapshot(ctx context.Context, transfer *snapshotTransfer, header *logpb.SnapshotHeader, directory string) error {
+	for _, file := range header.Files {
+		transfer.totalBytes.Add(file.SizeBytes)
+	}
+	connection, err := n.options.Dialer.Dial(ctx, transfer.member.Address, transport.ChannelSnapshot)
+	if err != nil {
+		return err
+	}
+	link := transport.NewLink(connection)
+	defer link.Close()
+	defer context.AfterFunc(ctx, func() { _ = link.Close() })()
+	if err := errors.Join(link.Write(header), receiveSnapshotReply(link)); err != nil {
+		return err
+	}
+	n.options.Logger.Info("sending a snapshot", "member", transfer.member.Name, "index", header.Position.Index, "bytes", transfer.totalBytes.Load())
+	limiter := rate.NewLimiter(snapshotBytesPerSecond, 4*snapshot.ChunkBytes)
+	err = snapshot.ReadChunks(n.options.FS, directory, header.Files, func(chunk *logpb.SnapshotChunk) error {
+		if err := limiter.WaitN(ctx, len(chunk.Data)); err != nil {
+			return err
+		}
+		transfer.sentBytes.Add(int64(len(chunk.Data)))
+		return link.Write(chunk)
+	})
+	if err != nil {
+		return err
+	}
+	return receiveSnapshotReply(link)
+}
+
+func receiveSnapshotReply(link *transport.Link) error {
+	reply := &logpb.SnapshotReply{}
+	if err := link.Receive(reply); err != nil {
+		return err
+	}
+	if reply.Error != "" {
+		return fmt.Errorf("the receiver answered: %s", reply.Error)
+	}
+	return nil
+}
+
+func (n *Node) receiveSnapshot(link *transport.Link) error {
+	header, reply := &logpb.SnapshotHeader{}, &logpb.SnapshotReply{}
+	if err := link.Receive(header); err != nil {
+		return err
+	}
+	if err := n.installSnapshot(link, header); err != nil {
+		n.options.Logger.Warn("a snapshot was not installed", "error", err)
+		reply.Error = err.Error()
+	}
+	return link.Write(reply)
+}
+
+func (n *Node) installSnapshot(link *transport.Link, header *logpb.SnapshotHeader) (err error) {
+	if !n.receiveMutex.TryLock() {
+		return errors.New("another snapshot is being received")
+	}
+	defer n.receiveMutex.Unlock()
+	if n.withReplica(func(r *replica.Replica) { err = r.CheckSnapshot(header) }); err != nil {
+		return err
+	}
+	if err := link.Write(&logpb.SnapshotReply{}); err != nil {
+		return err
+	}
+	installed := make(chan struct{})
+	directory := n.options.FS.PathJoin(n.getSnapshotRoot(), "incoming")
+	err = snapshot.WriteChunks(n.options.FS, directory, header.Files, func() (*logpb.SnapshotChunk, error) {
+		chunk := &logpb.SnapshotChunk{}
+		return chunk, link.Receive(chunk)
+	})
+	if err == nil {
+		n.withReplica(func(r *replica.Replica) { err = r.InstallSnapshot(header, directory, func() { close(installed) }) })
+	}
+	if err == nil {
+		select {
+		case <-installed:
+			n.options.Logger.Info("installed a snapshot", "index", header.Position.Index)
+		case <-n.lifetime.Done():
+			// Restore may be using the directory. Open removes it.
+			return n.lifetime.Err()
+		}
+	}
+	return errors.Join(err, n.options.FS.RemoveAll(directory))
+}
