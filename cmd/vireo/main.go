@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newSimCommand(),
 		newDemoCommand(),
 		newBenchCommand(),
+		newLogCommand(),
 		newCheckCommand(),
 	// commands
 	)

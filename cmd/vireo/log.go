@@ -1,0 +1,42 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/cell"
+	"example.com/vireo/internal/pki"
+)
+
+func newLogCommand() *cobra.Command {
+	var options cell.Options
+	command := &cobra.Command{
+		Use:   "log",
+		Short: "Run one log node",
+		Long: `Run one log node. It replicates its cell's log and, while it leads, schedules
+the cell's workers. SIGTERM hands the leadership over before the node stops.
+
+It never creates a cluster: with an empty data directory it rejoins the others.`,
+		Example: "  vireo log --cluster-dir /etc/vireo/log --name log-0-1 --data-dir /var/lib/vireo",
+		Args:    cobra.NoArgs,
+	}
+	node := addNodeFlags(command)
+	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "`directory` for the log and the retained outcomes (required)")
+	command.Flags().StringVar(&options.ListenAddress, "listen", "", "`address` to listen on (default: this node's address in the cluster directory)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if options.DataDirectory == "" {
+			return errors.New("--data-dir is required")
+		}
+		return node.runNode(command.Context(), pki.RoleLog, func(environment nodeEnvironment) error {
+			options.Cluster, options.Name = environment.Node, environment.Name
+			options.Dialer, options.Logger = environment.Dialer, environment.Logger
+			logNode, err := cell.Open(options)
+			if err != nil {
+				return err
+			}
+			return logNode.Run(command.Context())
+		})
+	}
+	return command
+}

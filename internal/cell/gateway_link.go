@@ -1,0 +1,64 @@
+package cell
+
+import (
+	"fmt"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/admission"
+	"example.com/vireo/internal/transport"
+	"example.com/vireo/internal/wire"
+)
+
+// gatewaySession is one gateway link as one leader sees it.
+type gatewaySession struct {
+	leader *leader
+	peer   *peer
+	// replies, and an estimate of their size, belong to the event loop.
+	replies    []*pb.Reply
+	replyBytes int
+}
+
+// serveGateway reads a gateway's link until it closes.
+func (n *Node) serveGateway(link *transport.Link) error {
+	var first wire.FromGateway
+	if err := link.Receive(&first); err != nil {
+		return err
+	}
+	hello := first.GetHello()
+	if int(hello.GetCell()) != n.identity.Cell || int(hello.GetCellCount()) != n.identity.CellCount {
+		reason := fmt.Sprintf("gateway %q expects cell %d of %d, but log node %q holds cell %d of %d",
+			hello.GetName(), hello.GetCell(), hello.GetCellCount(), n.name, n.identity.Cell, n.identity.CellCount)
+		return reject(link, &wire.ToGateway{Rejection: reason}, reason)
+	}
+	gateway := n.peers.add(link, hello.Name, true)
+	defer n.peers.remove(gateway)
+	session := &gatewaySession{}
+	for {
+		message := &wire.FromGateway{}
+		if err := link.Receive(message); err != nil {
+			return err
+		}
+		l := n.leader.Load()
+		if l == nil || l.term != message.Term {
+			continue
+		}
+		if session.leader != l {
+			session = &gatewaySession{leader: l, peer: gateway}
+		}
+		if message.Demand != nil {
+			l.post(func() { l.grantCredit(gateway, message.Demand) })
+		}
+		if len(message.Submissions) > 0 {
+			l.receiveSubmissions(session, message.Submissions)
+		}
+	}
+}
+
+func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
+	gateway.send(&wire.ToGateway{Grant: l.admission.Grant(l.now, gateway.id, demand, admission.State{
+		Scheduler:       l.scheduler,
+		UnfinishedBytes: l.unfinishedBytes,
+		CommitDelay:     l.proposals.getCommitDelay(l.now),
+		StorageFull:     l.node.ledger.StorageFull(),
+	})})
+}

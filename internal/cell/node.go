@@ -1,0 +1,159 @@
+package cell
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/ledger"
+	"example.com/vireo/internal/raftlog"
+	"example.com/vireo/internal/transport"
+	"example.com/vireo/internal/wire"
+)
+
+// handoverTimeout bounds a leader's graceful stop.
+const handoverTimeout = 15 * time.Second
+
+// Options configures a log node.
+type Options struct {
+	Cluster       *config.Node
+	Name          string
+	DataDirectory string
+	// ListenAddress defaults to the node's address in Cluster.
+	ListenAddress string
+	Dialer        transport.Dialer
+	Logger        *slog.Logger
+}
+
+// Node is a running log node.
+type Node struct {
+	name     string
+	identity identity
+	logger   *slog.Logger
+	// openedAt is the origin of the node's clock.
+	openedAt time.Time
+
+	mux    *transport.Mux
+	log    *raftlog.Node
+	ledger *ledger.Ledger
+	peers  peerRegistry
+	// leader is nil unless this node schedules. Only the apply goroutine sets it.
+	leader atomic.Pointer[leader]
+
+	// running ends when the node stops, and stop ends it with the cause.
+	running context.Context //nolint:containedctx // the parent of each term's context
+	stop    context.CancelCauseFunc
+	// tasks counts the goroutines that may use the ledger.
+	tasks sync.WaitGroup
+
+	// anchor belongs to the apply goroutine.
+	anchor clockAnchor
+}
+
+// Open opens the node's data and its listener. The caller must call Run.
+func Open(options Options) (*Node, error) {
+	id, member, err := findIdentity(options.Cluster, options.Name)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		name: options.Name, identity: id, logger: options.Logger, openedAt: time.Now(),
+		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}},
+	}
+	n.mux, err = transport.Listen(cmp.Or(options.ListenAddress, member.Address), options.Cluster.Credentials, n.logger)
+	if err != nil {
+		return nil, err
+	}
+	n.ledger, err = ledger.Open(filepath.Join(options.DataDirectory, ledgerDirectory), ledger.Options{Logger: n.logger, OnCommit: n.observeCommit})
+	if err != nil {
+		return nil, errors.Join(err, n.mux.Close())
+	}
+	n.log, err = raftlog.Open(raftlog.Options{
+		Directory: filepath.Join(options.DataDirectory, raftDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
+		Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Logger: n.logger,
+	})
+	if err != nil {
+		return nil, errors.Join(err, n.ledger.Close(), n.mux.Close())
+	}
+	return n, nil
+}
+
+// Run serves until ctx ends or the node fails. When ctx ends, a leader first
+// hands its term over.
+func (n *Node) Run(ctx context.Context) error {
+	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	n.running, n.stop = running, stop
+	control := n.newControlServer()
+	n.tasks.Go(func() { stop(n.log.Run(running)) })
+	n.tasks.Go(func() { stop(control.Serve(n.mux.Listener(transport.ChannelControl))) })
+	n.tasks.Go(func() { n.acceptLinks(running, n.mux.Listener(transport.ChannelGateway), n.serveGateway) })
+	n.tasks.Go(func() { n.acceptLinks(running, n.mux.Listener(transport.ChannelWorker), n.serveWorker) })
+	n.logger.Info("the log node is listening", "address", n.mux.Addr().String(), "cell", n.identity.Cell)
+
+	var err error
+	select {
+	case <-running.Done():
+		err = context.Cause(running)
+	case <-ctx.Done():
+		n.handOver(running)
+		stop(nil)
+	}
+	control.Stop()
+	err = errors.Join(err, n.mux.Close())
+	n.tasks.Wait()
+	return errors.Join(err, n.ledger.Close())
+}
+
+func (n *Node) newControlServer() *grpc.Server {
+	server := grpc.NewServer(grpc.WaitForHandlers(true))
+	pb.RegisterAdminServer(server, &adminService{node: n})
+	return server
+}
+
+func (n *Node) handOver(ctx context.Context) {
+	l := n.leader.Load()
+	if l == nil || len(n.identity.Members) == 1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	if err := l.handOver(ctx); err != nil {
+		n.logger.Warn("stopping without a leadership transfer", "error", err)
+	}
+}
+
+// acceptLinks runs serve for each connection, until ctx ends.
+func (n *Node) acceptLinks(ctx context.Context, listener net.Listener, serve func(*transport.Link) error) {
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			n.stop(fmt.Errorf("accept a connection: %w", err))
+			return
+		}
+		n.tasks.Go(func() {
+			link := transport.NewLink(connection)
+			defer link.Close()
+			defer context.AfterFunc(ctx, func() { _ = link.Close() })()
+			level := slog.LevelDebug
+			err := serve(link)
+			if errors.Is(err, errRejected) {
+				level = slog.LevelWarn
+			}
+			n.logger.Log(ctx, level, "a link closed", "address", connection.RemoteAddr().String(), "error", err)
+		})
+	}
+}
+
+// getTime reads the node's monotonic clock.
+func (n *Node) getTime() time.Duration { return time.Since(n.openedAt) }

@@ -1,0 +1,131 @@
+package cell
+
+import (
+	"time"
+
+	"example.com/vireo/internal/scheduler"
+	"example.com/vireo/internal/wire"
+)
+
+const (
+	// proposalInterval is how long records are collected into one entry while an
+	// earlier entry is still committing. An idle log takes a record at once.
+	proposalInterval = 500 * time.Microsecond
+	// maxEntryBytes closes an entry; its last record may take it past this.
+	maxEntryBytes = 1 << 20
+	// recordOverheadBytes is an upper estimate of a record without its payloads.
+	recordOverheadBytes = 256
+	// encodeQueueLength bounds the entries that wait to be encoded. The bytes in
+	// them are bounded by admission's byte budget.
+	encodeQueueLength = 4096
+)
+
+// proposal is a log entry with the work that waits for its commit.
+type proposal struct {
+	entry    *wire.LogEntry
+	openedAt time.Duration
+	bytes    int
+
+	accepted []*request
+	// released are enqueued at their stage, whose input this entry makes durable.
+	released  []*request
+	completed []*request
+	onCommit  []func()
+}
+
+// proposals queues a term's entries. They commit in order and without gaps, so
+// each commit belongs to the oldest one.
+type proposals struct {
+	uncommitted []*proposal
+	// proposedCount is how many of uncommitted are closed and proposed.
+	proposedCount int
+	proposedAt    time.Duration
+	encodeQueue   chan *wire.LogEntry
+}
+
+func newProposals() proposals {
+	return proposals{encodeQueue: make(chan *wire.LogEntry, encodeQueueLength)}
+}
+
+// open returns the proposal that takes a record with the given payload size.
+func (p *proposals) open(now time.Duration, payloadBytes int) *proposal {
+	if len(p.uncommitted) == p.proposedCount || p.uncommitted[len(p.uncommitted)-1].bytes >= maxEntryBytes {
+		p.uncommitted = append(p.uncommitted, &proposal{entry: &wire.LogEntry{}, openedAt: now})
+	}
+	last := p.uncommitted[len(p.uncommitted)-1]
+	last.bytes += payloadBytes + recordOverheadBytes
+	return last
+}
+
+func (p *proposals) getCommitDelay(now time.Duration) time.Duration {
+	if len(p.uncommitted) == 0 {
+		return 0
+	}
+	return now - p.uncommitted[0].openedAt
+}
+
+// propose closes the open entries if they are due, and returns the time at which
+// it must be called again.
+func (l *leader) propose() (wakeAt time.Duration) {
+	p := &l.proposals
+	for p.proposedCount < len(p.uncommitted) {
+		next := p.uncommitted[p.proposedCount]
+		if p.proposedCount > 0 && next.bytes < maxEntryBytes && l.now < p.proposedAt+proposalInterval {
+			return p.proposedAt + proposalInterval
+		}
+		next.entry.ClockUs = (l.now + l.clockOffset).Microseconds()
+		select {
+		case p.encodeQueue <- next.entry:
+			p.proposedCount, p.proposedAt = p.proposedCount+1, l.now
+		default:
+			return l.now + proposalInterval
+		}
+	}
+	return scheduler.Never
+}
+
+// encodeProposals runs beside the event loop.
+func (l *leader) encodeProposals() {
+	for {
+		select {
+		case <-l.ctx.Done():
+			return
+		case entry := <-l.proposals.encodeQueue:
+			data, err := entry.MarshalVT()
+			if err != nil {
+				l.node.stop(err)
+				return
+			}
+			l.node.log.Propose(l.term, data)
+		}
+	}
+}
+
+// handleCommit does the work that waited for the oldest proposal.
+func (l *leader) handleCommit(index uint64) {
+	p := &l.proposals
+	committed := p.uncommitted[0]
+	p.uncommitted[0], p.uncommitted, p.proposedCount = nil, p.uncommitted[1:], p.proposedCount-1
+	for _, r := range committed.accepted {
+		r.state = stateAccepted
+		l.streamStatus[r.scheduled.Stream].Accepted++
+		l.answerWaiters(r)
+	}
+	for _, r := range committed.released {
+		l.enqueue(r)
+	}
+	for _, r := range committed.completed {
+		l.finish(r, index)
+	}
+	for _, callback := range committed.onCommit {
+		callback()
+	}
+}
+
+// awaitCommit returns the open entry. callback runs on the event loop once that
+// entry, and so every earlier record, has committed.
+func (l *leader) awaitCommit(callback func()) *wire.LogEntry {
+	open := l.proposals.open(l.now, 0)
+	open.onCommit = append(open.onCommit, callback)
+	return open.entry
+}

@@ -1,0 +1,73 @@
+package cell
+
+import (
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/raftlog"
+	"example.com/vireo/internal/wire"
+)
+
+// Everything in this file but watchMembers runs on the apply goroutine, in log order.
+
+const memberPollInterval = 500 * time.Millisecond
+
+// termObserver starts and stops the node's leader.
+type termObserver struct{ node *Node }
+
+func (o termObserver) BeginLeading(term uint64) {
+	n := o.node
+	l, err := newLeader(n, term)
+	if err != nil {
+		n.stop(err)
+		return
+	}
+	n.logger.Info("leading the cell", "term", term, "unfinished_requests", l.unfinishedCount)
+	n.leader.Store(l)
+	n.peers.announceLeadership(&wire.Leadership{Term: term, Leading: true, MemberAddresses: n.listMemberAddresses()}, l.chain)
+	n.tasks.Go(l.run)
+	n.tasks.Go(l.encodeProposals)
+	n.tasks.Go(l.watchMembers)
+}
+
+func (o termObserver) EndLeading(term uint64) {
+	n := o.node
+	if l := n.leader.Swap(nil); l != nil {
+		l.cancel()
+		n.peers.announceLeadership(&wire.Leadership{Term: term}, nil)
+		n.logger.Info("no longer leading the cell", "term", term)
+	}
+}
+
+// observeCommit sees each committed record before the ledger stores it.
+func (n *Node) observeCommit(entry raftlog.Entry, record *wire.LogEntry) {
+	l := n.leader.Load()
+	isOwn := l != nil && l.term == entry.Term
+	n.anchor.observe(n.getTime(), entry.Term, toDuration(record.ClockUs), entry.Live || isOwn)
+	if isOwn {
+		l.post(func() { l.handleCommit(entry.Index) })
+	}
+}
+
+// watchMembers lets gateways and workers follow a change of members.
+func (l *leader) watchMembers() {
+	ticker := time.NewTicker(memberPollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-ticker.C:
+			l.node.peers.announceMembers(l.term, l.node.listMemberAddresses())
+		}
+	}
+}
+
+func (n *Node) listMemberAddresses() []string {
+	var addresses []string
+	for _, member := range n.log.Status().Members {
+		addresses = append(addresses, member.Address)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
