@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/vireo/internal/httpstage"
 	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/simstage"
 	"example.com/vireo/internal/workload"
@@ -27,16 +28,29 @@ type simulatedStageFlags struct {
 func newWorkerCommand() *cobra.Command {
 	var replica stage.Options
 	var simulated simulatedStageFlags
+	var service httpstage.Options
 	command := &cobra.Command{
 		Use:   "worker",
 		Short: "Run one replica of a stage",
-		Args:  cobra.NoArgs,
+		Long: `Run one replica of a stage: an HTTP service that speaks the batch protocol of
+docs/stages.md, or a simulated stage of a workload file.
+
+SIGTERM finishes the batches that the replica holds and then exits. The replica
+exits with status 1 when a batch exceeds the stage's timeout, so run it under a
+supervisor that restarts it.`,
+		Example: `  vireo worker --cluster-dir cluster/worker --name classify-1 --stage classify \
+    --handler-url http://127.0.0.1:8000/batch`,
+		Args: cobra.NoArgs,
 	}
 	node, flags := addNodeFlags(command), command.Flags()
 	flags.StringVar(&replica.Stage, "stage", "", "`name` of the stage in the chain (required)")
 	flags.IntVar(&replica.Cell, "cell", 0, "`index` of the cell to serve")
 	flags.IntVar(&replica.Pool, "pool", 0, "`index` of the partition, under the silo and tiers policies")
 	flags.StringVar(&replica.Version, "version", "", "`version` of the stage's code; each has its own cost model")
+	flags.StringVar(&service.URL, "handler-url", "", "`URL` of the service that handles the batches")
+	flags.StringVar(&service.ReadinessURL, "ready-url", "", "`URL` that answers 2xx when the service is ready (default: any answer from --handler-url but 502 to 504)")
+	flags.IntVar(&service.Concurrency, "concurrency", 1, "above 1, send each item in a call of its own, this many at a time")
+	flags.BoolVar(&service.AllowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
 	flags.StringVar(&simulated.workloadPath, "workload", "", "simulate the stage as this workload `file` describes it")
 	flags.Uint64Var(&simulated.seed, "seed", 0, "with --workload: replaces the file's seed")
 	flags.StringVar(&simulated.work, "work", "sleep", "with --workload: sleep, or burn CPU")
@@ -46,14 +60,30 @@ func newWorkerCommand() *cobra.Command {
 		if replica.Stage == "" {
 			return errors.New("--stage is required")
 		}
+		if (service.URL == "") == (simulated.workloadPath == "") {
+			return errors.New("pass either --handler-url or --workload")
+		}
 		simulated.hasSeed = flags.Changed("seed")
 		return node.runNode(command.Context(), pki.RoleWorker, func(environment nodeEnvironment) error {
 			replica.ClusterDirectory, replica.DialProxy = node.clusterDirectory, node.dialProxy
 			replica.Name, replica.Logger = environment.Name, environment.Logger
+			if service.URL != "" {
+				return runServiceWorker(command.Context(), replica, service)
+			}
 			return simulated.runWorker(command.Context(), replica)
 		})
 	}
 	return command
+}
+
+func runServiceWorker(ctx context.Context, replica stage.Options, service httpstage.Options) error {
+	service.Logger, replica.AsyncResults = replica.Logger, true
+	handler, err := httpstage.NewHandler(service)
+	if err != nil {
+		return err
+	}
+	defer handler.Close()
+	return stage.Run(ctx, replica, handler)
 }
 
 func (simulated *simulatedStageFlags) runWorker(ctx context.Context, replica stage.Options) (err error) {

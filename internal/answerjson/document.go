@@ -22,6 +22,9 @@ type Outcome struct {
 	Late          bool    `json:"late"`
 	Result        []byte  `json:"result"`
 	Stages        []Stage `json:"stages"`
+	// DeadlineMs and Duplicate let a client judge lateness on its own clock.
+	DeadlineMs float64 `json:"deadline_ms,omitempty"`
+	Duplicate  bool    `json:"duplicate"`
 }
 
 // Error names a cause.
@@ -53,6 +56,7 @@ func NewDocument(stream, key string, reply *pb.Reply, stageNames []string) *Docu
 		document.Status = "accepted"
 	case pb.Status_STATUS_FINISHED:
 		document.Status, document.Outcome = "succeeded", newOutcome(reply.Outcome, stageNames)
+		document.DeadlineMs, document.Duplicate = float64(reply.DeadlineUs)/1000, reply.Duplicate
 		if cause = reply.Outcome.GetError(); cause != nil {
 			document.Status = "failed"
 		}

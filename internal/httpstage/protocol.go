@@ -1,0 +1,106 @@
+package httpstage
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/vireo/stage"
+)
+
+// The messages of the batch protocol, which docs/stages.md specifies.
+type (
+	batchRequest struct {
+		TimeoutMs float64       `json:"timeout_ms"`
+		Items     []requestItem `json:"items"`
+	}
+	requestItem struct {
+		RequestID      string  `json:"request_id"`
+		IdempotencyKey string  `json:"idempotency_key"`
+		Stream         string  `json:"stream"`
+		Key            string  `json:"key"`
+		Payload        []byte  `json:"payload"`
+		Input          []byte  `json:"input"`
+		SizeBytes      int64   `json:"size_bytes"`
+		Type           string  `json:"type"`
+		DeadlineMs     float64 `json:"deadline_ms"`
+		Attempt        int     `json:"attempt"`
+		Traceparent    string  `json:"traceparent"`
+	}
+	batchResponse struct {
+		Results []responseItem `json:"results"`
+	}
+	responseItem struct {
+		// Output is nil if absent, and empty if "".
+		Output []byte         `json:"output"`
+		Effect []byte         `json:"effect"`
+		Final  bool           `json:"final"`
+		Error  *responseError `json:"error"`
+	}
+	responseError struct {
+		Message   string `json:"message"`
+		Retryable bool   `json:"retryable"`
+		InDoubt   bool   `json:"in_doubt"`
+	}
+)
+
+func encodeRequest(ctx context.Context, items []stage.Item) ([]byte, error) {
+	now := time.Now()
+	getMillisecondsUntil := func(end time.Time) float64 { return float64(end.Sub(now).Microseconds()) / 1000 }
+	request := batchRequest{Items: make([]requestItem, len(items))}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		request.TimeoutMs = getMillisecondsUntil(deadline)
+	}
+	for index, item := range items {
+		request.Items[index] = requestItem{
+			RequestID: item.RequestID, IdempotencyKey: item.IdempotencyKey, Stream: item.Stream, Key: item.Key,
+			Payload: replaceNil(item.Payload), Input: replaceNil(item.Input), SizeBytes: item.SizeBytes, Type: item.Type,
+			DeadlineMs: getMillisecondsUntil(item.Deadline), Attempt: item.Attempt, Traceparent: item.Traceparent,
+		}
+	}
+	return json.Marshal(request)
+}
+
+// replaceNil makes empty bytes encode as "" and not as null.
+func replaceNil(data []byte) []byte {
+	if data == nil {
+		return []byte{}
+	}
+	return data
+}
+
+// decodeResponse fills results. It refuses unknown keys, because a misspelled
+// "effect" or "final" would otherwise be lost silently.
+func decodeResponse(body []byte, results []stage.Result) error {
+	var response batchResponse
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&response); err != nil {
+		return fmt.Errorf("invalid response: %w", err)
+	}
+	if len(response.Results) != len(results) {
+		return fmt.Errorf("invalid response: %d results for %d items", len(response.Results), len(results))
+	}
+	for index, item := range response.Results {
+		results[index] = item.convert()
+	}
+	return nil
+}
+
+func (item responseItem) convert() stage.Result {
+	switch {
+	case item.Error == nil && item.Output == nil:
+		return stage.Result{Err: stage.InDoubt(errors.New(`the handler's result has neither "output" nor "error"`))}
+	case item.Error == nil:
+		return stage.Result{Output: item.Output, Effect: item.Effect, Final: item.Final}
+	case item.Error.InDoubt:
+		return stage.Result{Err: stage.InDoubt(errors.New(item.Error.Message))}
+	case item.Error.Retryable:
+		return stage.Result{Err: stage.Retryable(errors.New(item.Error.Message))}
+	default:
+		return stage.Result{Err: errors.New(item.Error.Message)}
+	}
+}
