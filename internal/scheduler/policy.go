@@ -46,8 +46,12 @@ func newPolicy(s *Scheduler, specification string) (policy, error) {
 	switch name {
 	case "", "deadline":
 		selected = newDeadlinePolicy(s, parameters)
+	case "slack":
+		selected = newSlackPolicy(s, parameters)
+	case "fifo", "priority", "tiers", "silo":
+		selected = newFIFOPolicy(s, name, parameters)
 	default:
-		return nil, fmt.Errorf("unknown policy %q", name)
+		return nil, fmt.Errorf("unknown policy %q: expected deadline, slack, tiers, priority, fifo or silo", name)
 	}
 	if len(parameters) > 0 {
 		return nil, fmt.Errorf("policy %q has no parameter %q", name, slices.Sorted(maps.Keys(parameters))[0])
