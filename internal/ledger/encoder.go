@@ -27,6 +27,8 @@ type encoder struct {
 	// are the encoding of a block with all the elements.
 	recordBlock wire.RecordBlock
 	feedBlock   wire.FeedBlock
+	// historyStart is a Unix second before which this process has deleted the history.
+	historyStart int64
 }
 
 func newEncoder() *encoder {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"flag"
 	"testing"
 	"time"
 
@@ -13,6 +14,10 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	// Each check runs about 30 steps on Pebble; -rapid.checks overrides this default.
+	if err := flag.Set("rapid.checks", "12"); err != nil {
+		panic(err)
+	}
 	goleak.VerifyTestMain(m)
 }
 
@@ -43,9 +48,7 @@ func makeChain(version uint64, shortRetention time.Duration) *pb.Chain {
 }
 
 func encodeEntry(t failer, index uint64, entry *wire.LogEntry) raftlog.Entry {
-	data, err := entry.MarshalVT()
-	check(t, err)
-	return raftlog.Entry{Index: index, Term: 1 + index/7, Data: data}
+	return raftlog.Entry{Index: index, Term: 1 + index/7, Data: marshal(t, entry)}
 }
 
 // fixture is a ledger and the log that drives it.

@@ -9,9 +9,12 @@ import (
 // The store's keys. Integers are big-endian.
 //
 //	'f' last offset (8)            -> wire.FeedBlock
+//	'h' second (8) entry (8+4)     -> wire.HistoryRecord.data
 //	'i' digest (16) location (12)  -> empty
 //	'p'                            -> log index of the last batch (8)
 //	'r' location (12)              -> wire.RecordBlock
+//
+// An entry is a log index and a position within that entry.
 //
 // A location is an expiry in log-clock milliseconds (6) and the number of the
 // block's first record (6). Only index keys arrive in random order, and they are
@@ -22,6 +25,7 @@ import (
 // the key without reading it even if the digest has a newer record by then.
 const (
 	feedPrefix     = 'f'
+	historyPrefix  = 'h'
 	indexPrefix    = 'i'
 	progressPrefix = 'p'
 	recordPrefix   = 'r'
@@ -66,6 +70,11 @@ func makeRecordKey(l location) []byte {
 
 func makeFeedKey(lastOffset uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, feedKeySize), feedPrefix), lastOffset)
+}
+
+// makeHistoryKey returns the prefix of the history keys of unixSecond.
+func makeHistoryKey(unixSecond int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{historyPrefix}, uint64(max(unixSecond, 0)))
 }
 
 func makeProgressKey() []byte {

@@ -44,6 +44,10 @@ func newPebbleOptions(options Options, fail func(error)) *pebble.Options {
 			},
 		},
 	}
+	if options.Synchronous {
+		// Each flush allocates a memtable, and a simulation flushes often.
+		result.MemTableSize = 1 << 20
+	}
 	for level := range result.Levels {
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 		// A table has one filter block, which a cache miss loads whole.

@@ -39,6 +39,7 @@ func (e *engine) runTask(work task, isLast bool) {
 	for _, c := range work.changes {
 		w.state.apply(c, &w.output)
 		e.report("encode records", w.encoder.encode(w.batch, &w.output))
+		e.report("encode history", w.encoder.encodeHistory(w.batch, c))
 	}
 	w.uncapturedBytes += work.byteCount
 	isPersistDue := e.isPersistDue()

@@ -76,7 +76,7 @@ func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkChange_Kind.Descriptor instead.
 func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // LogEntry is applied field by field, in the order of the field numbers.
@@ -92,8 +92,9 @@ type LogEntry struct {
 	Retries     []*Retry       `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
 	Completions []*Completion  `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
 	// The scheduler's encoded cost model, which a new leader starts from.
-	Model         []byte        `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
-	SinkChanges   []*SinkChange `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
+	Model         []byte           `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	SinkChanges   []*SinkChange    `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
+	History       []*HistoryRecord `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +192,67 @@ func (x *LogEntry) GetSinkChanges() []*SinkChange {
 	return nil
 }
 
+func (x *LogEntry) GetHistory() []*HistoryRecord {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// HistoryRecord is diagnostic data about one second, opaque to the ledger.
+type HistoryRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the leader's wall clock.
+	UnixSecond    int64  `protobuf:"varint,1,opt,name=unix_second,json=unixSecond,proto3" json:"unix_second,omitempty"`
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRecord) Reset() {
+	*x = HistoryRecord{}
+	mi := &file_internal_wire_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRecord) ProtoMessage() {}
+
+func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
+func (*HistoryRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HistoryRecord) GetUnixSecond() int64 {
+	if x != nil {
+		return x.UnixSecond
+	}
+	return 0
+}
+
+func (x *HistoryRecord) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type Accept struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -204,7 +266,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[1]
+	mi := &file_internal_wire_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +278,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[1]
+	mi := &file_internal_wire_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +291,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Accept) GetId() *vireov1.RequestID {
@@ -278,7 +340,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[2]
+	mi := &file_internal_wire_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +352,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[2]
+	mi := &file_internal_wire_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +365,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Checkpoint) GetId() *vireov1.RequestID {
@@ -351,7 +413,7 @@ type StageEffect struct {
 
 func (x *StageEffect) Reset() {
 	*x = StageEffect{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[3]
+	mi := &file_internal_wire_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +425,7 @@ func (x *StageEffect) String() string {
 func (*StageEffect) ProtoMessage() {}
 
 func (x *StageEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[3]
+	mi := &file_internal_wire_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +438,7 @@ func (x *StageEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageEffect.ProtoReflect.Descriptor instead.
 func (*StageEffect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StageEffect) GetStage() uint32 {
@@ -408,7 +470,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[4]
+	mi := &file_internal_wire_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +482,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[4]
+	mi := &file_internal_wire_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +495,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Intent) GetStage() uint32 {
@@ -480,7 +542,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_wire_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +554,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_wire_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +567,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Retry) GetId() *vireov1.RequestID {
@@ -549,7 +611,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_wire_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +623,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_wire_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +636,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Completion) GetId() *vireov1.RequestID {
@@ -609,7 +671,7 @@ type SinkChange struct {
 
 func (x *SinkChange) Reset() {
 	*x = SinkChange{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_wire_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +683,7 @@ func (x *SinkChange) String() string {
 func (*SinkChange) ProtoMessage() {}
 
 func (x *SinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_wire_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +696,7 @@ func (x *SinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
 func (*SinkChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SinkChange) GetKind() SinkChange_Kind {
@@ -663,7 +725,7 @@ var File_internal_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\x9a\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xcf\x03\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -673,7 +735,13 @@ const file_internal_wire_ledger_proto_rawDesc = "" +
 	"\aretries\x18\x06 \x03(\v2\x11.vireo.wire.RetryR\aretries\x128\n" +
 	"\vcompletions\x18\a \x03(\v2\x16.vireo.wire.CompletionR\vcompletions\x12\x14\n" +
 	"\x05model\x18\b \x01(\fR\x05model\x129\n" +
-	"\fsink_changes\x18\t \x03(\v2\x16.vireo.wire.SinkChangeR\vsinkChanges\"\x9d\x01\n" +
+	"\fsink_changes\x18\t \x03(\v2\x16.vireo.wire.SinkChangeR\vsinkChanges\x123\n" +
+	"\ahistory\x18\n" +
+	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\"D\n" +
+	"\rHistoryRecord\x12\x1f\n" +
+	"\vunix_second\x18\x01 \x01(\x03R\n" +
+	"unixSecond\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x9d\x01\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -730,47 +798,49 @@ func file_internal_wire_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_ledger_proto_goTypes = []any{
 	(SinkChange_Kind)(0),        // 0: vireo.wire.SinkChange.Kind
 	(*LogEntry)(nil),            // 1: vireo.wire.LogEntry
-	(*Accept)(nil),              // 2: vireo.wire.Accept
-	(*Checkpoint)(nil),          // 3: vireo.wire.Checkpoint
-	(*StageEffect)(nil),         // 4: vireo.wire.StageEffect
-	(*Intent)(nil),              // 5: vireo.wire.Intent
-	(*Retry)(nil),               // 6: vireo.wire.Retry
-	(*Completion)(nil),          // 7: vireo.wire.Completion
-	(*SinkChange)(nil),          // 8: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),       // 9: vireo.v1.Chain
-	(*vireov1.RequestID)(nil),   // 10: vireo.v1.RequestID
-	(*vireov1.Request)(nil),     // 11: vireo.v1.Request
-	(*vireov1.StageTiming)(nil), // 12: vireo.v1.StageTiming
-	(*vireov1.Outcome)(nil),     // 13: vireo.v1.Outcome
+	(*HistoryRecord)(nil),       // 2: vireo.wire.HistoryRecord
+	(*Accept)(nil),              // 3: vireo.wire.Accept
+	(*Checkpoint)(nil),          // 4: vireo.wire.Checkpoint
+	(*StageEffect)(nil),         // 5: vireo.wire.StageEffect
+	(*Intent)(nil),              // 6: vireo.wire.Intent
+	(*Retry)(nil),               // 7: vireo.wire.Retry
+	(*Completion)(nil),          // 8: vireo.wire.Completion
+	(*SinkChange)(nil),          // 9: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),       // 10: vireo.v1.Chain
+	(*vireov1.RequestID)(nil),   // 11: vireo.v1.RequestID
+	(*vireov1.Request)(nil),     // 12: vireo.v1.Request
+	(*vireov1.StageTiming)(nil), // 13: vireo.v1.StageTiming
+	(*vireov1.Outcome)(nil),     // 14: vireo.v1.Outcome
 }
 var file_internal_wire_ledger_proto_depIdxs = []int32{
-	9,  // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
-	2,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
-	3,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
-	5,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
-	6,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
-	7,  // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	8,  // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	10, // 7: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	11, // 8: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	10, // 9: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	4,  // 10: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	12, // 11: vireo.wire.Checkpoint.stages:type_name -> vireo.v1.StageTiming
-	10, // 12: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	10, // 13: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	10, // 14: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	13, // 15: vireo.wire.Completion.outcome:type_name -> vireo.v1.Outcome
-	4,  // 16: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	0,  // 17: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	3,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
+	4,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
+	6,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
+	7,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
+	8,  // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
+	9,  // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	2,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
+	11, // 8: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	12, // 9: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	11, // 10: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	5,  // 11: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	13, // 12: vireo.wire.Checkpoint.stages:type_name -> vireo.v1.StageTiming
+	11, // 13: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	11, // 14: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	11, // 15: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	14, // 16: vireo.wire.Completion.outcome:type_name -> vireo.v1.Outcome
+	5,  // 17: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	0,  // 18: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_ledger_proto_init() }
@@ -784,7 +854,7 @@ func file_internal_wire_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_ledger_proto_rawDesc), len(file_internal_wire_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

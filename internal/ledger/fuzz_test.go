@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"bytes"
+	"testing"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/wire"
+)
+
+func marshal(t failer, message interface{ MarshalVT() ([]byte, error) }) []byte {
+	data, err := message.MarshalVT()
+	check(t, err)
+	return data
+}
+
+func FuzzStateMachine(f *testing.F) {
+	id := &pb.RequestID{Term: 1, Sequence: 1}
+	f.Add(
+		marshal(f, &wire.LedgerState{Chain: makeChain(1, 1), Unfinished: []Unfinished{{Accept: &wire.Accept{Id: id}}}}),
+		marshal(f, &wire.LogEntry{
+			ClockUs:     5,
+			Checkpoints: []*wire.Checkpoint{{Id: id, Stage: 1, Effects: []*wire.StageEffect{{Stage: 9}}}},
+			Completions: []*wire.Completion{{Id: id}},
+			SinkChanges: []*wire.SinkChange{{Kind: wire.SinkChange_KIND_REGISTER, Name: "a"}},
+		}))
+	f.Fuzz(func(t *testing.T, stateData, entryData []byte) {
+		saved, entry := &wire.LedgerState{}, &wire.LogEntry{}
+		if saved.UnmarshalVT(stateData) != nil || entry.UnmarshalVT(entryData) != nil {
+			return
+		}
+		state := newState(saved)
+		var out output
+		state.apply(change{position: state.advance(1, 1, entry), entry: entry}, &out)
+		for _, finished := range out.finished {
+			fillStoredRecord(&wire.StoredRecord{}, finished)
+		}
+		content, err := encodeState(state.capture())
+		check(t, err)
+		decoded, err := decodeState(content)
+		check(t, err)
+		again, err := encodeState(newState(decoded).capture())
+		check(t, err)
+		if !bytes.Equal(content, again) {
+			t.Fatal("the state changed in a round trip through the state file")
+		}
+	})
+}
+
+func FuzzDecodeState(f *testing.F) {
+	content, err := encodeState(&wire.LedgerState{Index: 3, Chain: makeChain(1, 1)})
+	check(f, err)
+	f.Add(content)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, err := decodeState(data); err == nil && !bytes.HasPrefix(data, content[:checksumOffset]) {
+			t.Fatalf("decodeState accepted the header %q", data[:checksumOffset])
+		}
+	})
+}
+
+func FuzzDecodeRecordBlock(f *testing.F) {
+	stored := &wire.StoredRecord{}
+	fillStoredRecord(stored, finishedRequest{accept: &wire.Accept{}, outcome: &pb.Outcome{Result: []byte("x"), Stages: []*pb.StageTiming{{RunUs: 1}}}})
+	f.Add(marshal(f, &wire.RecordBlock{Records: []*wire.StoredRecord{stored}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		records, _ := decodeRecordBlock(data)
+		for _, stored := range records {
+			if record := copyRecord(stored); len(record.Outcome.Stages)*timingFieldCount != len(stored.Timings) {
+				t.Fatalf("%d stages from %d timing fields", len(record.Outcome.Stages), len(stored.Timings))
+			}
+		}
+	})
+}
+
+func FuzzDecodeFeedBlock(f *testing.F) {
+	f.Add(marshal(f, &wire.FeedBlock{Effects: []*pb.Effect{{Key: "a"}, {Key: "b"}}}), uint64(4), uint64(5))
+	f.Fuzz(func(t *testing.T, data []byte, offset, lastOffset uint64) {
+		effects, err := decodeFeedBlock(data, offset, lastOffset)
+		if err == nil && (effects[0].Offset != offset || effects[len(effects)-1].Offset != lastOffset) {
+			t.Fatalf("effects %v do not span offsets %d to %d", effects, offset, lastOffset)
+		}
+	})
+}
