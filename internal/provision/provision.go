@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/cell"
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/scheduler"
@@ -165,8 +166,18 @@ func issueCredentials(layout Layout, topology config.Topology, gatewayHosts []st
 	return files, nil
 }
 
-func bootstrapCells(Layout, config.Topology, *pb.Chain) error {
-	return errors.New("this build has no log node")
+func bootstrapCells(layout Layout, topology config.Topology, chain *pb.Chain) error {
+	for index, group := range topology.Cells {
+		for _, member := range group.Members {
+			options := cell.BootstrapOptions{
+				ClusterID: topology.ClusterID, Cell: index, CellCount: len(topology.Cells), Name: member.Name, Members: group.Members, Chain: chain,
+			}
+			if err := cell.Bootstrap(layout.GetDataDirectory(member.Name), options); err != nil {
+				return fmt.Errorf("bootstrap %s: %w", member.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 func syncDirectory(path string) error {
