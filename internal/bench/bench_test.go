@@ -91,13 +91,13 @@ func TestIDRangesSpanTerms(t *testing.T) {
 }
 
 func FuzzParseIdempotencyKey(f *testing.F) {
-	f.Add(uint32(1), uint64(2), uint64(3), uint8(4), "cluster:1-2:4")
-	f.Fuzz(func(t *testing.T, cell uint32, term, sequence uint64, stage uint8, arbitrary string) {
-		_, _, _ = parseIdempotencyKey(arbitrary)
+	f.Add(uint32(1), uint64(2), uint64(3), "cluster:1-2:4")
+	f.Fuzz(func(t *testing.T, cell uint32, term, sequence uint64, arbitrary string) {
+		_, _ = parseIdempotencyKey(arbitrary)
 		expected := &pb.RequestID{Cell: cell, Term: term, Sequence: sequence}
-		id, parsedStage, err := parseIdempotencyKey(fmt.Sprintf("a-b:%s:%d", expected.Format(), stage))
-		if err != nil || id.Format() != expected.Format() || parsedStage != int(stage) {
-			t.Errorf("got %s, %d, %v; expected %s, %d", id.Format(), parsedStage, err, expected.Format(), stage)
+		id, err := parseIdempotencyKey(fmt.Sprintf("a-b:%s:index", expected.Format()))
+		if err != nil || id.Format() != expected.Format() {
+			t.Errorf("got %s, %v; expected %s", id.Format(), err, expected.Format())
 		}
 	})
 }

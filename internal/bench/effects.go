@@ -40,10 +40,12 @@ var serviceSources = []history.Source{history.Source_SOURCE_INDEX, history.Sourc
 // service's record file into a history.
 func importServiceRecords(path string, isOfRun func(*pb.RequestID) bool, output *history.Writer) error {
 	return simstage.ReadRecords(path, func(record simstage.Record) error {
-		id, stage, err := parseIdempotencyKey(record.Key)
+		id, err := parseIdempotencyKey(record.Key)
 		if err != nil || !isOfRun(id) {
 			return err
 		}
+		// The effect is a document ID, a digest and one nonce for each stage so far.
+		stage := len(record.Effect)/wordBytes - 3
 		effect := decodeEffect(history.Source_SOURCE_INDEX, id, stage, record.Effect)
 		effect.Discarded = record.Kind == simstage.RecordDuplicate
 		if record.Kind == simstage.RecordAppended {
@@ -54,19 +56,19 @@ func importServiceRecords(path string, isOfRun func(*pb.RequestID) bool, output 
 	})
 }
 
-// parseIdempotencyKey parses "CLUSTER:CELL-TERM-SEQUENCE:STAGE".
-func parseIdempotencyKey(key string) (*pb.RequestID, int, error) {
+// parseIdempotencyKey returns the request ID of "CLUSTER:CELL-TERM-SEQUENCE:STAGE".
+func parseIdempotencyKey(key string) (*pb.RequestID, error) {
 	_, rest, _ := strings.Cut(key, ":")
-	var numbers [4]uint64
-	for index, separator := range [...]string{"-", "-", ":", " "} {
+	var numbers [3]uint64
+	for index, separator := range [...]string{"-", "-", ":"} {
 		var field string
 		var err error
 		field, rest, _ = strings.Cut(rest, separator)
 		if numbers[index], err = strconv.ParseUint(field, 10, 64); err != nil {
-			return nil, 0, fmt.Errorf("idempotency key %q is not CLUSTER:CELL-TERM-SEQUENCE:STAGE", key)
+			return nil, fmt.Errorf("idempotency key %q is not CLUSTER:CELL-TERM-SEQUENCE:STAGE", key)
 		}
 	}
-	return &pb.RequestID{Cell: uint32(numbers[0]), Term: numbers[1], Sequence: numbers[2]}, int(numbers[3]), nil
+	return &pb.RequestID{Cell: uint32(numbers[0]), Term: numbers[1], Sequence: numbers[2]}, nil
 }
 
 // importFeed copies the effects of the generator's own keys from one cell's

@@ -163,7 +163,7 @@ func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Faul
 		return f.cluster.Nodes(localcluster.RoleGateway), nil
 	}
 	var leaders []*localcluster.Node
-	for cell := range f.run.feedOffsets {
+	for cell := range f.run.admin.CountCells() {
 		leader, err := f.cluster.FindLeader(ctx, cell)
 		if err != nil {
 			return nil, fmt.Errorf("find the leader of cell %d: %w", cell, err)

@@ -72,9 +72,9 @@ type loadRun struct {
 	*generator
 	Options
 	target Target
-	// admin is nil without an admin token.
 	admin *client.Client
-	// feedOffsets holds each cell's end offset from before the run.
+	// feedOffsets holds each cell's end offset from before the run. It is nil
+	// if the feed cannot be read.
 	feedOffsets  []uint64
 	file         *os.File
 	sources      []history.Source
@@ -125,20 +125,18 @@ func (r *loadRun) connectAdmin(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("admin token: %w", err)
 	}
-	feed := pb.NewFeedClient(admin.Conn())
-	for cell, cellCount := uint32(0), uint32(1); cell < cellCount; cell++ {
-		bounds, err := callWithRetries(ctx, feed.GetFeedStatus, &pb.GetFeedStatusRequest{Cell: cell})
-		if err != nil {
-			admin.Close()
-			if status.Code(err) == codes.PermissionDenied && r.target.AdminToken == "" {
-				r.printProgress("No admin token: the report will have no stage figures, and the effect feed will not be checked.")
-				return nil
-			}
-			return fmt.Errorf("get the feed status of cell %d: %w", cell, err)
-		}
-		r.feedOffsets, cellCount = append(r.feedOffsets, bounds.EndOffset), bounds.CellCount
-	}
 	r.admin = admin
+	for cell := range admin.CountCells() {
+		bounds, err := callWithRetries(ctx, pb.NewFeedClient(admin.Conn()).GetFeedStatus, &pb.GetFeedStatusRequest{Cell: uint32(cell)})
+		if status.Code(err) == codes.PermissionDenied && r.target.AdminToken != "" {
+			return fmt.Errorf("admin token: %w", err)
+		} else if err != nil {
+			r.feedOffsets = nil
+			r.measurements.addWarning("The effect feed cannot be read: %v.", err)
+			break
+		}
+		r.feedOffsets = append(r.feedOffsets, bounds.EndOffset)
+	}
 	return nil
 }
 
@@ -195,7 +193,7 @@ func (r *loadRun) execute(ctx context.Context, tasks ...func(context.Context)) e
 	}
 	tasks = append(tasks, r.showProgress, r.measureOwnCPU)
 	if r.shard.Index == 0 {
-		for cell := range r.feedOffsets {
+		for cell := range r.admin.CountCells() {
 			tasks = append(tasks, func(ctx context.Context) { r.pollStatus(ctx, uint32(cell)) })
 		}
 	}
@@ -237,7 +235,7 @@ func (r *loadRun) gatherEvidence(ctx context.Context) {
 		r.measurements.addWarning("The probes after the run did not finish in %v.", r.DrainTimeout)
 	}
 	r.close()
-	if r.admin != nil {
+	if r.feedOffsets != nil {
 		var err error
 		for cell, offset := range r.feedOffsets {
 			err = errors.Join(err, r.importFeed(ctx, pb.NewFeedClient(r.admin.Conn()), uint32(cell), offset))
