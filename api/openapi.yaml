@@ -1,0 +1,245 @@
+openapi: 3.0.3
+info:
+  title: Vireo gateway
+  version: "1"
+  description: |
+    Submit requests to a Vireo chain and read their outcomes. Gateways speak HTTP/1.1, with TLS on
+    every address but loopback. docs/api.md explains resends and lateness.
+servers:
+  - url: /
+security:
+  - bearer: []
+paths:
+  /v1/streams/{stream}/requests:
+    post:
+      operationId: submitRequest
+      summary: Submit a request
+      description: The same key with the same content returns the same request and outcome for the stream's retention period.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - name: Idempotency-Key
+          in: header
+          description: Unique within the stream; at most 256 bytes of UTF-8. Generated if absent, but then a lost response cannot be resent safely.
+          schema: {type: string, maxLength: 256}
+        - name: traceparent
+          in: header
+          description: W3C trace context, which the stages receive.
+          schema: {type: string}
+        - name: size_bytes
+          in: query
+          description: The size of the document that the payload refers to. The default is the length of the body.
+          schema: {type: integer, format: int64, minimum: 0, maximum: 1099511627776}
+        - name: type
+          in: query
+          description: The document's type, which the cost model learns from.
+          schema: {type: string, maxLength: 64}
+        - name: deadline_ms
+          in: query
+          description: The default is the stream's deadline. A value below the stream's minimum is refused as deadline_infeasible.
+          schema: {type: number, minimum: 0.001, maximum: 86400000}
+        - name: wait
+          in: query
+          schema: {type: string, enum: [accept, outcome], default: outcome}
+        - name: elapsed_ms
+          in: query
+          description: The time since the first attempt. It marks a resend, which is never refused.
+          schema: {type: number, minimum: 0}
+      requestBody:
+        description: The payload, at most 262,144 bytes. Its content type is ignored.
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary, maxLength: 262144}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        "202": {$ref: "#/components/responses/Accepted"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+  /v1/streams/{stream}/requests/{key}:
+    get:
+      operationId: getRequest
+      summary: Read a request's state or outcome
+      description: The error not_found is linearizable; an accepted request never reads as absent inside its retention period.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - name: key
+          in: path
+          required: true
+          description: The idempotency key, percent-encoded.
+          schema: {type: string}
+        - name: wait
+          in: query
+          schema: {type: string, enum: [accept, outcome], default: accept}
+        - name: elapsed_ms
+          in: query
+          description: The time since the request's first attempt. Without it, the outcome is late.
+          schema: {type: number, minimum: 0}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        "202": {$ref: "#/components/responses/Accepted"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "504": {$ref: "#/components/responses/Unknown"}
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Check that the process is running
+      security: []
+      responses:
+        "200":
+          description: The process is running.
+          content:
+            text/plain:
+              schema: {type: string}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Check that the gateway should receive traffic
+      security: []
+      responses:
+        "200":
+          description: A cell has a live leader. The body is `serving` if all have one, and otherwise `no_leader`.
+          content:
+            text/plain:
+              schema: {type: string}
+        "503":
+          description: The body is `no_leader` or `draining`.
+          content:
+            text/plain:
+              schema: {type: string}
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+  parameters:
+    stream:
+      name: stream
+      in: path
+      required: true
+      schema: {type: string}
+  headers:
+    RetryAfter:
+      description: Seconds to wait before the next attempt.
+      required: true
+      schema: {type: integer}
+  responses:
+    Outcome:
+      description: The final outcome. Everything but `late` is the same in every delivery.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Outcome"}
+    Accepted:
+      description: Durably logged and not finished. A call that waits for the outcome gets this 30 s after the deadline, or when the gateway stops.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Accepted"}
+    Refused:
+      description: This attempt added nothing and will never run.
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Refused"}
+    Unknown:
+      description: The request may or may not be accepted. Resend the same key and content, with elapsed_ms.
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Unknown"}
+    Error:
+      description: The call is invalid, unauthorized or conflicting, or names an absent stream or key.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [error]
+            properties:
+              error: {$ref: "#/components/schemas/Error"}
+  schemas:
+    Outcome:
+      type: object
+      additionalProperties: false
+      required: [stream, key, request_id, status, completed_late, late, result, error, stages]
+      properties:
+        stream: {type: string}
+        key: {type: string}
+        request_id: {type: string, example: 0-2-1187}
+        status: {type: string, enum: [succeeded, failed]}
+        completed_late: {type: boolean, description: The cluster finished the request after its deadline.}
+        late: {type: boolean, description: True unless this delivery is proven to be inside the deadline.}
+        result: {type: string, format: byte, nullable: true, description: The last stage's output in base64; null for a failure.}
+        error:
+          type: object
+          nullable: true
+          description: Null on success.
+          additionalProperties: false
+          required: [code, message]
+          properties:
+            code: {type: string, enum: [stage_error, attempts_exhausted, effect_unknown]}
+            message: {type: string}
+        stages:
+          type: array
+          description: One entry per stage reached, in chain order.
+          items: {$ref: "#/components/schemas/StageTiming"}
+    StageTiming:
+      type: object
+      additionalProperties: false
+      required: [name, budget_ms, queue_ms, run_ms, batch_size, attempts]
+      properties:
+        name: {type: string}
+        budget_ms: {type: number}
+        queue_ms: {type: number}
+        run_ms: {type: number}
+        batch_size: {type: integer}
+        attempts: {type: integer}
+    Accepted:
+      type: object
+      additionalProperties: false
+      required: [stream, key, request_id, status]
+      properties:
+        stream: {type: string}
+        key: {type: string}
+        request_id: {type: string}
+        status: {type: string, enum: [accepted]}
+        error: {type: object, nullable: true, description: Always null.}
+    Refused:
+      type: object
+      additionalProperties: false
+      required: [stream, key, status, reason, error]
+      properties:
+        stream: {type: string}
+        key: {type: string}
+        status: {type: string, enum: [refused]}
+        reason: {$ref: "#/components/schemas/Reason"}
+        error: {$ref: "#/components/schemas/Error"}
+    Unknown:
+      type: object
+      additionalProperties: false
+      required: [stream, key, status, reason, error]
+      properties:
+        stream: {type: string}
+        key: {type: string}
+        status: {type: string, enum: [unknown]}
+        reason: {$ref: "#/components/schemas/Reason"}
+        error: {$ref: "#/components/schemas/Error"}
+    Reason:
+      type: string
+      enum: [overloaded, deadline_infeasible, rate_limited, unavailable, stream_paused, storage_full]
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code:
+          type: string
+          description: A Reason, or one of invalid_request, unauthenticated, forbidden, unknown_stream, not_found, conflict and payload_too_large.
+        message: {type: string, description: Names the cause.}
