@@ -131,7 +131,7 @@ components:
       schema: {type: integer}
   responses:
     Outcome:
-      description: The final outcome. Everything but `late` is the same in every delivery.
+      description: The final outcome. Everything but `late` and `duplicate` is the same in every delivery.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Outcome"}
@@ -168,7 +168,7 @@ components:
     Outcome:
       type: object
       additionalProperties: false
-      required: [stream, key, request_id, status, completed_late, late, result, error, stages]
+      required: [stream, key, request_id, status, completed_late, late, result, error, stages, deadline_ms, duplicate]
       properties:
         stream: {type: string}
         key: {type: string}
@@ -176,6 +176,8 @@ components:
         status: {type: string, enum: [succeeded, failed]}
         completed_late: {type: boolean, description: The cluster finished the request after its deadline.}
         late: {type: boolean, description: True unless this delivery is proven to be inside the deadline.}
+        deadline_ms: {type: number, description: "The request's whole deadline, for a client that judges lateness on its own clock."}
+        duplicate: {type: boolean, description: The key was accepted before this call.}
         result: {type: string, format: byte, nullable: true, description: The last stage's output in base64; null for a failure.}
         error:
           type: object

@@ -21,7 +21,7 @@ func TestSubmitReturnsTheOutcomeAndForwardsEveryParameter(t *testing.T) {
 	g := cluster.startGateway(Options{})
 	answer := g.post("size_bytes=5000&type=pdf&deadline_ms=30000", "k1", "hello").expect(t, 200, "succeeded")
 	expected := `{"stream":"team-a","key":"k1","request_id":"0-1-0","status":"succeeded","completed_late":false,"late":false,"result":"aGVsbG8=",` +
-		`"stages":[{"name":"decode","budget_ms":14,"queue_ms":1.2,"run_ms":11.9,"batch_size":13,"attempts":1}],"error":null}` + "\n"
+		`"stages":[{"name":"decode","budget_ms":14,"queue_ms":1.2,"run_ms":11.9,"batch_size":13,"attempts":1}],"deadline_ms":30000,"duplicate":false,"error":null}` + "\n"
 	if answer.body != expected {
 		t.Errorf("got %s, expected %s", answer.body, expected)
 	}
