@@ -2,6 +2,7 @@ package vireov1
 
 import (
 	"fmt"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -23,6 +24,9 @@ func CheckRequestLimits(stream, key, documentType string, payloadBytes int) *Err
 		message = fmt.Sprintf("type has %d bytes; expected at most %d", len(documentType), MaxTypeBytes)
 	case !utf8.ValidString(stream) || !utf8.ValidString(key) || !utf8.ValidString(documentType):
 		message = "the stream name, the idempotency key and type must be valid UTF-8"
+	case strings.ContainsRune(key, 0):
+		// A sink could not store such a key in a PostgreSQL text column.
+		message = "the idempotency key must not contain a NUL character"
 	default:
 		return nil
 	}

@@ -16,6 +16,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/grpccodec"
 	"example.com/vireo/internal/ledger"
 	"example.com/vireo/internal/raftlog"
 	"example.com/vireo/internal/transport"
@@ -116,7 +117,8 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 func (n *Node) newControlServer() *grpc.Server {
-	server := grpc.NewServer(grpc.WaitForHandlers(true))
+	server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.ForceServerCodecV2(grpccodec.Codec{}))
+	pb.RegisterFeedServer(server, &feedService{node: n})
 	pb.RegisterAdminServer(server, &adminService{node: n})
 	return server
 }

@@ -41,6 +41,8 @@ type proposals struct {
 	proposedCount int
 	proposedAt    time.Duration
 	encodeQueue   chan *wire.LogEntry
+	// committedIndex is the log index of the last proposal that committed.
+	committedIndex uint64
 }
 
 func newProposals() proposals {
@@ -105,6 +107,7 @@ func (l *leader) encodeProposals() {
 func (l *leader) handleCommit(index uint64) {
 	p := &l.proposals
 	committed := p.uncommitted[0]
+	p.committedIndex = index
 	p.uncommitted[0], p.uncommitted, p.proposedCount = nil, p.uncommitted[1:], p.proposedCount-1
 	for _, r := range committed.accepted {
 		r.state = stateAccepted

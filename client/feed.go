@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+const (
+	// feedAttemptTimeout ends an attempt that a paused or isolated node holds.
+	feedAttemptTimeout = 5 * time.Second
+	feedRetryDelay     = 100 * time.Millisecond
+	// feedPollWait is how long ReadRange waits in one call for a new effect.
+	feedPollWait = time.Second
+)
+
+// Feed is the effect feed of one cell. It needs an admin token. Its methods
+// retry while the cell has no reachable leader, until their context ends, and
+// return other failures as gRPC status errors. It is safe for concurrent use.
+//
+// To apply each effect once, store the next offset in the same transaction as
+// the effects, resume from the stored offset, and acknowledge it afterwards.
+type Feed struct {
+	service pb.FeedClient
+	cell    uint32
+}
+
+// Feed returns the effect feed of cell, which is in [0, CountCells()).
+func (c *Client) Feed(cell int) Feed {
+	return Feed{service: pb.NewFeedClient(c.Conn()), cell: uint32(cell)}
+}
+
+// GetStatus returns the offsets that the feed holds and its sinks. The end
+// offset covers the effects of every outcome received before the call.
+func (f Feed) GetStatus(ctx context.Context) (*pb.FeedStatus, error) {
+	return callLeader(ctx, 0, f.service.GetFeedStatus, &pb.GetFeedStatusRequest{Cell: f.cell})
+}
+
+// RegisterSink makes the cell keep every effect that the sink called name has
+// not acknowledged. It changes nothing if the sink exists.
+func (f Feed) RegisterSink(ctx context.Context, name string) (*pb.FeedStatus, error) {
+	return callLeader(ctx, 0, f.service.RegisterSink, &pb.RegisterSinkRequest{Cell: f.cell, Name: name})
+}
+
+// AcknowledgeSink records that the sink has durably stored every effect before
+// offset. clusterID is that of the status that RegisterSink returned.
+func (f Feed) AcknowledgeSink(ctx context.Context, clusterID, name string, offset uint64) (*pb.FeedStatus, error) {
+	return callLeader(ctx, 0, f.service.AcknowledgeSink, &pb.AcknowledgeSinkRequest{Cell: f.cell, ClusterId: clusterID, Name: name, Offset: offset})
+}
+
+// RemoveSink lets the cell delete the effects that only this sink was keeping.
+func (f Feed) RemoveSink(ctx context.Context, name string) (*pb.FeedStatus, error) {
+	return callLeader(ctx, 0, f.service.RemoveSink, &pb.RemoveSinkRequest{Cell: f.cell, Name: name})
+}
+
+// ReadPage returns consecutive effects from offset. At the end of the feed it
+// waits up to wait for one, and may return none.
+func (f Feed) ReadPage(ctx context.Context, offset uint64, wait time.Duration) (*pb.ReadFeedResponse, error) {
+	return callLeader(ctx, wait, f.service.ReadFeed, &pb.ReadFeedRequest{Cell: f.cell, Offset: offset, WaitUs: wait.Microseconds()})
+}
+
+// ReadRange yields the effects with offsets in [start, end) in order, waiting
+// for those that do not exist yet; an end of math.MaxUint64 follows the feed. It
+// stops after yielding an error. An effect shares memory with its whole page.
+func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Effect, error] {
+	return func(yield func(*pb.Effect, error) bool) {
+		for offset := start; offset < end; {
+			page, err := f.ReadPage(ctx, offset, feedPollWait)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, effect := range page.Effects[:min(uint64(len(page.Effects)), end-offset)] {
+				if !yield(effect, nil) {
+					return
+				}
+				offset++
+			}
+		}
+	}
+}
+
+// callLeader repeats an idempotent call that the server may hold for wait.
+func callLeader[Request, Reply any](
+	ctx context.Context, wait time.Duration, method func(context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
+) (Reply, error) {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, wait+feedAttemptTimeout)
+		reply, err := method(attemptContext, request)
+		cancel()
+		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded {
+			return reply, err
+		}
+		select {
+		case <-ctx.Done():
+			return reply, fmt.Errorf("%w (%w)", err, ctx.Err())
+		case <-time.After(feedRetryDelay/2 + rand.N(feedRetryDelay)):
+		}
+	}
+}

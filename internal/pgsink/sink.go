@@ -1,0 +1,153 @@
+// Package pgsink copies a cluster's effect feeds into a PostgreSQL table.
+//
+// Invariants:
+//
+//   - Effects and the offset after them commit in one transaction, which starts
+//     by comparing the stored offset with that of its first effect. The table
+//     therefore gets each effect once, in feed order, however many sinks write to
+//     it and whenever they crash.
+//   - The database's offset is the only authority. The cluster learns it
+//     afterwards, and uses it only to decide what it may delete.
+//   - A gap in the feed stops the sink with an error; it is never skipped.
+package pgsink
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"example.com/vireo/client"
+)
+
+const (
+	// acknowledgeInterval limits the log entries that acknowledgements cost.
+	acknowledgeInterval = time.Second
+	databaseRetryDelay  = 500 * time.Millisecond
+)
+
+// Options configures a sink.
+type Options struct {
+	// Name is the sink's name in the cluster.
+	Name string
+	// DatabaseURL is a PostgreSQL connection string.
+	DatabaseURL string
+	// Table is "TABLE" or "SCHEMA.TABLE".
+	Table  string
+	Logger *slog.Logger
+}
+
+// Run copies every cell's feed until ctx ends, and then returns nil. It fails at
+// once if the database is unusable at the start, and waits through later outages
+// of the database or the cluster.
+func Run(ctx context.Context, cluster *client.Client, options Options) error {
+	table, err := openTable(ctx, options.DatabaseURL, options.Table, cluster.CountCells())
+	if err != nil {
+		return err
+	}
+	defer table.close()
+	group, groupContext := errgroup.WithContext(ctx)
+	for cell := range cluster.CountCells() {
+		group.Go(func() error {
+			copier := cellCopier{feed: cluster.Feed(cell), table: table, name: options.Name, logger: options.Logger.With("cell", cell)}
+			return fmt.Errorf("copy the feed of cell %d: %w", cell, copier.run(groupContext))
+		})
+	}
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// cellCopier copies the feed of one cell.
+type cellCopier struct {
+	feed   client.Feed
+	table  *table
+	name   string
+	logger *slog.Logger
+
+	// position is at or behind the stored one, which another process may advance.
+	position           position
+	acknowledgedOffset uint64
+	acknowledgedAt     time.Time
+}
+
+// run returns only with an error.
+func (c *cellCopier) run(ctx context.Context) error {
+	feed, err := c.feed.RegisterSink(ctx, c.name)
+	if err != nil {
+		return err
+	}
+	c.position = position{clusterID: feed.ClusterId, cell: feed.Cell, offset: feed.StartOffset}
+	if err := c.loadOffset(ctx); err != nil {
+		return err
+	}
+	c.logger.Info("copying effects", "offset", c.position.offset, "end_offset", feed.EndOffset)
+	for {
+		if err := c.copyPage(ctx); err != nil {
+			return err
+		}
+		if err := c.acknowledge(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *cellCopier) loadOffset(ctx context.Context) error {
+	return c.updateOffset(ctx, func() (uint64, error) { return c.table.loadOffset(ctx, c.position) })
+}
+
+func (c *cellCopier) copyPage(ctx context.Context) error {
+	offset := c.position.offset
+	page, err := c.feed.ReadPage(ctx, offset, acknowledgeInterval)
+	switch {
+	case status.Code(err) == codes.OutOfRange:
+		// Another process may have stored and acknowledged these effects.
+		if loadError := c.loadOffset(ctx); loadError != nil || c.position.offset != offset {
+			return loadError
+		}
+		return fmt.Errorf("the table cannot continue without a gap; was the sink removed, or the database restored from a backup? %w", err)
+	case err != nil:
+		return err
+	case page.ClusterId != c.position.clusterID:
+		return fmt.Errorf("the gateway's cluster changed from %q to %q", c.position.clusterID, page.ClusterId)
+	case len(page.Effects) == 0:
+		return nil
+	default:
+		return c.updateOffset(ctx, func() (uint64, error) { return c.table.appendEffects(ctx, c.position, page.Effects) })
+	}
+}
+
+// updateOffset repeats an idempotent database operation that returns the stored
+// offset, until it succeeds or fails permanently.
+func (c *cellCopier) updateOffset(ctx context.Context, operation func() (uint64, error)) error {
+	for {
+		offset, err := operation()
+		if err == nil {
+			c.position.offset = offset
+			return nil
+		}
+		if !isTransient(err) || ctx.Err() != nil {
+			return err
+		}
+		c.logger.Warn("retrying after a database error", "error", err)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(databaseRetryDelay):
+		}
+	}
+}
+
+func (c *cellCopier) acknowledge(ctx context.Context) error {
+	if c.position.offset == c.acknowledgedOffset || time.Since(c.acknowledgedAt) < acknowledgeInterval {
+		return nil
+	}
+	_, err := c.feed.AcknowledgeSink(ctx, c.position.clusterID, c.name, c.position.offset)
+	c.acknowledgedOffset, c.acknowledgedAt = c.position.offset, time.Now()
+	return err
+}
