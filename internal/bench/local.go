@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -114,7 +115,22 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localcluster.Cl
 	for _, exit := range cluster.ListUnexpectedExits() {
 		r.measurements.Exits = append(r.measurements.Exits, Exit{
 			Seconds: exit.Time.Sub(r.getMeasurementStart()).Seconds(), Node: exit.Node.Name, Status: exit.Status,
+			Message: findExitMessage(exit.Node),
 		})
 	}
 	return nil
+}
+
+// findExitMessage returns the last line in which a node's log names a cause of
+// exit, because the log itself is usually deleted after the run.
+func findExitMessage(node *localcluster.Node) string {
+	const searchedLineCount = 2000
+	for _, line := range slices.Backward(strings.Split(node.ReadLogTail(searchedLineCount), "\n")) {
+		for _, marker := range []string{"panic: ", "fatal error: ", "vireo: ", "level=ERROR"} {
+			if strings.Contains(line, marker) {
+				return line
+			}
+		}
+	}
+	return ""
 }

@@ -85,6 +85,8 @@ type Exit struct {
 	Seconds float64 `json:"t_s"`
 	Node    string  `json:"node"`
 	Status  string  `json:"status"`
+	// Message is the last error in the node's log.
+	Message string `json:"message,omitempty"`
 }
 
 func (f *Fault) recordAccept(cell uint32, sentSeconds, acceptedSeconds float64) {
@@ -204,7 +206,7 @@ func (r *Report) listFindings() []string {
 	if count := len(r.UnexpectedExits); count > 0 {
 		lines = append(lines, fmt.Sprintf("Exits that no fault caused: %d.", count))
 		for _, exit := range r.UnexpectedExits[:min(count, maxListedItems)] {
-			lines = append(lines, fmt.Sprintf("  %s at %.1f s: %s", exit.Node, exit.Seconds, exit.Status))
+			lines = append(lines, fmt.Sprintf("  %s at %.1f s (%s): %s", exit.Node, exit.Seconds, exit.Status, exit.Message))
 		}
 	}
 	lines = append(lines, fmt.Sprintf("Checked %d requests, %d reads, %d duplicates and %d effects: %d rules violated.",
