@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 		newIndexServiceCommand(),
 		newInitCommand(),
 		newSimCommand(),
+		newPlanCommand(),
 		newDemoCommand(),
 		newBenchCommand(),
 		newLogCommand(),

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"example.com/vireo/internal/plan"
-	"example.com/vireo/internal/report"
 	"example.com/vireo/internal/sim"
 )
 
@@ -22,7 +22,7 @@ type simOptions struct {
 	runCount    int
 	findMinimum bool
 	admitAll    bool
-	jsonPath    string
+	files       *reportFiles
 }
 
 func newSimCommand() *cobra.Command {
@@ -36,81 +36,68 @@ func newSimCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
-	options := &simOptions{workloadFlags: addWorkloadFlags(command).addReplicasFlag(), platform: addPlatformFlags(flags)}
+	platform := sim.NewLocalPlatform()
+	addPlatformFlags(flags, &platform)
+	options := &simOptions{workloadFlags: addWorkloadFlags(command).addReplicasFlag(), platform: &platform, files: addReportFileFlags(command)}
 	flags.IntVar(&options.runCount, "runs", 1, "number of consecutive seeds to run in parallel; the worst run is reported")
 	flags.BoolVar(&options.findMinimum, "find-minimum", false, "search for the fewest replicas that hold in every run, starting at --replicas")
 	flags.BoolVar(&options.admitAll, "admit-all", false, "disable admission control")
-	flags.StringVar(&options.jsonPath, "json", "", "write the report to `file`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
 	}
 	return command
 }
 
-func addPlatformFlags(flags *pflag.FlagSet) *sim.Platform {
-	platform := sim.NewLocalPlatform()
+func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) {
 	flags.DurationVar(&platform.RoundTrip, "round-trip", platform.RoundTrip, "median network round trip between two nodes")
 	flags.DurationVar(&platform.Commit, "commit-delay", platform.Commit, "median time to commit a log entry")
 	flags.Float64Var(&platform.Jitter, "jitter", platform.Jitter, "sigma of the log-normal factor on network and commit delays")
 	flags.DurationVar(&platform.BatchOverhead, "batch-overhead", platform.BatchOverhead, "a worker's own time per batch")
 	flags.DurationVar(&platform.Failover, "failover", platform.Failover, "time without a leader after one is lost")
-	return &platform
-}
-
-// listSeeds returns count consecutive seeds.
-func listSeeds(first uint64, count int) ([]uint64, error) {
-	const maxRuns = 1000
-	if count < 1 || count > maxRuns {
-		return nil, fmt.Errorf("--runs must be between 1 and %d, got %d", maxRuns, count)
-	}
-	seeds := make([]uint64, count)
-	for i := range seeds {
-		seeds[i] = first + uint64(i)
-	}
-	return seeds, nil
 }
 
 func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error {
-	trial, err := o.simulate(ctx, progress)
+	result, err := o.simulate(ctx, progress)
 	if err != nil {
 		return err
 	}
-	worst := trial.FindWorst()
+	worst := result.Trial.FindWorst()
 	if err := worst.WriteText(output); err != nil {
 		return err
 	}
-	if len(trial) > 1 || o.findMinimum {
-		_, _ = fmt.Fprintln(output, trial)
+	if len(result.Trial) > 1 || o.findMinimum {
+		_, _ = fmt.Fprintln(output, result.Trial)
 	}
-	if o.jsonPath != "" {
-		return report.WriteJSON(o.jsonPath, worst)
+	page := worst.BuildPage()
+	if o.findMinimum {
+		page.Charts = slices.Insert(page.Charts, 0, plan.PlotCurves(plan.Sizing{Policy: o.policy, Curve: result.Curve}))
 	}
-	return nil
+	return o.files.write(worst, page)
 }
 
-func (o *simOptions) simulate(ctx context.Context, progress io.Writer) (plan.Trial, error) {
+func (o *simOptions) simulate(ctx context.Context, progress io.Writer) (plan.Minimum, error) {
 	w, err := o.loadWorkload()
 	if err != nil {
-		return nil, err
+		return plan.Minimum{}, err
 	}
-	seeds, err := listSeeds(w.Seed, o.runCount)
+	seeds, err := plan.ListSeeds(w.Seed, o.runCount)
 	if err != nil {
-		return nil, err
+		return plan.Minimum{}, err
 	}
 	config := sim.Config{Workload: w, Policy: o.policy, Platform: *o.platform, AdmitAll: o.admitAll}
 	if config.Fleet, err = o.buildFleet(w); err != nil {
-		return nil, err
+		return plan.Minimum{}, err
 	}
 	if !o.findMinimum {
-		return plan.RunTrial(ctx, config, seeds)
+		trial, err := plan.RunTrial(ctx, config, seeds)
+		return plan.Minimum{Trial: trial}, err
 	}
 	search := plan.Search{
-		Config: config, CellCount: o.cellCount, Seeds: seeds, Tolerance: defaultTolerance,
+		Config: config, CellCount: o.cellCount, Seeds: seeds, Tolerance: defaultTolerance, CompletesRuns: o.files.htmlPath != "",
 		OnTrial: func(trial plan.Trial) { _, _ = fmt.Fprintln(progress, trial) },
 	}
 	if o.replicas != "" {
 		search.Start = config.Fleet.CountReplicas()
 	}
-	minimum, err := search.FindMinimum(ctx)
-	return minimum.Trial, err
+	return search.FindMinimum(ctx)
 }

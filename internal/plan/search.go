@@ -3,7 +3,9 @@ package plan
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 
 	"example.com/vireo/internal/report"
 	"example.com/vireo/internal/sim"
@@ -33,6 +35,9 @@ type Search struct {
 	Tolerance float64
 	// Start is the first fleet size to try; 0 selects an estimate.
 	Start int
+	// CompletesRuns simulates to the end even a fleet that has already failed,
+	// so that its point on the curve is exact.
+	CompletesRuns bool
 	// OnTrial, if set, is called after each simulated fleet.
 	OnTrial func(Trial)
 }
@@ -42,6 +47,23 @@ type Minimum struct {
 	Fleet workload.Fleet
 	// Trial holds the runs of Fleet. After ErrInfeasible it holds the last runs.
 	Trial Trial
+	// Curve holds the worst stream's on-time share at each size tried, by size.
+	Curve []CurvePoint
+}
+
+// CurvePoint is the worst result of one fleet size.
+type CurvePoint struct {
+	Replicas          int     `json:"replicas"`
+	WorstStreamOnTime float64 `json:"worst_stream_on_time"`
+}
+
+func (m *Minimum) addCurvePoint(trial Trial) {
+	point := CurvePoint{trial[0].Replicas, 1}
+	for _, run := range trial {
+		point.WorstStreamOnTime = min(point.WorstStreamOnTime, run.FindWorstStream().OnTimeShare())
+	}
+	m.Curve = append(m.Curve, point)
+	slices.SortStableFunc(m.Curve, func(a, b CurvePoint) int { return a.Replicas - b.Replicas })
 }
 
 // bracket is the state of the bisection of one pool.
@@ -60,11 +82,11 @@ func (s Search) FindMinimum(ctx context.Context) (Minimum, error) {
 	if err != nil {
 		return Minimum{}, err
 	}
-	if len(pools) == 1 {
-		s.Config.StopAtMissRatio = stopAtMissRatio
-	} else {
+	if len(pools) > 1 {
 		// Admission looks at the whole cell, so one short pool would fail the others.
 		s.Config.AdmitAll = true
+	} else if !s.CompletesRuns {
+		s.Config.StopAtMissRatio = stopAtMissRatio
 	}
 	brackets := s.newBrackets(pools)
 	var best Minimum
@@ -81,22 +103,31 @@ func (s Search) FindMinimum(ctx context.Context) (Minimum, error) {
 		if s.OnTrial != nil {
 			s.OnTrial(trial)
 		}
+		best.addCurvePoint(trial)
 		isDone, holds := true, true
 		for i, pool := range pools {
 			poolHolds := trial.Holds() || (len(pools) > 1 && pool.holdsIn(trial))
 			if !poolHolds && brackets[i].current >= brackets[i].limit {
-				return Minimum{s.Config.Fleet, trial}, ErrInfeasible
+				return Minimum{s.Config.Fleet, trial, best.Curve}, describeInfeasible(trial)
 			}
 			holds = holds && poolHolds
 			isDone = brackets[i].advance(poolHolds, s.Tolerance) && isDone
 		}
-		if holds {
-			best = Minimum{s.Config.Fleet, trial}
+		if holds && (best.Fleet == nil || trial[0].Replicas < best.Trial[0].Replicas) {
+			best.Fleet, best.Trial = s.Config.Fleet, trial
 		}
-		if isDone && (holds || (len(pools) == 1 && best.Fleet != nil)) {
+		if isDone && best.Fleet != nil && (holds || len(pools) == 1) {
 			return best, nil
 		}
 	}
+}
+
+func describeInfeasible(trial Trial) error {
+	run := trial.FindWorst()
+	stream := run.FindWorstStream()
+	return fmt.Errorf("%w under policy %s: at %d replicas, stream %q has %s on time (deadline %g ms, p99 latency %.0f ms) and the largest documents %s",
+		ErrInfeasible, run.Policy, run.Replicas, stream.Name, report.FormatShare(stream.OnTimeShare()), stream.DeadlineMs,
+		stream.LatencyMs.P99, report.FormatShare(run.OnTimeLargestPercent))
 }
 
 func (s Search) newBrackets(pools []*poolModel) []bracket {

@@ -63,3 +63,16 @@ func (t Trial) String() string {
 	return fmt.Sprintf("%s at %d replicas %v %s: worst stream %s; largest documents %s", t[0].Policy, t[0].Replicas,
 		t[0].ReplicasPerStage, verdict, strings.Join(worstStreams, " "), strings.Join(largest, " "))
 }
+
+// ListSeeds returns count consecutive seeds.
+func ListSeeds(first uint64, count int) ([]uint64, error) {
+	const maxRuns = 1000
+	if count < 1 || count > maxRuns {
+		return nil, fmt.Errorf("the number of runs must be between 1 and %d, got %d", maxRuns, count)
+	}
+	seeds := make([]uint64, count)
+	for i := range seeds {
+		seeds[i] = first + uint64(i)
+	}
+	return seeds, nil
+}

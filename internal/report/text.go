@@ -16,15 +16,19 @@ const maxListedStreams = 6
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "Workload %s, seed %d, policy %s: %d replicas (lower bound %d) for %g s\n\n",
-		r.Workload, r.Seed, r.Policy, r.Replicas, r.LowerBound, r.DurationSeconds)
+	text.WriteString(r.formatTitle() + "\n\n")
 	text.WriteString(FormatTable(r.listStageRows()) + "\n")
-	text.WriteString(FormatTable(r.listStreamRows()) + "\n")
+	text.WriteString(FormatTable(r.listStreamRows(maxListedStreams)) + "\n")
 	for _, line := range r.listFindings() {
 		text.WriteString(line + "\n")
 	}
 	_, err := io.WriteString(output, text.String())
 	return err
+}
+
+func (r *Report) formatTitle() string {
+	return fmt.Sprintf("Workload %s, seed %d, policy %s: %d replicas (lower bound %d) for %g s",
+		r.Workload, r.Seed, r.Policy, r.Replicas, r.LowerBound, r.DurationSeconds)
 }
 
 // FormatTable aligns rows of cells in columns, to the right.
@@ -57,13 +61,13 @@ func (r *Report) listStageRows() [][]string {
 	return rows
 }
 
-func (r *Report) listStreamRows() [][]string {
+func (r *Report) listStreamRows(limit int) [][]string {
 	formatCounts := func(name string, counts Counts) []string {
 		return formatRow(name, "%d|%s|%d|%d|%d|%d", counts.Offered, FormatShare(counts.OnTimeShare()), counts.Late, counts.Failed, counts.Refused, counts.Unknown)
 	}
 	rows := [][]string{{"worst streams", "offered", "on time", "late", "failed", "refused", "unknown", "deadline ms", "p50 ms", "p99 ms"}}
 	streams := slices.SortedStableFunc(slices.Values(r.Streams), func(a, b Stream) int { return cmp.Compare(a.OnTimeShare(), b.OnTimeShare()) })
-	for _, stream := range streams[:min(len(streams), maxListedStreams)] {
+	for _, stream := range streams[:min(len(streams), limit)] {
 		rows = append(rows, append(formatCounts(stream.Name, stream.Counts),
 			formatRow(fmt.Sprint(stream.DeadlineMs), "%.0f|%.0f", stream.LatencyMs.P50, stream.LatencyMs.P99)...))
 	}

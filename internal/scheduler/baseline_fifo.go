@@ -36,7 +36,7 @@ type fifoPolicy struct {
 }
 
 func newFIFOPolicy(s *Scheduler, name string, parameters policyParameters) *fifoPolicy {
-	defaultRunShares := map[string]float64{"fifo": 0.8, "priority": 0.8, "tiers": 0.8, "silo": 0.8}
+	defaultRunShares := map[string]float64{"fifo": 0.62, "priority": 0.68, "tiers": 0.68, "silo": 0.68}
 	p := &fifoPolicy{
 		scheduler:   s,
 		hasPriority: name == "priority",

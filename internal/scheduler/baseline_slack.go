@@ -25,7 +25,7 @@ func newSlackPolicy(s *Scheduler, parameters policyParameters) *slackPolicy {
 	return &slackPolicy{
 		scheduler:      s,
 		marginShare:    min(parameters.take("margin", 0.1), 1),
-		minRunFactor:   min(parameters.take("floor", 1.8), 1e3),
+		minRunFactor:   min(parameters.take("floor", 1.5), 1e3),
 		referenceBatch: min(parameters.take("reference", 8), 1e3),
 		reportInterval: scaleDuration(time.Millisecond, min(parameters.take("routed_ms", 0), 1e6)),
 	}

@@ -70,7 +70,9 @@ func newCell(config *Config, index int) *cell {
 }
 
 // newLink returns one direction of a network connection.
-func (c *cell) newLink() link { return link{clock: &c.clock, delay: c.oneWayDelay, blockedUntil: c.now} }
+func (c *cell) newLink() link {
+	return link{clock: &c.clock, delay: c.oneWayDelay, blockedUntil: c.now}
+}
 
 // getNodeTime returns the monotonic clock of a node, which is never negative.
 func (c *cell) getNodeTime() time.Duration { return c.now + startupTime }

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/plan"
+)
+
+type planOptions struct {
+	*workloadFlags
+	search    plan.Options
+	baselines []string
+	files     *reportFiles
+}
+
+func newPlanCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "plan --workload FILE",
+		Short: "Find the fewest replicas per stage that hold a workload",
+		Long: "Searches by simulation for the smallest fleet that holds the workload, beside the fleets that the baselines need.\n" +
+			"The planner uses seeds of its own, and ignores the workload's events and faults.",
+		Example: "  vireo plan --workload demo\n" +
+			"  vireo plan --workload reference --drift 0.1 --spare 0.05 --round-trip 3ms --commit-delay 6ms --html plan.html",
+		Args: cobra.NoArgs,
+	}
+	options := &planOptions{workloadFlags: addWorkloadFlags(command), search: plan.NewOptions(), files: addReportFileFlags(command)}
+	flags, search := command.Flags(), &options.search
+	addPlatformFlags(flags, &search.Platform)
+	flags.Lookup("seed").Hidden = true
+	flags.StringSliceVar(&options.baselines, "compare", search.Policies[1:], "policies to compare with; empty for none")
+	flags.IntVar(&search.RunCount, "runs", search.RunCount, "number of seeds that a fleet must hold")
+	flags.Float64Var(&search.RequestsPerRun, "requests-per-run", search.RequestsPerRun, "simulate only the busiest part of the workload with about this many requests")
+	flags.Float64Var(&search.Drift, "drift", 0, "plan for stages that are slower than their cost curves by this `share`, such as 0.1")
+	flags.Float64Var(&search.Spare, "spare", 0, "add this `share` of replicas to each stage, such as 0.05, rounded up")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return options.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
+	}
+	return command
+}
+
+func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error {
+	w, err := o.loadWorkload()
+	if err != nil {
+		return err
+	}
+	o.search.Policies = append([]string{o.policy}, slices.DeleteFunc(o.baselines, func(name string) bool { return name == o.policy })...)
+	o.search.CellCount, o.search.CompletesRuns = o.cellCount, o.files.htmlPath != ""
+	o.search.OnTrial = func(trial plan.Trial) { _, _ = fmt.Fprintln(progress, trial) }
+	result, err := plan.Build(ctx, w, o.search)
+	if err != nil {
+		return err
+	}
+	if err := result.WriteText(output); err != nil {
+		return err
+	}
+	return o.files.write(result, result.BuildPage())
+}

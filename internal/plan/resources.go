@@ -1,0 +1,32 @@
+package plan
+
+import "example.com/vireo/internal/workload"
+
+// The platform's cost per request, measured with 256-byte payloads; see docs/performance.md.
+const (
+	logMicrosPerRequest     = 60
+	gatewayMicrosPerRequest = 20
+	// retainedOverheadBytes is the size of a retained outcome without its result.
+	retainedOverheadBytes = 150
+)
+
+// Resources is what the log nodes and gateways of all cells need at the mean rate.
+type Resources struct {
+	// LogCores covers three members per cell.
+	LogCores     float64 `json:"log_cores"`
+	GatewayCores float64 `json:"gateway_cores"`
+	// LogDiskBytes is the size of one copy of the retained outcomes. Each member
+	// of a cell stores that cell's share.
+	LogDiskBytes   float64 `json:"log_disk_bytes"`
+	RetentionHours float64 `json:"retention_hours"`
+}
+
+func estimateResources(w *workload.Workload) Resources {
+	rate := w.TotalRate()
+	return Resources{
+		LogCores:       rate * logMicrosPerRequest / 1e6,
+		GatewayCores:   rate * gatewayMicrosPerRequest / 1e6,
+		LogDiskBytes:   rate * workload.Retention.Seconds() * float64(retainedOverheadBytes+w.PayloadBytes),
+		RetentionHours: workload.Retention.Hours(),
+	}
+}
