@@ -1,0 +1,175 @@
+package simulation
+
+import (
+	"flag"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/vireo/internal/raftlog/logpb"
+)
+
+var (
+	firstSeed   = flag.Uint64("first-seed", 1, "the first seed of TestRandomFaults")
+	seedCount   = flag.Uint64("seeds", 24, "the number of seeds of TestRandomFaults")
+	traceEvents = flag.Bool("trace-events", false, "log the faults and the nodes' events")
+)
+
+func TestRandomFaults(t *testing.T) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	var mutex sync.Mutex
+	totals := map[string]int{}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		group.Go(func() error {
+			w := newWorld(seed, defects{})
+			if *traceEvents {
+				w.logHandler = slog.NewTextHandler(t.Output(), nil)
+			}
+			if err := w.run(injectFaultsAndConverge); err != nil {
+				t.Errorf("seed %d, %+v: %v", seed, w.settings, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			totals["committed entries"] += len(w.history.entries)
+			for name, count := range w.counters {
+				totals[name] += count
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // every goroutine returns nil
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%9d %s", totals[name], name)
+	}
+	for _, path := range []string{
+		"restored a snapshot", "read from disk", "crash inside a task", "rejoining as a learner",
+		"restarting with all members", "fault: wipe", "fault: rollback", "fault: decommission",
+	} {
+		if totals[path] == 0 && *seedCount >= 20 {
+			t.Errorf("no run reached %q", path)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	first, second := newWorld(3, defects{}), newWorld(3, defects{})
+	for _, w := range []*world{first, second} {
+		if err := w.run(injectFaultsAndConverge); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if first.eventCount != second.eventCount || !maps.Equal(first.counters, second.counters) {
+		t.Fatalf("two runs had %d and %d events", first.eventCount, second.eventCount)
+	}
+}
+
+func inflateCandidateLog(envelope *logpb.Envelope) bool {
+	if kind := raftpb.MessageType(envelope.Raft.GetType()); kind == raftpb.MsgVote || kind == raftpb.MsgPreVote {
+		envelope.Raft.LogTerm = envelope.Raft.Term
+	}
+	return true
+}
+
+func hideReportedLog(envelope *logpb.Envelope) bool {
+	if envelope.Report != nil {
+		envelope.Report.HasVote = envelope.Report.Name == "log-0"
+		envelope.Report.Last = &logpb.Position{Term: 1 << 40}
+	}
+	return true
+}
+
+func dropPlans(envelope *logpb.Envelope) bool { return envelope.Report.GetPlan() == nil }
+
+func TestCheckersCatchBrokenProtocols(t *testing.T) {
+	const maxSeedCount = 300
+	for name, test := range map[string]struct {
+		defects
+		expected string
+	}{
+		"acknowledging before the sync":    {defects{acknowledgesBeforeSync: true}, "disagreement"},
+		"voting for any log":               {defects{tamper: inflateCandidateLog}, "disagreement"},
+		"restarting from a fixed member":   {defects{tamper: hideReportedLog}, "disagreement"},
+		"rolling back a majority":          {defects{damagesMajority: true}, "disagreement"},
+		"reading without a quorum":         {defects{skipsBarrierQuorum: true}, "stale read"},
+		"dropping a proposal":              {defects{dropsProposals: true}, "gap"},
+		"skipping an entry after restarts": {defects{dropsEffectsAfterReplay: true}, "divergence"},
+		"never agreeing on a restart":      {defects{tamper: dropPlans}, "no progress"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(maxSeedCount) {
+				if err := newWorld(seed, test.defects).run(injectFaultsAndConverge); err != nil && strings.Contains(err.Error(), test.expected) {
+					t.Logf("seed %d: %.150s", seed, err)
+					return
+				}
+			}
+			t.Fatalf("none of %d seeds reported %q", maxSeedCount, test.expected)
+		})
+	}
+}
+
+// newRealisticWorld has round trips of up to 13 ms, syncs of up to 5 ms and no
+// random faults.
+func newRealisticWorld(seed uint64) *world {
+	w := newWorld(seed, defects{})
+	w.isHealed, w.maxNetworkDelay, w.maxDiskDelay, w.persistBytes = true, 6500*time.Microsecond, 5*time.Millisecond, 1<<20
+	return w
+}
+
+func TestShortPausesCauseNoElection(t *testing.T) {
+	t.Parallel()
+	err := newRealisticWorld(1).run(func(w *world) {
+		for w.runUntil(time.Second); w.now < time.Minute; w.runUntil(w.now + 200*time.Millisecond) {
+			w.pauseFor(pickOne(w.random, w.machines...), 100*time.Millisecond)
+		}
+		if electionCount := w.counters["elected leader"]; electionCount != 1 {
+			w.fail("%d elections, expected only the first", electionCount)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFailoverTakesUnder500ms(t *testing.T) {
+	for name, inject := range map[string]func(*world, *machine){
+		"kill":      func(w *world, m *machine) { w.closeLinks(m); m.stop() },
+		"pause":     func(w *world, m *machine) { w.pauseFor(m, time.Minute) },
+		"isolation": func(w *world, m *machine) { w.isolateFor(m, time.Minute) },
+		"transfer":  (*world).transferLeadership,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var durations []time.Duration
+			for seed := range *seedCount {
+				err := newRealisticWorld(seed).run(func(w *world) {
+					w.runUntil(time.Second + w.drawDelay(100*time.Millisecond))
+					faultTime := w.now
+					inject(w, w.listLeaders()[0].machine)
+					for ; len(w.history.leaderNames) < 2; w.runUntil(w.now + time.Millisecond) {
+						if w.now-faultTime >= 500*time.Millisecond {
+							w.fail("no new leader after %v", w.now-faultTime)
+						}
+					}
+					durations = append(durations, w.now-faultTime)
+				})
+				if err != nil {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
+			}
+			slices.Sort(durations)
+			t.Logf("virtual time until BeginLeading: p50 %v, p99 %v, max %v",
+				durations[len(durations)/2], durations[len(durations)*99/100], slices.Max(durations))
+		})
+	}
+}

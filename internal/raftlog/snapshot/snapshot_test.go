@@ -1,0 +1,101 @@
+package snapshot
+
+import (
+	"bytes"
+	"errors"
+	"hash/crc32"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/vireo/internal/raftlog/logpb"
+	"example.com/vireo/internal/raftlog/wal"
+)
+
+func checkError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func buildContents() map[string][]byte {
+	return map[string][]byte{"empty": nil, "large": bytes.Repeat([]byte("abc"), ChunkBytes), "a/b/nested": []byte("nested")}
+}
+
+func readSource(t *testing.T) (files []*logpb.SnapshotFile, chunks []*logpb.SnapshotChunk) {
+	source := vfs.NewMem()
+	checkError(t, source.MkdirAll("/source/a/b", 0o700))
+	for name, data := range buildContents() {
+		file, err := source.Create("/source/"+name, vfs.WriteCategoryUnspecified)
+		checkError(t, err)
+		_, err = file.Write(data)
+		checkError(t, errors.Join(err, file.Close()))
+	}
+	files, err := ListFiles(source, "/source")
+	checkError(t, err)
+	checkError(t, ReadChunks(source, "/source", files, func(chunk *logpb.SnapshotChunk) error {
+		chunks = append(chunks, proto.CloneOf(chunk))
+		return nil
+	}))
+	return files, chunks
+}
+
+func writeCopy(disk vfs.FS, files []*logpb.SnapshotFile, chunks []*logpb.SnapshotChunk) error {
+	return WriteChunks(disk, "/copy", files, func() (*logpb.SnapshotChunk, error) {
+		if len(chunks) == 0 {
+			return nil, io.ErrUnexpectedEOF
+		}
+		chunk := chunks[0]
+		chunks = chunks[1:]
+		return chunk, nil
+	})
+}
+
+func TestCopySurvivesPowerLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	files, chunks := readSource(t)
+	checkError(t, errors.Join(writeCopy(disk, files, chunks), wal.SyncDirectory(disk, "/")))
+	survivor := disk.CrashClone(vfs.CrashCloneCfg{})
+	for name, expected := range buildContents() {
+		if actual, err := survivor.UnsafeGetFileDataBuffer("/copy/" + name); err != nil || !bytes.Equal(actual, expected) {
+			t.Errorf("file %q has %d bytes and error %v, expected its %d bytes", name, len(actual), err, len(expected))
+		}
+	}
+}
+
+func TestDamagedStreamIsRefused(t *testing.T) {
+	type chunkList = []*logpb.SnapshotChunk
+	for name, damage := range map[string]func(chunkList) chunkList{
+		"flipped bit":   func(chunks chunkList) chunkList { chunks[2].Data[7] ^= 1; return chunks },
+		"swapped":       func(chunks chunkList) chunkList { slices.Reverse(chunks[1:]); return chunks },
+		"missing chunk": func(chunks chunkList) chunkList { return slices.Delete(chunks, 2, 3) },
+		"cut short":     func(chunks chunkList) chunkList { return chunks[:len(chunks)-1] },
+	} {
+		if files, chunks := readSource(t); writeCopy(vfs.NewMem(), files, damage(chunks)) == nil {
+			t.Errorf("%s: WriteChunks succeeded", name)
+		}
+	}
+}
+
+func FuzzWriteChunksStaysInsideDirectory(f *testing.F) {
+	for _, filePath := range []string{"a/b", "../outside", "/outside", "a/../../outside", ""} {
+		f.Add(filePath, int64(4), []byte("data"))
+	}
+	f.Fuzz(func(t *testing.T, filePath string, sizeBytes int64, data []byte) {
+		disk := vfs.NewMem()
+		writeErr := writeCopy(disk, []*logpb.SnapshotFile{{Path: filePath, SizeBytes: sizeBytes}},
+			[]*logpb.SnapshotChunk{{Data: data, Checksum: crc32.Checksum(data, castagnoliTable)}})
+		files, err := ListFiles(disk, "/")
+		checkError(t, err)
+		for _, file := range files {
+			if !strings.HasPrefix(file.Path, "copy/") || writeErr == nil && file.SizeBytes != sizeBytes {
+				t.Fatalf("wrote %d bytes to %q for a file %q of %d bytes", file.SizeBytes, file.Path, filePath, sizeBytes)
+			}
+		}
+	})
+}
