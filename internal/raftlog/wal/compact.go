@@ -3,7 +3,7 @@ package wal
 import "slices"
 
 // maxSpareCount covers the segments that one flush of the state machine frees.
-const maxSpareCount = 4
+const maxSpareCount = 8
 
 // Retention says which segments Compact may remove.
 type Retention struct {
