@@ -102,7 +102,8 @@ func (n *Node) ReplaceMember(oldName string, replacement Member) (err error) {
 }
 
 // CheckSafeToStop returns nil if the cell keeps a working quorum when the named
-// node stops, and otherwise the reason. Only the leader can tell.
+// node stops, and otherwise the reason. Only the leader can tell, and its
+// answer can be up to ActivityTimeout old.
 func (n *Node) CheckSafeToStop(name string) (err error) {
 	n.withReplica(func(r *replica.Replica) { err = r.CheckSafeToStop(name) })
 	return err

@@ -29,6 +29,9 @@ const (
 	StateLeader     = replica.StateLeader
 )
 
+// ActivityTimeout is how long a leader takes to notice that a member has stopped.
+const ActivityTimeout = replica.ActivityTimeout
+
 var (
 	// ErrNotLeader reports that this node does not lead the requested term.
 	ErrNotLeader = replica.ErrNotLeader

@@ -324,7 +324,7 @@ type State struct {
 	Commit    uint64                 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The newest membership known to have taken effect.
 	Membership *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
-	// Set from a start on an empty directory until the node is a voter that has
+	// Set from a start on an empty directory until the node has rejoined and
 	// caught up. Such a log may lack entries that the node once acknowledged.
 	IsIncomplete  bool `protobuf:"varint,6,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields

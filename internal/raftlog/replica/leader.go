@@ -10,6 +10,9 @@ import (
 	"example.com/vireo/internal/raftlog/logpb"
 )
 
+// ActivityTimeout is how long a leader takes to notice that a member has stopped.
+const ActivityTimeout = activeTicks * TickInterval
+
 const (
 	// activeTicks is how recently a follower must have answered to be active.
 	activeTicks = 30

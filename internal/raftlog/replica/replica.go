@@ -187,7 +187,8 @@ func (r *Replica) advance() {
 	if r.raft != nil && findMemberByID(r.membership, r.id) == nil {
 		r.startRecovery("the node's Raft ID was removed")
 	}
-	if r.isIncomplete && r.raft != nil && isVoter(r.membership, r.id) && r.commit >= r.membership.Index {
+	if r.isIncomplete && r.raft != nil && r.commit >= r.membership.Index {
+		// The membership admitted this ID after the previous one's last acknowledgement.
 		r.isIncomplete, r.writer.isStateDirty = false, true
 	}
 	r.startWrite()

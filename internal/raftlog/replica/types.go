@@ -76,6 +76,9 @@ type Status struct {
 	Members      []MemberStatus
 	// WaitReason says what a recovering node is waiting for.
 	WaitReason string
+	// IsIncomplete means that the node started on an empty directory and has not
+	// caught up since.
+	IsIncomplete bool
 }
 
 // MemberStatus describes one member. Only a leader knows whether it is active

@@ -173,8 +173,8 @@ func (p *process) EndLeading(term uint64) {
 func (w *world) converge() {
 	h, healedAt := &w.history, w.now
 	w.waitUntil("every member is a voter and requests succeed", func(p *process) bool {
-		state := p.replica.GetStatus().State
-		return w.replacement == nil && (state == replica.StateLeader || state == replica.StateFollower) &&
+		status := p.replica.GetStatus()
+		return w.replacement == nil && (status.State == replica.StateLeader || status.State == replica.StateFollower) && !status.IsIncomplete &&
 			h.getProposalTime(p.appliedIndex) > healedAt && h.lastBarrierTime > healedAt
 	})
 	h.isClientStopped = true

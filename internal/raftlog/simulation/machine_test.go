@@ -32,7 +32,7 @@ type machine struct {
 	process          *process
 	isDecommissioned bool
 	// isDamaged is set when the disk loses data, at damagedAt, until it durably
-	// holds an entry that was proposed later.
+	// holds an entry that was proposed later and no longer reports IsIncomplete.
 	isDamaged bool
 	damagedAt time.Duration
 }
@@ -179,7 +179,7 @@ func (p *process) Fail(err error) { p.world.check(err) }
 func (p *process) StartTask(task replica.Task) {
 	w, m := p.world, p.machine
 	repairsDisk := task.GetLane() == replica.LaneWrite && m.isDamaged && w.history.getProposalTime(p.appliedIndex) > m.damagedAt &&
-		p.replica.GetStatus().State != replica.StateLearner && p.replica.GetStatus().State != replica.StateRecovering
+		!p.replica.GetStatus().IsIncomplete
 	if task.GetLane() == replica.LaneRead {
 		w.counters["read from disk"]++
 	}
