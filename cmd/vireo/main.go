@@ -33,6 +33,8 @@ func newRootCommand() *cobra.Command {
 		newSubmitCommand(),
 		newGetCommand(),
 		newStatusCommand(),
+		newMemberCommand(),
+		newRecoverCommand(),
 		newSinkCommand(),
 		newWorkerCommand(),
 		newIndexServiceCommand(),

@@ -8,7 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/clusterstatus"
+	"example.com/vireo/internal/membership"
 )
 
 const statusTimeout = 5 * time.Second
@@ -18,11 +20,13 @@ func newStatusCommand() *cobra.Command {
 		Use:     "status",
 		Short:   "Show each cell's members, stages and streams",
 		Long:    "Show each cell's members, stages and streams. Counts start when a cell's leader does.\nThe exit status is 1 if a cell has no leader.",
-		Example: "  vireo status --cluster ./data\n  vireo status --url https://gateway.example:8443 --token \"$ADMIN_TOKEN\" --json",
+		Example: "  vireo status --cluster ./data\n  vireo status --cluster ./data --safe-to-stop log-0-2\n  vireo status --url https://gateway.example:8443 --token \"$ADMIN_TOKEN\" --json",
 		Args:    cobra.NoArgs,
 	}
 	connection := addClientFlags(command, true)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
+	nodeToStop := command.Flags().String("safe-to-stop", "", "only check whether the log node or gateway with this `name` can be stopped; exit with 1 if not")
+	command.MarkFlagsMutuallyExclusive("json", "safe-to-stop")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := connection.dial(command.Context())
 		if err != nil {
@@ -32,6 +36,16 @@ func newStatusCommand() *cobra.Command {
 		ctx, cancel := context.WithTimeout(command.Context(), statusTimeout)
 		defer cancel()
 		cells, readError := clusterstatus.ReadCells(ctx, cluster.Admin(), cluster.CountCells())
+		if command.Flags().Changed("safe-to-stop") {
+			if readError == nil {
+				readError = membership.CheckSafeToStop(ctx, pb.NewMembersClient(cluster.Conn()), cells, *nodeToStop)
+			}
+			if readError != nil {
+				return fmt.Errorf("%q is not safe to stop: %w", *nodeToStop, readError)
+			}
+			fmt.Fprintf(command.OutOrStdout(), "%s is safe to stop\n", *nodeToStop)
+			return nil
+		}
 		write := clusterstatus.WriteText
 		if *isJSON {
 			write = clusterstatus.WriteJSON

@@ -2,7 +2,6 @@ package cell
 
 import (
 	"fmt"
-	"path/filepath"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/config"
@@ -63,5 +62,5 @@ func Bootstrap(dataDirectory string, options BootstrapOptions) error {
 		return fmt.Errorf("encode the chain: %w", err)
 	}
 	id := identity{ClusterID: options.ClusterID, Cell: options.Cell, CellCount: options.CellCount, Members: options.Members}
-	return raftlog.Bootstrap(filepath.Join(dataDirectory, raftDirectory), id.getGroupID(), options.Name, id.listRaftMembers(), firstEntry)
+	return raftlog.Bootstrap(GetLogDirectory(dataDirectory), id.getGroupID(), options.Name, id.listRaftMembers(), firstEntry)
 }

@@ -81,7 +81,7 @@ func Open(options Options) (*Node, error) {
 		return nil, errors.Join(err, n.mux.Close())
 	}
 	n.log, err = raftlog.Open(raftlog.Options{
-		Directory: filepath.Join(options.DataDirectory, raftDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
+		Directory: GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
 		Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Logger: n.logger,
 	})
 	if err != nil {
@@ -120,6 +120,7 @@ func (n *Node) newControlServer() *grpc.Server {
 	server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.ForceServerCodecV2(grpccodec.Codec{}))
 	pb.RegisterFeedServer(server, &feedService{node: n})
 	pb.RegisterAdminServer(server, &adminService{node: n})
+	pb.RegisterMembersServer(server, &membersService{node: n})
 	return server
 }
 

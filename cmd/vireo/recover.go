@@ -1,0 +1,65 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/cell"
+	"example.com/vireo/internal/raftlog"
+)
+
+const recoverRisk = `Everything that the cell committed and this node's log lacks is lost: accepted
+requests can disappear, and a resent one can run again, with its side effects,
+and get a different result. A sink can hold effects that the cell has lost.`
+
+func newRecoverCommand() *cobra.Command {
+	var dataDirectory string
+	var acceptsDataLoss bool
+	command := &cobra.Command{
+		Use:   "recover --data-dir DIR [--accept-data-loss]",
+		Short: "Restart a cell that has lost its majority from one log node, at the risk of data loss",
+		Long: `Restart a cell from one log node. A cell recovers by itself when a majority keeps
+running, or when every member comes back. Use this only if neither can happen.
+
+` + recoverRisk + `
+
+  1. Stop every remaining log node of the cell.
+  2. Run this command on each without --accept-data-loss, which changes nothing.
+     Choose the highest last term, and among those the highest last index.
+  3. Run it with --accept-data-loss on that node only, and start that node.
+  4. Start the others with empty data directories, and use "vireo member replace"
+     for those that are gone. Until they join, the cell has a single copy.`,
+		Example: "  vireo recover --data-dir /var/lib/vireo\n  vireo recover --data-dir /var/lib/vireo --accept-data-loss",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if dataDirectory == "" {
+				return errors.New("--data-dir is required")
+			}
+			directory, output := cell.GetLogDirectory(dataDirectory), command.OutOrStdout()
+			summary, err := raftlog.InspectLog(directory)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(output, "Node %s: last term %d, last index %d, members %s\n",
+				summary.Name, summary.LastTerm, summary.LastIndex, strings.Join(summary.MemberNames, ", "))
+			if summary.IsIncomplete {
+				fmt.Fprintln(output, "This node was still rebuilding an empty data directory.")
+			}
+			if !acceptsDataLoss {
+				fmt.Fprintf(output, "\nNothing was changed. --accept-data-loss restarts the cell from this node alone.\n%s\n", recoverRisk)
+				return nil
+			}
+			if err := raftlog.ForceRecovery(directory); err != nil {
+				return err
+			}
+			fmt.Fprintf(output, "%s is now the only voter. Start it, then the other members with empty data directories.\n", summary.Name)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "data `directory` of a stopped log node (required)")
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "make this node the cell's only voter")
+	return command
+}

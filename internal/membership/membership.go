@@ -1,0 +1,99 @@
+// Package membership is the operator's side of changes to log nodes: it follows
+// a replacement, and asks whether a node may be stopped. Any doubt, such as a
+// cell without a leader, counts as unsafe.
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+const (
+	pollInterval = 500 * time.Millisecond
+	callTimeout  = 5 * time.Second
+)
+
+// FindCell returns the cell that has a member with one of names.
+func FindCell(cells []*pb.CellStatus, names ...string) (cell uint32, isFound bool) {
+	for _, cellStatus := range cells {
+		if slices.ContainsFunc(cellStatus.GetMembers(), func(member *pb.MemberStatus) bool { return slices.Contains(names, member.Name) }) {
+			return cellStatus.Cell, true
+		}
+	}
+	return 0, false
+}
+
+// Replace returns once the replacement is done, and calls report whenever its
+// progress changes. If ctx ends first, the cell carries on by itself.
+func Replace(ctx context.Context, client pb.MembersClient, request *pb.ReplaceMemberRequest, report func(string)) error {
+	var lastText string
+	for {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		progress, err := client.ReplaceMember(callContext, request)
+		cancel()
+		if code := status.Code(err); err != nil && code != codes.Unavailable && code != codes.DeadlineExceeded && ctx.Err() == nil {
+			return errors.New(status.Convert(err).Message())
+		}
+		if text := describeProgress(request, progress); text != lastText && ctx.Err() == nil {
+			lastText = text
+			report(text)
+		}
+		if progress.GetPhase() == pb.ReplacementProgress_PHASE_DONE {
+			return nil
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("stopped following the replacement; run the command again to resume: %w", ctx.Err())
+		}
+	}
+}
+
+func describeProgress(request *pb.ReplaceMemberRequest, progress *pb.ReplacementProgress) string {
+	switch progress.GetPhase() {
+	case pb.ReplacementProgress_PHASE_PROPOSED:
+		return fmt.Sprintf("adding %s to cell %d", request.NewName, request.Cell)
+	case pb.ReplacementProgress_PHASE_WAITING_FOR_NODE:
+		return fmt.Sprintf("waiting for %s to start at %s with an empty data directory", request.NewName, request.NewAddress)
+	case pb.ReplacementProgress_PHASE_SENDING_SNAPSHOT:
+		return fmt.Sprintf("sending a snapshot: %d of %d MiB", progress.SnapshotSentBytes>>20, progress.SnapshotTotalBytes>>20)
+	case pb.ReplacementProgress_PHASE_CATCHING_UP:
+		return fmt.Sprintf("catching up: %d entries behind", progress.LagEntries)
+	case pb.ReplacementProgress_PHASE_DONE:
+		return fmt.Sprintf("%s has replaced %s, which can be stopped and its data directory deleted", request.NewName, request.OldName)
+	default:
+		return fmt.Sprintf("waiting for cell %d to have a leader", request.Cell)
+	}
+}
+
+// CheckSafeToStop returns nil if the named log node or gateway can be stopped
+// without an outage, and otherwise the reason. cells must hold every cell.
+func CheckSafeToStop(ctx context.Context, client pb.MembersClient, cells []*pb.CellStatus, name string) error {
+	if cell, isMember := FindCell(cells, name); isMember {
+		safety, err := client.CheckSafeToStop(ctx, &pb.CheckSafeToStopRequest{Cell: cell, Name: name})
+		if err != nil {
+			return fmt.Errorf("cell %d did not answer: %s", cell, status.Convert(err).Message())
+		}
+		if !safety.Safe {
+			return fmt.Errorf("cell %d: %s", cell, safety.Reason)
+		}
+		return nil
+	}
+	if !slices.ContainsFunc(cells, func(cell *pb.CellStatus) bool { return slices.Contains(cell.Gateways, name) }) {
+		return errors.New("no log node or connected gateway has that name")
+	}
+	for _, cell := range cells {
+		if !slices.ContainsFunc(cell.Gateways, func(gateway string) bool { return gateway != name }) {
+			return fmt.Errorf("cell %d has no other gateway", cell.Cell)
+		}
+	}
+	return nil
+}
