@@ -1,0 +1,187 @@
+package membership_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/vireo/client"
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/localcluster/clustertest"
+	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/simstage"
+)
+
+const testWorkload = `{
+  "name": "members", "seed": 1, "warmup_s": 0, "duration_s": 1, "payload_bytes": 256,
+  "stages": [{"name": "scan", "effect": "none", "max_batch": 8, "cost": {"setup_ms": 1, "item_ms": 0.1, "size_exponent": 1}}],
+  "streams": [{"name": "team", "rate": 100, "deadline_ms": 5000, "size_kib": {"median": 10, "sigma": 0.1, "max": 20}, "types": {"pdf": 1}}]
+}`
+
+func checkError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// operator drives a real cluster with the vireo command.
+type operator struct {
+	*localcluster.Cluster
+	t      *testing.T
+	client *client.Client
+	// results holds the outcome of each submitted key.
+	results map[string]string
+}
+
+func startCluster(t *testing.T) *operator {
+	cluster := clustertest.Start(t, clustertest.NewSimulationOptions(t, []byte(testWorkload), 1))
+	sdk, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.Token))
+	checkError(t, err)
+	t.Cleanup(sdk.Close)
+	return &operator{Cluster: cluster, t: t, client: sdk, results: map[string]string{}}
+}
+
+func (o *operator) buildCommand(arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(o.t.Context(), clustertest.BuildBinary(o.t), arguments...)
+	command.Env = append(os.Environ(), "VIREO_URL="+o.URL, "VIREO_ADMIN_TOKEN="+o.AdminToken)
+	return command
+}
+
+func (o *operator) expectOutput(expectedCode int, expectedText string, arguments ...string) {
+	o.t.Helper()
+	command := o.buildCommand(arguments...)
+	output, err := command.CombinedOutput()
+	if command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), expectedText) {
+		o.t.Fatalf("vireo %v ended with %v and printed %q, expected status %d and %q", arguments, err, output, expectedCode, expectedText)
+	}
+}
+
+func (o *operator) retryUntilSuccess(attempt func(context.Context) error) {
+	o.t.Helper()
+	ctx, cancel := context.WithTimeout(o.t.Context(), 30*time.Second)
+	defer cancel()
+	for err := attempt(ctx); err != nil; err = attempt(ctx) {
+		if ctx.Err() != nil {
+			o.t.Fatal(err)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// submit sends a new request, and checks that every earlier one has its result.
+func (o *operator) submit(key string) {
+	o.t.Helper()
+	request := client.Request{Stream: "team", Key: key, Type: "pdf", Payload: simstage.EncodePayload(uint64(len(o.results)), 256)}
+	o.retryUntilSuccess(func(ctx context.Context) error {
+		answer, err := o.client.Submit(ctx, request)
+		o.results[key] = string(answer.Result)
+		return err
+	})
+	for key, expected := range o.results {
+		answer, err := o.client.Get(o.t.Context(), client.Request{Stream: "team", Key: key})
+		if err != nil || string(answer.Result) != expected {
+			o.t.Fatalf("key %q has another result or the error %v", key, err)
+		}
+	}
+}
+
+func (o *operator) findLogNodes() (leader *localcluster.Node, followers []*localcluster.Node) {
+	leader, err := o.FindLeader(o.t.Context(), 0)
+	checkError(o.t, err)
+	return leader, slices.DeleteFunc(o.Nodes(localcluster.RoleLog), func(node *localcluster.Node) bool { return node == leader })
+}
+
+// startReplacement starts a log node as an operator would on a new machine.
+func (o *operator) startReplacement(oldName string, member config.Member) {
+	directory := o.t.TempDir()
+	checkError(o.t, os.CopyFS(directory, os.DirFS(o.Layout.GetRoleDirectory(pki.RoleLog))))
+	node, err := config.LoadNode(directory)
+	checkError(o.t, err)
+	members := node.Cells[0].Members
+	members[slices.IndexFunc(members, func(old config.Member) bool { return old.Name == oldName })] = member
+	topology, err := json.Marshal(node.Topology)
+	checkError(o.t, errors.Join(err, os.WriteFile(filepath.Join(directory, config.TopologyFileName), topology, 0o600)))
+	command := o.buildCommand("log", "--cluster-dir", directory, "--name", member.Name, "--data-dir", o.t.TempDir())
+	command.Stderr = o.t.Output()
+	checkError(o.t, command.Start())
+	o.t.Cleanup(func() { _ = command.Wait() })
+}
+
+func TestLostMemberIsReplaced(t *testing.T) {
+	o := startCluster(t)
+	o.submit("before")
+	leader, followers := o.findLogNodes()
+	lost := followers[0]
+	checkError(t, lost.Wipe())
+	reservation, err := net.Listen("tcp", "127.0.0.1:0")
+	checkError(t, err)
+	member := config.Member{Name: "log-new", Address: reservation.Addr().String()}
+	o.expectOutput(1, `has a member "log-typo"`, "member", "replace", "log-typo", member.Name, member.Address)
+	o.expectOutput(1, "HOST:PORT", "member", "replace", lost.Name, member.Name, "no-port")
+	o.expectOutput(1, "already has a member", "member", "replace", lost.Name, leader.Name, member.Address)
+
+	command := o.buildCommand("member", "replace", lost.Name, member.Name, member.Address)
+	command.Stderr = t.Output()
+	output, err := command.StdoutPipe()
+	checkError(t, errors.Join(err, command.Start()))
+	for lines, isStarted := bufio.NewScanner(output), false; lines.Scan(); {
+		if t.Log(lines.Text()); !isStarted && strings.HasPrefix(lines.Text(), "waiting for log-new to start") {
+			o.submit("during")
+			checkError(t, reservation.Close())
+			o.startReplacement(lost.Name, member)
+			isStarted = true
+		}
+	}
+	checkError(t, command.Wait())
+	o.expectOutput(0, "log-new has replaced", "member", "replace", lost.Name, member.Name, member.Address)
+
+	// The quorum now needs the new member.
+	checkError(t, leader.Kill())
+	o.submit("after")
+}
+
+func TestSafeToStopFollowsTheQuorum(t *testing.T) {
+	o := startCluster(t)
+	leader, followers := o.findLogNodes()
+	waitUntilSafe := func(name string) {
+		o.retryUntilSuccess(func(context.Context) error { return o.buildCommand("status", "--safe-to-stop", name).Run() })
+	}
+	waitUntilSafe(leader.Name)
+	o.expectOutput(1, "no log node or connected gateway", "status", "--safe-to-stop", "log-typo")
+	o.expectOutput(0, "is safe to stop", "status", "--safe-to-stop", o.Nodes(localcluster.RoleGateway)[0].Name)
+
+	checkError(t, followers[0].Kill())
+	o.expectOutput(1, "down or catching up: "+followers[0].Name, "status", "--safe-to-stop", leader.Name)
+	checkError(t, followers[0].Start())
+	waitUntilSafe(leader.Name)
+}
+
+func TestRecoverRestartsCellFromOneNode(t *testing.T) {
+	o := startCluster(t)
+	survivor, others := o.findLogNodes()
+	checkError(t, others[0].Wipe())
+	// With one follower gone, the leader's own log holds every committed entry.
+	o.submit("before")
+	o.expectOutput(1, "another process", "recover", "--data-dir", survivor.DataDirectory)
+	checkError(t, errors.Join(others[1].Wipe(), survivor.Kill()))
+	o.expectOutput(0, "Nothing was changed", "recover", "--data-dir", survivor.DataDirectory)
+	o.expectOutput(0, "only voter", "recover", "--data-dir", survivor.DataDirectory, "--accept-data-loss")
+	checkError(t, survivor.Start())
+	o.submit("alone")
+	checkError(t, errors.Join(others[0].Start(), others[1].Start()))
+	o.retryUntilSuccess(o.WaitUntilServing)
+	o.retryUntilSuccess(func(context.Context) error { return o.buildCommand("status", "--safe-to-stop", survivor.Name).Run() })
+	checkError(t, survivor.Kill())
+	o.submit("after")
+}
