@@ -35,6 +35,7 @@ func newPlanCommand() *cobra.Command {
 	flags.StringSliceVar(&options.baselines, "compare", search.Policies[1:], "policies to compare with; empty for none")
 	flags.IntVar(&search.RunCount, "runs", search.RunCount, "number of seeds that a fleet must hold")
 	flags.Float64Var(&search.RequestsPerRun, "requests-per-run", search.RequestsPerRun, "simulate only the busiest part of the workload with about this many requests")
+	flags.BoolVar(&search.TunesBaseline, "tune", false, "also search the parameters of the baselines, which takes several times as long")
 	flags.Float64Var(&search.Drift, "drift", 0, "plan for stages that are slower than their cost curves by this `share`, such as 0.1")
 	flags.Float64Var(&search.Spare, "spare", 0, "add this `share` of replicas to each stage, such as 0.05, rounded up")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -49,7 +50,7 @@ func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error
 		return err
 	}
 	o.search.Policies = append([]string{o.policy}, slices.DeleteFunc(o.baselines, func(name string) bool { return name == o.policy })...)
-	o.search.CellCount, o.search.CompletesRuns = o.cellCount, o.files.htmlPath != ""
+	o.search.CellCount, o.search.MeasuresCurves = o.cellCount, o.files.htmlPath != ""
 	o.search.OnTrial = func(trial plan.Trial) { _, _ = fmt.Fprintln(progress, trial) }
 	result, err := plan.Build(ctx, w, o.search)
 	if err != nil {

@@ -18,11 +18,12 @@ const defaultTolerance = 0.005
 
 type simOptions struct {
 	*workloadFlags
-	platform    *sim.Platform
-	runCount    int
-	findMinimum bool
-	admitAll    bool
-	files       *reportFiles
+	platform      *sim.Platform
+	runCount      int
+	findMinimum   bool
+	admitAll      bool
+	tunesBaseline bool
+	files         *reportFiles
 }
 
 func newSimCommand() *cobra.Command {
@@ -41,6 +42,7 @@ func newSimCommand() *cobra.Command {
 	options := &simOptions{workloadFlags: addWorkloadFlags(command).addReplicasFlag(), platform: &platform, files: addReportFileFlags(command)}
 	flags.IntVar(&options.runCount, "runs", 1, "number of consecutive seeds to run in parallel; the worst run is reported")
 	flags.BoolVar(&options.findMinimum, "find-minimum", false, "search for the fewest replicas that hold in every run, starting at --replicas")
+	flags.BoolVar(&options.tunesBaseline, "tune", false, "with --find-minimum, also search the parameters of a baseline")
 	flags.BoolVar(&options.admitAll, "admit-all", false, "disable admission control")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
@@ -57,47 +59,53 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) {
 }
 
 func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error {
-	result, err := o.simulate(ctx, progress)
+	search, err := o.buildSearch(progress)
 	if err != nil {
 		return err
 	}
-	worst := result.Trial.FindWorst()
+	var trial plan.Trial
+	if o.findMinimum {
+		trial, err = search.FindMinimum(ctx)
+	} else {
+		trial, err = plan.RunTrial(ctx, search.Config, search.Seeds)
+	}
+	if err != nil {
+		return err
+	}
+	worst := trial.FindWorst()
 	if err := worst.WriteText(output); err != nil {
 		return err
 	}
-	if len(result.Trial) > 1 || o.findMinimum {
-		_, _ = fmt.Fprintln(output, result.Trial)
+	if len(trial) > 1 || o.findMinimum {
+		_, _ = fmt.Fprintln(output, trial)
 	}
 	page := worst.BuildPage()
-	if o.findMinimum {
-		page.Charts = slices.Insert(page.Charts, 0, plan.PlotCurves(plan.Sizing{Policy: o.policy, Curve: result.Curve}))
+	if o.findMinimum && o.files.htmlPath != "" {
+		curve, err := search.MeasureCurve(ctx, trial)
+		if err != nil {
+			return err
+		}
+		page.Charts = slices.Insert(page.Charts, 0, plan.PlotCurves(plan.Sizing{Policy: o.policy, Curve: curve}))
 	}
 	return o.files.write(worst, page)
 }
 
-func (o *simOptions) simulate(ctx context.Context, progress io.Writer) (plan.Minimum, error) {
+func (o *simOptions) buildSearch(progress io.Writer) (plan.Search, error) {
 	w, err := o.loadWorkload()
 	if err != nil {
-		return plan.Minimum{}, err
-	}
-	seeds, err := plan.ListSeeds(w.Seed, o.runCount)
-	if err != nil {
-		return plan.Minimum{}, err
-	}
-	config := sim.Config{Workload: w, Policy: o.policy, Platform: *o.platform, AdmitAll: o.admitAll}
-	if config.Fleet, err = o.buildFleet(w); err != nil {
-		return plan.Minimum{}, err
-	}
-	if !o.findMinimum {
-		trial, err := plan.RunTrial(ctx, config, seeds)
-		return plan.Minimum{Trial: trial}, err
+		return plan.Search{}, err
 	}
 	search := plan.Search{
-		Config: config, CellCount: o.cellCount, Seeds: seeds, Tolerance: defaultTolerance, CompletesRuns: o.files.htmlPath != "",
+		Config:    sim.Config{Workload: w, Policy: o.policy, Platform: *o.platform, AdmitAll: o.admitAll},
+		CellCount: o.cellCount, Tolerance: defaultTolerance, TunesBaseline: o.tunesBaseline,
 		OnTrial: func(trial plan.Trial) { _, _ = fmt.Fprintln(progress, trial) },
 	}
-	if o.replicas != "" {
-		search.Start = config.Fleet.CountReplicas()
+	if search.Seeds, err = plan.ListSeeds(w.Seed, o.runCount); err != nil {
+		return search, err
 	}
-	return search.FindMinimum(ctx)
+	search.Config.Fleet, err = o.buildFleet(w)
+	if o.replicas != "" {
+		search.Start = search.Config.Fleet.CountReplicas()
+	}
+	return search, err
 }

@@ -46,6 +46,16 @@ func (p *poolModel) addStream(index int) {
 	p.streams = append(p.streams, model)
 }
 
+// extractWorkload returns the workload with only the pool's streams.
+func (p *poolModel) extractWorkload() *workload.Workload {
+	extracted := p.workload.Clone()
+	extracted.Streams = nil
+	for _, stream := range p.streams {
+		extracted.Streams = append(extracted.Streams, *stream.Stream)
+	}
+	return extracted
+}
+
 // estimateReplicas returns the pool's size at its peak rate.
 func (p *poolModel) estimateReplicas() float64 {
 	return floats.Sum(p.computeDemand(typicalRunShare, p.estimatePeakFactor()))

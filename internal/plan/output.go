@@ -30,7 +30,7 @@ func (p *Plan) BuildPage() report.Page {
 
 // PlotCurves plots the on-time share against the fleet size, for each policy.
 func PlotCurves(sizings ...Sizing) report.Chart {
-	chart := report.Chart{Title: "On-time share against replicas", XLabel: "replicas", YLabel: "% on time in the worst stream (cut off at 90)"}
+	chart := report.Chart{Title: "On-time share against replicas", XLabel: "replicas", YLabel: "worst stream, % on time (clipped at 90)"}
 	var sizes []float64
 	for _, sizing := range sizings {
 		series := report.Series{Name: sizing.Policy, HasLine: true, HasDots: true}
@@ -39,6 +39,9 @@ func PlotCurves(sizings ...Sizing) report.Chart {
 			sizes = append(sizes, float64(point.Replicas))
 		}
 		chart.Series = append(chart.Series, series)
+	}
+	if len(sizes) == 0 {
+		return chart
 	}
 	target := []report.Point{{X: slices.Min(sizes), Y: 100 * report.RequiredOnTime}, {X: slices.Max(sizes), Y: 100 * report.RequiredOnTime}}
 	chart.Series = append(chart.Series, report.Series{Name: "target", Points: target, IsReference: true})

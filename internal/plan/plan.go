@@ -33,9 +33,12 @@ type Options struct {
 	Drift float64
 	// Spare is the share of replicas added to each stage after the search.
 	Spare float64
-	// CompletesRuns and OnTrial are as in Search. Calls of OnTrial do not overlap.
-	CompletesRuns bool
-	OnTrial       func(Trial)
+	// TunesBaseline is as in Search, and applies to each pool by itself.
+	TunesBaseline bool
+	// MeasuresCurves fills Sizing.Curve.
+	MeasuresCurves bool
+	// OnTrial is called after each simulated fleet of the first policy. Calls do not overlap.
+	OnTrial func(Trial)
 }
 
 // NewOptions returns the default options.
@@ -66,8 +69,9 @@ type Sizing struct {
 	Replicas         int          `json:"replicas"`
 	ReplicasPerStage []int        `json:"replicas_per_stage"`
 	Problem          string       `json:"problem,omitempty"`
-	Curve            []CurvePoint `json:"curve"`
+	Curve            []CurvePoint `json:"curve,omitempty"`
 
+	// trial holds the runs of the first pool.
 	trial Trial
 }
 
@@ -91,7 +95,7 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	}
 	search := Search{
 		Config:    sim.Config{Workload: applyDrift(selectPeak(w, options.RequestsPerRun), options.Drift), Platform: options.Platform},
-		CellCount: options.CellCount, Seeds: seeds, Tolerance: options.Tolerance, CompletesRuns: options.CompletesRuns,
+		CellCount: options.CellCount, Seeds: seeds, Tolerance: options.Tolerance, TunesBaseline: options.TunesBaseline,
 	}
 	if options.OnTrial != nil {
 		var mutex sync.Mutex
@@ -104,9 +108,15 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	sizings := make([]Sizing, len(options.Policies))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, policy := range options.Policies {
+		search := search
+		search.Config.Policy = policy
+		if i > 0 {
+			search.OnTrial = nil
+		}
 		group.Go(func() (err error) {
-			sizings[i], err = sizeFleet(ctx, search, policy, options.Spare)
+			sizings[i], err = sizeFleet(ctx, search, &options)
 			if i > 0 && errors.Is(err, ErrInfeasible) {
+				sizings[i].Problem = err.Error()
 				return nil
 			}
 			return err
@@ -125,16 +135,36 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	return plan, nil
 }
 
-func sizeFleet(ctx context.Context, search Search, policy string, spare float64) (Sizing, error) {
-	search.Config.Policy = policy
-	minimum, err := search.FindMinimum(ctx)
-	sizing := Sizing{Policy: policy, Curve: minimum.Curve, trial: minimum.Trial}
+// sizeFleet sizes each of the policy's pools as a deployment of its own, since pools share no workers.
+func sizeFleet(ctx context.Context, search Search, options *Options) (Sizing, error) {
+	whole := search.Config.Workload
+	sizing := Sizing{Policy: search.Config.Policy}
+	pools, err := newPoolModels(whole, sizing.Policy, search.CellCount)
 	if err != nil {
-		sizing.Problem = err.Error()
 		return sizing, err
 	}
-	for _, count := range minimum.Fleet.CountPerStage() {
-		count += int(math.Ceil(spare*float64(count) - 1e-9))
+	trials, curves := make([]Trial, len(pools)), make([][]CurvePoint, len(pools))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, pool := range pools {
+		search := search
+		search.Config.Workload = pool.extractWorkload()
+		group.Go(func() (err error) {
+			if trials[i], err = search.FindMinimum(ctx); err == nil && options.MeasuresCurves {
+				curves[i], err = search.MeasureCurve(ctx, trials[i])
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return sizing, err
+	}
+	sizing.trial, sizing.Curve = trials[0], combineCurves(curves)
+	for stage := range whole.Stages {
+		count := 0
+		for _, trial := range trials {
+			count += trial[0].ReplicasPerStage[stage]
+		}
+		count += int(math.Ceil(options.Spare*float64(count) - 1e-9))
 		sizing.ReplicasPerStage = append(sizing.ReplicasPerStage, count)
 		sizing.Replicas += count
 	}

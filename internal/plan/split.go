@@ -29,7 +29,11 @@ func Split(w *workload.Workload, policy string, replicas, cellCount int) (worklo
 	for i, pool := range pools {
 		weights[i] = pool.estimateReplicas()
 	}
-	return splitPools(pools, apportion(replicas, minPerPool, weights), cellCount), nil
+	counts := make([][]int, len(pools))
+	for i, poolReplicas := range apportion(replicas, minPerPool, weights) {
+		counts[i] = apportion(poolReplicas, cellCount, pools[i].fitDemand(float64(poolReplicas)))
+	}
+	return spreadOverCells(counts, cellCount), nil
 }
 
 // SplitStages divides each stage's replicas between cells and the policy's pools.
@@ -72,6 +76,12 @@ func EstimateReplicas(w *workload.Workload, policy string, cellCount int) (int, 
 	return total, err
 }
 
+// countMinimumReplicas returns the size of a fleet with one replica for each cell, pool and stage.
+func countMinimumReplicas(w *workload.Workload, policy string, cellCount int) (int, error) {
+	pools, err := newPoolModels(w, policy, cellCount)
+	return len(pools) * cellCount * len(w.Stages), err
+}
+
 func newPoolModels(w *workload.Workload, policy string, cellCount int) ([]*poolModel, error) {
 	if cellCount < 1 {
 		return nil, fmt.Errorf("cells must be at least 1, got %d", cellCount)
@@ -88,15 +98,6 @@ func newPoolModels(w *workload.Workload, policy string, cellCount int) ([]*poolM
 		pools[pool].addStream(stream)
 	}
 	return pools, nil
-}
-
-// splitPools divides each pool's replicas between stages and cells.
-func splitPools(pools []*poolModel, replicasPerPool []int, cellCount int) workload.Fleet {
-	counts := make([][]int, len(pools))
-	for i, pool := range pools {
-		counts[i] = apportion(replicasPerPool[i], cellCount, pool.fitDemand(float64(replicasPerPool[i])))
-	}
-	return spreadOverCells(counts, cellCount)
 }
 
 // spreadOverCells deals out the replicas of each pool and stage in turn.

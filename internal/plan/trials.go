@@ -2,6 +2,7 @@ package plan
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -16,7 +17,12 @@ import (
 // Trial is one fleet's reports, one per seed.
 type Trial []*report.Report
 
-// RunTrial simulates config once for each seed, in parallel.
+// errRunFailed cancels the other runs of a trial.
+var errRunFailed = errors.New("a run did not hold")
+
+// RunTrial simulates config once for each seed, in parallel. If
+// config.StopAtMissRatio is set, the first run that fails ends the trial, which
+// then lacks the unfinished runs.
 func RunTrial(ctx context.Context, config sim.Config, seeds []uint64) (Trial, error) {
 	trial := make(Trial, len(seeds))
 	group, ctx := errgroup.WithContext(ctx)
@@ -26,11 +32,16 @@ func RunTrial(ctx context.Context, config sim.Config, seeds []uint64) (Trial, er
 		seeded.Workload = config.Workload.Clone()
 		seeded.Workload.Seed = seed
 		group.Go(func() (err error) {
-			trial[i], err = sim.Run(ctx, seeded)
+			if trial[i], err = sim.Run(ctx, seeded); err == nil && !trial[i].Holds && config.StopAtMissRatio > 0 {
+				return errRunFailed
+			}
 			return err
 		})
 	}
-	return trial, group.Wait()
+	if err := group.Wait(); err != nil && !errors.Is(err, errRunFailed) {
+		return nil, err
+	}
+	return slices.DeleteFunc(trial, func(r *report.Report) bool { return r == nil }), nil
 }
 
 // Holds reports whether the fleet held the workload on every seed.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strconv"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -36,7 +37,13 @@ func Load(path string) (*Workload, error) {
 }
 
 // LoadBuiltin returns the embedded workload with the given name, such as "demo".
+// The name "random-N" selects Generate(N).
 func LoadBuiltin(name string) (*Workload, error) {
+	if digits, ok := strings.CutPrefix(name, "random-"); ok {
+		if seed, err := strconv.ParseUint(digits, 10, 64); err == nil {
+			return Generate(seed), nil
+		}
+	}
 	data, err := workloads.Files.ReadFile(name + ".json")
 	if err != nil {
 		return nil, fmt.Errorf("read built-in workload: %w", err)
