@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -62,6 +63,8 @@ func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(node
 	if loaded.Credentials.Role != role {
 		return fmt.Errorf("--cluster-dir %s holds credentials for role %q, expected %q", node.clusterDirectory, loaded.Credentials.Role, role)
 	}
+	// Storage libraries create files that anyone may read unless the mask says otherwise.
+	syscall.Umask(0o077)
 	environment := nodeEnvironment{
 		Node:     loaded,
 		Name:     node.name,

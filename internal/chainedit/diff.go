@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/config"
 )
 
 // setting is a key of the cluster file with its value.
@@ -30,13 +31,29 @@ func (result Result) ListChanges() []string {
 			changes = append(changes, compareSettings(subject, listStreamSettings(before.GetStreams()[index]), settings)...)
 			continue
 		}
-		values := make([]string, len(settings))
-		for index, setting := range settings {
-			values[index] = fmt.Sprintf("%s %v", setting.key, setting.value)
-		}
-		changes = append(changes, fmt.Sprintf("+ %s: %s", subject, strings.Join(values, ", ")))
+		changes = append(changes, "+ "+formatSettings(subject, settings))
 	}
 	return changes
+}
+
+// Describe returns one line for the policy, and one for each stage and stream.
+func Describe(chain *pb.Chain) []string {
+	lines := []string{formatSettings("chain", listChainSettings(chain))}
+	for _, stage := range chain.GetStages() {
+		lines = append(lines, formatSettings(fmt.Sprintf("stage %q", stage.GetName()), listStageSettings(stage)))
+	}
+	for _, stream := range chain.GetStreams() {
+		lines = append(lines, formatSettings(fmt.Sprintf("stream %q", stream.GetName()), listStreamSettings(stream)))
+	}
+	return lines
+}
+
+func formatSettings(subject string, settings []setting) string {
+	values := make([]string, len(settings))
+	for index, setting := range settings {
+		values[index] = fmt.Sprintf("%s %v", setting.key, setting.value)
+	}
+	return subject + ": " + strings.Join(values, ", ")
 }
 
 func compareSettings(subject string, before, after []setting) (changes []string) {
@@ -54,6 +71,7 @@ func listChainSettings(chain *pb.Chain) []setting {
 
 func listStageSettings(stage *pb.Stage) []setting {
 	return []setting{
+		{"effect", config.FormatEffect(stage.GetEffect())},
 		{"max_batch", stage.GetMaxBatch()},
 		{"timeout", time.Duration(stage.GetTimeoutUs()) * time.Microsecond},
 		{"max_attempts", stage.GetMaxAttempts()},

@@ -16,12 +16,8 @@
 package localcluster
 
 import (
-	"cmp"
 	"context"
 	"crypto/x509"
-	"errors"
-	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,38 +38,6 @@ const (
 	// stopTimeout is how long each role may drain in Stop.
 	stopTimeout = 3 * time.Second
 )
-
-// Options describes a cluster. Exactly one of Simulation and File is set.
-type Options struct {
-	// Binary is the path of vireo; "" selects the running executable.
-	Binary        string
-	DataDirectory string
-	Chain         *pb.Chain
-	// Replicas is the number of workers by cell, pool and stage.
-	Replicas [][][]int
-	// Simulation runs simulated stages.
-	Simulation *Simulation
-	// File runs each stage's handler_url or command.
-	File *config.File
-	// ListenAddress is the first gateway's; "" selects a loopback port.
-	ListenAddress string
-	// Partitionable routes node-to-node traffic through a relay in this process,
-	// which Node.Partition needs. It adds two system calls to every message.
-	Partitionable bool
-	// NoRestart leaves a node down after it exits by itself.
-	NoRestart bool
-	// Logger receives supervision events; nil discards them.
-	Logger *slog.Logger
-}
-
-// Simulation selects simulated stages.
-type Simulation struct {
-	// Workload is the content of a workload file.
-	Workload []byte
-	Seed     uint64
-	// Work is "sleep" or "burn"; "" selects "sleep".
-	Work string
-}
 
 // Cluster is a running cluster. Its methods are safe for concurrent use, and
 // its fields are immutable.
@@ -140,31 +104,6 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		}
 	}
 	return cluster, nil
-}
-
-func (options *Options) normalize() (err error) {
-	if err := provision.CheckChain(options.Chain); err != nil {
-		return err
-	}
-	if len(options.Replicas) == 0 {
-		return errors.New("the cell count is 0, expected 1 or more")
-	}
-	if options.File != nil {
-		for _, stage := range options.File.Stages {
-			if stage.HandlerURL == "" && len(stage.Command) == 0 {
-				return fmt.Errorf("stage %q needs a handler_url or a command to run locally", stage.Name)
-			}
-		}
-	}
-	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	if options.Binary == "" {
-		if options.Binary, err = os.Executable(); err != nil {
-			return err
-		}
-	}
-	// The commands in cluster.json must work from any directory.
-	options.DataDirectory, err = filepath.Abs(options.DataDirectory)
-	return err
 }
 
 func (cluster *Cluster) getPath(elements ...string) string {

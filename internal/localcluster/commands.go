@@ -189,9 +189,9 @@ func (cluster *Cluster) AddWorker(cell, pool, stage int, version string) (*Node,
 	if simulation := cluster.options.Simulation; simulation != nil {
 		node.Command = append(node.Command, "--workload", cluster.getWorkloadPath(), "--seed", strconv.FormatUint(simulation.Seed, 10),
 			"--work", cmp.Or(simulation.Work, "sleep"), "--replica", strconv.Itoa(replica), "--index-address", cluster.IndexAddress)
-		// With one scheduler thread per core in each of a thousand processes, idle
-		// spinning and garbage collection would take most of the machine.
-		node.environment = []string{"GOMAXPROCS=2"}
+		// The worker chooses its own value; this keeps the runtime of each of a
+		// thousand processes from first starting threads for every core.
+		node.environment = []string{"GOMAXPROCS=1"}
 	} else if err := cluster.attachHandler(node, cluster.options.File.Stages[stage], version); err != nil {
 		return nil, err
 	}

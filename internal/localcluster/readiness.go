@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -148,10 +150,12 @@ func (cluster *Cluster) checkGateway(ctx context.Context, node *Node) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("/readyz answered %s", response.Status)
+	// The status is 200 while any one cell is live; the body tells whether all are.
+	body, err := io.ReadAll(response.Body)
+	if state := strings.TrimSpace(string(body)); err == nil && state != "serving" {
+		return fmt.Errorf("/readyz answered %s: %s", response.Status, state)
 	}
-	return nil
+	return err
 }
 
 // FindLeader returns the leader of cell, waiting for one until ctx ends.

@@ -132,10 +132,13 @@ func writeCluster(layout Layout, options Options) error {
 		return err
 	}
 	return filepath.WalkDir(string(layout), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.IsDir() {
+		if err != nil {
 			return err
 		}
-		return syncDirectory(path)
+		if !entry.IsDir() {
+			return os.Chmod(path, 0o600)
+		}
+		return errors.Join(os.Chmod(path, 0o700), syncDirectory(path))
 	})
 }
 

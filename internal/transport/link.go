@@ -59,7 +59,8 @@ type queuedMessage struct {
 
 // Link carries messages in order in both directions. Receive is for one
 // goroutine at a time; every other method is safe for concurrent use. Any
-// error closes the link, and later calls return the first error.
+// error closes the link, and later calls return the first error. Both ends must
+// call Receive, which also consumes the keepalives.
 type Link struct {
 	connection net.Conn
 	wake       chan struct{}

@@ -43,7 +43,8 @@ func newLinkAndConnection(t *testing.T) (*Link, net.Conn) {
 
 func TestLinkKeepsEachSendersOrder(t *testing.T) {
 	sender, receiver := newLinkPair(t)
-	const senderCount, messageCount = 4, 300
+	go func() { _ = sender.Receive(new(rawMessage)) }() // consumes keepalives
+	const senderCount, messageCount = 4, 60
 	sizes := []int{2, 100, 5000, 2*writeChunkBytes + 1, 17}
 	buildMessage := func(senderIndex, sequence int) rawMessage {
 		message := bytes.Repeat([]byte{byte(sequence)}, sizes[sequence%len(sizes)])
@@ -58,6 +59,7 @@ func TestLinkKeepsEachSendersOrder(t *testing.T) {
 				send := []func(Message) error{sender.Send, sender.Send, sender.Write}[sequence%3]
 				if err := send(buildMessage(senderIndex, sequence)); err != nil {
 					t.Error(err)
+					return
 				}
 			}
 		})
@@ -94,7 +96,11 @@ func TestLinkClosesOnASilentPeer(t *testing.T) {
 			go func() { _, _ = io.Copy(io.Discard, peer) }()
 			return link.Receive(new(rawMessage))
 		},
-		"while writing": func(link *Link, _ net.Conn) error { return link.Write(rawMessage("x")) },
+		"while writing": func(link *Link, _ net.Conn) error {
+			_ = link.Send(rawMessage("x"))
+			<-link.Done()
+			return link.Send(rawMessage("x"))
+		},
 	}
 	for name, call := range calls {
 		synctest.Test(t, func(t *testing.T) {

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/chainedit"
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/provision"
+)
+
+// adminTimeout is long enough for a leader election in every cell.
+const adminTimeout = 15 * time.Second
+
+// newGroupCommand returns a command that only holds subcommands. Being runnable
+// makes a misspelt subcommand an error instead of a help page with exit status 0.
+func newGroupCommand(name, summary string) *cobra.Command {
+	return &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+}
+
+// callAdmin calls run with the cluster's control plane.
+func callAdmin(ctx context.Context, connection *clientFlags, run func(context.Context, pb.AdminClient) error) error {
+	cluster, err := connection.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	if err := run(ctx, cluster.Admin()); err != nil {
+		return errors.New(status.Convert(err).Message())
+	}
+	return nil
+}
+
+func newConfigCommand() *cobra.Command {
+	command := newGroupCommand("config", "Check a cluster file, or apply it to a running cluster")
+	command.AddCommand(newConfigCheckCommand(), newConfigApplyCommand())
+	return command
+}
+
+func loadChain(path string) (*pb.Chain, error) {
+	file, err := config.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	chain := file.Chain()
+	if err := provision.CheckChain(chain); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return chain, nil
+}
+
+func newConfigCheckCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "check FILE",
+		Short:   "Validate a cluster file and print its chain with the defaults filled in",
+		Example: "  vireo config check vireo.yaml",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			chain, err := loadChain(arguments[0])
+			if err == nil {
+				printLines(command.OutOrStdout(), chainedit.Describe(chain))
+			}
+			return err
+		},
+	}
+}
+
+func newConfigApplyCommand() *cobra.Command {
+	var path string
+	var isDryRun bool
+	command := &cobra.Command{
+		Use:   "apply FILE",
+		Short: "Add, change, cap or pause streams on a running cluster",
+		Long: `Gives every cell the streams, stage limits and policy of a cluster file, and
+prints what changed. Tokens are preserved. The cluster refuses reserved rates
+that its workers cannot serve.`,
+		Example: `  vireo config apply vireo.yaml --dry-run --cluster ./data
+  vireo config apply vireo.yaml --url https://vireo.example.com:7443 --ca-file ca.pem`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	connection := addClientFlags(command, true)
+	command.Flags().StringVar(&path, "config", "", "cluster `file`, instead of the argument")
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "have the cluster check the change, without making it")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if (len(arguments) == 1) == (path != "") {
+			return errors.New("expected one cluster file, as the argument or as --config")
+		} else if path == "" {
+			path = arguments[0]
+		}
+		chain, err := loadChain(path)
+		if err != nil {
+			return err
+		}
+		return callAdmin(command.Context(), connection, func(ctx context.Context, admin pb.AdminClient) error {
+			result, err := chainedit.Update(ctx, admin, isDryRun, chainedit.ApplyFile(chain))
+			if err == nil {
+				printLines(command.OutOrStdout(), append(result.ListChanges(), summarizeUpdate(result, isDryRun)))
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func summarizeUpdate(result chainedit.Result, isDryRun bool) string {
+	switch version := result.After.GetVersion(); {
+	case version == result.Before.GetVersion():
+		return fmt.Sprintf("No change; the chain is at version %d.", version)
+	case isDryRun:
+		return fmt.Sprintf("Dry run: the cluster would accept this as version %d.", version)
+	default:
+		return fmt.Sprintf("Applied as version %d.", version)
+	}
+}
+
+func printLines(output io.Writer, lines []string) {
+	for _, line := range lines {
+		fmt.Fprintln(output, line)
+	}
+}

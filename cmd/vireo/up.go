@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/localcluster"
+)
+
+type upFlags struct {
+	workload      *workloadFlags
+	configPath    string
+	dataDirectory string
+	listenAddress string
+	work          string
+	noRestart     bool
+}
+
+func newUpCommand() *cobra.Command {
+	var up upFlags
+	command := &cobra.Command{
+		Use:   "up (--config FILE | --workload FILE) --data-dir DIR",
+		Short: "Run a whole cluster on this machine",
+		Long: `Starts two gateways, three log nodes per cell and every worker, each as its own
+process, and stays in the foreground. Once it is serving, DIR/cluster.json holds
+the URL and the tokens. Running it again on the same DIR reopens the data.`,
+		Example: `  vireo up --workload demo --data-dir ./data
+  vireo up --config vireo.yaml --data-dir ./data --listen 127.0.0.1:8080`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options, err := up.buildOptions()
+			if err != nil {
+				return err
+			}
+			options.DataDirectory, options.ListenAddress, options.NoRestart = up.dataDirectory, up.listenAddress, up.noRestart
+			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			return runCluster(command.Context(), options, command.OutOrStdout())
+		},
+	}
+	up.workload = addWorkloadFlags(command).addReplicasFlag()
+	flags := command.Flags()
+	flags.StringVar(&up.configPath, "config", "", "cluster `file` in YAML, with a handler_url or a command for each stage")
+	flags.StringVar(&up.dataDirectory, "data-dir", "", "`directory` for the cluster's data, credentials and logs (required)")
+	flags.StringVar(&up.listenAddress, "listen", "", "`address` of the first gateway; uses TLS unless it is loopback (default: a free loopback port)")
+	flags.StringVar(&up.work, "work", "sleep", "whether simulated stages sleep or burn CPU")
+	flags.BoolVar(&up.noRestart, "no-restart", false, "leave a dead node down instead of restarting it after 1s")
+	command.MarkFlagsOneRequired("config", "workload")
+	for _, name := range []string{"workload", "seed", "work", "warmup", "duration"} {
+		command.MarkFlagsMutuallyExclusive("config", name)
+	}
+	return command
+}
+
+func (up *upFlags) buildOptions() (localcluster.Options, error) {
+	if up.dataDirectory == "" {
+		return localcluster.Options{}, errors.New("--data-dir is required")
+	}
+	if up.configPath != "" {
+		return up.buildFileOptions()
+	}
+	simulated, err := up.workload.loadWorkload()
+	if err != nil {
+		return localcluster.Options{}, err
+	}
+	fleet, err := up.workload.buildFleet(simulated)
+	if err != nil {
+		return localcluster.Options{}, err
+	}
+	return localcluster.NewWorkloadOptions(simulated, up.workload.policy, fleet, up.work)
+}
+
+func (up *upFlags) buildFileOptions() (localcluster.Options, error) {
+	file, err := config.Load(up.configPath)
+	if err != nil {
+		return localcluster.Options{}, err
+	}
+	shared := up.workload
+	if shared.flags.Changed("policy") {
+		file.Policy = shared.policy
+	}
+	if shared.replicas != "" {
+		if err := overrideReplicas(file.Stages, shared.replicas); err != nil {
+			return localcluster.Options{}, fmt.Errorf("--replicas: %w", err)
+		}
+	}
+	cellCount := shared.cellCount
+	if !shared.flags.Changed("cells") {
+		cellCount = max(1, len(file.Cells))
+	}
+	return localcluster.NewFileOptions(file, cellCount)
+}
+
+// overrideReplicas applies a count per stage, or a total. A cluster file has no
+// cost curves, so a total is split evenly.
+func overrideReplicas(stages []config.Stage, value string) error {
+	fields := strings.Split(value, ",")
+	if len(fields) != 1 && len(fields) != len(stages) {
+		return fmt.Errorf("has %d values, expected a total or one for each of the %d stages", len(fields), len(stages))
+	}
+	for index := range stages {
+		count, err := strconv.Atoi(strings.TrimSpace(fields[index%len(fields)]))
+		if len(fields) == 1 {
+			count = (count + len(stages) - 1 - index) / len(stages)
+		}
+		if err != nil || count < 1 {
+			return fmt.Errorf("%q gives stage %q no replica", value, stages[index].Name)
+		}
+		stages[index].Replicas = count
+	}
+	return nil
+}
+
+func runCluster(ctx context.Context, options localcluster.Options, output io.Writer) error {
+	cluster, err := localcluster.Start(ctx, options)
+	if ctx.Err() != nil && err != nil {
+		return nil // a signal during startup is a request to stop, not a failure
+	} else if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	fmt.Fprintf(output, `Serving at %s with %d log nodes and %d workers. Press Ctrl-C to stop.
+The tokens are in %s. In another terminal:
+
+  export VIREO_CLUSTER=%s
+  vireo status
+`, cluster.URL, len(cluster.Nodes(localcluster.RoleLog)), len(cluster.Nodes(localcluster.RoleWorker)),
+		filepath.Join(options.DataDirectory, localcluster.ManifestFileName), quoteForShell(filepath.Dir(string(cluster.Layout))))
+	<-ctx.Done()
+	return nil
+}
+
+func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
