@@ -13,7 +13,6 @@ import (
 
 type benchOptions struct {
 	*workloadFlags
-	*reportFlags
 	run    bench.Options
 	local  bench.Local
 	target bench.Target
@@ -34,7 +33,8 @@ func newBenchCommand() *cobra.Command {
 			"  vireo bench --workload demo --target 127.0.0.1:7400 --token \"$TOKEN\"",
 		Args: cobra.NoArgs,
 	}
-	o := &benchOptions{workloadFlags: addWorkloadFlags(command).addReplicasFlag(), reportFlags: addReportFlags(command)}
+	o := &benchOptions{workloadFlags: addWorkloadFlags(command).addReplicasFlag()}
+	files := addReportFileFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&o.run.HistoryPath, "history", "", "keep the history in `file`, for \"vireo check\"")
 	flags.DurationVar(&o.run.DrainTimeout, "drain-timeout", bench.DefaultDrainTimeout, "longest wait for outcomes after the last arrival")
@@ -58,9 +58,6 @@ func newBenchCommand() *cobra.Command {
 		if o.run.Workload, err = o.loadWorkload(); err != nil {
 			return err
 		}
-		if err := o.checkOutputPaths(); err != nil {
-			return err
-		}
 		o.run.Progress = command.ErrOrStderr()
 		run := o.runLocal
 		if flags.Changed("target") {
@@ -70,7 +67,7 @@ func newBenchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return o.writeReport(command.OutOrStdout(), result)
+		return writeBenchReport(command.OutOrStdout(), files, result)
 	}
 	return command
 }

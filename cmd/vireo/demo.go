@@ -23,17 +23,14 @@ func newDemoCommand() *cobra.Command {
 			"It fits two cores, and leaves no process or file behind.",
 		Args: cobra.NoArgs,
 	}
-	outputs := addReportFlags(command)
+	files := addReportFileFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := outputs.checkOutputPaths(); err != nil {
-			return err
-		}
-		return runDemo(command.Context(), outputs, command.OutOrStdout(), command.ErrOrStderr())
+		return runDemo(command.Context(), files, command.OutOrStdout(), command.ErrOrStderr())
 	}
 	return command
 }
 
-func runDemo(ctx context.Context, outputs *reportFlags, output, progress io.Writer) error {
+func runDemo(ctx context.Context, files *reportFiles, output, progress io.Writer) error {
 	w, err := workload.LoadBuiltin("demo")
 	if err != nil {
 		return err
@@ -47,5 +44,13 @@ func runDemo(ctx context.Context, outputs *reportFlags, output, progress io.Writ
 	if err != nil {
 		return err
 	}
-	return outputs.writeReport(output, result)
+	if err := writeBenchReport(output, files, result); err != nil {
+		return err
+	}
+	_, _ = fmt.Fprint(progress, "\nSimulating the smallest fleet for each scheduler.\n\n")
+	comparison, err := plan.Compare(ctx, w)
+	if err != nil {
+		return err
+	}
+	return comparison.WriteText(output)
 }

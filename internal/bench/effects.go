@@ -7,21 +7,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
 	"example.com/vireo/internal/history"
 	"example.com/vireo/internal/simstage"
 )
 
-const (
-	wordBytes = 8
-	feedWait  = 100 * time.Millisecond
-)
+const wordBytes = 8
 
 // decodeEffect splits a simulated stage's effect. Malformed data yields a record
 // that the checker rejects.
@@ -73,39 +66,24 @@ func parseIdempotencyKey(key string) (*pb.RequestID, error) {
 
 // importFeed copies the effects of the generator's own keys from one cell's
 // feed, between offset and the feed's current end.
-func (g *generator) importFeed(ctx context.Context, feed pb.FeedClient, cell uint32, offset uint64) error {
-	bounds, err := callWithRetries(ctx, feed.GetFeedStatus, &pb.GetFeedStatusRequest{Cell: cell})
+func (g *generator) importFeed(ctx context.Context, feed client.Feed, offset uint64) error {
+	bounds, err := feed.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
-	for offset < bounds.EndOffset {
-		page, err := callWithRetries(ctx, feed.ReadFeed, &pb.ReadFeedRequest{Cell: cell, Offset: offset, WaitUs: feedWait.Microseconds()})
+	for effect, err := range feed.ReadRange(ctx, offset, bounds.EndOffset) {
 		if err != nil {
 			return fmt.Errorf("offset %d: %w", offset, err)
 		}
-		for _, effect := range page.Effects {
-			if effect.Offset != offset {
-				return fmt.Errorf("got offset %d, expected %d", effect.Offset, offset)
-			}
-			offset++
-			if strings.HasPrefix(effect.Key, g.keyPrefix) {
-				g.history.RecordEffect(decodeEffect(history.Source_SOURCE_FEED, effect.RequestId, g.workload.StageIndex(effect.Stage), effect.Data))
-			}
+		if effect.Offset != offset {
+			return fmt.Errorf("got offset %d, expected %d", effect.Offset, offset)
+		}
+		offset++
+		if strings.HasPrefix(effect.Key, g.keyPrefix) {
+			g.history.RecordEffect(decodeEffect(history.Source_SOURCE_FEED, effect.RequestId, g.workload.StageIndex(effect.Stage), effect.Data))
 		}
 	}
 	return nil
-}
-
-// callWithRetries repeats an idempotent call while its cell has no leader.
-func callWithRetries[Request, Response any](ctx context.Context, method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	for {
-		response, err := method(ctx, request)
-		if status.Code(err) != codes.Unavailable || !sleepUntil(ctx, time.Now().Add(feedWait)) {
-			return response, err
-		}
-	}
 }
 
 // idRanges holds the lowest and highest request ID that a run saw in each cell.

@@ -23,7 +23,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/history"
 	"example.com/vireo/internal/simstage"
@@ -72,7 +71,7 @@ type loadRun struct {
 	*generator
 	Options
 	target Target
-	admin *client.Client
+	admin  *client.Client
 	// feedOffsets holds each cell's end offset from before the run. It is nil
 	// if the feed cannot be read.
 	feedOffsets  []uint64
@@ -126,8 +125,10 @@ func (r *loadRun) connectAdmin(ctx context.Context) error {
 		return fmt.Errorf("admin token: %w", err)
 	}
 	r.admin = admin
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
 	for cell := range admin.CountCells() {
-		bounds, err := callWithRetries(ctx, pb.NewFeedClient(admin.Conn()).GetFeedStatus, &pb.GetFeedStatusRequest{Cell: uint32(cell)})
+		bounds, err := admin.Feed(cell).GetStatus(ctx)
 		if status.Code(err) == codes.PermissionDenied && r.target.AdminToken != "" {
 			return fmt.Errorf("admin token: %w", err)
 		} else if err != nil {
@@ -236,9 +237,12 @@ func (r *loadRun) gatherEvidence(ctx context.Context) {
 	}
 	r.close()
 	if r.feedOffsets != nil {
+		// Reading the feed is many times faster than the run that wrote it.
+		feedContext, cancel := context.WithTimeout(ctx, r.DrainTimeout+r.workload.End())
+		defer cancel()
 		var err error
 		for cell, offset := range r.feedOffsets {
-			err = errors.Join(err, r.importFeed(ctx, pb.NewFeedClient(r.admin.Conn()), uint32(cell), offset))
+			err = errors.Join(err, r.importFeed(feedContext, r.admin.Feed(cell), offset))
 		}
 		if err != nil {
 			r.measurements.addWarning("The effect feed could not be read: %v.", err)

@@ -1,0 +1,108 @@
+package integration
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/vireo/internal/bench"
+	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/localcluster/clustertest"
+	"example.com/vireo/internal/workload"
+)
+
+// connectTimeout is the time that the shards get to connect before their common start.
+const connectTimeout = 2 * time.Second
+
+func startCluster(t *testing.T, w *workload.Workload, cellCount int) *localcluster.Cluster {
+	t.Helper()
+	encoded, err := json.Marshal(w)
+	if err != nil {
+		t.Fatal(err)
+	}
+	options := clustertest.NewSimulationOptions(t, encoded, replicasPerStage)
+	options.Replicas = newFleet(w, cellCount)
+	return clustertest.Start(t, options)
+}
+
+// runShards sends w from shardCount load generators, calls disturb one second
+// after warm-up, and returns the paths of the histories.
+func runShards(t *testing.T, cluster *localcluster.Cluster, w *workload.Workload, shardCount int, disturb func() error) []string {
+	t.Helper()
+	directory, startAt := t.TempDir(), time.Now().Add(connectTimeout)
+	var paths []string
+	var tasks errgroup.Group
+	for index := range shardCount {
+		options := bench.Options{Workload: w, HistoryPath: filepath.Join(directory, fmt.Sprint(index))}
+		paths = append(paths, options.HistoryPath)
+		tasks.Go(func() error {
+			_, err := bench.RunTarget(t.Context(), options, bench.Target{
+				Client: cluster.NewClientConfig(cluster.Token), AdminToken: cluster.AdminToken,
+				Shard: bench.Shard{Index: index, Count: shardCount}, StartAt: startAt,
+			})
+			return err
+		})
+	}
+	time.Sleep(time.Until(startAt.Add(w.Warmup() + time.Second)))
+	if err := errors.Join(disturb(), tasks.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	return paths
+}
+
+func analyze(t *testing.T, paths ...string) *bench.Report {
+	t.Helper()
+	result, err := bench.Analyze(paths)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func TestWholeClusterRestartUnderLoad(t *testing.T) {
+	t.Parallel()
+	w := loadWorkload(t, 4)
+	cluster := startCluster(t, w, 1)
+	nodes := cluster.Nodes(localcluster.RoleLog, localcluster.RoleGateway, localcluster.RoleWorker)
+	paths := runShards(t, cluster, w, 1, func() error {
+		var err error
+		// Pausing first makes the crashes simultaneous.
+		for _, action := range []func(*localcluster.Node) error{(*localcluster.Node).Pause, (*localcluster.Node).Kill, (*localcluster.Node).Start} {
+			for _, node := range nodes {
+				err = errors.Join(err, action(node))
+			}
+		}
+		return err
+	})
+	result := analyze(t, paths[0], cluster.RecordFile)
+	requirePromisesKept(t, result)
+	if result.Refused == 0 {
+		t.Error("nothing was refused, so the load never met the outage")
+	}
+}
+
+func TestShardsMergeIntoOneReport(t *testing.T) {
+	t.Parallel()
+	w := loadWorkload(t, 1.5)
+	cluster := startCluster(t, w, 2)
+	doNothing := func() error { return nil }
+	earlier := runShards(t, cluster, w, 1, doNothing)
+	paths := runShards(t, cluster, w, 3, doNothing)
+
+	// The record file holds both runs, which have the same document IDs.
+	whole, merged := analyze(t, earlier[0], cluster.RecordFile), analyze(t, append(paths, cluster.RecordFile)...)
+	requirePromisesKept(t, whole)
+	requirePromisesKept(t, merged)
+	if merged.Offered != whole.Offered || merged.Cells != 2 {
+		t.Errorf("three shards offered %d requests to %d cells, expected %d to 2", merged.Offered, merged.Cells, whole.Offered)
+	}
+	if _, err := bench.Analyze(paths[:2]); err == nil || !strings.Contains(err.Error(), "shard 2/3 is missing") {
+		t.Errorf("without one shard: error = %v", err)
+	}
+}
