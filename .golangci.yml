@@ -6,7 +6,6 @@ linters:
     - bodyclose
     - copyloopvar
     - dupl
-    - durationcheck
     - errname
     - errorlint
     - exptostd

@@ -142,7 +142,8 @@ func listKeys(structType reflect.Type) (keys, options []string) {
 var octalPattern = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
 
 func decodeScalar(node *yaml.Node, target reflect.Value, path string) error {
-	expected, isValid := "", node.Kind == yaml.ScalarNode
+	var expected string
+	isValid := true
 	switch target.Interface().(type) {
 	case string:
 		expected = "text"
@@ -151,7 +152,7 @@ func decodeScalar(node *yaml.Node, target reflect.Value, path string) error {
 	case time.Duration:
 		expected = "a duration with a unit, such as 150ms, 2s or 24h"
 	case float64:
-		expected, isValid = "a number such as 2500 or 0.5", isValid && !octalPattern.MatchString(node.Value)
+		expected, isValid = "a number such as 2500 or 0.5", !octalPattern.MatchString(node.Value)
 	default:
 		expected, isValid = "a whole number such as 64", node.ShortTag() == "!!int" && !octalPattern.MatchString(node.Value)
 	}
