@@ -88,6 +88,32 @@ paths:
         "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "504": {$ref: "#/components/responses/Unknown"}
+  /v1/overview:
+    get:
+      operationId: getOverview
+      summary: Read the last two minutes of the cluster
+      description: The data of the dashboard at /dashboard/. It lists only the streams that the token may use; an admin token sees all.
+      responses:
+        "200":
+          description: Streams, stages and refusals cover the last `summary_s` seconds. The dashboard defines the fields of the items, which may change.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [from_unix_s, to_unix_s, summary_s, series, streams, stages, refusals, events]
+                properties:
+                  from_unix_s: {type: integer, format: int64}
+                  to_unix_s: {type: integer, format: int64}
+                  summary_s: {type: integer}
+                  series: {type: array, items: {type: object}}
+                  streams: {type: array, items: {type: object}}
+                  stages: {type: array, items: {type: object}}
+                  refusals: {type: object, additionalProperties: {type: integer}}
+                  events: {type: array, items: {type: object}}
+                  warning: {type: string, description: Names the cells that did not answer.}
+        "401": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       operationId: getHealth

@@ -35,6 +35,7 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 			if err != nil {
 				return err
 			}
+			environment.Registry.MustRegister(logNode.NewCollector())
 			return logNode.Run(command.Context())
 		})
 	}

@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 		newSubmitCommand(),
 		newGetCommand(),
 		newStatusCommand(),
+		newExplainCommand(),
 		newMemberCommand(),
 		newRecoverCommand(),
 		newSinkCommand(),

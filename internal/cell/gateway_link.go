@@ -48,6 +48,9 @@ func (n *Node) serveGateway(link *transport.Link) error {
 		if message.Demand != nil {
 			l.post(func() { l.grantCredit(gateway, message.Demand) })
 		}
+		if len(message.Refusals) > 0 {
+			l.post(func() { l.recordRefusals(message.Refusals) })
+		}
 		if len(message.Submissions) > 0 {
 			l.receiveSubmissions(session, message.Submissions)
 		}

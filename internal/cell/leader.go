@@ -11,6 +11,7 @@ import (
 	"example.com/vireo/internal/admission"
 	"example.com/vireo/internal/scheduler"
 	"example.com/vireo/internal/slot"
+	"example.com/vireo/internal/timeline"
 )
 
 const (
@@ -53,6 +54,7 @@ type leader struct {
 	admission *admission.Controller
 	proposals proposals
 	index     requestIndex
+	timeline  timeline.Recorder
 
 	sequence        uint64
 	unfinishedCount int

@@ -170,6 +170,7 @@ func (l *leader) finish(r *request, commitIndex uint64) {
 	l.index.finished = append(l.index.finished, r)
 	l.unfinishedCount--
 	l.unfinishedBytes -= int64(r.countBytes())
+	l.recordCompletion(r)
 	switch status := l.streamStatus[r.scheduled.Stream]; {
 	case r.outcome.Error != nil:
 		status.Failed++

@@ -112,6 +112,7 @@ func (l *leader) handleCommit(index uint64) {
 	for _, r := range committed.accepted {
 		r.state = stateAccepted
 		l.streamStatus[r.scheduled.Stream].Accepted++
+		l.timeline.RecordAccept(r.scheduled.Stream)
 		l.answerWaiters(r)
 	}
 	for _, r := range committed.released {

@@ -28,6 +28,7 @@ func (o termObserver) BeginLeading(term uint64) {
 	n.tasks.Go(l.run)
 	n.tasks.Go(l.encodeProposals)
 	n.tasks.Go(l.watchMembers)
+	n.tasks.Go(l.recordTimeline)
 }
 
 func (o termObserver) EndLeading(term uint64) {

@@ -21,6 +21,7 @@ type workerSession struct {
 	batches   []*batch          // dispatched and not answered, oldest first
 	// isDraining is set from the worker's drain until the drained reply.
 	isDraining bool
+	hasDrained bool
 }
 
 // serveWorker reads a worker's link until it closes.
@@ -89,6 +90,7 @@ func findStage(chain *pb.Chain, name string) (int, error) {
 
 func (l *leader) addWorker(s *workerSession, stage int) {
 	s.scheduled = l.scheduler.AddWorker(l.now, scheduler.WorkerOptions{Stage: stage, Pool: int(s.hello.Pool), Version: s.hello.Version, Owner: s})
+	l.recordWorkerEvent(s, pb.EventKind_EVENT_KIND_DEPLOY, "joined")
 }
 
 func (l *leader) removeWorker(s *workerSession) {
@@ -97,11 +99,15 @@ func (l *leader) removeWorker(s *workerSession) {
 	}
 	l.scheduler.RemoveWorker(l.now, s.scheduled)
 	s.scheduled = nil
+	if !s.hasDrained {
+		l.recordWorkerEvent(s, pb.EventKind_EVENT_KIND_WORKER_LOST, "was lost")
+	}
 }
 
 func (l *leader) drainWorker(s *workerSession) {
 	l.scheduler.DrainWorker(l.now, s.scheduled)
-	s.isDraining = true
+	s.isDraining, s.hasDrained = true, true
+	l.recordWorkerEvent(s, pb.EventKind_EVENT_KIND_DEPLOY, "drained")
 	s.confirmDrain()
 }
 

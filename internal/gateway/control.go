@@ -82,7 +82,7 @@ func (g *Gateway) findControlConn(cell uint64) (*grpc.ClientConn, error) {
 	if conn := g.routes[cell].getControlConn(); conn != nil {
 		return conn, nil
 	}
-	return nil, status.Errorf(codes.Unavailable, "cell %d has no leader", cell)
+	return nil, status.Errorf(codes.Unavailable, "the gateway has no link to a leader of cell %d", cell)
 }
 
 // readCellField decodes request by the descriptor of method, "/SERVICE/NAME".

@@ -86,6 +86,7 @@ type Gateway struct {
 	metrics   *metrics
 	catalogs  *catalogStore
 	stalls    stallMonitor
+	timeline  timelineCache
 
 	bufferedBytes atomic.Int64
 	isDraining    atomic.Bool

@@ -17,6 +17,7 @@ func (g *Gateway) listHTTPRoutes() []httpRoute {
 	return []httpRoute{
 		{http.MethodPost, "/v1/streams/{stream}/requests", g.serveSubmit},
 		{http.MethodGet, "/v1/streams/{stream}/requests/{key...}", g.serveGet},
+		{http.MethodGet, "/v1/overview", g.serveOverview},
 		{http.MethodGet, "/healthz", serveHealth},
 		{http.MethodGet, "/readyz", g.serveReadiness},
 	}
@@ -34,6 +35,8 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 			g.writeError(response, http.StatusMethodNotAllowed, newInvalidError("the method is %s; expected %s", request.Method, route.method))
 		})
 	}
+	mux.HandleFunc("GET /dashboard/", serveDashboardFile)
+	mux.Handle("GET /{$}", http.RedirectHandler("/dashboard/", http.StatusFound))
 	mux.HandleFunc("/", func(response http.ResponseWriter, _ *http.Request) {
 		// The code differs from not_found, which proves that a key is absent.
 		g.writeError(response, http.StatusNotFound, newInvalidError("no such endpoint; submit with POST /v1/streams/{stream}/requests"))

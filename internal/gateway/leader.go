@@ -61,10 +61,10 @@ func (r *route) handleTick() {
 	defer r.mutex.Unlock()
 	now := r.gateway.getTime()
 	if r.leader != nil {
-		r.sendDemandLocked(now)
 		if now-r.leader.lastGrantAt > livenessTimeout {
 			r.isLive.Store(false)
 		}
+		r.sendDemandLocked(now)
 	}
 	r.expireCallsLocked(now)
 	r.sendLookupsLocked(now)
@@ -72,7 +72,11 @@ func (r *route) handleTick() {
 }
 
 func (r *route) sendDemandLocked(now time.Duration) {
-	_ = r.leader.link.Send(&wire.FromGateway{Term: r.term, Demand: r.gate.NextDemand(now)})
+	message := &wire.FromGateway{Term: r.term, Demand: r.gate.NextDemand(now)}
+	if r.isLive.Load() {
+		message.Refusals = r.refusals.takeReports(now)
+	}
+	_ = r.leader.link.Send(message)
 }
 
 func (r *route) serveLink(address string, link *transport.Link, members *transport.PeerSet) error {

@@ -44,6 +44,7 @@ type route struct {
 	waitingLookups     []waitingLookup
 	waitingLookupBytes int
 	lookupsInFlight    int
+	refusals           refusalLog
 	// outgoing is the next frame; it is empty whenever the mutex is free.
 	outgoing      []*wire.Submission
 	outgoingBytes int
@@ -74,9 +75,9 @@ func (r *route) startCalls(calls ...*call) {
 	for _, c := range calls {
 		switch {
 		case isClosing:
-			r.declineLocked(c, pb.CodeUnavailable)
+			r.declineLocked(c, pb.CodeUnavailable, now)
 		case len(r.open) >= maxOpenCalls:
-			r.declineLocked(c, pb.CodeOverloaded)
+			r.declineLocked(c, pb.CodeOverloaded, now)
 		default:
 			r.startLocked(c, now)
 		}
@@ -91,11 +92,11 @@ func (r *route) startLocked(c *call, now time.Duration) {
 		refusalCode = r.admitLocked(c, now)
 	}
 	if !c.isAdmitted && c.canBeRefused() {
-		r.declineLocked(c, refusalCode)
+		r.declineLocked(c, refusalCode, now)
 		return
 	}
 	if !c.isAdmitted && r.waitingLookupBytes >= maxWaitingLookupBytes {
-		r.declineLocked(c, pb.CodeOverloaded)
+		r.declineLocked(c, pb.CodeOverloaded, now)
 		return
 	}
 	r.lastTag++
@@ -131,12 +132,13 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 }
 
 // declineLocked answers a call that this gateway will not send.
-func (r *route) declineLocked(c *call, code string) {
+func (r *route) declineLocked(c *call, code string, now time.Duration) {
 	reply := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: code, Message: c.describeRefusal(code)}}
 	if c.canBeRefused() {
 		reply.Status = pb.Status_STATUS_REFUSED
+		r.refusals.recordRefusal(now, c.stream.index, code)
 	}
-	r.finishLocked(c, reply, 0)
+	r.finishLocked(c, reply, now)
 }
 
 func (r *route) queueLookupLocked(c *call, needsAdmission bool) {

@@ -85,9 +85,10 @@ type FromGateway struct {
 	// The term that the other fields are addressed to. A node that does not lead
 	// this term drops the message: the gateway learns of the change from
 	// Leadership and treats its open submissions as in doubt.
-	Term          uint64        `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Submissions   []*Submission `protobuf:"bytes,3,rep,name=submissions,proto3" json:"submissions,omitempty"`
-	Demand        *Demand       `protobuf:"bytes,4,opt,name=demand,proto3" json:"demand,omitempty"`
+	Term          uint64           `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Submissions   []*Submission    `protobuf:"bytes,3,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	Demand        *Demand          `protobuf:"bytes,4,opt,name=demand,proto3" json:"demand,omitempty"`
+	Refusals      []*RefusalReport `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +151,68 @@ func (x *FromGateway) GetDemand() *Demand {
 	return nil
 }
 
+func (x *FromGateway) GetRefusals() []*RefusalReport {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+// RefusalReport counts a gateway's refusals, for the timeline.
+type RefusalReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long ago the first of them happened.
+	AgeUs int64 `protobuf:"varint,1,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	// Only the fields stream and refused are set.
+	Streams       []*vireov1.StreamInterval `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusalReport) Reset() {
+	*x = RefusalReport{}
+	mi := &file_internal_wire_gateway_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusalReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusalReport) ProtoMessage() {}
+
+func (x *RefusalReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_gateway_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusalReport.ProtoReflect.Descriptor instead.
+func (*RefusalReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_gateway_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RefusalReport) GetAgeUs() int64 {
+	if x != nil {
+		return x.AgeUs
+	}
+	return 0
+}
+
+func (x *RefusalReport) GetStreams() []*vireov1.StreamInterval {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
 type GatewayHello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -161,7 +224,7 @@ type GatewayHello struct {
 
 func (x *GatewayHello) Reset() {
 	*x = GatewayHello{}
-	mi := &file_internal_wire_gateway_proto_msgTypes[1]
+	mi := &file_internal_wire_gateway_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -173,7 +236,7 @@ func (x *GatewayHello) String() string {
 func (*GatewayHello) ProtoMessage() {}
 
 func (x *GatewayHello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_gateway_proto_msgTypes[1]
+	mi := &file_internal_wire_gateway_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -186,7 +249,7 @@ func (x *GatewayHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayHello.ProtoReflect.Descriptor instead.
 func (*GatewayHello) Descriptor() ([]byte, []int) {
-	return file_internal_wire_gateway_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_gateway_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GatewayHello) GetName() string {
@@ -231,7 +294,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_internal_wire_gateway_proto_msgTypes[2]
+	mi := &file_internal_wire_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +306,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_gateway_proto_msgTypes[2]
+	mi := &file_internal_wire_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +319,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_internal_wire_gateway_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_gateway_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Submission) GetTag() uint64 {
@@ -324,7 +387,7 @@ type ToGateway struct {
 
 func (x *ToGateway) Reset() {
 	*x = ToGateway{}
-	mi := &file_internal_wire_gateway_proto_msgTypes[3]
+	mi := &file_internal_wire_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +399,7 @@ func (x *ToGateway) String() string {
 func (*ToGateway) ProtoMessage() {}
 
 func (x *ToGateway) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_gateway_proto_msgTypes[3]
+	mi := &file_internal_wire_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +412,7 @@ func (x *ToGateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToGateway.ProtoReflect.Descriptor instead.
 func (*ToGateway) Descriptor() ([]byte, []int) {
-	return file_internal_wire_gateway_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ToGateway) GetLeadership() *Leadership {
@@ -392,12 +455,16 @@ var File_internal_wire_gateway_proto protoreflect.FileDescriptor
 const file_internal_wire_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x1binternal/wire/gateway.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1dinternal/wire/admission.proto\x1a\x1einternal/wire/leadership.proto\"\xb7\x01\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1aapi/vireov1/timeline.proto\x1a\x1dinternal/wire/admission.proto\x1a\x1einternal/wire/leadership.proto\"\xee\x01\n" +
 	"\vFromGateway\x12.\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.vireo.wire.GatewayHelloR\x05hello\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x128\n" +
 	"\vsubmissions\x18\x03 \x03(\v2\x16.vireo.wire.SubmissionR\vsubmissions\x12*\n" +
-	"\x06demand\x18\x04 \x01(\v2\x12.vireo.wire.DemandR\x06demand\"U\n" +
+	"\x06demand\x18\x04 \x01(\v2\x12.vireo.wire.DemandR\x06demand\x125\n" +
+	"\brefusals\x18\x05 \x03(\v2\x19.vireo.wire.RefusalReportR\brefusals\"Z\n" +
+	"\rRefusalReport\x12\x15\n" +
+	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x122\n" +
+	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\"U\n" +
 	"\fGatewayHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
@@ -440,35 +507,39 @@ func file_internal_wire_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_gateway_proto_goTypes = []any{
-	(SubmissionMode)(0),     // 0: vireo.wire.SubmissionMode
-	(*FromGateway)(nil),     // 1: vireo.wire.FromGateway
-	(*GatewayHello)(nil),    // 2: vireo.wire.GatewayHello
-	(*Submission)(nil),      // 3: vireo.wire.Submission
-	(*ToGateway)(nil),       // 4: vireo.wire.ToGateway
-	(*Demand)(nil),          // 5: vireo.wire.Demand
-	(*vireov1.Request)(nil), // 6: vireo.v1.Request
-	(*Leadership)(nil),      // 7: vireo.wire.Leadership
-	(*vireov1.Chain)(nil),   // 8: vireo.v1.Chain
-	(*vireov1.Reply)(nil),   // 9: vireo.v1.Reply
-	(*Grant)(nil),           // 10: vireo.wire.Grant
+	(SubmissionMode)(0),            // 0: vireo.wire.SubmissionMode
+	(*FromGateway)(nil),            // 1: vireo.wire.FromGateway
+	(*RefusalReport)(nil),          // 2: vireo.wire.RefusalReport
+	(*GatewayHello)(nil),           // 3: vireo.wire.GatewayHello
+	(*Submission)(nil),             // 4: vireo.wire.Submission
+	(*ToGateway)(nil),              // 5: vireo.wire.ToGateway
+	(*Demand)(nil),                 // 6: vireo.wire.Demand
+	(*vireov1.StreamInterval)(nil), // 7: vireo.v1.StreamInterval
+	(*vireov1.Request)(nil),        // 8: vireo.v1.Request
+	(*Leadership)(nil),             // 9: vireo.wire.Leadership
+	(*vireov1.Chain)(nil),          // 10: vireo.v1.Chain
+	(*vireov1.Reply)(nil),          // 11: vireo.v1.Reply
+	(*Grant)(nil),                  // 12: vireo.wire.Grant
 }
 var file_internal_wire_gateway_proto_depIdxs = []int32{
-	2,  // 0: vireo.wire.FromGateway.hello:type_name -> vireo.wire.GatewayHello
-	3,  // 1: vireo.wire.FromGateway.submissions:type_name -> vireo.wire.Submission
-	5,  // 2: vireo.wire.FromGateway.demand:type_name -> vireo.wire.Demand
-	6,  // 3: vireo.wire.Submission.request:type_name -> vireo.v1.Request
-	0,  // 4: vireo.wire.Submission.mode:type_name -> vireo.wire.SubmissionMode
-	7,  // 5: vireo.wire.ToGateway.leadership:type_name -> vireo.wire.Leadership
-	8,  // 6: vireo.wire.ToGateway.chain:type_name -> vireo.v1.Chain
-	9,  // 7: vireo.wire.ToGateway.replies:type_name -> vireo.v1.Reply
-	10, // 8: vireo.wire.ToGateway.grant:type_name -> vireo.wire.Grant
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 0: vireo.wire.FromGateway.hello:type_name -> vireo.wire.GatewayHello
+	4,  // 1: vireo.wire.FromGateway.submissions:type_name -> vireo.wire.Submission
+	6,  // 2: vireo.wire.FromGateway.demand:type_name -> vireo.wire.Demand
+	2,  // 3: vireo.wire.FromGateway.refusals:type_name -> vireo.wire.RefusalReport
+	7,  // 4: vireo.wire.RefusalReport.streams:type_name -> vireo.v1.StreamInterval
+	8,  // 5: vireo.wire.Submission.request:type_name -> vireo.v1.Request
+	0,  // 6: vireo.wire.Submission.mode:type_name -> vireo.wire.SubmissionMode
+	9,  // 7: vireo.wire.ToGateway.leadership:type_name -> vireo.wire.Leadership
+	10, // 8: vireo.wire.ToGateway.chain:type_name -> vireo.v1.Chain
+	11, // 9: vireo.wire.ToGateway.replies:type_name -> vireo.v1.Reply
+	12, // 10: vireo.wire.ToGateway.grant:type_name -> vireo.wire.Grant
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_gateway_proto_init() }
@@ -484,7 +555,7 @@ func file_internal_wire_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_gateway_proto_rawDesc), len(file_internal_wire_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+	"example.com/vireo/internal/chainedit"
+	"example.com/vireo/internal/timeline"
+)
+
+const (
+	explainTimeout   = 30 * time.Second
+	maxExplainWindow = time.Hour
+)
+
+func newExplainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "explain --stream STREAM [--at TIME]",
+		Short: "Explain why a stream was late or refused at some time",
+		Long: "Explain why a stream was late or refused, from the per-second records of the last 7 days:\n" +
+			"the stage where time was lost, refusal reasons, competing streams, deploys and elections.",
+		Example: "  vireo explain --cluster ./data --stream team-02 --at 14:03\n" +
+			"  vireo explain --cluster ./data --stream team-02 --at 2027-01-08T14:03:20Z --window 10s --json",
+		Args: cobra.NoArgs,
+	}
+	connection := addClientFlags(command, true)
+	flags := command.Flags()
+	stream := flags.String("stream", "", "`name` of the stream (required)")
+	at := flags.String("at", "now", "`time`: now, 14:03 (local), 2027-01-08 14:03:20, RFC 3339, Unix seconds, or an age such as 10m")
+	window := flags.Duration("window", time.Minute, "length of the period to explain, from 1s to 1h")
+	isJSON := flags.Bool("json", false, "print JSON")
+	_ = command.MarkFlagRequired("stream")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *window < time.Second || *window > maxExplainWindow {
+			return fmt.Errorf("--window is %v; expected 1s to %v", *window, maxExplainWindow)
+		}
+		from, to, err := timeline.ParseWindow(*at, *window, time.Now())
+		if err != nil {
+			return fmt.Errorf("--at: %w", err)
+		}
+		cluster, err := connection.dial(command.Context())
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		explanation, err := explainStream(command.Context(), cluster, *stream, from.Unix(), to.Unix())
+		switch {
+		case explanation == nil:
+			return err
+		case *isJSON:
+			encoder := json.NewEncoder(command.OutOrStdout())
+			encoder.SetIndent("", "  ")
+			return errors.Join(err, encoder.Encode(explanation))
+		default:
+			return errors.Join(err, explanation.WriteText(command.OutOrStdout(), time.Local))
+		}
+	}
+	return command
+}
+
+// explainStream returns both an explanation and an error if only some cells answer.
+func explainStream(ctx context.Context, cluster *client.Client, name string, fromSecond, toSecond int64) (*timeline.Explanation, error) {
+	ctx, cancel := context.WithTimeout(ctx, explainTimeout)
+	defer cancel()
+	chain, err := chainedit.Fetch(ctx, cluster.Admin())
+	if err != nil {
+		return nil, err
+	}
+	stream := slices.IndexFunc(chain.Streams, func(stream *pb.Stream) bool { return stream.Name == name })
+	if stream < 0 {
+		return nil, fmt.Errorf("stream %q does not exist; \"vireo status\" lists the streams", name)
+	}
+	connect := func(int) (pb.TimelineClient, error) { return pb.NewTimelineClient(cluster.Conn()), nil }
+	intervals, err := timeline.Read(ctx, connect, cluster.CountCells(), fromSecond-timeline.BaselineSeconds, toSecond)
+	if err != nil && len(intervals) == 0 {
+		return nil, err
+	}
+	explanation := timeline.Explain(chain, stream, intervals, fromSecond, toSecond)
+	return &explanation, err
+}

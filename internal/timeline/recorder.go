@@ -1,0 +1,138 @@
+// Package timeline records what a cell did in each second, and turns those
+// records into the dashboard's view and the answer of `vireo explain`.
+//
+// A record holds only sums and counts, so records of different cells and
+// seconds combine by addition. They are diagnostic: no promise depends on them,
+// and a crash loses the second that was being recorded.
+package timeline
+
+import (
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+const (
+	// deadlineUseStep is the width of a bucket of StreamInterval.DeadlineUseCounts.
+	deadlineUseStep      = 0.05
+	maxDeadlineUseBucket = 40
+	// maxEventCount bounds an interval, whatever versions workers announce.
+	maxEventCount = 64
+)
+
+// Completion describes a finished request.
+type Completion struct {
+	Stream            int
+	SizeBytes         int64
+	Latency, Deadline time.Duration
+	Outcome           *pb.Outcome
+}
+
+// Recorder collects one interval at a time. Its zero value is ready for use. It
+// is not safe for concurrent use.
+type Recorder struct {
+	streams []*pb.StreamInterval // by index; nil without traffic
+	events  []*pb.Event
+	// previousStages holds the cumulative counters at the last CloseInterval.
+	previousStages []*pb.StageStatus
+}
+
+func (r *Recorder) getStream(index int) *pb.StreamInterval {
+	r.streams = grow(r.streams, index+1)
+	if r.streams[index] == nil {
+		r.streams[index] = &pb.StreamInterval{Stream: uint32(index), OnTime: &pb.RequestSums{}, Late: &pb.RequestSums{}}
+	}
+	return r.streams[index]
+}
+
+// RecordAccept counts a request whose accept has committed.
+func (r *Recorder) RecordAccept(stream int) { r.getStream(stream).Accepted++ }
+
+// RecordCompletion counts a request whose outcome has committed.
+func (r *Recorder) RecordCompletion(completion Completion) {
+	stream, timings := r.getStream(completion.Stream), completion.Outcome.Stages
+	for _, timing := range timings {
+		stream.WorkUs += uint64(timing.RunUs / max(timing.BatchSize, 1))
+	}
+	if completion.Outcome.Error != nil {
+		stream.Failed++
+		return
+	}
+	latency := max(completion.Latency, 0)
+	bucket := int(min(float64(latency)/float64(max(completion.Deadline, 1))/deadlineUseStep, maxDeadlineUseBucket))
+	stream.DeadlineUseCounts = grow(stream.DeadlineUseCounts, bucket+1)
+	stream.DeadlineUseCounts[bucket]++
+
+	sums := stream.OnTime
+	if latency > completion.Deadline {
+		sums = stream.Late
+	}
+	sums.Count++
+	sums.SizeBytes += uint64(completion.SizeBytes)
+	sums.LatencyUs += uint64(latency.Microseconds())
+	sums.QueueUs, sums.RunUs = grow(sums.QueueUs, len(timings)), grow(sums.RunUs, len(timings))
+	for stage, timing := range timings {
+		sums.QueueUs[stage] += uint64(timing.QueueUs)
+		sums.RunUs[stage] += uint64(timing.RunUs)
+		sums.Retries += uint64(max(timing.Attempts, 1) - 1)
+	}
+}
+
+// RecordRefusals adds a gateway's counts to the current interval.
+func (r *Recorder) RecordRefusals(refusals *pb.StreamInterval) {
+	addStream(r.getStream(int(refusals.Stream)), refusals)
+}
+
+// RecordEvent adds an event, or counts a repetition of one.
+func (r *Recorder) RecordEvent(kind pb.EventKind, message string) {
+	if index := slices.IndexFunc(r.events, func(event *pb.Event) bool { return event.Message == message }); index >= 0 {
+		r.events[index].Count++
+	} else if len(r.events) < maxEventCount {
+		r.events = append(r.events, &pb.Event{Kind: kind, Message: message, Count: 1})
+	}
+}
+
+// CloseInterval returns what was recorded since its last call. stages holds the
+// scheduler's cumulative counters, and must not be modified afterwards.
+func (r *Recorder) CloseInterval(unixSecond int64, stages []*pb.StageStatus) *pb.Interval {
+	interval := &pb.Interval{UnixS: unixSecond, Events: r.events}
+	for _, stream := range r.streams {
+		if stream != nil {
+			interval.Streams = append(interval.Streams, stream)
+		}
+	}
+	r.previousStages = grow(r.previousStages, len(stages))
+	for index, stage := range stages {
+		previous := r.previousStages[index]
+		interval.Stages = append(interval.Stages, &pb.StageInterval{
+			Workers: uint64(stage.Workers), DesiredReplicas: uint64(stage.DesiredReplicas), Queued: uint64(stage.Queued),
+			Batches: stage.Batches - previous.GetBatches(), Items: stage.Items - previous.GetItems(),
+			BusyUs:  uint64(max(stage.BusyUs-previous.GetBusyUs(), 0)),
+			QueueUs: uint64(max(stage.QueueUs-previous.GetQueueUs(), 0)), RunUs: uint64(max(stage.RunUs-previous.GetRunUs(), 0)),
+			BudgetUs:               uint64(max(stage.BudgetUs-previous.GetBudgetUs(), 0)),
+			PredictionErrorPercent: SumPredictionErrors(stage) - SumPredictionErrors(previous),
+		})
+	}
+	clear(r.streams)
+	r.events, r.previousStages = nil, stages
+	return interval
+}
+
+// SumPredictionErrors returns the sum over batches of the error in percent,
+// taking the middle of each bucket.
+func SumPredictionErrors(stage *pb.StageStatus) uint64 {
+	var halfPercents uint64
+	for bucket, count := range stage.GetPredictionErrorCounts() {
+		halfPercents += count * uint64(2*bucket+1)
+	}
+	return halfPercents / 2
+}
+
+// grow extends values with zeros to at least length.
+func grow[T any](values []T, length int) []T {
+	if len(values) >= length {
+		return values
+	}
+	return append(values, make([]T, length-len(values))...)
+}

@@ -1,0 +1,195 @@
+package timeline
+
+import (
+	pb "example.com/vireo/api/vireov1"
+)
+
+// total is the sum of some seconds, with an entry for every stream and stage of
+// a chain.
+type total struct {
+	secondCount int
+	// sampleCount counts the seconds that have stage records.
+	sampleCount int
+	streams     []*pb.StreamInterval
+	stages      []*pb.StageInterval
+}
+
+// sumIntervals adds intervals, which are in order of time.
+func sumIntervals(chain *pb.Chain, intervals []*pb.Interval) total {
+	var sum total
+	for range chain.Streams {
+		sum.streams = append(sum.streams, &pb.StreamInterval{})
+	}
+	for range chain.Stages {
+		sum.stages = append(sum.stages, &pb.StageInterval{})
+	}
+	for _, second := range groupBySecond(intervals) {
+		sum.secondCount++
+		isSampled := false
+		for _, interval := range second {
+			for _, stream := range interval.Streams {
+				if int(stream.Stream) < len(sum.streams) { // a stream may be newer than chain
+					addStream(sum.streams[stream.Stream], stream)
+				}
+			}
+			for index, stage := range interval.Stages[:min(len(interval.Stages), len(sum.stages))] {
+				addStage(sum.stages[index], stage)
+				isSampled = true
+			}
+		}
+		if isSampled {
+			sum.sampleCount++
+		}
+	}
+	return sum
+}
+
+// groupBySecond splits intervals, which are in order of time.
+func groupBySecond(intervals []*pb.Interval) (seconds [][]*pb.Interval) {
+	start := 0
+	for index, interval := range intervals {
+		if index+1 == len(intervals) || intervals[index+1].UnixS != interval.UnixS {
+			seconds, start = append(seconds, intervals[start:index+1]), index+1
+		}
+	}
+	return seconds
+}
+
+func addStream(sum, stream *pb.StreamInterval) {
+	sum.Accepted += stream.Accepted
+	sum.Failed += stream.Failed
+	sum.WorkUs += stream.WorkUs
+	sum.OnTime, sum.Late = addRequests(sum.OnTime, stream.OnTime), addRequests(sum.Late, stream.Late)
+	sum.DeadlineUseCounts = addElements(sum.DeadlineUseCounts, stream.DeadlineUseCounts)
+	for reason, count := range stream.Refused {
+		if sum.Refused == nil {
+			sum.Refused = map[string]uint64{}
+		}
+		sum.Refused[reason] += count
+	}
+}
+
+func addRequests(sum, requests *pb.RequestSums) *pb.RequestSums {
+	if sum == nil {
+		sum = &pb.RequestSums{}
+	}
+	sum.Count += requests.GetCount()
+	sum.SizeBytes += requests.GetSizeBytes()
+	sum.LatencyUs += requests.GetLatencyUs()
+	sum.Retries += requests.GetRetries()
+	sum.QueueUs, sum.RunUs = addElements(sum.QueueUs, requests.GetQueueUs()), addElements(sum.RunUs, requests.GetRunUs())
+	return sum
+}
+
+func addElements(sums, values []uint64) []uint64 {
+	sums = grow(sums, len(values))
+	for index, value := range values {
+		sums[index] += value
+	}
+	return sums
+}
+
+func addStage(sum, stage *pb.StageInterval) {
+	sum.Workers += stage.Workers
+	sum.DesiredReplicas += stage.DesiredReplicas
+	sum.Queued += stage.Queued
+	sum.Batches += stage.Batches
+	sum.BusyUs += stage.BusyUs
+	sum.PredictionErrorPercent += stage.PredictionErrorPercent
+	sum.Items += stage.Items
+	sum.QueueUs += stage.QueueUs
+	sum.RunUs += stage.RunUs
+	sum.BudgetUs += stage.BudgetUs
+}
+
+// Counts holds the numbers of requests by their answer.
+type Counts struct {
+	OnTime  uint64 `json:"on_time"`
+	Late    uint64 `json:"late"`
+	Failed  uint64 `json:"failed"`
+	Refused uint64 `json:"refused"`
+}
+
+func (c *Counts) add(stream *pb.StreamInterval) {
+	c.OnTime += stream.OnTime.GetCount()
+	c.Late += stream.Late.GetCount()
+	c.Failed += stream.Failed
+	for _, count := range stream.Refused {
+		c.Refused += count
+	}
+}
+
+func (c Counts) countMisses() uint64 { return c.Late + c.Failed + c.Refused }
+
+// countAnswers adds up the streams for which isIncluded is true.
+func countAnswers(intervals []*pb.Interval, isIncluded func(stream int) bool) (counts Counts) {
+	for _, interval := range intervals {
+		for _, stream := range interval.Streams {
+			if isIncluded(int(stream.Stream)) {
+				counts.add(stream)
+			}
+		}
+	}
+	return counts
+}
+
+// getOfferedRate returns the stream's submissions per second.
+func (t total) getOfferedRate(stream int) float64 {
+	var counts Counts
+	counts.add(t.streams[stream])
+	return divide(t.streams[stream].Accepted+counts.Refused, uint64(t.secondCount))
+}
+
+// StageSummary describes a stage over some seconds. Its values are means.
+type StageSummary struct {
+	Name            string  `json:"name"`
+	Workers         float64 `json:"workers"`
+	DesiredReplicas float64 `json:"desired_replicas"`
+	Queued          float64 `json:"queued"`
+	Utilization     float64 `json:"utilization"`
+	BatchSize       float64 `json:"batch_size"`
+	QueueMs         float64 `json:"queue_ms"`
+	RunMs           float64 `json:"run_ms"`
+	BudgetMs        float64 `json:"budget_ms"`
+	// WorkMs is the workers' busy time per request.
+	WorkMs float64 `json:"work_ms"`
+	// PredictionError is the mean relative error of a batch's predicted time.
+	PredictionError float64 `json:"prediction_error"`
+}
+
+func (t total) summarizeStages(chain *pb.Chain) []StageSummary {
+	summaries := make([]StageSummary, len(t.stages))
+	sampleCount := uint64(t.sampleCount)
+	for index, stage := range t.stages {
+		summaries[index] = StageSummary{
+			Name:    chain.Stages[index].Name,
+			Workers: divide(stage.Workers, sampleCount), DesiredReplicas: divide(stage.DesiredReplicas, sampleCount),
+			Queued: divide(stage.Queued, sampleCount), Utilization: min(divide(stage.BusyUs, stage.Workers)/1e6, 1),
+			BatchSize: divide(stage.Items, stage.Batches), QueueMs: divide(stage.QueueUs, stage.Items) / 1000,
+			RunMs: divide(stage.RunUs, stage.Items) / 1000, BudgetMs: divide(stage.BudgetUs, stage.Items) / 1000,
+			WorkMs: divide(stage.BusyUs, stage.Items) / 1000, PredictionError: divide(stage.PredictionErrorPercent, stage.Batches) / 100,
+		}
+	}
+	return summaries
+}
+
+// estimateDeadlineUse returns a quantile of latency over deadline, interpolated
+// inside its bucket.
+func estimateDeadlineUse(stream *pb.StreamInterval, quantile float64) float64 {
+	rank := quantile * float64(stream.OnTime.GetCount()+stream.Late.GetCount())
+	for bucket, count := range stream.DeadlineUseCounts {
+		if count > 0 && rank <= float64(count) {
+			return (float64(bucket) + rank/float64(count)) * deadlineUseStep
+		}
+		rank -= float64(count)
+	}
+	return 0
+}
+
+// divide returns 0 for a mean over nothing.
+func divide(sum, count uint64) float64 {
+	if count == 0 {
+		return 0
+	}
+	return float64(sum) / float64(count)
+}
