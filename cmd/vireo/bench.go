@@ -52,7 +52,7 @@ func newBenchCommand() *cobra.Command {
 	for _, name := range []string{"replicas", "cells", "policy", "work", "data-dir", "profile"} {
 		command.MarkFlagsMutuallyExclusive("target", name)
 	}
-	command.AddCommand(newBenchInitCommand())
+	command.AddCommand(newBenchInitCommand(), newBenchScenarioCommand())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var err error
 		if o.run.Workload, err = o.loadWorkload(); err != nil {

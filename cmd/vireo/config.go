@@ -19,17 +19,6 @@ import (
 // adminTimeout is long enough for a leader election in every cell.
 const adminTimeout = 15 * time.Second
 
-// newGroupCommand returns a command that only holds subcommands. Being runnable
-// makes a misspelt subcommand an error instead of a help page with exit status 0.
-func newGroupCommand(name, summary string) *cobra.Command {
-	return &cobra.Command{
-		Use:   name,
-		Short: summary,
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-}
-
 // callAdmin calls run with the cluster's control plane.
 func callAdmin(ctx context.Context, connection *clientFlags, run func(context.Context, pb.AdminClient) error) error {
 	cluster, err := connection.dial(ctx)

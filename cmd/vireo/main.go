@@ -23,33 +23,64 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "vireo",
-		Short:         "A durable deadline scheduler for a shared chain of batched stages",
+		Use:   "vireo",
+		Short: "A durable deadline scheduler for a shared chain of batched stages",
+		Example: `  vireo demo
+  vireo up --config vireo.yaml --data-dir ./data
+  source <(vireo completion bash)`,
+		Version:       formatVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(
-		newGatewayCommand(),
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see \"%s --help\"", err, command.CommandPath())
+	})
+	addCommandGroup(root, "Run a local cluster and send requests:",
+		newDemoCommand(),
+		newUpCommand(),
 		newSubmitCommand(),
 		newGetCommand(),
-		newStatusCommand(),
-		newExplainCommand(),
-		newMemberCommand(),
-		newRecoverCommand(),
-		newSinkCommand(),
-		newWorkerCommand(),
+	)
+	addCommandGroup(root, "Size and measure a fleet:",
+		newPlanCommand(),
+		newSimCommand(),
+		newBenchCommand(),
+		newCheckCommand(),
 		newIndexServiceCommand(),
+	)
+	addCommandGroup(root, "Deploy a cluster:",
 		newInitCommand(),
-		newUpCommand(),
+		newLogCommand(),
+		newGatewayCommand(),
+		newWorkerCommand(),
+	)
+	addCommandGroup(root, "Operate a cluster:",
+		newStatusCommand(),
 		newConfigCommand(),
 		newTokenCommand(),
-		newSimCommand(),
-		newPlanCommand(),
-		newDemoCommand(),
-		newBenchCommand(),
-		newLogCommand(),
-		newCheckCommand(),
-	// commands
+		newSinkCommand(),
+		newMemberCommand(),
+		newRecoverCommand(),
 	)
 	return root
+}
+
+// addCommandGroup lists commands under title in the help.
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// newGroupCommand returns a command that only holds subcommands. Being runnable
+// makes a misspelt subcommand an error instead of a help page with exit status 0.
+func newGroupCommand(name, summary string) *cobra.Command {
+	return &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
 }

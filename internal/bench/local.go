@@ -1,8 +1,8 @@
 package bench
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,9 +15,6 @@ import (
 	"example.com/vireo/internal/localcluster"
 	"example.com/vireo/internal/workload"
 )
-
-// startTimeout allows for thousands of workers on a busy machine.
-const startTimeout = 3 * time.Minute
 
 // Local describes the cluster that RunLocal starts.
 type Local struct {
@@ -32,6 +29,10 @@ type Local struct {
 	Profile bool
 	// Binary is the vireo executable; empty selects this process's own.
 	Binary string
+	// Chain, if set, replaces the workload's chain at bootstrap.
+	Chain *pb.Chain
+	// Operate, if set, runs beside the load, until its context ends at the latest.
+	Operate func(ctx context.Context, cluster *localcluster.Cluster, measurementStart time.Time)
 }
 
 // RunLocal starts a cluster on this machine, runs the workload with its faults,
@@ -77,20 +78,13 @@ func RunLocal(ctx context.Context, options Options, local Local) (*Report, error
 }
 
 func startCluster(ctx context.Context, w *workload.Workload, local Local) (*localcluster.Cluster, error) {
-	encoded, err := json.Marshal(w)
+	options, err := localcluster.NewWorkloadOptions(w, local.Policy, local.Fleet, cmp.Or(local.Work, "sleep"))
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	return localcluster.Start(ctx, localcluster.Options{
-		Binary:        local.Binary,
-		DataDirectory: local.DataDirectory,
-		Chain:         w.Chain(local.Policy),
-		Replicas:      local.Fleet,
-		Simulation:    &localcluster.Simulation{Workload: encoded, Seed: w.Seed, Work: local.Work},
-		Partitionable: hasFault(w, workload.FaultPartition),
-	})
+	options.Binary, options.DataDirectory = local.Binary, local.DataDirectory
+	options.Chain, options.Partitionable = cmp.Or(local.Chain, options.Chain), hasFault(w, workload.FaultPartition)
+	return localcluster.Start(ctx, options)
 }
 
 func hasFault(w *workload.Workload, kind workload.FaultKind) bool {
@@ -104,6 +98,9 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localcluster.Cl
 	tasks := []func(context.Context){
 		newFaultInjector(r, cluster).injectFaults,
 		func(ctx context.Context) { r.measureUsage(ctx, cluster) },
+	}
+	if local.Operate != nil {
+		tasks = append(tasks, func(ctx context.Context) { local.Operate(ctx, cluster, r.getMeasurementStart()) })
 	}
 	if local.Profile {
 		tasks = append(tasks, func(ctx context.Context) { r.collectProfiles(ctx, cluster, local.DataDirectory) })

@@ -60,6 +60,7 @@ type Cluster struct {
 	group       *processGroup
 	relay       *relay
 	adminClient *client.Client
+	members     pb.MembersClient
 	manifest    manifestWriter
 	stopOnce    sync.Once
 

@@ -36,7 +36,7 @@ func (cluster *Cluster) NewClientConfig(token string) client.Config {
 func (cluster *Cluster) connectAdmin(ctx context.Context) error {
 	return cluster.pollDuringStart(ctx, func(ctx context.Context) (err error) {
 		if cluster.adminClient, err = client.Dial(ctx, cluster.NewClientConfig(cluster.AdminToken)); err == nil {
-			cluster.Admin = cluster.adminClient.Admin()
+			cluster.Admin, cluster.members = cluster.adminClient.Admin(), pb.NewMembersClient(cluster.adminClient.Conn())
 		}
 		return err
 	})

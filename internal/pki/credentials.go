@@ -24,6 +24,9 @@ const (
 	RoleWorker  Role = "worker"
 )
 
+// ListRoles returns every role.
+func ListRoles() []Role { return []Role{RoleLog, RoleGateway, RoleWorker} }
+
 const roleDomain = ".role.vireo.invalid"
 
 // DNSName returns the subject alternative name that proves the role.

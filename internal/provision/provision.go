@@ -59,6 +59,17 @@ func (layout Layout) ReadToken(name string) (string, error) {
 	return strings.TrimSpace(string(content)), err
 }
 
+// WriteTopology replaces the list of log nodes in each role's directory.
+func (layout Layout) WriteTopology(topology config.Topology) error {
+	content, err := json.MarshalIndent(topology, "", "  ")
+	for _, role := range pki.ListRoles() {
+		if err == nil {
+			err = renameio.WriteFile(filepath.Join(layout.GetRoleDirectory(role), config.TopologyFileName), append(content, '\n'), 0o600)
+		}
+	}
+	return err
+}
+
 // Options describes a new cluster.
 type Options struct {
 	Chain *pb.Chain
@@ -110,7 +121,7 @@ func Create(layout Layout, options Options) error {
 
 func writeCluster(layout Layout, options Options) error {
 	topology := config.Topology{ClusterID: strings.ToLower(rand.Text()[:16]), Cells: options.Cells}
-	files, err := issueCredentials(layout, topology, options.GatewayHosts)
+	files, err := issueCredentials(layout, options.GatewayHosts)
 	if err != nil {
 		return err
 	}
@@ -125,6 +136,9 @@ func writeCluster(layout Layout, options Options) error {
 		if err := renameio.WriteFile(path, content, 0o600); err != nil {
 			return err
 		}
+	}
+	if err := layout.WriteTopology(topology); err != nil {
+		return err
 	}
 	chain := proto.CloneOf(options.Chain)
 	chain.Version, chain.Tokens = 1, []*pb.Token{adminToken, clientToken}
@@ -143,7 +157,7 @@ func writeCluster(layout Layout, options Options) error {
 }
 
 // issueCredentials returns the content of each role's files, by path.
-func issueCredentials(layout Layout, topology config.Topology, gatewayHosts []string) (map[string][]byte, error) {
+func issueCredentials(layout Layout, gatewayHosts []string) (map[string][]byte, error) {
 	authority, err := pki.NewAuthority()
 	if err != nil {
 		return nil, err
@@ -152,19 +166,14 @@ func issueCredentials(layout Layout, topology config.Topology, gatewayHosts []st
 	if err != nil {
 		return nil, err
 	}
-	topologyJSON, err := json.MarshalIndent(topology, "", "  ")
-	if err != nil {
-		return nil, err
-	}
 	files := map[string][]byte{layout.GetAuthorityPath(): authority.EncodeCertificate()}
 	files[filepath.Join(layout.GetRoleDirectory(pki.RoleGateway), config.ServerCertificateFileName)] = server
-	for _, role := range []pki.Role{pki.RoleLog, pki.RoleGateway, pki.RoleWorker} {
+	for _, role := range pki.ListRoles() {
 		credentials, err := authority.Issue(role)
 		if err != nil {
 			return nil, err
 		}
 		files[filepath.Join(layout.GetRoleDirectory(role), config.CredentialsFileName)] = credentials.EncodePEM()
-		files[filepath.Join(layout.GetRoleDirectory(role), config.TopologyFileName)] = append(topologyJSON, '\n')
 	}
 	return files, nil
 }

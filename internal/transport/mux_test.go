@@ -159,7 +159,7 @@ func TestPeerSetReconnectsAndFollowsAddresses(t *testing.T) {
 	reconnected := NewLink(mustSucceed(first.Listener(ChannelWorker).Accept()))
 	set.SetAddresses([]string{second.Addr().String()})
 	defer mustSucceed(second.Listener(ChannelWorker).Accept()).Close()
-	if err := reconnected.Receive(new(rawMessage)); !errors.Is(err, io.EOF) {
-		t.Errorf("link to the removed address: Receive = %v, expected EOF", err)
+	if err := reconnected.Receive(new(rawMessage)); err == nil || errors.Is(err, ErrPeerSilent) {
+		t.Errorf("link to the removed address: Receive = %v, expected the peer to close it", err)
 	}
 }

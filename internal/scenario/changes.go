@@ -1,0 +1,133 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/vireo/internal/bench"
+	"example.com/vireo/internal/chainedit"
+	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/workload"
+)
+
+const (
+	// rolloutShare of a stage is down at once: the spare replicas, with no surge.
+	rolloutShare = 0.05
+	newVersion   = "v2"
+	// seriesStep is the resolution of the rate series that scenarios generate.
+	seriesStep = 100 * time.Millisecond
+	// streamStartDelay is the time from adding a stream to its first request.
+	streamStartDelay = time.Second
+)
+
+func replaceWorkers(ctx context.Context, operator *operator) error {
+	counts := operator.fleet.CountPerStage()
+	stage := slices.Index(counts, slices.Max(counts))
+	workers := operator.listWorkers(func(node *localcluster.Node) bool { return node.Stage == operator.workload.Stages[stage].Name })
+	groups := slices.Collect(slices.Chunk(workers, max(1, int(rolloutShare*float64(len(workers))))))
+	for index, group := range groups {
+		description := fmt.Sprintf("replace %d of %d workers of stage %s", len(group), len(workers), group[0].Stage)
+		err := operator.perform(ctx, scheduleStep(operator.workload, index, len(groups)), description, func() error {
+			var replacements errgroup.Group
+			for _, old := range group {
+				replacements.Go(func() error {
+					if err := operator.cluster.RemoveNode(ctx, old); err != nil {
+						return err
+					}
+					_, err := operator.cluster.AddWorker(old.Cell, old.Pool, stage, newVersion)
+					return err
+				})
+			}
+			if err := replacements.Wait(); err != nil {
+				return err
+			}
+			return operator.cluster.WaitUntilServing(ctx)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func restartNodes(ctx context.Context, operator *operator) error {
+	nodes := operator.cluster.Nodes(localcluster.RoleLog, localcluster.RoleGateway)
+	for index, node := range nodes {
+		offset := scheduleStep(operator.workload, index, len(nodes))
+		if err := operator.waitUntil(ctx, offset); err != nil {
+			return err
+		}
+		leader, err := operator.cluster.FindLeader(ctx, node.Cell)
+		if err != nil {
+			return err
+		}
+		description := "restart " + node.Name
+		if node == leader {
+			description += " (leader)"
+		}
+		if err := operator.perform(ctx, offset, description, func() error { return operator.cluster.RestartGracefully(ctx, node) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func replaceMember(ctx context.Context, operator *operator) error {
+	return operator.perform(ctx, scheduleStep(operator.workload, 0, 1), "replace the leader of cell 0", func() error {
+		leader, err := operator.cluster.FindLeader(ctx, 0)
+		if err != nil {
+			return err
+		}
+		if _, err := operator.cluster.ReplaceLogNode(ctx, leader, "log-0-new"); err != nil {
+			return err
+		}
+		return operator.cluster.WaitUntilServing(ctx)
+	})
+}
+
+// omitLastStream bootstraps the cluster without the last stream, and keeps that
+// stream silent until addLastStream has added it.
+func omitLastStream(simulated *workload.Workload, local *bench.Local) error {
+	lastIndex := len(simulated.Streams) - 1
+	if lastIndex == 0 {
+		return errors.New("the workload has one stream, expected two or more")
+	}
+	local.Chain = simulated.Chain(local.Policy)
+	local.Chain.Streams = local.Chain.Streams[:lastIndex]
+	start := simulated.Warmup() + scheduleStep(simulated, 0, 1) + streamStartDelay
+	return scaleRate(simulated, &simulated.Streams[lastIndex], func(at time.Duration) float64 {
+		if at < start {
+			return 0
+		}
+		return 1
+	})
+}
+
+func addLastStream(ctx context.Context, operator *operator) error {
+	chain := operator.workload.Chain(operator.policy)
+	description := "add stream " + chain.GetStreams()[len(chain.GetStreams())-1].GetName()
+	return operator.perform(ctx, scheduleStep(operator.workload, 0, 1), description, func() error {
+		_, err := chainedit.Update(ctx, operator.cluster.Admin, false, chainedit.ApplyFile(chain))
+		return err
+	})
+}
+
+// scaleRate multiplies the rate of stream by a function of the time since the
+// start of warm-up.
+func scaleRate(simulated *workload.Workload, stream *workload.Stream, computeFactor func(time.Duration) float64) error {
+	if stream.RateSeries != nil {
+		return fmt.Errorf("stream %q has a rate_series, which the scenario would replace", stream.Name)
+	}
+	factors := make([]float64, int(math.Ceil(float64(simulated.End())/float64(seriesStep))))
+	for index := range factors {
+		factors[index] = computeFactor(time.Duration(index) * seriesStep)
+	}
+	stream.RateSeries = &workload.RateSeries{StepSeconds: seriesStep.Seconds(), Factors: factors}
+	return nil
+}
