@@ -29,6 +29,7 @@ func runVireo(t *testing.T, temporaryDirectory string, arguments ...string) (str
 }
 
 func TestCheckReproducesTheReportOfBench(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	directory, temporaryDirectory := t.TempDir(), t.TempDir()
 	historyPath := filepath.Join(directory, "history")

@@ -37,6 +37,13 @@ func newFleet(w *workload.Workload, cellCount int) workload.Fleet {
 	return slices.Repeat(workload.Fleet{{slices.Repeat([]int{replicasPerStage}, len(w.Stages))}}, cellCount)
 }
 
+func skipIfShort(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("runs a cluster for several seconds")
+	}
+}
+
 func runLocal(t *testing.T, w *workload.Workload) *bench.Report {
 	t.Helper()
 	result, err := bench.RunLocal(t.Context(), bench.Options{Workload: w}, bench.Local{Fleet: newFleet(w, 1), Binary: clustertest.BuildBinary(t)})
@@ -89,6 +96,7 @@ func TestLeaderAndWorkerKilledUnderLoad(t *testing.T) {
 }
 
 func TestEveryFaultKindWithEveryEffectMode(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	result := runLocal(t, loadWorkload(t, 14,
 		newFault(workload.FaultPause, "leader", 0.5, 1.5),

@@ -66,6 +66,7 @@ func analyze(t *testing.T, paths ...string) *bench.Report {
 }
 
 func TestWholeClusterRestartUnderLoad(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	w := loadWorkload(t, 4)
 	cluster := startCluster(t, w, 1)
@@ -88,6 +89,7 @@ func TestWholeClusterRestartUnderLoad(t *testing.T) {
 }
 
 func TestShardsMergeIntoOneReport(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	w := loadWorkload(t, 1.5)
 	cluster := startCluster(t, w, 2)

@@ -132,10 +132,9 @@ func analyzeHistories(readers []*history.Reader) (*Report, error) {
 		result: &Report{RunID: readers[0].Header.RunId, Faults: measured.Faults, FailureCodes: map[string]int{}, RefusalCodes: map[string]int{}},
 	}
 	slices.SortFunc(a.result.Faults, func(x, y Fault) int { return cmp.Compare(x.Seconds, y.Seconds) })
-	for _, reader := range readers {
-		if err := reader.VisitStatuses(a.recordStatus); err != nil {
-			return nil, err
-		}
+	// Every shard samples the same cells.
+	if err := readers[0].VisitStatuses(a.recordStatus); err != nil {
+		return nil, err
 	}
 	verdict, err := checker.Check(readers, a.recordRequest)
 	if err != nil {

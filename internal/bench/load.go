@@ -193,10 +193,8 @@ func (r *loadRun) execute(ctx context.Context, tasks ...func(context.Context)) e
 		}
 	}
 	tasks = append(tasks, r.showProgress, r.measureOwnCPU)
-	if r.shard.Index == 0 {
-		for cell := range r.admin.CountCells() {
-			tasks = append(tasks, func(ctx context.Context) { r.pollStatus(ctx, uint32(cell)) })
-		}
+	for cell := range r.admin.CountCells() {
+		tasks = append(tasks, func(ctx context.Context) { r.pollStatus(ctx, uint32(cell)) })
 	}
 	taskContext, stopTasks := context.WithCancel(ctx)
 	var running sync.WaitGroup
