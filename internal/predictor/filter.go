@@ -15,7 +15,7 @@ const (
 // Prior variances of the parameters.
 const (
 	scaleVariance   = 25   // all costs together
-	setupVariance   = 1    // the setup against the item costs
+	setupVariance   = 3    // the setup against the item costs
 	slopeVariance   = 0.1  // the change of log cost per knot
 	bendVariance    = 0.3  // smooth deviations from that line
 	bendLengthKnots = 2    // the distance over which they correlate

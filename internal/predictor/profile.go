@@ -19,7 +19,7 @@ const (
 	forgetShare    = 2e-4
 	// annealObservations sets how fast the observation noise is believed. Early
 	// updates are linearized far from the truth and must not look precise.
-	annealObservations = 64
+	annealObservations = 24
 	// restoredPriorShare is the uncertainty of a curve taken from a snapshot.
 	restoredPriorShare = 0.01
 	minRunTime         = time.Microsecond

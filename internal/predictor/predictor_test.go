@@ -1,0 +1,253 @@
+package predictor
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// trueStage generates batches whose costs follow a power law with padding,
+// which the profile can only approximate.
+type trueStage struct {
+	model                            *Model
+	profile                          *Profile
+	random                           *rand.Rand
+	setupMs, itemMs, sizeMs          float64
+	exponent, padding                float64
+	itemSigma, batchSigma, stallRate float64
+	scale                            float64
+}
+
+var typeFactors = map[string]float64{"pdf": 1, "office": 0.7, "scan": 2.5}
+
+func newTrueStage() *trueStage {
+	model := NewModel(1)
+	return &trueStage{
+		model: model, profile: model.ProfileOf(0, "v1"), random: rand.New(rand.NewPCG(1, 2)),
+		setupMs: 7, itemMs: 0.5, sizeMs: 0.7, exponent: 1.1, itemSigma: 0.3, batchSigma: 0.04, scale: 1,
+	}
+}
+
+func (s *trueStage) drawNoise(sigma float64) float64 {
+	return math.Exp(sigma*s.random.NormFloat64() - sigma*sigma/2)
+}
+
+// drawBatch returns a batch with its mean and its actual run time.
+func (s *trueStage) drawBatch() (documents []Document, mean, actual time.Duration) {
+	terms := make([]float64, 1+s.random.IntN(64))
+	factors := make([]float64, len(terms))
+	for i := range terms {
+		sizeKiB := 100 * math.Exp(s.random.NormFloat64())
+		documentType := []string{"pdf", "office", "scan"}[s.random.IntN(3)]
+		documents = append(documents, s.model.DescribeDocument(int64(sizeKiB*1024), documentType))
+		terms[i], factors[i] = math.Pow(sizeKiB/100, s.exponent), typeFactors[documentType]
+	}
+	meanMs, actualMs, largest := s.setupMs, s.setupMs, slices.Max(terms)
+	for i, term := range terms {
+		costMs := factors[i] * (s.itemMs + s.sizeMs*(term+s.padding*(largest-term)))
+		meanMs += costMs
+		actualMs += costMs * s.drawNoise(s.itemSigma)
+	}
+	actualMs *= s.scale * s.drawNoise(s.batchSigma)
+	if s.random.Float64() < s.stallRate {
+		actualMs += 2000
+	}
+	return documents, time.Duration(meanMs * s.scale * 1e6), time.Duration(actualMs * 1e6)
+}
+
+// train spreads count batches over equally fast replicas.
+func (s *trueStage) train(replicas []Replica, count int) {
+	for i := range count {
+		documents, _, actual := s.drawBatch()
+		s.profile.Observe(documents, &replicas[i%len(replicas)], actual)
+	}
+}
+
+// measureError returns the mean relative error of the predicted mean.
+func (s *trueStage) measureError(replica *Replica) float64 {
+	const sampleCount = 500
+	var sum float64
+	for range sampleCount {
+		documents, mean, _ := s.drawBatch()
+		sum += math.Abs(float64(s.profile.PredictBatch(documents, replica).Mean)/float64(mean) - 1)
+	}
+	return sum / sampleCount
+}
+
+func TestProfileLearnsCostsFromAColdStart(t *testing.T) {
+	for name, change := range map[string]func(*trueStage){
+		"superlinear sizes": func(*trueStage) {},
+		"padding":           func(s *trueStage) { s.exponent, s.padding = 0.5, 0.5 },
+		"setup dominates":   func(s *trueStage) { s.setupMs, s.sizeMs = 200, 0 },
+		"no setup":          func(s *trueStage) { s.setupMs = 0 },
+		"seconds per item":  func(s *trueStage) { s.scale = 1000 },
+		"microseconds":      func(s *trueStage) { s.scale = 0.01 },
+		"frequent stalls":   func(s *trueStage) { s.stallRate = 0.02 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			stage, replicas := newTrueStage(), make([]Replica, 10)
+			change(stage)
+			stage.train(replicas, 200)
+			early := stage.measureError(&replicas[0])
+			stage.train(replicas, 5000)
+			if late := stage.measureError(&replicas[0]); early > 0.1 || late > 0.04 {
+				t.Errorf("error is %.3f after 200 batches and %.3f after 5200, expected at most 0.1 and 0.04", early, late)
+			}
+		})
+	}
+}
+
+func TestProfileSeparatesSetupPaddingAndNoise(t *testing.T) {
+	stage := newTrueStage()
+	stage.exponent, stage.padding = 0.5, 0.5
+	stage.train(make([]Replica, 10), 20000)
+	batchVariance, itemVariance := stage.profile.Variances()
+	for name, values := range map[string][2]float64{
+		"setup in ms": {stage.profile.SetupCost().Seconds() * 1000, stage.setupMs},
+		"padding":     {stage.profile.Padding(), stage.padding},
+		"batch sigma": {math.Sqrt(batchVariance), stage.batchSigma},
+		"item sigma":  {math.Sqrt(itemVariance), stage.itemSigma},
+	} {
+		if math.Abs(values[0]/values[1]-1) > 0.25 {
+			t.Errorf("%s is %.3f, expected %.3f within 25%%", name, values[0], values[1])
+		}
+	}
+}
+
+func TestProfileFollowsDriftWithinAHundredBatches(t *testing.T) {
+	for _, scale := range []float64{1.1, 5, 0.2} {
+		stage, replicas := newTrueStage(), make([]Replica, 50)
+		stage.train(replicas, 5000)
+		stage.scale = scale
+		stage.train(replicas, 100)
+		if got := stage.measureError(&Replica{}); got > 0.04 {
+			t.Errorf("error is %.3f after costs were multiplied by %v, expected at most 0.04", got, scale)
+		}
+	}
+}
+
+func TestSlowReplicaDoesNotChangeTheProfile(t *testing.T) {
+	stage, healthy := newTrueStage(), make([]Replica, 20)
+	stage.train(healthy, 3000)
+	var slow Replica
+	for range 4 {
+		documents, _, actual := stage.drawBatch()
+		stage.profile.Observe(documents, &slow, 5*actual)
+		stage.train(healthy, len(healthy))
+	}
+	if got := slow.Slowdown(); got < 4 || got > 6 {
+		t.Errorf("Slowdown() = %.2f after 4 batches, expected about 5", got)
+	}
+	if got := stage.measureError(&healthy[0]); got > 0.04 {
+		t.Errorf("error on a healthy replica is %.3f, expected at most 0.04", got)
+	}
+}
+
+func TestVersionsHaveSeparateProfiles(t *testing.T) {
+	stage, replicas := newTrueStage(), make([]Replica, 5)
+	stage.train(replicas, 2000)
+	old := stage.profile
+	oldSetup := old.SetupCost()
+	stage.profile, stage.scale = stage.model.ProfileOf(0, "v2"), 3
+	if stage.profile.IsWarm() || stage.profile.SetupCost() != oldSetup {
+		t.Error("a new version must start cold, from the primary curve")
+	}
+	stage.train(replicas, 500)
+	if got := stage.measureError(&replicas[0]); got > 0.05 {
+		t.Errorf("error of the new version is %.3f, expected at most 0.05", got)
+	}
+	if old.SetupCost() != oldSetup || stage.model.ProfileOf(0, "v1") != old {
+		t.Error("the old version's profile changed")
+	}
+	for i := range 100 {
+		stage.model.ProfileOf(0, fmt.Sprint(i))
+	}
+	if got := len(stage.model.stages[0].versions); got != maxVersions {
+		t.Errorf("%d profiles are kept, expected %d", got, maxVersions)
+	}
+}
+
+func TestPredictionsAreFiniteAndPositiveOnDegenerateSamples(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	runTimes := []time.Duration{math.MinInt64, 0, 1, time.Millisecond, math.MaxInt64}
+	sizes := []int64{math.MinInt64, 0, 1, 1 << 20, math.MaxInt64}
+	for trial := range 50 {
+		model := NewModel(1)
+		profile, replica := model.ProfileOf(0, ""), &Replica{}
+		for range 1000 {
+			// Low trial numbers repeat one sample; high ones mix all extremes.
+			documents := make([]Document, 1+random.IntN(1+trial))
+			for i := range documents {
+				documents[i] = model.DescribeDocument(sizes[(trial+random.IntN(1+trial/10))%len(sizes)], "pdf")
+			}
+			profile.Observe(documents, replica, runTimes[(trial/2+random.IntN(1+trial/10))%len(runTimes)])
+			prediction := profile.PredictBatch(documents, replica)
+			if !profile.curve.isValid() || !profile.noise.isValid() || prediction.Mean <= 0 || prediction.Deviation < 0 {
+				t.Fatalf("trial %d: prediction %+v from curve %+v", trial, prediction, profile.curve)
+			}
+		}
+	}
+}
+
+func TestFrequentTypesDisplaceRareOnesInBoundedMemory(t *testing.T) {
+	model := NewModel(1)
+	for i := range 20 * typeEpochUses {
+		model.DescribeDocument(0, fmt.Sprint("rare-", i/minTypeUses))
+	}
+	for i := range 2 * typeEpochUses {
+		model.DescribeDocument(0, fmt.Sprint("unique-", i))
+		model.DescribeDocument(0, "frequent")
+	}
+	if model.DescribeDocument(0, "frequent").typeSlot == 0 {
+		t.Error("the frequent type has no slot")
+	}
+	if len(model.types.slots) >= typeSlotCount || len(model.types.candidates) > maxTypeCandidates {
+		t.Errorf("%d slots and %d candidates exceed their limits", len(model.types.slots), len(model.types.candidates))
+	}
+}
+
+func TestSnapshotSurvivesEncoding(t *testing.T) {
+	stage := newTrueStage()
+	if stage.model.TakeSnapshot().IsWarm() || (Snapshot{}).IsWarm() {
+		t.Error("a snapshot without observations is warm")
+	}
+	stage.train(make([]Replica, 5), 500)
+	encoded, err := stage.model.TakeSnapshot().MarshalBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var decoded Snapshot
+	if err := decoded.UnmarshalBinary(encoded); err != nil {
+		t.Fatal(err)
+	}
+	restored := RestoreModel(decoded)
+	expected := stage.profile.ItemCost(stage.model.DescribeDocument(300<<10, "scan"))
+	if got := decoded.ItemCost(0, 300<<10, "scan"); got != expected || !decoded.IsWarm() {
+		t.Errorf("decoded ItemCost = %v, IsWarm = %v, expected %v and true", got, decoded.IsWarm(), expected)
+	}
+	if got := restored.ProfileOf(0, "v1").ItemCost(restored.DescribeDocument(300<<10, "scan")); got != expected {
+		t.Errorf("restored ItemCost = %v, expected %v", got, expected)
+	}
+}
+
+func FuzzUnmarshalBinary(f *testing.F) {
+	encoded, _ := NewModel(2).TakeSnapshot().MarshalBinary()
+	f.Add(encoded)
+	f.Add(encoded[:len(encoded)-1])
+	f.Add([]byte{encodingVersion, 200})
+	f.Add(append(encoded[:1+typeSlotCount:1+typeSlotCount], make([]byte, (len(encoded)-1-typeSlotCount)/2)...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var snapshot Snapshot
+		if snapshot.UnmarshalBinary(data) != nil {
+			return
+		}
+		for stage := range snapshot.StageCount() {
+			if snapshot.SetupCost(stage) <= 0 || snapshot.ItemCost(stage, 1<<20, "pdf") <= 0 {
+				t.Errorf("stage %d of an accepted snapshot has a cost that is not positive", stage)
+			}
+		}
+	})
+}
