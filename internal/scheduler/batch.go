@@ -59,8 +59,10 @@ type batchBuilder struct {
 	// resultBase is the predicted time of Complete for a batch that takes no
 	// time: it includes the worker's current batch and the dispatch latency.
 	resultBase time.Duration
-	maxCount   int
-	requests   []*Request
+	// startDeviation is the standard deviation of resultBase.
+	startDeviation time.Duration
+	maxCount       int
+	requests       []*Request
 
 	bytes                        int
 	setup, itemSum               time.Duration
@@ -84,6 +86,7 @@ func (b *batchBuilder) begin(now time.Duration, worker *Worker) {
 	}
 	if count := len(worker.batches); count > 0 {
 		b.resultBase = max(b.resultBase, worker.batches[count-1].expectedAt)
+		b.startDeviation = worker.batches[count-1].deviation
 	}
 }
 

@@ -9,6 +9,7 @@ type deadlinePolicy struct {
 	scheduler *Scheduler
 	tuning    deadlineTuning
 	plan      chainPlan
+	shedAt    time.Duration
 	classes   deadlineClasses
 }
 
@@ -16,25 +17,33 @@ type deadlineTuning struct {
 	readyScore, waitWeight, minItemTime, blocking                                          float64
 	missTarget, marginStart, marginGain, marginMax                                         float64
 	lastDeviations, ownDeviations, lateShare, anchorStep, padSkip, waitPlan, prefetchScore float64
-	x, y, z                                                                                float64
+	reserve, lead, tolerance, skipScore, keep, keepMax, shedDelay, efficient, x, y, z      float64
 }
 
 func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolicy {
 	p := &deadlinePolicy{scheduler: s, tuning: deadlineTuning{
 		readyScore:     parameters.take("ready", 0.9),
-		waitWeight:     parameters.take("wait", 2),
+		waitWeight:     parameters.take("wait", 3),
 		minItemTime:    parameters.take("floor", 0.3),
 		blocking:       parameters.take("blocking", 1),
-		missTarget:     parameters.take("miss", 0.005),
-		marginStart:    parameters.take("margin", 0.05),
-		marginGain:     parameters.take("gain", 0.002),
+		missTarget:     parameters.take("miss", 0.006),
+		marginStart:    parameters.take("margin", 0.07),
+		marginGain:     parameters.take("gain", 0.003),
 		marginMax:      parameters.take("maxmargin", 0.25),
 		lastDeviations: parameters.take("zlast", 2),
 		ownDeviations:  parameters.take("zown", 1),
 		lateShare:      parameters.take("late", 0.03),
-		anchorStep:     parameters.take("step", 1.25),
+		anchorStep:     parameters.take("step", 1.4),
 		padSkip:        parameters.take("pad", 0),
-		waitPlan:       parameters.take("waitplan", 1),
+		shedDelay:      parameters.take("shed", 0.3),
+		efficient:      parameters.take("eff", 6),
+		keep:           parameters.take("keep", 0.7),
+		keepMax:        parameters.take("keepmax", 5),
+		lead:           parameters.take("lead", 1),
+		tolerance:      parameters.take("tol", 0),
+		skipScore:      parameters.take("skip", 0),
+		reserve:        parameters.take("reserve", 0),
+		waitPlan:       parameters.take("waitplan", 1.5),
 		x:              parameters.take("x", 0), y: parameters.take("y", 0), z: parameters.take("z", 0),
 	}}
 	p.plan = newChainPlan(len(s.stages))
@@ -45,10 +54,14 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 func (p *deadlinePolicy) selectPool(int) int { return 0 }
 
 func (p *deadlinePolicy) newQueue(pool *pool) queue {
+	pool.prefetchDeviations = p.tuning.lead
 	return &deadlineQueue{policy: p, pool: pool, plan: &p.plan.stages[pool.stage.index]}
 }
 
 func (p *deadlinePolicy) observeOutcome(now time.Duration, request *Request) {
+	if now-p.shedAt < time.Second {
+		return
+	}
 	p.getClass(request).observeOutcome(now, now > request.Deadline, &p.tuning)
 }
 

@@ -32,6 +32,7 @@ type stagePlan struct {
 	weight, fullTime float64
 	itemRisk         float64
 	curve            []budgetPoint
+	efficientSlack   time.Duration
 	tightRunTime     time.Duration
 }
 
@@ -49,7 +50,7 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 	}
 	plan.updatedAt = now
 	transit, laterWait := s.outcomeDelay.value(), time.Duration(0)
-	var ownCost time.Duration
+	var ownCost, efficientSlack time.Duration
 	for index, stage := range slices.Backward(s.stages) {
 		current := &plan.stages[index]
 		itemCost := float64(max(stage.meanItemCost.value(), 1))
@@ -58,6 +59,8 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 		current.fullTime = fullBatchFactor * float64(stage.maxBatch-1) * itemCost
 		_, itemVariance := stage.profile().Variances()
 		current.itemRisk = 1 + p.tuning.ownDeviations*math.Sqrt(itemVariance)
+		efficientSlack += time.Duration(min(p.tuning.efficient*float64(current.setup+batchOverhead), current.fullTime/fullBatchFactor))
+		current.efficientSlack = efficientSlack
 		plan.buildCurve(index)
 		transit += current.setup + stage.dispatchLatency.value() + stage.entryDelay.value()
 		laterWait += scaleDuration(current.urgentWait.value(), p.tuning.waitPlan)

@@ -18,11 +18,13 @@ type deadlineQueue struct {
 	pool   *pool
 	plan   *stagePlan
 	// waiting is keyed by the latest start time.
-	waiting    orderedQueue
-	late       requestHeap
-	lateCredit time.Duration
-	lateWork   time.Duration
-	indexes    []int
+	waiting                          orderedQueue
+	late                             requestHeap
+	lateCredit                       time.Duration
+	lateWork                         time.Duration
+	shedCheckedAt                    time.Duration
+	urgentRate, urgentNeed, pressure float64
+	indexes                          []int
 }
 
 func (q *deadlineQueue) length() int { return q.waiting.length() + len(q.late) }
@@ -58,6 +60,7 @@ func (q *deadlineQueue) push(now time.Duration, request *Request) {
 	key := base - ownRisk - q.plan.laterWait - scaleDuration(deadline, class.margin)
 	request.stageDeadline = now + q.plan.setup + request.cost + q.plan.allotItemTime(key-now)
 	request.stageDeadline = max(request.stageDeadline, now+(key-now)/2)
+	request.minItemTime = min(scaleDuration(q.plan.allotItemTime(key-now+request.earlierWait), 1), scaleDuration(q.plan.setup, p.tuning.keepMax))
 	q.waiting.push(key, request, q.windowSize())
 }
 
@@ -70,6 +73,7 @@ type candidate struct {
 func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) time.Duration {
 	tuning := &q.policy.tuning
 	q.demoteHopeless(builder.resultBase)
+	q.shedOverload(now)
 	maxRunTime := q.limitBlocking(builder)
 	isLateReady := len(q.late) >= builder.maxCount || (len(q.late) > 0 && now-q.late[0].request.enqueuedAt >= lateLinger)
 	if isLateReady && q.lateCredit > 0 {
@@ -83,7 +87,12 @@ func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) time
 	}
 	for anchor < len(window) {
 		c := q.buildCandidate(now, builder, anchor, maxRunTime)
-		if c.score >= tuning.readyScore {
+		isTolerant := builder.startDeviation <= scaleDuration(q.plan.allotItemTime(window[anchor].key-builder.resultBase), tuning.tolerance)
+		if c.score >= max(tuning.readyScore, tuning.skipScore) && !isTolerant {
+			builder.reset()
+			return Never
+		}
+		if c.score >= tuning.readyScore && isTolerant {
 			q.commit(now, builder, c)
 			return Never
 		}
@@ -91,11 +100,11 @@ func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) time
 		anchor = c.nextAnchor
 	}
 	isIdle := len(builder.worker.batches) == 0
-	if isLateReady || (isIdle && len(window) == 0) {
+	if (isLateReady && len(q.waiting.backlog) == 0) || (isIdle && len(window) == 0) {
 		q.fillLate(builder, maxRunTime)
 		return Never
 	}
-	if len(window) == 0 || isStraggler || (!isIdle && len(q.waiting.backlog) == 0) {
+	if len(window) == 0 || isStraggler || !isIdle {
 		return Never
 	}
 	c := q.buildCandidate(now, builder, 0, maxRunTime)
@@ -115,7 +124,9 @@ func (q *deadlineQueue) commit(now time.Duration, builder *batchBuilder, c candi
 	q.lateCredit = min(q.lateCredit+scaleDuration(c.runTime, q.policy.tuning.lateShare), 1)
 	tight := q.policy.plan.tightDeadline
 	for _, request := range builder.requests {
+		request.earlierWait += now - request.enqueuedAt
 		if request.Deadline-request.addedAt <= tight+tight/8 {
+			q.urgentNeed += max(float64(request.cost)/float64(max(q.plan.tightRunTime-q.plan.setup, request.cost)), 1/float64(q.pool.stage.maxBatch))
 			q.plan.urgentWait.add(min(now-request.enqueuedAt, q.plan.tightRunTime))
 		}
 	}
@@ -142,6 +153,45 @@ func (q *deadlineQueue) demoteHopeless(startAt time.Duration) {
 	}
 }
 
+func (q *deadlineQueue) shedOverload(now time.Duration) {
+	if now-q.shedCheckedAt < planInterval/2 {
+		return
+	}
+	q.urgentRate += min(float64(now-q.shedCheckedAt)/2e8, 1) * (q.urgentNeed/float64(now-q.shedCheckedAt) - q.urgentRate)
+	q.urgentNeed = 0
+	q.shedCheckedAt = now
+	limit := now + q.plan.efficientSlack
+	excess := q.waiting.backlog.sumCostBefore(limit) - scaleDuration(min(q.plan.tightRunTime, q.plan.efficientSlack), q.policy.tuning.shedDelay*float64(len(q.pool.workers)))
+	for _, entry := range q.waiting.window {
+		if entry.key >= limit {
+			break
+		}
+		excess += entry.request.cost
+	}
+	allowed := scaleDuration(min(q.plan.tightRunTime, q.plan.efficientSlack), q.policy.tuning.shedDelay*float64(len(q.pool.workers)))
+	q.pressure = float64(excess+allowed) / float64(max(allowed, 1))
+	for excess > 0 {
+		q.indexes = q.indexes[:0]
+		for index, entry := range q.waiting.window {
+			if entry.key >= limit || excess <= 0 {
+				break
+			}
+			if request := entry.request; now-request.enqueuedAt+request.earlierWait > entry.key-now {
+				q.indexes = append(q.indexes, index)
+				q.late.push(request.Deadline, request)
+				q.lateWork += request.cost
+				excess -= request.cost
+				q.policy.shedAt = now
+			}
+		}
+		if len(q.indexes) == 0 {
+			return
+		}
+		q.waiting.removeAll(q.indexes)
+		q.waiting.refillWindow(q.windowSize())
+	}
+}
+
 func (q *deadlineQueue) fillLate(builder *batchBuilder, maxRunTime time.Duration) (runTime time.Duration) {
 	for len(q.late) > 0 && builder.hasRoomFor(q.late[0].request) {
 		longer := builder.predictWith(q.late[0].request)
@@ -158,10 +208,13 @@ func (q *deadlineQueue) fillLate(builder *batchBuilder, maxRunTime time.Duration
 // limitBlocking returns the longest batch that keeps a worker available for urgent requests.
 func (q *deadlineQueue) limitBlocking(builder *batchBuilder) time.Duration {
 	limit := scaleDuration(q.plan.tightRunTime, q.policy.tuning.blocking)
+	missing := max(q.policy.tuning.reserve*q.urgentRate*float64(limit), 1)
 	for _, worker := range q.pool.workers {
 		if worker != builder.worker && worker.isUsable() && !worker.health.isStraggler {
 			if count := len(worker.batches); count == 0 || worker.batches[count-1].expectedAt <= builder.resultBase+limit {
-				return q.pool.stage.timeout / 4
+				if missing--; missing <= 0 {
+					return q.pool.stage.timeout / 4
+				}
 			}
 		}
 	}
@@ -182,7 +235,7 @@ func (q *deadlineQueue) buildCandidate(now time.Duration, builder *batchBuilder,
 	for index, skips := anchor, 0; index < len(window); index++ {
 		request := window[index].request
 		slack := window[index].key - builder.resultBase
-		itemTime := max(plan.allotItemTime(slack), minItemTime)
+		itemTime := max(plan.allotItemTime(slack), minItemTime, scaleDuration(request.minItemTime, min(tuning.keep+tuning.x*q.pressure, 1)))
 		if index == anchor {
 			anchorItemTime = scaleDuration(itemTime, tuning.anchorStep)
 		} else if itemTime > anchorItemTime {

@@ -33,6 +33,9 @@ type Request struct {
 	cost time.Duration
 	// stageDeadline is the end of the stage budget. The policy's queue sets it.
 	stageDeadline time.Duration
+	// earlierWait is the queue time at the stages before this one.
+	earlierWait time.Duration
+	minItemTime time.Duration
 	// hopelessAt is the start time from which the request cannot be on time.
 	hopelessAt time.Duration
 	stage      int32
@@ -48,7 +51,7 @@ type Request struct {
 // Add registers a new or recovered request.
 func (s *Scheduler) Add(now time.Duration, request *Request) {
 	request.document = s.model.DescribeDocument(request.SizeBytes, request.Type)
-	request.addedAt = now
+	request.addedAt, request.earlierWait = now, 0
 	request.lastWorker = nil
 }
 

@@ -90,6 +90,9 @@ type pool struct {
 	idle, prefetchable, stragglers workerSet
 	// hedgeDebt is the number of recent hedges that completed batches have not yet paid for.
 	hedgeDebt float64
+	// prefetchDeviations makes a worker prefetchable this many standard deviations
+	// of its running batch earlier. A queue that sets it must allow for startDeviation.
+	prefetchDeviations float64
 	// wakeAt is the earliest time at which dispatchPool can have an effect.
 	wakeAt time.Duration
 }

@@ -119,7 +119,7 @@ func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Du
 	case !w.canPrefetch():
 		return nil, Never
 	}
-	if prefetchAt := w.batches[0].expectedAt - pool.stage.dispatchLatency.value(); now < prefetchAt {
+	if prefetchAt := w.batches[0].expectedAt - pool.stage.dispatchLatency.value() - scaleDuration(w.batches[0].deviation, pool.prefetchDeviations); now < prefetchAt {
 		return nil, prefetchAt
 	}
 	return &pool.prefetchable, Never
@@ -143,7 +143,14 @@ func (s *Scheduler) expireWorkerTimers(now time.Duration) {
 	}
 }
 
-// workerSet holds workers in the order of their insertion.
+func (w *Worker) startDeviation() time.Duration {
+	if len(w.batches) == 0 {
+		return 0
+	}
+	return w.batches[0].deviation
+}
+
+// workerSet holds workers by ascending startDeviation, then in the order of their insertion.
 type workerSet []*Worker
 
 func (w *Worker) moveTo(set *workerSet) {
@@ -152,7 +159,11 @@ func (w *Worker) moveTo(set *workerSet) {
 		*w.set = slices.Delete(*w.set, index, index+1)
 	}
 	if w.set = set; set != nil {
-		*set = append(*set, w)
+		index := len(*set)
+		for index > 0 && (*set)[index-1].startDeviation() > w.startDeviation() {
+			index--
+		}
+		*set = slices.Insert(*set, index, w)
 	}
 }
 
