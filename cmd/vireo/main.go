@@ -56,6 +56,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addCommandGroup(root, "Operate a cluster:",
 		newStatusCommand(),
+		newExplainCommand(),
 		newConfigCommand(),
 		newTokenCommand(),
 		newSinkCommand(),
