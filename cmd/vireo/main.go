@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newGetCommand(),
 	)
 	addCommandGroup(root, "Size and measure a fleet:",
+		newProfileCommand(),
 		newPlanCommand(),
 		newSimCommand(),
 		newBenchCommand(),

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/profile"
+)
+
+func newProfileCommand() *cobra.Command {
+	var configPath, jsonPath string
+	var byReference bool
+	var options profile.Options
+	single := config.Stage{Timeout: config.DefaultTimeout}
+	command := &cobra.Command{
+		Use:   "profile (--config FILE | --handler-url URL) SAMPLES...",
+		Short: "Measure stages on sample documents and write their cost curves",
+		Long: `Measure stages on sample documents and write their cost curves, for "vireo plan --profile".
+
+SAMPLES are files or directories. A sample's type is its file extension. With --config,
+each stage's command is started in turn and receives the previous stage's real outputs.
+No cluster is needed. Measure on the hardware that the replicas will use.`,
+		Example: `  vireo profile --config vireo.yaml --json profile.json samples/
+  vireo profile --handler-url http://127.0.0.1:8000/batch --stage classify --json profile.json samples/`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "", "cluster `file` whose stages to measure")
+	flags.StringVar(&jsonPath, "json", "", "`file` to write the profile to")
+	flags.BoolVar(&byReference, "by-reference", false, "send each sample's absolute path as the payload, instead of its content")
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "time to spend on each stage")
+	flags.BoolVar(&options.AllowEffects, "allow-effects", false, "also run idempotent and at_most_once stages, which write to outside systems")
+	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
+	flags.StringVar(&single.HandlerURL, "handler-url", "", "`URL` of one running stage to measure")
+	flags.StringVar(&single.Name, "stage", "stage", "with --handler-url: the stage's `name`")
+	flags.StringVar(&single.Effect, "effect", "none", "with --handler-url: the stage's effect `mode`")
+	flags.Uint32Var(&single.MaxBatch, "max-batch", config.DefaultMaxBatch, "with --handler-url: the largest batch")
+	flags.IntVar(&single.Concurrency, "concurrency", 1, "with --handler-url: as for \"vireo worker\"")
+	command.MarkFlagsOneRequired("config", "handler-url")
+	for _, name := range []string{"handler-url", "stage", "effect", "max-batch", "concurrency"} {
+		command.MarkFlagsMutuallyExclusive("config", name)
+	}
+	command.RunE = func(command *cobra.Command, paths []string) (err error) {
+		if options.Stages, options.Directory, err = selectProfileStages(configPath, single); err != nil {
+			return err
+		}
+		if options.Samples, err = profile.LoadSamples(paths, byReference); err != nil {
+			return err
+		}
+		options.Output, options.Logger = command.ErrOrStderr(), slog.Default()
+		measured, err := profile.Measure(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		if err := measured.WriteText(command.OutOrStdout()); err != nil || jsonPath == "" {
+			return err
+		}
+		content, err := json.MarshalIndent(measured, "", "  ")
+		return errors.Join(err, os.WriteFile(jsonPath, append(content, '\n'), 0o644)) //nolint:gosec // a profile holds no secret
+	}
+	return command
+}
+
+func selectProfileStages(configPath string, single config.Stage) (stages []config.Stage, directory string, err error) {
+	switch {
+	case configPath != "":
+		file, err := config.Load(configPath)
+		if err != nil {
+			return nil, "", err
+		}
+		return file.Stages, file.Directory, nil
+	case config.ParseEffect(single.Effect) == pb.EffectMode_EFFECT_MODE_UNSPECIFIED:
+		return nil, "", fmt.Errorf("--effect is %q, expected none, transactional, idempotent or at_most_once", single.Effect)
+	case single.MaxBatch == 0 || single.Concurrency < 1:
+		return nil, "", errors.New("--max-batch and --concurrency must be 1 or more")
+	}
+	return []config.Stage{single}, "", nil
+}

@@ -1,0 +1,189 @@
+package httpstage
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/vireo/stage"
+)
+
+func startService(tb testing.TB, concurrency int, serve http.HandlerFunc) (*Handler, *httptest.Server) {
+	tb.Helper()
+	server := httptest.NewServer(serve)
+	tb.Cleanup(server.Close)
+	handler, err := NewHandler(Options{URL: server.URL, Concurrency: concurrency, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		tb.Fatal(err)
+	}
+	tb.Cleanup(handler.Close)
+	return handler, server
+}
+
+func respondWith(body string) http.HandlerFunc {
+	return func(response http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(response, body) }
+}
+
+// isMarked reports whether err has the outer type that mark gives an error.
+func isMarked(err error, mark func(error) error) bool {
+	return reflect.TypeOf(err) == reflect.TypeOf(mark(io.EOF))
+}
+
+func TestRequestFollowsTheDocumentedProtocol(t *testing.T) {
+	var request struct {
+		TimeoutMs float64          `json:"timeout_ms"`
+		Items     []map[string]any `json:"items"`
+	}
+	handler, _ := startService(t, 1, func(response http.ResponseWriter, r *http.Request) {
+		_ = json.NewDecoder(r.Body).Decode(&request)
+		respondWith(`{"results": [{"output": ""}]}`)(response, r)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := handler.HandleBatch(ctx, []stage.Item{{
+		RequestID: "0-1-2", IdempotencyKey: "c:0-1-2:scan", Stream: "s", Key: "\"k\"\xff", Payload: []byte("hi"),
+		SizeBytes: 7, Type: "pdf", Deadline: time.Now().Add(-time.Second), Attempt: 2, Traceparent: "00-t",
+	}})
+	if err != nil || len(request.Items) != 1 {
+		t.Fatalf("request = %v, error = %v", request, err)
+	}
+	item := request.Items[0]
+	if deadlineMs, _ := item["deadline_ms"].(float64); deadlineMs > -1000 || request.TimeoutMs <= 0 || request.TimeoutMs > 60_000 {
+		t.Errorf("deadline_ms = %v, timeout_ms = %v", deadlineMs, request.TimeoutMs)
+	}
+	delete(item, "deadline_ms")
+	expected := map[string]any{
+		"request_id": "0-1-2", "idempotency_key": "c:0-1-2:scan", "stream": "s", "key": "\"k\"\ufffd", "payload": "aGk=", "input": "",
+		"size_bytes": 7.0, "type": "pdf", "attempt": 2.0, "traceparent": "00-t",
+	}
+	if !reflect.DeepEqual(item, expected) {
+		t.Errorf("item = %v, expected %v", item, expected)
+	}
+}
+
+func TestEachItemHasItsOwnResult(t *testing.T) {
+	handler, _ := startService(t, 1, respondWith(`{"results": [
+		{"output": "b3V0", "effect": "ZQ==", "final": true}, {"output": "", "error": null},
+		{"error": {"message": "corrupt"}}, {"error": {"message": "busy", "retryable": true}},
+		{"error": {"message": "lost", "retryable": true, "in_doubt": true}}, {}]}`))
+	results, err := handler.HandleBatch(t.Context(), make([]stage.Item, 6))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if expected := (stage.Result{Output: []byte("out"), Effect: []byte("e"), Final: true}); !reflect.DeepEqual(results[0], expected) || results[1].Err != nil {
+		t.Errorf("results = %v", results[:2])
+	}
+	leaveUnmarked := func(err error) error { return err }
+	for index, mark := range []func(error) error{leaveUnmarked, stage.Retryable, stage.InDoubt, stage.InDoubt} {
+		if err := results[2+index].Err; !isMarked(err, mark) {
+			t.Errorf("item %d has error %T %q", 2+index, err, err)
+		}
+	}
+}
+
+func TestFailedCallIsInDoubtAndIsNotRepeated(t *testing.T) {
+	for name, fail := range map[string]http.HandlerFunc{
+		"connection closed": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"status 503":        func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "secret", http.StatusServiceUnavailable) },
+		"redirect":          func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/b", http.StatusTemporaryRedirect) },
+		"truncated":         respondWith(`{"results": [{"output": "`),
+		"wrong count":       respondWith(`{"results": []}`),
+		"misspelled key":    respondWith(`{"results": [{"output": "", "efect": "ZQ=="}]}`),
+		"not base64":        respondWith(`{"results": [{"output": "secret text"}]}`),
+		"unbounded":         respondWith(`{"results": [{"output": "` + strings.Repeat("A", maxResponseBytesPerItem) + `"}]}`),
+	} {
+		t.Run(name, func(t *testing.T) {
+			var callCount atomic.Int32
+			// The first call leaves an idle connection, on which net/http is most willing to replay.
+			handler, _ := startService(t, 1, func(w http.ResponseWriter, r *http.Request) {
+				if callCount.Add(1) == 1 {
+					respondWith(`{"results": [{"output": ""}]}`)(w, r)
+					return
+				}
+				fail(w, r)
+			})
+			_, _ = handler.HandleBatch(t.Context(), make([]stage.Item, 1))
+			results, err := handler.HandleBatch(t.Context(), make([]stage.Item, 1))
+			if err != nil || !isMarked(results[0].Err, stage.InDoubt) || strings.Contains(results[0].Err.Error(), "secret") || callCount.Load() != 2 {
+				t.Errorf("results = %v, error = %v, calls = %d", results, err, callCount.Load())
+			}
+		})
+	}
+}
+
+func TestRefusedConnectionProvesThatNothingStarted(t *testing.T) {
+	for _, concurrency := range []int{1, 4} {
+		handler, server := startService(t, concurrency, respondWith(""))
+		server.Close()
+		if _, err := handler.HandleBatch(t.Context(), make([]stage.Item, 3)); !errors.Is(err, stage.ErrUnavailable) {
+			t.Errorf("concurrency %d: error = %v, expected ErrUnavailable", concurrency, err)
+		}
+	}
+}
+
+func TestConcurrencyCallsItemsInParallelAndKeepsTheirOrder(t *testing.T) {
+	const concurrency = 4
+	var firstCalls sync.WaitGroup
+	firstCalls.Add(concurrency)
+	var callCount, activeCount atomic.Int32
+	handler, _ := startService(t, concurrency, func(w http.ResponseWriter, r *http.Request) {
+		if activeCount.Add(1) > concurrency {
+			t.Error("too many calls are in flight")
+		}
+		if callCount.Add(1) <= concurrency {
+			firstCalls.Done()
+			firstCalls.Wait()
+		}
+		var request batchRequest
+		_ = json.NewDecoder(r.Body).Decode(&request)
+		activeCount.Add(-1)
+		_ = json.NewEncoder(w).Encode(batchResponse{Results: []responseItem{{Output: request.Items[0].Payload}}})
+	})
+	items := make([]stage.Item, 20)
+	for index := range items {
+		items[index].Payload = fmt.Append(nil, index)
+	}
+	results, err := handler.HandleBatch(t.Context(), items)
+	for index := range items {
+		if err != nil || string(results[index].Output) != fmt.Sprint(index) {
+			t.Fatalf("results = %v, error = %v", results, err)
+		}
+	}
+}
+
+func TestReadiness(t *testing.T) {
+	for _, c := range []struct {
+		status                   int
+		hasReadinessURL, isReady bool
+	}{{405, false, true}, {501, false, true}, {503, false, false}, {204, true, true}, {404, true, false}} {
+		handler, server := startService(t, 1, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(c.status) })
+		if c.hasReadinessURL {
+			handler.options.ReadinessURL = server.URL + "/ready"
+		}
+		if err := handler.CheckReadiness(t.Context()); (err == nil) != c.isReady {
+			t.Errorf("%+v: error = %v", c, err)
+		}
+	}
+}
+
+func TestURLValidation(t *testing.T) {
+	for address, isValid := range map[string]bool{
+		"http://localhost:1/": true, "http://[::1]:1": true, "https://model.invalid": true,
+		"http://model.invalid": false, "localhost:8000": false, "ftp://localhost": false,
+	} {
+		if _, err := NewHandler(Options{URL: address, Concurrency: 1}); (err == nil) != isValid {
+			t.Errorf("%s: error = %v", address, err)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package localcluster
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"time"
+
+	"example.com/vireo/internal/config"
+)
+
+// Program is one copy of a stage's command, running outside any cluster. Like a
+// node, it does not outlive this process.
+type Program struct {
+	// HandlerURL is the stage's handler_url with $PORT replaced.
+	HandlerURL string
+
+	group *processGroup
+	ports portSet
+}
+
+// StartProgram runs stage.Command in directory, with PORT and environment added
+// to this process's variables. It calls onExit when the command ends.
+func StartProgram(stage config.Stage, directory string, environment []string, output io.Writer, onExit func(error)) (_ *Program, err error) {
+	program := new(Program)
+	if program.group, err = newProcessGroup(); err != nil {
+		return nil, err
+	}
+	address, err := program.ports.reserveAny()
+	if err != nil {
+		program.Stop()
+		return nil, err
+	}
+	port := parsePort(address)
+	program.HandlerURL = config.ExpandPort(stage.HandlerURL, port)
+	arguments := make([]string, len(stage.Command))
+	for index, argument := range stage.Command {
+		arguments[index] = config.ExpandPort(argument, port)
+	}
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Dir, command.Stdout, command.Stderr, command.WaitDelay = directory, output, output, time.Second
+	command.Env = append(append(os.Environ(), "PORT="+strconv.Itoa(port)), environment...)
+	if err := program.group.startMember(command); err != nil {
+		program.Stop()
+		return nil, err
+	}
+	go func() {
+		_ = command.Wait() // ProcessState describes a success too
+		onExit(fmt.Errorf("command %q ended: %s", stage.Command, command.ProcessState))
+	}()
+	return program, nil
+}
+
+// Stop kills the command and its children.
+func (program *Program) Stop() {
+	program.group.killAll()
+	program.ports.releaseAll()
+}

@@ -1,0 +1,83 @@
+package profile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/stubcell"
+	"example.com/vireo/internal/transport"
+	"example.com/vireo/internal/wire"
+	"example.com/vireo/stage"
+)
+
+// sdkTarget runs batches on a program of the Go stage SDK, by acting as its leader.
+type sdkTarget struct {
+	link         *transport.Link
+	lastSequence uint64
+}
+
+func startSDKProgram(ctx context.Context, options Options, description config.Stage, onExit func(error)) (_ stage.Handler, stop func(), err error) {
+	directory, err := os.MkdirTemp("", "vireo-profile-")
+	if err != nil {
+		return nil, nil, err
+	}
+	defer os.RemoveAll(directory) // the program has read it by the time it connects
+	cell, err := stubcell.Start(directory, 1, options.Logger)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer cell.Close()
+	environment := []string{"VIREO_CLUSTER_DIR=" + directory, "VIREO_NAME=profile", "VIREO_CELL=0", "VIREO_DIAL_PROXY=", "VIREO_STAGE=" + description.Name}
+	program, err := localcluster.StartProgram(description, options.Directory, environment, options.Output, onExit)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	link, _, err := cell.AcceptWorker(ctx, 0)
+	if err != nil {
+		program.Stop()
+		return nil, nil, fmt.Errorf("the command did not connect, as a program of the Go stage SDK would: %w", err)
+	}
+	stop = func() { program.Stop(); _ = link.Close() }
+	if err := stubcell.LeadWorker(link, 1); err != nil {
+		stop()
+		return nil, nil, err
+	}
+	return &sdkTarget{link: link}, stop, nil
+}
+
+func (target *sdkTarget) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+	defer context.AfterFunc(ctx, func() { _ = target.link.Close() })()
+	deadline, _ := ctx.Deadline()
+	batch := &wire.Batch{Term: 1, Id: target.lastSequence + 1, TimeoutUs: time.Until(deadline).Microseconds()}
+	for _, item := range items {
+		target.lastSequence++
+		batch.Items = append(batch.Items, &wire.Item{
+			Id:      &pb.RequestID{Term: 1, Sequence: target.lastSequence},
+			Request: &pb.Request{Stream: item.Stream, Key: item.Key, Payload: item.Payload, SizeBytes: item.SizeBytes, Type: item.Type},
+			Input:   item.Input, BudgetUs: batch.TimeoutUs, Attempt: 1,
+		})
+	}
+	var message wire.FromWorker
+	if err := errors.Join(target.link.Write(&wire.ToWorker{Batch: batch}), target.link.Receive(&message)); err != nil {
+		return nil, err
+	}
+	if len(message.Result.GetItems()) != len(items) {
+		return nil, stage.ErrUnavailable
+	}
+	results := make([]stage.Result, len(items))
+	for index, item := range message.Result.Items {
+		results[index] = stage.Result{Output: item.Output, Final: item.Final}
+		if item.Error != nil {
+			results[index].Err = errors.New(item.Error.Message)
+		}
+	}
+	return results, nil
+}

@@ -1,0 +1,21 @@
+"""Submit requests to a Vireo cluster; `vireo.stage` serves a stage.
+
+The clients resend a request that may have been accepted under the same key, never report such a
+request as refused, and report an outcome as late unless this process's clock proves otherwise.
+"""
+
+from vireo._answer import Answer, Error, RequestError, StageTiming, Status
+from vireo._async_client import AsyncClient
+from vireo._client import Client
+from vireo._config import Config
+
+__all__ = [
+    "Answer",
+    "AsyncClient",
+    "Client",
+    "Config",
+    "Error",
+    "RequestError",
+    "StageTiming",
+    "Status",
+]

@@ -1,0 +1,57 @@
+"""What a call returns or raises."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+
+Status = Literal["succeeded", "failed", "accepted", "refused", "unknown"]
+
+
+class Error(msgspec.Struct, frozen=True):
+    """The cause of a failure, a refusal or an unknown."""
+
+    code: str
+    message: str
+
+
+class StageTiming(msgspec.Struct, frozen=True):
+    """A request's time at one stage."""
+
+    name: str
+    budget_ms: float
+    queue_ms: float
+    run_ms: float
+    batch_size: int
+    attempts: int
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    """The state of a request as one call saw it."""
+
+    status: Status
+    key: str
+    started_at: float
+    """The `time.monotonic()` from which `elapsed_s` counts."""
+    elapsed_s: float
+    request_id: str | None = None
+    result: bytes = field(default=b"", repr=False)
+    error: Error | None = None
+    late: bool = False
+    """True for an outcome unless this process received it inside the deadline."""
+    completed_late: bool = False
+    """True if the cluster itself finished after the deadline."""
+    stages: tuple[StageTiming, ...] = ()
+
+
+class RequestError(Exception):
+    """The call is invalid, unauthorized or conflicting, or names an absent key."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"

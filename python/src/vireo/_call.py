@@ -1,0 +1,243 @@
+"""The resend protocol of one call, without I/O, so that both clients share it."""
+
+import random
+import secrets
+import time
+from dataclasses import dataclass
+from http import HTTPStatus
+from typing import Literal, TypedDict, cast
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from vireo._answer import Answer, Error, RequestError, StageTiming, Status
+from vireo._config import Config
+
+MAX_PAYLOAD_BYTES = 256 << 10
+MIN_BACKOFF_S = 0.02
+MAX_BACKOFF_S = 1.0
+
+Wait = Literal["accept", "outcome"]
+
+
+class GetOptions(TypedDict, total=False):
+    """The keyword arguments of `get`."""
+
+    wait: Wait
+    """Whether to return once the request is logged, or with its outcome (the default)."""
+    started_at: float
+    """`Answer.started_at` of the key's first call in this process. It marks a resend."""
+
+
+class SubmitOptions(GetOptions, total=False):
+    """The keyword arguments of `submit`."""
+
+    key: str
+    """The idempotency key, unique within the stream. It is generated if absent."""
+    size_bytes: int
+    """The size of the document that the payload refers to; by default the payload's."""
+    type: str
+    deadline_ms: float
+    traceparent: str
+
+
+def add_key(options: GetOptions, key: str) -> SubmitOptions:
+    """Return the options of a Call that reads key."""
+    return cast(SubmitOptions, {**options, "key": key})
+
+
+class _Document(msgspec.Struct):
+    """A gateway's response."""
+
+    status: Status | None = None
+    request_id: str | None = None
+    error: Error | None = None
+    result: bytes | None = None
+    late: bool = True
+    completed_late: bool = False
+    duplicate: bool = True
+    deadline_ms: float = 0
+    stages: tuple[StageTiming, ...] = ()
+
+
+_decoder = msgspec.json.Decoder(_Document)
+
+
+@dataclass(frozen=True, slots=True)
+class Attempt:
+    """One HTTP request. The transport must neither repeat it nor follow a redirect."""
+
+    gateway_index: int
+    method: str
+    target: str
+    headers: dict[str, str]
+    body: bytes | None
+    timeout_s: float
+
+
+class Gateways:
+    """The gateway that new calls use. Races are harmless, so it needs no lock."""
+
+    def __init__(self, config: Config) -> None:
+        self.config = config
+        self.current_index = random.randrange(len(config.urls))
+
+    def skip(self, failed_index: int) -> None:
+        """Move past failed_index, unless another call already has."""
+        if self.current_index == failed_index:
+            self.current_index = (failed_index + 1) % len(self.config.urls)
+
+
+class Call:
+    """One submit, or one get if payload is None, over all of its attempts.
+
+    Each handle method returns the answer, or the seconds to wait before the next attempt.
+    """
+
+    def __init__(
+        self, gateways: Gateways, stream: str, payload: bytes | None, options: SubmitOptions
+    ) -> None:
+        _validate_arguments(payload, options)
+        now = time.monotonic()
+        self._gateways = gateways
+        self._path = f"/v1/streams/{_quote_segment(stream)}/requests"
+        self._payload = payload
+        self._options = options
+        self._key = options["key"] if "key" in options else secrets.token_hex(16)
+        self._started_at = options.get("started_at", now)
+        self._ends_at = now + gateways.config.call_timeout_s
+        # Whether _started_at is known to be the time of the key's first attempt.
+        self._is_timed = "started_at" in options or "key" not in options
+        # Whether an attempt may have been accepted, which rules out a refusal.
+        self._is_in_doubt = "started_at" in options or payload is None
+        self._request_id: str | None = None
+        self._gateway_index = gateways.current_index
+        self._attempt_count = 0
+        self._failure_count = 0
+
+    def _is_read(self) -> bool:
+        # An accepted request is not submitted again: its key could have expired.
+        return self._payload is None or self._request_id is not None
+
+    def create_attempt(self) -> Attempt:
+        """Return the next HTTP request."""
+        config, now = self._gateways.config, time.monotonic()
+        headers = {"Authorization": f"Bearer {config.token}"}
+        query: dict[str, object] = {"wait": self._options.get("wait", "outcome")}
+        if self._is_in_doubt and self._request_id is None and self._attempt_count > 0:
+            # A request that outlasts every attempt must still be known as accepted.
+            query["wait"] = "accept"
+        if self._is_timed if self._is_read() else self._is_in_doubt:
+            query["elapsed_ms"] = f"{(now - self._started_at) * 1000:.3f}"
+        if self._is_read():
+            method, path, body = "GET", f"{self._path}/{_quote_segment(self._key)}", None
+        else:
+            method, path, body = "POST", self._path, self._payload
+            headers["Idempotency-Key"] = self._key
+            if "traceparent" in self._options:
+                headers["Traceparent"] = self._options["traceparent"]
+            for name in ("size_bytes", "type", "deadline_ms"):
+                if name in self._options:
+                    query[name] = self._options.get(name)
+        self._attempt_count += 1
+        timeout_s = max(min(config.attempt_timeout_s, self._ends_at - now), MIN_BACKOFF_S)
+        target = f"{path}?{urlencode(query)}"
+        return Attempt(self._gateway_index, method, target, headers, body, timeout_s)
+
+    def handle_transport_error(self, error: Exception, *, was_sent: bool) -> Answer | float:
+        """React to an attempt that got no response."""
+        self._is_in_doubt |= was_sent
+        return self._retry(Error("unavailable", f"{type(error).__name__}: {error}"))
+
+    def handle_response(self, status_code: int, body: bytes) -> Answer | float:
+        """React to a response, or raise RequestError."""
+        try:
+            document = _decoder.decode(body)
+        except msgspec.DecodeError:
+            document = _Document()
+        error = document.error or Error("unavailable", f"unexpected status {status_code}")
+        match document.status:
+            case "succeeded" | "failed":
+                return self._convert_outcome(document.status, document)
+            case "accepted":
+                return self._handle_accepted(document)
+            case "refused" if error.code != "unavailable" and not self._is_in_doubt:
+                return self._create_answer("refused", error)
+            case "refused":
+                return self._retry(error)
+            case None if document.error and status_code < HTTPStatus.INTERNAL_SERVER_ERROR:
+                return self._handle_request_error(error)
+            case _:  # "unknown", or the response of a proxy
+                self._is_in_doubt = True
+                return self._retry(error)
+
+    def _handle_accepted(self, document: _Document) -> Answer | float:
+        self._request_id, self._is_in_doubt, self._failure_count = document.request_id, True, 0
+        if self._options.get("wait") == "accept" or time.monotonic() >= self._ends_at:
+            return self._create_answer("accepted", None)
+        return MIN_BACKOFF_S
+
+    def _handle_request_error(self, error: Error) -> Answer:
+        # A token that was revoked in between says nothing about the earlier attempts.
+        is_about_access = error.code in ("unauthenticated", "forbidden")
+        if is_about_access and self._is_in_doubt and self._payload is not None:
+            return self._create_answer("accepted" if self._request_id else "unknown", error)
+        raise RequestError(error.code, error.message)
+
+    def _retry(self, error: Error) -> Answer | float:
+        gateway_count = len(self._gateways.config.urls)
+        self._gateways.skip(self._gateway_index)
+        self._gateway_index = (self._gateway_index + 1) % gateway_count
+        self._failure_count += 1
+        if not self._is_in_doubt:
+            has_untried_gateway = self._failure_count < gateway_count
+            return 0.0 if has_untried_gateway else self._create_answer("refused", error)
+        backoff_s = min(MIN_BACKOFF_S * (1 << min(self._failure_count - 1, 10)), MAX_BACKOFF_S)
+        backoff_s *= random.uniform(0.5, 1)
+        if time.monotonic() + backoff_s >= self._ends_at:
+            return self._create_answer("accepted" if self._request_id else "unknown", error)
+        return backoff_s
+
+    def _create_answer(self, status: Status, error: Error | None) -> Answer:
+        elapsed_s = time.monotonic() - self._started_at
+        return Answer(status, self._key, self._started_at, elapsed_s, self._request_id, error=error)
+
+    def _convert_outcome(self, status: Status, document: _Document) -> Answer:
+        elapsed_s = time.monotonic() - self._started_at
+        is_timed = self._is_timed or not (self._is_read() or document.duplicate)
+        return Answer(
+            status,
+            self._key,
+            self._started_at,
+            elapsed_s,
+            request_id=document.request_id,
+            result=document.result or b"",
+            error=document.error,
+            late=document.late or not is_timed or elapsed_s * 1000 > document.deadline_ms,
+            completed_late=document.completed_late,
+            stages=document.stages,
+        )
+
+
+def _quote_segment(text: str) -> str:
+    # An unescaped "." or ".." would be resolved as a relative path.
+    return quote(text, safe="").replace(".", "%2E")
+
+
+def _validate_arguments(payload: bytes | None, options: SubmitOptions) -> None:
+    if unknown_names := options.keys() - SubmitOptions.__optional_keys__:
+        raise TypeError(f"unexpected keyword arguments {sorted(unknown_names)}")
+    if payload is None:
+        return
+    if not isinstance(payload, bytes):
+        raise TypeError(f"payload is {type(payload).__name__}, expected bytes")
+    if len(payload) > MAX_PAYLOAD_BYTES:
+        raise RequestError(
+            "payload_too_large", f"payload has {len(payload)} bytes, limit is {MAX_PAYLOAD_BYTES}"
+        )
+    if "started_at" in options and "key" not in options:
+        raise ValueError("started_at marks a resend, which needs the key of the first attempt")
+    # A header loses surrounding spaces, which would make two keys collide.
+    key = options.get("key", "generated")
+    if not key or key != key.strip(" ") or not key.isprintable():
+        raise ValueError(f"key {key!r} is empty, has surrounding spaces or is not printable")

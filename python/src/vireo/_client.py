@@ -1,0 +1,73 @@
+"""The blocking client."""
+
+import ssl
+import time
+from typing import Self, Unpack
+
+import urllib3
+from urllib3.exceptions import ConnectTimeoutError, HTTPError
+
+from vireo._answer import Answer
+from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_key
+from vireo._config import Config
+
+MAX_IDLE_CONNECTIONS = 64
+
+
+class Client:
+    """A blocking client that any number of threads may share."""
+
+    def __init__(self, config: Config) -> None:
+        self._gateways = Gateways(config)
+        self._manager = urllib3.PoolManager(
+            len(config.urls), maxsize=MAX_IDLE_CONNECTIONS, ssl_context=config.create_ssl_context()
+        )
+        self._pools = [self._manager.connection_from_url(url) for url in config.urls]
+
+    def submit(self, stream: str, payload: bytes, **options: Unpack[SubmitOptions]) -> Answer:
+        """Submit a request and return its answer, or raise RequestError."""
+        return self._run_call(Call(self._gateways, stream, payload, options))
+
+    def get(self, stream: str, key: str, **options: Unpack[GetOptions]) -> Answer:
+        """Read an earlier request. An absent key raises RequestError with code "not_found"."""
+        return self._run_call(Call(self._gateways, stream, None, add_key(options, key)))
+
+    def close(self) -> None:
+        """Close the connections."""
+        for pool in self._pools:
+            pool.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _run_call(self, call: Call) -> Answer:
+        while not isinstance(step := self._send_attempt(call), Answer):
+            time.sleep(step)
+        return step
+
+    def _send_attempt(self, call: Call) -> Answer | float:
+        attempt = call.create_attempt()
+        try:
+            response = self._pools[attempt.gateway_index].urlopen(
+                attempt.method,
+                attempt.target,
+                body=attempt.body,
+                # http.client writes headers as Latin-1, and the gateway reads UTF-8.
+                headers={
+                    name: text.encode().decode("latin-1") for name, text in attempt.headers.items()
+                },
+                timeout=attempt.timeout_s,
+                retries=False,
+                redirect=False,
+            )
+        except HTTPError as error:
+            is_unverified = any(
+                isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args
+            )
+            # ConnectTimeoutError is the base class of every failure to connect.
+            was_sent = not (isinstance(error, ConnectTimeoutError) or is_unverified)
+            return call.handle_transport_error(error, was_sent=was_sent)
+        return call.handle_response(response.status, response.data)

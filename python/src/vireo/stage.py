@@ -1,0 +1,201 @@
+"""Serve a Python function as a stage, for `vireo worker --handler-url`.
+
+from vireo import stage
+
+def reverse_inputs(items: list[stage.Item]) -> list[bytes]:
+    return [item.input[::-1] for item in items]
+
+stage.serve(reverse_inputs)
+"""
+
+import asyncio
+import inspect
+import logging
+import os
+import traceback
+from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeAlias
+
+import msgspec
+from aiohttp import web
+
+from vireo._config import is_loopback
+
+__all__ = ["Handler", "Item", "Result", "StageError", "create_app", "per_item", "serve"]
+
+# A batch holds at most 16 MiB, which base64 and the other keys make larger.
+MAX_REQUEST_BYTES = 64 << 20
+MAX_THREADS = 256
+
+_logger = logging.getLogger(__name__)
+
+
+class Item(msgspec.Struct, frozen=True, kw_only=True):
+    """One request at this stage."""
+
+    payload: bytes
+    """The request's original payload."""
+    input: bytes = b""
+    """The previous stage's output; empty at the first stage."""
+    request_id: str = ""
+    idempotency_key: str = ""
+    """The same for every attempt at this stage. An idempotent stage writes under it."""
+    stream: str = ""
+    key: str = ""
+    size_bytes: int = 0
+    type: str = ""
+    deadline_ms: float = 0
+    """What was left of this stage's budget at the call. An overdue item must still be handled."""
+    attempt: int = 1
+    traceparent: str = ""
+
+
+class Result(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a stage returns for one item. Plain bytes stand for `Result(output)`."""
+
+    output: bytes
+    effect: bytes = b""
+    """A transactional stage's side effect as data; it appears once in the effect feed."""
+    final: bool = False
+    """Make output the request's result, and skip the later stages."""
+
+
+class StageError(Exception):
+    """Fails one item. Return it from a batch handler, or raise it under `per_item`.
+
+    The message reaches the client. `retryable` promises that the attempt had no effect;
+    `in_doubt` says that it may have had one.
+    """
+
+    def __init__(self, message: str, *, retryable: bool = False, in_doubt: bool = False) -> None:
+        super().__init__(message)
+        self.retryable = retryable
+        self.in_doubt = in_doubt
+
+
+ItemResult: TypeAlias = Result | bytes | StageError
+Handler: TypeAlias = Callable[[list[Item]], Sequence[ItemResult] | Awaitable[Sequence[ItemResult]]]
+
+
+class _Batch(msgspec.Struct):
+    items: list[Item]
+    timeout_ms: float = 0
+
+
+def per_item(handle_item: Callable[[Item], ItemResult | Awaitable[ItemResult]]) -> Handler:
+    """Make a Handler of a function of one item. An exception affects only its own item.
+
+    A batch's items are handled in turn, or concurrently if handle_item is a coroutine function.
+    """
+
+    async def await_item(result: Awaitable[ItemResult]) -> ItemResult:
+        try:
+            return await result
+        except Exception as error:
+            return _convert_exception(error)
+
+    async def gather_items(results: list[ItemResult | Awaitable[ItemResult]]) -> list[ItemResult]:
+        tasks = [
+            asyncio.ensure_future(await_item(result)) if inspect.isawaitable(result) else result
+            for result in results
+        ]
+        return [await task if inspect.isawaitable(task) else task for task in tasks]
+
+    def call_item(item: Item) -> ItemResult | Awaitable[ItemResult]:
+        try:
+            return handle_item(item)
+        except Exception as error:
+            return _convert_exception(error)
+
+    return lambda items: gather_items([call_item(item) for item in items])
+
+
+def _convert_exception(error: Exception) -> StageError:
+    if isinstance(error, StageError):
+        return error
+    # An exception's message may quote any payload of the batch, so only its type is reported.
+    stack = "".join(traceback.format_tb(error.__traceback__))
+    _logger.error("the handler raised %s\n%s", type(error).__name__, stack)
+    return StageError(f"handler raised {type(error).__name__}", in_doubt=True)
+
+
+def _encode_result(result: object) -> object:
+    match result:
+        case Result(output=bytes(), effect=bytes()):
+            return result
+        case bytes():
+            return Result(result)
+        case StageError(retryable=retryable, in_doubt=in_doubt):
+            return {"error": {"message": str(result), "retryable": retryable, "in_doubt": in_doubt}}
+        case _:
+            # A str would be read as base64, and could silently become other bytes.
+            message = (
+                f"handler returned {type(result).__name__}, expected bytes or a Result of bytes"
+            )
+            return _encode_result(StageError(message, in_doubt=True))
+
+
+def _exit_on_timeout() -> None:
+    # A thread cannot be cancelled, and would hold the model while later batches arrive.
+    _logger.critical("a batch exceeded the stage timeout; exiting")
+    os._exit(1)
+
+
+def create_app(handler: Handler) -> web.Application:
+    """Return an application that answers batches and readiness checks on every path.
+
+    A plain function runs in a thread, so readiness checks are answered meanwhile. The process
+    exits when a batch exceeds the stage's timeout.
+    """
+    decoder = msgspec.json.Decoder(_Batch)
+    # Threads are created on demand: one for whole batches, or one per unit of --concurrency.
+    threads = ThreadPoolExecutor(MAX_THREADS, "vireo-stage")
+
+    async def call_handler(items: list[Item]) -> Sequence[ItemResult]:
+        try:
+            results = await asyncio.get_running_loop().run_in_executor(threads, handler, items)
+            return list(await results if inspect.isawaitable(results) else results)
+        except Exception as error:
+            return [_convert_exception(error)] * len(items)
+
+    async def serve_batch(request: web.Request) -> web.Response:
+        # A web page cannot send this content type to another origin.
+        if request.content_type != "application/json":
+            raise web.HTTPUnsupportedMediaType(text="expected Content-Type: application/json")
+        try:
+            batch = decoder.decode(await request.read())
+        except msgspec.DecodeError as error:
+            raise web.HTTPBadRequest(text=str(error)) from None
+        timeout_s = batch.timeout_ms / 1000 or float("inf")
+        watchdog = asyncio.get_running_loop().call_later(timeout_s, _exit_on_timeout)
+        try:
+            results = await call_handler(batch.items)
+        finally:
+            watchdog.cancel()
+        body = msgspec.json.encode({"results": [_encode_result(result) for result in results]})
+        return web.Response(body=body, content_type="application/json")
+
+    async def serve_readiness(_: web.Request) -> web.Response:
+        return web.Response(text="ready\n")
+
+    app = web.Application(client_max_size=MAX_REQUEST_BYTES)
+    app.add_routes([web.post("/{path:.*}", serve_batch), web.get("/{path:.*}", serve_readiness)])
+    return app
+
+
+def serve(
+    handler: Handler,
+    *,
+    port: int | None = None,
+    host: str = "127.0.0.1",
+    allow_remote: bool = False,
+) -> None:
+    """Serve handler until SIGTERM, on port, the environment's PORT or 8000.
+
+    The server has no authentication, so a host that is not loopback needs allow_remote.
+    """
+    if not (allow_remote or is_loopback(host)):
+        raise ValueError(f"host {host!r} is not loopback; set allow_remote to serve it without TLS")
+    port = int(os.environ.get("PORT", "8000")) if port is None else port
+    web.run_app(create_app(handler), host=host, port=port, access_log=None, print=None)

@@ -1,0 +1,134 @@
+"""The clients and Python stages against a real cluster."""
+
+import asyncio
+import dataclasses
+import json
+import os
+import signal
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from cluster import REPOSITORY, run_cluster, wait_until
+
+import vireo
+
+TRACEPARENT = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
+
+
+@pytest.fixture(scope="module")
+def data_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return tmp_path_factory.mktemp("cluster") / "data"
+
+
+@pytest.fixture(scope="module")
+def config(vireo_on_path: None, data_directory: Path) -> Iterator[vireo.Config]:
+    with run_cluster(Path(__file__).parent / "testdata" / "vireo.yaml", data_directory) as config:
+        yield config
+
+
+@pytest.fixture
+def client(config: vireo.Config) -> Iterator[vireo.Client]:
+    with vireo.Client(config) as client:
+        yield client
+
+
+def test_request_passes_every_stage_on_time(client: vireo.Client) -> None:
+    answer = client.submit("team", b"", type="a&b", size_bytes=7, traceparent=TRACEPARENT)
+    assert (answer.status, answer.late) == ("succeeded", False)
+    assert answer.result.decode() == f"first:a&b:7:{TRACEPARENT};second:a&b:7:{TRACEPARENT};"
+    assert [timing.name for timing in answer.stages] == ["first", "second"]
+
+
+@pytest.mark.parametrize("key", ["plain", "a/b?c#d %2F", "..", "résumé 履歴書"])
+def test_key_names_one_request_in_both_clients(
+    config: vireo.Config, client: vireo.Client, key: str
+) -> None:
+    async def repeat_calls() -> list[vireo.Answer]:
+        async with vireo.AsyncClient(config) as other:
+            return [await other.submit("team", b"x", key=key), await other.get("team", key)]
+
+    first = client.submit("team", b"x", key=key, wait="accept")
+    timed = client.get("team", key, started_at=first.started_at)
+    assert (timed.status, timed.late, timed.request_id) == ("succeeded", False, first.request_id)
+    for untimed in asyncio.run(repeat_calls()):
+        assert (untimed.request_id, untimed.late) == (first.request_id, True)
+
+
+def test_invalid_calls_name_their_cause(config: vireo.Config, client: vireo.Client) -> None:
+    client.submit("team", b"one", key="taken")
+    with pytest.raises(vireo.RequestError, match="conflict"):
+        client.submit("team", b"two", key="taken")
+    with pytest.raises(vireo.RequestError, match="not_found"):
+        client.get("team", "absent")
+    with pytest.raises(vireo.RequestError, match="unknown_stream"):
+        client.submit("other", b"")
+    with (
+        vireo.Client(dataclasses.replace(config, token="wrong")) as stranger,
+        pytest.raises(vireo.RequestError, match="unauthenticated"),
+    ):
+        stranger.submit("team", b"")
+
+
+def test_stage_can_fail_retry_or_end_one_request(client: vireo.Client) -> None:
+    assert client.submit("team", b"first fail").error == vireo.Error(
+        "stage_error", "first: corrupt document"
+    )
+    assert client.submit("team", b"first end").result == b"ended"
+    retried = client.submit("team", b"second fail once")
+    assert (retried.status, retried.stages[1].attempts) == ("succeeded", 2)
+
+
+def test_calls_survive_the_loss_of_a_gateway(config: vireo.Config, data_directory: Path) -> None:
+    nodes = json.loads((data_directory / "cluster.json").read_text())["nodes"]
+    gateway = next(node for node in nodes if node["role"] == "gateway")
+
+    async def submit_during_kill(client: vireo.AsyncClient) -> list[vireo.Answer]:
+        calls = [asyncio.create_task(client.submit("team", b"")) for _ in range(10)]
+        await asyncio.sleep(0.2)
+        os.kill(gateway["pid"], signal.SIGKILL)
+        return await asyncio.gather(*calls)
+
+    async def run_calls() -> list[vireo.Answer]:
+        async with vireo.AsyncClient(config) as client:
+            client._gateways.current_index = config.urls.index("http://" + gateway["address"])
+            os.kill(gateway["pid"], signal.SIGSTOP)
+            return await submit_during_kill(client)
+
+    assert {answer.status for answer in asyncio.run(run_calls())} == {"succeeded"}
+    wait_until(lambda: is_ready(gateway["address"]))
+
+
+def is_ready(address: str) -> bool:
+    try:
+        urllib.request.urlopen(f"http://{address}/readyz").close()
+    except OSError:
+        return False
+    return True
+
+
+def test_crash_is_in_doubt_by_effect_mode(client: vireo.Client) -> None:
+    for payload, code in [
+        (b"second crash", "effect_unknown"),
+        (b"first crash", "attempts_exhausted"),
+    ]:
+        error = client.submit("team", payload).error
+        assert error is not None
+        assert error.code == code
+    wait_until(lambda: client.submit("team", b"").status == "succeeded")
+
+
+def test_hung_handler_is_replaced(client: vireo.Client) -> None:
+    assert client.submit("team", b"first hang once").status == "succeeded"
+
+
+@pytest.mark.usefixtures("vireo_on_path")
+def test_example_counts_words(tmp_path: Path) -> None:
+    config_path = REPOSITORY / "examples" / "python-stage" / "vireo.yaml"
+    with run_cluster(config_path, tmp_path / "data") as config, vireo.Client(config) as client:
+        assert json.loads(client.submit("texts", b"To be, to do").result) == {
+            "to": 2,
+            "be": 1,
+            "do": 1,
+        }

@@ -1,0 +1,162 @@
+"""Both clients against a gateway that follows a script."""
+
+import asyncio
+import json
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+
+import vireo
+
+# A step is a status code, a JSON body and a delay in seconds; status 0 closes the connection.
+Step = tuple[int, dict[str, Any], float]
+Submit = Callable[..., vireo.Answer]
+
+DISCONNECT: Step = (0, {}, 0)
+ACCEPTED: Step = (202, {"status": "accepted", "request_id": "0-1-1"}, 0)
+OVERLOADED: Step = (429, {"status": "refused", "error": {"code": "overloaded", "message": ""}}, 0)
+REVOKED: Step = (401, {"error": {"code": "unauthenticated", "message": ""}}, 0)
+
+
+def create_outcome(delay_s: float = 0, **fields: object) -> Step:
+    body = {"status": "succeeded", "late": False, "duplicate": False, "deadline_ms": 60_000}
+    return (200, body | fields, delay_s)
+
+
+class ScriptedGateway(ThreadingHTTPServer):
+    """Answers with each of steps in turn, and repeats the last."""
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), ScriptedHandler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.steps: list[Step] = []
+        self.requests: list[tuple[str, str | None, dict[str, list[str]]]] = []
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    server: ScriptedGateway
+
+    def do_POST(self) -> None:
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        steps, requests = self.server.steps, self.server.requests
+        status_code, body, delay_s = steps[min(len(requests), len(steps) - 1)]
+        query = parse_qs(urlsplit(self.path).query)
+        requests.append((self.command, self.headers["Idempotency-Key"], query))
+        time.sleep(delay_s)
+        if status_code:
+            self.send_response(status_code)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    def do_GET(self) -> None:
+        self.do_POST()
+
+
+@pytest.fixture
+def gateway() -> Iterator[ScriptedGateway]:
+    with ScriptedGateway() as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def closed_url() -> Iterator[str]:
+    with socket.socket() as bound:
+        bound.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{bound.getsockname()[1]}"
+
+
+@pytest.fixture(params=["blocking", "asyncio"])
+def submit(request: pytest.FixtureRequest) -> Submit:
+    async def submit_async(config: vireo.Config, **options: Any) -> vireo.Answer:
+        async with vireo.AsyncClient(config) as client:
+            return await client.submit("team", b"payload", **options)
+
+    def submit_once(*urls: str, timeout_s: float = 30, **options: Any) -> vireo.Answer:
+        config = vireo.Config(urls, "token", call_timeout_s=timeout_s, attempt_timeout_s=1)
+        if request.param == "asyncio":
+            return asyncio.run(submit_async(config, **options))
+        with vireo.Client(config) as client:
+            return client.submit("team", b"payload", **options)
+
+    return submit_once
+
+
+@pytest.mark.parametrize(
+    "failure",
+    [DISCONNECT, (504, {"status": "unknown"}, 0), (503, {"proxy": "page"}, 0), (0, {}, 1.5)],
+    ids=["lost reply", "unknown", "proxy error", "silent gateway"],
+)
+def test_attempt_in_doubt_is_resent_under_the_same_key(
+    gateway: ScriptedGateway, submit: Submit, failure: Step
+) -> None:
+    gateway.steps = [failure, create_outcome(duplicate=True)]
+    answer = submit(gateway.url)
+    assert (answer.status, answer.late) == ("succeeded", False)
+    assert [(key, "elapsed_ms" in query) for _, key, query in gateway.requests] == [
+        (answer.key, False),
+        (answer.key, True),
+    ]
+
+
+@pytest.mark.parametrize("later_step", [OVERLOADED, REVOKED])
+def test_call_in_doubt_is_never_refused(
+    gateway: ScriptedGateway, submit: Submit, later_step: Step
+) -> None:
+    gateway.steps = [DISCONNECT, later_step]
+    assert submit(gateway.url, timeout_s=0.3).status == "unknown"
+
+
+def test_refusal_for_overload_is_not_retried(gateway: ScriptedGateway, submit: Submit) -> None:
+    gateway.steps = [OVERLOADED]
+    assert submit(gateway.url, gateway.url).status == "refused"
+    assert len(gateway.requests) == 1
+
+
+def test_unreachable_gateway_leaves_no_doubt(
+    gateway: ScriptedGateway, submit: Submit, closed_url: str
+) -> None:
+    assert submit(closed_url).status == "refused"
+    gateway.steps = [create_outcome()]
+    assert submit(closed_url, closed_url, gateway.url).status == "succeeded"
+    assert "elapsed_ms" not in gateway.requests[0][2]
+
+
+def test_accepted_request_is_only_read_afterwards(gateway: ScriptedGateway, submit: Submit) -> None:
+    gateway.steps = [ACCEPTED, DISCONNECT]
+    answer = submit(gateway.url, timeout_s=1)
+    assert (answer.status, answer.request_id) == ("accepted", "0-1-1")
+    assert {method for method, _, _ in gateway.requests[1:]} == {"GET"}
+
+
+def test_lateness_is_judged_on_the_clients_clock(gateway: ScriptedGateway, submit: Submit) -> None:
+    gateway.steps = [create_outcome(delay_s=0.05, deadline_ms=40)]
+    assert submit(gateway.url).late
+
+
+def test_duplicate_of_an_unknown_first_attempt_is_late(
+    gateway: ScriptedGateway, submit: Submit
+) -> None:
+    gateway.steps = [DISCONNECT, create_outcome(duplicate=True)]
+    assert submit(gateway.url, key="chosen by the caller").late
+
+
+@pytest.mark.parametrize("key", ["", " a", "a\r\nb: c"])
+def test_key_that_a_header_would_alter_is_rejected(
+    submit: Submit, closed_url: str, key: str
+) -> None:
+    with pytest.raises(ValueError, match="key"):
+        submit(closed_url, key=key)
+
+
+def test_token_is_neither_sent_unencrypted_nor_shown() -> None:
+    with pytest.raises(ValueError, match="unencrypted"):
+        vireo.Config(["http://gateway.invalid"], "secret")
+    assert "secret" not in repr(vireo.Config(["https://gateway.invalid"], "secret"))

@@ -1,0 +1,73 @@
+"""The stage server's side of the batch protocol."""
+
+import asyncio
+import base64
+from typing import Any
+
+import pytest
+from aiohttp.test_utils import TestClient, TestServer
+
+from vireo import stage
+
+
+def post_batch(handler: stage.Handler, *payloads: bytes) -> Any:
+    async def post() -> Any:
+        async with TestClient(TestServer(stage.create_app(handler))) as client:
+            items = [{"payload": base64.b64encode(payload).decode()} for payload in payloads]
+            response = await client.post("/", json={"items": items, "timeout_ms": 60_000})
+            return (await response.json())["results"]
+
+    return asyncio.run(post())
+
+
+def describe_error(message: str, *, retryable: bool = False, in_doubt: bool = False) -> object:
+    return {"error": {"message": message, "retryable": retryable, "in_doubt": in_doubt}}
+
+
+def test_each_kind_of_result_is_encoded() -> None:
+    results = [
+        b"",
+        stage.Result(b"a", effect=b"b", final=True),
+        stage.StageError("busy", retryable=True),
+    ]
+    assert post_batch(lambda _: results, b"", b"", b"") == [  # type: ignore[arg-type, return-value]
+        {"output": ""},
+        {"output": "YQ==", "effect": "Yg==", "final": True},
+        describe_error("busy", retryable=True),
+    ]
+
+
+@pytest.mark.parametrize("result", ["text", None, stage.Result("text")])  # type: ignore[arg-type]
+def test_result_that_is_not_bytes_is_an_error(result: Any) -> None:
+    assert "expected bytes" in post_batch(lambda _: [result], b"")[0]["error"]["message"]
+
+
+def test_exception_leaves_the_batch_in_doubt_and_hides_the_payload(
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    def parse_numbers(items: list[stage.Item]) -> list[bytes]:
+        return [bytes(int(item.payload)) for item in items]
+
+    expected = describe_error("handler raised ValueError", in_doubt=True)
+    assert post_batch(parse_numbers, b"1", b"confidential") == [expected, expected]
+    assert "parse_numbers" in caplog.text
+    assert "confidential" not in caplog.text
+
+
+def test_per_item_runs_coroutines_concurrently_and_isolates_exceptions() -> None:
+    barrier = asyncio.Barrier(2)
+
+    @stage.per_item
+    async def parse_number(item: stage.Item) -> bytes:
+        await asyncio.wait_for(barrier.wait(), 10)
+        return bytes(int(item.payload))
+
+    assert post_batch(parse_number, b"x", b"3") == [
+        describe_error("handler raised ValueError", in_doubt=True),
+        {"output": "AAAA"},
+    ]
+
+
+def test_remote_host_needs_an_explicit_option() -> None:
+    with pytest.raises(ValueError, match="allow_remote"):
+        stage.serve(lambda _: [], host="stage.invalid")

@@ -1,0 +1,28 @@
+"""A stage that obeys payloads of the form "STAGE ACTION", and appends its name to its input."""
+
+import os
+import sys
+import time
+
+from vireo import stage
+
+NAME = sys.argv[1]
+
+
+@stage.per_item
+def obey_payload(item: stage.Item) -> stage.Result | bytes:
+    match item.payload.decode().removeprefix(NAME + " "):
+        case "fail":
+            raise stage.StageError("corrupt document")
+        case "fail once" if item.attempt == 1:
+            raise stage.StageError("busy", retryable=True)
+        case "end":
+            return stage.Result(b"ended", final=True)
+        case "crash":
+            os._exit(1)
+        case "hang once" if item.attempt == 1:
+            time.sleep(3600)
+    return item.input + f"{NAME}:{item.type}:{item.size_bytes}:{item.traceparent};".encode()
+
+
+stage.serve(obey_payload)

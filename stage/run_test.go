@@ -1,0 +1,336 @@
+package stage_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/stubcell"
+	"example.com/vireo/internal/transport"
+	"example.com/vireo/internal/wire"
+	"example.com/vireo/stage"
+)
+
+const testTimeout = 20 * time.Second
+
+// fixture is one replica, connected to two members that the test scripts.
+type fixture struct {
+	*testing.T
+	cell  *stubcell.Cell
+	links [2]*transport.Link
+	drain context.CancelFunc
+	exit  chan error
+}
+
+func startReplica(t *testing.T, handler stage.Handler) *fixture {
+	t.Helper()
+	t.Parallel()
+	logger, directory := slog.New(slog.DiscardHandler), t.TempDir()
+	cell, err := stubcell.Start(directory, 2, logger)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(cell.Close)
+	ctx, drain := context.WithCancel(t.Context())
+	f := &fixture{T: t, cell: cell, drain: drain, exit: make(chan error, 1)}
+	options := stage.Options{ClusterDirectory: directory, Name: "w", Stage: "scan", Version: "v2", Logger: logger}
+	go func() { f.exit <- stage.Run(ctx, options, handler) }()
+	f.acceptLink(1)
+	f.acceptLink(0)
+	if err := stubcell.LeadWorker(f.links[0], 1); err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func (f *fixture) acceptLink(member int) {
+	f.Helper()
+	ctx, cancel := context.WithTimeout(f.Context(), testTimeout)
+	defer cancel()
+	link, hello, err := f.cell.AcceptWorker(ctx, member)
+	if err != nil || hello.Stage != "scan" || hello.Version != "v2" {
+		f.Fatalf("hello = %v, error = %v", hello, err)
+	}
+	watchdog := time.AfterFunc(testTimeout, func() { _ = link.Close() })
+	f.Cleanup(func() { watchdog.Stop(); _ = link.Close() })
+	f.links[member] = link
+}
+
+func (f *fixture) send(member int, message *wire.ToWorker) {
+	f.Helper()
+	if err := f.links[member].Write(message); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func newBatch(term, id uint64, payloads ...string) *wire.ToWorker {
+	batch := &wire.Batch{Term: term, Id: id, TimeoutUs: testTimeout.Microseconds()}
+	for index, payload := range payloads {
+		batch.Items = append(batch.Items, &wire.Item{
+			Id: &pb.RequestID{Term: term, Sequence: 100*id + uint64(index)}, Request: &pb.Request{Payload: []byte(payload)},
+		})
+	}
+	return &wire.ToWorker{Batch: batch}
+}
+
+func (f *fixture) receive(member int) *wire.FromWorker {
+	f.Helper()
+	message := new(wire.FromWorker)
+	if err := f.links[member].Receive(message); err != nil {
+		f.Fatal(err)
+	}
+	return message
+}
+
+func (f *fixture) expectResult(member int, id uint64) []*wire.ItemResult {
+	f.Helper()
+	message := f.receive(member)
+	if message.Result.GetId() != id {
+		f.Fatalf("received %v, expected the result of batch %d", message, id)
+	}
+	return message.Result.Items
+}
+
+func (f *fixture) expectRevoked(member int, id uint64) {
+	f.Helper()
+	if message := f.receive(member); message.RevokedBatch != id {
+		f.Fatalf("received %v, expected batch %d to be revoked", message, id)
+	}
+}
+
+func (f *fixture) expectDrain(member int) {
+	f.Helper()
+	if message := f.receive(member); !message.Drain {
+		f.Fatalf("received %v, expected a drain", message)
+	}
+}
+
+// synchronizeLink returns once a busy worker has handled the earlier messages.
+func (f *fixture) synchronizeLink(member int, term uint64) {
+	f.Helper()
+	const id = 999
+	f.send(member, newBatch(term, id, "never runs"))
+	f.send(member, &wire.ToWorker{RevokeBatch: id})
+	f.expectRevoked(member, id)
+}
+
+// gatedHandler reports each batch's first payload, and returns when released.
+type gatedHandler struct {
+	started  chan string
+	released chan struct{}
+}
+
+func newGatedHandler() *gatedHandler {
+	return &gatedHandler{started: make(chan string, 10), released: make(chan struct{})}
+}
+
+func (h *gatedHandler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+	h.started <- string(items[0].Payload)
+	<-h.released
+	return make([]stage.Result, len(items)), ctx.Err()
+}
+
+func (h *gatedHandler) expectStart(t *testing.T, expected string) {
+	t.Helper()
+	if actual := <-h.started; actual != expected {
+		t.Fatalf("batch %q started, expected %q", actual, expected)
+	}
+}
+
+func TestHandlerReceivesTheRequestAndItsContext(t *testing.T) {
+	received := make(chan stage.Item, 1)
+	f := startReplica(t, stage.PerItem(1, func(_ context.Context, item stage.Item) stage.Result {
+		received <- item
+		return stage.Result{Output: []byte("out"), Effect: []byte("effect"), Final: true}
+	}))
+	message, sendTime := newBatch(1, 1, "payload"), time.Now()
+	source := message.Batch.Items[0]
+	source.Input, source.Attempt, source.BudgetUs = []byte("in"), 2, time.Hour.Microseconds()
+	source.Request.Stream, source.Request.Key, source.Request.Traceparent = "team", "k", "00-trace"
+	f.send(0, message)
+
+	if result := f.expectResult(0, 1)[0]; string(result.Output) != "out" || string(result.Effect) != "effect" || !result.Final {
+		t.Errorf("result = %v", result)
+	}
+	item := <-received
+	if item.RequestID != source.Id.Format() || item.IdempotencyKey != f.cell.ClusterID+":0-1-100:scan" {
+		t.Errorf("request ID = %q, idempotency key = %q", item.RequestID, item.IdempotencyKey)
+	}
+	if string(item.Payload) != "payload" || string(item.Input) != "in" || item.Attempt != 2 ||
+		item.Stream != "team" || item.Key != "k" || item.Traceparent != "00-trace" {
+		t.Errorf("item = %+v", item)
+	}
+	if item.Deadline.Before(sendTime.Add(time.Hour)) || item.Deadline.After(time.Now().Add(time.Hour)) {
+		t.Errorf("deadline is in %s, expected an hour from the batch's arrival", time.Until(item.Deadline))
+	}
+}
+
+func TestOnlyAnUnstartedBatchIsRevoked(t *testing.T) {
+	h := newGatedHandler()
+	f := startReplica(t, h)
+	for id, payload := range []string{"running", "revoked", "queued"} {
+		f.send(0, newBatch(1, uint64(id+1), payload))
+	}
+	h.expectStart(t, "running")
+	f.send(0, &wire.ToWorker{RevokeBatch: 1})
+	f.send(0, &wire.ToWorker{RevokeBatch: 2})
+	f.expectRevoked(0, 2)
+	close(h.released)
+	f.expectResult(0, 1)
+	f.expectResult(0, 3)
+	h.expectStart(t, "queued")
+}
+
+func TestHigherTermFencesTheOldLeader(t *testing.T) {
+	h := newGatedHandler()
+	f := startReplica(t, h)
+	f.send(0, newBatch(1, 1, "running"))
+	h.expectStart(t, "running")
+	f.send(0, newBatch(1, 2, "queued in term 1"))
+	f.synchronizeLink(0, 1)
+	f.send(1, &wire.ToWorker{Leadership: &wire.Leadership{Term: 2, Leading: true}})
+	f.synchronizeLink(1, 2) // also shows that the worker has not joined while it is busy
+	f.send(0, &wire.ToWorker{Leadership: &wire.Leadership{Term: 1, Leading: true}})
+	f.send(0, newBatch(1, 3, "sent by a stale leader"))
+	f.send(1, newBatch(1, 4, "carries a stale term"))
+	close(h.released)
+
+	if message := f.receive(1); message.ReadyTerm != 2 {
+		t.Fatalf("received %v, expected ready_term 2", message)
+	}
+	f.send(1, newBatch(2, 1, "term 2"))
+	f.expectResult(1, 1)
+	h.expectStart(t, "term 2")
+}
+
+func TestQueuedBatchIsDroppedWithItsLink(t *testing.T) {
+	h := newGatedHandler()
+	f := startReplica(t, h)
+	f.send(0, newBatch(1, 1, "running"))
+	h.expectStart(t, "running")
+	f.send(0, newBatch(1, 2, "requeued by the leader"))
+	_ = f.links[0].Close()
+	f.acceptLink(0)
+	close(h.released)
+	if err := stubcell.LeadWorker(f.links[0], 1); err != nil {
+		t.Fatal(err)
+	}
+	f.send(0, newBatch(1, 3, "after the reconnect"))
+	f.expectResult(0, 3)
+	h.expectStart(t, "after the reconnect")
+}
+
+func TestDrainFinishesEveryDispatchedBatch(t *testing.T) {
+	h := newGatedHandler()
+	f := startReplica(t, h)
+	f.send(0, newBatch(1, 1, "running"))
+	h.expectStart(t, "running")
+	f.drain()
+	f.expectDrain(0)
+	f.send(0, newBatch(1, 2, "crossed the drain"))
+	f.send(0, &wire.ToWorker{Drained: true})
+	close(h.released)
+	for id := uint64(1); id <= 2; id++ {
+		if result := f.expectResult(0, id)[0]; result.Error != nil {
+			t.Errorf("batch %d: %v", id, result.Error)
+		}
+	}
+	if err := <-f.exit; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestDrainEndsWhenTheLeaderIsLost(t *testing.T) {
+	f := startReplica(t, newGatedHandler())
+	f.drain()
+	f.expectDrain(0)
+	_ = f.links[0].Close()
+	if err := <-f.exit; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestBatchTimeoutEndsRunWhileTheHandlerHangs(t *testing.T) {
+	h := newGatedHandler()
+	defer close(h.released)
+	f := startReplica(t, h)
+	message := newBatch(1, 1, "hangs")
+	message.Batch.TimeoutUs = 20_000
+	f.send(0, message)
+	if err := <-f.exit; !errors.Is(err, stage.ErrBatchTimeout) {
+		t.Fatalf("Run returned %v, expected ErrBatchTimeout", err)
+	}
+}
+
+func TestRejectionEndsRunWithItsReason(t *testing.T) {
+	f := startReplica(t, newGatedHandler())
+	f.send(0, &wire.ToWorker{Rejection: "no such stage"})
+	if err := <-f.exit; err == nil || !strings.Contains(err.Error(), "no such stage") {
+		t.Fatalf("Run returned %v", err)
+	}
+}
+
+// flakyHandler fails its batches with batchError while it is down.
+type flakyHandler struct {
+	*gatedHandler
+	batchError error
+	isDown     atomic.Bool
+}
+
+func (h *flakyHandler) CheckReadiness(context.Context) error {
+	if h.isDown.Load() {
+		return errors.New("down")
+	}
+	return nil
+}
+
+func (h *flakyHandler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+	results, _ := h.gatedHandler.HandleBatch(ctx, items)
+	if h.isDown.Load() {
+		return nil, h.batchError
+	}
+	return results, nil
+}
+
+func TestDeadHandlerReturnsUnstartedBatchesAndRejoins(t *testing.T) {
+	for _, cause := range []error{stage.ErrUnavailable, errors.New("connection reset")} {
+		t.Run(cause.Error(), func(t *testing.T) {
+			h := &flakyHandler{gatedHandler: newGatedHandler(), batchError: cause}
+			f := startReplica(t, h)
+			f.send(0, newBatch(1, 1, "first"))
+			h.expectStart(t, "first")
+			f.send(0, newBatch(1, 2, "prefetched"))
+			f.synchronizeLink(0, 1)
+			h.isDown.Store(true)
+			close(h.released)
+
+			f.expectDrain(0)
+			if errors.Is(cause, stage.ErrUnavailable) {
+				f.expectRevoked(0, 1)
+				f.expectRevoked(0, 2)
+			} else {
+				f.expectRevoked(0, 2)
+				if result := f.expectResult(0, 1)[0]; !result.InDoubt {
+					t.Errorf("result = %v, expected it to be in doubt", result)
+				}
+			}
+			f.send(0, newBatch(1, 3, "crossed the drain"))
+			f.expectRevoked(0, 3)
+			f.send(0, &wire.ToWorker{Drained: true})
+
+			h.isDown.Store(false)
+			f.acceptLink(0)
+			if err := stubcell.LeadWorker(f.links[0], 1); err != nil {
+				t.Fatal(err)
+			}
+			f.send(0, newBatch(1, 4, "recovered"))
+			f.expectResult(0, 4)
+			h.expectStart(t, "recovered")
+		})
+	}
+}
