@@ -19,8 +19,9 @@ func (s *Scheduler) Retry(now time.Duration, request *Request) {
 // although its worker is still connected, as after a panic in the handler.
 func (s *Scheduler) Lose(now time.Duration, request *Request) {
 	s.recordItemFailure(now, request.lastWorker)
+	batchSize := request.lastWorker.health.lastBatchSize
 	s.beginVisit(request)
-	s.loseAttempt(now, request, request.lastWorker.health.lastBatchSize)
+	s.loseAttempt(now, request, batchSize)
 }
 
 // ConfirmRevocation reports that batch has not started and never will. A
