@@ -82,8 +82,8 @@ type ReadinessChecker interface {
 	CheckReadiness(ctx context.Context) error
 }
 
-// ErrUnavailable, wrapped in the error of HandleBatch, promises that no item was
-// started. The batch goes to another replica without using up an attempt.
+// ErrUnavailable in the error of HandleBatch promises that no item was started.
+// The batch goes to another replica without using up an attempt.
 var ErrUnavailable = errors.New("handler is unavailable")
 
 type retryableError struct{ error }
@@ -94,8 +94,8 @@ type inDoubtError struct{ error }
 
 func (err inDoubtError) Unwrap() error { return err.error }
 
-// Retryable marks an item's error as temporary, and promises that the attempt
-// had no effect: the item is tried again, even at an at_most_once stage.
+// Retryable marks an item's error as temporary: the item is tried again, up to
+// the stage's attempt limit, unless the stage is at_most_once.
 // Retryable(nil) is nil.
 func Retryable(err error) error {
 	if err == nil {

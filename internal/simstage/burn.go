@@ -16,7 +16,7 @@ func burnCPU(duration time.Duration) error {
 	start, err := readThreadCPUTime()
 	for used := time.Duration(0); err == nil && used < duration; {
 		// CPU time never passes faster than real time, so this cannot overshoot.
-		for end := time.Now().Add(duration - used); time.Now().Before(end); { //nolint:revive // spinning is the purpose
+		for end := time.Now().Add(duration - used); time.Now().Before(end); {
 		}
 		used, err = readThreadCPUTime()
 		used -= start

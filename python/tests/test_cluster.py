@@ -73,11 +73,11 @@ def test_invalid_calls_name_their_cause(config: vireo.Config, client: vireo.Clie
 
 def test_stage_can_fail_retry_or_end_one_request(client: vireo.Client) -> None:
     assert client.submit("team", b"first fail").error == vireo.Error(
-        "stage_error", "first: corrupt document"
+        "stage_error", "corrupt document"
     )
     assert client.submit("team", b"first end").result == b"ended"
-    retried = client.submit("team", b"second fail once")
-    assert (retried.status, retried.stages[1].attempts) == ("succeeded", 2)
+    retried = client.submit("team", b"first fail once")
+    assert (retried.status, retried.stages[0].attempts) == ("succeeded", 2)
 
 
 def test_calls_survive_the_loss_of_a_gateway(config: vireo.Config, data_directory: Path) -> None:

@@ -64,8 +64,8 @@ class Result(msgspec.Struct, frozen=True, omit_defaults=True):
 class StageError(Exception):
     """Fails one item. Return it from a batch handler, or raise it under `per_item`.
 
-    The message reaches the client. `retryable` promises that the attempt had no effect;
-    `in_doubt` says that it may have had one.
+    The message reaches the client. `retryable` asks for another attempt; `in_doubt` says
+    that this one may have had its effect.
     """
 
     def __init__(self, message: str, *, retryable: bool = False, in_doubt: bool = False) -> None:
