@@ -108,7 +108,7 @@ func TestPlatformLimitReactsToAStandingDelayOnly(t *testing.T) {
 	observeSecond := func(getDelay func(step int) time.Duration) {
 		for step := range 50 {
 			now += DemandInterval
-			limit.windowBytes += 2 << 20
+			limit.finishedBytes += 2 << 20
 			limit.observe(now, getDelay(step))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 type Ticket struct {
 	bucket *dueBucket
 	work   float64
+	bytes  int
 }
 
 // backlog is a histogram of unfinished work by due time. A due time is rounded

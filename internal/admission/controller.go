@@ -88,12 +88,16 @@ func (c *Controller) UpdateChain(chain *pb.Chain) {
 
 // Track adds an accepted request to the backlog until its Ticket is released.
 func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, payloadBytes int) Ticket {
-	c.platform.windowBytes += float64(payloadBytes + requestOverheadBytes)
-	return c.backlog.add(now, dueAt, c.streams[stream].work)
+	ticket := c.backlog.add(now, dueAt, c.streams[stream].work)
+	ticket.bytes = payloadBytes + requestOverheadBytes
+	return ticket
 }
 
 // Release removes a finished request from the backlog.
-func (c *Controller) Release(ticket Ticket) { c.backlog.remove(ticket) }
+func (c *Controller) Release(ticket Ticket) {
+	c.backlog.remove(ticket)
+	c.platform.finishedBytes += float64(ticket.bytes)
+}
 
 // Grant records a gateway's demand and answers it.
 func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand, state State) *wire.Grant {

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -16,8 +17,11 @@ const (
 	platformWindow     = 100 * time.Millisecond
 	standingDelayLimit = 15 * time.Millisecond
 
-	capacityDecrease = 0.85
-	capacityIncrease = 1.02
+	// Under a standing delay the capacity is drainShare of the best throughput of
+	// the last throughputWindows. Otherwise it grows by capacityGrowth a window.
+	drainShare        = 0.9
+	throughputWindows = 5
+	capacityGrowth    = 1.04
 	// baseDelayGrowth lets the minimum follow a lasting change, per window.
 	baseDelayGrowth = 100 * time.Microsecond
 )
@@ -30,7 +34,9 @@ type platformLimit struct {
 
 	windowStart time.Duration
 	windowDelay time.Duration // the minimum in this window
-	windowBytes float64       // admitted in this window
+	// finishedBytes counts the requests that finished in this window.
+	finishedBytes float64
+	throughputs   [throughputWindows]float64 // newest first
 }
 
 func newPlatformLimit() platformLimit {
@@ -43,16 +49,18 @@ func (p *platformLimit) observe(now, delay time.Duration) {
 	if elapsed < platformWindow {
 		return
 	}
-	byteRate := p.windowBytes / elapsed.Seconds()
+	copy(p.throughputs[1:], p.throughputs[:])
+	p.throughputs[0] = p.finishedBytes / elapsed.Seconds()
+	throughput := slices.Max(p.throughputs[:])
 	p.baseDelay = min(p.baseDelay+baseDelayGrowth, p.windowDelay)
 	switch {
 	case p.windowDelay > p.baseDelay+standingDelayLimit:
-		p.byteCapacity = max(min(p.byteCapacity, byteRate)*capacityDecrease, minimumByteCapacity)
-	case p.byteCapacity < max(initialByteCapacity, 2*byteRate):
-		p.byteCapacity *= capacityIncrease
-		if byteRate < p.byteCapacity/2 {
-			p.byteCapacity *= 1.1 // the limit is not binding, so raising it is free
+		p.byteCapacity = max(min(p.byteCapacity, throughput*drainShare), minimumByteCapacity)
+	case p.byteCapacity < max(initialByteCapacity, 2*throughput):
+		p.byteCapacity *= capacityGrowth
+		if p.windowDelay < p.baseDelay+standingDelayLimit/4 {
+			p.byteCapacity *= 1.2 // no queue at all: the limit came from a stall that has ended
 		}
 	}
-	p.windowStart, p.windowDelay, p.windowBytes = now, math.MaxInt64, 0
+	p.windowStart, p.windowDelay, p.finishedBytes = now, math.MaxInt64, 0
 }

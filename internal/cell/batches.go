@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/prefetch"
 	"example.com/vireo/internal/scheduler"
 	"example.com/vireo/internal/wire"
 )
@@ -56,7 +57,7 @@ func (l *leader) startBatch(scheduled *scheduler.Batch) {
 	message := l.buildBatchMessage(scheduled)
 	switch {
 	case l.chain.Stages[scheduled.Stage].Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE:
-		s.peer.send(message)
+		l.send(s.peer, message)
 	case l.isHandingOver:
 		b.state = batchWithheld
 	default:
@@ -69,8 +70,8 @@ func (l *leader) startBatch(scheduled *scheduler.Batch) {
 		entry := l.awaitCommit(func() {
 			if b.state == batchAwaitingIntent {
 				b.state = batchSent
-				s.peer.send(message)
-				s.confirmDrain()
+				l.send(s.peer, message)
+				l.confirmDrain(s)
 			}
 		})
 		entry.Intents = append(entry.Intents, b.intent)
@@ -78,11 +79,12 @@ func (l *leader) startBatch(scheduled *scheduler.Batch) {
 }
 
 func (l *leader) buildBatchMessage(scheduled *scheduler.Batch) *wire.ToWorker {
+	prefetchItems(scheduled.Items)
 	storage, items := make([]wire.Item, len(scheduled.Items)), make([]*wire.Item, len(scheduled.Items))
 	for index := range scheduled.Items {
 		source, item := &scheduled.Items[index], &storage[index]
 		r := getRequest(source.Request)
-		item.Id, item.Request, item.Input = r.accept.Id, r.accept.Request, r.input
+		item.Id, item.Request, item.Input = r.id, r.content, r.input
 		item.BudgetUs, item.Attempt = (source.Budget - source.QueueTime).Microseconds(), uint32(source.Attempt)
 		items[index] = item
 	}
@@ -115,10 +117,10 @@ func (l *leader) revokeBatch(scheduled *scheduler.Batch) {
 	switch index := s.findBatch(scheduled.ID); {
 	case index < 0:
 	case s.batches[index].state == batchSent:
-		s.peer.send(&wire.ToWorker{RevokeBatch: scheduled.ID})
+		l.send(s.peer, &wire.ToWorker{RevokeBatch: scheduled.ID})
 	default:
 		l.confirmRevocation(s, scheduled.ID)
-		s.confirmDrain()
+		l.confirmDrain(s)
 	}
 }
 
@@ -150,6 +152,10 @@ func (l *leader) handleResult(s *workerSession, result *wire.BatchResult) {
 		return
 	}
 	l.takeBatch(s, result.Id)
+	prefetchItems(scheduled.Items)
+	for _, itemResult := range result.Items {
+		prefetch.Object(itemResult)
+	}
 	runTime := max(toDuration(result.RunUs), 1) // 0 would mean "not measured"
 	l.scheduler.Complete(l.now, scheduled, runTime, toDuration(result.WaitUs))
 	for index, itemResult := range result.Items {

@@ -9,6 +9,13 @@ import (
 	"example.com/vireo/internal/wire"
 )
 
+// Store lookups run beside a link's reader, so that one that waits for the disk
+// delays neither other submissions nor the link's credit.
+const (
+	lookupGoroutines  = 4
+	lookupQueueLength = 64
+)
+
 // gatewaySession is one gateway link as one leader sees it.
 type gatewaySession struct {
 	leader *leader
@@ -32,6 +39,15 @@ func (n *Node) serveGateway(link *transport.Link) error {
 	}
 	gateway := n.peers.add(link, hello.Name, true)
 	defer n.peers.remove(gateway)
+	lookups := make(chan *submissionBatch, lookupQueueLength)
+	defer close(lookups)
+	for range lookupGoroutines {
+		n.tasks.Go(func() {
+			for batch := range lookups {
+				batch.gateway.leader.receiveSubmissions(batch)
+			}
+		})
+	}
 	session := &gatewaySession{}
 	for {
 		message := &wire.FromGateway{}
@@ -52,7 +68,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			l.post(func() { l.recordRefusals(message.Refusals) })
 		}
 		if len(message.Submissions) > 0 {
-			l.receiveSubmissions(session, message.Submissions)
+			lookups <- &submissionBatch{gateway: session, receivedAt: n.getTime(), submissions: message.Submissions}
 		}
 	}
 }

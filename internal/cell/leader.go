@@ -19,7 +19,7 @@ const (
 	// blocks the links' readers, and through them the senders.
 	eventQueueLength = 4096
 	// maxEventsPerPass bounds the delay of a scheduling decision under load.
-	maxEventsPerPass = 16
+	maxEventsPerPass = 32
 	// modelInterval is how often the cost model is logged. It also keeps the log
 	// clock of an idle cell moving.
 	modelInterval = time.Second
@@ -53,6 +53,7 @@ type leader struct {
 	scheduler *scheduler.Scheduler
 	admission *admission.Controller
 	proposals proposals
+	outbox    outbox
 	index     requestIndex
 	timeline  timeline.Recorder
 
@@ -78,8 +79,8 @@ func newLeader(node *Node, term uint64) (*leader, error) {
 	l := &leader{
 		node: node, term: term, events: make(chan func(), eventQueueLength),
 		now: node.getTime(), scheduler: core, admission: admission.NewController(chain, node.identity.CellCount),
-		proposals: newProposals(),
-		index:     requestIndex{byDigest: map[slot.Digest]*request{}},
+		proposals: newProposals(), outbox: newOutbox(),
+		index: requestIndex{byDigest: map[slot.Digest]*request{}},
 	}
 	l.ctx, l.cancel = context.WithCancel(node.running)
 	l.startedAt = l.now
@@ -110,6 +111,7 @@ func (l *leader) run() {
 		l.logModel()
 		proposeAt := l.propose()
 		l.sendReplies()
+		l.flushOutbox()
 		l.index.evict(l.now, l.node.ledger.StoredIndex)
 		timer.Reset(min(scheduleAt, proposeAt, l.now+evictionDelay) - l.now)
 	}

@@ -8,7 +8,6 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ledger"
 	"example.com/vireo/internal/scheduler"
-	"example.com/vireo/internal/slot"
 	"example.com/vireo/internal/wire"
 )
 
@@ -19,7 +18,7 @@ import (
 func (l *leader) track(r *request, stream int, dueAt, transit time.Duration) {
 	r.dueAt = dueAt
 	r.scheduled.Stream, r.scheduled.Deadline = stream, dueAt-transit
-	r.ticket = l.admission.Track(l.now, stream, dueAt, len(r.accept.Request.Payload))
+	r.ticket = l.admission.Track(l.now, stream, dueAt, r.payloadBytes)
 	l.index.byDigest[r.digest] = r
 	l.unfinishedCount++
 	l.unfinishedBytes += int64(r.countBytes())
@@ -30,7 +29,7 @@ func (l *leader) track(r *request, stream int, dueAt, transit time.Duration) {
 func (l *leader) accept(r *request, stream int, submission *wire.Submission, receivedAt time.Duration) {
 	dueAt := receivedAt + toDuration(submission.RemainingUs)
 	l.sequence++
-	r.accept.Id.Sequence = l.sequence
+	r.id.Sequence = l.sequence
 	r.accept.DueClockUs = (dueAt + l.clockOffset).Microseconds()
 	l.track(r, stream, dueAt, toDuration(submission.TransitUs))
 	open := l.proposals.open(l.now, r.countBytes())
@@ -44,8 +43,7 @@ func (l *leader) accept(r *request, stream int, submission *wire.Submission, rec
 // deadline counts as passed.
 func (l *leader) recoverRequests(unfinished []ledger.Unfinished, isClockKnown bool) {
 	for _, logged := range unfinished {
-		content := logged.Accept.Request
-		r := newRequest(logged.Accept, slot.Hash(content.Stream, content.Key), len(l.chain.Stages))
+		r := newRequest(logged.Accept, len(l.chain.Stages))
 		r.state, r.retry = stateAccepted, logged.Retry
 		if checkpoint := logged.Checkpoint; checkpoint != nil {
 			r.stage, r.checkpointStage, r.input = int(checkpoint.Stage), int(checkpoint.Stage), checkpoint.Input
@@ -55,7 +53,7 @@ func (l *leader) recoverRequests(unfinished []ledger.Unfinished, isClockKnown bo
 		if !isClockKnown {
 			dueAt = min(dueAt, l.now-1)
 		}
-		l.track(r, l.streamIndexes[content.Stream], dueAt, 0)
+		l.track(r, l.streamIndexes[r.content.Stream], dueAt, 0)
 		if logged.HasIntent {
 			l.complete(r, nil, &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
 				"the leader changed while at_most_once stage %q may have been running", l.chain.Stages[logged.IntentStage].Name)})
@@ -89,6 +87,7 @@ func (l *leader) advance(r *request, result *wire.ItemResult) {
 	effectMode := l.chain.Stages[r.stage].Effect
 	if len(result.Effect) > 0 && effectMode == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL {
 		r.effects = append(r.effects, &wire.StageEffect{Stage: uint32(r.stage), Data: result.Effect})
+		r.effectBytes += len(result.Effect)
 		l.unfinishedBytes += int64(len(result.Effect))
 	}
 	switch {
@@ -118,7 +117,7 @@ func (l *leader) logCheckpoint(r *request) *proposal {
 	effects, effectBytes := l.takeEffects(r)
 	open := l.proposals.open(l.now, len(r.input)+effectBytes)
 	open.entry.Checkpoints = append(open.entry.Checkpoints, &wire.Checkpoint{
-		Id: r.accept.Id, Stage: uint32(r.stage), Input: r.input, Effects: effects, Stages: slices.Clip(r.timings),
+		Id: r.id, Stage: uint32(r.stage), Input: r.input, Effects: effects, Stages: slices.Clip(r.timings),
 	})
 	r.checkpointStage = r.stage
 	return open
@@ -126,10 +125,7 @@ func (l *leader) logCheckpoint(r *request) *proposal {
 
 // takeEffects hands r's pending effects to a checkpoint or a completion.
 func (l *leader) takeEffects(r *request) (effects []*wire.StageEffect, bytes int) {
-	effects, r.effects = r.effects, nil
-	for _, effect := range effects {
-		bytes += len(effect.Data)
-	}
+	effects, bytes, r.effects, r.effectBytes = r.effects, r.effectBytes, nil, 0
 	l.unfinishedBytes -= int64(bytes)
 	return effects, bytes
 }
@@ -137,7 +133,7 @@ func (l *leader) takeEffects(r *request) (effects []*wire.StageEffect, bytes int
 func (l *leader) logRetry(r *request) {
 	entry := l.proposals.open(l.now, 0).entry
 	entry.Retries = append(entry.Retries, &wire.Retry{
-		Id: r.accept.Id, Stage: uint32(r.stage),
+		Id: r.id, Stage: uint32(r.stage),
 		LostAttempts: uint32(r.scheduled.LostAttempts), FailedAttempts: uint32(r.scheduled.FailedAttempts),
 	})
 }
@@ -157,17 +153,17 @@ func (l *leader) complete(r *request, result []byte, failure *pb.Error) {
 	r.outcome = &pb.Outcome{Result: result, Error: failure, CompletedLate: l.now > r.dueAt, Stages: r.timings}
 	effects, effectBytes := l.takeEffects(r)
 	open := l.proposals.open(l.now, len(result)+len(failure.GetMessage())+effectBytes)
-	open.entry.Completions = append(open.entry.Completions, &wire.Completion{Id: r.accept.Id, Outcome: r.outcome, Effects: effects})
+	open.entry.Completions = append(open.entry.Completions, &wire.Completion{Id: r.id, Outcome: r.outcome, Effects: effects})
 	open.completed = append(open.completed, r)
 }
 
 // finish delivers the outcome that committed at commitIndex.
 func (l *leader) finish(r *request, commitIndex uint64) {
-	r.state, r.commitIndex = stateFinished, commitIndex
+	r.state = stateFinished
 	l.answerWaiters(r)
 	l.scheduler.Finish(l.now, &r.scheduled)
 	l.admission.Release(r.ticket)
-	l.index.finished = append(l.index.finished, r)
+	l.index.finished = append(l.index.finished, finishedKey{digest: r.digest, commitIndex: commitIndex})
 	l.unfinishedCount--
 	l.unfinishedBytes -= int64(r.countBytes())
 	l.recordCompletion(r)

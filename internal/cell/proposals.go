@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// proposalInterval is how long records are collected into one entry while an
-	// earlier entry is still committing. An idle log takes a record at once.
-	proposalInterval = 500 * time.Microsecond
+	// proposalInterval is the least time between entries that are not full. Each
+	// entry costs every member several wake-ups and a share of an fsync.
+	proposalInterval = 750 * time.Microsecond
 	// maxEntryBytes closes an entry; its last record may take it past this.
 	maxEntryBytes = 1 << 20
 	// recordOverheadBytes is an upper estimate of a record without its payloads.
@@ -72,7 +72,7 @@ func (l *leader) propose() (wakeAt time.Duration) {
 	p := &l.proposals
 	for p.proposedCount < len(p.uncommitted) {
 		next := p.uncommitted[p.proposedCount]
-		if p.proposedCount > 0 && next.bytes < maxEntryBytes && l.now < p.proposedAt+proposalInterval {
+		if next.bytes < maxEntryBytes && l.now < p.proposedAt+proposalInterval {
 			return p.proposedAt + proposalInterval
 		}
 		next.entry.ClockUs = (l.now + l.clockOffset).Microseconds()
@@ -109,15 +109,18 @@ func (l *leader) handleCommit(index uint64) {
 	committed := p.uncommitted[0]
 	p.committedIndex = index
 	p.uncommitted[0], p.uncommitted, p.proposedCount = nil, p.uncommitted[1:], p.proposedCount-1
+	prefetchRequests(committed.accepted)
 	for _, r := range committed.accepted {
 		r.state = stateAccepted
 		l.streamStatus[r.scheduled.Stream].Accepted++
 		l.timeline.RecordAccept(r.scheduled.Stream)
 		l.answerWaiters(r)
 	}
+	prefetchRequests(committed.released)
 	for _, r := range committed.released {
 		l.enqueue(r)
 	}
+	prefetchRequests(committed.completed)
 	for _, r := range committed.completed {
 		l.finish(r, index)
 	}

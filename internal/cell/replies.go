@@ -26,7 +26,7 @@ func (l *leader) answerWaiter(caller waiter, r *request) (keepsWaiting bool) {
 		l.replyConflict(caller)
 		return false
 	}
-	reply := &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: r.accept.Id, DeadlineUs: r.accept.DeadlineUs}
+	reply := &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: r.id, DeadlineUs: r.deadline.Microseconds()}
 	if r.state == stateFinished {
 		reply.Status, reply.Outcome = pb.Status_STATUS_FINISHED, r.outcome
 	}
@@ -62,20 +62,20 @@ func (l *leader) reply(caller waiter, reply *pb.Reply) {
 	gateway.replies = append(gateway.replies, reply)
 	gateway.replyBytes += len(reply.Outcome.GetResult()) + len(reply.Outcome.GetError().GetMessage()) + recordOverheadBytes
 	if gateway.replyBytes >= maxReplyBytes {
-		gateway.sendReplies()
+		l.flushReplies(gateway)
 	}
 }
 
 func (l *leader) sendReplies() {
 	for _, gateway := range l.repliedGateways {
-		gateway.sendReplies()
+		l.flushReplies(gateway)
 	}
 	l.repliedGateways = l.repliedGateways[:0]
 }
 
-func (g *gatewaySession) sendReplies() {
+func (l *leader) flushReplies(g *gatewaySession) {
 	if len(g.replies) > 0 {
-		g.peer.send(&wire.ToGateway{Replies: g.replies})
+		l.send(g.peer, &wire.ToGateway{Replies: g.replies})
 		g.replies, g.replyBytes = nil, 0
 	}
 }

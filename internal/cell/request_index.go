@@ -13,7 +13,7 @@ const evictionDelay = 100 * time.Millisecond
 // requestIndex finds the requests that a store lookup may have missed.
 type requestIndex struct {
 	byDigest map[slot.Digest]*request
-	finished []*request // in commit order
+	finished []finishedKey // in commit order
 
 	// floor is the highest log index of a completion that is not in the index. A
 	// lookup of a store that had not reached it proves nothing.
@@ -24,10 +24,16 @@ type requestIndex struct {
 	sampledAt   time.Duration
 }
 
+type finishedKey struct {
+	digest slot.Digest
+	// commitIndex is the log index of the completion.
+	commitIndex uint64
+}
+
 // evict drops a bounded number of the requests that have been in the store for
 // evictionDelay, so that one call never stalls the event loop.
 func (x *requestIndex) evict(now time.Duration, getStoredIndex func() uint64) {
-	const maxEvictions = 512
+	const maxEvictions = 256
 	if now-x.sampledAt < evictionDelay {
 		return
 	}
@@ -37,7 +43,7 @@ func (x *requestIndex) evict(now time.Duration, getStoredIndex func() uint64) {
 			return
 		}
 		oldest := x.finished[0]
-		x.finished[0], x.finished = nil, x.finished[1:]
+		x.finished = x.finished[1:]
 		x.floor = oldest.commitIndex
 		delete(x.byDigest, oldest.digest)
 	}

@@ -6,7 +6,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ledger"
-	"example.com/vireo/internal/slot"
+	"example.com/vireo/internal/prefetch"
 	"example.com/vireo/internal/wire"
 )
 
@@ -35,14 +35,11 @@ type waiter struct {
 	hasConflict bool
 }
 
-// receiveSubmissions does the work that needs no leader state, on the link's
-// goroutine.
-func (l *leader) receiveSubmissions(gateway *gatewaySession, submissions []*wire.Submission) {
-	batch := &submissionBatch{
-		gateway: gateway, receivedAt: l.node.getTime(), submissions: submissions, candidates: make([]*request, len(submissions)),
-	}
+// receiveSubmissions does the work that needs no leader state, beside the loop.
+func (l *leader) receiveSubmissions(batch *submissionBatch) {
+	batch.candidates = make([]*request, len(batch.submissions))
 	stageCount := len(l.publishedChain.Load().Stages)
-	for index, submission := range submissions {
+	for index, submission := range batch.submissions {
 		if submission.Request == nil {
 			submission.Request = &pb.Request{} // answered as an unknown stream
 		}
@@ -50,7 +47,7 @@ func (l *leader) receiveSubmissions(gateway *gatewaySession, submissions []*wire
 			Id:      &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term},
 			Request: submission.Request, DeadlineUs: submission.DeadlineUs,
 		}
-		batch.candidates[index] = newRequest(accept, slot.Hash(accept.Request.Stream, accept.Request.Key), stageCount)
+		batch.candidates[index] = newRequest(accept, stageCount)
 	}
 	l.lookUpKeys(batch, 0)
 }
@@ -78,6 +75,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		l.node.tasks.Go(func() { l.lookUpKeys(batch, floor) })
 		return
 	}
+	batch.prefetch()
 	var absentTags []uint64
 	for index, submission := range batch.submissions {
 		candidate := batch.candidates[index]
@@ -104,9 +102,17 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 	}
 }
 
+func (b *submissionBatch) prefetch() {
+	prefetchRequests(b.candidates)
+	for index, submission := range b.submissions {
+		prefetch.Object(submission)
+		prefetch.Object(b.candidates[index].content)
+	}
+}
+
 func (l *leader) attachDuplicate(caller waiter, submission *wire.Submission, original *request) {
 	caller.isDuplicate = true
-	caller.hasConflict = hasConflict(submission, ledger.HashContent(original.accept.Request))
+	caller.hasConflict = hasConflict(submission, ledger.HashContent(original.content))
 	if len(original.waiters) >= maxWaiters {
 		l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeOverloaded, fmt.Sprintf("%d calls already wait on this key", maxWaiters))
 	} else if original.state == stateAccepting || l.answerWaiter(caller, original) {

@@ -27,6 +27,7 @@ func (o termObserver) BeginLeading(term uint64) {
 	n.peers.announceLeadership(&wire.Leadership{Term: term, Leading: true, MemberAddresses: n.listMemberAddresses()}, l.chain)
 	n.tasks.Go(l.run)
 	n.tasks.Go(l.encodeProposals)
+	n.tasks.Go(l.deliverOutbox)
 	n.tasks.Go(l.watchMembers)
 	n.tasks.Go(l.recordTimeline)
 }

@@ -81,7 +81,7 @@ func (n *Node) describeGateways() map[string]string {
 }
 
 func (l *leader) recordCompletion(r *request) {
-	deadline := toDuration(r.accept.DeadlineUs)
+	deadline := r.deadline
 	l.timeline.RecordCompletion(timeline.Completion{
 		Stream: r.scheduled.Stream, SizeBytes: r.scheduled.SizeBytes, Latency: l.now - r.dueAt + deadline, Deadline: deadline, Outcome: r.outcome,
 	})

@@ -108,13 +108,13 @@ func (l *leader) drainWorker(s *workerSession) {
 	l.scheduler.DrainWorker(l.now, s.scheduled)
 	s.isDraining, s.hasDrained = true, true
 	l.recordWorkerEvent(s, pb.EventKind_EVENT_KIND_DEPLOY, "drained")
-	s.confirmDrain()
+	l.confirmDrain(s)
 }
 
 // confirmDrain answers a drain once no batch still waits for its intent.
-func (s *workerSession) confirmDrain() {
+func (l *leader) confirmDrain(s *workerSession) {
 	if s.isDraining && !slices.ContainsFunc(s.batches, func(b *batch) bool { return b.state == batchAwaitingIntent }) {
 		s.isDraining = false
-		s.peer.send(&wire.ToWorker{Drained: true})
+		l.send(s.peer, &wire.ToWorker{Drained: true})
 	}
 }
