@@ -2,7 +2,7 @@ package raftlog_test
 
 import (
 	"errors"
-	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -109,9 +109,10 @@ func TestDeadMemberCannotGrowTheLogAndReturnsBySnapshot(t *testing.T) {
 	for _, node := range c.listRunning() {
 		waitUntil(t, "the log is compacted", func() bool {
 			checkError(t, node.machine.flush())
-			files, err := os.ReadDir(node.getLogDirectory())
+			segments, err := filepath.Glob(filepath.Join(node.getLogDirectory(), "*.wal"))
 			checkError(t, err)
-			return len(files) <= 12
+			// MaxLogBytes is four segments; the oldest and the open one come on top.
+			return len(segments) <= 6
 		})
 	}
 	c.start(follower)

@@ -32,7 +32,7 @@ type leadership struct {
 	membershipIndex uint64
 	followers       map[uint64]*followerState
 	commitSamples   [2]uint64
-	// overtakenTicks is how long the quorum has been ahead of the running write.
+	// overtakenTicks is how long the quorum has been ahead of a stalled write.
 	overtakenTicks int
 	barriers       barrierQueue
 }
@@ -166,13 +166,14 @@ func (r *Replica) tickLeader() {
 }
 
 // watchDisk hands leadership over if the followers' disks work and this one does
-// not. If all are slow, a transfer would only add to the delay.
+// not. It need not hurry, since commits do not wait for the leader's disk, and
+// if all disks are slow a transfer only adds to the delay.
 func (r *Replica) watchDisk() {
 	l := r.leadership
 	if l.overtakenTicks++; !r.isDiskStalled() || r.commit <= r.findMatch(r.id) {
 		l.overtakenTicks = 0
 	}
-	if l.overtakenTicks >= lagSampleTicks && !l.isEnding && r.startTransfer() == nil {
+	if l.overtakenTicks >= diskStallTicks && !l.isEnding && r.startTransfer() == nil {
 		r.config.Logger.Warn("transferring leadership, because the disk is stalled", "term", l.term)
 	}
 }

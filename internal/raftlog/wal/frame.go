@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
-	"slices"
 
 	"example.com/vireo/internal/raftlog/logpb"
 )
@@ -17,9 +15,6 @@ const FormatVersion = 1
 const (
 	frameMagic  = "VLOG"
 	headerBytes = 28
-	// blockBytes aligns frames, so that a write never touches a block that holds
-	// synced data, and never makes the kernel read a recycled block first.
-	blockBytes = 4096
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -33,15 +28,10 @@ type frameHeader struct {
 	payloadChecksum uint32
 }
 
-func computeFrameBytes(payloadBytes int64) int64 {
-	return (headerBytes + payloadBytes + blockBytes - 1) / blockBytes * blockBytes
-}
-
 // encodeFrame returns the padded frame, reusing buffer.
 func encodeFrame(buffer []byte, frame *logpb.Frame, salt uint64) ([]byte, error) {
 	payloadBytes := frame.SizeVT()
-	frameBytes := int(computeFrameBytes(int64(payloadBytes)))
-	buffer = slices.Grow(buffer[:0], frameBytes)[:frameBytes]
+	buffer = resizeBlocks(buffer, int(roundUpToBlock(headerBytes+int64(payloadBytes))))
 	payload := buffer[headerBytes : headerBytes+payloadBytes]
 	if _, err := frame.MarshalToSizedBufferVT(payload); err != nil {
 		return nil, err
@@ -58,9 +48,8 @@ func encodeFrame(buffer []byte, frame *logpb.Frame, salt uint64) ([]byte, error)
 
 // segmentReader reads the frames of one segment file.
 type segmentReader struct {
-	file      io.ReaderAt
-	fileBytes int64
-	salt      uint64
+	blockReader
+	salt uint64
 }
 
 // readSalt learns the segment's salt and checks its format version.
@@ -77,11 +66,8 @@ func (r *segmentReader) readSalt() error {
 }
 
 func (r *segmentReader) readHeaderBytes(offset int64) ([]byte, error) {
-	if offset+headerBytes > r.fileBytes {
-		return nil, errNoFrame
-	}
-	buffer := make([]byte, headerBytes)
-	if _, err := r.file.ReadAt(buffer, offset); err != nil {
+	buffer, err := r.readBytes(offset, headerBytes)
+	if err != nil {
 		return nil, err
 	}
 	if string(buffer[:4]) != frameMagic || crc32.Checksum(buffer[:24], castagnoliTable) != binary.LittleEndian.Uint32(buffer[24:]) {
@@ -112,11 +98,8 @@ func (r *segmentReader) readFrame(offset int64) (*logpb.Frame, int64, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	if offset+headerBytes+int64(header.payloadBytes) > r.fileBytes {
-		return nil, 0, errNoFrame
-	}
-	payload := make([]byte, header.payloadBytes)
-	if _, err := r.file.ReadAt(payload, offset+headerBytes); err != nil {
+	payload, err := r.readBytes(offset+headerBytes, int64(header.payloadBytes))
+	if err != nil {
 		return nil, 0, err
 	}
 	if crc32.Checksum(payload, castagnoliTable) != header.payloadChecksum {
@@ -129,7 +112,7 @@ func (r *segmentReader) readFrame(offset int64) (*logpb.Frame, int64, error) {
 	if err := checkFrame(frame); err != nil {
 		return nil, 0, fmt.Errorf("%w: frame at offset %d: %w", ErrCorrupt, offset, err)
 	}
-	return frame, computeFrameBytes(int64(header.payloadBytes)), nil
+	return frame, roundUpToBlock(headerBytes + int64(header.payloadBytes)), nil
 }
 
 // hasFrameAfter reports whether any later frame of the segment was begun.

@@ -124,7 +124,7 @@ func (l *Log) replaySegment(sequence uint64, contents *Contents) error {
 	} else if isCorrupt {
 		return fmt.Errorf("%w: the frame at offset %d is damaged, and later frames exist", ErrCorrupt, offset)
 	}
-	// A killed process leaves its last frame in the page cache only.
+	// A killed process may not have synced its last frame.
 	return file.Sync()
 }
 

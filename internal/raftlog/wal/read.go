@@ -80,7 +80,8 @@ func (l *Log) openSegment(sequence uint64) (vfs.File, *segmentReader, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
-	reader := &segmentReader{file: file, fileBytes: info.Size()}
+	bypassPageCache(file)
+	reader := &segmentReader{blockReader: blockReader{file: file, fileBytes: info.Size()}}
 	if err := reader.readSalt(); err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}

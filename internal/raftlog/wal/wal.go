@@ -43,7 +43,7 @@ const (
 	segmentSuffix = ".wal"
 	spareSuffix   = ".spare"
 	// maxBufferBytes bounds the encoding buffer that is kept between writes.
-	maxBufferBytes = 32 << 20
+	maxBufferBytes = 64 << 20
 )
 
 // Log is an open log. Append, Read and Compact may run concurrently with each
@@ -129,6 +129,7 @@ func (l *Log) startSegment(previous segment, frame *logpb.Frame) error {
 	if err != nil {
 		return err
 	}
+	bypassPageCache(file)
 	var salt [8]byte
 	_, _ = rand.Read(salt[:]) // documented never to fail
 	l.file, l.salt = file, binary.LittleEndian.Uint64(salt[:])
