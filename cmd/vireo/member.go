@@ -13,7 +13,7 @@ import (
 )
 
 func newMemberCommand() *cobra.Command {
-	command := &cobra.Command{Use: "member", Short: "Change the log nodes of a cell"}
+	command := newGroupCommand("member", "Change the log nodes of a cell")
 	command.AddCommand(newMemberReplaceCommand(addClientFlags(command, true)))
 	return command
 }
