@@ -2,6 +2,8 @@ package report
 
 import (
 	"math"
+	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -108,5 +110,19 @@ func TestStatusCountersSurviveFailover(t *testing.T) {
 	report := collector.BuildReport("p", nil)
 	if stage := report.Stages[0]; stage.MeanBatch != 5 || stage.Utilization != 0.5 || report.Timeline[5].Queued[0] != 7 {
 		t.Errorf("stage = %+v, queued = %v, expected mean batch 5, utilization 0.5 and 7 queued", stage, report.Timeline[5].Queued)
+	}
+}
+
+func TestPageKeepsNamesAsText(t *testing.T) {
+	collector := newTestCollector()
+	collector.workload.Name, collector.workload.Stages[0].Name, collector.workload.Streams[0].Name = "<script>", `"><script>`, "<script>"
+	recordRanked(collector, 0, missBetween(0, 150, Late))
+	path := filepath.Join(t.TempDir(), "report.html")
+	if err := collector.BuildReport("p", testFleet).BuildPage().WriteFile(path); err != nil {
+		t.Fatal(err)
+	}
+	page, _ := os.ReadFile(path)
+	if text := string(page); strings.Contains(text, "<script") || strings.Contains(text, "NaN") || !strings.Contains(text, "&lt;script&gt;") {
+		t.Errorf("the page has unescaped names or invalid coordinates:\n%s", text)
 	}
 }

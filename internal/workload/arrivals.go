@@ -26,6 +26,8 @@ type Arrival struct {
 // StreamOf returns the index of the stream that a document ID belongs to.
 func StreamOf(documentID uint64) int { return int(documentID >> sequenceBits) }
 
+func getSequence(documentID uint64) int { return int(documentID & (1<<sequenceBits - 1)) }
+
 // Arrivals iterates over the requests of a run in order of time.
 type Arrivals struct {
 	seed                   uint64
@@ -103,6 +105,13 @@ func (w *Workload) newSource(index int) *source {
 // advance moves nextAt to the following arrival, or to end or later. A gap that
 // crosses a rate change is redrawn there, which is exact for a memoryless process.
 func (s *source) advance(end time.Duration) {
+	if recorded := s.stream.Recorded; recorded != nil {
+		s.nextAt = end
+		if sequence := getSequence(s.nextID); sequence < len(recorded) {
+			s.nextAt = recorded[sequence].At
+		}
+		return
+	}
 	for s.nextAt < end {
 		if s.nextAt >= s.rateUntil {
 			s.rate, s.rateUntil = s.evaluateRate(s.nextAt)
@@ -145,6 +154,10 @@ func (b *Burst) BaseFactor() float64 {
 }
 
 func (s *source) describe(seed uint64, at time.Duration, id uint64) Arrival {
+	if s.stream.Recorded != nil {
+		recorded := s.stream.Recorded[getSequence(id)]
+		return Arrival{At: at, Stream: StreamOf(id), ID: id, SizeBytes: recorded.SizeBytes, Type: recorded.Type}
+	}
 	size := s.stream.SizeKiB
 	sizeFactor, _ := s.sizeEvents.evaluate(at)
 	sizeKiB := min(size.Max, size.Median*sizeFactor*math.Exp(size.Sigma*drawNormal(seed, drawSize, id)))

@@ -69,6 +69,16 @@ type Stream struct {
 	Burst      *Burst             `json:"burst,omitempty"`
 	RateSeries *RateSeries        `json:"rate_series,omitempty"`
 	Poison     *Poison            `json:"poison,omitempty"`
+	// Recorded, if not nil, is replayed in place of random arrivals, in order.
+	// The fields above then only summarize it.
+	Recorded []RecordedRequest `json:"-"`
+}
+
+// RecordedRequest is one request of a trace.
+type RecordedRequest struct {
+	At        time.Duration
+	SizeBytes int64
+	Type      string
 }
 
 // SizeDistribution is a log-normal distribution, in KiB, clipped at Max.

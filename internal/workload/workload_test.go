@@ -159,3 +159,11 @@ func TestPoisonHasItsProbability(t *testing.T) {
 	}
 	assertClose(t, "poison count", poisonCount, 5000, 0.05)
 }
+
+func TestGeneratedWorkloadsAreValid(t *testing.T) {
+	for seed := range uint64(200) {
+		if err := Generate(seed).Validate(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

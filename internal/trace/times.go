@@ -1,0 +1,150 @@
+package trace
+
+import (
+	"errors"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// maxSpan bounds the distance of a row from the first. A larger one is a typing error or a mix of notations.
+const maxSpan = 366 * 24 * time.Hour
+
+var (
+	// numericDate is a date that starts with either the day or the month.
+	numericDate = regexp.MustCompile(`^(\d{1,2})([./-])(\d{1,2})[./-](\d{4}|\d{2})\b`)
+	dateLayouts = []string{
+		"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "2006.1.2 ", "2 Jan 2006 ", "2 January 2006 ", "2-Jan-2006 ", "2-Jan-06 ",
+		"Jan 2, 2006 ", "January 2, 2006 ", "Mon, 2 Jan 2006 ", "2/Jan/2006:", "",
+	}
+	clockLayouts = []string{"15:04:05", "15:04", "3:04:05 PM", "3:04 PM"}
+	zoneLayouts  = []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC", " GMT"}
+)
+
+// timeParser reads a column of instants, as numbers or as dates.
+type timeParser struct {
+	// isDayFirst and isMonthFirst record the dates that can be read in only one order.
+	isDayFirst, isMonthFirst bool
+	// ambiguousDate is the first date of unknown order. The order matters only once another follows.
+	ambiguousDate string
+	// layout is that of the previous row.
+	layout string
+
+	hasOrigin bool
+	origin    time.Time
+	// isNumeric and unit describe the first row, which all others must match.
+	isNumeric bool
+	unit      float64
+}
+
+func (p *timeParser) observe(text string) {
+	if match := numericDate.FindStringSubmatch(text); match != nil {
+		first, _ := strconv.Atoi(match[1])
+		second, _ := strconv.Atoi(match[3])
+		p.isDayFirst = p.isDayFirst || first > 12 || match[2] == "."
+		p.isMonthFirst = p.isMonthFirst || second > 12
+	}
+}
+
+// parse returns the time since the first row. unit is 0 if the column's name states none.
+func (p *timeParser) parse(text string, unit float64, numbers *numberParser) (time.Duration, error) {
+	var instant time.Time
+	var err error
+	isNumeric := !strings.Contains(text, ":")
+	if isNumeric {
+		instant, err = p.parseNumber(text, unit, numbers)
+	} else {
+		instant, err = p.parseDate(text)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if !p.hasOrigin {
+		p.hasOrigin, p.origin, p.isNumeric = true, instant, isNumeric
+	}
+	if isNumeric != p.isNumeric || instant.Sub(p.origin).Abs() > maxSpan {
+		return 0, errors.New("the time is in another notation than the first row's, or more than a year from it")
+	}
+	return instant.Sub(p.origin), nil
+}
+
+func (p *timeParser) parseNumber(text string, unit float64, numbers *numberParser) (time.Time, error) {
+	value, err := numbers.parse(text, false)
+	if errors.Is(err, errNotNumber) {
+		err = errors.New("expected a number, or a date with a time of day such as 2027-01-08T14:03:07.250Z")
+	}
+	if err != nil {
+		return time.Time{}, err
+	}
+	if !p.hasOrigin {
+		if p.unit = unit; unit == 0 {
+			if p.unit, err = inferTimeUnit(value); err != nil {
+				return time.Time{}, err
+			}
+		}
+	}
+	if math.Abs(value*p.unit) > math.MaxInt64/2 {
+		return time.Time{}, errors.New("the time is out of range")
+	}
+	whole, fraction := math.Modf(value)
+	return time.Unix(0, int64(whole)*int64(p.unit)+int64(math.Round(fraction*p.unit))), nil
+}
+
+// inferTimeUnit takes a Unix time by its magnitude, and a smaller number as seconds.
+func inferTimeUnit(first float64) (float64, error) {
+	const firstSerialDate, lastSerialDate = 36526, 55153 // the years 2000 to 2050
+	if first >= firstSerialDate && first < lastSerialDate {
+		return 0, errors.New("this may be a spreadsheet's serial date; format the column as a date and time, or name it time_s or time_ms")
+	}
+	unit := float64(time.Second)
+	for ; first >= 1e11 && unit > 1; first /= 1000 {
+		unit /= 1000
+	}
+	return unit, nil
+}
+
+func (p *timeParser) parseDate(text string) (time.Time, error) {
+	text, err := p.reorderDate(strings.ToUpper(text))
+	if err != nil {
+		return time.Time{}, err
+	}
+	if instant, err := time.Parse(p.layout, text); err == nil {
+		return instant, nil
+	}
+	for _, date := range dateLayouts {
+		for _, clock := range clockLayouts {
+			for _, zone := range zoneLayouts {
+				if instant, err := time.Parse(date+clock+zone, text); err == nil {
+					p.layout = date + clock + zone
+					return instant, nil
+				}
+			}
+		}
+	}
+	return time.Time{}, errors.New("expected a valid date with a time of day, such as 2027-01-08T14:03:07.250Z")
+}
+
+// reorderDate rewrites a leading numeric date as year, month and day.
+func (p *timeParser) reorderDate(text string) (string, error) {
+	match := numericDate.FindStringSubmatch(text)
+	if match == nil {
+		return text, nil
+	}
+	day, month, year := match[1], match[3], match[4]
+	if p.isDayFirst == p.isMonthFirst {
+		if p.ambiguousDate == "" {
+			p.ambiguousDate = match[0]
+		}
+		if match[0] != p.ambiguousDate {
+			return "", errors.New("the date may start with either the day or the month; write dates as 2027-01-08")
+		}
+	} else if p.isMonthFirst {
+		day, month = month, day
+	}
+	if len(year) == 2 {
+		year = "20" + year
+	}
+	return year + "-" + month + "-" + day + strings.TrimPrefix(text[len(match[0]):], ","), nil
+}
