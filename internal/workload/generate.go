@@ -83,14 +83,14 @@ func (g generator) drawStream(index int) Stream {
 // estimateSlowRequestMs returns the time that an unusually large and difficult
 // document takes alone. A deadline below it could not be held by any fleet.
 func (w *Workload) estimateSlowRequestMs(stream *Stream) float64 {
-	const platformMsPerStage = 3
+	const platformMs, platformMsPerStage = 20, 3
 	totalMs := 0.0
 	for i := range w.Stages {
 		cost := &w.Stages[i].Cost
 		itemMs := (cost.ItemMs + cost.SizeMs*stream.SizeKiB.QuantileSizeTerm(cost.SizeExponent, 0.997)) * cost.MeanTypeFactor(stream)
 		totalMs += platformMsPerStage + cost.SetupMs + itemMs*math.Exp(1.5*math.Hypot(w.Noise.RequestSigma, cost.ItemSigma))
 	}
-	return totalMs
+	return max(totalMs, platformMs+w.Noise.StallMs)
 }
 
 // scaleRates loads the busiest stage with bottleneckReplicas of work, if the
