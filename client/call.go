@@ -85,11 +85,12 @@ func (c *call) recordAccepted(reply *pb.Reply) {
 	if c.acceptedID.Load() != nil {
 		return
 	}
-	if reply.Duplicate && !c.isGet && !c.isInDoubt && !reply.Resent {
-		// Some other call made the first attempt, at an unknown time.
-		c.isTimed = false
-	} else if !reply.Duplicate && !c.isGet {
+	switch {
+	case c.isGet || c.request.Resend: // only the caller knows when the first attempt was
+	case !reply.Duplicate:
 		c.isTimed = true
+	case !c.isInDoubt && !reply.Resent:
+		c.isTimed = false // another call made the first attempt, at an unknown time
 	}
 	c.acceptedID.Store(reply.RequestId)
 	c.handler.HandleAccepted(reply.RequestId)

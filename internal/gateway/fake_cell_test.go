@@ -50,6 +50,7 @@ func newTestChain() *pb.Chain {
 // payload, and the payload "fail" fails.
 type fakeCell struct {
 	pb.UnimplementedAdminServer
+	pb.UnimplementedTimelineServer
 	index     int
 	addresses []string
 
@@ -85,6 +86,7 @@ func startFakeCell(t testing.TB, authority *pki.Authority, index int) *fakeCell 
 		cell.addresses = append(cell.addresses, mux.Addr().String())
 		server := grpc.NewServer()
 		pb.RegisterAdminServer(server, cell)
+		pb.RegisterTimelineServer(server, cell)
 		go func() { _ = server.Serve(mux.Listener(transport.ChannelControl)) }()
 		go func() {
 			listener := mux.Listener(transport.ChannelGateway)

@@ -1,0 +1,274 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// scriptedGateway answers each call with the result of respond, unless it is nil.
+type scriptedGateway struct {
+	pb.UnimplementedRequestsServer
+	address   string
+	server    *grpc.Server
+	respond   func(*pb.Call) *pb.Reply
+	callCount atomic.Int64
+	isPaused  atomic.Bool
+	state     atomic.Int32
+}
+
+func startGateway(t *testing.T, respond func(*pb.Call) *pb.Reply) *scriptedGateway {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	g := &scriptedGateway{address: listener.Addr().String(), server: grpc.NewServer(), respond: respond}
+	pb.RegisterRequestsServer(g.server, g)
+	go func() { _ = g.server.Serve(listener) }()
+	t.Cleanup(g.server.Stop)
+	return g
+}
+
+func (g *scriptedGateway) Exchange(stream pb.Requests_ExchangeServer) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if g.isPaused.Load() {
+			continue
+		}
+		replies := &pb.ReplyBatch{Pong: batch.Ping, State: pb.GatewayState(g.state.Load())}
+		for _, call := range batch.Calls {
+			g.callCount.Add(1)
+			if reply := g.respond(call); reply != nil {
+				reply.Tag = call.Tag
+				replies.Replies = append(replies.Replies, reply)
+			}
+		}
+		if err := stream.Send(replies); err != nil {
+			return err
+		}
+	}
+}
+
+func newOutcomeReply(*pb.Call) *pb.Reply {
+	return &pb.Reply{Status: pb.Status_STATUS_FINISHED, RequestId: &pb.RequestID{Term: 1}, Outcome: &pb.Outcome{}, DeadlineUs: time.Minute.Microseconds()}
+}
+
+func newErrorReply(status pb.Status, code string) *pb.Reply {
+	return &pb.Reply{Status: status, Error: &pb.Error{Code: code}}
+}
+
+func waitUntil(t *testing.T, description string, isTrue func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !isTrue(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+func dialGateways(t *testing.T, resendTimeout time.Duration, gateways ...*scriptedGateway) *Client {
+	config := Config{ResendTimeout: resendTimeout}
+	for _, g := range gateways {
+		config.Addresses = append(config.Addresses, g.address)
+	}
+	c, err := Dial(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	for _, g := range c.gateways {
+		waitUntil(t, "every gateway has answered", func() bool { return g.session.Load() != nil })
+	}
+	return c
+}
+
+// submitMany returns a function that waits for the answers and counts their statuses.
+func submitMany(c *Client, count int) func() map[Status]int {
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	counts := map[Status]int{}
+	calls.Add(count)
+	for range count {
+		c.SubmitAsync(Request{Stream: "s"}, HandlerFunc(func(answer Answer) {
+			defer calls.Done()
+			mutex.Lock()
+			defer mutex.Unlock()
+			counts[answer.Status]++
+		}))
+	}
+	return func() map[Status]int { calls.Wait(); return counts }
+}
+
+func TestLateUnlessThisProcessTimedTheDelivery(t *testing.T) {
+	c := dialGateways(t, 0, startGateway(t, func(call *pb.Call) *pb.Reply {
+		reply := newOutcomeReply(call)
+		reply.Duplicate, reply.Resent = strings.Contains(call.Request.Key, "duplicate"), strings.Contains(call.Request.Key, "resent")
+		reply.Outcome.CompletedLate = call.Request.Key == "completed late"
+		return reply
+	}))
+	now := time.Now()
+	for _, test := range []struct {
+		request       Request
+		isGet, isLate bool
+	}{
+		{request: Request{Key: "new"}},
+		{request: Request{Key: "received after the deadline", StartedAt: now.Add(-time.Minute)}, isLate: true},
+		{request: Request{Key: "completed late"}, isLate: true},
+		{request: Request{Key: "duplicate"}, isLate: true},
+		{request: Request{Key: "duplicate of another call", StartedAt: now}, isLate: true},
+		{request: Request{Key: "duplicate of an untimed attempt", Resend: true}, isLate: true},
+		{request: Request{Key: "duplicate of a timed attempt", Resend: true, StartedAt: now}},
+		{request: Request{Key: "duplicate resent by the gateway", StartedAt: now}},
+		{request: Request{Key: "untimed read"}, isGet: true, isLate: true},
+		{request: Request{Key: "timed read", StartedAt: now}, isGet: true},
+	} {
+		test.request.Stream = "s"
+		answer, err := c.waitForAnswer(t.Context(), test.request, test.isGet)
+		if err != nil || answer.Late != test.isLate {
+			t.Errorf("%s: got late = %t, %v; expected %t", test.request.Key, answer.Late, err, test.isLate)
+		}
+	}
+}
+
+func TestResendThatIsNewlyAcceptedCountsFromTheFirstAttempt(t *testing.T) {
+	c := dialGateways(t, 0, startGateway(t, newOutcomeReply))
+	if answer, err := c.Submit(t.Context(), Request{Stream: "s", Key: "k", Resend: true}); err != nil || !answer.Late {
+		t.Errorf("got late = %t, %v; expected late, because the first attempt was not timed", answer.Late, err)
+	}
+}
+
+func TestUnknownIsNeverFollowedByRefused(t *testing.T) {
+	var keys sync.Map
+	g := startGateway(t, func(call *pb.Call) *pb.Reply {
+		if _, isKnown := keys.LoadOrStore(call.Request.Key, true); isKnown != call.Resend {
+			t.Errorf("key %q: resend = %t, but the key is known = %t", call.Request.Key, call.Resend, isKnown)
+		}
+		if call.Resend {
+			return newErrorReply(pb.Status_STATUS_REFUSED, pb.CodeOverloaded)
+		}
+		return newErrorReply(pb.Status_STATUS_UNKNOWN, pb.CodeUnavailable)
+	})
+	answer, err := dialGateways(t, 500*time.Millisecond, g).Submit(t.Context(), Request{Stream: "s"})
+	if answer.Status != StatusUnknown || answer.Attempts < 2 || err == nil {
+		t.Errorf("got %+v, %v; expected unknown after resends", answer, err)
+	}
+}
+
+func TestOverloadIsNotAmplified(t *testing.T) {
+	const callCount = 20_000
+	refusing := startGateway(t, func(*pb.Call) *pb.Reply { return newErrorReply(pb.Status_STATUS_REFUSED, pb.CodeOverloaded) })
+	if counts := submitMany(dialGateways(t, 0, refusing), callCount)(); counts[StatusRefused] != callCount || refusing.callCount.Load() != callCount {
+		t.Errorf("got %v from %d attempts, expected one refusal per call", counts, refusing.callCount.Load())
+	}
+
+	undecided := startGateway(t, func(*pb.Call) *pb.Reply { return newErrorReply(pb.Status_STATUS_UNKNOWN, pb.CodeOverloaded) })
+	start := time.Now()
+	counts := submitMany(dialGateways(t, time.Second, undecided), callCount)()
+	budget := callCount/callsPerResend + int64(time.Since(start)/resendTick)*resendsPerTick
+	if resendCount := undecided.callCount.Load() - callCount; counts[StatusUnknown] != callCount || resendCount == 0 || resendCount > budget {
+		t.Errorf("got %v after %d resends, expected unknowns after 1 to %d", counts, resendCount, budget)
+	}
+}
+
+func TestOpenCallsMoveAwayFromAFailedGateway(t *testing.T) {
+	for name, fail := range map[string]func(*scriptedGateway){
+		"killed":   func(g *scriptedGateway) { g.server.Stop() },
+		"paused":   func(g *scriptedGateway) { g.isPaused.Store(true) },
+		"isolated": func(g *scriptedGateway) { g.state.Store(int32(pb.GatewayState_GATEWAY_STATE_NO_LEADER)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var seenKeys sync.Map
+			failing := startGateway(t, func(call *pb.Call) *pb.Reply {
+				seenKeys.Store(call.Request.Key, true)
+				if call.Tag%2 == 0 {
+					return nil
+				}
+				return &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: &pb.RequestID{Term: 1}}
+			})
+			healthy := startGateway(t, func(call *pb.Call) *pb.Reply {
+				if _, wasSent := seenKeys.Load(call.Request.Key); wasSent && !call.Resend && !call.Get {
+					t.Errorf("key %q moved without being marked as a resend", call.Request.Key)
+				}
+				return newOutcomeReply(call)
+			})
+			waitForCounts := submitMany(dialGateways(t, 0, failing, healthy), 100)
+			waitUntil(t, "every call is sent", func() bool { return failing.callCount.Load()+healthy.callCount.Load() >= 100 })
+			fail(failing)
+			if counts := waitForCounts(); counts[StatusSucceeded] != 100 {
+				t.Errorf("got %v, expected 100 successes", counts)
+			}
+		})
+	}
+}
+
+func TestAnswersWithoutAGatewayStateWhatIsKnown(t *testing.T) {
+	g := startGateway(t, func(call *pb.Call) *pb.Reply {
+		if call.Request.Key == "accepted" {
+			return &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: &pb.RequestID{Term: 1}}
+		}
+		return nil
+	})
+	c := dialGateways(t, 100*time.Millisecond, g)
+	accepted, answers := newCall(Request{Stream: "s", Key: "accepted"}, false, nil), make(chan Answer, 3)
+	accepted.handler = HandlerFunc(func(answer Answer) { answers <- answer })
+	c.SubmitAsync(Request{Stream: "s", Key: "unknown"}, accepted.handler)
+	c.start(accepted)
+	waitUntil(t, "one call is accepted", func() bool { return accepted.acceptedID.Load() != nil })
+	g.server.Stop()
+	waitUntil(t, "the session has closed", func() bool { return c.pickSession() == nil })
+	c.SubmitAsync(Request{Stream: "s", Key: "refused"}, accepted.handler)
+	for range 3 {
+		if answer := <-answers; string(answer.Status) != answer.Key || answer.Error.Code != pb.CodeUnavailable {
+			t.Errorf("key %q is %s (%v)", answer.Key, answer.Status, answer.Error)
+		}
+	}
+}
+
+func TestCancelledSubmitIsUnknownAndReturnsItsKey(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	c := dialGateways(t, 0, startGateway(t, func(*pb.Call) *pb.Reply { cancel(); return nil }))
+	if answer, err := c.Submit(ctx, Request{Stream: "s"}); answer.Status != StatusUnknown || answer.Key == "" || !errors.Is(err, context.Canceled) {
+		t.Errorf("got %+v, %v", answer, err)
+	}
+}
+
+func TestOversizedPayloadFailsAloneWithoutBeingSent(t *testing.T) {
+	g := startGateway(t, newOutcomeReply)
+	answer, _ := dialGateways(t, 0, g).Submit(t.Context(), Request{Stream: "s", Payload: make([]byte, 8<<20)})
+	if answer.Status != StatusError || answer.Error.Code != pb.CodePayloadTooLarge || g.callCount.Load() != 0 {
+		t.Errorf("got %+v after %d calls", answer, g.callCount.Load())
+	}
+}
+
+func TestAddressesUseTLSUnlessLoopbackOrExplicit(t *testing.T) {
+	for address, expected := range map[string]struct {
+		target  string
+		usesTLS bool
+	}{
+		"127.0.0.1:80":              {"127.0.0.1:80", false},
+		"[::1]:80":                  {"[::1]:80", false},
+		"localhost:80":              {"localhost:80", false},
+		"gateway.example:8443":      {"gateway.example:8443", true},
+		"https://gateway.example/":  {"gateway.example:443", true},
+		"http://gateway.example:81": {"gateway.example:81", false},
+		"ftp://gateway.example":     {},
+		"":                          {},
+	} {
+		target, usesTLS, err := parseAddress(address)
+		if target != expected.target || usesTLS != expected.usesTLS || (err != nil) != (expected.target == "") {
+			t.Errorf("%q: got %q, %t, %v; expected %v", address, target, usesTLS, err, expected)
+		}
+	}
+}
