@@ -21,7 +21,8 @@ func newDemoCommand() *cobra.Command {
 		Long: "Starts three log nodes, two gateways and a few dozen simulated workers as separate processes, sends them\n" +
 			"1,500 requests/s, checks every answer, and compares the fleet with those that other schedulers need.\n" +
 			"It fits two cores, and leaves no process or file behind.",
-		Args: cobra.NoArgs,
+		Example: "  vireo demo\n  vireo demo --html demo.html",
+		Args:    cobra.NoArgs,
 	}
 	files := addReportFileFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -13,10 +13,11 @@ import (
 func newIndexServiceCommand() *cobra.Command {
 	var address, recordPath string
 	command := &cobra.Command{
-		Use:    "index-service",
-		Short:  "Run the outside system that simulated stages write to",
-		Hidden: true,
-		Args:   cobra.NoArgs,
+		Use:     "index-service",
+		Short:   "Run the outside system that simulated stages write to",
+		Hidden:  true,
+		Example: "  vireo index-service --listen 127.0.0.1:7500 --record-file index.records",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if address == "" || recordPath == "" {
 				return errors.New("--listen and --record-file are required")

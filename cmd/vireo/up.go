@@ -23,6 +23,7 @@ type upFlags struct {
 	listenAddress string
 	work          string
 	noRestart     bool
+	logLevel      slog.Level
 }
 
 func newUpCommand() *cobra.Command {
@@ -42,7 +43,7 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 				return err
 			}
 			options.DataDirectory, options.ListenAddress, options.NoRestart = up.dataDirectory, up.listenAddress, up.noRestart
-			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			options.LogLevel, options.Logger = up.logLevel, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			return runCluster(command.Context(), options, command.OutOrStdout())
 		},
 	}
@@ -53,6 +54,7 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 	flags.StringVar(&up.listenAddress, "listen", "", "`address` of the first gateway; uses TLS unless it is loopback (default: a free loopback port)")
 	flags.StringVar(&up.work, "work", "sleep", "whether simulated stages sleep or burn CPU")
 	flags.BoolVar(&up.noRestart, "no-restart", false, "leave a dead node down instead of restarting it after 1s")
+	flags.TextVar(&up.logLevel, "log-level", slog.LevelInfo, "lowest `level` that the nodes log: debug, info, warn or error")
 	command.MarkFlagsOneRequired("config", "workload")
 	for _, name := range []string{"workload", "seed", "work", "warmup", "duration"} {
 		command.MarkFlagsMutuallyExclusive("config", name)

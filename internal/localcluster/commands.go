@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
@@ -57,6 +58,9 @@ func (cluster *Cluster) addNode(node *Node) error {
 // formatCommand returns the command of a node, with the flags that all roles share.
 func (cluster *Cluster) formatCommand(role pki.Role, name string, flags ...string) []string {
 	command := []string{cluster.options.Binary, string(role), "--cluster-dir", cluster.Layout.GetRoleDirectory(role), "--name", name}
+	if level := cluster.options.LogLevel; level != slog.LevelInfo {
+		command = append(command, "--log-level", level.String())
+	}
 	if cluster.relay != nil {
 		command = append(command, "--dial-proxy", cluster.relay.formatURL(name))
 	}

@@ -36,6 +36,8 @@ type Options struct {
 	Partitionable bool
 	// NoRestart leaves a node down after it exits by itself.
 	NoRestart bool
+	// LogLevel is the nodes' --log-level.
+	LogLevel slog.Level
 	// Logger receives supervision events; nil discards them.
 	Logger *slog.Logger
 }

@@ -13,6 +13,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/provision"
 )
 
 const (
@@ -50,17 +51,28 @@ func (cluster *Cluster) waitForStart(ctx context.Context) error {
 func (cluster *Cluster) pollDuringStart(ctx context.Context, check func(context.Context) error) error {
 	var fatal error
 	err := cluster.poll(ctx, func(ctx context.Context) error {
-		exitCounts := map[*Node]int{}
-		for _, exit := range cluster.ListUnexpectedExits() {
-			node := exit.Node
-			if exitCounts[node]++; node.Role != RoleWorker || cluster.options.NoRestart || exitCounts[node] == maxStartupExits {
-				fatal = fmt.Errorf("%s ended during startup (%s); %s ends with:\n%s", node.Name, exit.Status, node.GetLogPath(), node.ReadLogTail(10))
-				return nil
-			}
+		err := check(ctx)
+		if fatal = cluster.findStartFailure(err); fatal != nil {
+			return nil
 		}
-		return check(ctx)
+		return err
 	})
 	return errors.Join(fatal, err)
+}
+
+// findStartFailure returns a cause that no amount of waiting will remove.
+func (cluster *Cluster) findStartFailure(checkErr error) error {
+	if cause, isClientError := errors.AsType[*client.Error](checkErr); isClientError && cause.Code == pb.CodeUnauthenticated {
+		return fmt.Errorf("%w; if the admin token was revoked, write its replacement to %s", cause, cluster.Layout.GetTokenPath(provision.AdminTokenName))
+	}
+	exitCounts := map[*Node]int{}
+	for _, exit := range cluster.ListUnexpectedExits() {
+		node := exit.Node
+		if exitCounts[node]++; node.Role != RoleWorker || cluster.options.NoRestart || exitCounts[node] == maxStartupExits {
+			return fmt.Errorf("%s ended during startup (%s); %s ends with:\n%s", node.Name, exit.Status, node.GetLogPath(), node.ReadLogTail(10))
+		}
+	}
+	return nil
 }
 
 // poll returns once check succeeds, or with check's last error when ctx ends.

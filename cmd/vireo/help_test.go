@@ -1,0 +1,67 @@
+package main
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+func executeRoot(arguments ...string) (string, error) {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetOut(&output)
+	root.SetArgs(arguments)
+	err := root.Execute()
+	return output.String(), err
+}
+
+func visitCommands(command *cobra.Command, visit func(*cobra.Command)) {
+	visit(command)
+	for _, child := range command.Commands() {
+		visitCommands(child, visit)
+	}
+}
+
+func TestEveryCommandHasAnExampleWithRealFlags(t *testing.T) {
+	root := newRootCommand()
+	visitCommands(root, func(command *cobra.Command) {
+		if command.Example == "" && !command.HasSubCommands() {
+			t.Errorf("%s has no example", command.CommandPath())
+		}
+		for line := range strings.Lines(strings.ReplaceAll(command.Example, "\\\n", " ")) {
+			_, invocation, _ := strings.Cut(line, "vireo ")
+			invocation, _, _ = strings.Cut(invocation, "|")
+			target, arguments, _ := root.Find(strings.Fields(invocation))
+			for _, argument := range arguments {
+				if name, isFlag := strings.CutPrefix(argument, "--"); isFlag && target.Flag(strings.Split(name, "=")[0]) == nil {
+					t.Errorf("the example of %s uses the unknown flag %s", command.CommandPath(), argument)
+				}
+			}
+		}
+	})
+}
+
+func TestMisspeltSubcommandIsAnError(t *testing.T) {
+	visitCommands(newRootCommand(), func(command *cobra.Command) {
+		if command.HasSubCommands() {
+			arguments := append(strings.Fields(command.CommandPath())[1:], "typo")
+			if _, err := executeRoot(arguments...); err == nil || !strings.Contains(err.Error(), "typo") {
+				t.Errorf("vireo %v: error = %v", arguments, err)
+			}
+		}
+	})
+}
+
+func TestVersionAndCompletion(t *testing.T) {
+	for expected, arguments := range map[string][]string{
+		"wire version 1": {"--version"},
+		"__start_vireo":  {"completion", "bash"},
+		"restart-nodes":  {"__complete", "bench", "scenario", ""},
+	} {
+		if output, err := executeRoot(arguments...); err != nil || !strings.Contains(output, expected) {
+			t.Errorf("vireo %v: error = %v, expected %q in:\n%s", arguments, err, expected, output)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestConfigApplyChangesEveryCell(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t).start("--cells", "2")
+	token := d.createToken("team", "alpha")
+	d.writeConfig(`
+  - {name: gamma, deadline: 20s}
+  - {name: alpha, deadline: 20s, reserved_rate: 10}
+  - {name: beta, deadline: 20s, reserved_rate: 10, paused: true}`)
+	d.run(0, `+ stream "gamma"`, "config", "apply", "vireo.yaml", "--dry-run")
+	d.run(0, `~ stream "beta": paused false -> true`, "config", "apply", "vireo.yaml")
+	d.run(0, "No change", "config", "apply", "vireo.yaml")
+
+	// Each key selects a cell, and a request ID starts with that cell's index.
+	for _, cell := range []string{"0-", "1-"} {
+		keyIndex := 0
+		waitUntil(t, "cell "+cell+" serves the added stream", func() bool {
+			keyIndex++
+			return strings.HasPrefix(d.submit(d.Token, "gamma", fmt.Sprint(keyIndex), "x").RequestID, cell)
+		})
+	}
+	for range 20 {
+		if result := d.submit(d.Token, "beta", "", "x"); result.Reason != "stream_paused" {
+			t.Fatalf("paused stream: %s", result.body)
+		}
+	}
+	d.requireResult(d.submit(token, "alpha", "", "kept"), "KEPT")
+}
+
+func TestConfigApplyCapsARateAndRefusesAnImpossibleReservation(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t).start()
+	d.writeConfig(strings.Replace(twoStreams, "reserved_rate: 10", "reserved_rate: 1000000", 1))
+	waitUntil(t, "the leader has measured its fleet and refuses", func() bool {
+		d.requireResult(d.submit(d.Token, "alpha", "", "x"), "X")
+		output, err := d.newCommand("config", "apply", "vireo.yaml", "--dry-run").CombinedOutput()
+		return err != nil && strings.Contains(string(output), "of the fleet's capacity")
+	})
+	d.run(1, "of the fleet's capacity", "config", "apply", "vireo.yaml")
+
+	d.writeConfig(strings.Replace(twoStreams, "reserved_rate: 10", "max_rate: 1", 1))
+	d.run(0, "Applied as version 2", "config", "apply", "vireo.yaml")
+	waitUntil(t, "the cap refuses a request", func() bool {
+		result := d.submit(d.Token, "alpha", "", "x")
+		return result.code == http.StatusTooManyRequests && result.Reason == "rate_limited"
+	})
+	d.requireResult(d.submit(d.Token, "beta", "", "x"), "X")
+}

@@ -1,0 +1,122 @@
+package operations
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"io/fs"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/vireo/internal/localcluster"
+)
+
+func TestUpLeavesNoChildAndReopensItsData(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t).start()
+	first, url := d.submit(d.Token, "alpha", "k1", "hello"), d.URL
+	d.requireResult(first, "HELLO")
+	d.run(1, "in use by a running cluster", listUpArguments()...)
+	requireNoError(t, syscall.Kill(d.findNode(localcluster.RoleWorker).PID, syscall.SIGSTOP))
+	d.stop(syscall.SIGKILL)
+
+	d.run(1, "cell count of 1, not 2", listUpArguments("--cells", "2")...)
+	d.writeConfig("\n  - {name: alpha, deadline: 20s}")
+	d.run(1, `stream "beta" is in the cluster but not in the file`, listUpArguments()...)
+
+	d.writeConfig(twoStreams + "  - {name: gamma, deadline: 20s}")
+	d.start()
+	if again := d.get(d.Token, "alpha", "k1"); again.RequestID != first.RequestID || d.URL != url {
+		t.Errorf("after reopening: %s at %s, expected request %s at %s", again.body, d.URL, first.RequestID, url)
+	}
+	waitUntil(t, "the added stream serves", func() bool { return string(d.submit(d.Token, "gamma", "k1", "new").Result) == "NEW" })
+	d.stop(syscall.SIGTERM)
+	if !d.process.ProcessState.Success() || d.readManifest() {
+		t.Errorf("after SIGTERM: %v, expected status 0 and no cluster.json", d.process.ProcessState)
+	}
+	requirePrivate(t, filepath.Join(d.directory, "data"))
+}
+
+func requirePrivate(t *testing.T, directory string) {
+	t.Helper()
+	requireNoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s has mode %v", path, info.Mode())
+		}
+		return err
+	}))
+}
+
+func TestUpRestartsADeadNode(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t).start()
+	dead := d.findNode(localcluster.RoleWorker)
+	requireNoError(t, syscall.Kill(dead.PID, syscall.SIGKILL))
+	d.requireResult(d.submit(d.Token, "alpha", "", "again"), "AGAIN")
+	waitUntil(t, "cluster.json has the new PID", func() bool { return d.readManifest() && d.findNode(localcluster.RoleWorker).PID != dead.PID })
+}
+
+func TestNoRestartLeavesANodeToItsCommand(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t).start("--no-restart")
+	dead := d.findNode(localcluster.RoleWorker)
+	requireNoError(t, syscall.Kill(dead.PID, syscall.SIGKILL))
+	time.Sleep(1500 * time.Millisecond) // longer than the restart delay
+	if d.readManifest(); isAlive(d.findNode(localcluster.RoleWorker).PID) {
+		t.Fatal("the worker was restarted")
+	}
+	restarted := exec.CommandContext(t.Context(), dead.Command[0], dead.Command[1:]...)
+	requireNoError(t, restarted.Start())
+	t.Cleanup(func() { _ = restarted.Wait() })
+	d.requireResult(d.submit(d.Token, "alpha", "", "again"), "AGAIN")
+}
+
+func TestUpServesOtherInterfacesWithTLS(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t).start("--listen", "0.0.0.0:0")
+	authority, err := os.ReadFile(d.AuthorityFile)
+	requireNoError(t, err)
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}, DisableKeepAlives: true}
+	transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(authority)
+	url := d.URL + "/v1/streams/alpha/requests"
+	waitUntil(t, "HTTPS serves", func() bool {
+		return string(sendRequest(t, &http.Client{Transport: transport}, http.MethodPost, url, d.Token, "k1", "secure").Result) == "SECURE"
+	})
+	if response, err := http.Get(strings.Replace(d.URL, "https:", "http:", 1) + "/healthz"); err == nil {
+		if requireNoError(t, response.Body.Close()); response.StatusCode == http.StatusOK {
+			t.Error("the gateway answered without TLS")
+		}
+	}
+}
+
+func TestUpNamesTheCauseOfAFailedStart(t *testing.T) {
+	t.Parallel()
+	const streams = "\nstreams: [{name: s, deadline: 1s}]"
+	for expected, content := range map[string]string{
+		"vireo.yaml: line 1: stages[0].effect: is required": "stages: [{name: a}]",
+		`stage "a" needs a handler_url or a command`:        "stages: [{name: a, effect: none}]",
+		`"fastest"`:        "policy: fastest\nstages: [{name: a, effect: none, command: [x]}]",
+		"model is missing": "stages: [{name: a, effect: none, command: [sh, -c, 'echo model is missing; exit 1']}]",
+	} {
+		d := newDeployment(t)
+		d.writeFile("vireo.yaml", content+streams)
+		d.run(1, expected, listUpArguments("--no-restart")...)
+	}
+}
+
+func TestInitBootstrapsOnceWithPrivateFiles(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	arguments := []string{"init", "--config", "vireo.yaml", "--output-dir", "cluster"}
+	d.run(1, "cells is required", arguments...)
+	d.writeConfig(twoStreams + "cells: [{members: [{name: a, address: 'a.invalid:1'}, {name: b, address: 'b.invalid:1'}, {name: c, address: 'c.invalid:1'}]}]")
+	d.run(0, "Created", arguments...)
+	d.run(1, "bootstrapped only once", arguments...)
+	requirePrivate(t, filepath.Join(d.directory, "cluster"))
+	d.run(1, `role "worker", expected "log"`, "log", "--cluster-dir", "cluster/worker", "--name", "a", "--data-dir", "cluster/data/a")
+}
