@@ -77,7 +77,7 @@ func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error 
 		return err
 	}
 	if len(trial) > 1 || o.findMinimum {
-		_, _ = fmt.Fprintln(output, trial)
+		fmt.Fprintln(output, trial)
 	}
 	page := worst.BuildPage()
 	if o.findMinimum && o.files.htmlPath != "" {
@@ -98,7 +98,7 @@ func (o *simOptions) buildSearch(progress io.Writer) (plan.Search, error) {
 	search := plan.Search{
 		Config:    sim.Config{Workload: w, Policy: o.policy, Platform: *o.platform, AdmitAll: o.admitAll},
 		CellCount: o.cellCount, Tolerance: defaultTolerance, TunesBaseline: o.tunesBaseline,
-		OnTrial: func(trial plan.Trial) { _, _ = fmt.Fprintln(progress, trial) },
+		OnTrial: func(trial plan.Trial) { fmt.Fprintln(progress, trial) },
 	}
 	if search.Seeds, err = plan.ListSeeds(w.Seed, o.runCount); err != nil {
 		return search, err

@@ -73,7 +73,8 @@ func TestParseFleet(t *testing.T) {
 func TestBracketFindsTheThreshold(t *testing.T) {
 	for threshold := 6; threshold <= 400; threshold++ {
 		sizes := bracket{failing: 5, current: 50, limit: 400, step: firstStep}
-		for !sizes.advance(sizes.current >= threshold, 0) { //nolint:revive // advance does the work
+		for isClosed := false; !isClosed; {
+			isClosed = sizes.advance(sizes.current >= threshold, 0)
 		}
 		if sizes.holding != threshold {
 			t.Fatalf("found %d, expected %d", sizes.holding, threshold)

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"maps"
 	"time"
 
 	"example.com/vireo/internal/workload"
@@ -123,9 +124,7 @@ func (c *Collector) Merge(other *Collector) {
 		c.timeline[i].Add(counts)
 	}
 	c.refusals.merge(&other.refusals)
-	for cell, samples := range other.cells {
-		c.cells[cell] = samples
-	}
+	maps.Copy(c.cells, other.cells)
 }
 
 // BuildReport summarizes the run. The fleet is nil if it is unknown; the

@@ -36,7 +36,7 @@ func FormatTable(rows [][]string) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	for _, row := range rows {
-		_, _ = fmt.Fprintln(table, strings.Join(row, "\t")+"\t")
+		fmt.Fprintln(table, strings.Join(row, "\t")+"\t")
 	}
 	_ = table.Flush() // a strings.Builder never fails
 	return text.String()

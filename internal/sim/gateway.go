@@ -55,7 +55,8 @@ func (g *gateway) receive(arrival workload.Arrival) {
 		return
 	}
 	r := c.requests.allocate()
-	r.arrival, r.transit = arrival, g.gate.RoundTrip()
+	// The client's round trip is taken to equal the gateway's.
+	r.arrival, r.transit = arrival, 2*g.gate.RoundTrip()
 	r.document = c.workload.NewDocument(arrival.ID, arrival.SizeBytes, arrival.Type)
 	if g.submissions = append(g.submissions, r); len(g.submissions) == 1 {
 		c.schedule(c.now+submissionInterval, g.sendSubmissions)

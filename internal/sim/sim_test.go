@@ -163,7 +163,7 @@ func TestCancellationEndsARun(t *testing.T) {
 func BenchmarkReference(b *testing.B) {
 	w := loadWorkload(b, "reference")
 	w.WarmupSeconds, w.DurationSeconds = 2, 8
-	config := Config{Workload: w, Fleet: workload.Fleet{{{100, 135, 175, 130, 120, 110}}}, Platform: NewLocalPlatform()}
+	config := Config{Workload: w, Fleet: workload.Fleet{{{84, 107, 152, 112, 104, 81}}}, Platform: NewLocalPlatform()}
 	for b.Loop() {
 		if _, err := Run(b.Context(), config); err != nil {
 			b.Fatal(err)
