@@ -18,9 +18,17 @@ const (
 	lookupGroupSize = 32
 )
 
-func getProcessCPU(b *testing.B) time.Duration {
-	var usage syscall.Rusage
+func getUsage(b *testing.B) (usage syscall.Rusage) {
 	check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage
+}
+
+func getWrittenBytes(b *testing.B) int64 {
+	return getUsage(b).Oublock * 512
+}
+
+func getProcessCPU(b *testing.B) time.Duration {
+	usage := getUsage(b)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -42,19 +50,16 @@ func runStoreBenchmark(b *testing.B, retention time.Duration) {
 	defer func() { check(b, ledger.Close()) }()
 	check(b, ledger.Apply([]raftlog.Entry{encodeEntry(b, 1, &wire.LogEntry{Chain: chain})}))
 	traffic := ledgertest.NewTraffic(chain.Streams, 0, benchmarkRate)
-	entryCount := b.N/ledgertest.RequestsPerEntry + 1
+	entryCount, startBytes := b.N/ledgertest.RequestsPerEntry+1, getWrittenBytes(b)
 	measureApply(b, ledger, traffic, entryCount, measureGeneratorCPU(b, chain))
 	check(b, ledger.Apply([]raftlog.Entry{encodeEntry(b, uint64(entryCount)+2, traffic.LastEntry())}))
 	check(b, ledger.Flush())
 
-	metrics := ledger.engine.db.Metrics()
-	total := metrics.Total()
-	b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/float64(b.N), "written-B/op")
-	for name, prefix := range map[string]byte{"feed-B/op": feedPrefix, "index-B/op": indexPrefix, "record-B/op": recordPrefix} {
-		byteCount, err := ledger.engine.db.EstimateDiskUsage([]byte{prefix}, []byte{prefix, 0xff})
-		check(b, err)
-		b.ReportMetric(float64(byteCount)/float64(b.N), name)
-	}
+	b.ReportMetric(float64(getWrittenBytes(b)-startBytes)/float64(b.N), "written-B/op")
+	files := fixture{Ledger: ledger, t: b}
+	b.ReportMetric(float64(files.countFileBytes("records-"))/float64(b.N), "record-B/op")
+	b.ReportMetric(float64(files.countFileBytes("index-"))/float64(b.N), "index-B/op")
+	b.ReportMetric(float64(ledger.engine.db.Metrics().Total().TablesSize)/float64(b.N), "feed-B/op")
 	measureLookup(b, ledger, "absent-ns/key", func() *pb.Request { return traffic.GetKey(1<<40 + rand.Uint64N(1<<40)) })
 	measureLookup(b, ledger, "present-ns/key", func() *pb.Request { return traffic.GetKey(uint64(b.N - rand.N(b.N/4+1))) })
 	measureFeed(b, ledger)
@@ -78,7 +83,7 @@ func measureApply(b *testing.B, ledger *Ledger, traffic *ledgertest.Traffic, ent
 	for index := range entryCount {
 		entry := traffic.NextEntry()
 		entries := []raftlog.Entry{encodeEntry(b, uint64(index)+2, entry)}
-		time.Sleep(time.Duration(entry.ClockUs)*time.Microsecond - time.Since(startedAt))
+		time.Sleep(toDuration(entry.ClockUs) - time.Since(startedAt))
 		calledAt := time.Now()
 		check(b, ledger.Apply(entries))
 		applyTimes[index] = time.Since(calledAt)

@@ -12,7 +12,8 @@ import (
 	"example.com/vireo/internal/wire"
 )
 
-// A store is a flat directory of Pebble's files and the state file. A new store,
+// A store is a flat directory of Pebble's files, the record store's files and
+// the state file. A new store,
 // whether empty or restored, is built as stagingName, committed by a rename to
 // incomingName, and then replaces storeName. Open completes that sequence or
 // discards its uncommitted start.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 
+	"example.com/vireo/internal/recordstore"
 	"example.com/vireo/internal/wire"
 )
 
@@ -29,6 +30,8 @@ type task struct {
 	byteCount int64
 	// captured, if not nil, receives the state after every earlier task.
 	captured chan<- *wire.LedgerState
+	// flushed, if not nil, is closed once that state is durable or the ledger has failed.
+	flushed chan<- struct{}
 }
 
 // engine is an open store and the goroutines that maintain it. Restore replaces
@@ -38,19 +41,24 @@ type engine struct {
 	options   Options
 	progress  *progress
 	db        *pebble.DB
+	records   *recordstore.Store
 
 	writer     writer
 	tasks      chan task
 	queueBytes *semaphore.Weighted
 
-	// captures holds at most one element, because isPersisting guards it.
-	captures chan *wire.LedgerState
-	// stateFileMutex is held while the state file is replaced or put in a snapshot.
-	stateFileMutex sync.Mutex
+	persistRequests chan persistRequest
+	// persistCount is the number of requests that the persister has not finished.
+	// Only Flush adds a second one.
+	persistCount   atomic.Int32
 	stateFileBytes atomic.Int64
-	isPersisting   atomic.Bool
-
-	expirer expirer
+	// stateFileMutex is held while the state file is replaced or put in a snapshot.
+	// It guards manifest, which is the state file's.
+	stateFileMutex sync.Mutex
+	manifest       *wire.RecordManifest
+	// deletedFeedEnd is the offset before which the persister has deleted the feed.
+	deletedFeedEnd uint64
+	mergeSignals   chan struct{}
 
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
@@ -62,17 +70,22 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 	if err != nil {
 		return nil, position{}, err
 	}
+	records, err := recordstore.Open(options.FS, directory, saved.Records)
+	if err != nil {
+		return nil, position{}, err
+	}
 	db, err := openDB(directory, saved.Index, newPebbleOptions(options, progress.fail))
 	if err != nil {
 		return nil, position{}, err
 	}
 	state := newState(saved)
 	e := &engine{
-		directory: directory, options: options, progress: progress, db: db,
-		writer:     writer{state: state, encoder: newEncoder(), batch: db.NewBatch(), capturedClockUS: state.clockUS},
-		tasks:      make(chan task, maxQueuedTasks),
-		queueBytes: semaphore.NewWeighted(maxQueuedBytes),
-		captures:   make(chan *wire.LedgerState, 1),
+		directory: directory, options: options, progress: progress, db: db, records: records, manifest: saved.Records,
+		writer:          writer{state: state, encoder: newEncoder(), batch: db.NewBatch(), capturedClockUS: state.clockUS},
+		tasks:           make(chan task, maxQueuedTasks),
+		queueBytes:      semaphore.NewWeighted(maxQueuedBytes),
+		persistRequests: make(chan persistRequest, 1),
+		mergeSignals:    make(chan struct{}, 1),
 	}
 	progress.durable.Store(state.getView())
 	progress.publishStored(state.getView())
@@ -82,8 +95,9 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 	ctx, e.stop = context.WithCancel(context.Background())
 	if !options.Synchronous {
 		e.goroutines.Go(e.runWriter)
-		e.goroutines.Go(func() { e.runPersister(ctx) })
-		e.goroutines.Go(func() { e.runExpirer(ctx) })
+		e.goroutines.Go(e.runPersister)
+		e.goroutines.Go(func() { e.runMerger(ctx) })
+		e.goroutines.Go(func() { e.watchFreeSpace(ctx) })
 	}
 	return e, head, nil
 }
@@ -121,7 +135,7 @@ func (e *engine) close() error {
 	close(e.tasks)
 	e.stop()
 	e.goroutines.Wait()
-	return errors.Join(e.writer.batch.Close(), e.db.Close())
+	return errors.Join(e.writer.batch.Close(), e.db.Close(), e.records.Close())
 }
 
 func (e *engine) submit(work task) {
@@ -144,6 +158,14 @@ func (e *engine) captureState() *wire.LedgerState {
 	captured := make(chan *wire.LedgerState, 1)
 	e.submit(task{captured: captured})
 	return <-captured
+}
+
+// flush returns once the state after every submitted task is durable, or the
+// ledger has failed.
+func (e *engine) flush() {
+	flushed := make(chan struct{})
+	e.submit(task{flushed: flushed})
+	<-flushed
 }
 
 // report records err, if it is not nil, as the ledger's failure.

@@ -46,7 +46,8 @@ func (l *Ledger) ReadFeed(offset uint64, targetBytes int) (effects []*pb.Effect,
 }
 
 func (e *engine) readEffects(offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
-	stored, iterator, err := e.openIterator()
+	stored := e.progress.stored.Load()
+	iterator, err := e.db.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}

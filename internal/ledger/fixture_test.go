@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"flag"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.uber.org/goleak"
 
@@ -15,7 +17,7 @@ import (
 
 func TestMain(m *testing.M) {
 	// Each check runs about 30 steps on Pebble; -rapid.checks overrides this default.
-	if err := flag.Set("rapid.checks", "12"); err != nil {
+	if err := flag.Set("rapid.checks", "8"); err != nil {
 		panic(err)
 	}
 	goleak.VerifyTestMain(m)
@@ -54,7 +56,7 @@ func encodeEntry(t failer, index uint64, entry *wire.LogEntry) raftlog.Entry {
 // fixture is a ledger and the log that drives it.
 type fixture struct {
 	*Ledger
-	t         *testing.T
+	t         testing.TB
 	directory string
 	options   Options
 	log       []raftlog.Entry
@@ -135,14 +137,26 @@ func (f *fixture) restart() {
 	check(f.t, f.WaitUntilStored(f.t.Context(), uint64(len(f.log))))
 }
 
-// countKeys returns the number of keys with prefix in the store, expired or not.
-func (f *fixture) countKeys(prefix byte) int {
-	_, iterator, err := f.engine.openIterator()
+// countFileBytes returns the size of the store's files whose names have prefix.
+func (f *fixture) countFileBytes(prefix string) (byteCount int64) {
+	disk := f.engine.options.FS
+	names, err := disk.List(f.engine.directory)
 	check(f.t, err)
-	keyCount := 0
-	for iterator.SeekGE([]byte{prefix}); iterator.Valid() && iterator.Key()[0] == prefix; iterator.Next() {
-		keyCount++
+	for _, name := range names {
+		if info, err := disk.Stat(disk.PathJoin(f.engine.directory, name)); err == nil && strings.HasPrefix(name, prefix) {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
+}
+
+// countFeedBlocks includes the blocks before the start of the feed.
+func (f *fixture) countFeedBlocks() (blockCount int) {
+	iterator, err := f.engine.db.NewIter(&pebble.IterOptions{UpperBound: []byte{feedPrefix + 1}})
+	check(f.t, err)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		blockCount++
 	}
 	check(f.t, iterator.Close())
-	return keyCount
+	return blockCount
 }

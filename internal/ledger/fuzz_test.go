@@ -58,16 +58,13 @@ func FuzzDecodeState(f *testing.F) {
 	})
 }
 
-func FuzzDecodeRecordBlock(f *testing.F) {
+func FuzzDecodeRecord(f *testing.F) {
 	stored := &wire.StoredRecord{}
 	fillStoredRecord(stored, finishedRequest{accept: &wire.Accept{}, outcome: &pb.Outcome{Result: []byte("x"), Stages: []*pb.StageTiming{{RunUs: 1}}}})
-	f.Add(marshal(f, &wire.RecordBlock{Records: []*wire.StoredRecord{stored}}))
+	f.Add(marshal(f, stored))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		records, _ := decodeRecordBlock(data)
-		for _, stored := range records {
-			if record := copyRecord(stored); len(record.Outcome.Stages)*timingFieldCount != len(stored.Timings) {
-				t.Fatalf("%d stages from %d timing fields", len(record.Outcome.Stages), len(stored.Timings))
-			}
+		if record, err := decodeRecord(data); err == nil && !bytes.Contains(data, record.ContentHash[:]) {
+			t.Fatalf("the content hash %x is not in the input", record.ContentHash)
 		}
 	})
 }

@@ -26,29 +26,13 @@ func (l *Ledger) HashState() (sum [sha256.Size]byte, err error) {
 	return [sha256.Size]byte(hasher.Sum(nil)), err
 }
 
-// hashRecords covers the live index keys and record blocks.
-func (e *engine) hashRecords(hasher hash.Hash) (err error) {
-	stored, iterator, err := e.openIterator()
-	if err != nil {
-		return err
+func (e *engine) hashRecords(hasher hash.Hash) error {
+	records, err := e.records.ListRecords(toDuration(e.progress.stored.Load().clockUS))
+	for _, record := range records {
+		hasher.Write(binary.AppendVarint(binary.AppendVarint(record.Digest[:], int64(record.Expiry)), int64(len(record.Value))))
+		hasher.Write(record.Value)
 	}
-	firstLive := getFirstLiveLocation(stored.clockUS)
-	for iterator.SeekGE([]byte{indexPrefix}); iterator.Valid(); iterator.Next() {
-		key := iterator.Key()
-		if key[0] == progressPrefix {
-			continue
-		}
-		if block := parseLocation(key); block.expiryMS >= firstLive.expiryMS && block.firstRecord < stored.recordCount {
-			value, err := iterator.ValueAndErr()
-			if err != nil {
-				return errors.Join(err, iterator.Close())
-			}
-			hasher.Write(key)
-			hasher.Write(binary.AppendUvarint(nil, uint64(len(value))))
-			hasher.Write(value)
-		}
-	}
-	return iterator.Close()
+	return err
 }
 
 func (e *engine) hashEffects(hasher hash.Hash) error {

@@ -161,13 +161,13 @@ func (l *Ledger) Flush() error {
 	if err := l.progress.getError(); err != nil {
 		return err
 	}
-	l.engine.persist(l.engine.captureState())
+	l.engine.flush()
 	return l.progress.getError()
 }
 
 // Clock returns the log clock of the last applied entry.
 func (l *Ledger) Clock() time.Duration {
-	return time.Duration(l.head.clockUS) * time.Microsecond
+	return toDuration(l.head.clockUS)
 }
 
 // Model returns the last logged cost model, or nil.
@@ -202,6 +202,10 @@ func (l *Ledger) DurablePosition() (index, term uint64) {
 // which are already accepted may use the rest.
 func (l *Ledger) StorageFull() bool {
 	return l.progress.storageFull.Load()
+}
+
+func toDuration(microseconds int64) time.Duration {
+	return time.Duration(microseconds) * time.Microsecond
 }
 
 // read calls function with an engine that stays open until it returns.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -58,25 +59,31 @@ func TestShorterRetentionDoesNotExpireEarlierOutcomes(t *testing.T) {
 }
 
 func TestDeletingAnExpiredOutcomeKeepsTheNewOutcomeOfItsKey(t *testing.T) {
-	f := newFixture(t, testDirectory, Options{FS: vfs.NewMem(), Synchronous: true, PersistInterval: time.Hour})
+	f := newMemoryFixture(t)
 	f.finish("short", "first", "k")
-	f.advanceClock(time.Minute)
-	f.finish("short", "second", "k")
-	f.expectResult("short", "k", "second")
-	check(t, f.Flush())
-	if keyCount := f.countKeys(indexPrefix); keyCount != 1 {
-		t.Fatalf("the index has %d keys, expected 1", keyCount)
+	f.advanceClock(10 * time.Second)
+	oneRecordBytes := f.countFileBytes("records-")
+	f.clock += 50 * time.Second
+	f.finish("short", "again", "k")
+	if byteCount := f.countFileBytes("records-"); byteCount != oneRecordBytes {
+		t.Fatalf("the segments have %d bytes, expected the %d of one record", byteCount, oneRecordBytes)
 	}
-	f.expectResult("short", "k", "second")
+	f.expectResult("short", "k", "again")
 }
 
 func TestKeysSurviveCompactionSnapshotAndRestart(t *testing.T) {
 	f := newFixture(t, filepath.Join(t.TempDir(), "ledger"), Options{})
 	keys := makeKeys("k", 2000)
-	f.finish("long", "kept", keys...)
-	f.finish("short", "expired", keys...)
+	for group := range slices.Chunk(keys, 250) {
+		f.finish("long", "kept", group...)
+		f.finish("short", "expired", group...)
+		check(t, f.Flush())
+	}
 	f.advanceClock(2 * time.Minute)
-	waitUntil(t, "the expired keys are deleted", func() bool { return f.countKeys(indexPrefix) == len(keys) })
+	waitUntil(t, "the eight runs of the index are merged", func() bool {
+		check(t, f.Flush())
+		return len(f.engine.manifest.Classes[0].Runs) < 4
+	})
 	check(t, f.engine.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	snapshot := filepath.Join(t.TempDir(), "snapshot")
 	_, err := f.Snapshot(snapshot)
@@ -90,24 +97,31 @@ func TestKeysSurviveCompactionSnapshotAndRestart(t *testing.T) {
 }
 
 func TestStateLevelsOffUnderEndlessNewKeys(t *testing.T) {
-	const keysPerRound, roundInterval = 50, 10 * time.Second
+	const roundCount = 100
 	f := newMemoryFixture(t)
-	for round := range 100 {
-		f.finish("short", "result", makeKeys(strconv.Itoa(round)+"-", keysPerRound)...)
-		f.advanceClock(roundInterval)
-	}
-	const retainedRounds = int(time.Minute/roundInterval) + 1
-	state := f.engine.writer.state
-	for name, excess := range map[string]int{
-		"index keys":          f.countKeys(indexPrefix) - retainedRounds*keysPerRound,
-		"record blocks":       f.countKeys(recordPrefix) - retainedRounds,
-		"feed blocks":         f.countKeys(feedPrefix) - retainedRounds,
-		"feed expiries":       len(state.feed.expiries) - retainedRounds,
-		"unfinished requests": len(state.unfinished),
-	} {
-		if excess > 0 {
-			t.Errorf("%d more %s than the retention needs", excess, name)
+	f.finish("long", "outlives the others", "k")
+	// peaks holds the largest sizes in each half of the run.
+	peaks := [2]map[string]int64{{}, {}}
+	for round := range roundCount {
+		f.finish("short", "result", makeKeys(strconv.Itoa(round)+"-", 50)...)
+		f.advanceClock(10 * time.Second)
+		for name, size := range map[string]int64{
+			"segment bytes": f.countFileBytes("records-"),
+			"index bytes":   f.countFileBytes("index-"),
+			"state bytes":   f.countFileBytes(stateFileName),
+		} {
+			half := peaks[2*round/roundCount]
+			half[name] = max(half[name], size)
 		}
+	}
+	for name, early := range peaks[0] {
+		if late := peaks[1][name]; early == 0 || late > early*11/10 {
+			t.Errorf("the peak of %s grew from %d to %d", name, early, late)
+		}
+	}
+	f.advanceClock(2 * time.Hour)
+	if byteCount, blockCount := f.countFileBytes("records-")+f.countFileBytes("index-"), f.countFeedBlocks(); byteCount > 0 || blockCount > 0 {
+		t.Errorf("%d bytes of records and %d feed blocks remain after every retention has ended", byteCount, blockCount)
 	}
 }
 
@@ -179,7 +193,7 @@ func TestWaitForEffectEndsWithAnEffectOrWithClose(t *testing.T) {
 func TestApplyContinuesWhileTheDiskIsStuck(t *testing.T) {
 	var gate sync.RWMutex
 	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpCreate {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
 			gate.RLock()
 			defer gate.RUnlock()
 		}

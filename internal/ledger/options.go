@@ -33,10 +33,6 @@ type Options struct {
 	// durable sooner. An entry counts as its data plus 64 bytes. Zero selects
 	// 512 MiB.
 	PersistBytes int64
-	// CacheBytes limits the cache of Bloom filters and blocks. Lookups of new
-	// keys stay in memory while it exceeds 1.25 bytes per retained outcome. Zero
-	// selects 1 GiB.
-	CacheBytes int64
 }
 
 func (o Options) withDefaults() Options {
@@ -51,6 +47,5 @@ func (o Options) withDefaults() Options {
 	}
 	o.PersistInterval = cmp.Or(o.PersistInterval, 5*time.Second)
 	o.PersistBytes = cmp.Or(o.PersistBytes, 512<<20)
-	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<30)
 	return o
 }

@@ -5,36 +5,30 @@ import (
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
 const (
-	memTableBytes = 64 << 20
+	memTableBytes = 32 << 20
 	// maxMemTables lets the writer continue through a slow flush.
-	maxMemTables    = 4
-	bloomBitsPerKey = 10
+	maxMemTables = 4
+	cacheBytes   = 32 << 20
 )
 
 // newPebbleOptions passes corruption and background errors to fail.
 func newPebbleOptions(options Options, fail func(error)) *pebble.Options {
-	comparer := *pebble.DefaultComparer
-	comparer.Name = "vireo.ledger.v1"
-	comparer.Split = func(key []byte) int { return min(len(key), indexPrefixSize) }
 	result := &pebble.Options{
 		FS:                 options.FS,
-		Comparer:           &comparer,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
 		ErrorIfNotExists:   true,
 		Logger:             pebbleLogger{options.Logger},
 		// Pebble charges memtables to the cache.
-		CacheSize:                   options.CacheBytes + maxMemTables*memTableBytes,
+		CacheSize:                   cacheBytes + maxMemTables*memTableBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTables,
-		// A deep level 0 slows lookups, but a write stall would stop the cell.
+		// A write stall would stop the cell.
 		L0StopWritesThreshold:       1000,
-		LBaseMaxBytes:               1 << 30,
-		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
+		FlushSplitBytes:             2 * memTableBytes,
 		DisableAutomaticCompactions: options.Synchronous,
 		DisableTableStats:           options.Synchronous,
 		EventListener: &pebble.EventListener{
@@ -48,14 +42,12 @@ func newPebbleOptions(options Options, fail func(error)) *pebble.Options {
 		// Each flush allocates a memtable, and a simulation flushes often.
 		result.MemTableSize = 1 << 20
 	}
-	for level := range result.Levels {
-		result.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-		// A table has one filter block, which a cache miss loads whole.
-		result.TargetFileSizes[level] = 32 << 20
+	for level := range result.TargetFileSizes {
+		result.TargetFileSizes[level] = 2 * memTableBytes
 	}
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	// Ending a table where the key prefix changes keeps blocks out of the
-	// compactions of the index.
+	// Ending a table where the key prefix changes keeps the tables of successive
+	// flushes from overlapping, so that compaction moves them without rewriting.
 	result.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, []byte{startKey[0] + 1}, nil
 	}

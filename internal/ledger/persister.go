@@ -2,68 +2,140 @@ package ledger
 
 import (
 	"context"
+	"errors"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/vireo/internal/recordstore"
 	"example.com/vireo/internal/wire"
 )
 
-func (e *engine) startPersist(captured *wire.LedgerState) {
-	if e.options.Synchronous {
-		e.persist(captured)
-		return
-	}
-	e.isPersisting.Store(true)
-	e.captures <- captured
+const (
+	freeSpaceInterval = 100 * time.Millisecond
+	// maxReservedBytes caps the free space below which the disk counts as full. It
+	// covers the Raft log between truncations and the accepted requests.
+	maxReservedBytes = 8 << 30
+)
+
+// persistRequest is a state whose writes the writer has committed.
+type persistRequest struct {
+	state      *wire.LedgerState
+	generation *recordstore.Generation
+	// done, if not nil, is closed afterwards.
+	done chan<- struct{}
 }
 
-func (e *engine) runPersister(ctx context.Context) {
+func (e *engine) startPersist(request persistRequest) {
+	e.persistCount.Add(1)
+	if !e.options.Synchronous {
+		e.persistRequests <- request
+		return
+	}
+	e.persist(request)
+	e.report("merge the index", e.records.Merge(e.progress.failure))
+	e.checkFreeSpace()
+}
+
+func (e *engine) runPersister() {
+	for request := range e.persistRequests {
+		e.persist(request)
+		select {
+		case e.mergeSignals <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// runMerger is a goroutine of its own because a large merge takes minutes.
+func (e *engine) runMerger(ctx context.Context) {
 	for {
 		select {
-		case captured := <-e.captures:
-			e.persist(captured)
-			e.isPersisting.Store(false)
+		case <-e.mergeSignals:
+			if err := e.records.Merge(ctx); ctx.Err() == nil {
+				e.report("merge the index", err)
+			}
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// persist makes captured durable. The writer has committed every batch up to it.
-func (e *engine) persist(captured *wire.LedgerState) {
-	e.report("persist the state", e.replaceStateFile(captured))
-	if e.options.Synchronous {
-		e.report("delete expired data", e.deleteExpired(unlimitedRecords))
-		e.checkFreeSpace()
+func (e *engine) persist(request persistRequest) {
+	e.report("persist the state", e.writeState(request))
+	e.persistCount.Add(-1)
+	if request.done != nil {
+		close(request.done)
 	}
 }
 
-func (e *engine) replaceStateFile(captured *wire.LedgerState) error {
-	if e.progress.getError() != nil {
-		return nil
+func (e *engine) writeState(request persistRequest) error {
+	if err := e.flushDB(); err != nil {
+		return errors.Join(err, request.generation.Discard())
+	}
+	state := request.state
+	manifest, obsoleteNames, err := e.records.Persist(request.generation)
+	if err != nil {
+		return err
+	}
+	state.Records = manifest
+	content, err := encodeState(state)
+	if err != nil {
+		return err
+	}
+	e.stateFileMutex.Lock()
+	defer e.stateFileMutex.Unlock()
+	if err := writeStateFile(e.options.FS, e.directory, content); err != nil {
+		return err
+	}
+	e.manifest = manifest
+	e.stateFileBytes.Store(int64(len(content)))
+	e.progress.durable.Store(&view{index: state.Index, term: state.Term})
+	return errors.Join(e.records.RemoveObsolete(obsoleteNames), e.deleteFeedBefore(state.FeedStart))
+}
+
+// flushDB ends with the ledger's failure too, because Pebble retries a failed
+// flush for ever.
+func (e *engine) flushDB() error {
+	if err := e.progress.getError(); err != nil {
+		return err
 	}
 	flushed, err := e.db.AsyncFlush()
 	if err != nil {
 		return err
 	}
-	content, err := encodeState(captured)
-	if err != nil {
-		return err
-	}
-	// Pebble retries a failed flush for ever, so the wait must end on failure too.
 	select {
 	case <-flushed:
 	case <-e.progress.failure.Done():
+	}
+	return e.progress.getError()
+}
+
+func (e *engine) deleteFeedBefore(offset uint64) error {
+	start := e.deletedFeedEnd
+	if start == offset {
 		return nil
 	}
-	e.stateFileMutex.Lock()
-	defer e.stateFileMutex.Unlock()
-	// Ledger.Flush can overtake the persister goroutine.
-	if captured.Index <= e.progress.durable.Load().index {
-		return nil
+	e.deletedFeedEnd = offset
+	return e.db.DeleteRange(makeFeedKey(start), makeFeedKey(offset), pebble.NoSync)
+}
+
+func (e *engine) watchFreeSpace(ctx context.Context) {
+	ticker := time.NewTicker(freeSpaceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			e.checkFreeSpace()
+		case <-ctx.Done():
+			return
+		}
 	}
-	if err := writeStateFile(e.options.FS, e.directory, content); err != nil {
-		return err
+}
+
+// checkFreeSpace keeps the previous answer if the file system gives none.
+func (e *engine) checkFreeSpace() {
+	if usage, err := e.options.FS.GetDiskUsage(e.directory); err == nil {
+		e.progress.storageFull.Store(usage.AvailBytes < min(usage.TotalBytes/10, maxReservedBytes))
 	}
-	e.stateFileBytes.Store(int64(len(content)))
-	e.progress.durable.Store(&view{index: captured.Index, term: captured.Term, clockUS: captured.ClockUs, feedStart: captured.FeedStart})
-	return nil
 }

@@ -10,13 +10,12 @@ import (
 // view is an immutable summary of the state at one log index. It bounds what a
 // read may see of the store.
 type view struct {
-	index       uint64
-	term        uint64
-	clockUS     int64
-	recordCount uint64
-	feedStart   uint64
-	feedEnd     uint64
-	sinks       []*pb.Sink
+	index     uint64
+	term      uint64
+	clockUS   int64
+	feedStart uint64
+	feedEnd   uint64
+	sinks     []*pb.Sink
 	// superseded is closed when a newer view replaces this one as progress.stored.
 	superseded chan struct{}
 }

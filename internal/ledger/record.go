@@ -1,17 +1,14 @@
 package ledger
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/slot"
 	"example.com/vireo/internal/wire"
 )
 
@@ -41,9 +38,7 @@ type Record struct {
 // fillStoredRecord overwrites stored, reusing its slices.
 func fillStoredRecord(stored *wire.StoredRecord, finished finishedRequest) {
 	accept, outcome := finished.accept, finished.outcome
-	digest := slot.Hash(accept.Request.GetStream(), accept.Request.GetKey())
 	contentHash := HashContent(accept.Request)
-	stored.Digest = append(stored.Digest[:0], digest[:]...)
 	stored.ContentHash = append(stored.ContentHash[:0], contentHash[:]...)
 	stored.Cell, stored.Term, stored.Sequence = accept.Id.GetCell(), accept.Id.GetTerm(), accept.Id.GetSequence()
 	stored.DeadlineUs = accept.DeadlineUs
@@ -54,26 +49,16 @@ func fillStoredRecord(stored *wire.StoredRecord, finished finishedRequest) {
 	}
 }
 
-// decodeRecordBlock returns records that alias value.
-func decodeRecordBlock(value []byte) ([]*wire.StoredRecord, error) {
-	var block wire.RecordBlock
-	if err := block.UnmarshalVTUnsafe(value); err != nil {
-		return nil, fmt.Errorf("decode a record block: %w", err)
+// decodeRecord returns a Record that aliases value.
+func decodeRecord(value []byte) (*Record, error) {
+	var stored wire.StoredRecord
+	if err := stored.UnmarshalVTUnsafe(value); err != nil {
+		return nil, fmt.Errorf("decode a record: %w", err)
 	}
-	for index, stored := range block.Records {
-		if len(stored.Digest) != len(slot.Digest{}) || len(stored.ContentHash) != len(ContentHash{}) || len(stored.Timings)%timingFieldCount != 0 {
-			return nil, fmt.Errorf("record %d of a record block has a field of invalid length", index)
-		}
+	if len(stored.ContentHash) != len(ContentHash{}) || len(stored.Timings)%timingFieldCount != 0 {
+		return nil, fmt.Errorf("a record has a content hash of %d bytes and %d timing fields", len(stored.ContentHash), len(stored.Timings))
 	}
-	return block.Records, nil
-}
-
-// copyRecord returns a Record that shares no memory with stored.
-func copyRecord(stored *wire.StoredRecord) *Record {
-	outcome := &pb.Outcome{Result: bytes.Clone(stored.Result), CompletedLate: stored.CompletedLate}
-	if stored.Error != nil {
-		outcome.Error = &pb.Error{Code: strings.Clone(stored.Error.Code), Message: strings.Clone(stored.Error.Message)}
-	}
+	outcome := &pb.Outcome{Result: stored.Result, Error: stored.Error, CompletedLate: stored.CompletedLate}
 	for fields := range slices.Chunk(stored.Timings, timingFieldCount) {
 		outcome.Stages = append(outcome.Stages, &pb.StageTiming{
 			BudgetUs: fields[0], QueueUs: fields[1], RunUs: fields[2], BatchSize: fields[3], Attempts: fields[4],
@@ -82,7 +67,7 @@ func copyRecord(stored *wire.StoredRecord) *Record {
 	return &Record{
 		ID:          &pb.RequestID{Cell: stored.Cell, Term: stored.Term, Sequence: stored.Sequence},
 		ContentHash: ContentHash(stored.ContentHash),
-		Deadline:    time.Duration(stored.DeadlineUs) * time.Microsecond,
+		Deadline:    toDuration(stored.DeadlineUs),
 		Outcome:     outcome,
-	}
+	}, nil
 }

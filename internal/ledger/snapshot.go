@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/vireo/internal/recordstore"
 )
 
 // Snapshot creates directory, which must not exist, with the state as of the
@@ -17,6 +19,9 @@ func (l *Ledger) Snapshot(directory string) (index uint64, err error) {
 		defer e.stateFileMutex.Unlock()
 		index = e.progress.durable.Load().index
 		if err := e.db.Checkpoint(directory); err != nil {
+			return err
+		}
+		if err := e.records.Export(e.manifest, directory); err != nil {
 			return err
 		}
 		fs := e.options.FS
@@ -76,6 +81,10 @@ func (l *Ledger) importSnapshot(snapshot, staging string) error {
 	}
 	saved, err := readStateFile(fs, staging)
 	if err != nil {
+		return err
+	}
+	// A store that nothing was added to holds no resources.
+	if _, err := recordstore.Open(fs, staging, saved.Records); err != nil {
 		return err
 	}
 	options := newPebbleOptions(l.options, func(error) {})

@@ -12,7 +12,7 @@ import (
 // defaultRetention applies to a stream that the chain gives no retention.
 const defaultRetention = 24 * time.Hour
 
-// maxRetention keeps every expiry within the 48 bits that a key has for it.
+// maxRetention keeps every expiry within the range of time.Duration.
 const maxRetention = 100 * 365 * 24 * time.Hour
 
 // change is a decoded entry and the position after it.
@@ -23,19 +23,16 @@ type change struct {
 
 // output is what one entry adds to the store.
 type output struct {
-	// firstRecord is the number of outcomes before those of this entry.
-	firstRecord uint64
-	finished    []finishedRequest
+	finished []finishedRequest
 	// firstOffset is the feed offset of effects[0].
 	firstOffset uint64
 	effects     []emittedEffect
 }
 
 type finishedRequest struct {
-	accept  *wire.Accept
-	outcome *pb.Outcome
-	// expiryMS is the first log clock at which the outcome is absent.
-	expiryMS uint64
+	accept    *wire.Accept
+	outcome   *pb.Outcome
+	retention time.Duration
 }
 
 type emittedEffect struct {
@@ -57,18 +54,16 @@ func convertID(id *pb.RequestID) requestID {
 type state struct {
 	position
 	// unfinished holds immutable values, so that a capture can share them.
-	unfinished  map[requestID]*wire.UnfinishedRequest
-	recordCount uint64
-	feed        feedState
+	unfinished map[requestID]*wire.UnfinishedRequest
+	feed       feedState
 	// retentions is derived from chain and keyed by stream name.
 	retentions map[string]time.Duration
 }
 
 func newState(saved *wire.LedgerState) *state {
 	s := &state{
-		position:    position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model},
-		unfinished:  make(map[requestID]*wire.UnfinishedRequest, len(saved.Unfinished)),
-		recordCount: saved.RecordCount,
+		position:   position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model},
+		unfinished: make(map[requestID]*wire.UnfinishedRequest, len(saved.Unfinished)),
 		feed: feedState{
 			start: saved.FeedStart, end: saved.FeedEnd, expired: saved.FeedExpired,
 			expiries: saved.FeedExpiries, sinks: saved.Sinks,
@@ -90,15 +85,15 @@ func (s *state) capture() *wire.LedgerState {
 	}
 	return &wire.LedgerState{
 		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model,
-		Unfinished: unfinished, RecordCount: s.recordCount,
-		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
+		Unfinished: unfinished,
+		FeedStart:  s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks,
 	}
 }
 
 func (s *state) getView() *view {
 	return &view{
-		index: s.index, term: s.term, clockUS: s.clockUS, recordCount: s.recordCount,
+		index: s.index, term: s.term, clockUS: s.clockUS,
 		feedStart: s.feed.start, feedEnd: s.feed.end, sinks: s.feed.sinks,
 	}
 }
@@ -115,7 +110,7 @@ func (s *state) setChain(chain *pb.Chain) {
 	s.retentions = make(map[string]time.Duration, len(chain.GetStreams()))
 	for _, stream := range chain.GetStreams() {
 		if stream.RetentionUs > 0 {
-			s.retentions[stream.Name] = time.Duration(min(stream.RetentionUs, maxRetention.Microseconds())) * time.Microsecond
+			s.retentions[stream.Name] = toDuration(min(stream.RetentionUs, maxRetention.Microseconds()))
 		}
 	}
 }
@@ -130,7 +125,7 @@ func (s *state) apply(c change, out *output) {
 		s.setChain(c.position.chain)
 	}
 	s.position = c.position
-	*out = output{firstRecord: s.recordCount, finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0]}
+	*out = output{finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0]}
 	for _, accept := range c.entry.Accepts {
 		s.applyAccept(accept)
 	}
@@ -212,10 +207,7 @@ func (s *state) applyCompletion(completion *wire.Completion, out *output) {
 	}
 	delete(s.unfinished, id)
 	s.emitEffects(request.Accept, completion.Effects, out)
-	// Rounding up never shortens the retention.
-	expiryUS := s.clockUS + s.getRetention(request.Accept).Microseconds()
-	out.finished = append(out.finished, finishedRequest{accept: request.Accept, outcome: completion.Outcome, expiryMS: uint64(expiryUS+999) / 1000})
-	s.recordCount++
+	out.finished = append(out.finished, finishedRequest{accept: request.Accept, outcome: completion.Outcome, retention: s.getRetention(request.Accept)})
 }
 
 func (s *state) emitEffects(accept *wire.Accept, effects []*wire.StageEffect, out *output) {

@@ -185,7 +185,7 @@ func (l *leader) drawID(t *rapid.T) *pb.RequestID {
 
 // drawBytes is sometimes large enough to end a block.
 func drawBytes(t *rapid.T) []byte {
-	return bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")}, rapid.SampledFrom([]int{0, 1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144, 233, recordBlockTargetBytes, feedBlockTargetBytes}).Draw(t, "size"))
+	return bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")}, rapid.SampledFrom([]int{0, 1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144, 233, 2000, feedBlockTargetBytes}).Draw(t, "size"))
 }
 
 func drawStage(t *rapid.T) uint32 {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -26,6 +27,7 @@ type writer struct {
 }
 
 func (e *engine) runWriter() {
+	defer close(e.persistRequests)
 	for work := range e.tasks {
 		e.runTask(work, len(e.tasks) == 0)
 		e.queueBytes.Release(work.getQueueWeight())
@@ -38,12 +40,17 @@ func (e *engine) runTask(work task, isLast bool) {
 	w := &e.writer
 	for _, c := range work.changes {
 		w.state.apply(c, &w.output)
-		e.report("encode records", w.encoder.encode(w.batch, &w.output))
-		e.report("encode history", w.encoder.encodeHistory(w.batch, c))
+		if e.progress.getError() == nil {
+			e.report("store an entry", errors.Join(
+				w.encoder.encodeRecords(e.records, &w.output, c.position.clockUS),
+				w.encoder.encodeEffects(w.batch, &w.output),
+				w.encoder.encodeHistory(w.batch, c),
+			))
+		}
 	}
 	w.uncapturedBytes += work.byteCount
-	isPersistDue := e.isPersistDue()
-	if isLast || isPersistDue || work.captured != nil || w.batch.Len() >= maxBatchBytes {
+	isPersistDue := work.flushed != nil || e.isPersistDue()
+	if isLast || isPersistDue || work.captured != nil || w.batch.Len()+e.records.CountPendingBytes() >= maxBatchBytes {
 		e.commitBatch()
 	}
 	if work.captured != nil {
@@ -51,7 +58,7 @@ func (e *engine) runTask(work task, isLast bool) {
 	}
 	if isPersistDue {
 		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
-		e.startPersist(w.state.capture())
+		e.startPersist(persistRequest{state: w.state.capture(), generation: e.records.Seal(toDuration(w.state.clockUS)), done: work.flushed})
 	}
 }
 
@@ -61,7 +68,7 @@ func (e *engine) commitBatch() {
 	if e.progress.getError() != nil || w.state.index == e.progress.stored.Load().index {
 		return
 	}
-	err := w.batch.Set(makeProgressKey(), binary.BigEndian.AppendUint64(nil, w.state.index), nil)
+	err := errors.Join(e.records.Commit(), w.batch.Set(makeProgressKey(), binary.BigEndian.AppendUint64(nil, w.state.index), nil))
 	if err == nil {
 		err = w.batch.Commit(pebble.NoSync)
 	}
@@ -74,7 +81,7 @@ func (e *engine) commitBatch() {
 
 func (e *engine) isPersistDue() bool {
 	w := &e.writer
-	if w.uncapturedBytes == 0 || e.isPersisting.Load() {
+	if w.uncapturedBytes == 0 || e.persistCount.Load() > 0 {
 		return false
 	}
 	scale := 1 + e.stateFileBytes.Load()/stateBytesPerInterval

@@ -33,10 +33,10 @@ type LedgerState struct {
 	Model   []byte                 `protobuf:"bytes,4,opt,name=model,proto3" json:"model,omitempty"`
 	// Ordered by request ID.
 	Unfinished []*UnfinishedRequest `protobuf:"bytes,5,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
-	// The number of outcomes since bootstrap, expired ones included.
-	RecordCount uint64 `protobuf:"varint,6,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
-	FeedStart   uint64 `protobuf:"varint,7,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"`
-	FeedEnd     uint64 `protobuf:"varint,8,opt,name=feed_end,json=feedEnd,proto3" json:"feed_end,omitempty"`
+	// The only field that differs between members at the same index.
+	Records   *RecordManifest `protobuf:"bytes,6,opt,name=records,proto3" json:"records,omitempty"`
+	FeedStart uint64          `protobuf:"varint,7,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"`
+	FeedEnd   uint64          `protobuf:"varint,8,opt,name=feed_end,json=feedEnd,proto3" json:"feed_end,omitempty"`
 	// The retention of the effects before this offset has ended.
 	FeedExpired  uint64          `protobuf:"varint,9,opt,name=feed_expired,json=feedExpired,proto3" json:"feed_expired,omitempty"`
 	FeedExpiries []*FeedExpiry   `protobuf:"bytes,10,rep,name=feed_expiries,json=feedExpiries,proto3" json:"feed_expiries,omitempty"`
@@ -112,11 +112,11 @@ func (x *LedgerState) GetUnfinished() []*UnfinishedRequest {
 	return nil
 }
 
-func (x *LedgerState) GetRecordCount() uint64 {
+func (x *LedgerState) GetRecords() *RecordManifest {
 	if x != nil {
-		return x.RecordCount
+		return x.Records
 	}
-	return 0
+	return nil
 }
 
 func (x *LedgerState) GetFeedStart() uint64 {
@@ -292,28 +292,29 @@ func (x *FeedExpiry) GetClockUs() int64 {
 	return 0
 }
 
-// RecordBlock holds outcomes of one log entry that expire at the same time.
-type RecordBlock struct {
+// RecordManifest lists the files of the record store.
+type RecordManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*StoredRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	NextNumber    uint32                 `protobuf:"varint,1,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
+	Classes       []*RecordClass         `protobuf:"bytes,2,rep,name=classes,proto3" json:"classes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecordBlock) Reset() {
-	*x = RecordBlock{}
+func (x *RecordManifest) Reset() {
+	*x = RecordManifest{}
 	mi := &file_internal_wire_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecordBlock) String() string {
+func (x *RecordManifest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecordBlock) ProtoMessage() {}
+func (*RecordManifest) ProtoMessage() {}
 
-func (x *RecordBlock) ProtoReflect() protoreflect.Message {
+func (x *RecordManifest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -325,40 +326,254 @@ func (x *RecordBlock) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecordBlock.ProtoReflect.Descriptor instead.
-func (*RecordBlock) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecordManifest.ProtoReflect.Descriptor instead.
+func (*RecordManifest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_store_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *RecordBlock) GetRecords() []*StoredRecord {
+func (x *RecordManifest) GetNextNumber() uint32 {
 	if x != nil {
-		return x.Records
+		return x.NextNumber
+	}
+	return 0
+}
+
+func (x *RecordManifest) GetClasses() []*RecordClass {
+	if x != nil {
+		return x.Classes
 	}
 	return nil
+}
+
+type RecordClass struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bit length of its records' retentions in microseconds.
+	RetentionBits uint32 `protobuf:"varint,1,opt,name=retention_bits,json=retentionBits,proto3" json:"retention_bits,omitempty"`
+	// Its segments with lower numbers have expired.
+	FirstSegment  uint32           `protobuf:"varint,2,opt,name=first_segment,json=firstSegment,proto3" json:"first_segment,omitempty"`
+	Segments      []*RecordSegment `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
+	Runs          []*IndexRun      `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordClass) Reset() {
+	*x = RecordClass{}
+	mi := &file_internal_wire_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordClass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordClass) ProtoMessage() {}
+
+func (x *RecordClass) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordClass.ProtoReflect.Descriptor instead.
+func (*RecordClass) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RecordClass) GetRetentionBits() uint32 {
+	if x != nil {
+		return x.RetentionBits
+	}
+	return 0
+}
+
+func (x *RecordClass) GetFirstSegment() uint32 {
+	if x != nil {
+		return x.FirstSegment
+	}
+	return 0
+}
+
+func (x *RecordClass) GetSegments() []*RecordSegment {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *RecordClass) GetRuns() []*IndexRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+type RecordSegment struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The file may be longer.
+	Length      uint32 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	MaxExpiryUs int64  `protobuf:"varint,3,opt,name=max_expiry_us,json=maxExpiryUs,proto3" json:"max_expiry_us,omitempty"`
+	// The file was still growing.
+	IsOpen        bool `protobuf:"varint,4,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordSegment) Reset() {
+	*x = RecordSegment{}
+	mi := &file_internal_wire_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordSegment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordSegment) ProtoMessage() {}
+
+func (x *RecordSegment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordSegment.ProtoReflect.Descriptor instead.
+func (*RecordSegment) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecordSegment) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RecordSegment) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *RecordSegment) GetMaxExpiryUs() int64 {
+	if x != nil {
+		return x.MaxExpiryUs
+	}
+	return 0
+}
+
+func (x *RecordSegment) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
+}
+
+type IndexRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	EntryCount    uint64                 `protobuf:"varint,2,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	FilterBytes   uint64                 `protobuf:"varint,3,opt,name=filter_bytes,json=filterBytes,proto3" json:"filter_bytes,omitempty"`
+	MaxExpiryUs   int64                  `protobuf:"varint,4,opt,name=max_expiry_us,json=maxExpiryUs,proto3" json:"max_expiry_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexRun) Reset() {
+	*x = IndexRun{}
+	mi := &file_internal_wire_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexRun) ProtoMessage() {}
+
+func (x *IndexRun) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexRun.ProtoReflect.Descriptor instead.
+func (*IndexRun) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *IndexRun) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *IndexRun) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *IndexRun) GetFilterBytes() uint64 {
+	if x != nil {
+		return x.FilterBytes
+	}
+	return 0
+}
+
+func (x *IndexRun) GetMaxExpiryUs() int64 {
+	if x != nil {
+		return x.MaxExpiryUs
+	}
+	return 0
 }
 
 // StoredRecord is flat because tags and lengths of nested messages would add a
 // tenth to a typical record.
 type StoredRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	ContentHash   []byte                 `protobuf:"bytes,2,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
-	Cell          uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	DeadlineUs    int64                  `protobuf:"varint,6,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
-	Result        []byte                 `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
-	Error         *vireov1.Error         `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
-	CompletedLate bool                   `protobuf:"varint,9,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
+	ContentHash   []byte                 `protobuf:"bytes,1,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	Cell          uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	DeadlineUs    int64                  `protobuf:"varint,5,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	Result        []byte                 `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+	Error         *vireov1.Error         `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	CompletedLate bool                   `protobuf:"varint,8,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
 	// The fields of each StageTiming, in the order of their numbers.
-	Timings       []uint32 `protobuf:"varint,10,rep,packed,name=timings,proto3" json:"timings,omitempty"`
+	Timings       []uint32 `protobuf:"varint,9,rep,packed,name=timings,proto3" json:"timings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredRecord) Reset() {
 	*x = StoredRecord{}
-	mi := &file_internal_wire_store_proto_msgTypes[4]
+	mi := &file_internal_wire_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +585,7 @@ func (x *StoredRecord) String() string {
 func (*StoredRecord) ProtoMessage() {}
 
 func (x *StoredRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[4]
+	mi := &file_internal_wire_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,14 +598,7 @@ func (x *StoredRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRecord.ProtoReflect.Descriptor instead.
 func (*StoredRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *StoredRecord) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredRecord) GetContentHash() []byte {
@@ -467,7 +675,7 @@ type FeedBlock struct {
 
 func (x *FeedBlock) Reset() {
 	*x = FeedBlock{}
-	mi := &file_internal_wire_store_proto_msgTypes[5]
+	mi := &file_internal_wire_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +687,7 @@ func (x *FeedBlock) String() string {
 func (*FeedBlock) ProtoMessage() {}
 
 func (x *FeedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[5]
+	mi := &file_internal_wire_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +700,7 @@ func (x *FeedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBlock.ProtoReflect.Descriptor instead.
 func (*FeedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedBlock) GetEffects() []*vireov1.Effect {
@@ -507,7 +715,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\x19internal/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1ainternal/wire/ledger.proto\"\xb1\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1ainternal/wire/ledger.proto\"\xc4\x03\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -515,8 +723,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x05model\x18\x04 \x01(\fR\x05model\x12=\n" +
 	"\n" +
 	"unfinished\x18\x05 \x03(\v2\x1d.vireo.wire.UnfinishedRequestR\n" +
-	"unfinished\x12!\n" +
-	"\frecord_count\x18\x06 \x01(\x04R\vrecordCount\x12\x1d\n" +
+	"unfinished\x124\n" +
+	"\arecords\x18\x06 \x01(\v2\x1a.vireo.wire.RecordManifestR\arecords\x12\x1d\n" +
 	"\n" +
 	"feed_start\x18\a \x01(\x04R\tfeedStart\x12\x19\n" +
 	"\bfeed_end\x18\b \x01(\x04R\afeedEnd\x12!\n" +
@@ -538,22 +746,38 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"FeedExpiry\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x01 \x01(\x04R\tendOffset\x12\x19\n" +
-	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\"A\n" +
-	"\vRecordBlock\x122\n" +
-	"\arecords\x18\x01 \x03(\v2\x18.vireo.wire.StoredRecordR\arecords\"\xae\x02\n" +
-	"\fStoredRecord\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\x12!\n" +
-	"\fcontent_hash\x18\x02 \x01(\fR\vcontentHash\x12\x12\n" +
-	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1f\n" +
-	"\vdeadline_us\x18\x06 \x01(\x03R\n" +
+	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\"d\n" +
+	"\x0eRecordManifest\x12\x1f\n" +
+	"\vnext_number\x18\x01 \x01(\rR\n" +
+	"nextNumber\x121\n" +
+	"\aclasses\x18\x02 \x03(\v2\x17.vireo.wire.RecordClassR\aclasses\"\xba\x01\n" +
+	"\vRecordClass\x12%\n" +
+	"\x0eretention_bits\x18\x01 \x01(\rR\rretentionBits\x12#\n" +
+	"\rfirst_segment\x18\x02 \x01(\rR\ffirstSegment\x125\n" +
+	"\bsegments\x18\x03 \x03(\v2\x19.vireo.wire.RecordSegmentR\bsegments\x12(\n" +
+	"\x04runs\x18\x04 \x03(\v2\x14.vireo.wire.IndexRunR\x04runs\"|\n" +
+	"\rRecordSegment\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\x12\"\n" +
+	"\rmax_expiry_us\x18\x03 \x01(\x03R\vmaxExpiryUs\x12\x17\n" +
+	"\ais_open\x18\x04 \x01(\bR\x06isOpen\"\x8a\x01\n" +
+	"\bIndexRun\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1f\n" +
+	"\ventry_count\x18\x02 \x01(\x04R\n" +
+	"entryCount\x12!\n" +
+	"\ffilter_bytes\x18\x03 \x01(\x04R\vfilterBytes\x12\"\n" +
+	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\x96\x02\n" +
+	"\fStoredRecord\x12!\n" +
+	"\fcontent_hash\x18\x01 \x01(\fR\vcontentHash\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vdeadline_us\x18\x05 \x01(\x03R\n" +
 	"deadlineUs\x12\x16\n" +
-	"\x06result\x18\a \x01(\fR\x06result\x12%\n" +
-	"\x05error\x18\b \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
-	"\x0ecompleted_late\x18\t \x01(\bR\rcompletedLate\x12\x18\n" +
-	"\atimings\x18\n" +
-	" \x03(\rR\atimings\"7\n" +
+	"\x06result\x18\x06 \x01(\fR\x06result\x12%\n" +
+	"\x05error\x18\a \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
+	"\x0ecompleted_late\x18\b \x01(\bR\rcompletedLate\x12\x18\n" +
+	"\atimings\x18\t \x03(\rR\atimings\"7\n" +
 	"\tFeedBlock\x12*\n" +
 	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffectsB!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
 
@@ -569,38 +793,44 @@ func file_internal_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_wire_store_proto_rawDescData
 }
 
-var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_store_proto_goTypes = []any{
 	(*LedgerState)(nil),       // 0: vireo.wire.LedgerState
 	(*UnfinishedRequest)(nil), // 1: vireo.wire.UnfinishedRequest
 	(*FeedExpiry)(nil),        // 2: vireo.wire.FeedExpiry
-	(*RecordBlock)(nil),       // 3: vireo.wire.RecordBlock
-	(*StoredRecord)(nil),      // 4: vireo.wire.StoredRecord
-	(*FeedBlock)(nil),         // 5: vireo.wire.FeedBlock
-	(*vireov1.Chain)(nil),     // 6: vireo.v1.Chain
-	(*vireov1.Sink)(nil),      // 7: vireo.v1.Sink
-	(*Accept)(nil),            // 8: vireo.wire.Accept
-	(*Checkpoint)(nil),        // 9: vireo.wire.Checkpoint
-	(*Retry)(nil),             // 10: vireo.wire.Retry
-	(*vireov1.Error)(nil),     // 11: vireo.v1.Error
-	(*vireov1.Effect)(nil),    // 12: vireo.v1.Effect
+	(*RecordManifest)(nil),    // 3: vireo.wire.RecordManifest
+	(*RecordClass)(nil),       // 4: vireo.wire.RecordClass
+	(*RecordSegment)(nil),     // 5: vireo.wire.RecordSegment
+	(*IndexRun)(nil),          // 6: vireo.wire.IndexRun
+	(*StoredRecord)(nil),      // 7: vireo.wire.StoredRecord
+	(*FeedBlock)(nil),         // 8: vireo.wire.FeedBlock
+	(*vireov1.Chain)(nil),     // 9: vireo.v1.Chain
+	(*vireov1.Sink)(nil),      // 10: vireo.v1.Sink
+	(*Accept)(nil),            // 11: vireo.wire.Accept
+	(*Checkpoint)(nil),        // 12: vireo.wire.Checkpoint
+	(*Retry)(nil),             // 13: vireo.wire.Retry
+	(*vireov1.Error)(nil),     // 14: vireo.v1.Error
+	(*vireov1.Effect)(nil),    // 15: vireo.v1.Effect
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
-	6,  // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
+	9,  // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
 	1,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
-	2,  // 2: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
-	7,  // 3: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
-	8,  // 4: vireo.wire.UnfinishedRequest.accept:type_name -> vireo.wire.Accept
-	9,  // 5: vireo.wire.UnfinishedRequest.checkpoint:type_name -> vireo.wire.Checkpoint
-	10, // 6: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	4,  // 7: vireo.wire.RecordBlock.records:type_name -> vireo.wire.StoredRecord
-	11, // 8: vireo.wire.StoredRecord.error:type_name -> vireo.v1.Error
-	12, // 9: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
+	2,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
+	10, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
+	11, // 5: vireo.wire.UnfinishedRequest.accept:type_name -> vireo.wire.Accept
+	12, // 6: vireo.wire.UnfinishedRequest.checkpoint:type_name -> vireo.wire.Checkpoint
+	13, // 7: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
+	4,  // 8: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	5,  // 9: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	6,  // 10: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	14, // 11: vireo.wire.StoredRecord.error:type_name -> vireo.v1.Error
+	15, // 12: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_store_proto_init() }
@@ -615,7 +845,7 @@ func file_internal_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_store_proto_rawDesc), len(file_internal_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

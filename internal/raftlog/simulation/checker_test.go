@@ -180,7 +180,7 @@ func (w *world) converge() {
 	h.isClientStopped = true
 	w.waitUntil("every member has applied every entry", func(p *process) bool { return p.appliedIndex == h.getCommitIndex() })
 
-	reference, err := ledger.Open("/reference", ledger.Options{FS: vfs.NewMem(), Synchronous: true, CacheBytes: 1 << 20})
+	reference, err := ledger.Open("/reference", ledger.Options{FS: vfs.NewMem(), Synchronous: true})
 	w.check(err)
 	defer func() { w.check(reference.Close()) }()
 	w.check(reference.Apply(h.entries))

@@ -100,7 +100,7 @@ func (m *machine) start() {
 	log, contents, err := wal.Open(errorfs.Wrap(m.disk, errorfs.InjectorFunc(p.countOperation)), logDirectory, w.limits.SegmentBytes)
 	w.check(err)
 	p.log = log
-	p.Ledger, err = ledger.Open("/data/ledger", ledger.Options{FS: m.disk, Synchronous: true, PersistBytes: w.persistBytes, CacheBytes: 1 << 20})
+	p.Ledger, err = ledger.Open("/data/ledger", ledger.Options{FS: m.disk, Synchronous: true, PersistBytes: w.persistBytes})
 	w.check(err)
 	m.process = p
 	index, term := p.DurablePosition()

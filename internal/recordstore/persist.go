@@ -1,0 +1,201 @@
+package recordstore
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/vireo/internal/wire"
+)
+
+// Generation is the records between two calls of Seal.
+type Generation struct {
+	now     time.Duration
+	classes []sealedClass
+}
+
+type sealedClass struct {
+	class *class
+	index hashIndex
+	// segments are copies. The generation owns the files of the first closedCount.
+	segments    []segment
+	closedCount int
+}
+
+// Seal ends a generation after Commit. It does no I/O. The caller passes every
+// generation to Persist, in order, or to Discard.
+func (s *Store) Seal(now time.Duration) *Generation {
+	generation := &Generation{now: now}
+	for _, c := range s.classes {
+		sealed := sealedClass{class: c, closedCount: len(c.segments)}
+		for _, segment := range c.segments {
+			sealed.segments = append(sealed.segments, *segment)
+		}
+		if last := len(c.segments) - 1; last >= 0 && now < c.segments[last].closeAt {
+			sealed.closedCount--
+		}
+		c.segments = slices.Delete(c.segments, 0, sealed.closedCount)
+
+		s.mutex.Lock()
+		sealed.index = c.hashIndexes[len(c.hashIndexes)-1]
+		c.hashIndexes = append(c.hashIndexes, hashIndex{})
+		s.mutex.Unlock()
+		generation.classes = append(generation.classes, sealed)
+	}
+	return generation
+}
+
+// Discard releases a generation that will not be persisted, because the store
+// has failed or is closing.
+func (g *Generation) Discard() error {
+	var err error
+	for _, sealed := range g.classes {
+		for _, segment := range sealed.segments[:sealed.closedCount] {
+			err = errors.Join(err, segment.file.Close())
+		}
+	}
+	return err
+}
+
+// Persist syncs the generation and returns a manifest of the store as of its
+// Seal, without the files that had expired by then. Once that manifest is
+// durable, the caller passes obsoleteNames to RemoveObsolete.
+func (s *Store) Persist(generation *Generation) (manifest *wire.RecordManifest, obsoleteNames []string, err error) {
+	defer func() { err = errors.Join(err, generation.Discard()) }()
+	manifest = &wire.RecordManifest{}
+	for _, sealed := range generation.classes {
+		if err := s.persistClass(sealed); err != nil {
+			return nil, nil, err
+		}
+	}
+	s.mutex.Lock()
+	for _, sealed := range generation.classes {
+		s.dropExpiredLocked(sealed.class, generation.now)
+		manifest.Classes = append(manifest.Classes, sealed.class.describeLocked())
+	}
+	manifest.NextNumber = s.nextNumber
+	obsoleteNames, s.obsoleteNames = s.obsoleteNames, nil
+	s.mutex.Unlock()
+	return manifest, obsoleteNames, s.directory.sync()
+}
+
+// persistClass syncs the segments and replaces the oldest hash index by a run.
+func (s *Store) persistClass(sealed sealedClass) error {
+	c := sealed.class
+	var maxExpiry time.Duration
+	c.persistedSegments = slices.DeleteFunc(c.persistedSegments, (*wire.RecordSegment).GetIsOpen)
+	for index, segment := range sealed.segments {
+		if err := segment.file.Sync(); err != nil {
+			return err
+		}
+		maxExpiry = max(maxExpiry, segment.maxExpiry)
+		c.persistedSegments = append(c.persistedSegments, &wire.RecordSegment{
+			Number: segment.number, Length: segment.length, MaxExpiryUs: segment.maxExpiry.Microseconds(), IsOpen: index >= sealed.closedCount,
+		})
+	}
+	var runs []*run
+	if len(sealed.index) > 0 {
+		number, err := s.allocateNumber()
+		if err != nil {
+			return err
+		}
+		runs = append(runs, &run{number: number, maxExpiry: maxExpiry, filter: newFilter(uint64(len(sealed.index)))})
+		if err := s.directory.writeRun(runs[0], slices.Values(sortEntries(sealed.index))); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c.runs, c.hashIndexes = append(c.runs, runs...), slices.Delete(c.hashIndexes, 0, 1)
+	return nil
+}
+
+func sortEntries(index hashIndex) []indexEntry {
+	entries := make([]indexEntry, 0, len(index))
+	for digest, at := range index {
+		entries = append(entries, indexEntry{key: getKey(digest), at: at})
+	}
+	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(a.key, b.key) })
+	return entries
+}
+
+// dropExpiredLocked never drops an open segment: closeAt precedes its expiry.
+func (s *Store) dropExpiredLocked(c *class, now time.Duration) {
+	for len(c.persistedSegments) > 0 && c.persistedSegments[0].MaxExpiryUs <= now.Microseconds() {
+		number := c.persistedSegments[0].Number
+		s.obsoleteNames = append(s.obsoleteNames, formatFileName(segmentPrefix, number))
+		c.persistedSegments, c.firstSegment = c.persistedSegments[1:], number+1
+	}
+	s.dropRunsLocked(c, func(r *run) bool { return r.maxExpiry <= now && !slices.Contains(c.mergingRuns, r) })
+}
+
+func (s *Store) dropRunsLocked(c *class, isObsolete func(*run) bool) {
+	for _, r := range c.runs {
+		if isObsolete(r) {
+			s.obsoleteNames = append(s.obsoleteNames, r.getFileName())
+		}
+	}
+	c.runs = slices.DeleteFunc(c.runs, isObsolete)
+}
+
+func (c *class) describeLocked() *wire.RecordClass {
+	saved := &wire.RecordClass{RetentionBits: uint32(c.retentionBits), FirstSegment: c.firstSegment, Segments: slices.Clone(c.persistedSegments)}
+	for _, r := range c.runs {
+		saved.Runs = append(saved.Runs, r.describe())
+	}
+	return saved
+}
+
+// RemoveObsolete deletes the files that Persist named.
+func (s *Store) RemoveObsolete(names []string) error {
+	s.mutex.Lock()
+	s.removalCount += uint64(len(names))
+	s.mutex.Unlock()
+	for _, name := range names {
+		if err := s.directory.fs.Remove(s.directory.getPath(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Export adds the files of manifest to the directory target, as hard links
+// except for open segments. The caller keeps RemoveObsolete from running.
+func (s *Store) Export(manifest *wire.RecordManifest, target string) error {
+	d := s.directory
+	link := func(name string) error { return vfs.LinkOrCopy(d.fs, d.getPath(name), d.fs.PathJoin(target, name)) }
+	for _, saved := range manifest.GetClasses() {
+		for _, segment := range saved.Segments {
+			var err error
+			if name := formatFileName(segmentPrefix, segment.Number); segment.IsOpen {
+				err = d.copyPrefix(name, int64(segment.Length), directory{d.fs, target})
+			} else {
+				err = link(name)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		for _, r := range saved.Runs {
+			if err := link(formatFileName(runPrefix, r.Number)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d directory) copyPrefix(name string, length int64, target directory) error {
+	return d.readFile(name, func(source vfs.File) error {
+		file, err := target.createFile(name)
+		if err != nil {
+			return err
+		}
+		_, err = io.CopyN(file, source, length)
+		return errors.Join(err, file.Sync(), file.Close())
+	})
+}
