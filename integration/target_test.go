@@ -1,7 +1,6 @@
 package integration
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -22,12 +21,10 @@ const connectTimeout = 2 * time.Second
 
 func startCluster(t *testing.T, w *workload.Workload, cellCount int) *localcluster.Cluster {
 	t.Helper()
-	encoded, err := json.Marshal(w)
+	options, err := localcluster.NewWorkloadOptions(w, "", newFleet(w, cellCount), "sleep")
 	if err != nil {
 		t.Fatal(err)
 	}
-	options := clustertest.NewSimulationOptions(t, encoded, replicasPerStage)
-	options.Replicas = newFleet(w, cellCount)
 	return clustertest.Start(t, options)
 }
 

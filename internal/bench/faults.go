@@ -7,10 +7,15 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/localcluster"
 	"example.com/vireo/internal/workload"
 )
+
+// rejoinCheckTimeout ends a check that a paused gateway or leader holds up.
+const rejoinCheckTimeout = 2 * time.Second
 
 // faultInjector applies a workload's faults to a local cluster, at their times.
 type faultInjector struct {
@@ -51,31 +56,65 @@ func (f *faultInjector) injectFault(ctx context.Context, index int) error {
 	if start >= run.workload.End() || !sleepUntil(ctx, run.start.Add(start)) {
 		return nil
 	}
-	nodes, err := f.claimTargets(ctx, index)
+	nodes, err := f.waitForTargets(ctx, index)
 	if err != nil {
 		return err
 	}
+	defer f.releaseTargets(nodes)
 	apply, undo := getFaultActions(ctx, fault)
-	record := Fault{Kind: fault.Kind, Target: fault.Target, Seconds: (run.getElapsed() - run.workload.Warmup()).Seconds()}
+	appliedAt := run.getElapsed()
+	if err := applyToNodes(nodes, apply); err != nil {
+		return err
+	}
+	record := newFaultRecord(fault, nodes, appliedAt-run.workload.Warmup())
+	defer func() { run.measurements.addFault(record) }()
+	run.disturbances.add(appliedAt)
+	run.printProgress("Fault: %s %s: %s", fault.Kind, fault.Target, strings.Join(record.Nodes, " "))
+	if end == workload.Never {
+		<-ctx.Done()
+		return nil
+	}
+	undoAt := appliedAt + end - start
+	if !sleepUntil(ctx, run.start.Add(undoAt)) {
+		return nil
+	}
+	run.disturbances.add(undoAt)
+	run.printProgress("Undo: %s %s", fault.Kind, fault.Target)
+	if err := applyToNodes(nodes, undo); err != nil {
+		return err
+	}
+	// A log node that is still catching up counts toward the minority.
+	if nodes[0].Role == localcluster.RoleLog && waitUntil(ctx, func() bool { return f.haveRejoined(ctx, nodes) }) {
+		record.RejoinMs = float64((run.getElapsed() - undoAt).Milliseconds())
+	}
+	return nil
+}
+
+func newFaultRecord(fault *workload.Fault, nodes []*localcluster.Node, at time.Duration) Fault {
+	record := Fault{Kind: fault.Kind, Target: fault.Target, Seconds: at.Seconds()}
 	for _, node := range nodes {
 		record.Nodes = append(record.Nodes, node.Name)
 		if fault.Target == workload.TargetLeader {
 			record.LeaderCells = append(record.LeaderCells, uint32(node.Cell))
 		}
 	}
-	if err := applyToNodes(nodes, apply); err != nil {
-		return err
+	return record
+}
+
+// haveRejoined reports whether the cell of each log node could lose another member.
+func (f *faultInjector) haveRejoined(ctx context.Context, nodes []*localcluster.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, rejoinCheckTimeout)
+	defer cancel()
+	for _, node := range nodes {
+		other := f.listNodes(func(other *localcluster.Node) bool {
+			return other.Role == localcluster.RoleLog && other.Cell == node.Cell && other != node
+		})[0]
+		request := &pb.CheckSafeToStopRequest{Cell: uint32(node.Cell), Name: other.Name}
+		if safety, err := pb.NewMembersClient(f.run.admin.Conn()).CheckSafeToStop(ctx, request); err != nil || !safety.Safe {
+			return false
+		}
 	}
-	run.measurements.addFault(record)
-	run.disturbances.add(start)
-	run.printProgress("Fault: %s %s: %s", fault.Kind, fault.Target, strings.Join(record.Nodes, " "))
-	if end == workload.Never || !sleepUntil(ctx, run.start.Add(end)) {
-		return nil
-	}
-	run.disturbances.add(end)
-	run.printProgress("Undo: %s %s", fault.Kind, fault.Target)
-	defer f.releaseTargets(nodes)
-	return applyToNodes(nodes, undo)
+	return true
 }
 
 type nodeAction func(*localcluster.Node) error
@@ -107,6 +146,20 @@ func applyToNodes(nodes []*localcluster.Node, action nodeAction) error {
 	return errors.Join(errs...)
 }
 
+// waitForTargets delays a fault while every candidate is already faulty or is
+// needed for a majority.
+func (f *faultInjector) waitForTargets(ctx context.Context, index int) (targets []*localcluster.Node, err error) {
+	ctx, cancel := context.WithDeadline(ctx, f.run.start.Add(f.run.workload.End()))
+	defer cancel()
+	if !waitUntil(ctx, func() bool {
+		targets, err = f.claimTargets(ctx, index)
+		return err != nil || len(targets) > 0
+	}) {
+		return nil, errors.New("until the traffic ended, every candidate was faulty or needed for a majority")
+	}
+	return targets, err
+}
+
 // claimTargets draws a fault's targets and marks them as faulty. It leaves out
 // any log node whose loss would leave its cell without a majority.
 func (f *faultInjector) claimTargets(ctx context.Context, index int) ([]*localcluster.Node, error) {
@@ -126,9 +179,6 @@ func (f *faultInjector) claimTargets(ctx context.Context, index int) ([]*localcl
 		if node := candidates[drawn]; len(targets) < count && f.canFailLocked(node) {
 			f.isFaulty[node], targets = true, append(targets, node)
 		}
-	}
-	if len(targets) == 0 {
-		return nil, errors.New("every candidate is already faulty or is needed for a majority")
 	}
 	return targets, nil
 }

@@ -28,7 +28,7 @@ const (
 	// maxSleep bounds how long a sender takes to notice cancellation.
 	maxSleep     = 50 * time.Millisecond
 	dialTimeout  = 30 * time.Second
-	pollInterval = 5 * time.Millisecond
+	pollInterval = 20 * time.Millisecond
 )
 
 // Shard selects the part of a workload's arrivals that one load generator sends.

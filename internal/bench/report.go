@@ -70,6 +70,9 @@ type Fault struct {
 	// OnTimeAgainMs is the time until 99% of new requests were on time for a
 	// whole second. It is null if that never happened.
 	OnTimeAgainMs *float64 `json:"on_time_again_ms"`
+	// RejoinMs is the time from the undo of a log node's fault until its cell
+	// confirmed that it could lose another member.
+	RejoinMs float64 `json:"rejoin_ms,omitempty"`
 }
 
 // Election is a new term, as status polling saw it.
@@ -165,9 +168,9 @@ func (r *Report) WriteText(output io.Writer) error {
 }
 
 func (r *Report) listFaultRows() [][]string {
-	rows := [][]string{{"at", "fault", "nodes", "accepts resume", "99% on time again"}}
+	rows := [][]string{{"at", "fault", "nodes", "accepts resume", "99% on time again", "rejoined"}}
 	for _, fault := range r.Faults {
-		resume, recovery := "", "never"
+		resume, recovery, rejoin := "", "never", ""
 		if len(fault.AcceptsResumeMs) < len(fault.LeaderCells) {
 			resume = "never"
 		} else if len(fault.LeaderCells) > 0 {
@@ -176,7 +179,10 @@ func (r *Report) listFaultRows() [][]string {
 		if fault.OnTimeAgainMs != nil {
 			recovery = fmt.Sprintf("%.0f ms", *fault.OnTimeAgainMs)
 		}
-		rows = append(rows, []string{fmt.Sprintf("%.1f s", fault.Seconds), fmt.Sprintf("%s %s", fault.Kind, fault.Target), fmt.Sprint(len(fault.Nodes)), resume, recovery})
+		if fault.RejoinMs > 0 {
+			rejoin = fmt.Sprintf("%.0f ms", fault.RejoinMs)
+		}
+		rows = append(rows, []string{fmt.Sprintf("%.1f s", fault.Seconds), fmt.Sprintf("%s %s", fault.Kind, fault.Target), fmt.Sprint(len(fault.Nodes)), resume, recovery, rejoin})
 	}
 	return rows
 }
