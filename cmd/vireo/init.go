@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,6 @@ Move each data/NAME/ only once, and keep no copy of it.
 `
 
 func newInitCommand() *cobra.Command {
-	var configPath, outputDirectory string
 	command := &cobra.Command{
 		Use:   "init --config FILE --output-dir DIR",
 		Short: "Bootstrap a new cluster, once",
@@ -30,21 +30,28 @@ func newInitCommand() *cobra.Command {
 cluster file that lists its cells. It never overwrites an existing cluster.`,
 		Example: "  vireo init --config vireo.yaml --output-dir ./production",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			file, err := config.Load(configPath)
-			if err != nil {
-				return err
-			}
-			if len(file.Cells) == 0 {
-				return fmt.Errorf("%s: cells is required, with the name and address of each log node; \"vireo up\" runs a local cluster without it", configPath)
-			}
-			options := provision.Options{Chain: file.Chain(), Cells: file.Cells, GatewayHosts: file.Gateways.Hosts}
-			if err := provision.Create(provision.Layout(outputDirectory), options); err != nil {
-				return err
-			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), initSummary, outputDirectory)
+	}
+	return attachProvisioning(command, func(file *config.File, layout provision.Layout) error {
+		if len(file.Cells) == 0 {
+			return errors.New(`the key cells is required, with the name and address of each log node; "vireo up" runs a local cluster without it`)
+		}
+		if err := provision.Create(layout, provision.Options{Chain: file.Chain(), Cells: file.Cells, GatewayHosts: file.Gateways.Hosts}); err != nil {
 			return err
-		},
+		}
+		fmt.Fprintf(command.OutOrStdout(), initSummary, layout)
+		return nil
+	})
+}
+
+// attachProvisioning makes command turn a cluster file into a new directory.
+func attachProvisioning(command *cobra.Command, create func(*config.File, provision.Layout) error) *cobra.Command {
+	var configPath, outputDirectory string
+	command.RunE = func(*cobra.Command, []string) error {
+		file, err := config.Load(configPath)
+		if err != nil {
+			return err
+		}
+		return create(file, provision.Layout(outputDirectory))
 	}
 	command.Flags().StringVar(&configPath, "config", "", "cluster `file` in YAML (required)")
 	command.Flags().StringVar(&outputDirectory, "output-dir", "", "`directory` to create (required)")

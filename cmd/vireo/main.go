@@ -60,6 +60,7 @@ func newRootCommand() *cobra.Command {
 		newExplainCommand(),
 		newConfigCommand(),
 		newTokenCommand(),
+		newCertificatesCommand(),
 		newSinkCommand(),
 		newMemberCommand(),
 		newRecoverCommand(),

@@ -116,7 +116,7 @@ func TestInitBootstrapsOnceWithPrivateFiles(t *testing.T) {
 	d.run(1, "cells is required", arguments...)
 	d.writeConfig(twoStreams + "cells: [{members: [{name: a, address: 'a.invalid:1'}, {name: b, address: 'b.invalid:1'}, {name: c, address: 'c.invalid:1'}]}]")
 	d.run(0, "Created", arguments...)
-	d.run(1, "bootstrapped only once", arguments...)
+	d.run(1, "never overwritten", arguments...)
 	requirePrivate(t, filepath.Join(d.directory, "cluster"))
 	d.run(1, `role "worker", expected "log"`, "log", "--cluster-dir", "cluster/worker", "--name", "a", "--data-dir", "cluster/data/a")
 }

@@ -40,7 +40,8 @@ func decodeStrict(content []byte, target any) (lineIndex, error) {
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, errors.New(strings.TrimPrefix(err.Error(), "yaml: "))
+			return nil, errors.New(strings.NewReplacer("yaml: ", "", "cannot start any token",
+				"cannot start any token, such as a tab used for indentation or an unquoted `, @ or %").Replace(err.Error()))
 		}
 		if node := document.Content[0]; !isNull(node) {
 			if root != nil {
@@ -142,6 +143,9 @@ func listKeys(structType reflect.Type) (keys, options []string) {
 var octalPattern = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
 
 func decodeScalar(node *yaml.Node, target reflect.Value, path string) error {
+	if node.Kind == yaml.ScalarNode && target.Kind() != reflect.String {
+		node = &yaml.Node{Kind: yaml.ScalarNode, Value: node.Value} // "64" in quotes is 64
+	}
 	var expected string
 	isValid := true
 	switch target.Interface().(type) {

@@ -52,6 +52,7 @@ func TestEquivalentSpellingsGiveTheSameChain(t *testing.T) {
 		"document markers": "---\n" + sampleFile + "---\n",
 		"letter case":      strings.Replace(sampleFile, "idempotent", "Idempotent", 1),
 		"merge key":        strings.Replace(sampleFile, "max_batch: 8", "<<: {max_batch: 8, effect: at_most_once}", 1),
+		"quoted number":    strings.Replace(sampleFile, "8", `"8"`, 1),
 		"seconds":          strings.Replace(sampleFile, "150ms", "0.15s", 1),
 	} {
 		if chain := parseChain(t, content); !proto.Equal(chain, expected) {

@@ -39,10 +39,13 @@ func (cluster *Cluster) ReplaceLogNode(ctx context.Context, old *Node, name stri
 	return node, cluster.RemoveNode(ctx, old)
 }
 
-// RestartGracefully restarts a log node or a gateway as an operator would: it
-// waits until the node is safe to stop, drains it, and waits until it serves again.
+// RestartGracefully restarts a node as an operator would: it waits until a log
+// node or a gateway is safe to stop, drains it, and waits until it serves again.
 func (cluster *Cluster) RestartGracefully(ctx context.Context, node *Node) error {
 	err := cluster.poll(ctx, func(ctx context.Context) error {
+		if node.Role != RoleLog && node.Role != RoleGateway {
+			return nil
+		}
 		cells, err := clusterstatus.ReadCells(ctx, cluster.Admin, len(cluster.topology.Cells))
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -37,7 +38,7 @@ func (role Role) DNSName() string { return string(role) + roleDomain }
 type Credentials struct {
 	Role        Role
 	Certificate tls.Certificate
-	// Roots holds only the cluster's authority.
+	// Roots holds the cluster's authority, and a second one during a rotation.
 	Roots *x509.CertPool
 
 	bundle []byte
@@ -47,7 +48,8 @@ type Credentials struct {
 // private key, in the form that Load reads.
 func (credentials *Credentials) EncodePEM() []byte { return credentials.bundle }
 
-// Load reads credentials from the PEM file at path.
+// Load reads credentials from the PEM file at path. Every certificate after the
+// first is a trusted authority.
 func Load(path string) (*Credentials, error) {
 	bundle, err := os.ReadFile(path)
 	if err != nil {
@@ -65,15 +67,17 @@ func parseCredentials(bundle []byte) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	if count := len(certificate.Certificate); count != 2 {
-		return nil, fmt.Errorf("found %d certificates, expected the node's and the authority's", count)
-	}
-	root, err := x509.ParseCertificate(certificate.Certificate[1])
-	if err != nil {
-		return nil, err
+	if len(certificate.Certificate) == 1 {
+		return nil, errors.New("found one certificate, expected the node's and then its authority's")
 	}
 	roots := x509.NewCertPool()
-	roots.AddCert(root)
+	for _, der := range certificate.Certificate[1:] {
+		root, err := x509.ParseCertificate(der)
+		if err != nil {
+			return nil, err
+		}
+		roots.AddCert(root)
+	}
 	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func TestLoadChecksTheBundle(t *testing.T) {
 	}
 	for expected, content := range map[string]string{
 		"PEM":               "",
-		"1 certificates":    strings.Replace(bundle, root, "", 1),
+		"one certificate":   strings.Replace(bundle, root, "", 1),
 		"unknown authority": strings.Replace(bundle, root, string(newAuthority(t).EncodeCertificate()), 1),
 		"names no role":     string(server),
 	} {

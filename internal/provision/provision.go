@@ -92,9 +92,20 @@ func Create(layout Layout, options Options) error {
 	if err := CheckChain(options.Chain); err != nil {
 		return err
 	}
+	return createDirectory(layout, func(staging Layout) error { return writeCluster(staging, options) })
+}
+
+// CreateCertificates writes a new authority's certificates to layout, which must
+// be absent or empty. They replace those of an existing cluster in a rotation.
+func CreateCertificates(layout Layout, gatewayHosts []string) error {
+	return createDirectory(layout, func(staging Layout) error { return writeCertificates(staging, gatewayHosts) })
+}
+
+// createDirectory makes what fill writes private and durable, and then visible.
+func createDirectory(layout Layout, fill func(staging Layout) error) error {
 	target := filepath.Clean(string(layout))
 	if entries, err := os.ReadDir(target); len(entries) > 0 {
-		return fmt.Errorf("%s is not empty; a cluster is bootstrapped only once", target)
+		return fmt.Errorf("%s is not empty; existing credentials and data are never overwritten", target)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -106,7 +117,10 @@ func Create(layout Layout, options Options) error {
 		return err
 	}
 	defer os.RemoveAll(staging)
-	if err := writeCluster(Layout(staging), options); err != nil {
+	if err := fill(Layout(staging)); err != nil {
+		return err
+	}
+	if err := filepath.WalkDir(staging, sealEntry); err != nil {
 		return err
 	}
 	// Remove fails on a directory that has gained content since the check.
@@ -116,66 +130,64 @@ func Create(layout Layout, options Options) error {
 	if err := os.Rename(staging, target); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(target))
+	return syncPath(filepath.Dir(target))
+}
+
+func sealEntry(path string, entry fs.DirEntry, err error) error {
+	if err != nil {
+		return err
+	}
+	mode := fs.FileMode(0o600)
+	if entry.IsDir() {
+		mode = 0o700
+	}
+	return errors.Join(os.Chmod(path, mode), syncPath(path))
 }
 
 func writeCluster(layout Layout, options Options) error {
-	topology := config.Topology{ClusterID: strings.ToLower(rand.Text()[:16]), Cells: options.Cells}
-	files, err := issueCredentials(layout, options.GatewayHosts)
-	if err != nil {
+	if err := writeCertificates(layout, options.GatewayHosts); err != nil {
 		return err
 	}
+	topology := config.Topology{ClusterID: strings.ToLower(rand.Text()[:16]), Cells: options.Cells}
 	adminSecret, adminToken := config.GenerateToken(AdminTokenName, nil, true)
 	clientSecret, clientToken := config.GenerateToken(ClientTokenName, []string{config.AllStreams}, false)
-	files[layout.GetTokenPath(AdminTokenName)] = []byte(adminSecret + "\n")
-	files[layout.GetTokenPath(ClientTokenName)] = []byte(clientSecret + "\n")
-	for path, content := range files {
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-			return err
-		}
-		if err := renameio.WriteFile(path, content, 0o600); err != nil {
-			return err
-		}
-	}
-	if err := layout.WriteTopology(topology); err != nil {
-		return err
-	}
 	chain := proto.CloneOf(options.Chain)
 	chain.Version, chain.Tokens = 1, []*pb.Token{adminToken, clientToken}
-	if err := bootstrapCells(layout, topology, chain); err != nil {
-		return err
-	}
-	return filepath.WalkDir(string(layout), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		if !entry.IsDir() {
-			return os.Chmod(path, 0o600)
-		}
-		return errors.Join(os.Chmod(path, 0o700), syncDirectory(path))
-	})
+	return errors.Join(
+		layout.WriteTopology(topology),
+		writeFile(layout.GetTokenPath(AdminTokenName), []byte(adminSecret+"\n")),
+		writeFile(layout.GetTokenPath(ClientTokenName), []byte(clientSecret+"\n")),
+		bootstrapCells(layout, topology, chain))
 }
 
-// issueCredentials returns the content of each role's files, by path.
-func issueCredentials(layout Layout, gatewayHosts []string) (map[string][]byte, error) {
+func writeCertificates(layout Layout, gatewayHosts []string) error {
 	authority, err := pki.NewAuthority()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	server, err := authority.IssueServer(append([]string{"localhost", "127.0.0.1", "::1"}, gatewayHosts...))
-	if err != nil {
-		return nil, err
-	}
-	files := map[string][]byte{layout.GetAuthorityPath(): authority.EncodeCertificate()}
-	files[filepath.Join(layout.GetRoleDirectory(pki.RoleGateway), config.ServerCertificateFileName)] = server
 	for _, role := range pki.ListRoles() {
 		credentials, err := authority.Issue(role)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		files[filepath.Join(layout.GetRoleDirectory(role), config.CredentialsFileName)] = credentials.EncodePEM()
+		if err := writeFile(filepath.Join(layout.GetRoleDirectory(role), config.CredentialsFileName), credentials.EncodePEM()); err != nil {
+			return err
+		}
 	}
-	return files, nil
+	server, err := authority.IssueServer(append([]string{"localhost", "127.0.0.1", "::1"}, gatewayHosts...))
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		writeFile(filepath.Join(layout.GetRoleDirectory(pki.RoleGateway), config.ServerCertificateFileName), server),
+		writeFile(layout.GetAuthorityPath(), authority.EncodeCertificate()))
+}
+
+func writeFile(path string, content []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
 }
 
 func bootstrapCells(layout Layout, topology config.Topology, chain *pb.Chain) error {
@@ -192,10 +204,10 @@ func bootstrapCells(layout Layout, topology config.Topology, chain *pb.Chain) er
 	return nil
 }
 
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
+func syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(file.Sync(), file.Close())
 }
