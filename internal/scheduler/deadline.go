@@ -17,7 +17,7 @@ type deadlineTuning struct {
 	readyScore, waitWeight, minItemTime, blocking                                          float64
 	missTarget, marginStart, marginGain, marginMax                                         float64
 	lastDeviations, ownDeviations, lateShare, anchorStep, padSkip, waitPlan, prefetchScore float64
-	reserve, lead, tolerance, skipScore, keep, keepMax, shedDelay, efficient, x, y, z      float64
+	marginMin, prefetchRatio, prefetchReserve, relax, boost, reserve, lead, tolerance, skipScore, keep, keepMax, shedDelay, efficient, x, y, z      float64
 }
 
 func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolicy {
@@ -26,10 +26,10 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		waitWeight:     parameters.take("wait", 3),
 		minItemTime:    parameters.take("floor", 0.3),
 		blocking:       parameters.take("blocking", 1),
-		missTarget:     parameters.take("miss", 0.006),
-		marginStart:    parameters.take("margin", 0.07),
-		marginGain:     parameters.take("gain", 0.003),
-		marginMax:      parameters.take("maxmargin", 0.25),
+		missTarget:     parameters.take("miss", 0.007),
+		marginStart:    parameters.take("margin", 0.14),
+		marginGain:     parameters.take("gain", 0.006),
+		marginMax:      parameters.take("maxmargin", 0.45),
 		lastDeviations: parameters.take("zlast", 2),
 		ownDeviations:  parameters.take("zown", 1),
 		lateShare:      parameters.take("late", 0.03),
@@ -39,12 +39,17 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		efficient:      parameters.take("eff", 6),
 		keep:           parameters.take("keep", 0.7),
 		keepMax:        parameters.take("keepmax", 5),
-		lead:           parameters.take("lead", 1),
-		tolerance:      parameters.take("tol", 0),
+		lead:           parameters.take("lead", 0),
+		tolerance:      parameters.take("tol", 0.15),
 		skipScore:      parameters.take("skip", 0),
 		reserve:        parameters.take("reserve", 0),
+		marginMin: parameters.take("minmargin", 0.06),
+prefetchRatio: parameters.take("pk", 2),
+prefetchReserve: parameters.take("pres", 0),
+relax: parameters.take("relax", 0.5),
+boost: parameters.take("boost", 0),
 		waitPlan:       parameters.take("waitplan", 1.5),
-		x:              parameters.take("x", 0), y: parameters.take("y", 0), z: parameters.take("z", 0),
+		x:              parameters.take("x", 100), y: parameters.take("y", 0), z: parameters.take("z", 0),
 	}}
 	p.plan = newChainPlan(len(s.stages))
 	p.classes.tuning = &p.tuning
@@ -54,6 +59,7 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 func (p *deadlinePolicy) selectPool(int) int { return 0 }
 
 func (p *deadlinePolicy) newQueue(pool *pool) queue {
+	pool.prefetchRatio = p.tuning.prefetchRatio
 	pool.prefetchDeviations = p.tuning.lead
 	return &deadlineQueue{policy: p, pool: pool, plan: &p.plan.stages[pool.stage.index]}
 }

@@ -19,7 +19,7 @@ const (
 type deadlineClass struct {
 	isUsed bool
 	// margin is the share of the deadline that the plan leaves unused.
-	margin float64
+	margin, age float64
 	// deadline is the mean time from Add to the deadline.
 	deadline movingAverage
 	activeAt time.Duration
@@ -48,11 +48,14 @@ func (c *deadlineClass) observeOutcome(now time.Duration, isMiss bool, tuning *d
 	if isMiss {
 		c.misses++
 	}
-	expected := float64(c.outcomes) * tuning.missTarget
-	if now-c.adjustedAt < feedbackInterval || expected+float64(c.misses) < 2 {
+	elapsed := now - c.adjustedAt
+	if elapsed < feedbackInterval {
 		return
 	}
-	excess := min(float64(c.misses)/expected-1, 4)
-	c.margin = min(max(c.margin+tuning.marginGain*excess, 0.01), tuning.marginMax)
+	expected := float64(c.outcomes) * tuning.missTarget
+	c.age += min(elapsed.Seconds(), expected)
+	gain := tuning.marginGain * (1 + 8/(2+c.age)) * min(elapsed.Seconds(), expected)
+	excess := min(float64(c.misses)/expected-1, 20)
+	c.margin = min(max(c.margin+gain*excess, tuning.marginMin), tuning.marginMax)
 	c.outcomes, c.misses, c.adjustedAt = 0, 0, now
 }

@@ -18,7 +18,7 @@ type chainPlan struct {
 	stages    []stagePlan
 	updatedAt time.Duration
 	// tightDeadline is the shortest deadline that requests have had recently.
-	tightDeadline time.Duration
+	tightDeadline, fixedTime time.Duration
 	levels        []float64
 }
 
@@ -56,6 +56,8 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 		itemCost := float64(max(stage.meanItemCost.value(), 1))
 		current.setup, current.transit, current.laterWait = stage.profile().SetupCost(), transit, laterWait
 		current.weight = math.Sqrt(float64(current.setup+batchOverhead) * itemCost)
+		backlog := float64(stage.queuedWork) / float64(max(len(s.getPool(stage, 0).workers), 1))
+		current.weight *= 1 + p.tuning.boost*backlog/(backlog+4*float64(current.tightRunTime)+1)
 		current.fullTime = fullBatchFactor * float64(stage.maxBatch-1) * itemCost
 		_, itemVariance := stage.profile().Variances()
 		current.itemRisk = 1 + p.tuning.ownDeviations*math.Sqrt(itemVariance)
@@ -66,12 +68,12 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 		laterWait += scaleDuration(current.urgentWait.value(), p.tuning.waitPlan)
 		ownCost += stage.meanItemCost.value()
 	}
-	plan.tightDeadline = Never
+	plan.tightDeadline, plan.fixedTime = Never, transit
 	var slack time.Duration
 	for i := range p.classes.classes {
 		if class := &p.classes.classes[i]; class.isUsed && now-class.activeAt < classIdleTimeout && class.deadline.value() > transit {
 			plan.tightDeadline = class.deadline.value()
-			slack = scaleDuration(plan.tightDeadline, 1-class.margin) - transit - laterWait - ownCost
+			slack = scaleDuration(plan.tightDeadline-transit, 1-class.margin) - laterWait - ownCost
 			break
 		}
 	}

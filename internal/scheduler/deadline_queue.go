@@ -22,7 +22,7 @@ type deadlineQueue struct {
 	late                             requestHeap
 	lateCredit                       time.Duration
 	lateWork                         time.Duration
-	shedCheckedAt                    time.Duration
+	calmAt, shedCheckedAt                    time.Duration
 	urgentRate, urgentNeed, pressure float64
 	indexes                          []int
 }
@@ -57,7 +57,7 @@ func (q *deadlineQueue) push(now time.Duration, request *Request) {
 	}
 	base := request.Deadline - q.plan.transit - q.plan.setup
 	request.hopelessAt = base - ownCost + (ownCost+q.plan.transit+q.plan.setup)/16
-	key := base - ownRisk - q.plan.laterWait - scaleDuration(deadline, class.margin)
+	key := base - ownRisk - q.plan.laterWait - scaleDuration(max(deadline-p.plan.fixedTime, 0), class.margin)
 	request.stageDeadline = now + q.plan.setup + request.cost + q.plan.allotItemTime(key-now)
 	request.stageDeadline = max(request.stageDeadline, now+(key-now)/2)
 	request.minItemTime = min(scaleDuration(q.plan.allotItemTime(key-now+request.earlierWait), 1), scaleDuration(q.plan.setup, p.tuning.keepMax))
@@ -161,15 +161,20 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 	q.urgentNeed = 0
 	q.shedCheckedAt = now
 	limit := now + q.plan.efficientSlack
-	excess := q.waiting.backlog.sumCostBefore(limit) - scaleDuration(min(q.plan.tightRunTime, q.plan.efficientSlack), q.policy.tuning.shedDelay*float64(len(q.pool.workers)))
+	workerCount := float64(len(q.pool.workers))
+	excess := q.waiting.backlog.sumCostBefore(limit) - scaleDuration(min(q.plan.tightRunTime, q.plan.efficientSlack), q.policy.tuning.shedDelay*workerCount+2*math.Sqrt(workerCount))
 	for _, entry := range q.waiting.window {
 		if entry.key >= limit {
 			break
 		}
 		excess += entry.request.cost
 	}
-	allowed := scaleDuration(min(q.plan.tightRunTime, q.plan.efficientSlack), q.policy.tuning.shedDelay*float64(len(q.pool.workers)))
-	q.pressure = float64(excess+allowed) / float64(max(allowed, 1))
+	if excess <= 0 {
+		q.calmAt = now
+	}
+	if now-q.calmAt < time.Duration(q.policy.tuning.x*1e6) {
+		return
+	}
 	for excess > 0 {
 		q.indexes = q.indexes[:0]
 		for index, entry := range q.waiting.window {
@@ -208,7 +213,11 @@ func (q *deadlineQueue) fillLate(builder *batchBuilder, maxRunTime time.Duration
 // limitBlocking returns the longest batch that keeps a worker available for urgent requests.
 func (q *deadlineQueue) limitBlocking(builder *batchBuilder) time.Duration {
 	limit := scaleDuration(q.plan.tightRunTime, q.policy.tuning.blocking)
-	missing := max(q.policy.tuning.reserve*q.urgentRate*float64(limit), 1)
+	reserve := q.policy.tuning.reserve
+if builder.startDeviation > 0 {
+reserve = q.policy.tuning.prefetchReserve
+}
+missing := max(reserve*q.urgentRate*float64(limit), 1)
 	for _, worker := range q.pool.workers {
 		if worker != builder.worker && worker.isUsable() && !worker.health.isStraggler {
 			if count := len(worker.batches); count == 0 || worker.batches[count-1].expectedAt <= builder.resultBase+limit {
@@ -235,7 +244,10 @@ func (q *deadlineQueue) buildCandidate(now time.Duration, builder *batchBuilder,
 	for index, skips := anchor, 0; index < len(window); index++ {
 		request := window[index].request
 		slack := window[index].key - builder.resultBase
-		itemTime := max(plan.allotItemTime(slack), minItemTime, scaleDuration(request.minItemTime, min(tuning.keep+tuning.x*q.pressure, 1)))
+		itemTime := max(plan.allotItemTime(slack), minItemTime, scaleDuration(request.minItemTime, tuning.keep))
+ if len(q.pool.idle) > 1 {
+ itemTime = max(scaleDuration(itemTime, tuning.relax), minItemTime)
+}
 		if index == anchor {
 			anchorItemTime = scaleDuration(itemTime, tuning.anchorStep)
 		} else if itemTime > anchorItemTime {

@@ -92,7 +92,7 @@ type pool struct {
 	hedgeDebt float64
 	// prefetchDeviations makes a worker prefetchable this many standard deviations
 	// of its running batch earlier. A queue that sets it must allow for startDeviation.
-	prefetchDeviations float64
+	prefetchDeviations, prefetchRatio float64
 	// wakeAt is the earliest time at which dispatchPool can have an effect.
 	wakeAt time.Duration
 }
@@ -100,7 +100,7 @@ type pool struct {
 // getPool returns the pool of stage with the given index, creating it if needed.
 func (s *Scheduler) getPool(stage *stage, index int) *pool {
 	for len(stage.pools) <= index {
-		created := &pool{stage: stage, index: len(stage.pools), wakeAt: Never}
+		created := &pool{stage: stage, index: len(stage.pools), wakeAt: Never, prefetchRatio: 2}
 		created.queue = s.policy.newQueue(created)
 		stage.pools = append(stage.pools, created)
 	}
