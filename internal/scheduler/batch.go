@@ -85,7 +85,7 @@ func (b *batchBuilder) begin(now time.Duration, worker *Worker) {
 		b.maxCount = 1
 	}
 	if count := len(worker.batches); count > 0 {
-		b.resultBase = max(b.resultBase, worker.batches[count-1].expectedAt)+worker.batches[count-1].deviation/2
+		b.resultBase = max(b.resultBase, worker.batches[count-1].expectedAt) + worker.batches[count-1].deviation/2
 		b.startDeviation = worker.batches[count-1].deviation
 	}
 }

@@ -43,7 +43,7 @@ func (c *deadlineClasses) get(deadline time.Duration) *deadlineClass {
 	return class
 }
 
-func (c *deadlineClass) observeOutcome(now time.Duration, isMiss bool, tuning *deadlineTuning) {
+func (c *deadlineClass) observeOutcome(now time.Duration, isMiss, isOverloaded, hasSpare bool, tuning *deadlineTuning) {
 	c.outcomes++
 	if isMiss {
 		c.misses++
@@ -56,6 +56,12 @@ func (c *deadlineClass) observeOutcome(now time.Duration, isMiss bool, tuning *d
 	c.age += min(elapsed.Seconds(), expected)
 	gain := tuning.marginGain * (1 + 8/(2+c.age)) * min(elapsed.Seconds(), expected)
 	excess := min(float64(c.misses)/expected-1, 20)
+	switch {
+	case isOverloaded && c.margin > tuning.marginStart:
+		excess = -4
+	case isOverloaded, hasSpare && excess < 0 && c.margin <= tuning.marginStart:
+		excess = 0
+	}
 	c.margin = min(max(c.margin+gain*excess, tuning.marginMin), tuning.marginMax)
 	c.outcomes, c.misses, c.adjustedAt = 0, 0, now
 }

@@ -19,7 +19,8 @@ type chainPlan struct {
 	updatedAt time.Duration
 	// tightDeadline is the shortest deadline that requests have had recently.
 	tightDeadline, fixedTime time.Duration
-	levels        []float64
+	spareMargin              float64
+	levels                   []float64
 }
 
 type stagePlan struct {
@@ -27,13 +28,14 @@ type stagePlan struct {
 	// transit is the unavoidable time from this stage's result to Finish, without item costs.
 	transit time.Duration
 	// laterWait is the expected queue time at the later stages.
-	laterWait        time.Duration
-	urgentWait       movingAverage
-	weight, fullTime float64
-	itemRisk         float64
-	curve            []budgetPoint
-	efficientSlack   time.Duration
-	tightRunTime     time.Duration
+	laterWait           time.Duration
+	urgentWait          movingAverage
+	weight, fullTime    float64
+	demand, sampledWork float64
+	itemRisk            float64
+	curve               []budgetPoint
+	efficientSlack      time.Duration
+	tightRunTime        time.Duration
 }
 
 // budgetPoint starts a linear segment of the map from slack to item time.
@@ -48,7 +50,17 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 	if now-plan.updatedAt < planInterval {
 		return
 	}
+	elapsed := float64(now - plan.updatedAt)
 	plan.updatedAt = now
+	utilization := 0.0
+	for index, stage := range s.stages {
+		current := &plan.stages[index]
+		current.demand += min(elapsed/2e8, 1) * ((stage.demand.totalWork-current.sampledWork)/elapsed - current.demand)
+		current.sampledWork = stage.demand.totalWork
+		demand := current.demand + float64(stage.queuedWork)/1e9
+		utilization = max(utilization, (demand+0.3*math.Sqrt(demand))/float64(max(len(s.getPool(stage, 0).workers), 1)))
+	}
+	plan.spareMargin = min(max(2*(p.tuning.spareAt-utilization), 0), p.tuning.spare)
 	transit, laterWait := s.outcomeDelay.value(), time.Duration(0)
 	var ownCost, efficientSlack time.Duration
 	for index, stage := range slices.Backward(s.stages) {
@@ -73,7 +85,7 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 	for i := range p.classes.classes {
 		if class := &p.classes.classes[i]; class.isUsed && now-class.activeAt < classIdleTimeout && class.deadline.value() > transit {
 			plan.tightDeadline = class.deadline.value()
-			slack = scaleDuration(plan.tightDeadline-transit, 1-class.margin) - laterWait - ownCost
+			slack = scaleDuration(plan.tightDeadline-transit, 1-p.getMargin(class)) - laterWait - ownCost
 			break
 		}
 	}

@@ -18,13 +18,13 @@ type deadlineQueue struct {
 	pool   *pool
 	plan   *stagePlan
 	// waiting is keyed by the latest start time.
-	waiting                          orderedQueue
-	late                             requestHeap
-	lateCredit                       time.Duration
-	lateWork                         time.Duration
-	calmAt, shedCheckedAt                    time.Duration
-	urgentRate, urgentNeed, pressure float64
-	indexes                          []int
+	waiting                             orderedQueue
+	late                                requestHeap
+	lateCredit                          time.Duration
+	lateWork                            time.Duration
+	dispatchedAt, calmAt, shedCheckedAt time.Duration
+	urgentRate, urgentNeed, pressure    float64
+	indexes                             []int
 }
 
 func (q *deadlineQueue) length() int { return q.waiting.length() + len(q.late) }
@@ -34,8 +34,8 @@ func (q *deadlineQueue) windowSize() int { return windowBatches * max(q.pool.sta
 func (q *deadlineQueue) sumLateWork(now time.Duration) time.Duration {
 	sum := q.lateWork + q.waiting.backlog.sumCostBefore(now)
 	for _, entry := range q.waiting.window {
-		if entry.request.stageDeadline < now {
-			sum += entry.request.cost
+		if entry.key < now {
+			sum += entry.cost
 		}
 	}
 	return sum
@@ -57,7 +57,7 @@ func (q *deadlineQueue) push(now time.Duration, request *Request) {
 	}
 	base := request.Deadline - q.plan.transit - q.plan.setup
 	request.hopelessAt = base - ownCost + (ownCost+q.plan.transit+q.plan.setup)/16
-	key := base - ownRisk - q.plan.laterWait - scaleDuration(max(deadline-p.plan.fixedTime, 0), class.margin)
+	key := base - ownRisk - q.plan.laterWait - scaleDuration(max(deadline-p.plan.fixedTime, 0), p.getMargin(class))
 	request.stageDeadline = now + q.plan.setup + request.cost + q.plan.allotItemTime(key-now)
 	request.stageDeadline = max(request.stageDeadline, now+(key-now)/2)
 	request.minItemTime = min(scaleDuration(q.plan.allotItemTime(key-now+request.earlierWait), 1), scaleDuration(q.plan.setup, p.tuning.keepMax))
@@ -107,20 +107,17 @@ func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) time
 	if len(window) == 0 || isStraggler || !isIdle {
 		return Never
 	}
-	c := q.buildCandidate(now, builder, 0, maxRunTime)
-	if c.runTime < minRunTime {
-		head := window[0]
-		if releaseAt := head.request.enqueuedAt + min(minRunTime-c.runTime, (head.key-head.request.enqueuedAt)/64); releaseAt > now {
-			builder.reset()
-			return releaseAt
-		}
+	if releaseAt := q.dispatchedAt + min(time.Duration(tuning.gap*1e6), (window[0].key-q.dispatchedAt)/16); releaseAt > now {
+		return releaseAt
 	}
+	c := q.buildCandidate(now, builder, 0, maxRunTime)
 	q.commit(now, builder, c)
 	return Never
 }
 
 func (q *deadlineQueue) commit(now time.Duration, builder *batchBuilder, c candidate) {
 	q.waiting.removeAll(q.indexes)
+	q.dispatchedAt = now
 	q.lateCredit = min(q.lateCredit+scaleDuration(c.runTime, q.policy.tuning.lateShare), 1)
 	tight := q.policy.plan.tightDeadline
 	for _, request := range builder.requests {
@@ -167,7 +164,7 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 		if entry.key >= limit {
 			break
 		}
-		excess += entry.request.cost
+		excess += entry.cost
 	}
 	if excess <= 0 {
 		q.calmAt = now
@@ -214,10 +211,10 @@ func (q *deadlineQueue) fillLate(builder *batchBuilder, maxRunTime time.Duration
 func (q *deadlineQueue) limitBlocking(builder *batchBuilder) time.Duration {
 	limit := scaleDuration(q.plan.tightRunTime, q.policy.tuning.blocking)
 	reserve := q.policy.tuning.reserve
-if builder.startDeviation > 0 {
-reserve = q.policy.tuning.prefetchReserve
-}
-missing := max(reserve*q.urgentRate*float64(limit), 1)
+	if builder.startDeviation > 0 {
+		reserve = q.policy.tuning.prefetchReserve
+	}
+	missing := max(reserve*q.urgentRate*float64(limit), 1)
 	for _, worker := range q.pool.workers {
 		if worker != builder.worker && worker.isUsable() && !worker.health.isStraggler {
 			if count := len(worker.batches); count == 0 || worker.batches[count-1].expectedAt <= builder.resultBase+limit {
@@ -245,9 +242,6 @@ func (q *deadlineQueue) buildCandidate(now time.Duration, builder *batchBuilder,
 		request := window[index].request
 		slack := window[index].key - builder.resultBase
 		itemTime := max(plan.allotItemTime(slack), minItemTime, scaleDuration(request.minItemTime, tuning.keep))
- if len(q.pool.idle) > 1 {
- itemTime = max(scaleDuration(itemTime, tuning.relax), minItemTime)
-}
 		if index == anchor {
 			anchorItemTime = scaleDuration(itemTime, tuning.anchorStep)
 		} else if itemTime > anchorItemTime {

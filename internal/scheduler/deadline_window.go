@@ -3,6 +3,8 @@ package scheduler
 import (
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/prefetch"
 )
 
 // orderedQueue is a priority queue whose front can be read in order.
@@ -28,7 +30,7 @@ func (q *orderedQueue) push(key time.Duration, request *Request, windowSize int)
 			high = middle
 		}
 	}
-	q.window = slices.Insert(q.window, low, heapEntry{key, request})
+	q.window = slices.Insert(q.window, low, heapEntry{key, request.cost, request})
 	if count >= 2*windowSize {
 		q.backlog.push(q.window[count].key, q.window[count].request)
 		q.window = slices.Delete(q.window, count, count+1)
@@ -36,8 +38,12 @@ func (q *orderedQueue) push(key time.Duration, request *Request, windowSize int)
 }
 
 func (q *orderedQueue) refillWindow(windowSize int) {
+	oldCount := len(q.window)
 	for len(q.window) < windowSize && len(q.backlog) > 0 {
 		q.window = append(q.window, q.backlog.pop())
+	}
+	for _, entry := range q.window[oldCount:] {
+		prefetch.Object(entry.request)
 	}
 }
 

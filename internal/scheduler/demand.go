@@ -25,7 +25,8 @@ const (
 // instead charges each request its item cost and its share of the setup of the
 // largest batch that its budget allows, which does not depend on the fleet.
 type demandMeter struct {
-	work float64
+	// totalWork only grows; closedWork is its value at the start of the interval.
+	totalWork, closedWork float64
 	// history holds the demand of the last intervals, in workers.
 	history [demandIntervals]float64
 }
@@ -33,16 +34,16 @@ type demandMeter struct {
 func (m *demandMeter) addRequest(request *Request, setup time.Duration, maxBatch int) {
 	cost := float64(request.cost)
 	itemTime := float64(max(request.stageDeadline-request.enqueuedAt, 2*setup) - setup)
-	m.work += cost + float64(setup)*max(cost/max(itemTime, cost), 1/float64(maxBatch))
+	m.totalWork += cost + float64(setup)*max(cost/max(itemTime, cost), 1/float64(maxBatch))
 }
 
 func (m *demandMeter) closeInterval(elapsed, lateWork time.Duration) {
 	copy(m.history[1:], m.history[:])
-	m.history[0] = m.work/float64(elapsed) + float64(lateWork)/float64(backlogDrainTime)
-	m.work = 0
+	m.history[0] = (m.totalWork-m.closedWork)/float64(elapsed) + float64(lateWork)/float64(backlogDrainTime)
+	m.closedWork = m.totalWork
 }
 
-func (m *demandMeter) isIdle() bool { return m.work == 0 && slices.Max(m.history[:]) == 0 }
+func (m *demandMeter) isIdle() bool { return slices.Max(m.history[:]) == 0 }
 
 func (m *demandMeter) estimateReplicas() int {
 	peak := slices.Max(m.history[:])

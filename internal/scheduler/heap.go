@@ -2,10 +2,11 @@ package scheduler
 
 import "time"
 
-// heapEntry keeps the key beside the pointer, so that sifting does not load requests.
+// heapEntry keeps the key and the cost beside the pointer, so that sifting and
+// summing do not load requests.
 type heapEntry struct {
-	key     time.Duration
-	request *Request
+	key, cost time.Duration
+	request   *Request
 }
 
 // requestHeap is a 4-ary min-heap. container/heap would allocate for each
@@ -26,7 +27,7 @@ func (h *requestHeap) push(key time.Duration, request *Request) {
 		entries[index] = entries[parent]
 		index = parent
 	}
-	entries[index] = heapEntry{key, request}
+	entries[index] = heapEntry{key, request.cost, request}
 }
 
 // pop removes the entry with the smallest key, which is h[0].
@@ -65,7 +66,7 @@ func (h requestHeap) sumSubtree(index int, limit time.Duration) time.Duration {
 	if index >= len(h) || h[index].key >= limit {
 		return 0
 	}
-	sum := h[index].request.cost
+	sum := h[index].cost
 	for child := 1; child <= heapArity; child++ {
 		sum += h.sumSubtree(index*heapArity+child, limit)
 	}

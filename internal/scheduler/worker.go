@@ -130,7 +130,7 @@ func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Du
 func (w *Worker) canPrefetch() bool {
 	running := w.batches[0]
 	return len(w.batches) == 1 && running.escalation == escalationNone && !running.hasSuspects &&
- running.deviation <= scaleDuration(w.pool.stage.dispatchLatency.value(), w.pool.prefetchRatio) &&
+		running.deviation <= scaleDuration(w.pool.stage.dispatchLatency.value(), w.pool.prefetchRatio) &&
 		!w.health.isStraggler && w.health.limitBatchSize(w.pool.stage.maxBatch) == w.pool.stage.maxBatch
 }
 
