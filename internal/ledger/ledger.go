@@ -151,9 +151,7 @@ type Unfinished = *wire.UnfinishedRequest
 // Unfinished returns the unfinished requests in the order of their IDs. It
 // waits for the writer, so StoredIndex is then the last applied index.
 func (l *Ledger) Unfinished() []Unfinished {
-	requests := l.engine.captureState().Unfinished
-	sortByID(requests)
-	return requests
+	return l.engine.captureState().Unfinished
 }
 
 // Flush advances DurablePosition to the last applied index.

@@ -41,20 +41,11 @@ type emittedEffect struct {
 	data   []byte
 }
 
-type requestID struct {
-	term, sequence uint64
-	cell           uint32
-}
-
-func convertID(id *pb.RequestID) requestID {
-	return requestID{term: id.GetTerm(), sequence: id.GetSequence(), cell: id.GetCell()}
-}
-
 // state is the in-memory state machine. It does no I/O.
 type state struct {
 	position
 	// unfinished holds immutable values, so that a capture can share them.
-	unfinished map[requestID]*wire.UnfinishedRequest
+	unfinished requestTable
 	feed       feedState
 	// retentions is derived from chain and keyed by stream name.
 	retentions map[string]time.Duration
@@ -63,7 +54,7 @@ type state struct {
 func newState(saved *wire.LedgerState) *state {
 	s := &state{
 		position:   position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model},
-		unfinished: make(map[requestID]*wire.UnfinishedRequest, len(saved.Unfinished)),
+		unfinished: requestTable{},
 		feed: feedState{
 			start: saved.FeedStart, end: saved.FeedEnd, expired: saved.FeedExpired,
 			expiries: saved.FeedExpiries, sinks: saved.Sinks,
@@ -71,21 +62,16 @@ func newState(saved *wire.LedgerState) *state {
 	}
 	s.setChain(saved.Chain)
 	for _, request := range saved.Unfinished {
-		s.unfinished[convertID(request.Accept.GetId())] = request
+		s.unfinished.set(request.Accept.GetId(), request)
 	}
 	return s
 }
 
-// capture returns a copy that later entries do not modify. Its unfinished
-// requests are unordered, so that another goroutine can do the sorting.
+// capture returns a copy that later entries do not modify.
 func (s *state) capture() *wire.LedgerState {
-	unfinished := make([]*wire.UnfinishedRequest, 0, len(s.unfinished))
-	for _, request := range s.unfinished {
-		unfinished = append(unfinished, request)
-	}
 	return &wire.LedgerState{
 		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model,
-		Unfinished: unfinished,
+		Unfinished: s.unfinished.listRequests(),
 		FeedStart:  s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks,
 	}
@@ -96,13 +82,6 @@ func (s *state) getView() *view {
 		index: s.index, term: s.term, clockUS: s.clockUS,
 		feedStart: s.feed.start, feedEnd: s.feed.end, sinks: s.feed.sinks,
 	}
-}
-
-func sortByID(requests []*wire.UnfinishedRequest) {
-	slices.SortFunc(requests, func(a, b *wire.UnfinishedRequest) int {
-		x, y := convertID(a.Accept.GetId()), convertID(b.Accept.GetId())
-		return cmp.Or(cmp.Compare(x.term, y.term), cmp.Compare(x.sequence, y.sequence), cmp.Compare(x.cell, y.cell))
-	})
 }
 
 func (s *state) setChain(chain *pb.Chain) {
@@ -148,28 +127,27 @@ func (s *state) apply(c change, out *output) {
 }
 
 func (s *state) applyAccept(accept *wire.Accept) {
-	if id := convertID(accept.Id); s.unfinished[id] == nil {
-		s.unfinished[id] = &wire.UnfinishedRequest{Accept: accept}
+	if s.unfinished.get(accept.Id) == nil {
+		s.unfinished.set(accept.Id, &wire.UnfinishedRequest{Accept: accept})
 	}
 }
 
 func (s *state) applyCheckpoint(checkpoint *wire.Checkpoint, out *output) {
-	id := convertID(checkpoint.Id)
-	request := s.unfinished[id]
+	request := s.unfinished.get(checkpoint.Id)
 	if request == nil || request.Checkpoint != nil && checkpoint.Stage <= request.Checkpoint.Stage {
 		return
 	}
 	s.emitEffects(request.Accept, checkpoint.Effects, out)
-	s.unfinished[id] = &wire.UnfinishedRequest{
+	s.unfinished.set(checkpoint.Id, &wire.UnfinishedRequest{
 		Accept:     request.Accept,
 		Checkpoint: &wire.Checkpoint{Id: checkpoint.Id, Stage: checkpoint.Stage, Input: checkpoint.Input, Stages: checkpoint.Stages},
-	}
+	})
 }
 
 // copyForUpdate replaces a request by a copy and returns the copy. It returns
 // nil if the request is finished or has a checkpoint beyond stage.
-func (s *state) copyForUpdate(id requestID, stage uint32) *wire.UnfinishedRequest {
-	request := s.unfinished[id]
+func (s *state) copyForUpdate(id *pb.RequestID, stage uint32) *wire.UnfinishedRequest {
+	request := s.unfinished.get(id)
 	if request == nil || stage < request.Checkpoint.GetStage() {
 		return nil
 	}
@@ -177,13 +155,13 @@ func (s *state) copyForUpdate(id requestID, stage uint32) *wire.UnfinishedReques
 		Accept: request.Accept, Checkpoint: request.Checkpoint,
 		HasIntent: request.HasIntent, IntentStage: request.IntentStage, Retry: request.Retry,
 	}
-	s.unfinished[id] = updated
+	s.unfinished.set(id, updated)
 	return updated
 }
 
 func (s *state) applyIntent(intent *wire.Intent) {
 	for _, id := range intent.Ids {
-		switch request := s.copyForUpdate(convertID(id), intent.Stage); {
+		switch request := s.copyForUpdate(id, intent.Stage); {
 		case request == nil:
 		case !intent.Revoked:
 			request.HasIntent, request.IntentStage = true, intent.Stage
@@ -194,18 +172,17 @@ func (s *state) applyIntent(intent *wire.Intent) {
 }
 
 func (s *state) applyRetry(retry *wire.Retry) {
-	if request := s.copyForUpdate(convertID(retry.Id), retry.Stage); request != nil {
+	if request := s.copyForUpdate(retry.Id, retry.Stage); request != nil {
 		request.Retry = retry
 	}
 }
 
 func (s *state) applyCompletion(completion *wire.Completion, out *output) {
-	id := convertID(completion.Id)
-	request := s.unfinished[id]
+	request := s.unfinished.get(completion.Id)
 	if request == nil {
 		return
 	}
-	delete(s.unfinished, id)
+	s.unfinished.remove(completion.Id)
 	s.emitEffects(request.Accept, completion.Effects, out)
 	out.finished = append(out.finished, finishedRequest{accept: request.Accept, outcome: completion.Outcome, retention: s.getRetention(request.Accept)})
 }

@@ -32,9 +32,7 @@ func computeChecksum(body []byte) uint32 {
 	return crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli))
 }
 
-// encodeState sorts state.Unfinished, so that equal states have equal encodings.
 func encodeState(state *wire.LedgerState) ([]byte, error) {
-	sortByID(state.Unfinished)
 	content := make([]byte, stateHeaderSize+state.SizeVT())
 	if _, err := state.MarshalToSizedBufferVT(content[stateHeaderSize:]); err != nil {
 		return nil, err

@@ -36,18 +36,25 @@ func (s *Store) Lookup(digests []slot.Digest, now time.Duration) ([][]byte, erro
 	return values, err
 }
 
+// findCandidatesLocked probes one structure at a time for all digests, so that
+// the cache misses overlap.
 func (s *Store) findCandidatesLocked(digests []slot.Digest) (candidates []candidate) {
+	masks := make([]filterMask, len(digests))
 	for index, digest := range digests {
-		key := getKey(digest)
-		mask := computeMask(key)
-		for _, c := range s.classes {
-			for _, recent := range c.hashIndexes {
-				if at, ok := recent[digest]; ok {
-					candidates = append(candidates, candidate{digestIndex: index, at: at})
-				}
+		masks[index] = computeMask(getKey(digest))
+	}
+	for _, c := range s.classes {
+		for _, recent := range c.hashIndexes {
+			for _, digest := range digests {
+				recent.prefetchSlot(getKey(digest))
 			}
-			for _, r := range c.runs {
-				if r.filter.mayContain(key, &mask) {
+			for index, digest := range digests {
+				recent.visitLocations(getKey(digest), func(at location) { candidates = append(candidates, candidate{digestIndex: index, at: at}) })
+			}
+		}
+		for _, r := range c.runs {
+			for index, digest := range digests {
+				if r.filter.mayContain(getKey(digest), &masks[index]) {
 					candidates = append(candidates, candidate{digestIndex: index, run: r, firstSegment: c.firstSegment})
 				}
 			}
@@ -63,8 +70,8 @@ func (s *Store) ListRecords(now time.Duration) (records []Record, err error) {
 		records = nil
 		for _, c := range s.classes {
 			for _, recent := range c.hashIndexes {
-				for _, at := range recent {
-					candidates = append(candidates, candidate{at: at})
+				for _, entry := range recent.sortEntries() {
+					candidates = append(candidates, candidate{at: entry.at})
 				}
 			}
 			for _, r := range c.runs {

@@ -1,7 +1,6 @@
 package recordstore
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -20,7 +19,7 @@ type Generation struct {
 
 type sealedClass struct {
 	class *class
-	index hashIndex
+	index *hashIndex
 	// segments are copies. The generation owns the files of the first closedCount.
 	segments    []segment
 	closedCount int
@@ -40,9 +39,9 @@ func (s *Store) Seal(now time.Duration) *Generation {
 		}
 		c.segments = slices.Delete(c.segments, 0, sealed.closedCount)
 
+		sealed.index, c.newest = c.newest, newHashIndex(c.newest.entryCount)
 		s.mutex.Lock()
-		sealed.index = c.hashIndexes[len(c.hashIndexes)-1]
-		c.hashIndexes = append(c.hashIndexes, hashIndex{})
+		c.hashIndexes = append(c.hashIndexes, c.newest)
 		s.mutex.Unlock()
 		generation.classes = append(generation.classes, sealed)
 	}
@@ -98,13 +97,13 @@ func (s *Store) persistClass(sealed sealedClass) error {
 		})
 	}
 	var runs []*run
-	if len(sealed.index) > 0 {
+	if sealed.index.entryCount > 0 {
 		number, err := s.allocateNumber()
 		if err != nil {
 			return err
 		}
-		runs = append(runs, &run{number: number, maxExpiry: maxExpiry, filter: newFilter(uint64(len(sealed.index)))})
-		if err := s.directory.writeRun(runs[0], slices.Values(sortEntries(sealed.index))); err != nil {
+		runs = append(runs, &run{number: number, maxExpiry: maxExpiry, filter: newFilter(uint64(sealed.index.entryCount))})
+		if err := s.directory.writeRun(runs[0], slices.Values(sealed.index.sortEntries())); err != nil {
 			return err
 		}
 	}
@@ -112,15 +111,6 @@ func (s *Store) persistClass(sealed sealedClass) error {
 	defer s.mutex.Unlock()
 	c.runs, c.hashIndexes = append(c.runs, runs...), slices.Delete(c.hashIndexes, 0, 1)
 	return nil
-}
-
-func sortEntries(index hashIndex) []indexEntry {
-	entries := make([]indexEntry, 0, len(index))
-	for digest, at := range index {
-		entries = append(entries, indexEntry{key: getKey(digest), at: at})
-	}
-	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(a.key, b.key) })
-	return entries
 }
 
 // dropExpiredLocked never drops an open segment: closeAt precedes its expiry.

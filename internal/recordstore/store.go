@@ -37,9 +37,6 @@ type Store struct {
 	removalCount uint64
 }
 
-// hashIndex is the index of records that are not in a run yet.
-type hashIndex map[slot.Digest]location
-
 // class holds the records whose retention, in microseconds, has one bit length.
 type class struct {
 	retentionBits int
@@ -48,11 +45,12 @@ type class struct {
 	// last Seal, and only its last element can be open.
 	segments       []*segment
 	buffer         []byte
-	pendingDigests []slot.Digest
-	pendingAt      []location
+	pendingEntries []indexEntry
+	// newest is the last of hashIndexes.
+	newest *hashIndex
 
 	// These fields are guarded by Store.mutex. Only the last of hashIndexes changes.
-	hashIndexes []hashIndex
+	hashIndexes []*hashIndex
 	runs        []*run
 	// mergingRuns is the input of the merge in progress, which must not expire.
 	mergingRuns []*run
@@ -66,7 +64,7 @@ type class struct {
 // Open opens the store that manifest describes; nil describes an empty one. The
 // directory may hold other files, unless they start with "records-" or "index-".
 func Open(fs vfs.FS, path string, manifest *wire.RecordManifest) (*Store, error) {
-	s := &Store{directory: directory{fs, path}, nextNumber: manifest.GetNextNumber()}
+	s := &Store{directory: directory{fs, path}, nextNumber: max(manifest.GetNextNumber(), 1)}
 	isListed := map[string]bool{}
 	for _, saved := range manifest.GetClasses() {
 		c := s.getClass(int(saved.RetentionBits))
@@ -126,7 +124,8 @@ func (s *Store) getClass(retentionBits int) *class {
 			return c
 		}
 	}
-	c := &class{retentionBits: retentionBits, hashIndexes: []hashIndex{{}}}
+	c := &class{retentionBits: retentionBits, newest: newHashIndex(0)}
+	c.hashIndexes = []*hashIndex{c.newest}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.classes = append(s.classes, c)
@@ -156,8 +155,7 @@ func (s *Store) Add(digest slot.Digest, value []byte, now, retention time.Durati
 	}
 	last, start := c.segments[len(c.segments)-1], len(c.buffer)
 	c.buffer = appendRecord(c.buffer, Record{Digest: digest, Expiry: now + retention, Value: value})
-	c.pendingDigests = append(c.pendingDigests, digest)
-	c.pendingAt = append(c.pendingAt, location{segment: last.number, offset: last.length})
+	c.pendingEntries = append(c.pendingEntries, indexEntry{key: getKey(digest), at: location{segment: last.number, offset: last.length}})
 	last.length += uint32(len(c.buffer) - start)
 	last.maxExpiry = max(last.maxExpiry, now+retention)
 	return nil
@@ -204,12 +202,16 @@ func (s *Store) commitClass(c *class) error {
 	if _, err := c.segments[len(c.segments)-1].file.Write(c.buffer); err != nil {
 		return err
 	}
+	c.newest = c.newest.reserve(len(c.pendingEntries))
+	for _, entry := range c.pendingEntries {
+		c.newest.prefetchSlot(entry.key)
+	}
 	s.mutex.Lock()
-	newest := c.hashIndexes[len(c.hashIndexes)-1]
-	for index, digest := range c.pendingDigests {
-		newest[digest] = c.pendingAt[index]
+	c.hashIndexes[len(c.hashIndexes)-1] = c.newest
+	for _, entry := range c.pendingEntries {
+		c.newest.add(entry)
 	}
 	s.mutex.Unlock()
-	c.buffer, c.pendingDigests, c.pendingAt = c.buffer[:0], c.pendingDigests[:0], c.pendingAt[:0]
+	c.buffer, c.pendingEntries = c.buffer[:0], c.pendingEntries[:0]
 	return nil
 }
