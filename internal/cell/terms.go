@@ -42,13 +42,13 @@ func (o termObserver) EndLeading(term uint64) {
 }
 
 // observeCommit sees each committed record before the ledger stores it.
-func (n *Node) observeCommit(entry raftlog.Entry, record *wire.LogEntry) {
+func (n *Node) observeCommit(entry raftlog.Entry, clock time.Duration) {
 	if len(entry.Data) == 0 {
 		return // Raft's own entry, such as a membership change, is no proposal and has no clock
 	}
 	l := n.leader.Load()
 	isOwn := l != nil && l.term == entry.Term
-	n.anchor.observe(n.getTime(), entry.Term, toDuration(record.ClockUs), entry.Live || isOwn)
+	n.anchor.observe(n.getTime(), entry.Term, clock, entry.Live || isOwn)
 	if isOwn {
 		l.post(func() { l.handleCommit(entry.Index) })
 	}

@@ -1,8 +1,8 @@
 // Package ledger is the replicated state machine of a cell: the chain, the
 // unfinished requests, the retained outcomes and the effect feed.
 //
-// Work is divided by what it may delay. Apply only decodes an entry, reports it
-// and queues it. The writer goroutine updates the in-memory state, and writes
+// Work is divided by what it may delay. Apply only reports an entry and queues
+// it. The writer goroutine decodes it, updates the in-memory state, and writes
 // outcomes to a recordstore.Store and effects to Pebble. The persister goroutine
 // makes a copy of that state durable every few seconds and deletes what has
 // expired. The merger goroutine maintains the record store's index.

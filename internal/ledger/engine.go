@@ -24,6 +24,12 @@ const (
 	entryOverheadBytes = 64
 )
 
+// change is an encoded entry and the position after it.
+type change struct {
+	position position
+	data     []byte
+}
+
 // task is one element of the writer's queue.
 type task struct {
 	changes   []change

@@ -31,7 +31,7 @@ func FuzzStateMachine(f *testing.F) {
 		}
 		state := newState(saved)
 		var out output
-		state.apply(change{position: state.advance(1, 1, entry), entry: entry}, &out)
+		state.apply(state.advance(1, 1, entry), entry, &out)
 		for _, finished := range out.finished {
 			fillStoredRecord(&wire.StoredRecord{}, finished)
 		}
@@ -43,6 +43,16 @@ func FuzzStateMachine(f *testing.F) {
 		check(t, err)
 		if !bytes.Equal(content, again) {
 			t.Fatal("the state changed in a round trip through the state file")
+		}
+	})
+}
+
+func FuzzDecodeHeader(f *testing.F) {
+	f.Add(marshal(f, &wire.LogEntry{ClockUs: 7, Chain: makeChain(1, 1), Accepts: []*wire.Accept{{}}, Model: []byte("model")}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		header, err := decodeHeader(data)
+		if entry := (&wire.LogEntry{}); entry.UnmarshalVT(data) == nil && err == nil {
+			expectEqualMessages(t, "header", []*wire.LogEntry{header}, []*wire.LogEntry{{ClockUs: entry.ClockUs, Chain: entry.Chain, Model: entry.Model}})
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/vireo/internal/wire"
 )
 
 // History is diagnostic and no promise depends on it, so it expires by the
@@ -16,9 +18,9 @@ const (
 	historyTrimSeconds      = 3600
 )
 
-func (e *encoder) encodeHistory(batch *pebble.Batch, c change) error {
-	for position, record := range c.entry.History {
-		key := binary.BigEndian.AppendUint64(makeHistoryKey(record.UnixSecond), c.position.index)
+func (e *encoder) encodeHistory(batch *pebble.Batch, index uint64, records []*wire.HistoryRecord) error {
+	for position, record := range records {
+		key := binary.BigEndian.AppendUint64(makeHistoryKey(record.UnixSecond), index)
 		if err := batch.Set(binary.BigEndian.AppendUint32(key, uint32(position)), record.Data, nil); err != nil {
 			return err
 		}

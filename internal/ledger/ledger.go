@@ -117,31 +117,31 @@ func (l *Ledger) Apply(entries []raftlog.Entry) error {
 	}
 	work := task{changes: make([]change, 0, len(entries))}
 	for _, entry := range entries {
-		content, err := l.decodeNext(entry)
+		header, err := l.decodeNextHeader(entry)
 		if err != nil {
 			// head may be ahead of the writer, which can no longer catch up.
 			l.progress.fail(err)
 			return err
 		}
-		l.head = l.head.advance(entry.Index, entry.Term, content)
+		l.head = l.head.advance(entry.Index, entry.Term, header)
 		l.chain.Store(l.head.chain)
-		l.options.OnCommit(entry, content)
-		work.changes = append(work.changes, change{position: l.head, entry: content})
+		l.options.OnCommit(entry, toDuration(header.ClockUs))
+		work.changes = append(work.changes, change{position: l.head, data: entry.Data})
 		work.byteCount += int64(len(entry.Data)) + entryOverheadBytes
 	}
 	l.engine.submit(work)
 	return l.progress.getError()
 }
 
-func (l *Ledger) decodeNext(entry raftlog.Entry) (*wire.LogEntry, error) {
+func (l *Ledger) decodeNextHeader(entry raftlog.Entry) (*wire.LogEntry, error) {
 	if entry.Index != l.head.index+1 {
 		return nil, fmt.Errorf("the ledger expected log index %d and received %d", l.head.index+1, entry.Index)
 	}
-	content := &wire.LogEntry{}
-	if err := content.UnmarshalVTUnsafe(entry.Data); err != nil {
+	header, err := decodeHeader(entry.Data)
+	if err != nil {
 		return nil, fmt.Errorf("decode log entry %d: %w", entry.Index, err)
 	}
-	return content, nil
+	return header, nil
 }
 
 // Unfinished is an accepted request that has no outcome. Its Checkpoint and
@@ -149,9 +149,13 @@ func (l *Ledger) decodeNext(entry raftlog.Entry) (*wire.LogEntry, error) {
 type Unfinished = *wire.UnfinishedRequest
 
 // Unfinished returns the unfinished requests in the order of their IDs. It
-// waits for the writer, so StoredIndex is then the last applied index.
+// waits for the writer, so StoredIndex is then the last applied index. After a
+// storage error it returns nil, and every Lookup fails.
 func (l *Ledger) Unfinished() []Unfinished {
-	return l.engine.captureState().Unfinished
+	if state := l.engine.captureState(); l.progress.getError() == nil {
+		return state.Unfinished
+	}
+	return nil
 }
 
 // Flush advances DurablePosition to the last applied index.

@@ -261,7 +261,7 @@ func TestApplyRejectsAGapInTheLog(t *testing.T) {
 func TestOnCommitSeesTheChainOfItsEntry(t *testing.T) {
 	var f *fixture
 	var version uint64
-	f = newFixture(t, testDirectory, Options{FS: vfs.NewMem(), OnCommit: func(entry raftlog.Entry, _ *wire.LogEntry) {
+	f = newFixture(t, testDirectory, Options{FS: vfs.NewMem(), OnCommit: func(entry raftlog.Entry, _ time.Duration) {
 		if entry.Index == 2 {
 			version = f.Chain().Version
 		}

@@ -8,17 +8,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/vireo/internal/raftlog"
-	"example.com/vireo/internal/wire"
 )
 
 // Options configures a Ledger. The zero value is valid.
 type Options struct {
 	// Logger receives storage errors. Nil discards them.
 	Logger *slog.Logger
-	// OnCommit is called by Apply for every entry, before any storage work.
-	// Chain, Clock and Model already reflect the entry. The ledger retains both
-	// arguments, so OnCommit must not modify them.
-	OnCommit func(raftlog.Entry, *wire.LogEntry)
+	// OnCommit is called by Apply with every entry and its own clock, before the
+	// entry's records are decoded. Chain, Clock and Model already reflect it.
+	OnCommit func(entry raftlog.Entry, clock time.Duration)
 	// FS holds the ledger's directory and its snapshots. Nil selects the
 	// operating system's file system.
 	FS vfs.FS
@@ -40,7 +38,7 @@ func (o Options) withDefaults() Options {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	if o.OnCommit == nil {
-		o.OnCommit = func(raftlog.Entry, *wire.LogEntry) {}
+		o.OnCommit = func(raftlog.Entry, time.Duration) {}
 	}
 	if o.FS == nil {
 		o.FS = privateFS{vfs.Default}

@@ -15,12 +15,6 @@ const defaultRetention = 24 * time.Hour
 // maxRetention keeps every expiry within the range of time.Duration.
 const maxRetention = 100 * 365 * 24 * time.Hour
 
-// change is a decoded entry and the position after it.
-type change struct {
-	position position
-	entry    *wire.LogEntry
-}
-
 // output is what one entry adds to the store.
 type output struct {
 	finished []finishedRequest
@@ -99,28 +93,28 @@ func (s *state) getRetention(accept *wire.Accept) time.Duration {
 }
 
 // apply applies one entry and overwrites out with what the store must add.
-func (s *state) apply(c change, out *output) {
-	if c.position.chain != s.chain {
-		s.setChain(c.position.chain)
+func (s *state) apply(after position, entry *wire.LogEntry, out *output) {
+	if after.chain != s.chain {
+		s.setChain(after.chain)
 	}
-	s.position = c.position
+	s.position = after
 	*out = output{finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0]}
-	for _, accept := range c.entry.Accepts {
+	for _, accept := range entry.Accepts {
 		s.applyAccept(accept)
 	}
-	for _, checkpoint := range c.entry.Checkpoints {
+	for _, checkpoint := range entry.Checkpoints {
 		s.applyCheckpoint(checkpoint, out)
 	}
-	for _, intent := range c.entry.Intents {
+	for _, intent := range entry.Intents {
 		s.applyIntent(intent)
 	}
-	for _, retry := range c.entry.Retries {
+	for _, retry := range entry.Retries {
 		s.applyRetry(retry)
 	}
-	for _, completion := range c.entry.Completions {
+	for _, completion := range entry.Completions {
 		s.applyCompletion(completion, out)
 	}
-	for _, sinkChange := range c.entry.SinkChanges {
+	for _, sinkChange := range entry.SinkChanges {
 		s.feed.changeSink(sinkChange)
 	}
 	s.feed.trim(s.clockUS)

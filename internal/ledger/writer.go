@@ -3,8 +3,11 @@ package ledger
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/vireo/internal/wire"
 )
 
 // maxBatchBytes bounds how long the writer groups queued tasks before readers
@@ -34,18 +37,11 @@ func (e *engine) runWriter() {
 	}
 }
 
-// runTask updates the in-memory state even after a storage error, so that
-// Unfinished never omits a request.
 func (e *engine) runTask(work task, isLast bool) {
 	w := &e.writer
 	for _, c := range work.changes {
-		w.state.apply(c, &w.output)
 		if e.progress.getError() == nil {
-			e.report("store an entry", errors.Join(
-				w.encoder.encodeRecords(e.records, &w.output, c.position.clockUS),
-				w.encoder.encodeEffects(w.batch, &w.output),
-				w.encoder.encodeHistory(w.batch, c),
-			))
+			e.report("store an entry", e.storeEntry(c))
 		}
 	}
 	w.uncapturedBytes += work.byteCount
@@ -60,6 +56,19 @@ func (e *engine) runTask(work task, isLast bool) {
 		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
 		e.startPersist(persistRequest{state: w.state.capture(), generation: e.records.Seal(toDuration(w.state.clockUS)), done: work.flushed})
 	}
+}
+
+func (e *engine) storeEntry(c change) error {
+	w, entry := &e.writer, &wire.LogEntry{}
+	if err := entry.UnmarshalVTUnsafe(c.data); err != nil {
+		return fmt.Errorf("decode log entry %d: %w", c.position.index, err)
+	}
+	w.state.apply(c.position, entry, &w.output)
+	return errors.Join(
+		w.encoder.encodeRecords(e.records, &w.output, c.position.clockUS),
+		w.encoder.encodeEffects(w.batch, &w.output),
+		w.encoder.encodeHistory(w.batch, c.position.index, entry.History),
+	)
 }
 
 func (e *engine) commitBatch() {

@@ -95,6 +95,12 @@ func (s *Store) persistClass(sealed sealedClass) error {
 		c.persistedSegments = append(c.persistedSegments, &wire.RecordSegment{
 			Number: segment.number, Length: segment.length, MaxExpiryUs: segment.maxExpiry.Microseconds(), IsOpen: index >= sealed.closedCount,
 		})
+		// The last closed segment stays cached, for the resends that follow a failover.
+		if previous := len(c.persistedSegments) - 2; index < sealed.closedCount && previous >= 0 {
+			if err := s.directory.readFile(formatFileName(segmentPrefix, c.persistedSegments[previous].Number), evictFromPageCache); err != nil {
+				return err
+			}
+		}
 	}
 	var runs []*run
 	if sealed.index.entryCount > 0 {

@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.com/vireo/internal/wire"
+)
+
+// The numbers of the fields of wire.LogEntry that a position depends on.
+const (
+	clockField = 1
+	chainField = 2
+	modelField = 8
+)
+
+// decodeHeader decodes the clock, the chain and the model of an entry. Skipping
+// its records takes a hundredth of the time of decoding them, and replies wait
+// for this step.
+func decodeHeader(data []byte) (*wire.LogEntry, error) {
+	header := &wire.LogEntry{}
+	for len(data) > 0 {
+		number, _, length := protowire.ConsumeField(data)
+		if length < 0 {
+			return nil, protowire.ParseError(length)
+		}
+		if number == clockField || number == chainField || number == modelField {
+			// The copying decoder, because a chain would keep its whole entry in memory.
+			if err := header.UnmarshalVT(data[:length]); err != nil {
+				return nil, err
+			}
+		}
+		data = data[length:]
+	}
+	return header, nil
+}

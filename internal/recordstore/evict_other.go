@@ -1,0 +1,8 @@
+//go:build !linux
+
+package recordstore
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// evictFromPageCache has an effect only on Linux.
+func evictFromPageCache(vfs.File) error { return nil }
