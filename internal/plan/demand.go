@@ -17,6 +17,8 @@ const (
 	// staffingFactor is the spare capacity of a stage, in square roots of its
 	// load. Small stages need relatively more to keep the same waiting time.
 	staffingFactor = 0.5
+	// minPeakFactor and maxPeakFactor bound the rate that a fleet is taken to be sized for, over the mean.
+	minPeakFactor, maxPeakFactor = 1.1, 100
 	// burstDeviations is how far above its mean a pool's rate is taken to peak.
 	burstDeviations = 3
 	// minBatchMs stands for the platform's own cost, so that free stages still get replicas.
@@ -61,19 +63,25 @@ func (p *poolModel) estimateReplicas() float64 {
 	return floats.Sum(p.computeDemand(typicalRunShare, p.estimatePeakFactor()))
 }
 
-// fitDemand returns the demand of each stage at the batch sizes that just use
-// up the given replicas. A larger fleet runs smaller batches, which moves
-// demand to the stages with a high setup cost.
+// fitDemand returns the demand of each stage under the conditions that just use
+// up the given replicas. A large fleet is taken to be meant for peaks above the
+// mean rate, and a small one to run longer batches than is typical.
 func (p *poolModel) fitDemand(replicas float64) []float64 {
-	low, high := 0.0, 1.0
-	for range 12 {
-		if middle := (low + high) / 2; floats.Sum(p.computeDemand(middle, 1.1)) > replicas {
+	computeDemand := func(room float64) []float64 {
+		if room < 0 {
+			return p.computeDemand(typicalRunShare-room*(1-typicalRunShare), minPeakFactor)
+		}
+		return p.computeDemand(typicalRunShare, minPeakFactor*math.Pow(maxPeakFactor/minPeakFactor, room))
+	}
+	low, high := -1.0, 1.0
+	for range 14 {
+		if middle := (low + high) / 2; floats.Sum(computeDemand(middle)) < replicas {
 			low = middle
 		} else {
 			high = middle
 		}
 	}
-	return p.computeDemand(high, 1.1)
+	return computeDemand(high)
 }
 
 // computeDemand returns the replicas of each stage if every request spends
