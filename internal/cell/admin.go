@@ -31,7 +31,7 @@ func callLeader[T any](ctx context.Context, node *Node, start func(l *leader, fi
 }
 
 func (s *adminService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.CellStatus, error) {
-	cellStatus, err := callLeader(ctx, s.node, func(l *leader, finish func(*pb.CellStatus, error)) { finish(l.buildStatus(), nil) })
+	cellStatus, err := callLeader(ctx, s.node, (*leader).readStatus)
 	if err != nil {
 		return nil, err
 	}
@@ -44,11 +44,15 @@ func (s *adminService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*
 	return cellStatus, nil
 }
 
-func (l *leader) buildStatus() *pb.CellStatus {
+func (l *leader) readStatus(finish func(*pb.CellStatus, error)) {
+	askDispatcher(l, (*dispatcher).getStageStatus, func(stages []*pb.StageStatus) { finish(l.buildStatus(stages), nil) })
+}
+
+func (l *leader) buildStatus(stages []*pb.StageStatus) *pb.CellStatus {
 	cellStatus := &pb.CellStatus{
 		Cell: uint32(l.node.identity.Cell), CellCount: uint32(l.node.identity.CellCount), Term: l.term, Leader: l.node.name,
 		ChainVersion: l.chain.Version, Policy: l.chain.Policy, UptimeUs: (l.now - l.startedAt).Microseconds(),
-		UnfinishedRequests: uint64(l.unfinishedCount), UnfinishedBytes: uint64(l.unfinishedBytes), Stages: l.scheduler.Stats(),
+		UnfinishedRequests: uint64(l.unfinishedCount), UnfinishedBytes: uint64(l.unfinishedBytes), Stages: stages,
 	}
 	for _, stream := range l.streamStatus {
 		cellStatus.Streams = append(cellStatus.Streams, &pb.StreamStatus{
@@ -68,32 +72,37 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) {
-		if err := l.checkChainChange(next); err != nil || request.DryRun {
-			finish(next, err)
-			return
-		}
-		l.isChainChanging = true
-		l.awaitCommit(func() {
-			l.isChainChanging = false
-			l.setChain(next)
-			l.scheduler.UpdateChain(next)
-			l.admission.UpdateChain(next)
-			l.node.peers.announceChain(l.term, next)
-			l.node.logger.Info("the chain changed", "version", next.Version)
-			finish(next, nil)
-		}).Chain = next
+		askDispatcher(l, func(d *dispatcher) error { return d.admission.CheckReservations(next) }, func(reservationErr error) {
+			if err := l.checkChainChange(next, reservationErr); err != nil || request.DryRun {
+				finish(next, err)
+				return
+			}
+			l.proposeChain(next, func() { finish(next, nil) })
+		})
 	})
 }
 
-func (l *leader) checkChainChange(next *pb.Chain) error {
+func (l *leader) checkChainChange(next *pb.Chain, reservationErr error) error {
 	if l.isChainChanging || next.Version != l.chain.Version+1 {
 		return status.Errorf(codes.Aborted, "chain version %d does not follow the latest version; read the chain again", next.Version)
 	}
 	if err := config.ValidateChainChange(l.chain, next); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	if err := l.admission.CheckReservations(next); err != nil {
-		return status.Error(codes.FailedPrecondition, err.Error())
+	if reservationErr != nil {
+		return status.Error(codes.FailedPrecondition, reservationErr.Error())
 	}
 	return nil
+}
+
+func (l *leader) proposeChain(next *pb.Chain, onCommit func()) {
+	l.isChainChanging = true
+	l.awaitCommit(func() {
+		l.isChainChanging = false
+		l.setChain(next)
+		l.dispatcher.post(func() { l.dispatcher.updateChain(next) })
+		l.node.peers.announceChain(l.term, next)
+		l.node.logger.Info("the chain changed", "version", next.Version)
+		onCommit()
+	}).Chain = next
 }

@@ -2,7 +2,6 @@ package cell
 
 import (
 	"slices"
-	"time"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/prefetch"
@@ -26,39 +25,18 @@ type batch struct {
 	intent    *wire.Intent // nil unless one was proposed
 }
 
-// dispatch carries out the scheduler's decisions, and returns the time at which
-// it must be called again.
-func (l *leader) dispatch() (wakeAt time.Duration) {
-	decisions := l.scheduler.Schedule(l.now)
-	for _, scheduled := range decisions.Batches {
-		l.startBatch(scheduled)
-	}
-	for _, retried := range decisions.Retried {
-		l.logRetry(getRequest(retried))
-	}
-	for _, failure := range decisions.Failures {
-		l.fail(failure)
-	}
-	wakeAt = decisions.WakeAt
-	for _, scheduled := range decisions.Revocations {
-		l.revokeBatch(scheduled)
-		wakeAt = l.now // an unsent batch has gone back to its queue
-	}
-	return wakeAt
-}
-
 func getWorkerSession(scheduled *scheduler.Batch) *workerSession {
 	return scheduled.Worker.Owner.(*workerSession) //nolint:forcetypeassert // addWorker sets every owner
 }
 
-func (l *leader) startBatch(scheduled *scheduler.Batch) {
+func (d *dispatcher) startBatch(scheduled *scheduler.Batch) {
 	s, b := getWorkerSession(scheduled), &batch{scheduled: scheduled}
 	s.batches = append(s.batches, b)
-	message := l.buildBatchMessage(scheduled)
+	message := d.buildBatchMessage(scheduled)
 	switch {
-	case l.chain.Stages[scheduled.Stage].Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE:
-		l.send(s.peer, message)
-	case l.isHandingOver:
+	case d.stages[scheduled.Stage].Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE:
+		d.send(s.peer, message)
+	case d.isHandingOver:
 		b.state = batchWithheld
 	default:
 		b.state = batchAwaitingIntent
@@ -66,19 +44,22 @@ func (l *leader) startBatch(scheduled *scheduler.Batch) {
 		for _, item := range message.Batch.Items {
 			b.intent.Ids = append(b.intent.Ids, item.Id)
 		}
-		l.exposedBatches++
-		entry := l.awaitCommit(func() {
+		d.exposedBatches++
+		d.reportIntent(b.intent, func() {
 			if b.state == batchAwaitingIntent {
 				b.state = batchSent
-				l.send(s.peer, message)
-				l.confirmDrain(s)
+				d.send(s.peer, message)
+				d.confirmDrain(s)
 			}
 		})
-		entry.Intents = append(entry.Intents, b.intent)
 	}
 }
 
-func (l *leader) buildBatchMessage(scheduled *scheduler.Batch) *wire.ToWorker {
+func (d *dispatcher) reportIntent(intent *wire.Intent, onCommit func()) {
+	d.report(func() { d.leader.logIntent(intent, onCommit) })
+}
+
+func (d *dispatcher) buildBatchMessage(scheduled *scheduler.Batch) *wire.ToWorker {
 	prefetchItems(scheduled.Items)
 	storage, items := make([]wire.Item, len(scheduled.Items)), make([]*wire.Item, len(scheduled.Items))
 	for index := range scheduled.Items {
@@ -89,7 +70,7 @@ func (l *leader) buildBatchMessage(scheduled *scheduler.Batch) *wire.ToWorker {
 		items[index] = item
 	}
 	return &wire.ToWorker{Batch: &wire.Batch{
-		Term: l.term, Id: scheduled.ID, TimeoutUs: l.chain.Stages[scheduled.Stage].TimeoutUs, Items: items,
+		Term: d.leader.term, Id: scheduled.ID, TimeoutUs: d.stages[scheduled.Stage].TimeoutUs, Items: items,
 	}}
 }
 
@@ -98,7 +79,7 @@ func (s *workerSession) findBatch(id uint64) int {
 }
 
 // takeBatch closes a batch and returns it, or nil if the worker holds none with id.
-func (l *leader) takeBatch(s *workerSession, id uint64) *batch {
+func (d *dispatcher) takeBatch(s *workerSession, id uint64) *batch {
 	index := s.findBatch(id)
 	if index < 0 {
 		return nil
@@ -107,73 +88,79 @@ func (l *leader) takeBatch(s *workerSession, id uint64) *batch {
 	s.batches = slices.Delete(s.batches, index, index+1)
 	b.state = batchClosed
 	if b.intent != nil {
-		l.exposedBatches--
+		d.exposedBatches--
 	}
 	return b
 }
 
-func (l *leader) revokeBatch(scheduled *scheduler.Batch) {
+func (d *dispatcher) revokeBatch(scheduled *scheduler.Batch) {
 	s := getWorkerSession(scheduled)
 	switch index := s.findBatch(scheduled.ID); {
 	case index < 0:
 	case s.batches[index].state == batchSent:
-		l.send(s.peer, &wire.ToWorker{RevokeBatch: scheduled.ID})
+		d.send(s.peer, &wire.ToWorker{RevokeBatch: scheduled.ID})
 	default:
-		l.confirmRevocation(s, scheduled.ID)
-		l.confirmDrain(s)
+		d.confirmRevocation(s, scheduled.ID)
+		d.confirmDrain(s)
 	}
 }
 
 // confirmRevocation takes back a batch that provably never started.
-func (l *leader) confirmRevocation(s *workerSession, id uint64) {
-	b := l.takeBatch(s, id)
+func (d *dispatcher) confirmRevocation(s *workerSession, id uint64) {
+	b := d.takeBatch(s, id)
 	if b == nil {
 		return
 	}
 	if b.intent != nil {
-		entry := l.proposals.open(l.now, 0).entry
-		entry.Intents = append(entry.Intents, &wire.Intent{
+		d.reportIntent(&wire.Intent{
 			Stage: b.intent.Stage, WorkerIncarnation: b.intent.WorkerIncarnation, Ids: b.intent.Ids, Revoked: true,
-		})
+		}, func() {})
 	}
-	l.scheduler.ConfirmRevocation(l.now, b.scheduled)
+	d.scheduler.ConfirmRevocation(d.now, b.scheduled)
 }
 
-func (l *leader) handleResult(s *workerSession, result *wire.BatchResult) {
+func (d *dispatcher) handleResult(s *workerSession, result *wire.BatchResult) {
 	index := s.findBatch(result.Id)
-	if result.Term != l.term || index < 0 {
+	if result.Term != d.leader.term || index < 0 {
 		return
 	}
 	scheduled := s.batches[index].scheduled
 	if len(result.Items) != len(scheduled.Items) {
-		l.node.logger.Error("a worker returned the wrong number of results",
+		d.leader.node.logger.Error("a worker returned the wrong number of results",
 			"worker", s.peer.name, "expected", len(scheduled.Items), "actual", len(result.Items))
 		_ = s.peer.link.Close() // its reader then reports the worker as lost
 		return
 	}
-	l.takeBatch(s, result.Id)
+	d.takeBatch(s, result.Id)
+	d.completeBatch(scheduled, result)
+}
+
+func (d *dispatcher) completeBatch(scheduled *scheduler.Batch, result *wire.BatchResult) {
 	prefetchItems(scheduled.Items)
 	for _, itemResult := range result.Items {
 		prefetch.Object(itemResult)
 	}
 	runTime := max(toDuration(result.RunUs), 1) // 0 would mean "not measured"
-	l.scheduler.Complete(l.now, scheduled, runTime, toDuration(result.WaitUs))
+	d.scheduler.Complete(d.now, scheduled, runTime, toDuration(result.WaitUs))
+	report := &batchReport{
+		stage: scheduled.Stage, runUs: toMicroseconds(runTime), batchSize: uint32(len(result.Items)), visits: make([]visit, 0, len(result.Items)),
+	}
 	for index, itemResult := range result.Items {
 		item := &scheduled.Items[index]
-		if item.Superseded {
-			continue
-		}
-		r := getRequest(item.Request)
-		switch {
+		switch r := getRequest(item.Request); {
+		case item.Superseded:
 		case itemResult.InDoubt:
 			r.lastError = itemResult.Error
-			l.scheduler.Lose(l.now, item.Request)
+			d.scheduler.Lose(d.now, item.Request)
 		case itemResult.Error != nil && itemResult.Retryable:
 			r.lastError = itemResult.Error
-			l.scheduler.Retry(l.now, item.Request)
+			d.scheduler.Retry(d.now, item.Request)
 		default:
-			r.recordTiming(item, runTime, len(scheduled.Items))
-			l.advance(r, itemResult)
+			report.visits = append(report.visits, visit{
+				request: r, result: itemResult, budgetUs: toMicroseconds(item.Budget), queueUs: toMicroseconds(item.QueueTime),
+				attempts: uint32(item.Attempt), isLast: d.advance(r, itemResult),
+			})
 		}
 	}
+	d.report(func() { d.leader.recordBatch(report) })
 }

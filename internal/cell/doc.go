@@ -6,8 +6,10 @@
 // the ledger's unfinished requests and is discarded whole when the term ends, so
 // no decision of an old term needs to be undone.
 //
-// A leader's state belongs to one goroutine, its event loop. Decoding, encoding,
-// store lookups and disk writes run on other goroutines.
+// A leader has two event loops, which share no mutable state. The dispatcher's
+// runs the scheduler and talks to workers; the leader's own keeps the log records
+// and talks to gateways. Decoding, encoding, store lookups and disk writes run on
+// other goroutines.
 //
 // Invariants:
 //   - A client hears of an accept or an outcome only after its record commits.

@@ -74,10 +74,16 @@ func (n *Node) serveGateway(link *transport.Link) error {
 }
 
 func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
-	gateway.send(&wire.ToGateway{Grant: l.admission.Grant(l.now, gateway.id, demand, admission.State{
-		Scheduler:       l.scheduler,
+	d := l.dispatcher
+	state := admission.State{
+		Scheduler:       d.scheduler,
 		UnfinishedBytes: l.unfinishedBytes,
 		CommitDelay:     l.proposals.getCommitDelay(l.now),
 		StorageFull:     l.node.ledger.StorageFull(),
-	})})
+	}
+	postedAt := l.now
+	d.post(func() {
+		state.CommitDelay += d.now - postedAt // a saturated dispatcher delays outcomes as a slow log does
+		gateway.send(&wire.ToGateway{Grant: d.admission.Grant(d.now, gateway.id, demand, state)})
+	})
 }

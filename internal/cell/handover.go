@@ -15,8 +15,9 @@ func (l *leader) handOver(ctx context.Context) error {
 	for isReady := false; !isReady; time.Sleep(handoverPollInterval) {
 		var err error
 		isReady, err = call(ctx, l, func(finish func(bool, error)) {
-			hasExposedBatches := l.exposedBatches > 0
-			l.awaitCommit(func() { finish(!hasExposedBatches, nil) })
+			askDispatcher(l, (*dispatcher).withholdIntents, func(exposedBatches int) {
+				l.awaitCommit(func() { finish(exposedBatches == 0, nil) })
+			})
 		})
 		if err != nil {
 			return err
@@ -28,9 +29,15 @@ func (l *leader) handOver(ctx context.Context) error {
 func (l *leader) checkpointAllRequests() {
 	l.isHandingOver = true
 	for _, r := range l.index.byDigest {
-		if r.outcome == nil && r.stage > r.checkpointStage {
+		if r.outcome == nil && len(r.timings) > r.checkpointStage {
 			l.logCheckpoint(r)
 		}
 	}
-	l.modelLoggedAt = l.now - modelInterval
+	l.logModel()
+}
+
+// withholdIntents leaves further at_most_once batches to the next leader.
+func (d *dispatcher) withholdIntents() (exposedBatches int) {
+	d.isHandingOver = true
+	return d.exposedBatches
 }

@@ -3,23 +3,18 @@ package cell
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/admission"
-	"example.com/vireo/internal/scheduler"
 	"example.com/vireo/internal/slot"
 	"example.com/vireo/internal/timeline"
 )
 
 const (
-	// eventQueueLength bounds the events that wait for the loop. A full queue
-	// blocks the links' readers, and through them the senders.
-	eventQueueLength = 4096
-	// maxEventsPerPass bounds the delay of a scheduling decision under load.
-	maxEventsPerPass = 32
+	// maxQueuedSubmissions bounds the gateway messages that wait for the loop. A
+	// full queue blocks the links' readers, and through them the gateways.
+	maxQueuedSubmissions = 1024
 	// modelInterval is how often the cost model is logged. It also keeps the log
 	// clock of an idle cell moving.
 	modelInterval = time.Second
@@ -27,19 +22,21 @@ const (
 
 var errNotLeader = errors.New("this node does not lead the cell")
 
-// leader schedules one term. Only its event loop may use the fields below events.
+// leader serves one term. Its event loop owns the requests' log records and the
+// replies to gateways; its dispatcher's loop owns the scheduling.
 type leader struct {
-	node *Node
-	term uint64
+	node       *Node
+	term       uint64
+	dispatcher *dispatcher
 	// ctx ends with the term.
 	ctx    context.Context //nolint:containedctx // the leader is the scope of this context
 	cancel context.CancelFunc
 	// publishedChain is chain, for other goroutines.
-	publishedChain atomic.Pointer[pb.Chain]
-	events         chan func()
+	publishedChain  atomic.Pointer[pb.Chain]
+	submissionSlots chan struct{}
 
-	// now is the node's clock at the start of the current event.
-	now       time.Duration
+	// The remaining fields belong to the event loop.
+	eventLoop
 	startedAt time.Duration
 	// clockOffset converts the node's clock to the log clock.
 	clockOffset time.Duration
@@ -49,11 +46,9 @@ type leader struct {
 	streamStatus  []*pb.StreamStatus
 	// isChainChanging is set while a new chain version is proposed.
 	isChainChanging bool
+	isHandingOver   bool
 
-	scheduler *scheduler.Scheduler
-	admission *admission.Controller
 	proposals proposals
-	outbox    outbox
 	index     requestIndex
 	timeline  timeline.Recorder
 
@@ -62,29 +57,24 @@ type leader struct {
 	unfinishedBytes int64
 	modelLoggedAt   time.Duration
 
-	// repliedGateways lists the gateways with replies to send after this pass.
+	// handoff and the replies of repliedGateways leave at the end of the pass.
+	handoff         handoff
 	repliedGateways []*gatewaySession
-	// exposedBatches counts the at_most_once batches with an intent and no result.
-	exposedBatches int
-	isHandingOver  bool
 }
 
 // newLeader builds a term's leader from the ledger, on the apply goroutine.
 func newLeader(node *Node, term uint64) (*leader, error) {
-	chain := node.ledger.Chain()
-	core, err := scheduler.New(scheduler.Config{Chain: chain, CellCount: node.identity.CellCount, Model: node.ledger.Model()})
-	if err != nil {
-		return nil, fmt.Errorf("start the scheduler of term %d: %w", term, err)
-	}
 	l := &leader{
-		node: node, term: term, events: make(chan func(), eventQueueLength),
-		now: node.getTime(), scheduler: core, admission: admission.NewController(chain, node.identity.CellCount),
-		proposals: newProposals(), outbox: newOutbox(),
-		index: requestIndex{byDigest: map[slot.Digest]*request{}},
+		node: node, term: term, submissionSlots: make(chan struct{}, maxQueuedSubmissions), startedAt: node.getTime(),
+		proposals: newProposals(), index: requestIndex{byDigest: map[slot.Digest]*request{}},
+	}
+	l.init(l.startedAt)
+	l.setChain(node.ledger.Chain())
+	var err error
+	if l.dispatcher, err = newDispatcher(l, l.chain); err != nil {
+		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancel(node.running)
-	l.startedAt = l.now
-	l.setChain(chain)
 	clock, isClockKnown := node.anchor.estimate(l.now)
 	l.clockOffset = max(clock, node.ledger.Clock()) - l.now
 	// Unfinished also waits until the store holds every earlier term's outcomes.
@@ -92,43 +82,44 @@ func newLeader(node *Node, term uint64) (*leader, error) {
 	return l, nil
 }
 
-// run is the event loop.
-func (l *leader) run() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-l.ctx.Done():
-			return
-		case event := <-l.events:
-			l.now = l.node.getTime()
-			event()
-			l.handleQueuedEvents()
-		case <-timer.C:
-		}
-		l.now = l.node.getTime()
-		scheduleAt := l.dispatch()
+// start runs the term's goroutines, which end with it.
+func (l *leader) start() {
+	tasks, d := &l.node.tasks, l.dispatcher
+	tasks.Go(func() { l.run(l.ctx, l.node.getTime, l.finishPass) })
+	tasks.Go(func() { d.run(l.ctx, l.node.getTime, d.finishPass) })
+	tasks.Go(func() { l.deliverOutbox(l.ctx) })
+	tasks.Go(func() { d.deliverOutbox(l.ctx) })
+	tasks.Go(l.encodeProposals)
+	tasks.Go(l.watchMembers)
+	tasks.Go(l.recordTimeline)
+}
+
+func (l *leader) finishPass() (wakeAt time.Duration) {
+	l.flushHandoff()
+	wakeAt = l.propose()
+	l.sendReplies()
+	if l.now-l.modelLoggedAt >= modelInterval {
 		l.logModel()
-		proposeAt := l.propose()
-		l.sendReplies()
-		l.flushOutbox()
-		l.index.evict(l.now, l.node.ledger.StoredIndex)
-		timer.Reset(min(scheduleAt, proposeAt, l.now+evictionDelay) - l.now)
+	}
+	l.index.evict(l.now, l.node.ledger.StoredIndex)
+	return min(wakeAt, l.now+evictionDelay)
+}
+
+func (l *leader) flushHandoff() {
+	if requests := l.handoff; len(requests.added)+len(requests.released)+len(requests.finished) > 0 {
+		l.handoff = handoff{}
+		l.dispatcher.post(func() { l.dispatcher.receiveHandoff(requests) })
 	}
 }
 
-func (l *leader) handleQueuedEvents() {
-	for range min(len(l.events), maxEventsPerPass) {
-		(<-l.events)()
-	}
-}
-
-// post runs event on the loop, unless the term ends first.
-func (l *leader) post(event func()) {
-	select {
-	case l.events <- event:
-	case <-l.ctx.Done():
-	}
+// askDispatcher runs read on the dispatcher's loop, and then use on the leader's,
+// after everything that the dispatcher reported before read.
+func askDispatcher[T any](l *leader, read func(*dispatcher) T, use func(T)) {
+	d := l.dispatcher
+	d.post(func() {
+		value := read(d)
+		d.report(func() { use(value) })
+	})
 }
 
 // call runs start on the loop and waits until it calls finish, which may be
@@ -165,8 +156,8 @@ func (l *leader) setChain(chain *pb.Chain) {
 }
 
 func (l *leader) logModel() {
-	if l.now-l.modelLoggedAt >= modelInterval {
-		l.modelLoggedAt = l.now
-		l.proposals.open(l.now, 0).entry.Model = l.scheduler.EncodeModel()
-	}
+	l.modelLoggedAt = l.now
+	askDispatcher(l, func(d *dispatcher) []byte { return d.scheduler.EncodeModel() }, func(model []byte) {
+		l.proposals.open(l.now, len(model)).entry.Model = model
+	})
 }

@@ -42,7 +42,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	var commitDelay time.Duration
 	status, err := callLeader(ctx, n, func(l *leader, finish func(*pb.CellStatus, error)) {
 		commitDelay = l.proposals.getCommitDelay(l.now)
-		finish(l.buildStatus(), nil)
+		l.readStatus(finish)
 	})
 	cell.writeGauge("vireo_leader", "1 if the node schedules its cell.", toGaugeValue(err == nil))
 	if err != nil {

@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"context"
+
 	"example.com/vireo/internal/prefetch"
 	"example.com/vireo/internal/transport"
 	"example.com/vireo/internal/wire"
@@ -10,7 +12,7 @@ import (
 // never blocks on a peer, so a full queue only slows the event loop to its pace.
 const outboxQueueLength = 256
 
-// outbox carries the event loop's messages to their links, in order. Queueing a
+// outbox carries an event loop's messages to their links, in order. Queueing a
 // message on a link walks the whole message and wakes a thread, which is more
 // than the loop can afford for each batch.
 type outbox struct {
@@ -26,28 +28,28 @@ type envelope struct {
 func newOutbox() outbox { return outbox{queue: make(chan []envelope, outboxQueueLength)} }
 
 // send queues message until the end of the pass.
-func (l *leader) send(to *peer, message transport.Message) {
-	l.outbox.pending = append(l.outbox.pending, envelope{peer: to, message: message})
+func (o *outbox) send(to *peer, message transport.Message) {
+	o.pending = append(o.pending, envelope{peer: to, message: message})
 }
 
-func (l *leader) flushOutbox() {
-	if len(l.outbox.pending) == 0 {
+func (o *outbox) flushOutbox(ctx context.Context) {
+	if len(o.pending) == 0 {
 		return
 	}
 	select {
-	case l.outbox.queue <- l.outbox.pending:
-	case <-l.ctx.Done():
+	case o.queue <- o.pending:
+	case <-ctx.Done():
 	}
-	l.outbox.pending = nil
+	o.pending = nil
 }
 
 // deliverOutbox runs beside the event loop.
-func (l *leader) deliverOutbox() {
+func (o *outbox) deliverOutbox(ctx context.Context) {
 	for {
 		select {
-		case <-l.ctx.Done():
+		case <-ctx.Done():
 			return
-		case envelopes := <-l.outbox.queue:
+		case envelopes := <-o.queue:
 			for _, queued := range envelopes {
 				prefetchMessage(queued.message)
 				queued.peer.send(queued.message)

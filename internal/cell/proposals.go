@@ -112,14 +112,11 @@ func (l *leader) handleCommit(index uint64) {
 	prefetchRequests(committed.accepted)
 	for _, r := range committed.accepted {
 		r.state = stateAccepted
-		l.streamStatus[r.scheduled.Stream].Accepted++
-		l.timeline.RecordAccept(r.scheduled.Stream)
+		l.streamStatus[r.stream].Accepted++
+		l.timeline.RecordAccept(r.stream)
 		l.answerWaiters(r)
 	}
-	prefetchRequests(committed.released)
-	for _, r := range committed.released {
-		l.enqueue(r)
-	}
+	l.handoff.released = append(l.handoff.released, committed.released...)
 	prefetchRequests(committed.completed)
 	for _, r := range committed.completed {
 		l.finish(r, index)

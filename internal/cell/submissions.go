@@ -67,10 +67,15 @@ func (l *leader) lookUpKeys(batch *submissionBatch, floor uint64) {
 		l.node.stop(fmt.Errorf("look up keys: %w", err))
 		return
 	}
-	l.post(func() { l.handleSubmissions(batch) })
+	select {
+	case l.submissionSlots <- struct{}{}:
+		l.post(func() { l.handleSubmissions(batch) })
+	case <-l.ctx.Done():
+	}
 }
 
 func (l *leader) handleSubmissions(batch *submissionBatch) {
+	<-l.submissionSlots
 	if floor := l.index.floor; batch.storedIndex < floor {
 		l.node.tasks.Go(func() { l.lookUpKeys(batch, floor) })
 		return

@@ -25,11 +25,7 @@ func (o termObserver) BeginLeading(term uint64) {
 	n.logger.Info("leading the cell", "term", term, "unfinished_requests", l.unfinishedCount)
 	n.leader.Store(l)
 	n.peers.announceLeadership(&wire.Leadership{Term: term, Leading: true, MemberAddresses: n.listMemberAddresses()}, l.chain)
-	n.tasks.Go(l.run)
-	n.tasks.Go(l.encodeProposals)
-	n.tasks.Go(l.deliverOutbox)
-	n.tasks.Go(l.watchMembers)
-	n.tasks.Go(l.recordTimeline)
+	l.start()
 }
 
 func (o termObserver) EndLeading(term uint64) {

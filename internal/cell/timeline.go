@@ -33,7 +33,7 @@ func (l *leader) recordTimeline() {
 		case <-time.After(time.Until(second.Add(time.Second))):
 		}
 		nextMembers, nextGateways := l.node.describeMembers(), l.node.describeGateways()
-		l.post(func() {
+		askDispatcher(l, (*dispatcher).getStageStatus, func(stages []*pb.StageStatus) {
 			if l.chain != chain {
 				l.timeline.RecordEvent(pb.EventKind_EVENT_KIND_CONFIG, timeline.DescribeChainChange(chain, l.chain))
 			}
@@ -42,7 +42,7 @@ func (l *leader) recordTimeline() {
 				l.timeline.RecordStateChanges(pb.EventKind_EVENT_KIND_GATEWAY, gateways, nextGateways)
 			}
 			chain, members, gateways = l.chain, nextMembers, nextGateways
-			l.logInterval(l.timeline.CloseInterval(second.Unix(), l.scheduler.Stats()))
+			l.logInterval(l.timeline.CloseInterval(second.Unix(), stages))
 		})
 	}
 }
@@ -81,9 +81,8 @@ func (n *Node) describeGateways() map[string]string {
 }
 
 func (l *leader) recordCompletion(r *request) {
-	deadline := r.deadline
 	l.timeline.RecordCompletion(timeline.Completion{
-		Stream: r.scheduled.Stream, SizeBytes: r.scheduled.SizeBytes, Latency: l.now - r.dueAt + deadline, Deadline: deadline, Outcome: r.outcome,
+		Stream: r.stream, SizeBytes: r.scheduled.SizeBytes, Latency: l.now - r.dueAt + r.deadline, Deadline: r.deadline, Outcome: r.outcome,
 	})
 }
 
@@ -102,15 +101,15 @@ func (l *leader) recordRefusals(reports []*wire.RefusalReport) {
 	}
 }
 
-func (l *leader) recordWorkerEvent(s *workerSession, kind pb.EventKind, action string) {
-	if kind == pb.EventKind_EVENT_KIND_DEPLOY && !s.hasDrained && l.now-l.startedAt <= rejoinTime {
+func (d *dispatcher) reportWorkerEvent(s *workerSession, kind pb.EventKind, action string) {
+	if kind == pb.EventKind_EVENT_KIND_DEPLOY && !s.hasDrained && d.now-d.leader.startedAt <= rejoinTime {
 		return
 	}
 	message := fmt.Sprintf("a worker of stage %s %s", s.hello.Stage, action)
 	if s.hello.Version != "" {
 		message += fmt.Sprintf(", version %.64q", s.hello.Version)
 	}
-	l.timeline.RecordEvent(kind, message)
+	d.report(func() { d.leader.timeline.RecordEvent(kind, message) })
 }
 
 // timelineService serves pb.Timeline to gateways, which have checked the token.

@@ -16,7 +16,7 @@ type workerSession struct {
 	peer   *peer
 	hello  *wire.WorkerHello
 
-	// The remaining fields belong to the event loop.
+	// The remaining fields belong to the dispatcher's loop.
 	scheduled *scheduler.Worker // nil once the link has closed
 	batches   []*batch          // dispatched and not answered, oldest first
 	// isDraining is set from the worker's drain until the drained reply.
@@ -38,7 +38,7 @@ func (n *Node) serveWorker(link *transport.Link) error {
 	worker := n.peers.add(link, hello.GetName(), false)
 	defer n.peers.remove(worker)
 	var session *workerSession
-	defer func() { session.postIfJoined((*leader).removeWorker) }()
+	defer func() { session.postIfJoined((*dispatcher).removeWorker) }()
 	for hasDrained := false; ; {
 		message := &wire.FromWorker{}
 		if err := link.Receive(message); err != nil {
@@ -50,30 +50,31 @@ func (n *Node) serveWorker(link *transport.Link) error {
 		}
 		switch {
 		case message.Result != nil:
-			session.postIfJoined(func(l *leader, s *workerSession) { l.handleResult(s, message.Result) })
+			session.postIfJoined(func(d *dispatcher, s *workerSession) { d.handleResult(s, message.Result) })
 		case message.RevokedBatch != 0:
-			session.postIfJoined(func(l *leader, s *workerSession) { l.confirmRevocation(s, message.RevokedBatch) })
+			session.postIfJoined(func(d *dispatcher, s *workerSession) { d.confirmRevocation(s, message.RevokedBatch) })
 		case message.Drain:
 			hasDrained = true
 			if session == nil {
 				worker.send(&wire.ToWorker{Drained: true})
 			}
-			session.postIfJoined((*leader).drainWorker)
+			session.postIfJoined((*dispatcher).drainWorker)
 		case l != nil && message.ReadyTerm == l.term && session == nil && !hasDrained:
 			stage, err := findStage(l.publishedChain.Load(), hello.GetStage())
 			if err != nil {
 				return reject(link, &wire.ToWorker{Rejection: err.Error()}, err.Error())
 			}
 			session = &workerSession{leader: l, peer: worker, hello: hello}
-			session.postIfJoined(func(l *leader, s *workerSession) { l.addWorker(s, stage) })
+			session.postIfJoined(func(d *dispatcher, s *workerSession) { d.addWorker(s, stage) })
 		}
 	}
 }
 
-// postIfJoined runs event on the session's leader; a nil session has none.
-func (s *workerSession) postIfJoined(event func(*leader, *workerSession)) {
+// postIfJoined runs event on the session's dispatcher; a nil session has none.
+func (s *workerSession) postIfJoined(event func(*dispatcher, *workerSession)) {
 	if s != nil {
-		s.leader.post(func() { event(s.leader, s) })
+		d := s.leader.dispatcher
+		d.post(func() { event(d, s) })
 	}
 }
 
@@ -88,33 +89,33 @@ func findStage(chain *pb.Chain, name string) (int, error) {
 	return 0, fmt.Errorf("stage %q is not in the chain %q", name, names)
 }
 
-func (l *leader) addWorker(s *workerSession, stage int) {
-	s.scheduled = l.scheduler.AddWorker(l.now, scheduler.WorkerOptions{Stage: stage, Pool: int(s.hello.Pool), Version: s.hello.Version, Owner: s})
-	l.recordWorkerEvent(s, pb.EventKind_EVENT_KIND_DEPLOY, "joined")
+func (d *dispatcher) addWorker(s *workerSession, stage int) {
+	s.scheduled = d.scheduler.AddWorker(d.now, scheduler.WorkerOptions{Stage: stage, Pool: int(s.hello.Pool), Version: s.hello.Version, Owner: s})
+	d.reportWorkerEvent(s, pb.EventKind_EVENT_KIND_DEPLOY, "joined")
 }
 
-func (l *leader) removeWorker(s *workerSession) {
+func (d *dispatcher) removeWorker(s *workerSession) {
 	for len(s.batches) > 0 {
-		l.takeBatch(s, s.batches[0].scheduled.ID)
+		d.takeBatch(s, s.batches[0].scheduled.ID)
 	}
-	l.scheduler.RemoveWorker(l.now, s.scheduled)
+	d.scheduler.RemoveWorker(d.now, s.scheduled)
 	s.scheduled = nil
 	if !s.hasDrained {
-		l.recordWorkerEvent(s, pb.EventKind_EVENT_KIND_WORKER_LOST, "was lost")
+		d.reportWorkerEvent(s, pb.EventKind_EVENT_KIND_WORKER_LOST, "was lost")
 	}
 }
 
-func (l *leader) drainWorker(s *workerSession) {
-	l.scheduler.DrainWorker(l.now, s.scheduled)
+func (d *dispatcher) drainWorker(s *workerSession) {
+	d.scheduler.DrainWorker(d.now, s.scheduled)
 	s.isDraining, s.hasDrained = true, true
-	l.recordWorkerEvent(s, pb.EventKind_EVENT_KIND_DEPLOY, "drained")
-	l.confirmDrain(s)
+	d.reportWorkerEvent(s, pb.EventKind_EVENT_KIND_DEPLOY, "drained")
+	d.confirmDrain(s)
 }
 
 // confirmDrain answers a drain once no batch still waits for its intent.
-func (l *leader) confirmDrain(s *workerSession) {
+func (d *dispatcher) confirmDrain(s *workerSession) {
 	if s.isDraining && !slices.ContainsFunc(s.batches, func(b *batch) bool { return b.state == batchAwaitingIntent }) {
 		s.isDraining = false
-		l.send(s.peer, &wire.ToWorker{Drained: true})
+		d.send(s.peer, &wire.ToWorker{Drained: true})
 	}
 }
