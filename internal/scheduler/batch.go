@@ -110,6 +110,11 @@ func (b *batchBuilder) predictWith(request *Request) time.Duration {
 	return scaleDuration(b.setup+b.itemSum+request.cost+scaleDuration(padded, b.padding), b.slowdown)
 }
 
+// predictPadding returns the part of the run time that is padding.
+func (b *batchBuilder) predictPadding() time.Duration {
+	return scaleDuration(b.largestSizeCost*time.Duration(len(b.requests))-b.sizeCostSum, b.padding)
+}
+
 func (b *batchBuilder) add(request *Request) {
 	sizeCost := b.profile.SizeCost(request.document)
 	b.requests = append(b.requests, request)

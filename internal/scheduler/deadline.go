@@ -30,11 +30,11 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		marginStart:     parameters.take("margin", 0.14),
 		marginGain:      parameters.take("gain", 0.006),
 		marginMax:       parameters.take("maxmargin", 0.45),
-		lastDeviations:  parameters.take("zlast", 2),
+		lastDeviations:  parameters.take("zlast", 1.5),
 		ownDeviations:   parameters.take("zown", 1.5),
 		lateShare:       parameters.take("late", 0.03),
 		anchorStep:      parameters.take("step", 1.4),
-		padSkip:         parameters.take("pad", 0),
+		padSkip:         parameters.take("pad", 0.5),
 		shedDelay:       parameters.take("shed", 0.3),
 		efficient:       parameters.take("eff", 6),
 		keep:            parameters.take("keep", 0.7),
@@ -42,7 +42,7 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		lead:            parameters.take("lead", 0),
 		tolerance:       parameters.take("tol", 0.15),
 		skipScore:       parameters.take("skip", 0),
-		reserve:         parameters.take("reserve", 1),
+		reserve:         parameters.take("reserve", 0),
 		marginMin:       parameters.take("minmargin", 0.06),
 		prefetchRatio:   parameters.take("pk", 2),
 		prefetchReserve: parameters.take("pres", 0),
@@ -51,7 +51,7 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		spareAt:         parameters.take("spareat", 0.92),
 		boost:           parameters.take("boost", 0),
 		waitPlan:        parameters.take("waitplan", 1.75),
-		x:               parameters.take("x", 100), y: parameters.take("y", 0), z: parameters.take("z", 0),
+		x:               parameters.take("x", 100), y: parameters.take("y", 3), z: parameters.take("z", 6),
 	}}
 	p.plan = newChainPlan(len(s.stages))
 	p.classes.tuning = &p.tuning

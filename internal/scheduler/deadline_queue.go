@@ -24,12 +24,16 @@ type deadlineQueue struct {
 	lateWork                            time.Duration
 	dispatchedAt, calmAt, shedCheckedAt time.Duration
 	urgentRate, urgentNeed, pressure    float64
+	candidate                           candidate
+	ranking                             []uint64
 	indexes                             []int
 }
 
 func (q *deadlineQueue) length() int { return q.waiting.length() + len(q.late) }
 
-func (q *deadlineQueue) windowSize() int { return windowBatches * max(q.pool.stage.maxBatch, 8) }
+func (q *deadlineQueue) windowSize() int {
+	return int(q.policy.tuning.z) * max(q.pool.stage.maxBatch, 8)
+}
 
 func (q *deadlineQueue) sumLateWork(now time.Duration) time.Duration {
 	sum := q.lateWork + q.waiting.backlog.sumCostBefore(now)
@@ -62,12 +66,6 @@ func (q *deadlineQueue) push(now time.Duration, request *Request) {
 	request.stageDeadline = max(request.stageDeadline, now+(key-now)/2)
 	request.minItemTime = min(scaleDuration(q.plan.allotItemTime(key-now+request.earlierWait), 1), scaleDuration(q.plan.setup, p.tuning.keepMax))
 	q.waiting.push(key, request, q.windowSize())
-}
-
-type candidate struct {
-	score, need float64
-	runTime     time.Duration
-	nextAnchor  int
 }
 
 func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) time.Duration {
@@ -115,7 +113,8 @@ func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) time
 	return Never
 }
 
-func (q *deadlineQueue) commit(now time.Duration, builder *batchBuilder, c candidate) {
+func (q *deadlineQueue) commit(now time.Duration, builder *batchBuilder, c *candidate) {
+	q.regroupBySize(c)
 	q.waiting.removeAll(q.indexes)
 	q.dispatchedAt = now
 	q.lateCredit = min(q.lateCredit+scaleDuration(c.runTime, q.policy.tuning.lateShare), 1)
@@ -225,57 +224,4 @@ func (q *deadlineQueue) limitBlocking(builder *batchBuilder) time.Duration {
 		}
 	}
 	return max(limit, q.plan.tightRunTime)
-}
-
-func (q *deadlineQueue) buildCandidate(now time.Duration, builder *batchBuilder, anchor int, maxRunTime time.Duration) candidate {
-	tuning, plan, window := &q.policy.tuning, q.plan, q.waiting.window
-	q.indexes = q.indexes[:0]
-	c := candidate{nextAnchor: len(window)}
-	minItemTime := max(scaleDuration(plan.setup, tuning.minItemTime), minRunTime-plan.setup)
-	minNeed := 1 / float64(builder.maxCount)
-	batchVariance, itemVariance := builder.profile.Variances()
-	isLast := q.pool.stage.index == len(q.policy.plan.stages)-1
-	limit := maxRunTime
-	var anchorItemTime time.Duration
-	var squareSum float64
-	for index, skips := anchor, 0; index < len(window); index++ {
-		request := window[index].request
-		slack := window[index].key - builder.resultBase
-		itemTime := max(plan.allotItemTime(slack), minItemTime, scaleDuration(request.minItemTime, tuning.keep))
-		if index == anchor {
-			anchorItemTime = scaleDuration(itemTime, tuning.anchorStep)
-		} else if itemTime > anchorItemTime {
-			c.nextAnchor = min(c.nextAnchor, index)
-		}
-		if skips >= maxSkips || !builder.hasRoomFor(request) {
-			c.nextAnchor = min(c.nextAnchor, index)
-			if skips < maxSkips && len(builder.requests) < builder.maxCount {
-				c.score = 1
-			}
-			break
-		}
-		runTime := builder.predictWith(request)
-		ownLimit := min(plan.setup+request.cost+itemTime, maxRunTime)
-		cost := float64(request.cost)
-		risk := time.Duration(0)
-		if isLast {
-			risk = time.Duration(tuning.lastDeviations * math.Sqrt(batchVariance*float64(runTime)*float64(runTime)+itemVariance*(squareSum+cost*cost)))
-			if runTime < plan.setup+minItemTime {
-				risk = 0
-			}
-		}
-		if index > anchor && runTime+risk > min(limit, ownLimit) {
-			skips++
-			continue
-		}
-		builder.add(request)
-		squareSum += cost * cost
-		q.indexes = append(q.indexes, index)
-		limit, c.runTime = min(limit, ownLimit), runTime
-		inverse := 1 / float64(max(ownLimit-plan.setup-risk, request.cost))
-		need := max(cost*inverse*builder.slowdown, minNeed)
-		c.need += need
-		c.score += need * (1 + tuning.waitWeight*float64(now-request.enqueuedAt)*inverse)
-	}
-	return c
 }
