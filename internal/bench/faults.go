@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -14,8 +13,11 @@ import (
 	"example.com/vireo/internal/workload"
 )
 
-// rejoinCheckTimeout ends a check that a paused gateway or leader holds up.
-const rejoinCheckTimeout = 2 * time.Second
+const (
+	// rejoinCheckTimeout ends a check that a paused gateway or leader holds up.
+	rejoinCheckTimeout = 2 * time.Second
+	copyLeadTime       = 2 * time.Second
+)
 
 // faultInjector applies a workload's faults to a local cluster, at their times.
 type faultInjector struct {
@@ -33,10 +35,8 @@ func newFaultInjector(run *loadRun, cluster *localcluster.Cluster) *faultInjecto
 
 func (f *faultInjector) injectFaults(ctx context.Context) {
 	w := f.run.workload
-	if hasFault(w, workload.FaultRollback) && sleepUntil(ctx, f.run.getMeasurementStart()) {
-		if err := applyToNodes(f.cluster.Nodes(localcluster.RoleLog), (*localcluster.Node).CopyData); err != nil {
-			f.run.measurements.addWarning("The data directories could not be copied for rollback: %v.", err)
-		}
+	if hasFault(w, workload.FaultRollback) {
+		f.copyDataDirectories(ctx)
 	}
 	var faults sync.WaitGroup
 	for index, fault := range w.Faults {
@@ -47,6 +47,19 @@ func (f *faultInjector) injectFaults(ctx context.Context) {
 		})
 	}
 	faults.Wait()
+}
+
+// copyDataDirectories takes the copies that a rollback restores. A copy briefly
+// pauses its node, so the nodes take turns, at the very end of warm-up.
+func (f *faultInjector) copyDataDirectories(ctx context.Context) {
+	if !sleepUntil(ctx, f.run.getMeasurementStart().Add(-min(copyLeadTime, f.run.workload.Warmup()/2))) {
+		return
+	}
+	for _, node := range f.cluster.Nodes(localcluster.RoleLog) {
+		if err := node.CopyData(); err != nil {
+			f.run.measurements.addWarning("The data of %s could not be copied for a rollback: %v.", node.Name, err)
+		}
+	}
 }
 
 // injectFault applies one fault and undoes it, unless ctx ends first.
@@ -148,25 +161,22 @@ func applyToNodes(nodes []*localcluster.Node, action nodeAction) error {
 
 // waitForTargets delays a fault while every candidate is already faulty or is
 // needed for a majority.
-func (f *faultInjector) waitForTargets(ctx context.Context, index int) (targets []*localcluster.Node, err error) {
+func (f *faultInjector) waitForTargets(ctx context.Context, index int) ([]*localcluster.Node, error) {
 	ctx, cancel := context.WithDeadline(ctx, f.run.start.Add(f.run.workload.End()))
 	defer cancel()
+	var targets []*localcluster.Node
 	if !waitUntil(ctx, func() bool {
-		targets, err = f.claimTargets(ctx, index)
-		return err != nil || len(targets) > 0
+		targets = f.claimTargets(index, f.listCandidates(ctx, &f.run.workload.Faults[index]))
+		return len(targets) > 0
 	}) {
 		return nil, errors.New("until the traffic ended, every candidate was faulty or needed for a majority")
 	}
-	return targets, err
+	return targets, nil
 }
 
 // claimTargets draws a fault's targets and marks them as faulty. It leaves out
 // any log node whose loss would leave its cell without a majority.
-func (f *faultInjector) claimTargets(ctx context.Context, index int) ([]*localcluster.Node, error) {
-	candidates, err := f.listCandidates(ctx, &f.run.workload.Faults[index])
-	if err != nil {
-		return nil, err
-	}
+func (f *faultInjector) claimTargets(index int, candidates []*localcluster.Node) []*localcluster.Node {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	candidates = slices.DeleteFunc(candidates, func(node *localcluster.Node) bool { return f.isFaulty[node] })
@@ -180,7 +190,7 @@ func (f *faultInjector) claimTargets(ctx context.Context, index int) ([]*localcl
 			f.isFaulty[node], targets = true, append(targets, node)
 		}
 	}
-	return targets, nil
+	return targets
 }
 
 func (f *faultInjector) releaseTargets(nodes []*localcluster.Node) {
@@ -202,27 +212,28 @@ func (f *faultInjector) canFailLocked(candidate *localcluster.Node) bool {
 	return len(slices.DeleteFunc(members, func(node *localcluster.Node) bool { return f.isFaulty[node] })) > majority
 }
 
-func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Fault) ([]*localcluster.Node, error) {
+// listCandidates returns no log nodes if ctx ends while a cell has no leader.
+func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Fault) []*localcluster.Node {
 	role, stage := fault.SplitTarget()
 	switch role {
 	case workload.TargetWorker:
 		return f.listNodes(func(node *localcluster.Node) bool {
 			return node.Role == localcluster.RoleWorker && (stage == workload.AnyTarget || stage == node.Stage)
-		}), nil
+		})
 	case workload.TargetGateway:
-		return f.cluster.Nodes(localcluster.RoleGateway), nil
+		return f.cluster.Nodes(localcluster.RoleGateway)
 	}
 	var leaders []*localcluster.Node
 	for cell := range f.run.admin.CountCells() {
 		leader, err := f.cluster.FindLeader(ctx, cell)
 		if err != nil {
-			return nil, fmt.Errorf("find the leader of cell %d: %w", cell, err)
+			return nil
 		}
 		leaders = append(leaders, leader)
 	}
 	return f.listNodes(func(node *localcluster.Node) bool {
 		return node.Role == localcluster.RoleLog && slices.Contains(leaders, node) == (role == workload.TargetLeader)
-	}), nil
+	})
 }
 
 func (f *faultInjector) listNodes(isSelected func(*localcluster.Node) bool) []*localcluster.Node {

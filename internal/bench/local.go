@@ -7,14 +7,19 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/localcluster"
 	"example.com/vireo/internal/workload"
 )
+
+const searchedLogLines = 5000
+
+// exitCausePattern matches the line with which a node ends.
+var exitCausePattern = regexp.MustCompile(`(?m)^(panic|fatal error|vireo): .*|exiting on a poison document`)
 
 // Local describes the cluster that RunLocal starts.
 type Local struct {
@@ -109,25 +114,27 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localcluster.Cl
 		return err
 	}
 	r.measurements.Fleet = local.Fleet
-	for _, exit := range cluster.ListUnexpectedExits() {
-		r.measurements.Exits = append(r.measurements.Exits, Exit{
-			Seconds: exit.Time.Sub(r.getMeasurementStart()).Seconds(), Node: exit.Node.Name, Status: exit.Status,
-			Message: findExitMessage(exit.Node),
-		})
-	}
+	r.measurements.Exits = listExits(cluster, r.getMeasurementStart())
 	return nil
 }
 
-// findExitMessage returns the last line in which a node's log names a cause of
-// exit, because the log itself is usually deleted after the run.
-func findExitMessage(node *localcluster.Node) string {
-	const searchedLineCount = 2000
-	for _, line := range slices.Backward(strings.Split(node.ReadLogTail(searchedLineCount), "\n")) {
-		for _, marker := range []string{"panic: ", "fatal error: ", "vireo: ", "level=ERROR"} {
-			if strings.Contains(line, marker) {
-				return line
-			}
+// listExits quotes each exit's cause from its node's log, because the log is
+// usually deleted after the run.
+func listExits(cluster *localcluster.Cluster, origin time.Time) []Exit {
+	var exits []Exit
+	causes := map[*localcluster.Node][]string{}
+	// The logs are read from their ends, so exits and causes are paired from the last.
+	for _, exit := range slices.Backward(cluster.ListUnexpectedExits()) {
+		remaining, isRead := causes[exit.Node]
+		if !isRead {
+			remaining = exitCausePattern.FindAllString(exit.Node.ReadLogTail(searchedLogLines), -1)
 		}
+		record := Exit{Seconds: exit.Time.Sub(origin).Seconds(), Node: exit.Node.Name, Status: exit.Status}
+		if last := len(remaining) - 1; last >= 0 {
+			record.Message, remaining = remaining[last], remaining[:last]
+		}
+		exits, causes[exit.Node] = append(exits, record), remaining
 	}
-	return ""
+	slices.Reverse(exits)
+	return exits
 }

@@ -88,7 +88,7 @@ type Exit struct {
 	Seconds float64 `json:"t_s"`
 	Node    string  `json:"node"`
 	Status  string  `json:"status"`
-	// Message is the last error in the node's log.
+	// Message is the cause that the node logged, if any.
 	Message string `json:"message,omitempty"`
 }
 
