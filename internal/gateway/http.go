@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"strings"
+	"time"
 
 	pb "example.com/vireo/api/vireov1"
 )
@@ -41,7 +42,13 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 		// The code differs from not_found, which proves that a key is absent.
 		g.writeError(response, http.StatusNotFound, newInvalidError("no such endpoint; submit with POST /v1/streams/{stream}/requests"))
 	})
-	return mux
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		// The server reads a body even if the handler does not.
+		if request.ContentLength != 0 {
+			_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(clientTimeout))
+		}
+		mux.ServeHTTP(response, request)
+	})
 }
 
 func serveHealth(response http.ResponseWriter, _ *http.Request) {

@@ -1,15 +1,19 @@
 package gateway
 
 import (
+	"io"
 	"net/http"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
 )
 
-// maxOutcomeWait is how long after its deadline an HTTP call still waits for
-// the outcome, before it answers 202.
-const maxOutcomeWait = 30 * time.Second
+const (
+	// maxOutcomeWait is how long after its deadline an HTTP call still waits for
+	// the outcome, before it answers 202.
+	maxOutcomeWait    = 30 * time.Second
+	maxDiscardedBytes = 64 << 20
+)
 
 // httpResponder holds the accept and the last reply of one call.
 type httpResponder chan *pb.Reply
@@ -42,6 +46,10 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	var c *call
 	if cause == nil {
 		c, cause = g.newCall(token, message, readAt)
+	}
+	if cause.GetCode() == pb.CodePayloadTooLarge && request.Header.Get("Expect") == "" {
+		// Many clients read no response until they have sent the whole body.
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
 	}
 	if cause != nil {
 		g.writeReply(response, message.Request, newLocalReply(message, cause), nil)
@@ -95,14 +103,12 @@ func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Req
 	if g.bufferedBytes.Add(maxBytes) > maxBufferedBytes {
 		return &pb.Error{Code: pb.CodeOverloaded, Message: "the gateway's buffers are full"}
 	}
-	controller := http.NewResponseController(response)
-	_ = controller.SetReadDeadline(time.Now().Add(clientTimeout))
 	payload, err := readPayload(request, maxBytes)
 	if err != nil {
 		return newInvalidError("read the body: %v", err)
 	}
 	// A deadline that passed during the wait would cancel the request's context.
-	_ = controller.SetReadDeadline(time.Time{})
+	_ = http.NewResponseController(response).SetReadDeadline(time.Time{})
 	content.Payload = payload
 	if !parsed.hasSizeBytes {
 		content.SizeBytes = int64(len(payload))

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	stallTick      = 5 * time.Millisecond
-	stallThreshold = 3 * stallTick
+	stallTick      = 10 * time.Millisecond
+	stallThreshold = 2 * stallTick
 	// After a stall, the gateway reads its backlog within the stall's own
 	// duration, and within maxBacklogTime.
 	maxBacklogTime = 500 * time.Millisecond

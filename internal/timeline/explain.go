@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	pb "example.com/vireo/api/vireov1"
 )
@@ -226,26 +225,28 @@ func (e *Explanation) explainStages() {
 		if normal.Workers-affected.Workers >= max(0.5, normal.Workers/50) {
 			e.addFinding("Stage %s had %.1f usable workers, down from %.1f.", affected.Name, affected.Workers, normal.Workers)
 		}
-		// A change of batch size moves the two times in opposite directions, so both must rise.
-		itemMs := Comparison{affected.WorkMs, normal.WorkMs}
-		if itemMs.hasRisen() && (Comparison{affected.RunMs, normal.RunMs}).hasRisen() {
-			e.addFinding("Stage %s was slower: %.2f ms of work per request, up from %.2f ms.", affected.Name, itemMs.Affected, itemMs.Normal)
+		// Smaller batches raise the work per request by at most their own ratio.
+		batchRatio := max(normal.BatchSize/max(affected.BatchSize, 1), 1)
+		if (Comparison{affected.WorkMs / batchRatio, normal.WorkMs}).hasRisen() {
+			e.addFinding("Stage %s was slower: %.2f ms of work per request, up from %.2f ms.", affected.Name, affected.WorkMs, normal.WorkMs)
 		}
-		if affected.DesiredReplicas >= affected.Workers*significantRatio && affected.DesiredReplicas > 0 {
+		hasBacklog := affected.Queued > 2*normal.Queued+affected.Workers*affected.BatchSize
+		if hasBacklog && affected.DesiredReplicas >= affected.Workers*significantRatio {
 			e.addFinding("Stage %s needed about %.0f replicas and had %.0f.", affected.Name, affected.DesiredReplicas, affected.Workers)
 		}
 	}
 }
 
-// explainEvents names the last event of each kind shortly before the first miss.
+// explainEvents names the first event of each kind that an affected second follows.
 func (e *Explanation) explainEvents() {
-	const precedingSeconds = 5
+	const followingSeconds = 3
 	seenKinds := map[string]bool{}
-	for _, event := range slices.Backward(e.Events) {
+	for _, event := range e.Events {
 		// An election is recorded by the new leader, after the misses have begun.
-		if lead := e.AffectedSeconds[0] - event.UnixSecond; lead >= -1 && lead <= precedingSeconds && !seenKinds[event.Kind] {
+		index, _ := slices.BinarySearch(e.AffectedSeconds, event.UnixSecond-1)
+		if index < len(e.AffectedSeconds) && e.AffectedSeconds[index] <= event.UnixSecond+followingSeconds && !seenKinds[event.Kind] {
 			seenKinds[event.Kind] = true
-			e.addFinding("The misses began within %v of this event: %s.", time.Duration(max(lead, 0)+1)*time.Second, event.describe())
+			e.addFinding("The misses coincide with this event: %s.", event.describe())
 		}
 	}
 }

@@ -98,7 +98,7 @@ func TestExplanationNamesTheCauseAndNothingElse(t *testing.T) {
 		if err := explanation.WriteText(&text, time.UTC); err != nil {
 			t.Fatal(err)
 		}
-		expected := append(test.findings, "from 00:17:50 to 00:17:55")
+		expected := append([]string{"from 00:17:50 to 00:17:55"}, test.findings...)
 		if test.findings == nil {
 			expected = []string{"2000 on time, 0 late", "missed nothing"}
 		}

@@ -1,0 +1,103 @@
+# Example Prometheus alert rules. docs/monitoring.md has a runbook for each.
+groups:
+  - name: vireo
+    rules:
+      - alert: VireoStreamLate
+        expr: |
+          sum by (stream) (rate(vireo_gateway_answers_total{answer="late"}[2m]))
+            / sum by (stream) (rate(vireo_gateway_answers_total{answer=~"on_time|late"}[2m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the results of stream {{ $labels.stream }} are late"
+          runbook: docs/monitoring.md#vireostreamlate
+
+      - alert: VireoStreamRefused
+        expr: |
+          sum by (stream, reason) (rate(vireo_gateway_refusals_total{reason!~"rate_limited|stream_paused"}[2m]))
+            > on (stream) group_left 0.01 * sum by (stream) (rate(vireo_gateway_answers_total[2m]))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Stream {{ $labels.stream }} has {{ $value | humanize }} refusals a second, as {{ $labels.reason }}"
+          runbook: docs/monitoring.md#vireostreamrefused
+
+      - alert: VireoStreamFailing
+        expr: |
+          sum by (stream) (rate(vireo_outcomes_total{outcome="failed"}[5m]))
+            / sum by (stream) (rate(vireo_outcomes_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests of stream {{ $labels.stream }} fail"
+          runbook: docs/monitoring.md#vireostreamfailing
+
+      - alert: VireoStageShortOfReplicas
+        expr: vireo_stage_desired_replicas > 1.1 * vireo_stage_workers
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Stage {{ $labels.stage }} of cell {{ $labels.cell }} needs {{ $value }} replicas"
+          runbook: docs/monitoring.md#vireostageshortofreplicas
+
+      - alert: VireoPredictionErrorHigh
+        expr: |
+          histogram_quantile(0.5, sum by (stage, le) (rate(vireo_stage_prediction_error_ratio_bucket[10m]))) > 0.3
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Half of the batches of stage {{ $labels.stage }} are mispredicted by {{ $value | humanizePercentage }} or more"
+          runbook: docs/monitoring.md#vireopredictionerrorhigh
+
+      - alert: VireoNoLeader
+        expr: max by (cell) (vireo_gateway_leader_live) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway reaches a leader of cell {{ $labels.cell }}"
+          runbook: docs/monitoring.md#vireonoleader
+
+      - alert: VireoGatewayIsolated
+        expr: vireo_gateway_leader_live == 0 and on (cell) max by (cell) (vireo_gateway_leader_live) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} cannot reach the leader of cell {{ $labels.cell }}"
+          runbook: docs/monitoring.md#vireogatewayisolated
+
+      - alert: VireoFrequentElections
+        expr: changes(max by (cell) (vireo_raft_term)[15m:15s]) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "Cell {{ $labels.cell }} changed its term {{ $value }} times in 15 minutes"
+          runbook: docs/monitoring.md#vireofrequentelections
+
+      - alert: VireoMemberUnhealthy
+        expr: max by (cell, member) (vireo_raft_member_healthy) == 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Log node {{ $labels.member }} is unreachable or still catching up"
+          runbook: docs/monitoring.md#vireomemberunhealthy
+
+      - alert: VireoCommitsSlow
+        expr: quantile_over_time(0.5, vireo_raft_commit_delay_seconds[3m]) > 0.03
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Commits of cell {{ $labels.cell }} take {{ $value | humanizeDuration }}"
+          runbook: docs/monitoring.md#vireocommitsslow
+
+      - alert: VireoStorageFull
+        expr: vireo_storage_full == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of log node {{ $labels.instance }} is nearly full"
+          runbook: docs/monitoring.md#vireostoragefull
+
+      - alert: VireoSinkFallingBehind
+        expr: max by (cell, sink) (min_over_time(vireo_sink_lag_effects[5m])) > 1e6
+        labels: {severity: ticket}
+        annotations:
+          summary: "Sink {{ $labels.sink }} is {{ $value | humanize }} effects behind in cell {{ $labels.cell }}"
+          runbook: docs/monitoring.md#vireosinkfallingbehind
