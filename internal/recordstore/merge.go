@@ -52,12 +52,12 @@ func (s *Store) startMerge() (c *class, inputs []*run, firstSegment uint32) {
 }
 
 // chooseMergeInputs returns the smallest mergeRunCount runs of which the largest
-// is at most the others together, or nil.
+// has at most a third of the entries, or nil.
 func chooseMergeInputs(runs []*run) []*run {
 	sorted := slices.SortedStableFunc(slices.Values(runs), func(a, b *run) int { return cmp.Compare(a.entryCount, b.entryCount) })
 	for end := mergeRunCount; end <= len(sorted); end++ {
 		inputs := sorted[end-mergeRunCount : end]
-		if total := countEntries(inputs); total <= maxMergedEntries && 2*sorted[end-1].entryCount <= total {
+		if total := countEntries(inputs); total <= maxMergedEntries && 3*sorted[end-1].entryCount <= total {
 			return inputs
 		}
 	}
