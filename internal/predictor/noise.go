@@ -39,10 +39,6 @@ const (
 	// replicaPriorVariance is the uncertainty about a replica without observations.
 	replicaPriorVariance = 0.005
 	minReplicaGain       = 0.04
-	// replicaShrinkage pulls each replica toward its profile. Without it the
-	// profile's scale and the replicas' slowdowns could drift apart in opposite
-	// directions, since only their product is observed.
-	replicaShrinkage = 0.002
 	maxLogSlowdown   = 7
 )
 
@@ -69,7 +65,7 @@ func (r *Replica) observe(residual, limit float64) {
 		r.observations, isOutlier = 0, false
 	} else {
 		gain := max(minReplicaGain, 1/float64(r.observations+3))
-		r.logSlowdown += gain*clamp(residual, -limit, limit) - replicaShrinkage*r.logSlowdown
+		r.logSlowdown += gain*clamp(residual, -limit, limit)
 		r.observations++
 	}
 	r.logSlowdown = clamp(r.logSlowdown, -maxLogSlowdown, maxLogSlowdown)

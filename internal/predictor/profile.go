@@ -1,7 +1,9 @@
 package predictor
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -124,6 +126,28 @@ func (p *Profile) Observe(documents []Document, replica *Replica, runTime time.D
 	if p.observations%forgetInterval == 0 {
 		p.covariance.blendWithPrior(forgetShare)
 	}
+}
+
+// Recenter moves the median slowdown of replicas into the profile and leaves
+// their predictions unchanged. Only the product of the two is observed, so
+// without this a change of the whole stage could end up in its replicas. It
+// reorders replicas.
+func (p *Profile) Recenter(replicas []*Replica) {
+	if len(replicas) == 0 {
+		return
+	}
+	slices.SortFunc(replicas, func(a, b *Replica) int { return cmp.Compare(a.logSlowdown, b.logSlowdown) })
+	median := replicas[(len(replicas)-1)/2].logSlowdown
+	for _, replica := range replicas {
+		replica.logSlowdown -= median
+	}
+	var step vector
+	for i := range step {
+		if isCostIndex(i) {
+			step[i] = median
+		}
+	}
+	p.curve.applyStep(&step)
 }
 
 func (p *Profile) detectShift(residual, limit float64) {

@@ -14,10 +14,10 @@ type deadlinePolicy struct {
 }
 
 type deadlineTuning struct {
-	readyScore, waitWeight, minItemTime, blocking                                                                                                            float64
-	missTarget, marginStart, marginGain, marginMax                                                                                                           float64
-	lastDeviations, ownDeviations, lateShare, anchorStep, padSkip, waitPlan, prefetchScore                                                                   float64
-	marginMin, prefetchRatio, prefetchReserve, gap, spare, spareAt, boost, reserve, lead, tolerance, skipScore, keep, keepMax, shedDelay, efficient, x, y, z float64
+	readyScore, waitWeight, minItemTime, blocking                                                                                                                              float64
+	missTarget, marginStart, marginGain, marginMax                                                                                                                             float64
+	lastDeviations, ownDeviations, lateShare, anchorStep, padSkip, waitPlan, prefetchScore                                                                                     float64
+	marginMin, prefetchRatio, prefetchReserve, priceMax, overAt, gap, spare, spareAt, boost, reserve, lead, tolerance, skipScore, keep, keepMax, shedDelay, efficient, x, y, z float64
 }
 
 func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolicy {
@@ -50,6 +50,8 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		spare:           parameters.take("spare", 0.2),
 		spareAt:         parameters.take("spareat", 0.92),
 		boost:           parameters.take("boost", 0),
+		priceMax:        parameters.take("pricemax", 0.7),
+		overAt:          parameters.take("overat", 1.15),
 		waitPlan:        parameters.take("waitplan", 1.75),
 		x:               parameters.take("x", 100), y: parameters.take("y", 3), z: parameters.take("z", 6),
 	}}
@@ -67,7 +69,7 @@ func (p *deadlinePolicy) newQueue(pool *pool) queue {
 }
 
 func (p *deadlinePolicy) observeOutcome(now time.Duration, request *Request) {
-	p.getClass(request).observeOutcome(now, now > request.Deadline, now-p.shedAt < time.Second, p.plan.spareMargin > 0, &p.tuning)
+	p.getClass(request).observeOutcome(now, now > request.Deadline, now-p.shedAt < time.Second || p.plan.utilization > p.tuning.overAt, p.plan.spareMargin > 0, &p.tuning)
 }
 
 func (p *deadlinePolicy) getMargin(class *deadlineClass) float64 {

@@ -58,7 +58,7 @@ func (q *deadlineQueue) buildCandidate(now time.Duration, builder *batchBuilder,
 	tuning, window, c := &q.policy.tuning, q.waiting.window, &q.candidate
 	*c = candidate{
 		queue: q, builder: builder, now: now, anchor: anchor, nextAnchor: len(window), maxRunTime: maxRunTime,
-		minItemTime: max(scaleDuration(q.plan.setup, tuning.minItemTime), minRunTime-q.plan.setup),
+		minItemTime: max(scaleDuration(q.plan.setup, tuning.minItemTime), max(minRunTime, q.pool.stage.dispatchLatency.value())-q.plan.setup),
 	}
 	c.restart()
 	anchorItemTime := scaleDuration(c.allotItemTime(window[anchor]), tuning.anchorStep)

@@ -19,7 +19,7 @@ type chainPlan struct {
 	updatedAt time.Duration
 	// tightDeadline is the shortest deadline that requests have had recently.
 	tightDeadline, fixedTime time.Duration
-	spareMargin              float64
+	utilization, spareMargin float64
 	levels                   []float64
 }
 
@@ -28,14 +28,14 @@ type stagePlan struct {
 	// transit is the unavoidable time from this stage's result to Finish, without item costs.
 	transit time.Duration
 	// laterWait is the expected queue time at the later stages.
-	laterWait           time.Duration
-	urgentWait          movingAverage
-	weight, fullTime    float64
-	demand, sampledWork float64
-	itemRisk            float64
-	curve               []budgetPoint
-	efficientSlack      time.Duration
-	tightRunTime        time.Duration
+	laterWait                                  time.Duration
+	urgentWait                                 movingAverage
+	weight, fullTime                           float64
+	utilization, logPrice, demand, sampledWork float64
+	itemRisk                                   float64
+	curve                                      []budgetPoint
+	efficientSlack                             time.Duration
+	tightRunTime                               time.Duration
 }
 
 // budgetPoint starts a linear segment of the map from slack to item time.
@@ -52,13 +52,21 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 	}
 	elapsed := float64(now - plan.updatedAt)
 	plan.updatedAt = now
-	utilization := 0.0
+	utilization, meanUtilization := 0.0, 0.0
 	for index, stage := range s.stages {
 		current := &plan.stages[index]
 		current.demand += min(elapsed/2e8, 1) * ((stage.demand.totalWork-current.sampledWork)/elapsed - current.demand)
 		current.sampledWork = stage.demand.totalWork
 		demand := current.demand + float64(stage.queuedWork)/1e9
-		utilization = max(utilization, (demand+0.3*math.Sqrt(demand))/float64(max(len(s.getPool(stage, 0).workers), 1)))
+		current.utilization = (demand + 0.3*math.Sqrt(demand)) / float64(max(len(s.getPool(stage, 0).workers), 1))
+		utilization = max(utilization, current.utilization)
+		meanUtilization += current.utilization / float64(len(s.stages))
+	}
+	plan.utilization = utilization
+	for index := range plan.stages {
+		current := &plan.stages[index]
+		target := min(max(p.tuning.boost*(current.utilization-meanUtilization), -p.tuning.priceMax), p.tuning.priceMax)
+		current.logPrice += min(elapsed/5e8, 1) * (target - current.logPrice)
 	}
 	plan.spareMargin = min(max(2*(p.tuning.spareAt-utilization), 0), p.tuning.spare)
 	transit, laterWait := s.outcomeDelay.value(), time.Duration(0)
@@ -67,9 +75,8 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 		current := &plan.stages[index]
 		itemCost := float64(max(stage.meanItemCost.value(), 1))
 		current.setup, current.transit, current.laterWait = stage.profile().SetupCost(), transit, laterWait
-		current.weight = math.Sqrt(float64(current.setup+batchOverhead) * itemCost)
-		backlog := float64(stage.queuedWork) / float64(max(len(s.getPool(stage, 0).workers), 1))
-		current.weight *= 1 + p.tuning.boost*backlog/(backlog+4*float64(current.tightRunTime)+1)
+		current.weight = math.Sqrt(float64(current.setup+batchOverhead+stage.dispatchLatency.value()/2) * itemCost)
+		current.weight *= math.Exp(current.logPrice)
 		current.fullTime = fullBatchFactor * float64(stage.maxBatch-1) * itemCost
 		_, itemVariance := stage.profile().Variances()
 		current.itemRisk = 1 + p.tuning.ownDeviations*math.Sqrt(itemVariance)

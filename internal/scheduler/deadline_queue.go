@@ -63,7 +63,6 @@ func (q *deadlineQueue) push(now time.Duration, request *Request) {
 	request.hopelessAt = base - ownCost + (ownCost+q.plan.transit+q.plan.setup)/16
 	key := base - ownRisk - q.plan.laterWait - scaleDuration(max(deadline-p.plan.fixedTime, 0), p.getMargin(class))
 	request.stageDeadline = now + q.plan.setup + request.cost + q.plan.allotItemTime(key-now)
-	request.stageDeadline = max(request.stageDeadline, now+(key-now)/2)
 	request.minItemTime = min(scaleDuration(q.plan.allotItemTime(key-now+request.earlierWait), 1), scaleDuration(q.plan.setup, p.tuning.keepMax))
 	q.waiting.push(key, request, q.windowSize())
 }
@@ -85,7 +84,7 @@ func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) time
 	}
 	for anchor < len(window) {
 		c := q.buildCandidate(now, builder, anchor, maxRunTime)
-		isTolerant := builder.startDeviation <= scaleDuration(q.plan.allotItemTime(window[anchor].key-builder.resultBase), tuning.tolerance)
+		isTolerant := builder.startDeviation <= max(scaleDuration(c.allotItemTime(window[anchor]), tuning.tolerance), q.pool.stage.dispatchLatency.value()/2)
 		if c.score >= max(tuning.readyScore, tuning.skipScore) && !isTolerant {
 			builder.reset()
 			return Never

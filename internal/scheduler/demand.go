@@ -31,10 +31,10 @@ type demandMeter struct {
 	history [demandIntervals]float64
 }
 
-func (m *demandMeter) addRequest(request *Request, setup time.Duration, maxBatch int) {
+func (m *demandMeter) addRequest(request *Request, setup, idleTime time.Duration, maxBatch int) {
 	cost := float64(request.cost)
-	itemTime := float64(max(request.stageDeadline-request.enqueuedAt, 2*setup) - setup)
-	m.totalWork += cost + float64(setup)*max(cost/max(itemTime, cost), 1/float64(maxBatch))
+	itemTime := float64(max(request.stageDeadline-request.enqueuedAt, setup+setup/2) - setup)
+	m.totalWork += cost + float64(setup+idleTime)*max(cost/max(itemTime, cost), 1/float64(maxBatch))
 }
 
 func (m *demandMeter) closeInterval(elapsed, lateWork time.Duration) {
@@ -60,7 +60,7 @@ func (s *Scheduler) closeDemandInterval(now time.Duration) time.Duration {
 		s.demandStartedAt = Never
 		for _, stage := range s.stages {
 			lateWork := time.Duration(0)
-			if len(stage.workersByProfile) > 0 {
+			if len(stage.versions) > 0 {
 				lateWork = stage.sumLateWork(now)
 			}
 			if stage.demand.closeInterval(elapsed, lateWork); !stage.demand.isIdle() {

@@ -104,10 +104,10 @@ func (s *Scheduler) learnFromBatch(now time.Duration, batch *Batch, runTime, wai
 		worker.profile.Observe(documents, &worker.replica, runTime)
 		stage.dispatchLatency.addDelay(now - batch.sentAt - waitTime - runTime)
 	}
-	if worker.profile != stage.profile() && stage.workersByProfile[worker.profile] > stage.workersByProfile[stage.profile()] {
-		stage.selectPrimaryProfile()
+	worker.health.observeResult(now, batch)
+	if now-stage.reviewedAt >= reviewInterval {
+		s.reviewWorkers(now, stage)
 	}
-	worker.health.observeResult(now, len(batch.Items), worker.slowdown())
 	worker.pool.earnHedgeCredit()
 	stage.counters.recordBatch(batch, runTime)
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"example.com/vireo/internal/predictor"
@@ -10,6 +11,10 @@ const (
 	// A worker becomes a straggler above stragglerSlowdown and recovers below recoveredSlowdown.
 	stragglerSlowdown = 1.75
 	recoveredSlowdown = 1.4
+	// minStragglerRunTime exempts batches so short that the operating system decides their speed.
+	minStragglerRunTime = 5 * time.Millisecond
+	// reviewInterval is how often the workers of a busy stage are compared.
+	reviewInterval = 50 * time.Millisecond
 	// probeInterval is the longest time for which a straggler is passed over.
 	// Without a batch it could not show that it has recovered.
 	probeInterval = time.Second
@@ -37,6 +42,7 @@ type workerHealth struct {
 
 	// lastBatchSize and failedItems describe the last completed batch.
 	lastBatchSize, failedItems int
+	lastPredicted              time.Duration
 	backoff, suspendedUntil    time.Duration
 }
 
@@ -51,19 +57,13 @@ func newWorkerHealth(now time.Duration, pool *pool, profile *predictor.Profile) 
 
 func (h *workerHealth) limitBatchSize(maxBatch int) int { return min(maxBatch, 1<<h.rampStep) }
 
-func (h *workerHealth) observeResult(now time.Duration, batchSize int, slowdown float64) {
+func (h *workerHealth) observeResult(now time.Duration, batch *Batch) {
 	if h.failedItems < h.lastBatchSize {
 		h.backoff = 0
 	}
-	h.lastBatchSize, h.failedItems = batchSize, 0
+	h.lastBatchSize, h.failedItems, h.lastPredicted = len(batch.Items), 0, batch.Predicted
 	h.rampStep = min(h.rampStep+1, fullRamp)
 	h.probeAt = now + probeInterval
-	switch {
-	case slowdown > stragglerSlowdown:
-		h.isStraggler = true
-	case h.isStraggler && slowdown < recoveredSlowdown:
-		h.isStraggler, h.rampStep = false, 0
-	}
 }
 
 // recordItemFailure counts one item of the last completed batch of worker as failed.
@@ -76,16 +76,76 @@ func (s *Scheduler) recordItemFailure(now time.Duration, worker *Worker) {
 	}
 }
 
-// selectPrimaryProfile makes the warm profile with the most workers describe the stage.
-func (s *stage) selectPrimaryProfile() {
-	primary := s.profile()
-	for _, pool := range s.pools {
+// reviewWorkers compares the workers of stage with each other.
+func (s *Scheduler) reviewWorkers(now time.Duration, stage *stage) {
+	stage.reviewedAt = now
+	for _, version := range stage.versions {
+		version.profile.Recenter(version.replicas)
+	}
+	stage.selectPrimaryProfile()
+	for _, pool := range stage.pools {
+		// Fewer than half of a pool can be stragglers, so that others always remain.
+		allowed := (len(pool.workers) - 1) / 2
 		for _, worker := range pool.workers {
-			candidate := worker.profile
-			if s.workersByProfile[candidate] > s.workersByProfile[primary] && (candidate.IsWarm() || !primary.IsWarm()) {
-				primary = candidate
+			isStraggler := allowed > 0 && worker.isSlow()
+			if isStraggler {
+				allowed--
+			}
+			if health := &worker.health; isStraggler != health.isStraggler {
+				if health.isStraggler = isStraggler; !isStraggler {
+					health.rampStep = 0
+				}
+				s.updateWorker(now, worker)
 			}
 		}
 	}
-	s.model.SetPrimary(s.index, primary)
+}
+
+func (w *Worker) isSlow() bool {
+	if w.health.isStraggler {
+		return w.slowdown() > recoveredSlowdown
+	}
+	return w.slowdown() > stragglerSlowdown && w.health.lastPredicted > minStragglerRunTime
+}
+
+// stageVersion groups the connected workers that share a profile.
+type stageVersion struct {
+	profile  *predictor.Profile
+	replicas []*predictor.Replica
+}
+
+func (s *stage) findVersion(profile *predictor.Profile) int {
+	return slices.IndexFunc(s.versions, func(version stageVersion) bool { return version.profile == profile })
+}
+
+func (s *stage) addReplica(worker *Worker) {
+	index := s.findVersion(worker.profile)
+	if index < 0 {
+		index = len(s.versions)
+		s.versions = append(s.versions, stageVersion{profile: worker.profile})
+	}
+	s.versions[index].replicas = append(s.versions[index].replicas, &worker.replica)
+}
+
+func (s *stage) removeReplica(worker *Worker) {
+	index := s.findVersion(worker.profile)
+	version := &s.versions[index]
+	version.replicas = slices.DeleteFunc(version.replicas, func(other *predictor.Replica) bool { return other == &worker.replica })
+	if len(version.replicas) == 0 {
+		s.versions = slices.Delete(s.versions, index, index+1)
+	}
+}
+
+// selectPrimaryProfile makes the warm profile with the most workers describe the stage.
+func (s *stage) selectPrimaryProfile() {
+	mostWorkers := 0
+	if index := s.findVersion(s.profile()); index >= 0 {
+		mostWorkers = len(s.versions[index].replicas)
+	}
+	for _, version := range s.versions {
+		if len(version.replicas) > mostWorkers && (version.profile.IsWarm() || !s.profile().IsWarm()) {
+			mostWorkers = len(version.replicas)
+			s.model.SetPrimary(s.index, version.profile)
+		}
+	}
 }

@@ -69,7 +69,7 @@ func (s *Scheduler) Enqueue(now time.Duration, request *Request, stageIndex int)
 	s.beginVisit(request)
 	request.stageDeadline = request.Deadline
 	s.pushRequest(now, request)
-	stage.demand.addRequest(request, stage.profile().SetupCost(), stage.maxBatch)
+	stage.demand.addRequest(request, stage.profile().SetupCost(), stage.dispatchLatency.value()/2, stage.maxBatch)
 	s.demandStartedAt = min(s.demandStartedAt, now)
 }
 

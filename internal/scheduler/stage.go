@@ -23,8 +23,8 @@ type stage struct {
 	timeout     time.Duration
 	model       *predictor.Model
 	pools       []*pool
-	// workersByProfile counts the connected workers of each version.
-	workersByProfile map[*predictor.Profile]int
+	versions    []stageVersion
+	reviewedAt  time.Duration
 
 	// queuedCount and queuedWork cover every request that waits for a batch.
 	queuedCount  int
@@ -43,7 +43,6 @@ type stage struct {
 func newStage(index int, config *pb.Stage, model *predictor.Model) *stage {
 	created := &stage{
 		index: index, name: config.GetName(), effect: config.GetEffect(), model: model,
-		workersByProfile: map[*predictor.Profile]int{},
 	}
 	created.configure(config)
 	return created

@@ -59,7 +59,7 @@ func (s *Scheduler) AddWorker(now time.Duration, options WorkerOptions) *Worker 
 	}
 	worker.health = newWorkerHealth(now, pool, worker.profile)
 	pool.workers = append(pool.workers, worker)
-	pool.stage.workersByProfile[worker.profile]++
+	pool.stage.addReplica(worker)
 	s.updateWorker(now, worker)
 	return worker
 }
@@ -82,9 +82,7 @@ func (s *Scheduler) RemoveWorker(now time.Duration, worker *Worker) {
 	worker.batches = nil
 	pool := worker.pool
 	pool.workers = slices.DeleteFunc(pool.workers, func(other *Worker) bool { return other == worker })
-	if pool.stage.workersByProfile[worker.profile]--; pool.stage.workersByProfile[worker.profile] == 0 {
-		delete(pool.stage.workersByProfile, worker.profile)
-	}
+	pool.stage.removeReplica(worker)
 	s.updateWorker(now, worker)
 }
 
