@@ -1,13 +1,16 @@
 package raftlog_test
 
 import (
+	"bytes"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -81,7 +84,9 @@ func TestLeaderWithoutQuorumAnswersItsWaiters(t *testing.T) {
 }
 
 func useSmallLimits(options *raftlog.Options) {
-	options.Limits = replica.Limits{TailBytes: 8 << 10, ReadBytes: 16 << 10, SegmentBytes: 32 << 10, MinLogBytes: 1, MaxLogBytes: 128 << 10}
+	options.Limits = replica.Limits{
+		TailBytes: 8 << 10, ReadBytes: 16 << 10, SegmentBytes: 32 << 10, MinLogBytes: 1, MaxLogBytes: 128 << 10, ExpiryPeriod: time.Hour,
+	}
 }
 
 func TestLaggingMemberCatchesUpFromDisk(t *testing.T) {
@@ -121,6 +126,32 @@ func TestDeadMemberCannotGrowTheLogAndReturnsBySnapshot(t *testing.T) {
 		t.Fatal("the member caught up without a snapshot")
 	}
 	c.commit(2, 100)
+	c.stop(c.nodes...)
+	c.start(c.nodes...)
+	c.waitUntilHealthy()
+}
+
+func TestQuietCellErasesOldEntries(t *testing.T) {
+	c := newCluster(t, 3)
+	c.configure = func(options *raftlog.Options) {
+		options.Limits = replica.Limits{ReadBytes: 1 << 20, SegmentBytes: 1 << 20, MinLogBytes: 1 << 30, MaxLogBytes: 1 << 30, ExpiryPeriod: 200 * time.Millisecond}
+	}
+	c.start(c.nodes...)
+	c.commit(1, 100)
+	c.waitUntilHealthy()
+	holdsEntry := func(node *testNode) bool {
+		paths, err := filepath.Glob(filepath.Join(node.getLogDirectory(), "0*"))
+		checkError(t, err)
+		return slices.ContainsFunc(paths, func(path string) bool {
+			data, err := os.ReadFile(path)
+			return err != nil || bytes.Contains(data, []byte(c.committed[1]))
+		})
+	}
+	for _, node := range c.nodes {
+		waitUntil(t, "the entry is on disk", func() bool { return holdsEntry(node) })
+		checkError(t, node.machine.flush())
+		waitUntil(t, "the entry is erased", func() bool { return !holdsEntry(node) })
+	}
 	c.stop(c.nodes...)
 	c.start(c.nodes...)
 	c.waitUntilHealthy()

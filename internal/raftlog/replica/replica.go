@@ -57,6 +57,9 @@ type Limits struct {
 	// MinLogBytes of applied entries stay on disk; a leader keeps up to
 	// MaxLogBytes for a member that is behind.
 	MinLogBytes, MaxLogBytes int64
+	// ExpiryPeriod keeps payloads from staying on a quiet cell's disks. Entries
+	// that no member needs are deleted within three periods, despite MinLogBytes.
+	ExpiryPeriod time.Duration
 }
 
 // Config describes a node.
@@ -95,8 +98,7 @@ type Replica struct {
 	writer    writerState
 	applier   applierState
 	isReading bool
-	// isCompacting is true while the compaction lane is busy.
-	isCompacting bool
+	compactor compactorState
 }
 
 // New returns a recovering replica for the given log, whose state machine has

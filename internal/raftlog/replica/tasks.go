@@ -2,6 +2,8 @@ package replica
 
 import (
 	"errors"
+	"fmt"
+	"time"
 
 	"example.com/vireo/internal/raftlog/logpb"
 	"example.com/vireo/internal/raftlog/wal"
@@ -73,37 +75,60 @@ func (t *readTask) finish(r *Replica) {
 	}
 }
 
+type compactorState struct {
+	isRunning bool
+	// sampledIndex was the commit index at sampleTick, and expiredIndex one
+	// ExpiryPeriod earlier.
+	sampleTick                 int64
+	sampledIndex, expiredIndex uint64
+}
+
 type compactTask struct {
 	retention      wal.Retention
+	startsPeriod   bool
 	compactedIndex uint64
 }
 
 func (r *Replica) startCompaction() {
-	if r.isCompacting || r.ticks%compactionTicks != 0 {
+	c, limits := &r.compactor, r.config.Limits
+	if c.isRunning || r.ticks%compactionTicks != 0 {
 		return
 	}
 	neededIndex := r.findSlowestMatch()
 	if neededIndex+1 >= r.log.getTailIndex() {
 		r.log.cachedReads = nil
 	}
-	r.isCompacting = true
-	r.environment.StartTask(&compactTask{retention: wal.Retention{
-		DurableIndex: r.writer.durable.Commit, NeededIndex: neededIndex,
-		MinBytes: r.config.Limits.MinLogBytes, MaxBytes: r.config.Limits.MaxLogBytes,
+	startsPeriod := time.Duration(r.ticks-c.sampleTick)*TickInterval >= limits.ExpiryPeriod
+	if startsPeriod {
+		c.sampleTick, c.sampledIndex, c.expiredIndex = r.ticks, r.commit, c.sampledIndex
+	}
+	c.isRunning = true
+	r.environment.StartTask(&compactTask{startsPeriod: startsPeriod, retention: wal.Retention{
+		DurableIndex: r.writer.durable.Commit, NeededIndex: neededIndex, ExpiredIndex: c.expiredIndex,
+		MinBytes: limits.MinLogBytes, MaxBytes: limits.MaxLogBytes,
 	}})
 }
 
 func (t *compactTask) GetLane() Lane { return LaneCompact }
 
 func (t *compactTask) Run(storage Storage) (err error) {
+	if t.startsPeriod {
+		if err := storage.Log.Seal(); err != nil {
+			return fmt.Errorf("seal the log: %w", err)
+		}
+	}
 	stateIndex, _ := storage.StateMachine.DurablePosition()
 	t.retention.DurableIndex = min(t.retention.DurableIndex, stateIndex)
-	t.compactedIndex, err = storage.Log.Compact(t.retention)
-	return err
+	if t.compactedIndex, err = storage.Log.Compact(t.retention); err != nil {
+		return fmt.Errorf("compact the log: %w", err)
+	}
+	return nil
 }
 
 func (t *compactTask) finish(r *Replica) {
-	r.isCompacting = false
+	r.compactor.isRunning = false
+	// The sealed segment can go only after a write has started the next one.
+	r.writer.isStateDirty = r.writer.isStateDirty || t.startsPeriod
 	r.log.evictEntries(t.compactedIndex, 0)
 	r.log.terms.Compact(t.compactedIndex)
 }

@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ledger"
+	"example.com/vireo/internal/raftlog/logpb"
 	"example.com/vireo/internal/raftlog/replica"
+	"example.com/vireo/internal/raftlog/wal"
 	"example.com/vireo/internal/wire"
 )
 
@@ -19,8 +22,8 @@ const (
 	clientInterval = 50 * time.Millisecond
 )
 
-// history is what the state machines and observers have been told. The checks
-// use nothing else of the replica's state.
+// history is what the state machines and observers have been told, and what the
+// network has carried. The checks use none of the replica's private state.
 type history struct {
 	// entries[i] is the first entry that any node applied at index i+1.
 	entries []replica.Entry
@@ -29,13 +32,43 @@ type history struct {
 	proposalTimes []time.Duration
 	leaderNames   map[uint64]string
 	// sequences holds the last committed proposal of each term.
-	sequences       map[uint64]uint64
+	sequences map[uint64]uint64
+	// memberships holds the (index, term) of each membership entry that was sent.
+	memberships     map[[2]uint64]bool
 	lastBarrierTime time.Duration
 	isClientStopped bool
 }
 
 func newHistory() history {
-	return history{leaderNames: map[uint64]string{}, sequences: map[uint64]uint64{}}
+	return history{leaderNames: map[uint64]string{}, sequences: map[uint64]uint64{}, memberships: map[[2]uint64]bool{}}
+}
+
+func (h *history) recordMessage(sender *machine, message *logpb.RaftMessage) {
+	if kind := raftpb.MessageType(message.GetType()); kind == raftpb.MsgVoteResp || kind == raftpb.MsgAppResp {
+		sender.promisedTerm = max(sender.promisedTerm, message.Term)
+	}
+	for _, entry := range message.GetEntries() {
+		if entry.IsMembership {
+			h.memberships[[2]uint64{entry.Index, entry.Term}] = true
+		}
+	}
+}
+
+func (p *process) checkTerm(minTerm uint64) {
+	if term := p.replica.GetStatus().Term; term < minTerm {
+		p.world.fail("forgotten term: %s is at term %d, expected at least %d", p.machine.Name, term, minTerm)
+	}
+}
+
+// checkDurableMembership requires that a power loss cannot undo the change in entry.
+func (p *process) checkDurableMembership(entry replica.Entry) {
+	w := p.world
+	log, contents, err := wal.Open(cloneDisk(p.machine.disk, 0), logDirectory, w.limits.SegmentBytes)
+	w.check(err)
+	w.check(log.Close())
+	if durable := contents.State.GetMembership(); durable.GetIndex() < entry.Index && durable.GetEpoch() <= entry.Term {
+		w.fail("forgotten membership: %s applied the change at index %d with index %d on disk", p.machine.Name, entry.Index, durable.GetIndex())
+	}
 }
 
 func (h *history) getCommitIndex() uint64 { return uint64(len(h.entries)) }
@@ -113,6 +146,10 @@ func (p *process) Apply(entries []replica.Entry) error {
 		}
 		if p.leadingTerm != 0 && entry.Term != p.leadingTerm {
 			w.fail("leadership: %s applied an entry of term %d while leading term %d", p.machine.Name, entry.Term, p.leadingTerm)
+		}
+		// Reading the disk is slow, so only a sample is checked.
+		if h.memberships[[2]uint64{entry.Index, entry.Term}] && w.hasFault(0.1) {
+			p.checkDurableMembership(entry)
 		}
 		if p.appliedIndex++; entry.Index > h.getCommitIndex() {
 			w.recordCommit(entry)

@@ -107,7 +107,7 @@ func (w *world) damage(m *machine) bool {
 	if damagedCount > w.memberCount/2 && !w.defects.damagesMajority {
 		return false
 	}
-	m.isDamaged, m.damagedAt = true, w.now
+	m.isDamaged, m.damagedAt, m.promisedTerm = true, w.now, 0
 	return true
 }
 

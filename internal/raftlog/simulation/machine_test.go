@@ -35,6 +35,9 @@ type machine struct {
 	// holds an entry that was proposed later and no longer reports IsIncomplete.
 	isDamaged bool
 	damagedAt time.Duration
+	// promisedTerm is the highest term of a vote or an acknowledgement that the
+	// disk has to remember.
+	promisedTerm uint64
 }
 
 // process is one start of a node. It is the replica's Environment, Observer and
@@ -113,6 +116,7 @@ func (m *machine) start() {
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.newLogger().With("node", m.Name),
 	}, p, contents, &logpb.Position{Index: index, Term: term})
 	w.check(err)
+	p.checkTerm(m.promisedTerm)
 	w.schedule(w.drawDelay(replica.TickInterval), p.tick)
 }
 
@@ -254,6 +258,7 @@ func (p *process) installSnapshot(header *logpb.SnapshotHeader, chunks []*logpb.
 		return chunk, nil
 	}))
 	w.check(p.replica.InstallSnapshot(header, directory, func() { finish(header.Position.Index) }))
+	p.checkTerm(header.Term)
 }
 
 // countingHandler counts the replica's log messages, which name its rare paths.

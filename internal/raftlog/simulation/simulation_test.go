@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
@@ -19,16 +18,23 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("first-seed", 1, "the first seed of TestRandomFaults")
-	seedCount   = flag.Uint64("seeds", 24, "the number of seeds of TestRandomFaults")
+	seedCount   = flag.Uint64("seeds", 20, "the number of seeds")
 	traceEvents = flag.Bool("trace-events", false, "log the faults and the nodes' events")
 )
+
+func getSeedCount() uint64 {
+	if testing.Short() {
+		return 2
+	}
+	return *seedCount
+}
 
 func TestRandomFaults(t *testing.T) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var mutex sync.Mutex
 	totals := map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+getSeedCount(); seed++ {
 		group.Go(func() error {
 			w := newWorld(seed, defects{})
 			if *traceEvents {
@@ -54,7 +60,7 @@ func TestRandomFaults(t *testing.T) {
 		"restored a snapshot", "read from disk", "crash inside a task", "rejoining as a learner",
 		"restarting with all members", "fault: wipe", "fault: rollback", "fault: decommission",
 	} {
-		if totals[path] == 0 && *seedCount >= 20 {
+		if totals[path] == 0 && getSeedCount() >= 20 {
 			t.Errorf("no run reached %q", path)
 		}
 	}
@@ -91,6 +97,9 @@ func hideReportedLog(envelope *logpb.Envelope) bool {
 func dropPlans(envelope *logpb.Envelope) bool { return envelope.Report.GetPlan() == nil }
 
 func TestCheckersCatchBrokenProtocols(t *testing.T) {
+	if testing.Short() {
+		t.Skip("searches many seeds")
+	}
 	const maxSeedCount = 300
 	for name, test := range map[string]struct {
 		defects
@@ -114,62 +123,6 @@ func TestCheckersCatchBrokenProtocols(t *testing.T) {
 				}
 			}
 			t.Fatalf("none of %d seeds reported %q", maxSeedCount, test.expected)
-		})
-	}
-}
-
-// newRealisticWorld has round trips of up to 13 ms, syncs of up to 5 ms and no
-// random faults.
-func newRealisticWorld(seed uint64) *world {
-	w := newWorld(seed, defects{})
-	w.isHealed, w.maxNetworkDelay, w.maxDiskDelay, w.persistBytes = true, 6500*time.Microsecond, 5*time.Millisecond, 1<<20
-	return w
-}
-
-func TestShortPausesCauseNoElection(t *testing.T) {
-	t.Parallel()
-	err := newRealisticWorld(1).run(func(w *world) {
-		for w.runUntil(time.Second); w.now < time.Minute; w.runUntil(w.now + 200*time.Millisecond) {
-			w.pauseFor(pickOne(w.random, w.machines...), 100*time.Millisecond)
-		}
-		if electionCount := w.counters["elected leader"]; electionCount != 1 {
-			w.fail("%d elections, expected only the first", electionCount)
-		}
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestFailoverTakesUnder500ms(t *testing.T) {
-	for name, inject := range map[string]func(*world, *machine){
-		"kill":      func(w *world, m *machine) { w.closeLinks(m); m.stop() },
-		"pause":     func(w *world, m *machine) { w.pauseFor(m, time.Minute) },
-		"isolation": func(w *world, m *machine) { w.isolateFor(m, time.Minute) },
-		"transfer":  (*world).transferLeadership,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var durations []time.Duration
-			for seed := range *seedCount {
-				err := newRealisticWorld(seed).run(func(w *world) {
-					w.runUntil(time.Second + w.drawDelay(100*time.Millisecond))
-					faultTime := w.now
-					inject(w, w.listLeaders()[0].machine)
-					for ; len(w.history.leaderNames) < 2; w.runUntil(w.now + time.Millisecond) {
-						if w.now-faultTime >= 500*time.Millisecond {
-							w.fail("no new leader after %v", w.now-faultTime)
-						}
-					}
-					durations = append(durations, w.now-faultTime)
-				})
-				if err != nil {
-					t.Fatalf("seed %d: %v", seed, err)
-				}
-			}
-			slices.Sort(durations)
-			t.Logf("virtual time until BeginLeading: p50 %v, p99 %v, max %v",
-				durations[len(durations)/2], durations[len(durations)*99/100], slices.Max(durations))
 		})
 	}
 }

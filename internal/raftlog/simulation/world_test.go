@@ -43,11 +43,11 @@ type settings struct {
 
 func drawSettings(random *rand.Rand) settings {
 	return settings{
-		memberCount: pickOne(random, 3, 3, 5),
+		memberCount: pickOne(random, 1, 3, 3, 3, 3, 3, 5, 5, 5),
 		limits: replica.Limits{
 			TailBytes: pickOne(random, 1, 4<<10, 1<<20), ReadBytes: pickOne(random, 16<<10, 64<<10),
 			SegmentBytes: pickOne[int64](random, 8<<10, 64<<10), MinLogBytes: pickOne[int64](random, 1, 64<<10),
-			MaxLogBytes: pickOne[int64](random, 256<<10, 4<<20),
+			MaxLogBytes: pickOne[int64](random, 256<<10, 4<<20), ExpiryPeriod: pickOne(random, time.Second, time.Hour),
 		},
 		persistBytes:    pickOne[int64](random, 2<<10, 8<<10),
 		maxNetworkDelay: pickOne[time.Duration](random, 1, 7, 25) * time.Millisecond,
@@ -173,6 +173,7 @@ func injectFaultsAndConverge(w *world) {
 
 // send passes an encoded copy of envelope through the network.
 func (w *world) send(sender *machine, name string, envelope *logpb.Envelope) {
+	w.history.recordMessage(sender, envelope.Raft)
 	receiver := w.findMachine(name)
 	if w.cutLinks[[2]*machine{sender, receiver}] || w.hasFault(w.dropRate) {
 		return

@@ -11,6 +11,9 @@ type Retention struct {
 	DurableIndex uint64
 	// MinBytes of log are kept for nodes that may ask for them later.
 	MinBytes int64
+	// Entries up to ExpiredIndex are not kept for MinBytes, and their files are
+	// deleted instead of recycled.
+	ExpiredIndex uint64
 	// Entries after NeededIndex are kept until the log reaches MaxBytes or a
 	// quarter of the space that is available to it.
 	NeededIndex uint64
@@ -29,19 +32,34 @@ func (l *Log) Compact(retention Retention) (compactedIndex uint64, err error) {
 		if !isRemovable {
 			return compactedIndex, nil
 		}
-		if err := l.removeSegment(oldest); err != nil {
+		if err := l.removeSegment(oldest.sequence, oldest.maxIndex > retention.ExpiredIndex); err != nil {
 			return 0, err
 		}
 	}
 }
 
-func (l *Log) detachOldestSegment(retention Retention, availableBytes int64) (sequence, compactedIndex uint64, isRemovable bool) {
+// Seal makes the next Append start a new segment and deletes the spare files, so
+// that what has been written so far can leave the disk however little follows.
+func (l *Log) Seal() error {
+	l.mutex.Lock()
+	spares := l.spares
+	l.spares, l.isSealed = nil, true
+	l.mutex.Unlock()
+	for _, path := range spares {
+		if err := l.fs.Remove(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) detachOldestSegment(retention Retention, availableBytes int64) (oldest segment, compactedIndex uint64, isRemovable bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.segments) < 2 || l.segments[0].maxIndex > retention.DurableIndex {
-		return 0, l.compactedIndex, false
+		return oldest, l.compactedIndex, false
 	}
-	oldest := l.segments[0]
+	oldest = l.segments[0]
 	var remainingBytes int64
 	for _, later := range l.segments[1:] {
 		remainingBytes += later.validBytes
@@ -49,19 +67,21 @@ func (l *Log) detachOldestSegment(retention Retention, availableBytes int64) (se
 	keepBytes := retention.MinBytes
 	if oldest.maxIndex > retention.NeededIndex {
 		keepBytes = retention.MaxBytes
+	} else if oldest.maxIndex <= retention.ExpiredIndex {
+		keepBytes = 0
 	}
 	if remainingBytes < min(keepBytes, (availableBytes+remainingBytes)/4) {
-		return 0, l.compactedIndex, false
+		return oldest, l.compactedIndex, false
 	}
 	l.segments = l.segments[1:]
 	l.frames = slices.DeleteFunc(l.frames, func(location frameLocation) bool { return location.sequence == oldest.sequence })
 	l.compactedIndex = max(l.compactedIndex, oldest.maxIndex)
-	return oldest.sequence, l.compactedIndex, true
+	return oldest, l.compactedIndex, true
 }
 
 // removeSegment syncs the directory each time, so that a crash leaves no gap in
 // the sequence and no new content under an old name.
-func (l *Log) removeSegment(sequence uint64) error {
+func (l *Log) removeSegment(sequence uint64, isRecyclable bool) error {
 	sparePath := l.formatPath(sequence, spareSuffix)
 	if err := l.fs.Rename(l.formatPath(sequence, segmentSuffix), sparePath); err != nil {
 		return err
@@ -70,7 +90,7 @@ func (l *Log) removeSegment(sequence uint64) error {
 		return err
 	}
 	l.mutex.Lock()
-	isKept := len(l.spares) < maxSpareCount
+	isKept := isRecyclable && len(l.spares) < maxSpareCount
 	if isKept {
 		l.spares = append(l.spares, sparePath)
 	}

@@ -46,7 +46,7 @@ const (
 	maxBufferBytes = 64 << 20
 )
 
-// Log is an open log. Append, Read and Compact may run concurrently with each
+// Log is an open log. Append, Read and Compact or Seal may run concurrently with each
 // other, and Read with itself.
 type Log struct {
 	fs           vfs.FS
@@ -67,6 +67,8 @@ type Log struct {
 	// spares are files to write over: fdatasync is faster on allocated blocks.
 	spares         []string
 	compactedIndex uint64
+	// isSealed makes the next Append start a segment.
+	isSealed bool
 }
 
 type segment struct {
@@ -91,8 +93,10 @@ func (l *Log) Append(frame *logpb.Frame) error {
 	if len(l.segments) > 0 {
 		current = l.segments[len(l.segments)-1]
 	}
+	isSealed := l.isSealed
+	l.isSealed = false
 	l.mutex.Unlock()
-	if l.file == nil || current.validBytes >= l.segmentBytes {
+	if l.file == nil || isSealed || current.validBytes >= l.segmentBytes {
 		return l.startSegment(current, frame)
 	}
 	frameBytes, err := l.writeFrame(frame, current.validBytes)

@@ -208,6 +208,7 @@ func TestCompactObeysRetention(t *testing.T) {
 		"keeps the last segment":     {Retention{DurableIndex: 20, NeededIndex: 20}, unlimited, 16},
 		"keeps what is not durable":  {Retention{DurableIndex: 11, NeededIndex: 20}, unlimited, 8},
 		"keeps MinBytes":             {Retention{DurableIndex: 20, NeededIndex: 20, MinBytes: 2 * testSegmentBytes}, unlimited, 12},
+		"drops expired entries":      {Retention{DurableIndex: 20, NeededIndex: 20, MinBytes: unlimited, ExpiredIndex: 9}, unlimited, 8},
 		"keeps what a member needs":  {Retention{DurableIndex: 20, NeededIndex: 5, MaxBytes: unlimited}, unlimited, 4},
 		"keeps at most MaxBytes":     {Retention{DurableIndex: 20, MaxBytes: 3 * testSegmentBytes}, unlimited, 8},
 		"keeps less on a small disk": {Retention{DurableIndex: 20, MaxBytes: unlimited}, 6 * testSegmentBytes, 12},
