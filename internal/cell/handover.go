@@ -26,6 +26,17 @@ func (l *leader) handOver(ctx context.Context) error {
 	return l.node.log.TransferLeadership(ctx)
 }
 
+// leaveForReplacement ends the term even if the handover fails, because a leader
+// that has begun one withholds at_most_once batches.
+func (l *leader) leaveForReplacement() {
+	ctx, cancel := context.WithTimeout(l.node.running, handoverTimeout)
+	defer cancel()
+	if err := l.handOver(ctx); err != nil {
+		l.node.logger.Warn("resigning without a leadership transfer", "error", err)
+		l.node.log.Resign(l.term)
+	}
+}
+
 func (l *leader) checkpointAllRequests() {
 	l.isHandingOver = true
 	for _, r := range l.index.byDigest {

@@ -50,7 +50,8 @@ func (n *Node) observeCommit(entry raftlog.Entry, clock time.Duration) {
 	}
 }
 
-// watchMembers lets gateways and workers follow a change of members.
+// watchMembers lets gateways and workers follow a change of members, and ends the
+// term if this node is being replaced.
 func (l *leader) watchMembers() {
 	ticker := time.NewTicker(memberPollInterval)
 	defer ticker.Stop()
@@ -60,6 +61,10 @@ func (l *leader) watchMembers() {
 			return
 		case <-ticker.C:
 			l.node.peers.announceMembers(l.term, l.node.listMemberAddresses())
+			if l.node.log.Status().NeedsTransfer {
+				l.leaveForReplacement()
+				return
+			}
 		}
 	}
 }

@@ -69,6 +69,15 @@ func TestTransferEndsTheTermAndFailsItsBarriers(t *testing.T) {
 	}
 }
 
+func TestResignationEndsOnlyItsTerm(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, term := c.waitForLeader()
+	leader.Resign(term - 1)
+	checkError(t, leader.ReadBarrier(t.Context(), term))
+	leader.Resign(term)
+	waitUntil(t, "a later term begins", func() bool { return leader.machine.getLeadingTerm() > term })
+}
+
 func TestLeaderWithoutQuorumAnswersItsWaiters(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, term := c.waitForLeader()
@@ -213,6 +222,9 @@ func TestLeaderIsReplacedByNewMember(t *testing.T) {
 		err := leader.ReplaceMember(old.Name, replacement.Member)
 		if err != nil && !errors.Is(err, raftlog.ErrChangeInProgress) && !errors.Is(err, raftlog.ErrNotLeader) {
 			t.Fatal(err)
+		}
+		if leader.Status().NeedsTransfer {
+			checkError(t, leader.TransferLeadership(t.Context()))
 		}
 		return !slices.ContainsFunc(leader.Status().Members, func(member raftlog.MemberStatus) bool { return member.Name == old.Name })
 	})

@@ -93,9 +93,15 @@ func (n *Node) TransferLeadership(ctx context.Context) error {
 	}
 }
 
+// Resign ends this node's leadership of term without naming a successor.
+func (n *Node) Resign(term uint64) {
+	n.withReplica(func(r *replica.Replica) { r.Resign(term) })
+}
+
 // ReplaceMember proposes that replacement take the place of oldName once it has
 // started, on an empty directory, and caught up. The proposal can be lost; the
 // call is idempotent, and is to be repeated until Status no longer lists oldName.
+// If oldName leads, see Status.NeedsTransfer.
 func (n *Node) ReplaceMember(oldName string, replacement Member) (err error) {
 	n.withReplica(func(r *replica.Replica) { err = r.ReplaceMember(oldName, replacement) })
 	return err

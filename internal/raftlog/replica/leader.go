@@ -189,24 +189,43 @@ func (r *Replica) TransferLeadership() error {
 }
 
 func (r *Replica) startTransfer() error {
-	l := r.leadership
-	if l.isEnding {
+	if r.leadership.isEnding {
 		return nil
 	}
-	var targetID, targetIndex uint64
+	targetID := r.findTransferTarget()
+	if targetID == raft.None {
+		return errors.New("no other voter is active")
+	}
+	r.leadership.isEnding = true
+	r.raft.TransferLeader(targetID)
+	return nil
+}
+
+// findTransferTarget returns the best other voter that is not being replaced.
+func (r *Replica) findTransferTarget() (targetID uint64) {
+	var targetIndex uint64
 	for _, member := range r.membership.Members {
 		id := member.VoterId
 		if id == r.id || !r.isActive(id) || findReplacement(r.membership, member.Name) != nil {
 			continue
 		}
-		if index := min(l.followers[id].appliedIndex, r.findMatch(id)); targetID == 0 || index > targetIndex {
+		if index := min(r.findAppliedIndex(id), r.findMatch(id)); targetID == raft.None || index > targetIndex {
 			targetID, targetIndex = id, index
 		}
 	}
-	if targetID == 0 {
-		return errors.New("no other voter is active")
+	return targetID
+}
+
+// needsTransfer holds for a leader that is being replaced. It leaves the moment
+// to its caller, which has work to finish first, and a sole voter simply leaves.
+func (r *Replica) needsTransfer() bool {
+	return r.leadership != nil && findReplacement(r.membership, r.config.Name) != nil && r.findTransferTarget() != raft.None
+}
+
+// Resign ends this node's leadership of term without naming a successor.
+func (r *Replica) Resign(term uint64) {
+	if r.isLeading(term) {
+		r.restartRaft()
+		r.advance()
 	}
-	l.isEnding = true
-	r.raft.TransferLeader(targetID)
-	return nil
 }

@@ -42,15 +42,10 @@ func (r *Replica) advanceMembership() {
 		return
 	}
 	for _, member := range r.membership.Members {
-		if !r.isCaughtUp(member.LearnerId) {
-			continue
-		}
-		// A leader that is being replaced hands over first, which is faster than
-		// the election after its removal. A sole voter has nobody to hand over to.
-		if member.Replaces != r.config.Name || r.startTransfer() != nil {
+		if r.isCaughtUp(member.LearnerId) && (member.Replaces != r.config.Name || !r.needsTransfer()) {
 			r.proposeMembership(enterJoint(r.membership, member.Name))
+			return
 		}
-		return
 	}
 }
 

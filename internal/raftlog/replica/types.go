@@ -79,6 +79,9 @@ type Status struct {
 	// IsIncomplete means that the node started on an empty directory and has not
 	// caught up since.
 	IsIncomplete bool
+	// NeedsTransfer means that this node leads and is being replaced. The
+	// replacement waits for a call of TransferLeadership.
+	NeedsTransfer bool
 }
 
 // MemberStatus describes one member. Only a leader knows whether it is active

@@ -217,6 +217,8 @@ func (w *world) pollReplacement() {
 		_ = p.replica.ReplaceMember(r.old.Name, r.next.Member)
 		if status := p.replica.GetStatus(); hasMember(status, r.next.Name) && !hasMember(status, r.old.Name) {
 			r.finishedAt = w.now
+		} else if status.NeedsTransfer {
+			w.transferLeadership(p.machine)
 		}
 	}
 	w.schedule(100*time.Millisecond, w.pollReplacement)
