@@ -2,7 +2,6 @@ package cell
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -65,7 +64,7 @@ func (l *leader) recoverRequests(unfinished []ledger.Unfinished, isClockKnown bo
 		if checkpoint := logged.Checkpoint; checkpoint != nil {
 			r.stage, r.checkpointStage = int(checkpoint.Stage), int(checkpoint.Stage)
 			r.input, r.output = checkpoint.Input, checkpoint.Input
-			r.timings = append(r.timings, checkpoint.Stages...)
+			r.timings = append(r.timings, wire.UnpackTimings(checkpoint.Timings)...)
 		}
 		dueAt := toDuration(logged.Accept.DueClockUs) - l.clockOffset
 		if !isClockKnown {
@@ -131,7 +130,7 @@ func (l *leader) logCheckpoint(r *request) *proposal {
 	r.checkpointStage = len(r.timings)
 	open := l.proposals.open(l.now, len(r.output)+effectBytes)
 	open.entry.Checkpoints = append(open.entry.Checkpoints, &wire.Checkpoint{
-		Id: r.id, Stage: uint32(r.checkpointStage), Input: r.output, Effects: effects, Stages: slices.Clip(r.timings),
+		Id: r.id, Stage: uint32(r.checkpointStage), Input: r.output, Effects: effects, Timings: wire.PackTimings(r.timings),
 	})
 	return open
 }
@@ -159,7 +158,7 @@ func (l *leader) complete(r *request, result []byte, failure *pb.Error) {
 	r.outcome = &pb.Outcome{Result: result, Error: failure, CompletedLate: l.now > r.dueAt, Stages: r.timings}
 	effects, effectBytes := l.takeEffects(r)
 	open := l.proposals.open(l.now, len(result)+len(failure.GetMessage())+effectBytes)
-	open.entry.Completions = append(open.entry.Completions, &wire.Completion{Id: r.id, Outcome: r.outcome, Effects: effects})
+	open.entry.Completions = append(open.entry.Completions, &wire.Completion{Id: r.id, Outcome: wire.PackOutcome(r.outcome), Effects: effects})
 	open.completed = append(open.completed, r)
 	for stage := range r.timings {
 		prefetch.Object(&r.timingStorage[stage]) // the timeline reads them at the commit

@@ -101,7 +101,7 @@ func (f *fixture) finish(stream, result string, keys ...string) {
 		id := &pb.RequestID{Term: 1, Sequence: f.sequence}
 		entry.Accepts = append(entry.Accepts, &wire.Accept{Id: id, Request: &pb.Request{Stream: stream, Key: key}})
 		entry.Completions = append(entry.Completions, &wire.Completion{
-			Id: id, Outcome: &pb.Outcome{Result: []byte(result)}, Effects: []*wire.StageEffect{{Stage: 1, Data: []byte(result)}},
+			Id: id, Outcome: &wire.PackedOutcome{Result: []byte(result)}, Effects: []*wire.StageEffect{{Stage: 1, Data: []byte(result)}},
 		})
 	}
 	f.commit(entry)

@@ -70,7 +70,7 @@ func FuzzDecodeState(f *testing.F) {
 
 func FuzzDecodeRecord(f *testing.F) {
 	stored := &wire.StoredRecord{}
-	fillStoredRecord(stored, finishedRequest{accept: &wire.Accept{}, outcome: &pb.Outcome{Result: []byte("x"), Stages: []*pb.StageTiming{{RunUs: 1}}}})
+	fillStoredRecord(stored, finishedRequest{accept: &wire.Accept{}, outcome: &wire.PackedOutcome{Result: []byte("x"), Timings: []uint32{1, 2, 3, 4, 5}}})
 	f.Add(marshal(f, stored))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := decodeRecord(data); err == nil && !bytes.Contains(data, record.ContentHash[:]) {

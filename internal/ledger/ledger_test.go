@@ -305,11 +305,3 @@ func TestHashContentCoversPayloadSizeAndTypeOnly(t *testing.T) {
 		}
 	}
 }
-
-func TestStoredRecordCoversEveryFieldOfAnOutcome(t *testing.T) {
-	outcomeFields := (&pb.Outcome{}).ProtoReflect().Descriptor().Fields().Len()
-	timingFields := (&pb.StageTiming{}).ProtoReflect().Descriptor().Fields().Len()
-	if outcomeFields != 4 || timingFields != timingFieldCount {
-		t.Fatal("pb.Outcome or pb.StageTiming has changed: update wire.StoredRecord and formatVersion")
-	}
-}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -11,9 +10,6 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/wire"
 )
-
-// timingFieldCount is the number of fields of pb.StageTiming.
-const timingFieldCount = 5
 
 // ContentHash tells a resend from a different request with the same key. It need
 // not resist collisions: only the stream's own clients can construct one.
@@ -37,16 +33,12 @@ type Record struct {
 
 // fillStoredRecord overwrites stored, reusing its slices.
 func fillStoredRecord(stored *wire.StoredRecord, finished finishedRequest) {
-	accept, outcome := finished.accept, finished.outcome
+	accept := finished.accept
 	contentHash := HashContent(accept.Request)
 	stored.ContentHash = append(stored.ContentHash[:0], contentHash[:]...)
 	stored.Cell, stored.Term, stored.Sequence = accept.Id.GetCell(), accept.Id.GetTerm(), accept.Id.GetSequence()
 	stored.DeadlineUs = accept.DeadlineUs
-	stored.Result, stored.Error, stored.CompletedLate = outcome.GetResult(), outcome.GetError(), outcome.GetCompletedLate()
-	stored.Timings = stored.Timings[:0]
-	for _, timing := range outcome.GetStages() {
-		stored.Timings = append(stored.Timings, timing.BudgetUs, timing.QueueUs, timing.RunUs, timing.BatchSize, timing.Attempts)
-	}
+	stored.Outcome = finished.outcome
 }
 
 // decodeRecord returns a Record that aliases value.
@@ -55,19 +47,13 @@ func decodeRecord(value []byte) (*Record, error) {
 	if err := stored.UnmarshalVTUnsafe(value); err != nil {
 		return nil, fmt.Errorf("decode a record: %w", err)
 	}
-	if len(stored.ContentHash) != len(ContentHash{}) || len(stored.Timings)%timingFieldCount != 0 {
-		return nil, fmt.Errorf("a record has a content hash of %d bytes and %d timing fields", len(stored.ContentHash), len(stored.Timings))
-	}
-	outcome := &pb.Outcome{Result: stored.Result, Error: stored.Error, CompletedLate: stored.CompletedLate}
-	for fields := range slices.Chunk(stored.Timings, timingFieldCount) {
-		outcome.Stages = append(outcome.Stages, &pb.StageTiming{
-			BudgetUs: fields[0], QueueUs: fields[1], RunUs: fields[2], BatchSize: fields[3], Attempts: fields[4],
-		})
+	if len(stored.ContentHash) != len(ContentHash{}) {
+		return nil, fmt.Errorf("a record has a content hash of %d bytes", len(stored.ContentHash))
 	}
 	return &Record{
 		ID:          &pb.RequestID{Cell: stored.Cell, Term: stored.Term, Sequence: stored.Sequence},
 		ContentHash: ContentHash(stored.ContentHash),
 		Deadline:    toDuration(stored.DeadlineUs),
-		Outcome:     outcome,
+		Outcome:     stored.Outcome.Unpack(),
 	}, nil
 }

@@ -25,7 +25,7 @@ type output struct {
 
 type finishedRequest struct {
 	accept    *wire.Accept
-	outcome   *pb.Outcome
+	outcome   *wire.PackedOutcome
 	retention time.Duration
 }
 
@@ -134,7 +134,7 @@ func (s *state) applyCheckpoint(checkpoint *wire.Checkpoint, out *output) {
 	s.emitEffects(request.Accept, checkpoint.Effects, out)
 	s.unfinished.set(checkpoint.Id, &wire.UnfinishedRequest{
 		Accept:     request.Accept,
-		Checkpoint: &wire.Checkpoint{Id: checkpoint.Id, Stage: checkpoint.Stage, Input: checkpoint.Input, Stages: checkpoint.Stages},
+		Checkpoint: &wire.Checkpoint{Id: checkpoint.Id, Stage: checkpoint.Stage, Input: checkpoint.Input, Timings: checkpoint.Timings},
 	})
 }
 

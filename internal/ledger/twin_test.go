@@ -88,7 +88,7 @@ func (w *twin) apply(entry *wire.LogEntry) {
 			accept := request.Accept
 			w.emit(accept, completion.Effects)
 			w.records[[2]string{accept.Request.Stream, accept.Request.Key}] = twinRecord{
-				Record{accept.Id, HashContent(accept.Request), time.Duration(accept.DeadlineUs) * time.Microsecond, completion.Outcome},
+				Record{accept.Id, HashContent(accept.Request), time.Duration(accept.DeadlineUs) * time.Microsecond, completion.Outcome.Unpack()},
 				w.getExpiryUS(accept.Request),
 			}
 			delete(w.unfinished, completion.Id.Sequence)
@@ -231,14 +231,14 @@ func (l *leader) drawEntry(t *rapid.T) *wire.LogEntry {
 		}
 	}
 	entry.Checkpoints = drawSome(t, 2, func() *wire.Checkpoint {
-		return &wire.Checkpoint{Id: l.drawID(t), Stage: drawStage(t), Input: drawBytes(t), Effects: drawEffects(t), Stages: drawOutcome(t).Stages}
+		return &wire.Checkpoint{Id: l.drawID(t), Stage: drawStage(t), Input: drawBytes(t), Effects: drawEffects(t), Timings: wire.PackTimings(drawOutcome(t).Stages)}
 	})
 	entry.Intents = drawSome(t, 2, func() *wire.Intent {
 		return &wire.Intent{Ids: []*pb.RequestID{l.drawID(t)}, Stage: drawStage(t), Revoked: rapid.Bool().Draw(t, "revoked")}
 	})
 	entry.Retries = drawSome(t, 1, func() *wire.Retry { return &wire.Retry{Id: l.drawID(t), Stage: drawStage(t), LostAttempts: 1} })
 	entry.Completions = drawSome(t, 4, func() *wire.Completion {
-		return &wire.Completion{Id: l.drawID(t), Outcome: drawOutcome(t), Effects: drawEffects(t)}
+		return &wire.Completion{Id: l.drawID(t), Outcome: wire.PackOutcome(drawOutcome(t)), Effects: drawEffects(t)}
 	})
 	entry.SinkChanges = drawSome(t, 1, func() *wire.SinkChange {
 		return &wire.SinkChange{

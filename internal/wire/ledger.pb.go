@@ -76,7 +76,7 @@ func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkChange_Kind.Descriptor instead.
 func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // LogEntry is applied field by field, in the order of the field numbers.
@@ -332,8 +332,8 @@ type Checkpoint struct {
 	Input []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
 	// The effects since the previous checkpoint.
 	Effects []*StageEffect `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
-	// The timings of all earlier stages.
-	Stages        []*vireov1.StageTiming `protobuf:"bytes,5,rep,name=stages,proto3" json:"stages,omitempty"`
+	// The timings of all earlier stages, from PackTimings.
+	Timings       []uint32 `protobuf:"varint,5,rep,packed,name=timings,proto3" json:"timings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,9 +396,9 @@ func (x *Checkpoint) GetEffects() []*StageEffect {
 	return nil
 }
 
-func (x *Checkpoint) GetStages() []*vireov1.StageTiming {
+func (x *Checkpoint) GetTimings() []uint32 {
 	if x != nil {
-		return x.Stages
+		return x.Timings
 	}
 	return nil
 }
@@ -602,7 +602,7 @@ func (x *Retry) GetFailedAttempts() uint32 {
 type Completion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Outcome *vireov1.Outcome       `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Outcome *PackedOutcome         `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The effects since the last checkpoint.
 	Effects       []*StageEffect `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -646,7 +646,7 @@ func (x *Completion) GetId() *vireov1.RequestID {
 	return nil
 }
 
-func (x *Completion) GetOutcome() *vireov1.Outcome {
+func (x *Completion) GetOutcome() *PackedOutcome {
 	if x != nil {
 		return x.Outcome
 	}
@@ -656,6 +656,75 @@ func (x *Completion) GetOutcome() *vireov1.Outcome {
 func (x *Completion) GetEffects() []*StageEffect {
 	if x != nil {
 		return x.Effects
+	}
+	return nil
+}
+
+// PackedOutcome is a vireo.v1.Outcome whose stages are packed by PackTimings.
+type PackedOutcome struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Result        []byte                 `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	Error         *vireov1.Error         `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	CompletedLate bool                   `protobuf:"varint,3,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
+	Timings       []uint32               `protobuf:"varint,4,rep,packed,name=timings,proto3" json:"timings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedOutcome) Reset() {
+	*x = PackedOutcome{}
+	mi := &file_internal_wire_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedOutcome) ProtoMessage() {}
+
+func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedOutcome.ProtoReflect.Descriptor instead.
+func (*PackedOutcome) Descriptor() ([]byte, []int) {
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PackedOutcome) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *PackedOutcome) GetError() *vireov1.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *PackedOutcome) GetCompletedLate() bool {
+	if x != nil {
+		return x.CompletedLate
+	}
+	return false
+}
+
+func (x *PackedOutcome) GetTimings() []uint32 {
+	if x != nil {
+		return x.Timings
 	}
 	return nil
 }
@@ -671,7 +740,7 @@ type SinkChange struct {
 
 func (x *SinkChange) Reset() {
 	*x = SinkChange{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_wire_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +752,7 @@ func (x *SinkChange) String() string {
 func (*SinkChange) ProtoMessage() {}
 
 func (x *SinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_wire_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +765,7 @@ func (x *SinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
 func (*SinkChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SinkChange) GetKind() SinkChange_Kind {
@@ -748,14 +817,14 @@ const file_internal_wire_ledger_proto_rawDesc = "" +
 	"\vdeadline_us\x18\x03 \x01(\x03R\n" +
 	"deadlineUs\x12 \n" +
 	"\fdue_clock_us\x18\x04 \x01(\x12R\n" +
-	"dueClockUs\"\xbf\x01\n" +
+	"dueClockUs\"\xaa\x01\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x121\n" +
-	"\aeffects\x18\x04 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12-\n" +
-	"\x06stages\x18\x05 \x03(\v2\x15.vireo.v1.StageTimingR\x06stages\"7\n" +
+	"\aeffects\x18\x04 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12\x18\n" +
+	"\atimings\x18\x05 \x03(\rR\atimings\"7\n" +
 	"\vStageEffect\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x8e\x01\n" +
@@ -768,12 +837,17 @@ const file_internal_wire_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12#\n" +
 	"\rlost_attempts\x18\x03 \x01(\rR\flostAttempts\x12'\n" +
-	"\x0ffailed_attempts\x18\x04 \x01(\rR\x0efailedAttempts\"\x91\x01\n" +
+	"\x0ffailed_attempts\x18\x04 \x01(\rR\x0efailedAttempts\"\x99\x01\n" +
 	"\n" +
 	"Completion\x12#\n" +
-	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x11.vireo.v1.OutcomeR\aoutcome\x121\n" +
-	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\"\xc1\x01\n" +
+	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x19.vireo.wire.PackedOutcomeR\aoutcome\x121\n" +
+	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\"\x8f\x01\n" +
+	"\rPackedOutcome\x12\x16\n" +
+	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
+	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
+	"\x0ecompleted_late\x18\x03 \x01(\bR\rcompletedLate\x12\x18\n" +
+	"\atimings\x18\x04 \x03(\rR\atimings\"\xc1\x01\n" +
 	"\n" +
 	"SinkChange\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.vireo.wire.SinkChange.KindR\x04kind\x12\x12\n" +
@@ -798,43 +872,43 @@ func file_internal_wire_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_ledger_proto_goTypes = []any{
-	(SinkChange_Kind)(0),        // 0: vireo.wire.SinkChange.Kind
-	(*LogEntry)(nil),            // 1: vireo.wire.LogEntry
-	(*HistoryRecord)(nil),       // 2: vireo.wire.HistoryRecord
-	(*Accept)(nil),              // 3: vireo.wire.Accept
-	(*Checkpoint)(nil),          // 4: vireo.wire.Checkpoint
-	(*StageEffect)(nil),         // 5: vireo.wire.StageEffect
-	(*Intent)(nil),              // 6: vireo.wire.Intent
-	(*Retry)(nil),               // 7: vireo.wire.Retry
-	(*Completion)(nil),          // 8: vireo.wire.Completion
-	(*SinkChange)(nil),          // 9: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),       // 10: vireo.v1.Chain
-	(*vireov1.RequestID)(nil),   // 11: vireo.v1.RequestID
-	(*vireov1.Request)(nil),     // 12: vireo.v1.Request
-	(*vireov1.StageTiming)(nil), // 13: vireo.v1.StageTiming
-	(*vireov1.Outcome)(nil),     // 14: vireo.v1.Outcome
+	(SinkChange_Kind)(0),      // 0: vireo.wire.SinkChange.Kind
+	(*LogEntry)(nil),          // 1: vireo.wire.LogEntry
+	(*HistoryRecord)(nil),     // 2: vireo.wire.HistoryRecord
+	(*Accept)(nil),            // 3: vireo.wire.Accept
+	(*Checkpoint)(nil),        // 4: vireo.wire.Checkpoint
+	(*StageEffect)(nil),       // 5: vireo.wire.StageEffect
+	(*Intent)(nil),            // 6: vireo.wire.Intent
+	(*Retry)(nil),             // 7: vireo.wire.Retry
+	(*Completion)(nil),        // 8: vireo.wire.Completion
+	(*PackedOutcome)(nil),     // 9: vireo.wire.PackedOutcome
+	(*SinkChange)(nil),        // 10: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),     // 11: vireo.v1.Chain
+	(*vireov1.RequestID)(nil), // 12: vireo.v1.RequestID
+	(*vireov1.Request)(nil),   // 13: vireo.v1.Request
+	(*vireov1.Error)(nil),     // 14: vireo.v1.Error
 }
 var file_internal_wire_ledger_proto_depIdxs = []int32{
-	10, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	11, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
 	3,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
 	4,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
 	6,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
 	7,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
 	8,  // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	9,  // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	10, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
 	2,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
-	11, // 8: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	12, // 9: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	11, // 10: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	12, // 8: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	13, // 9: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	12, // 10: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
 	5,  // 11: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	13, // 12: vireo.wire.Checkpoint.stages:type_name -> vireo.v1.StageTiming
-	11, // 13: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	11, // 14: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	11, // 15: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	14, // 16: vireo.wire.Completion.outcome:type_name -> vireo.v1.Outcome
-	5,  // 17: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	12, // 12: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	12, // 13: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	12, // 14: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	9,  // 15: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	5,  // 16: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	14, // 17: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
 	0,  // 18: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
@@ -854,7 +928,7 @@ func file_internal_wire_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_ledger_proto_rawDesc), len(file_internal_wire_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

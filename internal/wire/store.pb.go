@@ -553,8 +553,7 @@ func (x *IndexRun) GetMaxExpiryUs() int64 {
 	return 0
 }
 
-// StoredRecord is flat because tags and lengths of nested messages would add a
-// tenth to a typical record.
+// StoredRecord is a value of the record store.
 type StoredRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ContentHash   []byte                 `protobuf:"bytes,1,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
@@ -562,11 +561,7 @@ type StoredRecord struct {
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	DeadlineUs    int64                  `protobuf:"varint,5,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
-	Result        []byte                 `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
-	Error         *vireov1.Error         `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
-	CompletedLate bool                   `protobuf:"varint,8,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
-	// The fields of each StageTiming, in the order of their numbers.
-	Timings       []uint32 `protobuf:"varint,9,rep,packed,name=timings,proto3" json:"timings,omitempty"`
+	Outcome       *PackedOutcome         `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,30 +631,9 @@ func (x *StoredRecord) GetDeadlineUs() int64 {
 	return 0
 }
 
-func (x *StoredRecord) GetResult() []byte {
+func (x *StoredRecord) GetOutcome() *PackedOutcome {
 	if x != nil {
-		return x.Result
-	}
-	return nil
-}
-
-func (x *StoredRecord) GetError() *vireov1.Error {
-	if x != nil {
-		return x.Error
-	}
-	return nil
-}
-
-func (x *StoredRecord) GetCompletedLate() bool {
-	if x != nil {
-		return x.CompletedLate
-	}
-	return false
-}
-
-func (x *StoredRecord) GetTimings() []uint32 {
-	if x != nil {
-		return x.Timings
+		return x.Outcome
 	}
 	return nil
 }
@@ -715,7 +689,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\x19internal/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1ainternal/wire/ledger.proto\"\xc4\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1ainternal/wire/ledger.proto\"\xc4\x03\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -766,18 +740,15 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12!\n" +
 	"\ffilter_bytes\x18\x03 \x01(\x04R\vfilterBytes\x12\"\n" +
-	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\x96\x02\n" +
+	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\xcb\x01\n" +
 	"\fStoredRecord\x12!\n" +
 	"\fcontent_hash\x18\x01 \x01(\fR\vcontentHash\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vdeadline_us\x18\x05 \x01(\x03R\n" +
-	"deadlineUs\x12\x16\n" +
-	"\x06result\x18\x06 \x01(\fR\x06result\x12%\n" +
-	"\x05error\x18\a \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
-	"\x0ecompleted_late\x18\b \x01(\bR\rcompletedLate\x12\x18\n" +
-	"\atimings\x18\t \x03(\rR\atimings\"7\n" +
+	"deadlineUs\x123\n" +
+	"\aoutcome\x18\x06 \x01(\v2\x19.vireo.wire.PackedOutcomeR\aoutcome\"7\n" +
 	"\tFeedBlock\x12*\n" +
 	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffectsB!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
 
@@ -809,7 +780,7 @@ var file_internal_wire_store_proto_goTypes = []any{
 	(*Accept)(nil),            // 11: vireo.wire.Accept
 	(*Checkpoint)(nil),        // 12: vireo.wire.Checkpoint
 	(*Retry)(nil),             // 13: vireo.wire.Retry
-	(*vireov1.Error)(nil),     // 14: vireo.v1.Error
+	(*PackedOutcome)(nil),     // 14: vireo.wire.PackedOutcome
 	(*vireov1.Effect)(nil),    // 15: vireo.v1.Effect
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
@@ -824,7 +795,7 @@ var file_internal_wire_store_proto_depIdxs = []int32{
 	4,  // 8: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
 	5,  // 9: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
 	6,  // 10: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	14, // 11: vireo.wire.StoredRecord.error:type_name -> vireo.v1.Error
+	14, // 11: vireo.wire.StoredRecord.outcome:type_name -> vireo.wire.PackedOutcome
 	15, // 12: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type

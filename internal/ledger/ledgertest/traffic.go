@@ -87,7 +87,7 @@ func (t *Traffic) finishOldest(entry *wire.LogEntry) {
 				BatchSize: 1 + t.random.Uint32N(64), Attempts: 1,
 			})
 		}
-		entry.Completions = append(entry.Completions, &wire.Completion{Id: accept.Id, Outcome: outcome, Effects: []*wire.StageEffect{
+		entry.Completions = append(entry.Completions, &wire.Completion{Id: accept.Id, Outcome: wire.PackOutcome(outcome), Effects: []*wire.StageEffect{
 			{Stage: 1, Data: t.drawBytes(effectBytes)}, {Stage: 4, Data: t.drawBytes(effectBytes)},
 		}})
 	}

@@ -111,7 +111,7 @@ func (p *process) proposeRequest() {
 		}},
 		Completions: []*wire.Completion{{
 			Id:      &pb.RequestID{Term: p.leadingTerm, Sequence: p.proposalCount - 1},
-			Outcome: &pb.Outcome{Result: []byte(key)}, Effects: []*wire.StageEffect{{Data: []byte(key)}},
+			Outcome: &wire.PackedOutcome{Result: []byte(key)}, Effects: []*wire.StageEffect{{Data: []byte(key)}},
 		}},
 	}).MarshalVT()
 	w.check(err)
