@@ -215,18 +215,12 @@ func (cluster *Cluster) attachHandler(node *Node, stage config.Stage, version st
 	}
 	handlerURL := stage.HandlerURL
 	if len(stage.Command) > 0 {
-		address, err := cluster.ports.reserveAny()
-		if err != nil {
-			return err
-		}
-		port := parsePort(address)
-		handlerURL = config.ExpandPort(handlerURL, port)
 		node.handler = &Node{
-			Name: node.Name + "-handler", Role: RoleService, Cell: node.Cell, Stage: node.Stage,
-			Command: []string{"env", "PORT=" + strconv.Itoa(port)}, workingDirectory: cluster.options.File.Directory,
+			Name: node.Name + "-handler", Role: RoleService, Cell: node.Cell, Stage: node.Stage, workingDirectory: cluster.options.File.Directory,
 		}
-		for _, argument := range stage.Command {
-			node.handler.Command = append(node.handler.Command, config.ExpandPort(argument, port))
+		var err error
+		if node.handler.Command, handlerURL, err = cluster.ports.assignStagePort(stage); err != nil {
+			return err
 		}
 		if err := cluster.addNode(node.handler); err != nil {
 			return err

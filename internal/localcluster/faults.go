@@ -14,8 +14,17 @@ import (
 	"example.com/vireo/internal/simstage"
 )
 
-// Pause sends SIGSTOP. It does nothing to a node that is down.
-func (node *Node) Pause() error { return node.sendSignal(syscall.SIGSTOP) }
+// Pause sends SIGSTOP and returns once the process has stopped, which on a busy
+// machine can be milliseconds later. It does nothing to a node that is down.
+func (node *Node) Pause() error {
+	for node.isRunning() {
+		if err := node.sendSignal(syscall.SIGSTOP); err != nil {
+			return err
+		}
+		time.Sleep(100 * time.Microsecond)
+	}
+	return nil
+}
 
 // Resume undoes Pause.
 func (node *Node) Resume() error { return node.sendSignal(syscall.SIGCONT) }
@@ -66,9 +75,6 @@ func (node *Node) CopyData() error {
 	}
 	if err := node.Pause(); err != nil {
 		return err
-	}
-	for node.isRunning() {
-		time.Sleep(100 * time.Microsecond)
 	}
 	return errors.Join(mirror.update(), node.Resume())
 }

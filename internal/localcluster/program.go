@@ -3,7 +3,6 @@ package localcluster
 import (
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
 	"strconv"
 	"time"
@@ -28,20 +27,15 @@ func StartProgram(stage config.Stage, directory string, environment []string, ou
 	if program.group, err = newProcessGroup(); err != nil {
 		return nil, err
 	}
-	address, err := program.ports.reserveAny()
+	arguments, handlerURL, err := program.ports.assignStagePort(stage)
 	if err != nil {
 		program.Stop()
 		return nil, err
 	}
-	port := parsePort(address)
-	program.HandlerURL = config.ExpandPort(stage.HandlerURL, port)
-	arguments := make([]string, len(stage.Command))
-	for index, argument := range stage.Command {
-		arguments[index] = config.ExpandPort(argument, port)
-	}
+	program.HandlerURL = handlerURL
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir, command.Stdout, command.Stderr, command.WaitDelay = directory, output, output, time.Second
-	command.Env = append(append(os.Environ(), "PORT="+strconv.Itoa(port)), environment...)
+	command.Env = append(command.Environ(), environment...)
 	if err := program.group.startMember(command); err != nil {
 		program.Stop()
 		return nil, err
@@ -57,4 +51,19 @@ func StartProgram(stage config.Stage, directory string, environment []string, ou
 func (program *Program) Stop() {
 	program.group.killAll()
 	program.ports.releaseAll()
+}
+
+// assignStagePort returns the command and the handler URL of one copy of stage,
+// on a port of its own.
+func (ports *portSet) assignStagePort(stage config.Stage) (command []string, handlerURL string, err error) {
+	address, err := ports.reserveAny()
+	if err != nil {
+		return nil, "", err
+	}
+	port := parsePort(address)
+	command = []string{"env", "PORT=" + strconv.Itoa(port)}
+	for _, argument := range stage.Command {
+		command = append(command, config.ExpandPort(argument, port))
+	}
+	return command, config.ExpandPort(stage.HandlerURL, port), nil
 }
