@@ -1,0 +1,5 @@
+"""A stage that costs nothing, for BenchmarkStagePath in internal/httpstage."""
+
+from vireo import stage
+
+stage.serve(lambda items: [item.input for item in items])
