@@ -12,12 +12,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,6 +53,8 @@ type Options struct {
 type Handler struct {
 	options   Options
 	transport *http.Transport
+	// encoding is chosen by the last readiness check.
+	encoding mediaType
 }
 
 // NewHandler validates options. It does not contact the service.
@@ -65,7 +67,7 @@ func NewHandler(options Options) (*Handler, error) {
 			return nil, err
 		}
 	}
-	return &Handler{options: options, transport: &http.Transport{
+	return &Handler{options: options, encoding: mediaTypeJSON, transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		MaxIdleConnsPerHost: options.Concurrency,
 		IdleConnTimeout:     idleConnectionTimeout,
@@ -88,7 +90,8 @@ func validateURL(address string, allowPlaintext bool) error {
 // Close releases the idle connections.
 func (h *Handler) Close() { h.transport.CloseIdleConnections() }
 
-// CheckReadiness asks the service as Options.ReadinessURL describes.
+// CheckReadiness asks the service as Options.ReadinessURL describes, and selects
+// MessagePack if the response's Accept-Post header lists it.
 func (h *Handler) CheckReadiness(ctx context.Context) error {
 	response, err := h.sendRequest(ctx, http.MethodGet, cmp.Or(h.options.ReadinessURL, h.options.URL), nil)
 	if err != nil {
@@ -101,6 +104,10 @@ func (h *Handler) CheckReadiness(ctx context.Context) error {
 	}
 	if !isReady {
 		return fmt.Errorf("the readiness check got status %d", response.StatusCode)
+	}
+	h.encoding = mediaTypeJSON
+	if strings.Contains(response.Header.Get("Accept-Post"), string(mediaTypeMessagePack)) {
+		h.encoding = mediaTypeMessagePack
 	}
 	return nil
 }
@@ -145,7 +152,7 @@ func (h *Handler) handleItems(ctx context.Context, items []stage.Item, results [
 }
 
 func (h *Handler) callService(ctx context.Context, items []stage.Item, results []stage.Result) error {
-	body, err := encodeRequest(ctx, items)
+	body, err := encodeRequest(ctx, h.encoding, items)
 	if err != nil {
 		return err
 	}
@@ -158,11 +165,12 @@ func (h *Handler) callService(ctx context.Context, items []stage.Item, results [
 		// The body may quote a payload, so it is not reported.
 		return fmt.Errorf("status %d, expected 200", response.StatusCode)
 	}
-	body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, int64(len(items))*maxResponseBytesPerItem))
-	if err != nil {
+	maxBytes := int64(len(items)) * maxResponseBytesPerItem
+	received := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxBytes)+bytes.MinRead))
+	if _, err := received.ReadFrom(http.MaxBytesReader(nil, response.Body, maxBytes)); err != nil {
 		return fmt.Errorf("read the response: %w", err)
 	}
-	return decodeResponse(body, results)
+	return decodeResponse(h.encoding, received.Bytes(), results)
 }
 
 func (h *Handler) sendRequest(ctx context.Context, method, address string, body []byte) (*http.Response, error) {
@@ -171,7 +179,7 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, body 
 		return nil, err
 	}
 	// An Idempotency-Key header would make net/http replay the call by itself.
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", string(h.encoding))
 	if user := request.URL.User; user != nil {
 		password, _ := user.Password()
 		request.SetBasicAuth(user.Username(), password)

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vmihailenco/msgpack/v5"
+
 	"example.com/vireo/stage"
 )
 
@@ -186,4 +188,41 @@ func TestURLValidation(t *testing.T) {
 			t.Errorf("%s: error = %v", address, err)
 		}
 	}
+}
+
+func TestServiceCanAskForMessagePack(t *testing.T) {
+	var request struct {
+		Items []map[string]any `msgpack:"items"`
+	}
+	handler, _ := startService(t, 1, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Accept-Post", "application/msgpack, application/json")
+		if r.Method == http.MethodPost && r.Header.Get("Content-Type") == "application/msgpack" {
+			_ = msgpack.NewDecoder(r.Body).Decode(&request)
+			_ = msgpack.NewEncoder(w).Encode(map[string]any{"results": []map[string]any{{"output": []byte{0xff}}, {"output": []byte{}}, {}}})
+		}
+	})
+	if err := handler.CheckReadiness(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	results, err := handler.HandleBatch(t.Context(), []stage.Item{{Key: "\xff", Payload: []byte{0xfe}}, {}, {}})
+	if err != nil || string(results[0].Output) != "\xff" || results[1].Err != nil || results[2].Err == nil {
+		t.Fatalf("results = %v, error = %v", results, err)
+	}
+	if item := request.Items[0]; item["key"] != "\ufffd" || !reflect.DeepEqual(item["payload"], []byte{0xfe}) {
+		t.Errorf("item = %v", item)
+	}
+}
+
+func FuzzDecodeResponse(f *testing.F) {
+	f.Add([]byte(`{"results": [{"output": ""}]}`))
+	f.Add([]byte("\x81\xa7results\x91\x81\xa6output\xc4\x01a"))
+	f.Add([]byte("\x81\xa7results\xdd\x7f\xff\xff\xff"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		for _, encoding := range []mediaType{mediaTypeJSON, mediaTypeMessagePack} {
+			results := make([]stage.Result, 1)
+			if decodeResponse(encoding, body, results) == nil && results[0].Output == nil && results[0].Err == nil {
+				t.Errorf("%s: a result has neither an output nor an error", encoding)
+			}
+		}
+	})
 }

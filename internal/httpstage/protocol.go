@@ -1,11 +1,10 @@
 package httpstage
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"example.com/vireo/stage"
@@ -31,8 +30,9 @@ type (
 		Traceparent    string  `json:"traceparent"`
 	}
 	batchResponse struct {
-		Results []responseItem `json:"results"`
+		Results resultList `json:"results"`
 	}
+	resultList   []responseItem
 	responseItem struct {
 		// Output is nil if absent, and empty if "".
 		Output []byte         `json:"output"`
@@ -47,22 +47,30 @@ type (
 	}
 )
 
-func encodeRequest(ctx context.Context, items []stage.Item) ([]byte, error) {
+// itemOverheadBytes approximates an encoded item without its payload and input.
+const itemOverheadBytes = 512
+
+func encodeRequest(ctx context.Context, encoding mediaType, items []stage.Item) ([]byte, error) {
 	now := time.Now()
 	getMillisecondsUntil := func(end time.Time) float64 { return float64(end.Sub(now).Microseconds()) / 1000 }
 	request := batchRequest{Items: make([]requestItem, len(items))}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		request.TimeoutMs = getMillisecondsUntil(deadline)
 	}
+	sizeBytes := 0
 	for index, item := range items {
+		sizeBytes += itemOverheadBytes + len(item.Payload) + len(item.Input)
 		request.Items[index] = requestItem{
-			RequestID: item.RequestID, IdempotencyKey: item.IdempotencyKey, Stream: item.Stream, Key: item.Key,
-			Payload: replaceNil(item.Payload), Input: replaceNil(item.Input), SizeBytes: item.SizeBytes, Type: item.Type,
-			DeadlineMs: getMillisecondsUntil(item.Deadline), Attempt: item.Attempt, Traceparent: item.Traceparent,
+			RequestID: item.RequestID, IdempotencyKey: item.IdempotencyKey, Stream: item.Stream, Key: repairText(item.Key),
+			Payload: replaceNil(item.Payload), Input: replaceNil(item.Input), SizeBytes: item.SizeBytes, Type: repairText(item.Type),
+			DeadlineMs: getMillisecondsUntil(item.Deadline), Attempt: item.Attempt, Traceparent: repairText(item.Traceparent),
 		}
 	}
-	return json.Marshal(request)
+	return encoding.encodeMessage(request, sizeBytes)
 }
+
+// repairText keeps one client's invalid UTF-8 from making a whole batch undecodable.
+func repairText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
 
 // replaceNil makes empty bytes encode as "" and not as null.
 func replaceNil(data []byte) []byte {
@@ -72,13 +80,10 @@ func replaceNil(data []byte) []byte {
 	return data
 }
 
-// decodeResponse fills results. It refuses unknown keys, because a misspelled
-// "effect" or "final" would otherwise be lost silently.
-func decodeResponse(body []byte, results []stage.Result) error {
+// decodeResponse fills results.
+func decodeResponse(encoding mediaType, body []byte, results []stage.Result) error {
 	var response batchResponse
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&response); err != nil {
+	if err := encoding.decodeMessage(body, &response); err != nil {
 		return fmt.Errorf("invalid response: %w", err)
 	}
 	if len(response.Results) != len(results) {

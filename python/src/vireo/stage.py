@@ -83,6 +83,13 @@ class _Batch(msgspec.Struct):
     timeout_ms: float = 0
 
 
+_CODECS: dict[str, tuple[Callable[[bytes], _Batch], Callable[[object], bytes]]] = {
+    "application/msgpack": (msgspec.msgpack.Decoder(_Batch).decode, msgspec.msgpack.encode),
+    "application/json": (msgspec.json.Decoder(_Batch).decode, msgspec.json.encode),
+}
+_ACCEPT_POST = {"Accept-Post": ", ".join(_CODECS)}
+
+
 def per_item(handle_item: Callable[[Item], ItemResult | Awaitable[ItemResult]]) -> Handler:
     """Make a Handler of a function of one item. An exception affects only its own item.
 
@@ -148,7 +155,6 @@ def create_app(handler: Handler) -> web.Application:
     A plain function runs in a thread, so readiness checks are answered meanwhile. The process
     exits when a batch exceeds the stage's timeout.
     """
-    decoder = msgspec.json.Decoder(_Batch)
     # Threads are created on demand: one for whole batches, or one per unit of --concurrency.
     threads = ThreadPoolExecutor(MAX_THREADS, "vireo-stage")
 
@@ -160,11 +166,12 @@ def create_app(handler: Handler) -> web.Application:
             return [_convert_exception(error)] * len(items)
 
     async def serve_batch(request: web.Request) -> web.Response:
-        # A web page cannot send this content type to another origin.
-        if request.content_type != "application/json":
-            raise web.HTTPUnsupportedMediaType(text="expected Content-Type: application/json")
+        # A web page cannot send these content types to another origin.
+        if request.content_type not in _CODECS:
+            raise web.HTTPUnsupportedMediaType(headers=_ACCEPT_POST)
+        decode_batch, encode_response = _CODECS[request.content_type]
         try:
-            batch = decoder.decode(await request.read())
+            batch = decode_batch(await request.read())
         except msgspec.DecodeError as error:
             raise web.HTTPBadRequest(text=str(error)) from None
         timeout_s = batch.timeout_ms / 1000 or float("inf")
@@ -173,11 +180,11 @@ def create_app(handler: Handler) -> web.Application:
             results = await call_handler(batch.items)
         finally:
             watchdog.cancel()
-        body = msgspec.json.encode({"results": [_encode_result(result) for result in results]})
-        return web.Response(body=body, content_type="application/json")
+        body = encode_response({"results": [_encode_result(result) for result in results]})
+        return web.Response(body=body, content_type=request.content_type)
 
     async def serve_readiness(_: web.Request) -> web.Response:
-        return web.Response(text="ready\n")
+        return web.Response(text="ready\n", headers=_ACCEPT_POST)
 
     app = web.Application(client_max_size=MAX_REQUEST_BYTES)
     app.add_routes([web.post("/{path:.*}", serve_batch), web.get("/{path:.*}", serve_readiness)])
