@@ -7,7 +7,7 @@ const (
 	logMicrosPerRequest     = 60
 	gatewayMicrosPerRequest = 20
 	// retainedOverheadBytes is the size of a retained outcome without its result.
-	retainedOverheadBytes = 150
+	retainedOverheadBytes, retainedBytesPerStage = 72, 12
 )
 
 // Resources is what the log nodes and gateways of all cells need at the mean rate.
@@ -15,8 +15,8 @@ type Resources struct {
 	// LogCores covers three members per cell.
 	LogCores     float64 `json:"log_cores"`
 	GatewayCores float64 `json:"gateway_cores"`
-	// LogDiskBytes is the size of one copy of the retained outcomes. Each member
-	// of a cell stores that cell's share.
+	// LogDiskBytes is the size of one copy of the retained outcomes, without
+	// effects. Each member of a cell stores that cell's share.
 	LogDiskBytes   float64 `json:"log_disk_bytes"`
 	RetentionHours float64 `json:"retention_hours"`
 }
@@ -26,7 +26,7 @@ func estimateResources(w *workload.Workload) Resources {
 	return Resources{
 		LogCores:       rate * logMicrosPerRequest / 1e6,
 		GatewayCores:   rate * gatewayMicrosPerRequest / 1e6,
-		LogDiskBytes:   rate * workload.Retention.Seconds() * float64(retainedOverheadBytes+w.PayloadBytes),
+		LogDiskBytes:   rate * workload.Retention.Seconds() * float64(retainedOverheadBytes+retainedBytesPerStage*len(w.Stages)+w.PayloadBytes),
 		RetentionHours: workload.Retention.Hours(),
 	}
 }

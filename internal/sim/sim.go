@@ -36,8 +36,8 @@ type Platform struct {
 // NewLocalPlatform returns the delays of a cluster on one machine.
 func NewLocalPlatform() Platform {
 	return Platform{
-		RoundTrip: 400 * time.Microsecond, Commit: 2 * time.Millisecond, Jitter: 0.6,
-		BatchOverhead: 150 * time.Microsecond, Failover: 400 * time.Millisecond,
+		RoundTrip: time.Millisecond, Commit: 3 * time.Millisecond, Jitter: 0.7,
+		BatchOverhead: 300 * time.Microsecond, Failover: 400 * time.Millisecond,
 	}
 }
 
