@@ -112,6 +112,12 @@ func (m *listMachine) Apply(entries []raftlog.Entry) error {
 	return nil
 }
 
+func (m *listMachine) StoredIndex() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.current.Index
+}
+
 func (m *listMachine) DurablePosition() (index, term uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

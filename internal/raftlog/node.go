@@ -185,8 +185,9 @@ func (n *Node) runTicker() {
 		case <-n.lifetime.Done():
 			return
 		case <-ticker.C:
+			storedIndex := n.options.StateMachine.StoredIndex()
 			n.withReplica(func(r *replica.Replica) {
-				r.Tick()
+				r.Tick(storedIndex)
 				contacts = r.ListContacts()
 			})
 		}

@@ -604,7 +604,9 @@ type RaftMessage struct {
 	RejectHint uint64                 `protobuf:"varint,10,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte                 `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
 	// The last index that the sender's state machine has applied.
-	Applied       uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The sender's StateMachine.StoredIndex.
+	Stored        uint64 `protobuf:"varint,13,opt,name=stored,proto3" json:"stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +721,13 @@ func (x *RaftMessage) GetContext() []byte {
 func (x *RaftMessage) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetStored() uint64 {
+	if x != nil {
+		return x.Stored
 	}
 	return 0
 }
@@ -1136,7 +1145,7 @@ const file_internal_raftlog_logpb_log_proto_rawDesc = "" +
 	"\ais_bulk\x18\x03 \x01(\bR\x06isBulk\"i\n" +
 	"\bEnvelope\x12.\n" +
 	"\x04raft\x18\x01 \x01(\v2\x1a.vireo.raftlog.RaftMessageR\x04raft\x12-\n" +
-	"\x06report\x18\x02 \x01(\v2\x15.vireo.raftlog.ReportR\x06report\"\xbf\x02\n" +
+	"\x06report\x18\x02 \x01(\v2\x15.vireo.raftlog.ReportR\x06report\"\xd7\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1151,7 +1160,8 @@ const file_internal_raftlog_logpb_log_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\v \x01(\fR\acontext\x12\x18\n" +
-	"\aapplied\x18\f \x01(\x04R\aapplied\"\xe5\x02\n" +
+	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x16\n" +
+	"\x06stored\x18\r \x01(\x04R\x06stored\"\xe5\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1f\n" +

@@ -7,8 +7,11 @@ import (
 )
 
 type applierState struct {
-	appliedIndex uint64
-	isRunning    bool
+	appliedIndex, storedIndex uint64
+	// commitSamples are taken every lagSampleTicks, oldest first. A state machine
+	// that has reached the older one counts as caught up.
+	commitSamples [2]uint64
+	isRunning     bool
 	// notices are in log order.
 	notices []leadershipNotice
 	// restore is the snapshot that is waiting or being installed, if any.

@@ -167,7 +167,7 @@ func (r *Replica) deliverMessage(message *raftpb.Message) {
 		_ = r.raft.Step(message)
 	} else if member := findMemberByID(r.membership, message.GetTo()); member != nil {
 		converted := convertMessageFromRaft(message)
-		converted.Applied = r.applier.appliedIndex
+		converted.Applied, converted.Stored = r.applier.appliedIndex, r.applier.storedIndex
 		r.environment.Send(member.Name, &logpb.Envelope{Raft: converted})
 	}
 }

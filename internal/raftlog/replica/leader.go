@@ -16,45 +16,55 @@ const ActivityTimeout = activeTicks * TickInterval
 const (
 	// activeTicks is how recently a follower must have answered to be active.
 	activeTicks = 30
-	// lagSampleTicks is the period at which the commit index is sampled. A
-	// follower has caught up if it has applied the older of two samples.
+	// lagSampleTicks is the period at which the commit index is sampled.
 	lagSampleTicks = 10
 )
 
 // leadership is the state of one term as the leader.
 type leadership struct {
 	term uint64
-	// isAnnounced is set once the term's first entry is committed.
+	// isAnnounced is set once the term's first entry is committed, unless the node
+	// passes the leadership on instead.
 	isAnnounced bool
 	// isEnding is set by a transfer, after which every proposal is dropped.
 	isEnding bool
 	// membershipIndex is the entry of the last proposed membership.
 	membershipIndex uint64
 	followers       map[uint64]*followerState
-	commitSamples   [2]uint64
 	// overtakenTicks is how long the quorum has been ahead of a stalled write.
 	overtakenTicks int
 	barriers       barrierQueue
 }
 
 type followerState struct {
-	contactTick         int64
-	appliedIndex        uint64
-	isReceivingSnapshot bool
+	contactTick               int64
+	appliedIndex, storedIndex uint64
+	isReceivingSnapshot       bool
 	// snapshotTick is the earliest start of the next transfer.
 	snapshotTick int64
 }
 
 func (r *Replica) beginLeadership() {
-	r.leadership = &leadership{term: r.term, followers: map[uint64]*followerState{}, commitSamples: [2]uint64{r.commit, r.commit}}
+	r.leadership = &leadership{term: r.term, followers: map[uint64]*followerState{}}
 	r.config.Logger.Info("elected leader", "term", r.term)
 }
 
 func (r *Replica) announceLeadership() {
-	if l := r.leadership; l != nil && !l.isAnnounced && r.log.terms.GetTerm(r.commit) == l.term {
-		l.isAnnounced = true
-		r.applier.notices = append(r.applier.notices, leadershipNotice{index: r.commit, term: l.term, isBeginning: true})
+	l := r.leadership
+	if l == nil || l.isAnnounced || l.isEnding || r.log.terms.GetTerm(r.commit) != l.term {
+		return
 	}
+	// Elections compare logs only. A node that has just rejoined can win with
+	// seconds of storage work ahead of it, during which it would serve nothing.
+	recentIndex := r.applier.commitSamples[0]
+	if r.applier.storedIndex < recentIndex {
+		if targetID := r.findTransferTarget(); targetID != raft.None && l.followers[targetID].storedIndex >= recentIndex && r.startTransfer() == nil {
+			r.config.Logger.Info("transferring leadership, because the state machine is behind", "term", l.term)
+			return
+		}
+	}
+	l.isAnnounced = true
+	r.applier.notices = append(r.applier.notices, leadershipNotice{index: r.commit, term: l.term, isBeginning: true})
 }
 
 func (r *Replica) endLeadership() {
@@ -104,7 +114,8 @@ func (r *Replica) observeFollower(message *logpb.RaftMessage) {
 		follower = &followerState{}
 		l.followers[message.From] = follower
 	}
-	follower.contactTick, follower.appliedIndex = r.ticks, max(follower.appliedIndex, message.Applied)
+	follower.contactTick = r.ticks
+	follower.appliedIndex, follower.storedIndex = max(follower.appliedIndex, message.Applied), max(follower.storedIndex, message.Stored)
 }
 
 func (r *Replica) isActive(id uint64) bool {
@@ -118,7 +129,7 @@ func (r *Replica) isCaughtUp(id uint64) bool {
 	if id == r.id {
 		return true
 	}
-	recentIndex := r.leadership.commitSamples[0]
+	recentIndex := r.applier.commitSamples[0]
 	return r.isActive(id) && r.leadership.followers[id].appliedIndex >= recentIndex && r.findMatch(id) >= max(recentIndex, r.membership.Index)
 }
 
@@ -156,9 +167,6 @@ func (r *Replica) tickLeader() {
 		r.advance()
 		r.restartRaft()
 		return
-	}
-	if r.ticks%lagSampleTicks == 0 {
-		l.commitSamples = [2]uint64{l.commitSamples[1], r.commit}
 	}
 	r.watchDisk()
 	r.startSnapshots()
@@ -209,7 +217,7 @@ func (r *Replica) findTransferTarget() (targetID uint64) {
 		if id == r.id || !r.isActive(id) || findReplacement(r.membership, member.Name) != nil {
 			continue
 		}
-		if index := min(r.findAppliedIndex(id), r.findMatch(id)); targetID == raft.None || index > targetIndex {
+		if index := min(r.leadership.followers[id].storedIndex, r.findMatch(id)); targetID == raft.None || index > targetIndex {
 			targetID, targetIndex = id, index
 		}
 	}

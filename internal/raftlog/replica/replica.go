@@ -150,9 +150,13 @@ func (r *Replica) raiseTerm(term uint64) {
 	}
 }
 
-// Tick advances the timers by TickInterval.
-func (r *Replica) Tick() {
+// Tick advances the timers by TickInterval. storedIndex is the state machine's.
+func (r *Replica) Tick(storedIndex uint64) {
 	r.ticks++
+	r.applier.storedIndex = storedIndex
+	if r.ticks%lagSampleTicks == 0 {
+		r.applier.commitSamples = [2]uint64{r.applier.commitSamples[1], r.commit}
+	}
 	switch {
 	case r.leadership != nil:
 		r.tickLeader()

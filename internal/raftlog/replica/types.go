@@ -23,6 +23,9 @@ type StateMachine interface {
 	// Apply receives committed entries, in order and without gaps, on the apply
 	// goroutine. An error stops the node.
 	Apply(entries []Entry) error
+	// StoredIndex returns the index up to which the work that Apply has queued is
+	// done. It may be called on any goroutine, and must not block.
+	StoredIndex() uint64
 	// DurablePosition returns the entry up to which the state survives a power
 	// loss. After a restart, Apply resumes at the next one. It may be called on
 	// any goroutine.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,8 @@ type process struct {
 	diskBusyUntil time.Duration
 	// operationsUntilCrash, if positive, counts down the log's file operations.
 	operationsUntilCrash int
+	// stuckStoredIndex, if not 0, imitates a ledger whose writer is behind.
+	stuckStoredIndex uint64
 	// onExit holds what a closed connection would tell other nodes.
 	onExit []func()
 	// diskBeforeLastWrite is what a crash leaves under defects.acknowledgesBeforeSync.
@@ -168,7 +171,7 @@ func (p *process) resume() {
 
 func (p *process) tick() {
 	p.runOrDefer(func() {
-		p.replica.Tick()
+		p.replica.Tick(cmp.Or(p.stuckStoredIndex, p.StoredIndex()))
 		p.world.schedule(replica.TickInterval, p.tick)
 	})
 }

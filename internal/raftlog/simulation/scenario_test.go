@@ -165,3 +165,19 @@ func TestReturningNodeDoesNotDisturbTheLeader(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeWithStorageBacklogPassesLeadershipOn(t *testing.T) {
+	for followerIndex := range 2 {
+		runScenario(t, 3, func(w *world) {
+			leader := w.listLeaders()[0].machine
+			behind := slices.DeleteFunc(w.listMachines(), func(m *machine) bool { return m == leader })[followerIndex].process
+			behind.stuckStoredIndex = behind.StoredIndex()
+			w.runUntil(w.now + time.Second)
+			w.isolateFor(leader, time.Minute)
+			w.runUntil(w.now + 500*time.Millisecond)
+			if len(w.history.leaderNames) != 2 || behind.leadingTerm != 0 {
+				w.fail("the terms were led by %v, expected one new leader other than %s", w.history.leaderNames, behind.machine.Name)
+			}
+		})
+	}
+}
