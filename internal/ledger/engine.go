@@ -63,7 +63,7 @@ type engine struct {
 	stateFileMutex sync.Mutex
 	manifest       *wire.RecordManifest
 	// deletedFeedEnd is the offset before which the persister has deleted the feed.
-	deletedFeedEnd uint64
+	deletedFeedEnd atomic.Uint64
 	mergeSignals   chan struct{}
 
 	stop       context.CancelFunc

@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// feedErasureInterval limits how often the table at the start of the feed is rewritten.
+	feedErasureInterval = time.Minute
 	freeSpaceInterval = 100 * time.Millisecond
 	// maxReservedBytes caps the free space below which the disk counts as full. It
 	// covers the Raft log between truncations and the accepted requests.
@@ -49,11 +51,19 @@ func (e *engine) runPersister() {
 
 // runMerger is a goroutine of its own because a large merge takes minutes.
 func (e *engine) runMerger(ctx context.Context) {
+	var erasedFeedEnd uint64
+	var erasedAt time.Time
 	for {
 		select {
 		case <-e.mergeSignals:
-			if err := e.records.Merge(ctx); ctx.Err() == nil {
-				e.report("merge the index", err)
+			err := e.records.Merge(ctx)
+			// Pebble would leave deleted effects in a table of mostly live ones.
+			if end := e.deletedFeedEnd.Load(); err == nil && end > erasedFeedEnd && time.Since(erasedAt) >= feedErasureInterval {
+				err = e.db.Compact(ctx, makeFeedKey(erasedFeedEnd), makeFeedKey(end), false)
+				erasedFeedEnd, erasedAt = end, time.Now()
+			}
+			if ctx.Err() == nil {
+				e.report("merge the index and compact the feed", err)
 			}
 		case <-ctx.Done():
 			return
@@ -112,11 +122,11 @@ func (e *engine) flushDB() error {
 }
 
 func (e *engine) deleteFeedBefore(offset uint64) error {
-	start := e.deletedFeedEnd
+	start := e.deletedFeedEnd.Load()
 	if start == offset {
 		return nil
 	}
-	e.deletedFeedEnd = offset
+	defer e.deletedFeedEnd.Store(offset)
 	return e.db.DeleteRange(makeFeedKey(start), makeFeedKey(offset), pebble.NoSync)
 }
 
