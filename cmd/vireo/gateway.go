@@ -10,7 +10,13 @@ import (
 
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/gateway"
+	"example.com/vireo/internal/goruntime"
 	"example.com/vireo/internal/pki"
+)
+
+const (
+	gatewayThreads   = 6
+	gatewayHeapBytes = 512 << 20
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -41,6 +47,7 @@ func newGatewayCommand() *cobra.Command {
 		}
 		ctx := command.Context()
 		return node.runNode(ctx, pki.RoleGateway, func(environment nodeEnvironment) error {
+			goruntime.Tune(gatewayThreads, gatewayHeapBytes)
 			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", *address)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)

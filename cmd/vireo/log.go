@@ -6,7 +6,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/internal/cell"
+	"example.com/vireo/internal/goruntime"
 	"example.com/vireo/internal/pki"
+)
+
+// A leader at full load keeps about 8 cores busy, with a heap of up to 3 GiB.
+const (
+	logNodeThreads   = 12
+	logNodeHeapBytes = 3 << 30
 )
 
 func newLogCommand() *cobra.Command {
@@ -29,6 +36,7 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 			return errors.New("--data-dir is required")
 		}
 		return node.runNode(command.Context(), pki.RoleLog, func(environment nodeEnvironment) error {
+			goruntime.Tune(logNodeThreads, logNodeHeapBytes)
 			options.Cluster, options.Name = environment.Node, environment.Name
 			options.Dialer, options.Logger = environment.Dialer, environment.Logger
 			logNode, err := cell.Open(options)

@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -86,7 +87,11 @@ func newLeader(node *Node, term uint64) (*leader, error) {
 func (l *leader) start() {
 	tasks, d := &l.node.tasks, l.dispatcher
 	tasks.Go(func() { l.run(l.ctx, l.node.getTime, l.finishPass) })
-	tasks.Go(func() { d.run(l.ctx, l.node.getTime, d.finishPass) })
+	tasks.Go(func() {
+		runtime.LockOSThread() // the scheduler's state stays in one core's cache
+		defer runtime.UnlockOSThread()
+		d.run(l.ctx, l.node.getTime, d.finishPass)
+	})
 	tasks.Go(func() { l.deliverOutbox(l.ctx) })
 	tasks.Go(func() { d.deliverOutbox(l.ctx) })
 	tasks.Go(l.encodeProposals)
