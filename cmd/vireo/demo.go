@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -12,14 +13,19 @@ import (
 	"example.com/vireo/internal/workload"
 )
 
-const demoPolicy = "deadline"
+const (
+	demoPolicy = "deadline"
+	// demoCoreCount is what the demo's processes need to run at full speed without
+	// waiting for a core; see journal/load-generator.md.
+	demoCoreCount = 6
+)
 
 func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a small cluster under load for 20 seconds, and report",
 		Long: "Starts three log nodes, two gateways and a few dozen simulated workers as separate processes, sends them\n" +
-			"1,500 requests/s, checks every answer, and compares the fleet with those that other schedulers need.\n" +
+			"up to 1,500 requests/s, checks every answer, and compares the fleet with those that other schedulers need.\n" +
 			"It fits two cores, and leaves no process or file behind.",
 		Example: "  vireo demo\n  vireo demo --html demo.html",
 		Args:    cobra.NoArgs,
@@ -35,6 +41,11 @@ func runDemo(ctx context.Context, files *reportFiles, output, progress io.Writer
 	w, err := workload.LoadBuiltin("demo")
 	if err != nil {
 		return err
+	}
+	if coreCount := runtime.GOMAXPROCS(0); coreCount < demoCoreCount {
+		factor := demoCoreCount / float64(coreCount)
+		w = w.ScaleTime(factor)
+		_, _ = fmt.Fprintf(progress, "To fit %d cores, stage times and deadlines are multiplied by %.2g, and rates are divided by it.\n", coreCount, factor)
 	}
 	fleet, err := plan.ParseFleet(w, demoPolicy, "", 1)
 	if err != nil {

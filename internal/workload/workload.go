@@ -171,6 +171,23 @@ func (w *Workload) Clone() *Workload {
 	return &clone
 }
 
+// ScaleTime returns a copy whose stage times and deadlines are multiplied by
+// factor and whose rates are divided by it. It offers the same work per replica
+// with fewer messages. The times of the run, its bursts and its events stay.
+func (w *Workload) ScaleTime(factor float64) *Workload {
+	scaled := w.Clone()
+	scaled.Noise.StallMs *= factor
+	for index := range scaled.Stages {
+		cost := &scaled.Stages[index].Cost
+		cost.SetupMs, cost.ItemMs, cost.SizeMs = cost.SetupMs*factor, cost.ItemMs*factor, cost.SizeMs*factor
+	}
+	for index := range scaled.Streams {
+		stream := &scaled.Streams[index]
+		stream.Rate, stream.DeadlineMs = stream.Rate/factor, stream.DeadlineMs*factor
+	}
+	return scaled
+}
+
 // Chain returns all that a cluster may know about the workload. It has no tokens.
 func (w *Workload) Chain(policy string) *pb.Chain {
 	chain := &pb.Chain{Version: 1, Policy: policy}
