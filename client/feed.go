@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,7 +20,8 @@ const (
 	feedAttemptTimeout = 5 * time.Second
 	feedRetryDelay     = 100 * time.Millisecond
 	// feedPollWait is how long ReadRange waits in one call for a new effect.
-	feedPollWait = time.Second
+	feedPollWait       = time.Second
+	feedReadAheadPages = 4
 )
 
 // Feed is the effect feed of one cell. It needs an admin token. Its methods
@@ -72,13 +74,16 @@ func (f Feed) ReadPage(ctx context.Context, offset uint64, wait time.Duration) (
 // stops after yielding an error. An effect shares memory with its whole page.
 func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Effect, error] {
 	return func(yield func(*pb.Effect, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		reader := pageReader{feed: f, end: end}
 		for offset := start; offset < end; {
-			page, err := f.ReadPage(ctx, offset, feedPollWait)
+			effects, err := reader.readEffects(ctx, offset)
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			for _, effect := range page.Effects[:min(uint64(len(page.Effects)), end-offset)] {
+			for _, effect := range effects[:min(uint64(len(effects)), end-offset)] {
 				if !yield(effect, nil) {
 					return
 				}
@@ -86,6 +91,55 @@ func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Ef
 			}
 		}
 	}
+}
+
+// pageReader reads ahead through a backlog, so that the leader, the gateway and
+// this process work at the same time. A page's length is unknown until it arrives,
+// so each read starts a little before the estimated end of the previous one.
+type pageReader struct {
+	feed Feed
+	end  uint64
+	// pending is ordered by offset.
+	pending []pendingPage
+}
+
+type pendingPage struct {
+	offset uint64
+	wait   func() (*pb.ReadFeedResponse, error)
+}
+
+func (r *pageReader) startRead(ctx context.Context, offset uint64) pendingPage {
+	// The second caller of a OnceValues function waits for the first.
+	wait := sync.OnceValues(func() (*pb.ReadFeedResponse, error) { return r.feed.ReadPage(ctx, offset, feedPollWait) })
+	go wait() //nolint:errcheck // readEffects receives the error
+	return pendingPage{offset, wait}
+}
+
+// readEffects returns consecutive effects from offset, or none.
+func (r *pageReader) readEffects(ctx context.Context, offset uint64) ([]*pb.Effect, error) {
+	next := pendingPage{offset, func() (*pb.ReadFeedResponse, error) { return r.feed.ReadPage(ctx, offset, feedPollWait) }}
+	if len(r.pending) > 0 && r.pending[0].offset <= offset {
+		next, r.pending = r.pending[0], r.pending[1:]
+	}
+	page, err := next.wait()
+	if err != nil && next.offset == offset {
+		return nil, err
+	}
+	// A failed read that started earlier counts as empty, and is repeated at offset.
+	pageLength := uint64(len(page.GetEffects()))
+	stride := pageLength - pageLength/16
+	for stride > 0 && len(r.pending) < feedReadAheadPages {
+		start := next.offset + pageLength
+		if len(r.pending) > 0 {
+			start = r.pending[len(r.pending)-1].offset + stride
+		}
+		// At the end of the feed pages are short, and reading ahead would repeat them.
+		if start >= r.end || start+pageLength > page.EndOffset {
+			break
+		}
+		r.pending = append(r.pending, r.startRead(ctx, start))
+	}
+	return page.GetEffects()[min(offset-next.offset, pageLength):], nil
 }
 
 // callLeader repeats an idempotent call that the server may hold for wait.

@@ -16,14 +16,14 @@ import (
 	"example.com/vireo/internal/localcluster/clustertest"
 )
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
+func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(60 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -34,13 +34,13 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 
 // database is a PostgreSQL server that ends with its test.
 type database struct {
-	t         *testing.T
+	t         testing.TB
 	directory string
 	url       string
 	server    *exec.Cmd
 }
 
-func startDatabase(t *testing.T) *database {
+func startDatabase(t testing.TB) *database {
 	clustertest.RequireProgram(t, "psql")
 	// The server's user cannot enter t.TempDir, whose path may also be too long for a socket.
 	directory, err := os.MkdirTemp("", "vireo-postgres") //nolint:usetesting // see above

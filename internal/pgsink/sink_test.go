@@ -34,7 +34,7 @@ const testWorkload = `{
 
 // system is a cluster, a database and a client with the admin token.
 type system struct {
-	t        *testing.T
+	t        testing.TB
 	cluster  *localcluster.Cluster
 	database *database
 	admin    *client.Client

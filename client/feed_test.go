@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// fakeFeed holds the offsets in [start, end), and has no leader for its first call.
+type fakeFeed struct {
+	pb.FeedClient
+	start, end    uint64
+	getPageLength func() uint64
+	callCount     atomic.Int64
+}
+
+func (f *fakeFeed) ReadFeed(_ context.Context, request *pb.ReadFeedRequest, _ ...grpc.CallOption) (*pb.ReadFeedResponse, error) {
+	if f.callCount.Add(1) == 1 {
+		return nil, status.Error(codes.Unavailable, "no leader")
+	}
+	if request.Offset < f.start || request.Offset > f.end {
+		return nil, status.Error(codes.OutOfRange, "out of range")
+	}
+	page := &pb.ReadFeedResponse{EndOffset: f.end}
+	for index := range min(f.getPageLength(), f.end-request.Offset) {
+		page.Effects = append(page.Effects, &pb.Effect{Offset: request.Offset + index})
+	}
+	return page, nil
+}
+
+func TestReadRangeYieldsEachOffsetOnceWhateverThePageLengths(t *testing.T) {
+	for name, getPageLength := range map[string]func() uint64{
+		"single":   func() uint64 { return 1 },
+		"constant": func() uint64 { return 100 },
+		"erratic":  func() uint64 { return rand.Uint64N(1 << rand.IntN(10)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const start, end = 7, 9_950
+			expected := uint64(start)
+			for effect, err := range (Feed{service: &fakeFeed{end: 10_000, getPageLength: getPageLength}}).ReadRange(t.Context(), start, end) {
+				if err != nil || effect.Offset != expected {
+					t.Fatalf("ReadRange yielded %v, %v; expected offset %d", effect, err, expected)
+				}
+				expected++
+			}
+			if expected != end {
+				t.Fatalf("ReadRange ended at offset %d, expected %d", expected, end)
+			}
+		})
+	}
+}
+
+func TestReadRangeReportsATrimmedOffset(t *testing.T) {
+	var received []codes.Code
+	for _, err := range (Feed{service: &fakeFeed{start: 5, end: 10}}).ReadRange(t.Context(), 4, 10) {
+		received = append(received, status.Code(err))
+	}
+	if len(received) != 1 || received[0] != codes.OutOfRange {
+		t.Fatalf("ReadRange yielded %v, expected one OutOfRange", received)
+	}
+}
