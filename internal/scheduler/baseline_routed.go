@@ -71,7 +71,7 @@ func (q *routedQueue) drawRoute() *route { return q.routes[q.generator.Uint64()%
 func (q *routedQueue) collectReports() {
 	previous := make(map[*Worker]requestHeap, len(q.routes))
 	for _, route := range q.routes {
-		if route.worker.isUsable() {
+		if route.worker.isUsable {
 			previous[route.worker] = route.queue.requests
 			continue
 		}
@@ -81,7 +81,7 @@ func (q *routedQueue) collectReports() {
 	}
 	q.routes = q.routes[:0]
 	for _, worker := range q.pool.workers {
-		if worker.isUsable() {
+		if worker.isUsable {
 			reported := &route{worker, slackQueue{q.policy, previous[worker]}, len(previous[worker])}
 			for _, batch := range worker.batches {
 				reported.reportedLoad += len(batch.Items)

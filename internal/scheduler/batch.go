@@ -52,77 +52,76 @@ type Item struct {
 // isCurrent reports whether the item can still end its request's visit.
 func (i *Item) isCurrent() bool { return i.Request.visit == i.visit }
 
-// batchBuilder collects the requests of the next batch of one worker and
+// batchShape predicts the run time of a growing batch on one worker, and
 // enforces the limits that hold under every policy.
-type batchBuilder struct {
-	worker *Worker
-	// resultBase is the predicted time of Complete for a batch that takes no
-	// time: it includes the worker's current batch and the dispatch latency.
-	resultBase time.Duration
-	// startDeviation is the standard deviation of resultBase.
-	startDeviation time.Duration
-	maxCount       int
-	requests       []*Request
+type batchShape struct {
+	maxCount          int
+	setup             time.Duration
+	padding, slowdown float64
 
-	bytes                        int
-	setup, itemSum               time.Duration
-	sizeCostSum, largestSizeCost time.Duration
-	profile                      *predictor.Profile
-	padding, slowdown            float64
-	documents                    []predictor.Document
-}
-
-func (b *batchBuilder) begin(now time.Duration, worker *Worker) {
-	stage := worker.pool.stage
-	profile := stage.profile()
-	clear(b.requests)
-	*b = batchBuilder{
-		worker: worker, resultBase: now + stage.dispatchLatency.value(), maxCount: worker.health.limitBatchSize(stage.maxBatch),
-		requests: b.requests[:0], documents: b.documents[:0],
-		profile: profile, setup: profile.SetupCost(), padding: profile.Padding(), slowdown: worker.slowdown(),
-	}
-	if worker.health.isStraggler && worker.set == &worker.pool.idle {
-		b.maxCount = 1
-	}
-	if count := len(worker.batches); count > 0 {
-		b.resultBase = max(b.resultBase, worker.batches[count-1].expectedAt) + worker.batches[count-1].deviation/2
-		b.startDeviation = worker.batches[count-1].deviation
-	}
-}
-
-// reset empties the batch.
-func (b *batchBuilder) reset() {
-	clear(b.requests)
-	b.requests, b.documents = b.requests[:0], b.documents[:0]
-	b.bytes, b.itemSum, b.sizeCostSum, b.largestSizeCost = 0, 0, 0, 0
+	count, bytes                          int
+	itemSum, sizeCostSum, largestSizeCost time.Duration
 }
 
 // hasRoomFor reports whether request fits the count and byte limits. An empty
 // batch has room for any request.
-func (b *batchBuilder) hasRoomFor(request *Request) bool {
-	return len(b.requests) == 0 || (len(b.requests) < b.maxCount && b.bytes+request.Bytes <= maxBatchBytes)
+func (s *batchShape) hasRoomFor(request *Request) bool {
+	return s.count == 0 || (s.count < s.maxCount && s.bytes+request.Bytes <= maxBatchBytes)
 }
 
-// predictWith returns the run time of the batch on its worker if request were added.
-func (b *batchBuilder) predictWith(request *Request) time.Duration {
-	sizeCost := b.profile.SizeCost(request.document)
-	padded := max(b.largestSizeCost, sizeCost)*time.Duration(len(b.requests)+1) - b.sizeCostSum - sizeCost
-	return scaleDuration(b.setup+b.itemSum+request.cost+scaleDuration(padded, b.padding), b.slowdown)
+// predictWith returns the run time of the batch if request were included.
+func (s *batchShape) predictWith(request *Request) time.Duration {
+	padded := max(s.largestSizeCost, request.sizeCost)*time.Duration(s.count+1) - s.sizeCostSum - request.sizeCost
+	return time.Duration((float64(s.setup+s.itemSum+request.cost) + float64(padded)*s.padding) * s.slowdown)
 }
 
 // predictPadding returns the part of the run time that is padding.
-func (b *batchBuilder) predictPadding() time.Duration {
-	return scaleDuration(b.largestSizeCost*time.Duration(len(b.requests))-b.sizeCostSum, b.padding)
+func (s *batchShape) predictPadding() time.Duration {
+	return scaleDuration(s.largestSizeCost*time.Duration(s.count)-s.sizeCostSum, s.padding)
+}
+
+func (s *batchShape) include(request *Request) {
+	s.count++
+	s.bytes += request.Bytes
+	s.itemSum += request.cost
+	s.sizeCostSum += request.sizeCost
+	s.largestSizeCost = max(s.largestSizeCost, request.sizeCost)
+}
+
+// batchBuilder collects the requests of the next batch of one worker.
+type batchBuilder struct {
+	batchShape
+	worker *Worker
+	// isStraggler means that the queue should give the worker only requests with time to spare.
+	isStraggler bool
+	// resultBase is the predicted time of Complete for a batch that takes no
+	// time: it includes the worker's running batch and the dispatch latency.
+	// startDeviation is its standard deviation.
+	resultBase, startDeviation time.Duration
+	requests                   []*Request
+}
+
+func (b *batchBuilder) begin(now time.Duration, worker *Worker) {
+	stage := worker.pool.stage
+	b.batchShape = batchShape{
+		maxCount: worker.health.limitBatchSize(stage.maxBatch),
+		setup:    stage.profile().SetupCost(), padding: stage.profile().Padding(), slowdown: worker.slowdown(),
+	}
+	b.worker, b.requests = worker, b.requests[:0]
+	b.isStraggler = worker.set == &worker.pool.stragglers
+	if worker.health.isStraggler && !b.isStraggler {
+		b.maxCount = 1 // a probe, which may be late
+	}
+	b.resultBase, b.startDeviation = now+stage.dispatchLatency.value(), worker.startDeviation()
+	if len(worker.batches) > 0 {
+		// The new batch starts later if the running one overruns, but not sooner if it ends early.
+		b.resultBase = max(b.resultBase, worker.batches[0].expectedAt) + b.startDeviation/2
+	}
 }
 
 func (b *batchBuilder) add(request *Request) {
-	sizeCost := b.profile.SizeCost(request.document)
+	b.include(request)
 	b.requests = append(b.requests, request)
-	b.documents = append(b.documents, request.document)
-	b.bytes += request.Bytes
-	b.itemSum += request.cost
-	b.sizeCostSum += sizeCost
-	b.largestSizeCost = max(b.largestSizeCost, sizeCost)
 }
 
 // itemBuffers reuses the item slices of completed batches.

@@ -4,78 +4,79 @@ import (
 	"time"
 )
 
-// deadlinePolicy is the default policy.
+// deadlinePolicy is the default policy. docs/scheduling.md explains it as a whole.
+//
+// A request's slack is the time to its deadline minus what it would need if it
+// ran alone everywhere. Slack is spent on sharing batches, because that divides
+// their setup cost:
+//
+//   - deadline_plan.go divides slack between the remaining stages.
+//   - deadline_margin.go decides how much of it stays unspent.
+//   - deadline_load.go shifts it to the stages that are short of workers.
+//   - deadline_queue.go and deadline_candidate.go group requests with similar slack.
+//   - deadline_late.go moves requests that would only delay others out of the way.
 type deadlinePolicy struct {
 	scheduler *Scheduler
 	tuning    deadlineTuning
 	plan      chainPlan
-	shedAt    time.Duration
-	classes   deadlineClasses
+	load      chainLoad
+	classes   [classCount]deadlineClass
 }
 
+// deadlineTuning holds the strength of each mechanism. The defaults are meant
+// for every workload. The parameters exist to measure one mechanism by itself
+// (journal/deadline-policy.md), and 0 turns each of them off.
 type deadlineTuning struct {
-	readyScore, waitWeight, minItemTime, blocking                                                                                                                              float64
-	missTarget, marginStart, marginGain, marginMax                                                                                                                             float64
-	lastDeviations, ownDeviations, lateShare, anchorStep, padSkip, waitPlan, prefetchScore                                                                                     float64
-	marginMin, prefetchRatio, prefetchReserve, priceMax, overAt, gap, spare, spareAt, boost, reserve, lead, tolerance, skipScore, keep, keepMax, shedDelay, efficient, x, y, z float64
+	// readyScore is the candidate score from which a batch is worth its setup.
+	readyScore float64
+	// keptItemTime is the share of its batch time that a request keeps however
+	// long it waits. Without it a queue makes batches smaller, and so grows.
+	keptItemTime float64
+	// dispatchGap is the shortest time from a dispatch to one of a partial batch.
+	dispatchGap time.Duration
+	// regroupGain times the padding of a batch must exceed its setup cost for
+	// the batch to be rebuilt from documents of similar size.
+	regroupGain float64
+	// priceGain converts a stage's spare capacity into a smaller share of slack.
+	priceGain float64
+	// maxSpareMargin is the share of slack that a fleet with spare capacity leaves unspent.
+	maxSpareMargin float64
+	// marginGain is the change of a margin per second at twice the target miss rate.
+	marginGain float64
+	// reservedWorkers is the number of workers per stage that run only short batches.
+	reservedWorkers  float64
+	x, y, z, u, v, w float64
 }
 
 func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolicy {
-	p := &deadlinePolicy{scheduler: s, tuning: deadlineTuning{
-		readyScore:      parameters.take("ready", 0.9),
-		waitWeight:      parameters.take("wait", 4),
-		minItemTime:     parameters.take("floor", 0.3),
-		blocking:        parameters.take("blocking", 1),
-		missTarget:      parameters.take("miss", 0.007),
-		marginStart:     parameters.take("margin", 0.14),
-		marginGain:      parameters.take("gain", 0.006),
-		marginMax:       parameters.take("maxmargin", 0.45),
-		lastDeviations:  parameters.take("zlast", 1.5),
-		ownDeviations:   parameters.take("zown", 1.5),
-		lateShare:       parameters.take("late", 0.03),
-		anchorStep:      parameters.take("step", 1.4),
-		padSkip:         parameters.take("pad", 0.5),
-		shedDelay:       parameters.take("shed", 0.3),
-		efficient:       parameters.take("eff", 6),
-		keep:            parameters.take("keep", 0.7),
-		keepMax:         parameters.take("keepmax", 5),
-		lead:            parameters.take("lead", 0),
-		tolerance:       parameters.take("tol", 0.15),
-		skipScore:       parameters.take("skip", 0),
-		reserve:         parameters.take("reserve", 0),
-		marginMin:       parameters.take("minmargin", 0.06),
-		prefetchRatio:   parameters.take("pk", 2),
-		prefetchReserve: parameters.take("pres", 0),
-		gap:             parameters.take("gap", 1),
-		spare:           parameters.take("spare", 0.2),
-		spareAt:         parameters.take("spareat", 0.92),
-		boost:           parameters.take("boost", 0),
-		priceMax:        parameters.take("pricemax", 0.7),
-		overAt:          parameters.take("overat", 1.15),
-		waitPlan:        parameters.take("waitplan", 1.75),
-		x:               parameters.take("x", 100), y: parameters.take("y", 3), z: parameters.take("z", 6),
-	}}
-	p.plan = newChainPlan(len(s.stages))
-	p.classes.tuning = &p.tuning
+	p := &deadlinePolicy{scheduler: s, plan: newChainPlan(len(s.stages)), load: newChainLoad(len(s.stages))}
+	p.tuning = deadlineTuning{
+		readyScore:      parameters.take("ready_score", 0.9),
+		keptItemTime:    parameters.take("kept_item_time", 0.7),
+		dispatchGap:     scaleDuration(time.Millisecond, parameters.take("dispatch_gap_ms", 1)),
+		regroupGain:     parameters.take("regroup_gain", 2),
+		priceGain:       parameters.take("price_gain", 4),
+		maxSpareMargin:  parameters.take("spare_margin", 0.2),
+		marginGain:      parameters.take("margin_gain", 0.006),
+		reservedWorkers: parameters.take("reserved_workers", 1),
+		x:               parameters.take("x", 0), y: parameters.take("y", 0), z: parameters.take("z", 0),
+		u: parameters.take("u", 0), v: parameters.take("v", 0), w: parameters.take("w", 0),
+	}
+	for i := range p.classes {
+		p.classes[i].margin = initialMargin
+	}
 	return p
 }
 
 func (p *deadlinePolicy) selectPool(int) int { return 0 }
 
 func (p *deadlinePolicy) newQueue(pool *pool) queue {
-	pool.prefetchRatio = p.tuning.prefetchRatio
-	pool.prefetchDeviations = p.tuning.lead
 	return &deadlineQueue{policy: p, pool: pool, plan: &p.plan.stages[pool.stage.index]}
 }
 
 func (p *deadlinePolicy) observeOutcome(now time.Duration, request *Request) {
-	p.getClass(request).observeOutcome(now, now > request.Deadline, now-p.shedAt < time.Second || p.plan.utilization > p.tuning.overAt, p.plan.spareMargin > 0, &p.tuning)
-}
-
-func (p *deadlinePolicy) getMargin(class *deadlineClass) float64 {
-	return max(class.margin, min(class.margin+p.plan.spareMargin, p.tuning.marginMax))
-}
-
-func (p *deadlinePolicy) getClass(request *Request) *deadlineClass {
-	return p.classes.get(request.Deadline - request.addedAt)
+	class := p.getClass(request)
+	if class.countOutcome(now, now > request.Deadline) {
+		class.adjustMargin(now, p.tuning.marginGain, p.load.classify(now))
+	}
 }

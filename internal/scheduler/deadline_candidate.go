@@ -6,108 +6,178 @@ import (
 	"time"
 )
 
+const (
+	// maxSkips requests that do not fit end the search for one that does.
+	maxSkips = 8
+	// The next anchor is the first request with anchorStep times the item time.
+	anchorStep = 1.4
+	// waitWeight converts the slack that waiting has used up into score.
+	waitWeight = 4
+	// lastStageDeviations is kept free in a batch of the last stage, whose error
+	// no later stage can make up for.
+	lastStageDeviations = 1.5
+	// A document larger than the anchor pads the whole batch, a smaller one only itself.
+	largerDocumentWeight = 3
+)
+
+// candidate is a possible batch: its anchor, and the less urgent requests that
+// fit into the time that every member allows.
+//
+// The need of a request is the share that it would take of a batch of its
+// equals, so the needs in a batch sum to at most 1, and the rest is wasted
+// setup. Waiting for more urgent requests reduces that waste but uses up slack,
+// which raises the need at later stages. The score adds the two: a batch is
+// dispatched when the cost of the wait so far has reached the waste.
 type candidate struct {
-	queue              *deadlineQueue
-	builder            *batchBuilder
-	now                time.Duration
-	anchor, nextAnchor int
-	maxRunTime, limit  time.Duration
-	minItemTime        time.Duration
-	runTime            time.Duration
-	score, need        float64
-	squareSum          float64
+	queue   *deadlineQueue
+	builder *batchBuilder
+	now     time.Duration
+	// maxRunTime applies whatever the members allow.
+	maxRunTime time.Duration
+	// batchVariance and itemVariance are 0 except at the last stage.
+	batchVariance, itemVariance float64
+
+	anchor int
+	// indexes are the members' positions in the window, ascending.
+	indexes []int
+	shape   batchShape
+	// limit is the shortest run time that a member allows.
+	runTime, limit time.Duration
+	score          float64
+	// costSquares is the sum of the members' squared costs.
+	costSquares float64
+	ranking     []uint64
 }
 
-func (c *candidate) restart() {
-	c.builder.reset()
-	c.queue.indexes = c.queue.indexes[:0]
-	c.limit, c.runTime, c.score, c.need, c.squareSum = c.maxRunTime, 0, 0, 0, 0
+// computeNeed returns the share of a batch with itemTime that cost takes.
+func computeNeed(cost, itemTime time.Duration, maxCount int) float64 {
+	return max(float64(cost)/float64(max(itemTime, cost)), 1/float64(maxCount))
 }
 
-func (c *candidate) allotItemTime(entry heapEntry) time.Duration {
-	q := c.queue
-	return max(q.plan.allotItemTime(entry.key-c.builder.resultBase), c.minItemTime, scaleDuration(entry.request.minItemTime, q.policy.tuning.keep))
-}
-
-func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
-	q, builder := c.queue, c.builder
-	request, setup := q.waiting.window[index].request, q.plan.setup
-	runTime := builder.predictWith(request)
-	ownLimit := min(setup+request.cost+itemTime, c.maxRunTime)
-	cost := float64(request.cost)
-	risk := time.Duration(0)
-	if q.pool.stage.index == len(q.policy.plan.stages)-1 && runTime >= setup+c.minItemTime {
-		batchVariance, itemVariance := builder.profile.Variances()
-		risk = time.Duration(q.policy.tuning.lastDeviations * math.Sqrt(batchVariance*float64(runTime)*float64(runTime)+itemVariance*(c.squareSum+cost*cost)))
+func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *batchBuilder) {
+	stage := queue.pool.stage
+	c.queue, c.builder, c.now, c.anchor = queue, builder, now, -1
+	c.maxRunTime = stage.timeout / timeoutDivisor
+	if stage.index == len(queue.policy.plan.stages)-1 {
+		c.batchVariance, c.itemVariance = stage.profile().Variances()
 	}
-	if len(builder.requests) > 0 && runTime+risk > min(c.limit, ownLimit) {
+}
+
+func (c *candidate) clear() {
+	c.indexes, c.shape = c.indexes[:0], c.builder.batchShape
+	c.runTime, c.limit, c.score, c.costSquares = 0, c.maxRunTime, 0, 0
+}
+
+// allotItemTime returns the item time that the request at index allows now.
+func (c *candidate) allotItemTime(index int) time.Duration {
+	plan, entry := c.queue.plan, &c.queue.waiting.window[index]
+	return max(plan.allotItemTime(entry.key-c.builder.resultBase), plan.minItemTime, entry.request.keptItemTime)
+}
+
+// findFirstAnchor returns 0, except that a straggler passes over the requests
+// that it would delay too much.
+func (c *candidate) findFirstAnchor() int {
+	if !c.builder.isStraggler {
+		return 0
+	}
+	plan, index := c.queue.plan, 0
+	minRunTime := scaleDuration(plan.urgentRunTime, c.builder.slowdown)
+	for index < len(c.queue.waiting.window) && plan.setup+c.allotItemTime(index) < minRunTime {
+		index++
+	}
+	return index
+}
+
+// build fills the candidate in queue order from anchor on, and returns the next
+// anchor worth trying.
+func (c *candidate) build(anchor int) (nextAnchor int) {
+	window := c.queue.waiting.window
+	c.anchor, nextAnchor = anchor, len(window)
+	c.clear()
+	nextItemTime := scaleDuration(c.allotItemTime(anchor), anchorStep)
+	for index, skips := anchor, 0; index < len(window); index++ {
+		if !c.shape.hasRoomFor(window[index].request) {
+			if c.shape.count < c.shape.maxCount {
+				c.score = max(c.score, 1) // full by bytes, which the needs do not count
+			}
+			return min(nextAnchor, index)
+		}
+		itemTime := c.allotItemTime(index)
+		if itemTime > nextItemTime {
+			nextAnchor = min(nextAnchor, index)
+		}
+		if !c.tryAdd(index, itemTime) {
+			if skips++; skips == maxSkips {
+				return min(nextAnchor, index)
+			}
+		}
+	}
+	return nextAnchor
+}
+
+// tryAdd adds the request at index unless the batch would become too long for
+// it or for a member. The first request is always added.
+func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
+	plan, request := c.queue.plan, c.queue.waiting.window[index].request
+	runTime := c.shape.predictWith(request)
+	ownLimit := min(plan.setup+request.cost+itemTime, c.maxRunTime)
+	costSquares := c.costSquares + float64(request.cost)*float64(request.cost)
+	var allowance time.Duration
+	if c.batchVariance > 0 && runTime > plan.setup+plan.minItemTime {
+		variance := c.batchVariance*float64(runTime)*float64(runTime) + c.itemVariance*costSquares
+		allowance = time.Duration(lastStageDeviations * math.Sqrt(variance))
+	}
+	limit := min(c.limit, ownLimit)
+	if len(c.indexes) > 0 && runTime+allowance > limit {
 		return false
 	}
-	builder.add(request)
-	c.squareSum += cost * cost
-	q.indexes = append(q.indexes, index)
-	c.limit, c.runTime = min(c.limit, ownLimit), runTime
-	inverse := 1 / float64(max(ownLimit-setup-risk, request.cost))
-	need := max(cost*inverse*builder.slowdown, 1/float64(builder.maxCount))
-	c.need += need
-	c.score += need * (1 + q.policy.tuning.waitWeight*float64(c.now-request.enqueuedAt)*inverse)
+	c.shape.include(request)
+	c.indexes = append(c.indexes, index)
+	c.runTime, c.limit, c.costSquares = runTime, limit, costSquares
+
+	ownItemTime := max(ownLimit-plan.setup-allowance, request.cost)
+	need := computeNeed(scaleDuration(request.cost, c.shape.slowdown), ownItemTime, c.shape.maxCount)
+	c.score += need * (1 + waitWeight*float64(c.now-request.enqueuedAt)/float64(ownItemTime))
 	return true
 }
 
-func (q *deadlineQueue) buildCandidate(now time.Duration, builder *batchBuilder, anchor int, maxRunTime time.Duration) *candidate {
-	tuning, window, c := &q.policy.tuning, q.waiting.window, &q.candidate
-	*c = candidate{
-		queue: q, builder: builder, now: now, anchor: anchor, nextAnchor: len(window), maxRunTime: maxRunTime,
-		minItemTime: max(scaleDuration(q.plan.setup, tuning.minItemTime), max(minRunTime, q.pool.stage.dispatchLatency.value())-q.plan.setup),
-	}
-	c.restart()
-	anchorItemTime := scaleDuration(c.allotItemTime(window[anchor]), tuning.anchorStep)
-	for index, skips := anchor, 0; index < len(window); index++ {
-		itemTime := c.allotItemTime(window[index])
-		isFull := skips >= maxSkips || !builder.hasRoomFor(window[index].request)
-		if isFull || itemTime > anchorItemTime {
-			c.nextAnchor = min(c.nextAnchor, index)
-		}
-		if isFull {
-			if skips < maxSkips && len(builder.requests) < builder.maxCount {
-				c.score = 1
-			}
-			break
-		}
-		if !c.tryAdd(index, itemTime) {
-			skips++
-		}
-	}
-	return c
+// toleratesStart reports whether the candidate may be queued behind the
+// worker's running batch. Otherwise it is better off on the next idle worker.
+func (c *candidate) toleratesStart() bool {
+	saving := c.queue.pool.stage.dispatchLatency.value() / 2
+	return c.builder.startDeviation <= max(scaleDuration(c.allotItemTime(c.anchor), startDeviationShare), saving)
 }
 
-func (q *deadlineQueue) regroupBySize(c *candidate) {
-	builder, window, tuning := c.builder, q.waiting.window, &q.policy.tuning
-	if builder.predictPadding() < scaleDuration(q.plan.setup+batchOverhead, tuning.padSkip) || len(window)-c.anchor <= len(builder.requests) {
+// regroupBySize rebuilds a batch with much padding from its anchor and the
+// requests that add the least waste: their padding, less the setup that they
+// would cost elsewhere. The anchor stays, so no request is passed over for ever.
+func (c *candidate) regroupBySize() {
+	q, window := c.queue, c.queue.waiting.window
+	setup := float64(q.plan.setup + batchOverhead)
+	if float64(c.shape.predictPadding())*q.policy.tuning.regroupGain < setup || len(window)-c.anchor == len(c.indexes) {
 		return
 	}
-	anchorCost := builder.profile.SizeCost(window[c.anchor].request.document)
-	q.ranking = q.ranking[:0]
+	anchorCost, meanCost := window[c.anchor].request.sizeCost, q.pool.stage.meanItemCost.value()
+	c.ranking = c.ranking[:0]
 	for index := c.anchor + 1; index < len(window); index++ {
-		entry := window[index]
-		difference := float64(anchorCost - builder.profile.SizeCost(entry.request.document))
-		padding := builder.padding * max(difference, -tuning.y*difference)
-		need := max(float64(q.pool.stage.meanItemCost.value())/float64(entry.cost+c.allotItemTime(entry)), 1/float64(builder.maxCount))
-		loss := padding + float64(q.plan.setup)*(1-min(need, 1))
-		q.ranking = append(q.ranking, uint64(math.Float32bits(float32(loss)))<<32|uint64(index))
+		difference := float64(anchorCost - window[index].request.sizeCost)
+		need := computeNeed(meanCost, window[index].cost+c.allotItemTime(index), c.shape.maxCount)
+		waste := c.shape.padding*max(difference, -largerDocumentWeight*difference) + setup*(1-need)
+		// The bits of non-negative floats sort as the floats do.
+		c.ranking = append(c.ranking, uint64(math.Float32bits(float32(waste)))<<32|uint64(index))
 	}
-	slices.Sort(q.ranking)
-	c.restart()
-	c.tryAdd(c.anchor, c.allotItemTime(window[c.anchor]))
+	slices.Sort(c.ranking)
+	c.clear()
+	c.tryAdd(c.anchor, c.allotItemTime(c.anchor))
 	skips := 0
-	for _, rank := range q.ranking {
+	for _, rank := range c.ranking {
 		index := int(uint32(rank))
-		if skips >= maxSkips || !builder.hasRoomFor(window[index].request) {
+		if skips == maxSkips || !c.shape.hasRoomFor(window[index].request) {
 			break
 		}
-		if !c.tryAdd(index, c.allotItemTime(window[index])) {
+		if !c.tryAdd(index, c.allotItemTime(index)) {
 			skips++
 		}
 	}
-	slices.Sort(q.indexes)
+	slices.Sort(c.indexes)
 }

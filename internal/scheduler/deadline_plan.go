@@ -10,35 +10,60 @@ const (
 	planInterval = 10 * time.Millisecond
 	// batchOverhead is what a batch costs the platform, whatever the handler does.
 	batchOverhead = 100 * time.Microsecond
-	// fullBatchFactor allows for requests that are larger than the stage's mean.
+	// minRunTime is the shortest batch time that a request can insist on.
+	minRunTime = 20 * batchOverhead
+	// minItemTimeShare times the setup cost is the least item time of any batch
+	// that has requests to fill it with.
+	minItemTimeShare = 0.3
+	// efficientItemTimeShare times the setup cost is the item time from which a
+	// larger batch saves little.
+	efficientItemTimeShare = 6
+	// fullBatchFactor allows for requests that cost more than the stage's mean.
 	fullBatchFactor = 1.5
+	// waitFactor times the mean wait of urgent requests is reserved for each later stage.
+	waitFactor = 1.75
+	// ownCostDeviations is reserved on top of a request's own cost at each later
+	// stage, because the error of one large document does not average out.
+	ownCostDeviations = 1.5
 )
 
+// chainPlan is what the policy derives from the cost model and the measured
+// delays, once per planInterval.
 type chainPlan struct {
 	stages    []stagePlan
 	updatedAt time.Duration
-	// tightDeadline is the shortest deadline that requests have had recently.
-	tightDeadline, fixedTime time.Duration
-	utilization, spareMargin float64
-	levels                   []float64
+	// fixedTime is the time through the chain of a lone request without item costs.
+	fixedTime time.Duration
+	// urgentDeadline is the longest deadline that counts as the tightest in use.
+	urgentDeadline time.Duration
+	levels         []float64
 }
 
+// stagePlan describes the rest of the chain as seen from one stage. Item time
+// is the part of a batch's run time that a request grants to the other items.
 type stagePlan struct {
 	setup time.Duration
-	// transit is the unavoidable time from this stage's result to Finish, without item costs.
-	transit time.Duration
-	// laterWait is the expected queue time at the later stages.
-	laterWait                                  time.Duration
-	urgentWait                                 movingAverage
-	weight, fullTime                           float64
-	utilization, logPrice, demand, sampledWork float64
-	itemRisk                                   float64
-	curve                                      []budgetPoint
-	efficientSlack                             time.Duration
-	tightRunTime                               time.Duration
+	// laterFixedTime runs from this stage's result to Finish, without item costs and waits.
+	laterFixedTime time.Duration
+	// laterWait is the queue time reserved for the later stages.
+	laterWait time.Duration
+	// urgentWait is the queue time of the tightest class at this stage.
+	urgentWait movingAverage
+	// urgentRunTime is the batch time of the tightest class at this stage.
+	urgentRunTime time.Duration
+	minItemTime   time.Duration
+	// efficientSlack affords efficient batches at this stage and all later ones.
+	efficientSlack time.Duration
+	// ownCostFactor converts an item cost into the time reserved for it.
+	ownCostFactor float64
+
+	// Stages get item time in proportion to weight, up to fullItemTime.
+	weight, fullItemTime float64
+	// budgetCurve maps slack to this stage's item time; it is never empty after an update.
+	budgetCurve []budgetPoint
 }
 
-// budgetPoint starts a linear segment of the map from slack to item time.
+// budgetPoint starts a linear segment of a budget curve.
 type budgetPoint struct{ slack, itemTime, slope float64 }
 
 func newChainPlan(stageCount int) chainPlan {
@@ -46,102 +71,95 @@ func newChainPlan(stageCount int) chainPlan {
 }
 
 func (p *deadlinePolicy) updatePlan(now time.Duration) {
-	plan, s := &p.plan, p.scheduler
-	if now-plan.updatedAt < planInterval {
-		return
-	}
-	elapsed := float64(now - plan.updatedAt)
+	plan := &p.plan
+	p.load.update(now-plan.updatedAt, p.scheduler.stages, &p.tuning)
 	plan.updatedAt = now
-	utilization, meanUtilization := 0.0, 0.0
-	for index, stage := range s.stages {
+	fixedTime := p.scheduler.outcomeDelay.value()
+	var wait, efficientSlack time.Duration
+	for index, stage := range slices.Backward(p.scheduler.stages) {
 		current := &plan.stages[index]
-		current.demand += min(elapsed/2e8, 1) * ((stage.demand.totalWork-current.sampledWork)/elapsed - current.demand)
-		current.sampledWork = stage.demand.totalWork
-		demand := current.demand + float64(stage.queuedWork)/1e9
-		current.utilization = (demand + 0.3*math.Sqrt(demand)) / float64(max(len(s.getPool(stage, 0).workers), 1))
-		utilization = max(utilization, current.utilization)
-		meanUtilization += current.utilization / float64(len(s.stages))
+		current.readCosts(stage, math.Exp(p.load.stages[index].logPrice))
+		efficientSlack += min(efficientItemTimeShare*(current.setup+batchOverhead), time.Duration(current.fullItemTime/fullBatchFactor))
+		current.laterFixedTime, current.laterWait, current.efficientSlack = fixedTime, wait, efficientSlack
+		plan.buildBudgetCurve(index)
+		fixedTime += current.setup + stage.dispatchLatency.value() + stage.entryDelay.value()
+		wait += scaleDuration(current.urgentWait.value(), waitFactor)
 	}
-	plan.utilization = utilization
-	for index := range plan.stages {
-		current := &plan.stages[index]
-		target := min(max(p.tuning.boost*(current.utilization-meanUtilization), -p.tuning.priceMax), p.tuning.priceMax)
-		current.logPrice += min(elapsed/5e8, 1) * (target - current.logPrice)
+	plan.fixedTime = fixedTime
+	p.planUrgentBatches(now, wait)
+}
+
+// readCosts sets the stage's weight. A batch of b items has a setup cost of
+// setup/b per item and an item time of b*itemCost, so the total setup cost for a
+// given slack is least when item times are proportional to sqrt(setup*itemCost).
+func (p *stagePlan) readCosts(stage *stage, price float64) {
+	itemCost, latency := float64(max(stage.meanItemCost.value(), 1)), stage.dispatchLatency.value()
+	_, itemVariance := stage.profile().Variances()
+	p.setup = stage.profile().SetupCost()
+	p.weight = price * math.Sqrt(float64(p.setup+stage.estimateBatchOverhead())*itemCost)
+	p.fullItemTime = fullBatchFactor * float64(stage.maxBatch-1) * itemCost
+	p.ownCostFactor = 1 + ownCostDeviations*math.Sqrt(itemVariance)
+	// One prefetched batch cannot hide a latency that exceeds its run time.
+	p.minItemTime = max(scaleDuration(p.setup, minItemTimeShare), max(minRunTime, latency)-p.setup)
+}
+
+// planUrgentBatches follows a typical request of the tightest class through the
+// chain. A class that cannot be on time at all is ignored.
+func (p *deadlinePolicy) planUrgentBatches(now, wait time.Duration) {
+	plan := &p.plan
+	plan.urgentDeadline = 0
+	slack := time.Hour
+	if class := p.findTightestClass(now, plan.fixedTime); class != nil {
+		deadline := class.deadline.value()
+		plan.urgentDeadline = deadline + deadline/8
+		slack = scaleDuration(deadline-plan.fixedTime, 1-p.getMargin(class)) - wait
 	}
-	plan.spareMargin = min(max(2*(p.tuning.spareAt-utilization), 0), p.tuning.spare)
-	transit, laterWait := s.outcomeDelay.value(), time.Duration(0)
-	var ownCost, efficientSlack time.Duration
-	for index, stage := range slices.Backward(s.stages) {
-		current := &plan.stages[index]
-		itemCost := float64(max(stage.meanItemCost.value(), 1))
-		current.setup, current.transit, current.laterWait = stage.profile().SetupCost(), transit, laterWait
-		current.weight = math.Sqrt(float64(current.setup+batchOverhead+stage.dispatchLatency.value()/2) * itemCost)
-		current.weight *= math.Exp(current.logPrice)
-		current.fullTime = fullBatchFactor * float64(stage.maxBatch-1) * itemCost
-		_, itemVariance := stage.profile().Variances()
-		current.itemRisk = 1 + p.tuning.ownDeviations*math.Sqrt(itemVariance)
-		efficientSlack += time.Duration(min(p.tuning.efficient*float64(current.setup+batchOverhead), current.fullTime/fullBatchFactor))
-		current.efficientSlack = efficientSlack
-		plan.buildCurve(index)
-		transit += current.setup + stage.dispatchLatency.value() + stage.entryDelay.value()
-		laterWait += scaleDuration(current.urgentWait.value(), p.tuning.waitPlan)
-		ownCost += stage.meanItemCost.value()
+	for _, stage := range p.scheduler.stages {
+		slack -= stage.meanItemCost.value()
 	}
-	plan.tightDeadline, plan.fixedTime = Never, transit
-	var slack time.Duration
-	for i := range p.classes.classes {
-		if class := &p.classes.classes[i]; class.isUsed && now-class.activeAt < classIdleTimeout && class.deadline.value() > transit {
-			plan.tightDeadline = class.deadline.value()
-			slack = scaleDuration(plan.tightDeadline-transit, 1-p.getMargin(class)) - laterWait - ownCost
-			break
-		}
-	}
-	for index, stage := range s.stages {
+	for index, stage := range p.scheduler.stages {
 		current := &plan.stages[index]
 		itemTime := current.allotItemTime(slack)
 		slack -= itemTime
-		current.tightRunTime = current.setup + stage.meanItemCost.value() + max(itemTime, scaleDuration(current.setup, p.tuning.minItemTime))
-		if plan.tightDeadline == Never {
-			current.tightRunTime = Never / 16
-		}
+		current.urgentRunTime = current.setup + stage.meanItemCost.value() + max(itemTime, current.minItemTime)
 	}
 }
 
-// buildCurve divides slack between stage index and the later ones.
-func (c *chainPlan) buildCurve(index int) {
+// buildBudgetCurve divides slack between the stage at index and the later ones
+// by water-filling: at level x each stage gets min(x*weight, fullItemTime).
+// Slack beyond full batches everywhere is divided in proportion to fullItemTime.
+func (c *chainPlan) buildBudgetCurve(index int) {
 	stages := c.stages[index:]
 	own := &stages[0]
 	c.levels = append(c.levels[:0], 0)
-	var totalFullTime float64
+	var totalFullItemTime float64
 	for i := range stages {
-		c.levels = append(c.levels, stages[i].fullTime/stages[i].weight)
-		totalFullTime += stages[i].fullTime
+		c.levels = append(c.levels, stages[i].fullItemTime/stages[i].weight)
+		totalFullItemTime += stages[i].fullItemTime
 	}
 	slices.Sort(c.levels)
-	own.curve = own.curve[:0]
+	own.budgetCurve = own.budgetCurve[:0]
 	for _, level := range slices.Compact(c.levels) {
-		point := budgetPoint{itemTime: min(level*own.weight, own.fullTime), slope: own.fullTime / max(totalFullTime, 1)}
+		point := budgetPoint{itemTime: min(level*own.weight, own.fullItemTime), slope: own.fullItemTime / max(totalFullItemTime, 1)}
 		for i := range stages {
-			point.slack += min(level*stages[i].weight, stages[i].fullTime)
+			point.slack += min(level*stages[i].weight, stages[i].fullItemTime)
 		}
-		if count := len(own.curve); count > 0 {
-			previous := &own.curve[count-1]
+		if count := len(own.budgetCurve); count > 0 {
+			previous := &own.budgetCurve[count-1]
 			previous.slope = (point.itemTime - previous.itemTime) / max(point.slack-previous.slack, 1)
 		}
-		own.curve = append(own.curve, point)
+		own.budgetCurve = append(own.budgetCurve, point)
 	}
 }
 
-// allotItemTime returns the share of slack that other items of the batch may take.
+// allotItemTime returns this stage's part of slack.
 func (p *stagePlan) allotItemTime(slack time.Duration) time.Duration {
 	value := float64(max(slack, 0))
-	index := len(p.curve) - 1
-	if index > 0 && value < p.curve[1].slack {
-		index = 0
+	index := len(p.budgetCurve) - 1
+	if value < p.budgetCurve[index].slack {
+		for index = 0; value >= p.budgetCurve[index+1].slack; index++ {
+		}
 	}
-	for p.curve[index].slack > value {
-		index--
-	}
-	point := &p.curve[index]
+	point := &p.budgetCurve[index]
 	return time.Duration(point.itemTime + (value-point.slack)*point.slope)
 }

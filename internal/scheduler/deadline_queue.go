@@ -1,226 +1,186 @@
 package scheduler
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
+	// The window holds windowBatches full batches: the urgent requests that are
+	// passed over, a batch behind them, and a choice of document sizes.
 	windowBatches = 6
-	maxSkips      = 8
-	// minRunTime is the shortest batch that is worth its cost to the platform.
-	minRunTime = 20 * batchOverhead
-	lateLinger = 100 * time.Millisecond
+	minWindowSize = 48
+	// maxKeptItemTimeShare times the setup cost bounds the item time that a
+	// request keeps while it waits.
+	maxKeptItemTimeShare = 5
+	// A request is hopeless once it would be late even if the rest of the chain
+	// took 1/hopelessTolerance less than predicted for it alone.
+	hopelessTolerance = 16
+	// A partial batch is held for at most 1/maxGapDivisor of its slack.
+	maxGapDivisor = 16
+	// A batch is prefetched only if the uncertainty of its start is at most
+	// this share of its item time.
+	startDeviationShare = 0.15
+	// A batch is planned to take at most 1/timeoutDivisor of the batch timeout.
+	timeoutDivisor = 4
 )
 
+// deadlineQueue orders requests by their latest start: the time at which their
+// slack is 0. That order does not change as time passes.
+//
+// Serving it strictly would put an urgent request into every batch and so make
+// every batch short. Instead the front is passed over until it fills a batch or
+// has waited for about as long as that is worth.
 type deadlineQueue struct {
-	policy *deadlinePolicy
-	pool   *pool
-	plan   *stagePlan
-	// waiting is keyed by the latest start time.
-	waiting                             orderedQueue
-	late                                requestHeap
-	lateCredit                          time.Duration
-	lateWork                            time.Duration
-	dispatchedAt, calmAt, shedCheckedAt time.Duration
-	urgentRate, urgentNeed, pressure    float64
-	candidate                           candidate
-	ranking                             []uint64
-	indexes                             []int
+	policy  *deadlinePolicy
+	pool    *pool
+	plan    *stagePlan
+	waiting orderedQueue
+	late    lateLane
+
+	dispatchedAt time.Duration
+	// Until heldUntil, no candidate is ready unless requests with a total need
+	// of missingNeed arrive. This saves a search after most pushes.
+	heldUntil   time.Duration
+	missingNeed float64
+
+	candidate candidate
 }
 
-func (q *deadlineQueue) length() int { return q.waiting.length() + len(q.late) }
+func (q *deadlineQueue) length() int { return q.waiting.length() + len(q.late.requests) }
 
 func (q *deadlineQueue) windowSize() int {
-	return int(q.policy.tuning.z) * max(q.pool.stage.maxBatch, 8)
+	return max(windowBatches*q.pool.stage.maxBatch, minWindowSize)
 }
 
 func (q *deadlineQueue) sumLateWork(now time.Duration) time.Duration {
-	sum := q.lateWork + q.waiting.backlog.sumCostBefore(now)
-	for _, entry := range q.waiting.window {
-		if entry.key < now {
-			sum += entry.cost
-		}
-	}
-	return sum
+	return q.late.work + q.waiting.sumCostBefore(now)
 }
 
+// push divides what is left of the deadline anew, so time saved or lost at one
+// stage is spread over all later ones.
 func (q *deadlineQueue) push(now time.Duration, request *Request) {
-	p := q.policy
-	class, deadline := p.getClass(request), request.Deadline-request.addedAt
+	p, plan := q.policy, q.plan
+	class := p.getClass(request)
 	if request.stage == 0 {
 		class.activeAt = now
-		class.deadline.add(deadline)
+		class.deadline.add(request.totalTime())
 	}
-	p.updatePlan(now)
-	ownCost, ownRisk := request.cost, request.cost
+	if now-p.plan.updatedAt >= planInterval {
+		p.updatePlan(now)
+	}
+	aloneTime := plan.setup + request.cost + plan.laterFixedTime
+	reservedTime := aloneTime + plan.laterWait + scaleDuration(max(request.totalTime()-p.plan.fixedTime, 0), p.getMargin(class))
 	for _, later := range p.scheduler.stages[request.stage+1:] {
 		cost := later.profile().ItemCost(request.document)
-		ownCost += cost
-		ownRisk += scaleDuration(cost, p.plan.stages[later.index].itemRisk)
+		aloneTime += cost
+		reservedTime += scaleDuration(cost, p.plan.stages[later.index].ownCostFactor)
 	}
-	base := request.Deadline - q.plan.transit - q.plan.setup
-	request.hopelessAt = base - ownCost + (ownCost+q.plan.transit+q.plan.setup)/16
-	key := base - ownRisk - q.plan.laterWait - scaleDuration(max(deadline-p.plan.fixedTime, 0), p.getMargin(class))
-	request.stageDeadline = now + q.plan.setup + request.cost + q.plan.allotItemTime(key-now)
-	request.minItemTime = min(scaleDuration(q.plan.allotItemTime(key-now+request.earlierWait), 1), scaleDuration(q.plan.setup, p.tuning.keepMax))
-	q.waiting.push(key, request, q.windowSize())
+	latestStart := request.Deadline - reservedTime
+	itemTime := max(plan.allotItemTime(latestStart-now), plan.minItemTime)
+	undelayedItemTime := min(plan.allotItemTime(latestStart-now+request.earlierWait), maxKeptItemTimeShare*plan.setup)
+
+	request.hopelessAt = request.Deadline - aloneTime + aloneTime/hopelessTolerance
+	request.keptItemTime = scaleDuration(undelayedItemTime, p.tuning.keptItemTime)
+	request.stageDeadline = now + plan.setup + request.cost + itemTime
+	q.missingNeed -= computeNeed(request.cost, request.cost+itemTime, q.pool.stage.maxBatch)
+	q.waiting.push(latestStart, request, q.windowSize())
 }
 
-func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) time.Duration {
-	tuning := &q.policy.tuning
+func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) (retryAt time.Duration) {
+	if now < q.heldUntil && q.missingNeed > 0 {
+		return q.heldUntil
+	}
+	q.heldUntil = 0
 	q.demoteHopeless(builder.resultBase)
 	q.shedOverload(now)
-	maxRunTime := q.limitBlocking(builder)
-	isLateReady := len(q.late) >= builder.maxCount || (len(q.late) > 0 && now-q.late[0].request.enqueuedAt >= lateLinger)
-	if isLateReady && q.lateCredit > 0 {
-		q.lateCredit -= q.fillLate(builder, maxRunTime)
+	q.candidate.begin(now, q, builder)
+
+	isLateReady := q.late.isReady(now, builder.maxCount)
+	if isLateReady && q.late.credit > 0 {
+		q.late.credit -= q.late.fillBatch(builder, q.limitBlocking(builder))
 		return Never
 	}
-	window := q.waiting.window
-	anchor, isStraggler := 0, builder.worker.set == &q.pool.stragglers
-	for isStraggler && anchor < len(window) && q.plan.setup+q.plan.allotItemTime(window[anchor].key-builder.resultBase) < scaleDuration(q.plan.tightRunTime, builder.slowdown) {
-		anchor++
-	}
-	for anchor < len(window) {
-		c := q.buildCandidate(now, builder, anchor, maxRunTime)
-		isTolerant := builder.startDeviation <= max(scaleDuration(c.allotItemTime(window[anchor]), tuning.tolerance), q.pool.stage.dispatchLatency.value()/2)
-		if c.score >= max(tuning.readyScore, tuning.skipScore) && !isTolerant {
-			builder.reset()
-			return Never
+	bestScore := q.findReadyCandidate()
+	switch isIdle := len(builder.worker.batches) == 0; {
+	case bestScore >= q.policy.tuning.readyScore:
+		if q.candidate.toleratesStart() {
+			q.commitCandidate(now)
 		}
-		if c.score >= tuning.readyScore && isTolerant {
-			q.commit(now, builder, c)
-			return Never
-		}
-		builder.reset()
-		anchor = c.nextAnchor
+	case isLateReady || (isIdle && len(q.waiting.window) == 0):
+		q.late.fillBatch(builder, q.limitBlocking(builder))
+	case isIdle && !builder.isStraggler:
+		return q.fillPartialBatch(now, bestScore)
 	}
-	isIdle := len(builder.worker.batches) == 0
-	if (isLateReady && len(q.waiting.backlog) == 0) || (isIdle && len(window) == 0) {
-		q.fillLate(builder, maxRunTime)
-		return Never
-	}
-	if len(window) == 0 || isStraggler || !isIdle {
-		return Never
-	}
-	if releaseAt := q.dispatchedAt + min(time.Duration(tuning.gap*1e6), (window[0].key-q.dispatchedAt)/16); releaseAt > now {
-		return releaseAt
-	}
-	c := q.buildCandidate(now, builder, 0, maxRunTime)
-	q.commit(now, builder, c)
 	return Never
 }
 
-func (q *deadlineQueue) commit(now time.Duration, builder *batchBuilder, c *candidate) {
-	q.regroupBySize(c)
-	q.waiting.removeAll(q.indexes)
+// findReadyCandidate tries anchors from the most to the least urgent, and
+// returns the best score. If that is readyScore or more, q.candidate has it.
+func (q *deadlineQueue) findReadyCandidate() (bestScore float64) {
+	c := &q.candidate
+	for anchor := c.findFirstAnchor(); anchor < len(q.waiting.window); {
+		anchor = c.build(anchor)
+		if c.score >= q.policy.tuning.readyScore {
+			return c.score
+		}
+		bestScore = max(bestScore, c.score)
+	}
+	return min(bestScore, q.policy.tuning.readyScore) - 1e-9
+}
+
+// fillPartialBatch gives an idle worker the most urgent requests. With many
+// idle workers that would send each request alone, at a cost to the platform
+// and with no worker left for a burst, so partial batches are spaced out.
+func (q *deadlineQueue) fillPartialBatch(now time.Duration, bestScore float64) (retryAt time.Duration) {
+	gap := min(q.policy.tuning.dispatchGap, (q.waiting.window[0].key-q.dispatchedAt)/maxGapDivisor)
+	if now < q.dispatchedAt+gap {
+		q.heldUntil, q.missingNeed = q.dispatchedAt+gap, q.policy.tuning.readyScore-bestScore
+		return q.heldUntil
+	}
+	if q.candidate.anchor != 0 {
+		q.candidate.build(0)
+	}
+	q.commitCandidate(now)
+	return Never
+}
+
+// commitCandidate moves the candidate's requests from the window to the builder.
+func (q *deadlineQueue) commitCandidate(now time.Duration) {
+	c := &q.candidate
+	if limit := q.plan.urgentRunTime; c.runTime > limit && q.limitBlocking(c.builder) == limit {
+		c.maxRunTime = limit
+		c.build(c.anchor)
+	}
+	c.regroupBySize()
+	for _, index := range c.indexes {
+		request := q.waiting.window[index].request
+		c.builder.add(request)
+		wait := now - request.enqueuedAt
+		request.earlierWait += wait
+		if request.totalTime() <= q.policy.plan.urgentDeadline {
+			q.plan.urgentWait.add(min(wait, q.plan.urgentRunTime))
+		}
+	}
+	q.waiting.removeAll(c.indexes)
 	q.dispatchedAt = now
-	q.lateCredit = min(q.lateCredit+scaleDuration(c.runTime, q.policy.tuning.lateShare), 1)
-	tight := q.policy.plan.tightDeadline
-	for _, request := range builder.requests {
-		request.earlierWait += now - request.enqueuedAt
-		if request.Deadline-request.addedAt <= tight+tight/8 {
-			q.urgentNeed += max(float64(request.cost)/float64(max(q.plan.tightRunTime-q.plan.setup, request.cost)), 1/float64(q.pool.stage.maxBatch))
-			q.plan.urgentWait.add(min(now-request.enqueuedAt, q.plan.tightRunTime))
-		}
-	}
+	q.late.earnCredit(c.runTime)
 }
 
-func (q *deadlineQueue) demoteHopeless(startAt time.Duration) {
-	for {
-		q.waiting.refillWindow(q.windowSize())
-		q.indexes = q.indexes[:0]
-		for index, entry := range q.waiting.window {
-			if entry.key >= startAt {
-				break
-			}
-			if entry.request.hopelessAt < startAt {
-				q.indexes = append(q.indexes, index)
-				q.late.push(entry.request.Deadline, entry.request)
-				q.lateWork += entry.request.cost
-			}
-		}
-		if len(q.indexes) == 0 {
-			return
-		}
-		q.waiting.removeAll(q.indexes)
-	}
-}
-
-func (q *deadlineQueue) shedOverload(now time.Duration) {
-	if now-q.shedCheckedAt < planInterval/2 {
-		return
-	}
-	q.urgentRate += min(float64(now-q.shedCheckedAt)/2e8, 1) * (q.urgentNeed/float64(now-q.shedCheckedAt) - q.urgentRate)
-	q.urgentNeed = 0
-	q.shedCheckedAt = now
-	limit := now + q.plan.efficientSlack
-	workerCount := float64(len(q.pool.workers))
-	excess := q.waiting.backlog.sumCostBefore(limit) - scaleDuration(min(q.plan.tightRunTime, q.plan.efficientSlack), q.policy.tuning.shedDelay*workerCount+2*math.Sqrt(workerCount))
-	for _, entry := range q.waiting.window {
-		if entry.key >= limit {
-			break
-		}
-		excess += entry.cost
-	}
-	if excess <= 0 {
-		q.calmAt = now
-	}
-	if now-q.calmAt < time.Duration(q.policy.tuning.x*1e6) {
-		return
-	}
-	for excess > 0 {
-		q.indexes = q.indexes[:0]
-		for index, entry := range q.waiting.window {
-			if entry.key >= limit || excess <= 0 {
-				break
-			}
-			if request := entry.request; now-request.enqueuedAt+request.earlierWait > entry.key-now {
-				q.indexes = append(q.indexes, index)
-				q.late.push(request.Deadline, request)
-				q.lateWork += request.cost
-				excess -= request.cost
-				q.policy.shedAt = now
-			}
-		}
-		if len(q.indexes) == 0 {
-			return
-		}
-		q.waiting.removeAll(q.indexes)
-		q.waiting.refillWindow(q.windowSize())
-	}
-}
-
-func (q *deadlineQueue) fillLate(builder *batchBuilder, maxRunTime time.Duration) (runTime time.Duration) {
-	for len(q.late) > 0 && builder.hasRoomFor(q.late[0].request) {
-		longer := builder.predictWith(q.late[0].request)
-		if longer > maxRunTime && len(builder.requests) > 0 {
-			break
-		}
-		runTime = longer
-		builder.add(q.late.pop().request)
-	}
-	q.lateWork -= builder.itemSum
-	return runTime
-}
-
-// limitBlocking returns the longest batch that keeps a worker available for urgent requests.
+// limitBlocking returns the longest batch that the builder's worker may start.
+// In a small pool, long batches on every worker would block an urgent arrival,
+// so the last worker that is free soon stays on batches of the urgent length.
 func (q *deadlineQueue) limitBlocking(builder *batchBuilder) time.Duration {
-	limit := scaleDuration(q.plan.tightRunTime, q.policy.tuning.blocking)
-	reserve := q.policy.tuning.reserve
-	if builder.startDeviation > 0 {
-		reserve = q.policy.tuning.prefetchReserve
-	}
-	missing := max(reserve*q.urgentRate*float64(limit), 1)
+	missing := q.policy.tuning.reservedWorkers
+	soon := builder.resultBase + q.plan.urgentRunTime
 	for _, worker := range q.pool.workers {
-		if worker != builder.worker && worker.isUsable() && !worker.health.isStraggler {
-			if count := len(worker.batches); count == 0 || worker.batches[count-1].expectedAt <= builder.resultBase+limit {
-				if missing--; missing <= 0 {
-					return q.pool.stage.timeout / 4
-				}
-			}
+		if missing <= 0 {
+			break
+		}
+		if count := len(worker.batches); worker != builder.worker && worker.isUsable && !worker.health.isStraggler &&
+			(count == 0 || worker.batches[count-1].expectedAt <= soon) {
+			missing--
 		}
 	}
-	return max(limit, q.plan.tightRunTime)
+	if missing > 0 {
+		return min(q.plan.urgentRunTime, q.pool.stage.timeout/timeoutDivisor)
+	}
+	return q.pool.stage.timeout / timeoutDivisor
 }

@@ -31,10 +31,10 @@ type demandMeter struct {
 	history [demandIntervals]float64
 }
 
-func (m *demandMeter) addRequest(request *Request, setup, idleTime time.Duration, maxBatch int) {
-	cost := float64(request.cost)
-	itemTime := float64(max(request.stageDeadline-request.enqueuedAt, setup+setup/2) - setup)
-	m.totalWork += cost + float64(setup+idleTime)*max(cost/max(itemTime, cost), 1/float64(maxBatch))
+func (m *demandMeter) addRequest(request *Request, stage *stage) {
+	setup := stage.profile().SetupCost()
+	need := computeNeed(request.cost, request.stageDeadline-request.enqueuedAt-setup, stage.maxBatch)
+	m.totalWork += float64(request.cost) + need*float64(setup+stage.estimateBatchOverhead())
 }
 
 func (m *demandMeter) closeInterval(elapsed, lateWork time.Duration) {
@@ -60,7 +60,7 @@ func (s *Scheduler) closeDemandInterval(now time.Duration) time.Duration {
 		s.demandStartedAt = Never
 		for _, stage := range s.stages {
 			lateWork := time.Duration(0)
-			if len(stage.versions) > 0 {
+			if stage.usableWorkers > 0 {
 				lateWork = stage.sumLateWork(now)
 			}
 			if stage.demand.closeInterval(elapsed, lateWork); !stage.demand.isIdle() {

@@ -40,10 +40,14 @@ func (s *Scheduler) offerBatches(now time.Duration, pool *pool, workers *workerS
 // sendBatch turns the content of builder into a decision.
 func (s *Scheduler) sendBatch(now time.Duration, builder *batchBuilder) *Batch {
 	worker := builder.worker
-	prediction := worker.profile.PredictBatch(builder.documents, &worker.replica)
+	s.documents = s.documents[:0]
+	for _, request := range builder.requests {
+		s.documents = append(s.documents, request.document)
+	}
+	prediction := worker.profile.PredictBatch(s.documents, &worker.replica)
 	worker.versionFactor = 1
-	if worker.profile != builder.profile {
-		worker.versionFactor = float64(prediction.Mean) / float64(builder.profile.PredictBatch(builder.documents, &worker.replica).Mean)
+	if primary := worker.pool.stage.profile(); worker.profile != primary {
+		worker.versionFactor = float64(prediction.Mean) / float64(primary.PredictBatch(s.documents, &worker.replica).Mean)
 	}
 	s.lastBatchID++
 	batch := &Batch{
@@ -59,6 +63,7 @@ func (s *Scheduler) sendBatch(now time.Duration, builder *batchBuilder) *Batch {
 			Budget: request.stageDeadline - request.enqueuedAt, QueueTime: now - request.enqueuedAt,
 		})
 	}
+	clear(builder.requests)
 	worker.pool.stage.runningCount += len(batch.Items)
 	worker.batches = append(worker.batches, batch)
 	s.updateWorker(now, worker)
@@ -96,12 +101,11 @@ func (s *Scheduler) learnFromBatch(now time.Duration, batch *Batch, runTime, wai
 	worker := batch.Worker
 	stage := worker.pool.stage
 	if runTime > 0 {
-		documents := s.builder.documents[:0]
+		s.documents = s.documents[:0]
 		for i := range batch.Items {
-			documents = append(documents, batch.Items[i].document)
+			s.documents = append(s.documents, batch.Items[i].document)
 		}
-		s.builder.documents = documents
-		worker.profile.Observe(documents, &worker.replica, runTime)
+		worker.profile.Observe(s.documents, &worker.replica, runTime)
 		stage.dispatchLatency.addDelay(now - batch.sentAt - waitTime - runTime)
 	}
 	worker.health.observeResult(now, batch)

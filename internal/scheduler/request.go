@@ -24,29 +24,35 @@ type Request struct {
 
 	// visit identifies the current stay at a stage, or is 0 between stages.
 	// Values never recur, so an item of an old batch cannot match.
-	visit    uint64
-	document predictor.Document
-	addedAt  time.Duration
-	// enqueuedAt is the start of the visit, and completedAt the end of the previous one.
-	enqueuedAt, completedAt time.Duration
-	// cost is the predicted run time that the request adds to a batch of its stage.
-	cost time.Duration
-	// stageDeadline is the end of the stage budget. The policy's queue sets it.
-	stageDeadline time.Duration
-	// earlierWait is the queue time at the stages before this one.
-	earlierWait time.Duration
-	minItemTime time.Duration
-	// hopelessAt is the start time from which the request cannot be on time.
-	hopelessAt time.Duration
-	stage      int32
-	// attempts counts the dispatches of this visit; liveAttempts counts those
-	// that can still end it.
-	attempts, liveAttempts int32
-	// hedgeCount counts the overdue batches of this visit.
-	hedgeCount int32
+	visit uint64
 	// lastWorker ran the batch that ended the last visit; it is nil during a visit.
 	lastWorker *Worker
+	document   predictor.Document
+	stage      int32
+	// attempts counts the dispatches of this visit, liveAttempts those that can
+	// still end it, and hedgeCount those that became overdue.
+	attempts, liveAttempts, hedgeCount int32
+
+	// enqueuedAt is the start of the visit, and completedAt the end of the previous one.
+	addedAt, enqueuedAt, completedAt time.Duration
+	// cost is the predicted run time that the request adds to a batch of its
+	// stage. sizeCost leaves out the document's type, and determines padding.
+	cost, sizeCost time.Duration
+	// stageDeadline is the end of the stage budget. The policy's queue sets it.
+	stageDeadline time.Duration
+
+	// The remaining fields belong to the deadline policy.
+
+	// earlierWait is the queue time before the current visit.
+	earlierWait time.Duration
+	// keptItemTime is the least item time that the request allows its batch.
+	keptItemTime time.Duration
+	// hopelessAt is the start time from which the request cannot be on time.
+	hopelessAt time.Duration
 }
+
+// totalTime returns the time that the request had left when it was added.
+func (r *Request) totalTime() time.Duration { return r.Deadline - r.addedAt }
 
 // Add registers a new or recovered request.
 func (s *Scheduler) Add(now time.Duration, request *Request) {
@@ -64,12 +70,12 @@ func (s *Scheduler) Enqueue(now time.Duration, request *Request, stageIndex int)
 	request.stage = int32(stageIndex)
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
 	request.enqueuedAt = now
-	request.cost = stage.profile().ItemCost(request.document)
+	request.cost, request.sizeCost = stage.profile().ItemCost(request.document), stage.profile().SizeCost(request.document)
 	stage.meanItemCost.add(request.cost)
 	s.beginVisit(request)
 	request.stageDeadline = request.Deadline
 	s.pushRequest(now, request)
-	stage.demand.addRequest(request, stage.profile().SetupCost(), stage.dispatchLatency.value()/2, stage.maxBatch)
+	stage.demand.addRequest(request, stage)
 	s.demandStartedAt = min(s.demandStartedAt, now)
 }
 

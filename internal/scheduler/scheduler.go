@@ -83,6 +83,7 @@ type Scheduler struct {
 	// pending collects decisions between calls of Schedule; the two are swapped.
 	pending, returned *Decisions
 	builder           batchBuilder
+	documents         []predictor.Document
 	buffers           itemBuffers
 	lastBatchID       uint64
 	lastVisit         uint64

@@ -23,8 +23,10 @@ type stage struct {
 	timeout     time.Duration
 	model       *predictor.Model
 	pools       []*pool
-	versions    []stageVersion
-	reviewedAt  time.Duration
+	// usableWorkers counts the workers for which isUsable holds.
+	usableWorkers int
+	versions      []stageVersion
+	reviewedAt    time.Duration
 
 	// queuedCount and queuedWork cover every request that waits for a batch.
 	queuedCount  int
@@ -62,6 +64,12 @@ func (s *stage) configure(config *pb.Stage) {
 // profile returns the learned cost of the stage.
 func (s *stage) profile() *predictor.Profile { return s.model.Primary(s.index) }
 
+// estimateBatchOverhead returns the worker time that a batch costs beyond its
+// run time. Prefetching hides about half of the dispatch latency.
+func (s *stage) estimateBatchOverhead() time.Duration {
+	return batchOverhead + s.dispatchLatency.value()/2
+}
+
 func (s *stage) isAtMostOnce() bool { return s.effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE }
 
 func (s *stage) recordDequeue(count int, work time.Duration) {
@@ -89,9 +97,6 @@ type pool struct {
 	idle, prefetchable, stragglers workerSet
 	// hedgeDebt is the number of recent hedges that completed batches have not yet paid for.
 	hedgeDebt float64
-	// prefetchDeviations makes a worker prefetchable this many standard deviations
-	// of its running batch earlier. A queue that sets it must allow for startDeviation.
-	prefetchDeviations, prefetchRatio float64
 	// wakeAt is the earliest time at which dispatchPool can have an effect.
 	wakeAt time.Duration
 }
@@ -99,7 +104,7 @@ type pool struct {
 // getPool returns the pool of stage with the given index, creating it if needed.
 func (s *Scheduler) getPool(stage *stage, index int) *pool {
 	for len(stage.pools) <= index {
-		created := &pool{stage: stage, index: len(stage.pools), wakeAt: Never, prefetchRatio: 2}
+		created := &pool{stage: stage, index: len(stage.pools), wakeAt: Never}
 		created.queue = s.policy.newQueue(created)
 		stage.pools = append(stage.pools, created)
 	}

@@ -68,7 +68,7 @@ func (c *stageCounters) sampleUtilization(now time.Duration, workerCount int) fl
 func (s *Scheduler) Load(now time.Duration) Load {
 	load := Load{Stages: make([]StageLoad, len(s.stages))}
 	for index, stage := range s.stages {
-		workerCount := stage.countUsableWorkers()
+		workerCount := stage.usableWorkers
 		load.Stages[index] = StageLoad{
 			Workers: workerCount, Utilization: stage.counters.sampleUtilization(now, workerCount),
 			Queued: stage.queuedCount, QueuedWork: stage.queuedWork, LateWork: stage.sumLateWork(now),
@@ -77,25 +77,13 @@ func (s *Scheduler) Load(now time.Duration) Load {
 	return load
 }
 
-func (s *stage) countUsableWorkers() int {
-	count := 0
-	for _, pool := range s.pools {
-		for _, worker := range pool.workers {
-			if worker.isUsable() {
-				count++
-			}
-		}
-	}
-	return count
-}
-
 // Stats returns the counters of every stage since New.
 func (s *Scheduler) Stats() []*pb.StageStatus {
 	statuses := make([]*pb.StageStatus, len(s.stages))
 	for index, stage := range s.stages {
 		counters := &stage.counters
 		statuses[index] = &pb.StageStatus{
-			Name: stage.name, Workers: uint32(stage.countUsableWorkers()),
+			Name: stage.name, Workers: uint32(stage.usableWorkers),
 			Queued: uint32(stage.queuedCount), Running: uint32(stage.runningCount),
 			Batches: counters.batches, Items: counters.items, BusyUs: counters.busy.Microseconds(),
 			PredictionErrorCounts: slices.Clone(counters.predictionErrors[:]),

@@ -8,8 +8,13 @@ import (
 	"example.com/vireo/internal/predictor"
 )
 
-// maxPoolIndex bounds the memory that a worker's hello can make the scheduler allocate.
-const maxPoolIndex = 4095
+const (
+	// maxPoolIndex bounds the memory that a worker's hello can make the scheduler allocate.
+	maxPoolIndex = 4095
+	// maxPrefetchDeviation is in dispatch latencies. Behind a batch whose end is
+	// less certain than that, a prefetched batch loses more than the worker gains.
+	maxPrefetchDeviation = 2
+)
 
 // WorkerOptions describes a worker.
 type WorkerOptions struct {
@@ -29,8 +34,10 @@ type Worker struct {
 	versionFactor float64
 	health        workerHealth
 	// batches holds the dispatched batches without an answer, oldest first.
-	batches             []*Batch
-	isDraining, removed bool
+	batches               []*Batch
+	isDraining, isRemoved bool
+	// isUsable means that the worker is expected to take further batches.
+	isUsable bool
 
 	// set is the workerSet that contains the worker, or nil.
 	set *workerSet
@@ -44,11 +51,6 @@ func (w *Worker) BatchCount() int { return len(w.batches) }
 
 // slowdown returns the worker's run time over that of the stage's primary profile.
 func (w *Worker) slowdown() float64 { return w.replica.Slowdown() * w.versionFactor }
-
-// isUsable reports whether the worker is expected to take further batches.
-func (w *Worker) isUsable() bool {
-	return !w.isDraining && (len(w.batches) == 0 || w.batches[0].escalation < escalationHedged)
-}
 
 // AddWorker makes a worker available for batches.
 func (s *Scheduler) AddWorker(now time.Duration, options WorkerOptions) *Worker {
@@ -74,10 +76,10 @@ func (s *Scheduler) DrainWorker(now time.Duration, worker *Worker) {
 // are requeued or failed by the stage's effect mode, and must not be passed to
 // Complete or ConfirmRevocation afterwards.
 func (s *Scheduler) RemoveWorker(now time.Duration, worker *Worker) {
-	if worker.removed {
+	if worker.isRemoved {
 		return
 	}
-	worker.removed = true
+	worker.isRemoved = true
 	s.abandonBatches(now, worker)
 	worker.batches = nil
 	pool := worker.pool
@@ -92,6 +94,7 @@ func (s *Scheduler) updateWorker(now time.Duration, worker *Worker) {
 	if len(worker.batches) > 0 {
 		timerAt = min(timerAt, nextEscalationAt(worker.batches[0]))
 	}
+	worker.updateUsability()
 	if set != worker.set {
 		worker.moveTo(set)
 		if set != nil {
@@ -101,12 +104,23 @@ func (s *Scheduler) updateWorker(now time.Duration, worker *Worker) {
 	s.timers.reset(worker, timerAt)
 }
 
+func (w *Worker) updateUsability() {
+	isUsable := !w.isRemoved && !w.isDraining && (len(w.batches) == 0 || w.batches[0].escalation < escalationHedged)
+	switch {
+	case isUsable && !w.isUsable:
+		w.pool.stage.usableWorkers++
+	case !isUsable && w.isUsable:
+		w.pool.stage.usableWorkers--
+	}
+	w.isUsable = isUsable
+}
+
 // selectSet returns the set that the worker belongs in, or nil, and the time at
 // which that changes without an event.
 func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Duration) {
 	pool, health := w.pool, &w.health
 	switch {
-	case w.removed || w.isDraining:
+	case w.isRemoved || w.isDraining:
 		return nil, Never
 	case now < health.suspendedUntil:
 		return nil, health.suspendedUntil
@@ -117,7 +131,7 @@ func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Du
 	case !w.canPrefetch():
 		return nil, Never
 	}
-	if prefetchAt := w.batches[0].expectedAt - pool.stage.dispatchLatency.value() - scaleDuration(w.batches[0].deviation, pool.prefetchDeviations); now < prefetchAt {
+	if prefetchAt := w.batches[0].expectedAt - pool.stage.dispatchLatency.value(); now < prefetchAt {
 		return nil, prefetchAt
 	}
 	return &pool.prefetchable, Never
@@ -128,7 +142,7 @@ func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Du
 func (w *Worker) canPrefetch() bool {
 	running := w.batches[0]
 	return len(w.batches) == 1 && running.escalation == escalationNone && !running.hasSuspects &&
-		running.deviation <= scaleDuration(w.pool.stage.dispatchLatency.value(), w.pool.prefetchRatio) &&
+		running.deviation <= maxPrefetchDeviation*w.pool.stage.dispatchLatency.value() &&
 		!w.health.isStraggler && w.health.limitBatchSize(w.pool.stage.maxBatch) == w.pool.stage.maxBatch
 }
 

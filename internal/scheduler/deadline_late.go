@@ -1,0 +1,118 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// lateShare of a busy stage's time goes to late requests, so they cannot starve.
+	lateShare = 0.03
+	// lateLinger is how long a late request waits for others to share a batch with.
+	lateLinger = 100 * time.Millisecond
+
+	// A queue is overloaded while the requests without efficient slack exceed,
+	// in urgent batches, this share of the workers plus twice their square root.
+	overloadWorkerShare = 0.3
+	// Shedding starts once the overload has lasted for shedDelay.
+	shedDelay         = 100 * time.Millisecond
+	shedCheckInterval = 5 * time.Millisecond
+	// A request is shed only after waiting for 1/shedWaitDivisor of its deadline.
+	shedWaitDivisor = 4
+)
+
+// lateLane holds the requests that are no longer planned to be on time. They
+// run in full batches, in deadline order, when nothing else is ready.
+type lateLane struct {
+	requests requestHeap
+	work     time.Duration
+	// While credit is positive, the next batch is a late one.
+	credit time.Duration
+
+	// The queue was last checked for overload at checkedAt, and last found without at calmAt.
+	checkedAt, calmAt time.Duration
+	indexes           []int
+}
+
+func (l *lateLane) isReady(now time.Duration, maxCount int) bool {
+	return len(l.requests) >= maxCount || (len(l.requests) > 0 && now-l.requests[0].request.enqueuedAt >= lateLinger)
+}
+
+func (l *lateLane) earnCredit(runTime time.Duration) {
+	l.credit = min(l.credit+scaleDuration(runTime, lateShare), 1)
+}
+
+func (l *lateLane) fillBatch(builder *batchBuilder, maxRunTime time.Duration) (runTime time.Duration) {
+	for len(l.requests) > 0 && builder.hasRoomFor(l.requests[0].request) {
+		longer := builder.predictWith(l.requests[0].request)
+		if longer > maxRunTime && len(builder.requests) > 0 {
+			break
+		}
+		runTime = longer
+		builder.add(l.requests.pop().request)
+	}
+	l.work -= builder.itemSum
+	return runTime
+}
+
+// demote moves the requests with a latest start before limit that match to the
+// late lane, and leaves the window full.
+func (q *deadlineQueue) demote(limit time.Duration, matches func(heapEntry) bool) {
+	for late := &q.late; ; {
+		q.waiting.refillWindow(q.windowSize())
+		late.indexes = late.indexes[:0]
+		for index, entry := range q.waiting.window {
+			if entry.key >= limit {
+				break
+			}
+			if matches(entry) {
+				late.indexes = append(late.indexes, index)
+				q.late.push(entry.request)
+			}
+		}
+		if len(late.indexes) == 0 {
+			return
+		}
+		q.waiting.removeAll(late.indexes)
+	}
+}
+
+func (l *lateLane) push(request *Request) {
+	l.requests.push(request.Deadline, request)
+	l.work += request.cost
+}
+
+// demoteHopeless removes the requests that would be late even if they started
+// at startAt and ran alone. They would force small batches for no gain.
+func (q *deadlineQueue) demoteHopeless(startAt time.Duration) {
+	q.demote(startAt, func(entry heapEntry) bool { return entry.request.hopelessAt < startAt })
+}
+
+// shedOverload gives up on requests that a backlog has aged. Under a lasting
+// overload every request would otherwise reach the front without slack, get a
+// small batch, and so deepen the overload until nothing is on time.
+func (q *deadlineQueue) shedOverload(now time.Duration) {
+	if now-q.late.checkedAt < shedCheckInterval {
+		return
+	}
+	q.late.checkedAt = now
+	limit, workerCount := now+q.plan.efficientSlack, float64(q.pool.stage.usableWorkers)
+	batchTime := min(q.plan.urgentRunTime, q.plan.efficientSlack)
+	excess := q.waiting.sumCostBefore(limit) - scaleDuration(batchTime, overloadWorkerShare*workerCount+2*math.Sqrt(workerCount))
+	if excess <= 0 {
+		q.late.calmAt = now
+	}
+	if now-q.late.calmAt < shedDelay {
+		return
+	}
+	q.demote(limit, func(entry heapEntry) bool {
+		request := entry.request
+		wait := request.earlierWait + now - request.enqueuedAt
+		if excess <= 0 || wait <= max(entry.key-now, request.totalTime()/shedWaitDivisor) {
+			return false
+		}
+		excess -= entry.cost
+		q.policy.load.shedAt = now
+		return true
+	})
+}

@@ -1,0 +1,94 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// demandMemory and priceMemory are time constants of exponential smoothing.
+	demandMemory = 200 * time.Millisecond
+	priceMemory  = 500 * time.Millisecond
+	// queueingAllowance times the square root of a stage's demand is added to
+	// it, because small pools queue longer at the same utilization.
+	queueingAllowance = 0.3
+	// backlogHorizon converts queued work into demand.
+	backlogHorizon = time.Second
+
+	// Below spareUtilization, each point of spare capacity adds spareMarginSlope
+	// points of margin: smaller batches cost nothing while workers are idle.
+	spareUtilization = 0.92
+	spareMarginSlope = 2
+	// All stages above saturatedUtilization have the same price.
+	saturatedUtilization = 0.97
+	minLogPrice          = -0.7
+	// overloadUtilization corresponds to a backlog of half of backlogHorizon.
+	overloadUtilization = 1.5
+	// overloadMemory is how long after shedding the chain counts as overloaded.
+	overloadMemory = time.Second
+)
+
+type loadLevel uint8
+
+const (
+	loadSpare loadLevel = iota
+	loadBusy
+	loadOverloaded
+)
+
+// chainLoad compares each stage's demand with its workers.
+type chainLoad struct {
+	stages []stageLoad
+	// utilization is that of the busiest stage.
+	utilization float64
+	spareMargin float64
+	// shedAt is when a queue last shed requests.
+	shedAt time.Duration
+}
+
+type stageLoad struct {
+	// demand is in workers. sampledWork is the demand meter's last reading.
+	demand, sampledWork float64
+	utilization         float64
+	// logPrice is at most 0. It scales the stage's share of slack: a stage with
+	// idle workers runs smaller batches, so that a saturated one can run larger ones.
+	logPrice float64
+}
+
+func newChainLoad(stageCount int) chainLoad {
+	return chainLoad{stages: make([]stageLoad, stageCount), shedAt: -Never}
+}
+
+func (l *chainLoad) update(elapsed time.Duration, stages []*stage, tuning *deadlineTuning) {
+	l.utilization = 0
+	for index, stage := range stages {
+		load := &l.stages[index]
+		rate := (stage.demand.totalWork - load.sampledWork) / float64(elapsed)
+		load.sampledWork = stage.demand.totalWork
+		load.demand = smooth(load.demand, rate, elapsed, demandMemory)
+		demand := load.demand + float64(stage.queuedWork)/float64(backlogHorizon)
+		load.utilization = (demand + queueingAllowance*math.Sqrt(demand)) / float64(max(stage.usableWorkers, 1))
+		l.utilization = max(l.utilization, load.utilization)
+	}
+	l.spareMargin = clamp(spareMarginSlope*(spareUtilization-l.utilization), 0, tuning.maxSpareMargin)
+	for index := range l.stages {
+		load := &l.stages[index]
+		spare := min(l.utilization, saturatedUtilization) - load.utilization
+		load.logPrice = smooth(load.logPrice, clamp(-tuning.priceGain*spare, minLogPrice, 0), elapsed, priceMemory)
+	}
+}
+
+func (l *chainLoad) classify(now time.Duration) loadLevel {
+	switch {
+	case now-l.shedAt < overloadMemory || l.utilization > overloadUtilization:
+		return loadOverloaded
+	case l.utilization < spareUtilization:
+		return loadSpare
+	default:
+		return loadBusy
+	}
+}
+
+func smooth(mean, sample float64, elapsed, memory time.Duration) float64 {
+	return mean + min(float64(elapsed)/float64(memory), 1)*(sample-mean)
+}

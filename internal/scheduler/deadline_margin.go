@@ -1,0 +1,97 @@
+package scheduler
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// Each doubling of the deadline is divided into 2^classBits classes.
+	classBits  = 1
+	classCount = 64 << classBits
+	// classIdleTimeout is how long after its last request a class counts as active.
+	classIdleTimeout = 10 * time.Second
+
+	// targetMissRate leaves room below the promised 1% for the sampling error
+	// of small streams, which share their class with large ones.
+	targetMissRate = 0.007
+	// Margins are shares of slack.
+	initialMargin, minMargin, maxMargin = 0.14, 0.06, 0.45
+
+	feedbackInterval = 100 * time.Millisecond
+	// maxMissExcess limits the effect of one interval, such as one with a pause.
+	maxMissExcess = 20
+	// overloadExcess is the negative excess that unwinds a margin under overload.
+	overloadExcess = -4
+	// The gain starts at 1 + settlingSeconds/2 times its final value.
+	settlingSeconds = 8
+)
+
+// deadlineClass holds the margin of the requests with similar deadlines.
+//
+// Errors correlate across stages and include delays that no stage sees, so the
+// margin is not derived from the predictor. It is the integral of the class's
+// end-to-end miss rate above the target.
+type deadlineClass struct {
+	margin float64
+	// deadline is the mean time from Add to the deadline, last sampled at activeAt.
+	deadline movingAverage
+	activeAt time.Duration
+
+	// outcomes and misses are counted since adjustedAt.
+	outcomes, misses int
+	adjustedAt       time.Duration
+	// observedSeconds is the sum of the weights of all adjustments.
+	observedSeconds float64
+}
+
+func (p *deadlinePolicy) getClass(request *Request) *deadlineClass {
+	deadline := uint64(max(request.totalTime(), time.Millisecond))
+	exponent := bits.Len64(deadline) - 1
+	return &p.classes[exponent<<classBits|int(deadline>>(exponent-classBits))&(1<<classBits-1)]
+}
+
+// getMargin returns the share of slack that the requests of class leave unspent.
+func (p *deadlinePolicy) getMargin(class *deadlineClass) float64 {
+	return min(class.margin+p.load.spareMargin, maxMargin)
+}
+
+// findTightestClass returns the active class with the shortest deadline above
+// minDeadline, or nil.
+func (p *deadlinePolicy) findTightestClass(now, minDeadline time.Duration) *deadlineClass {
+	for i := range p.classes {
+		if class := &p.classes[i]; class.deadline.value() > minDeadline && now-class.activeAt < classIdleTimeout {
+			return class
+		}
+	}
+	return nil
+}
+
+// countOutcome reports whether an adjustment is due.
+func (c *deadlineClass) countOutcome(now time.Duration, isMiss bool) bool {
+	c.outcomes++
+	if isMiss {
+		c.misses++
+	}
+	return now-c.adjustedAt >= feedbackInterval
+}
+
+func (c *deadlineClass) adjustMargin(now time.Duration, gain float64, level loadLevel) {
+	expectedMisses := float64(c.outcomes) * targetMissRate
+	excess := min(float64(c.misses)/expectedMisses-1, maxMissExcess)
+	switch isRaised := c.margin > initialMargin; {
+	case level == loadOverloaded && isRaised:
+		// A larger margin means smaller batches, which would deepen the overload.
+		excess = overloadExcess
+	case level == loadOverloaded, level == loadSpare && excess < 0 && !isRaised:
+		// These outcomes do not show which margin a busy fleet needs.
+		excess = 0
+	}
+	// In a class with little traffic, one expected miss weighs as much as a second.
+	weight := min((now - c.adjustedAt).Seconds(), expectedMisses)
+	c.observedSeconds += weight
+	c.margin = clamp(c.margin+gain*(1+settlingSeconds/(2+c.observedSeconds))*weight*excess, minMargin, maxMargin)
+	c.outcomes, c.misses, c.adjustedAt = 0, 0, now
+}
+
+func clamp(value, lower, upper float64) float64 { return min(max(value, lower), upper) }
