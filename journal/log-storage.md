@@ -41,7 +41,7 @@ that Raft makes of each proposal, and the second the disk's bandwidth. `dd` show
 | 1 GB, buffered and synced, over pages that are already cached | 1,200 |
 | 400 MB, buffered, no sync, right after deleting a file | 2,800 |
 
-The guest reports free memory to its host, which explains the pattern: a new cache page faults in the host
+The likely cause is that the guest returns free memory to its host, so a new cache page faults in the host
 unless it was freed a moment ago. The log is almost never read, so it now bypasses the cache. Time from
 `Propose` to `Apply` in ms, three nodes sharing one disk, in alternating runs:
 

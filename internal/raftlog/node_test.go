@@ -22,7 +22,10 @@ import (
 func TestEntriesOfEverySizeReachEveryMember(t *testing.T) {
 	c := startCluster(t, 3)
 	c.commit(20, 100)
-	c.commit(1, 16<<20)
+	c.commit(1, 1<<20)
+	if !testing.Short() {
+		c.commit(1, 16<<20)
+	}
 	c.waitUntilHealthy()
 }
 

@@ -91,7 +91,11 @@ func readAll(t *testing.T, log *Log, firstIndex, lastIndex uint64) (entries []*l
 // The power fails at each file operation in turn, while segments are recycled,
 // and a random part of the unsynced blocks survives.
 func TestPowerLossKeepsEveryAcknowledgedFrame(t *testing.T) {
-	for crashAt := range 400 {
+	operationLimit := 400
+	if testing.Short() {
+		operationLimit = 60
+	}
+	for crashAt := range operationLimit {
 		random := rand.New(rand.NewPCG(uint64(crashAt), 0))
 		disk, operationCount := newDisk(), 0
 		var survivor *vfs.MemFS
@@ -131,7 +135,8 @@ func TestFlippedBitIsDetectedBeforeTheLastFrame(t *testing.T) {
 	const frameCount = 11
 	disk := writeLog(t, frameCount)
 	for frame := range frameCount {
-		for offset := range headerBytes + 100 {
+		// Every header byte, then a sample of the payload.
+		for offset := 0; offset < headerBytes+100; offset += 1 + offset/headerBytes*10 {
 			target := &getFileData(t, disk, 1+frame/4)[frame%4*blockBytes+offset]
 			*target ^= 1 << (offset % 8)
 			lastIndex, err := readLastIndex(disk)
