@@ -19,11 +19,11 @@ const (
 
 // repeatNoise accumulates the differences between the runs of batches.
 type repeatNoise struct {
-	// weightedVariance sums each batch's relative variance times its time, so that jitter on
+	// The ratio of these sums is the relative variance, weighted so that jitter on
 	// very short batches does not set the noise of the long ones.
-	weightedVariance, totalMs float64
-	runCount, stallCount      float64
-	totalStallMs              float64
+	variances, squaredMeans float64
+	runCount, stallCount    float64
+	totalStallMs            float64
 }
 
 // addObservations returns the batches with the mean time of their runs.
@@ -47,14 +47,14 @@ func (noise *repeatNoise) addObservations(observations []observation) []timedBat
 		meanMs, variance := stat.MeanVariance(timesMs, nil)
 		batches[index].timeMs = meanMs
 		if len(timesMs) > 1 {
-			noise.weightedVariance += variance / meanMs
-			noise.totalMs += meanMs
+			noise.variances += variance
+			noise.squaredMeans += meanMs * meanMs
 		}
 	}
 	return batches
 }
 
-func (noise *repeatNoise) getVariance() float64 { return divide(noise.weightedVariance, noise.totalMs) }
+func (noise *repeatNoise) getVariance() float64 { return divide(noise.variances, noise.squaredMeans) }
 
 // residual describes a document that ran alone. Both fields are fractions of the
 // predicted time: the prediction's error, and the part that is not setup.
@@ -87,24 +87,25 @@ func fitProfile(stages []config.Stage, observations [][]observation) (*Profile, 
 	var pairs [][2]stageResiduals
 	residuals, totalVariances := make([]stageResiduals, len(stages)), make([]float64, len(stages))
 	for index, stage := range stages {
-		var stageNoise repeatNoise
-		noise.addObservations(observations[index])
-		fit := newCurveFit(stageNoise.addObservations(observations[index]))
+		fit := newCurveFit(noise.addObservations(observations[index]))
 		cost, err := fit.findCurve()
 		if err != nil {
 			return nil, err
 		}
 		var summary Summary
 		residuals[index], summary = compareCurve(fit, cost)
-		// A batch's time is the mean of its runs.
-		totalVariances[index] = estimateVariance([][2]stageResiduals{{residuals[index], residuals[index]}}, stageNoise.getVariance()/runCount)
+		// The residuals are those of single documents, each the mean of its runs.
+		var singleNoise repeatNoise
+		singleNoise.addObservations(slices.DeleteFunc(slices.Clone(observations[index]), func(o observation) bool { return len(o.documents) > 1 }))
+		totalVariances[index] = estimateVariance([][2]stageResiduals{{residuals[index], residuals[index]}}, singleNoise.getVariance()/runCount)
 		for _, earlier := range residuals[:index] {
 			pairs = append(pairs, [2]stageResiduals{earlier, residuals[index]})
 		}
 		profile.Stages = append(profile.Stages, workload.Stage{Name: stage.Name, Effect: stage.Effect, MaxBatch: int(stage.MaxBatch), Cost: cost})
 		profile.Summaries = append(profile.Summaries, summary)
 	}
-	requestVariance := estimateVariance(pairs, 0)
+	// Stages cannot share more noise than any of them has.
+	requestVariance := min(estimateVariance(pairs, 0), slices.Max(totalVariances))
 	for index := range profile.Stages {
 		cost := &profile.Stages[index].Cost
 		cost.ItemSigma = math.Sqrt(max(0, totalVariances[index]-requestVariance))

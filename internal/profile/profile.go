@@ -22,10 +22,9 @@ import (
 // replica cannot show.
 const assumedReplicaSigma = 0.05
 
-// Profile holds the keys of a workload file that describe its stages.
+// Profile is a measured workload.Profile, and has the same JSON form.
 type Profile struct {
-	Noise  workload.Noise   `json:"noise"`
-	Stages []workload.Stage `json:"stages"`
+	workload.Profile
 	// Summaries has one entry per stage.
 	Summaries []Summary `json:"-"`
 }
