@@ -110,9 +110,9 @@ func listParameterSets(policy string) []string {
 	var parameterSets []string
 	switch {
 	case policy == "slack":
-		parameterSets = []string{"margin=0.07,floor=1.3", "margin=0.18,floor=1.6", "margin=0.15,floor=2.2", "margin=0.03,floor=1.1", "margin=0.1,floor=3"}
+		parameterSets = []string{"margin=0.1,floor=1.35", "margin=0.2,floor=1.75", "margin=0.15,floor=2.2", "margin=0.03,floor=1.1", "margin=0.1,floor=3"}
 	case slices.Contains([]string{"tiers", "silo", "priority", "fifo"}, policy):
-		parameterSets = []string{"share=0.58", "share=0.78", "share=0.48", "share=0.9"}
+		parameterSets = []string{"share=0.68", "share=0.84", "share=0.58", "share=0.92"}
 	}
 	policies := []string{policy}
 	for _, parameters := range parameterSets {

@@ -27,7 +27,7 @@ type fifoPolicy struct {
 	hasPriority  bool
 	// fixedBatch, if positive, is the batch cap of every stage. Otherwise the
 	// caps are such that full batches at all stages take runShare of the pool's
-	// tightest deadline.
+	// tightest deadline, less the platform's delays.
 	fixedBatch int
 	runShare   float64
 	// lingerShare is the share of that deadline that a request may spend, over
@@ -36,7 +36,7 @@ type fifoPolicy struct {
 }
 
 func newFIFOPolicy(s *Scheduler, name string, parameters policyParameters) *fifoPolicy {
-	defaultRunShares := map[string]float64{"fifo": 0.62, "priority": 0.68, "tiers": 0.68, "silo": 0.68}
+	defaultRunShares := map[string]float64{"fifo": 0.63, "priority": 0.78, "tiers": 0.75, "silo": 0.75}
 	p := &fifoPolicy{
 		scheduler:   s,
 		hasPriority: name == "priority",
@@ -171,7 +171,10 @@ func (q *fifoQueue) updateBatchCap() {
 	if q.batchCap = p.fixedBatch; q.batchCap > 0 {
 		return
 	}
-	itemTime, weightSum, ownRatio := p.runShare*deadline, 0.0, 0.0
+	for _, stage := range stages {
+		deadline -= float64(stage.dispatchLatency.value() + stage.entryDelay.value())
+	}
+	itemTime, weightSum, ownRatio := p.runShare*(deadline-float64(p.scheduler.outcomeDelay.value())), 0.0, 0.0
 	// The pool's documents are taken to be as much dearer than the mean at every stage as at this one.
 	costFactor := float64(max(q.meanItemCost.value(), 1)) / float64(max(q.pool.stage.meanItemCost.value(), 1))
 	for _, stage := range stages {

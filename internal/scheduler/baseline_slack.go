@@ -24,8 +24,8 @@ type slackPolicy struct {
 func newSlackPolicy(s *Scheduler, parameters policyParameters) *slackPolicy {
 	return &slackPolicy{
 		scheduler:      s,
-		marginShare:    min(parameters.take("margin", 0.1), 1),
-		minRunFactor:   min(parameters.take("floor", 1.5), 1e3),
+		marginShare:    min(parameters.take("margin", 0.14), 1),
+		minRunFactor:   min(parameters.take("floor", 1.6), 1e3),
 		referenceBatch: min(parameters.take("reference", 8), 1e3),
 		reportInterval: scaleDuration(time.Millisecond, min(parameters.take("routed_ms", 0), 1e6)),
 	}
@@ -47,7 +47,7 @@ func (p *slackPolicy) assignBudget(now time.Duration, request *Request) {
 	s := p.scheduler
 	remaining := request.Deadline - now - s.outcomeDelay.value() - scaleDuration(request.Deadline-request.addedAt, p.marginShare)
 	for _, later := range s.stages[request.stage+1:] {
-		remaining -= later.entryDelay.value()
+		remaining -= later.entryDelay.value() + later.dispatchLatency.value()
 	}
 	var total float64
 	for _, stage := range s.stages[request.stage:] {

@@ -83,15 +83,21 @@ func (d delay) draw() time.Duration {
 	return time.Duration(float64(d.median) * math.Exp(d.sigma*d.random.NormFloat64()))
 }
 
-// link delivers messages in order, each after a random delay.
+// link delivers messages in order, after a random delay. It keeps each delay
+// for twice the median: with a draw per message, a busy link would always be
+// waiting for its slowest recent one, and be far slower than its median.
 type link struct {
 	clock *clock
 	delay delay
 	// blockedUntil is the earliest time of the next delivery.
-	blockedUntil time.Duration
+	blockedUntil      time.Duration
+	current, redrawAt time.Duration
 }
 
 func (l *link) send(deliver func()) {
-	l.blockedUntil = max(l.blockedUntil, l.clock.now+l.delay.draw())
+	if l.clock.now >= l.redrawAt || l.current == 0 {
+		l.current, l.redrawAt = l.delay.draw(), l.clock.now+2*l.delay.median
+	}
+	l.blockedUntil = max(l.blockedUntil, l.clock.now+l.current)
 	l.clock.schedule(l.blockedUntil, deliver)
 }
