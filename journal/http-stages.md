@@ -1,0 +1,50 @@
+# HTTP stages: the encoding, and fitting cost curves
+
+## Problem
+
+Any HTTP service should be able to be a stage, which suggests JSON. But payloads are bytes, up to 256 KiB each.
+
+`BenchmarkStagePath` times one batch from the leader's send to its receipt of the result, through a stage that returns
+its input. Each item has a payload and an input of the stated size. The machine was heavily loaded by other work, so only
+large differences count; each cell shows two runs, in milliseconds.
+
+| path | 1 × 256 B | 64 × 256 B | 64 × 4 KiB | 16 × 256 KiB |
+| --- | --- | --- | --- | --- |
+| Go SDK | 0.10, 0.10 | 0.43, 0.43 | 2.6, 2.6 | 27, 25 |
+| Python, JSON by `encoding/json` | 1.8, 1.3 | 4.1, 3.2 | 17, 17 | 217, 221 |
+| Python, JSON by `segmentio/encoding` | 1.6, 1.6 | 3.6, 3.8 | 16, 15 | 210, 181 |
+| Python, JSON by `go-json-experiment/json` | 1.6, 1.1 | 3.2, 3.1 | 14, 14 | 208, 221 |
+| Python, MessagePack, response read into a presized buffer | 1.4, 0.9 | 2.5, 2.3 | 7.2, 8.2 | 59, 56 |
+| the same, with aiohttp's read buffer raised to 64 MiB | 1.7, 1.8 | 2.9, 2.7 | 7.4, 7.4 | 63, 62 |
+
+The worst gap was large items. A Go profile put four fifths of the worker's CPU in `encoding/json`, so the first guess was
+a faster JSON library. Neither changed the total: base64 makes every copy on the path a third larger, and both processes
+must scan every byte. On the Python side alone, decoding and encoding that batch took:
+
+| | 64 × 256 B | 16 × 256 KiB |
+| --- | --- | --- |
+| `json` and `base64` of the standard library | 0.47 ms | 81 ms |
+| msgspec, JSON | 0.13 ms | 21 ms |
+| msgspec, MessagePack | 0.04 ms | 0.5 ms |
+
+## Choice
+
+JSON stays the protocol that everyone can speak. A service asks for the same messages in MessagePack with an `Accept-Post`
+header on its readiness response, so there is no flag to get wrong. The large case went from 8 times the Go path to 2.2
+times. What remains for a single small item, about a millisecond, is an HTTP exchange and two thread hand-overs in Python;
+it is paid once per batch.
+
+Two things came with the second encoding. One client's key in invalid UTF-8 would have made a whole batch undecodable in
+Python, so the worker repairs such text. And the Go library allocates whatever array length a response declares, so the
+list of results is decoded one element at a time.
+
+## Fitting cost curves
+
+`vireo profile` fits the workload format's own model by the simplex method. The loss is the gamma deviance, because least
+squares on logarithms finds the median time, and a fleet is sized by the mean.
+
+| first version | what went wrong | now |
+| --- | --- | --- |
+| each batch ran twice, and the longer run was a stall if it doubled the shorter | On a known model with 2% stalls, the fit gave an item sigma of 1.58 for 0.3, and a type factor of 1.83 for 2.5. Among 400 batches, one that stalls in both runs is not rare | three runs; both are within the test's tolerances of 0.1 and 0.4 |
+| batch noise weighted by time | In the tutorial, the jitter of a 2 ms stage set `batch_sigma` to 0.30 for an 18 ms stage whose median error was 3% | weighted by time squared: 0.09 |
+| shared noise taken from the covariance between stages alone | 0.15 for the tutorial's stages, which have none | limited to the largest noise of any one stage |
