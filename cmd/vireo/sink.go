@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -58,22 +59,22 @@ func newSinkListCommand(connection *clientFlags) *cobra.Command {
 		Example: "  vireo sink list --cluster ./data",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			rows := ""
+			var rows strings.Builder
 			err := visitFeeds(command.Context(), connection, func(_ context.Context, _ client.Feed, status *pb.FeedStatus) error {
 				feedColumns := fmt.Sprintf("%d\t%d\t%d", status.Cell, status.StartOffset, status.EndOffset)
 				if len(status.Sinks) == 0 {
-					rows += feedColumns + "\t(none)\t-\t-\n"
+					fmt.Fprintf(&rows, "%s\t(none)\t-\t-\n", feedColumns)
 				}
 				for _, sink := range status.Sinks {
-					rows += fmt.Sprintf("%s\t%s\t%d\t%d\n", feedColumns, sink.Name, sink.Offset, status.EndOffset-sink.Offset)
+					fmt.Fprintf(&rows, "%s\t%s\t%d\t%d\n", feedColumns, sink.Name, sink.Offset, status.EndOffset-sink.Offset)
 				}
 				return nil
 			})
-			if rows == "" {
+			if rows.Len() == 0 {
 				return err
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			_, writeError := fmt.Fprint(table, "CELL\tFEED_START\tFEED_END\tSINK\tOFFSET\tLAG\n", rows)
+			_, writeError := fmt.Fprint(table, "CELL\tFEED_START\tFEED_END\tSINK\tOFFSET\tLAG\n", rows.String())
 			return errors.Join(err, writeError, table.Flush())
 		},
 	}

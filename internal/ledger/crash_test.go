@@ -154,7 +154,10 @@ func TestCrashAtEveryWriteLeavesTheStateOfTheDurableIndex(t *testing.T) {
 	check(t, ledger.Close())
 
 	recoveredIndexes := map[uint64]bool{}
-	for _, image := range recorder.images {
+	for position, image := range recorder.images {
+		if testing.Short() && position%7 != 0 {
+			continue
+		}
 		recovered, err := Open(testDirectory, Options{FS: image.disk, Synchronous: true})
 		if err != nil {
 			t.Fatalf("crash before %+v: %v", image.operation, err)
@@ -191,7 +194,10 @@ func rewriteFile(t *testing.T, disk vfs.FS, path string, modify func([]byte) []b
 }
 
 func listDamages() map[string]func([]byte) []byte {
-	const positionCount = 12
+	positionCount := 12
+	if testing.Short() {
+		positionCount = 3
+	}
 	damages := map[string]func([]byte) []byte{}
 	for position := range positionCount {
 		damages[fmt.Sprintf("bit flip at %d/%d", position, positionCount)] = func(content []byte) []byte {

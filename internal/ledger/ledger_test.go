@@ -125,6 +125,17 @@ func TestStateLevelsOffUnderEndlessNewKeys(t *testing.T) {
 	}
 }
 
+func TestSlowRequestDoesNotKeepItsLogEntryInMemory(t *testing.T) {
+	f := newMemoryFixture(t)
+	f.commit(&wire.LogEntry{Accepts: []*wire.Accept{{Id: &pb.RequestID{Term: 9}, Request: &pb.Request{Payload: []byte("payload")}}}})
+	f.advanceClock(10 * time.Second)
+	f.advanceClock(10 * time.Second)
+	clear(f.log[1].Data)
+	if payload := f.Unfinished()[0].Accept.Request.Payload; string(payload) != "payload" {
+		t.Fatalf("the payload %q still aliases its entry", payload)
+	}
+}
+
 // diskUsageFS reports a 100 GB disk with availableBytes free.
 type diskUsageFS struct {
 	vfs.FS

@@ -14,7 +14,7 @@ import (
 const (
 	// feedErasureInterval limits how often the table at the start of the feed is rewritten.
 	feedErasureInterval = time.Minute
-	freeSpaceInterval = 100 * time.Millisecond
+	freeSpaceInterval   = 100 * time.Millisecond
 	// maxReservedBytes caps the free space below which the disk counts as full. It
 	// covers the Raft log between truncations and the accepted requests.
 	maxReservedBytes = 8 << 30

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -24,6 +25,8 @@ type pageID struct {
 type requestPage struct {
 	requests     [requestsPerPage]*wire.UnfinishedRequest
 	requestCount int
+	// age counts the calls of detachOldRequests since the last call of set.
+	age int
 }
 
 func locateRequest(id *pb.RequestID) (pageID, uint64) {
@@ -49,7 +52,7 @@ func (t requestTable) set(id *pb.RequestID, request *wire.UnfinishedRequest) {
 	if page.requests[index] == nil {
 		page.requestCount++
 	}
-	page.requests[index] = request
+	page.requests[index], page.age = request, 0
 }
 
 // remove needs id to be in the table.
@@ -60,6 +63,29 @@ func (t requestTable) remove(id *pb.RequestID) {
 	if page.requestCount--; page.requestCount == 0 {
 		delete(t, key)
 	}
+}
+
+// detachOldRequests replaces the requests that were already there at its previous
+// call by copies. A decoded request aliases its log entry, so a few slow requests
+// would otherwise keep most of the log in memory.
+func (t requestTable) detachOldRequests() error {
+	for _, page := range t {
+		if page.age++; page.age != 2 {
+			continue
+		}
+		for index, request := range &page.requests {
+			if request == nil {
+				continue
+			}
+			encoded, err := request.MarshalVT()
+			detached := &wire.UnfinishedRequest{}
+			if err := errors.Join(err, detached.UnmarshalVTUnsafe(encoded)); err != nil {
+				return err
+			}
+			page.requests[index] = detached
+		}
+	}
+	return nil
 }
 
 // listRequests returns the requests in the order of their IDs.

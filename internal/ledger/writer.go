@@ -54,6 +54,7 @@ func (e *engine) runTask(work task, isLast bool) {
 	}
 	if isPersistDue {
 		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
+		e.report("copy old requests", w.state.unfinished.detachOldRequests())
 		e.startPersist(persistRequest{state: w.state.capture(), generation: e.records.Seal(toDuration(w.state.clockUS)), done: work.flushed})
 	}
 }

@@ -44,6 +44,9 @@ type system struct {
 }
 
 func startSystem(t *testing.T, retention time.Duration) *system {
+	if testing.Short() {
+		t.Skip("starts a cluster and a database")
+	}
 	s := &system{t: t, database: startDatabase(t)}
 	options := clustertest.NewSimulationOptions(t, []byte(testWorkload), 1)
 	options.Chain.Streams[0].RetentionUs = retention.Microseconds()
@@ -66,13 +69,15 @@ func (s *system) submitRequest() {
 	request := client.Request{Stream: "team", Key: strconv.FormatUint(number, 10), Type: "pdf", Payload: simstage.EncodePayload(number, 64)}
 	for s.t.Context().Err() == nil {
 		answer, err := s.client.Submit(s.t.Context(), request)
-		if answer.Status == client.StatusSucceeded {
+		switch answer.Status {
+		case client.StatusSucceeded:
 			return
-		} else if answer.Status == client.StatusFailed || answer.Status == client.StatusError {
+		case client.StatusFailed, client.StatusError:
 			s.t.Errorf("request %s: %v", request.Key, err)
 			return
+		default:
+			time.Sleep(20 * time.Millisecond)
 		}
-		time.Sleep(20 * time.Millisecond)
 	}
 }
 

@@ -66,7 +66,7 @@ func readRecord(file io.ReaderAt, offset int64) (Record, error) {
 		return Record{}, err
 	}
 	valueBytes := binary.LittleEndian.Uint32(buffer)
-	if valueBytes > MaxValueBytes {
+	if valueBytes > MaxValueBytes || count < firstReadBytes && int(valueBytes) > count {
 		return Record{}, fmt.Errorf("the file is corrupt: the record at offset %d claims %d bytes", offset, valueBytes)
 	}
 	if size := recordHeaderBytes + int(valueBytes) + checksumBytes; size <= count {

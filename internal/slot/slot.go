@@ -2,8 +2,8 @@
 //
 // The mapping is part of the disk and wire formats: every gateway must route a
 // duplicate to the cell that holds its original, so it can never change. A slot
-// is the first two bytes of the digest and a cell owns a contiguous range of
-// slots, so the keys of a slot are adjacent in a store ordered by digest.
+// is the first two bytes of the digest, which every stored outcome carries, and a
+// cell owns a contiguous range of slots.
 package slot
 
 import (
