@@ -46,7 +46,7 @@ func TestEveryCommandHasAnExampleWithRealFlags(t *testing.T) {
 func TestMisspeltSubcommandIsAnError(t *testing.T) {
 	visitCommands(newRootCommand(), func(command *cobra.Command) {
 		if command.HasSubCommands() {
-			arguments := append(strings.Fields(command.CommandPath())[1:], "typo")
+			arguments := strings.Fields(command.CommandPath() + " typo")[1:]
 			if _, err := executeRoot(arguments...); err == nil || !strings.Contains(err.Error(), "typo") {
 				t.Errorf("vireo %v: error = %v", arguments, err)
 			}
