@@ -55,7 +55,7 @@ var mutants = map[string]mutant{
 		{"internal/cell/batches.go", "for index, itemResult := range result.Items {", "slices.Reverse(result.Items)\nfor index, itemResult := range result.Items {"},
 	}, []string{"wrong_result", "wrong_failure"}},
 	"effects are dropped at checkpoints": {[]edit{
-		{"internal/cell/progress.go", "Input: r.input, Effects: effects,", "Input: r.input, Effects: effects[:0],"},
+		{"internal/cell/progress.go", "Effects: effects, Timings:", "Effects: effects[:0], Timings:"},
 	}, []string{"effect_missing"}},
 	"accepted requests are reported as refused": {[]edit{
 		{"internal/cell/submissions.go", "candidate.waiters = append(candidate.waiters, caller)",

@@ -72,16 +72,16 @@ The failover faults touch only 14 to 24 requests, which is the case for checking
   would have answered for the next entry early. No rule fired: the first wipe of a follower showed it as an
   unexpected exit, which is why the report lists exits and quotes their cause.
 - **A fault in the fault injector.** One of the first 15 random schedules left 380 accepted requests without an
-  outcome. It had wiped a second log node 0.3 s after the first rejoined as a learner, which destroys a majority's
+  outcome. It had wiped a second log node while the first was still a learner, which destroys a majority's
   data; the cell rightly refused to continue. A log node now counts as faulty until its cell can lose another.
 - **A collapse that the simulator did not show.** See below. Safety held throughout.
 
 | `chaos.json`, 220 replicas | on time | what the timeline showed |
 | --- | --- | --- |
-| 6e132e7, seed 1 | 40.5% | from second 2 on, 25,000 unfinished requests and mean batches of 3 to 6. The simulator gave 98.5% |
+| 6e132e7, seed 1 | 40.5% | from the first seconds on, about 25,000 unfinished requests and mean batches of 3 to 6. The simulator gave 98.5% |
 | f8fad01, seed 1 | 82.9% | after a failover the first stage's queue grew to 19,000 and stood for a minute |
 | a9348fe, seed 2 | 97.4% | 99% on time again 0.3 to 3.7 s after each leader fault |
 
 The simulator reproduced the second row once it had the real cluster's delays: at 20bddb0 it gave 98.7% with its
-default delays, and 66% and 26% with round trips of 2 and 3 ms and commits of 6 and 8 ms. The fixes were in the
-scheduler. All three runs shared the machine with other load.
+default delays, and 66% and 26% with round trips of 2 and 3 ms and commits of 6 and 8 ms. Most changes between
+the rows were in the scheduler. All three runs shared the machine with other load.
