@@ -46,6 +46,10 @@ queued the entries; its writer was seconds behind.
   to a voter that is not, before announcing itself. `TestNodeWithStorageBacklogPassesLeadershipOn` keeps the
   whole failover under 500 ms.
 
+The same run afterwards took that path, and a node began to serve **35 ms** after the first election. A killed,
+a paused and a cut-off leader each lowered accepts for two or three 100 ms buckets. The machine was overloaded
+by other work in both runs, so they say nothing about deadlines.
+
 ## A slow disk
 
 The first watchdog transferred leadership once a write was 500 ms old and the followers had been ahead for

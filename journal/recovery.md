@@ -44,7 +44,8 @@ installs a snapshot, adopts a membership and makes a leader resign.
    requests ended as `effect_unknown`. The log now reports `NeedsTransfer` and waits.
 
 No seed has shown a safety violation. Seeds 1 to 10,000 passed after fix 2, with 1.9 million entries, 225,000
-power losses, 25,900 wipes, 24,800 rollbacks, 8,700 replacements and 23,300 snapshots.
+power losses, 25,900 wipes, 24,800 rollbacks, 8,700 replacements and 23,300 snapshots. Seeds 20,000 to 29,999
+passed later, with one-member cells, log expiry and the direct checks below.
 
 ## Would the simulation notice?
 
