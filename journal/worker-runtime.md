@@ -56,13 +56,16 @@ allocation and collection 18%, and the simulated handler 11%.
 - **The index service** used 3.9 µs of CPU per item at 346,000 items/s. Its reply is read after the modelled time, so the
   round trip costs the `index` stage nothing: its ratio was 1.0044.
 
+600 such workers on the `classify` stage, 416,000 items/s in all, started and joined in 1.9 s. Each had 8 MB of private
+memory and six threads, and used 350 µs of CPU per batch, at a ratio of 1.007.
+
 ## Attempts in doubt
 
-A worker does not know its stage's effect mode; the leader applies it. For a panic or a failed HTTP call, the first design
-closed the link, which needed no new message. It would have turned one failed call out of 64 into 64 `effect_unknown`
+A worker does not know its stage's effect mode; the leader applies it. For a panic or a failed HTTP call, the first idea
+was to close the link, which needs no new message. It would have turned one failed call out of 64 into 64 `effect_unknown`
 outcomes, and the prefetched batch with them. An item's result now has an `in_doubt` flag instead, and a worker whose
 service has died returns its unstarted batches before it leaves.
 
-The idempotency key was first the request ID and the stage. Request IDs restart in a new cluster, so a rebuilt cluster
+The idempotency key was planned as the request ID and the stage. Request IDs restart in a new cluster, so a rebuilt cluster
 that wrote to the old index would have got other documents' first writes back as its results. The key now begins with the
 cluster's ID.

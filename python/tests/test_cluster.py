@@ -119,6 +119,17 @@ def test_crash_is_in_doubt_by_effect_mode(client: vireo.Client) -> None:
     wait_until(lambda: client.submit("team", b"").status == "succeeded")
 
 
+def test_neighbours_of_a_crashing_document_succeed(config: vireo.Config) -> None:
+    async def submit_together(payloads: list[bytes]) -> list[vireo.Answer]:
+        async with vireo.AsyncClient(config) as client:
+            return await asyncio.gather(*(client.submit("team", payload) for payload in payloads))
+
+    answers = asyncio.run(submit_together([b""] * 4 + [b"first crash"] + [b""] * 3))
+    assert [answer.status for answer in answers] == ["succeeded"] * 4 + ["failed"] + [
+        "succeeded"
+    ] * 3
+
+
 def test_hung_handler_is_replaced(client: vireo.Client) -> None:
     assert client.submit("team", b"first hang once").status == "succeeded"
 
