@@ -7,18 +7,25 @@ import (
 
 // The limits keep every prediction positive and every sum over a batch finite.
 const (
-	minCost       = float64(10 * time.Nanosecond)
-	maxCost       = float64(time.Hour)
-	maxTypeFactor = 100
+	minCost          = float64(10 * time.Nanosecond)
+	maxCost          = float64(time.Hour)
+	maxTypeFactor    = 100
+	maxInputExponent = 1.5
+	maxInputExcess   = 6
 )
+
+// meanInputGain is small because moving the mean rescales every prediction.
+const meanInputGain = 0.005
 
 // curve is the cost function of one stage version. Costs are in nanoseconds.
 // The fields are exported for encoding/binary.
 type curve struct {
-	Setup      float64
-	Padding    float64
-	SizeCost   [knotCount]float64
-	TypeFactor [typeSlotCount]float64
+	Setup   float64
+	Padding float64
+	// An item's cost is multiplied by exp(InputExponent * (inputLog - MeanInputLog)).
+	InputExponent, MeanInputLog float64
+	SizeCost                    [knotCount]float64
+	TypeFactor                  [typeSlotCount]float64
 }
 
 // newPriorCurve returns the starting point of the filter. Only its shape
@@ -40,12 +47,32 @@ func (c *curve) sizeCost(document Document) float64 {
 }
 
 func (c *curve) itemCost(document Document) float64 {
-	return c.sizeCost(document) * c.TypeFactor[document.typeSlot]
+	return c.sizeCost(document) * c.itemFactor(document)
+}
+
+func (c *curve) itemFactor(document Document) float64 {
+	return c.TypeFactor[document.typeSlot] * exponential(c.InputExponent*c.inputExcess(document))
+}
+
+// inputExcess is 0 for an unknown input, which is thus taken to be typical.
+func (c *curve) inputExcess(document Document) float64 {
+	if document.inputLog == 0 || c.MeanInputLog == 0 {
+		return 0
+	}
+	return clamp(float64(document.inputLog)-c.MeanInputLog, -maxInputExcess, maxInputExcess)
+}
+
+func (c *curve) observeInput(document Document) {
+	if c.MeanInputLog == 0 {
+		c.MeanInputLog = float64(document.inputLog)
+	}
+	c.MeanInputLog += meanInputGain * c.inputExcess(document)
 }
 
 // isValid reports whether every parameter is inside its limits. NaN is not.
 func (c *curve) isValid() bool {
-	valid := c.Setup >= minCost && c.Setup <= maxCost && c.Padding >= 0 && c.Padding <= 1
+	valid := c.Setup >= minCost && c.Setup <= maxCost && c.Padding >= 0 && c.Padding <= 1 &&
+		c.InputExponent >= 0 && c.InputExponent <= maxInputExponent && c.MeanInputLog >= 0
 	for _, cost := range c.SizeCost {
 		valid = valid && cost >= minCost && cost <= maxCost
 	}
@@ -55,10 +82,11 @@ func (c *curve) isValid() bool {
 	return valid
 }
 
-// applyStep adds step to the padding and to the logarithm of every other parameter.
+// applyStep adds step to the padding, to the input exponent and to the logarithm of every other parameter.
 func (c *curve) applyStep(step *vector) {
 	c.Setup = clamp(c.Setup*exponential(step[setupIndex]), minCost, maxCost)
 	c.Padding = clamp(c.Padding+step[paddingIndex], 0, 1)
+	c.InputExponent = clamp(c.InputExponent+step[inputIndex], 0, maxInputExponent)
 	for knot, cost := range c.SizeCost {
 		c.SizeCost[knot] = clamp(cost*exponential(step[firstKnotIndex+knot]), minCost, maxCost)
 	}
@@ -100,12 +128,13 @@ func (c *curve) evaluate(documents []Document, result *evaluation) {
 	largestCost := c.sizeCost(largest)
 	var factorSum, itemSum, squareSum float64
 	for _, document := range documents {
-		factor, ownCost := c.TypeFactor[document.typeSlot], c.sizeCost(document)
+		factor, ownCost := c.itemFactor(document), c.sizeCost(document)
 		cost := factor * (ownCost + c.Padding*(largestCost-ownCost))
 		factorSum += factor
 		itemSum += cost
 		squareSum += cost * cost
 		types[document.typeSlot] += cost
+		gradient[inputIndex] += cost * c.inputExcess(document)
 		gradient[paddingIndex] += factor * (largestCost - ownCost)
 		document.addInterpolationWeights(knots, factor*(1-c.Padding))
 	}

@@ -1,12 +1,18 @@
 package predictor
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 const (
 	// knotCount sizes carry a cost: 0 bytes, then 1 KiB to 1 GiB in factors of 4.
 	knotCount     = 12
 	firstKnotBits = 10
 	maxSizeBytes  = 1 << (firstKnotBits + 2*(knotCount-2))
+
+	// inputOffsetBytes keeps differences between short inputs from looking large.
+	inputOffsetBytes = 256
 
 	// typeSlotCount includes slot 0, which all types without a slot share.
 	typeSlotCount    = 12
@@ -22,7 +28,9 @@ const (
 // Document is a size and a type, reduced to table indexes.
 type Document struct {
 	// weight in [0, 1] interpolates between knot and knot+1.
-	weight   float32
+	weight float32
+	// inputLog is about the logarithm of the stage input's length, or 0 if that is unknown.
+	inputLog float32
 	knot     uint8
 	typeSlot uint8
 }
@@ -39,6 +47,16 @@ func knotSize(knot int) int64 {
 		return 0
 	}
 	return 1 << (firstKnotBits + 2*(knot-1))
+}
+
+// WithInput returns d with the length of its input at one stage. The output of
+// an earlier stage, such as extracted text, can predict a cost that the
+// document's size does not.
+func (d Document) WithInput(inputBytes int) Document {
+	// A float's bits are a piecewise linear approximation of its logarithm.
+	const mantissaScale, exponentBias = 1 << 23, 127
+	d.inputLog = (float32(math.Float32bits(float32(max(inputBytes, 0)+inputOffsetBytes)))/mantissaScale - exponentBias) * math.Ln2
+	return d
 }
 
 // sizeRank increases with the size.

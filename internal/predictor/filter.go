@@ -2,12 +2,14 @@ package predictor
 
 import "math"
 
-// The filter estimates the padding and the logarithms of the other parameters
-// of a curve. Logarithms keep the costs positive without a constrained fit.
+// The filter estimates the padding, the input exponent and the logarithms of the
+// other parameters of a curve. Logarithms keep the costs positive without a
+// constrained fit.
 const (
 	setupIndex     = 0
 	paddingIndex   = 1
-	firstKnotIndex = 2
+	inputIndex     = 2
+	firstKnotIndex = 3
 	firstTypeIndex = firstKnotIndex + knotCount
 	parameterCount = firstTypeIndex + typeSlotCount
 )
@@ -20,7 +22,7 @@ const (
 	bendVariance    = 0.3  // smooth deviations from that line
 	bendLengthKnots = 2    // the distance over which they correlate
 	paddingVariance = 0.05 // the padding share
-	typeVariance    = 0.25 // each type's factor
+	typeVariance    = 0.25 // each type's factor, and the input exponent
 	centerKnot      = 4    // 64 KiB
 )
 
@@ -34,7 +36,7 @@ type vector [parameterCount]float64
 // covariance is the state of an extended Kalman filter besides the curve itself.
 type covariance [parameterCount]vector
 
-func isCostIndex(i int) bool { return i != paddingIndex && i < firstTypeIndex }
+func isCostIndex(i int) bool { return i == setupIndex || (i >= firstKnotIndex && i < firstTypeIndex) }
 
 // priorCovariance excludes the common scale. It ties neighbouring knots
 // together, so that a size without observations follows the observed slope.

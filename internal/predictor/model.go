@@ -1,7 +1,7 @@
 // Package predictor learns, from batch run times alone, how long a batch takes
 // at each stage:
 //
-//	run time = setup + sum over items of typeFactor(type) * paddedCost(size)
+//	run time = setup + sum over items of typeFactor(type) * inputBytes^exponent * paddedCost(size)
 //	paddedCost(size) = (1-padding)*cost(size) + padding*cost(largest size)
 //
 // cost is piecewise linear in the size, so it assumes no functional form.

@@ -39,7 +39,7 @@ const (
 	// replicaPriorVariance is the uncertainty about a replica without observations.
 	replicaPriorVariance = 0.005
 	minReplicaGain       = 0.04
-	maxLogSlowdown   = 7
+	maxLogSlowdown       = 7
 )
 
 // Replica is the speed of one worker relative to its profile. The zero value
@@ -65,7 +65,7 @@ func (r *Replica) observe(residual, limit float64) {
 		r.observations, isOutlier = 0, false
 	} else {
 		gain := max(minReplicaGain, 1/float64(r.observations+3))
-		r.logSlowdown += gain*clamp(residual, -limit, limit)
+		r.logSlowdown += gain * clamp(residual, -limit, limit)
 		r.observations++
 	}
 	r.logSlowdown = clamp(r.logSlowdown, -maxLogSlowdown, maxLogSlowdown)

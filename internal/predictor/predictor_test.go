@@ -117,6 +117,30 @@ func TestProfileSeparatesSetupPaddingAndNoise(t *testing.T) {
 	}
 }
 
+func TestProfileLearnsACostThatFollowsTheInputLength(t *testing.T) {
+	stage, replica := newTrueStage(), &Replica{}
+	drawDocument := func(inputBytes float64) Document {
+		return stage.model.DescribeDocument(int64(1e5*stage.drawNoise(1)), "").WithInput(int(inputBytes))
+	}
+	const costPerByte = 100 * time.Nanosecond
+	for range 3000 {
+		documents, runTime := make([]Document, 1+stage.random.IntN(16)), 5*time.Millisecond
+		for i := range documents {
+			inputBytes := 2e4 * stage.drawNoise(1)
+			documents[i] = drawDocument(inputBytes)
+			runTime += time.Duration(inputBytes) * costPerByte
+		}
+		stage.profile.Observe(documents, replica, runTime)
+		stage.profile.Recenter([]*Replica{replica})
+	}
+	for _, inputBytes := range []float64{5e3, 1e5} {
+		got, expected := stage.profile.ItemCost(drawDocument(inputBytes)), time.Duration(inputBytes)*costPerByte
+		if math.Abs(float64(got)/float64(expected)-1) > 0.15 {
+			t.Errorf("ItemCost = %v for an input of %v bytes, expected %v within 15%%", got, inputBytes, expected)
+		}
+	}
+}
+
 func TestProfileFollowsDriftWithinAHundredBatches(t *testing.T) {
 	for _, scale := range []float64{1.1, 5, 0.2} {
 		stage, replicas := newTrueStage(), make([]Replica, 50)

@@ -71,10 +71,10 @@ func (p *Profile) SetupCost() time.Duration { return time.Duration(p.curve.Setup
 
 // ItemCost returns the run time that document adds to a batch, without padding.
 func (p *Profile) ItemCost(document Document) time.Duration {
-	return time.Duration(max(p.curve.itemCost(document), 1))
+	return time.Duration(clamp(p.curve.itemCost(document), 1, maxCost))
 }
 
-// SizeCost returns ItemCost without the factor of the document's type.
+// SizeCost returns ItemCost without the factors of the document's type and input.
 func (p *Profile) SizeCost(document Document) time.Duration {
 	return time.Duration(p.curve.sizeCost(document))
 }
@@ -95,7 +95,7 @@ func (p *Profile) PredictBatch(documents []Document, replica *Replica) Predictio
 	return Prediction{Mean: time.Duration(max(mean, 1)), Deviation: time.Duration(deviation)}
 }
 
-// Observe learns from the run time of documents on a replica.
+// Observe learns from the run time of documents, at least one, on a replica.
 func (p *Profile) Observe(documents []Document, replica *Replica, runTime time.Duration) {
 	batch := &p.scratch
 	p.curve.evaluate(documents, batch)
@@ -117,6 +117,7 @@ func (p *Profile) Observe(documents []Document, replica *Replica, runTime time.D
 	}
 	p.curve.applyStep(&step)
 	p.covariance.condition(&cross, innovationVariance)
+	p.curve.observeInput(documents[0])
 	p.observations++
 	if p.IsWarm() {
 		p.noise.observe(clipped, batch.concentration, p.observations-warmObservations)

@@ -1,35 +1,53 @@
 package scheduler
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// averageWindow is the number of samples that a movingAverage remembers.
-const averageWindow = 1024
+const (
+	// A movingAverage multiplies the weight of its samples by averageDecay once
+	// per averageDecayInterval, and so remembers about two seconds.
+	averageDecay         = 0.95
+	averageDecayInterval = 100 * time.Millisecond
+	// Below minAverageWeight nothing decays, so rare samples are remembered longer.
+	minAverageWeight = 64
+	// A delay counts as at most delayOutlierFactor times the mean, or a millisecond.
+	delayOutlierFactor = 8
+)
 
-const delayOutlierFactor = 8
-
-// movingAverage is a plain mean of the first averageWindow samples and an
-// exponentially weighted one afterwards. The zero value is empty and reads 0.
+// movingAverage forgets by time, not by count: requests that share a batch or a
+// commit have the same delay, so even a thousand samples can be a single event.
+// The zero value is empty and reads 0.
 type movingAverage struct {
-	mean  float64
-	count int
+	weight, sum, squareSum float64
+	decayedAt              time.Duration
 }
 
-func (a *movingAverage) add(sample time.Duration) {
-	if a.count < averageWindow {
-		a.count++
-		a.mean += (float64(sample) - a.mean) / float64(a.count)
-		return
+func (a *movingAverage) add(now, sample time.Duration) {
+	if now-a.decayedAt >= averageDecayInterval && a.weight >= minAverageWeight {
+		*a = movingAverage{a.weight * averageDecay, a.sum * averageDecay, a.squareSum * averageDecay, now}
 	}
-	a.mean += (float64(sample) - a.mean) * (1.0 / averageWindow)
+	a.weight++
+	a.sum += float64(sample)
+	a.squareSum += float64(sample) * float64(sample)
 }
 
-// addDelay limits sample to a multiple of the mean, so that one paused process
-// does not distort the estimate of a delay for a long time.
-func (a *movingAverage) addDelay(sample time.Duration) {
-	a.add(min(max(sample, 0), delayOutlierFactor*max(a.value(), time.Millisecond)))
+// addDelay limits sample, so that one paused process does not distort the
+// estimate of a delay for a long time.
+func (a *movingAverage) addDelay(now, sample time.Duration) {
+	if sample > delayOutlierFactor*time.Millisecond {
+		sample = min(sample, delayOutlierFactor*max(a.value(), time.Millisecond))
+	}
+	a.add(now, max(sample, 0))
 }
 
-func (a *movingAverage) value() time.Duration { return time.Duration(a.mean) }
+func (a *movingAverage) value() time.Duration { return time.Duration(a.sum / max(a.weight, 1)) }
+
+func (a *movingAverage) deviation() time.Duration {
+	mean := float64(a.value())
+	return time.Duration(math.Sqrt(max(a.squareSum/max(a.weight, 1)-mean*mean, 0)))
+}
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)

@@ -128,7 +128,7 @@ func (q *fifoQueue) push(now time.Duration, request *Request) {
 		q.levels = slices.Insert(q.levels, index, fifoLevel{deadlineMicros: deadlineMicros})
 	}
 	q.levels[index].requests = append(q.levels[index].requests, request)
-	q.meanItemCost.add(request.cost)
+	q.meanItemCost.add(now, request.cost)
 	q.count++
 }
 

@@ -27,8 +27,8 @@ type Batch struct {
 	escalation escalation
 	hedgeAt    time.Duration
 	// isReleased means that the batch no longer counts as a live attempt.
-	isReleased  bool
-	hasSuspects bool
+	isReleased             bool
+	isRevoked, hasSuspects bool
 }
 
 // Item is one request's part in a batch.
@@ -115,7 +115,7 @@ func (b *batchBuilder) begin(now time.Duration, worker *Worker) {
 	b.resultBase, b.startDeviation = now+stage.dispatchLatency.value(), worker.startDeviation()
 	if len(worker.batches) > 0 {
 		// The new batch starts later if the running one overruns, but not sooner if it ends early.
-		b.resultBase = max(b.resultBase, worker.batches[0].expectedAt) + b.startDeviation/2
+		b.resultBase = max(b.resultBase, worker.lastBatch().expectedAt) + b.startDeviation/2
 	}
 }
 

@@ -43,9 +43,8 @@ type deadlineTuning struct {
 	maxSpareMargin float64
 	// marginGain is the change of a margin per second at twice the target miss rate.
 	marginGain float64
-	// reservedWorkers is the number of workers per stage that run only short batches.
-	reservedWorkers  float64
-	x, y, z, u, v, w float64
+	// reservedWorkers scales the number of workers that run only short batches.
+	reservedWorkers float64
 }
 
 func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolicy {
@@ -59,8 +58,6 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		maxSpareMargin:  parameters.take("spare_margin", 0.2),
 		marginGain:      parameters.take("margin_gain", 0.006),
 		reservedWorkers: parameters.take("reserved_workers", 1),
-		x:               parameters.take("x", 0), y: parameters.take("y", 0), z: parameters.take("z", 0),
-		u: parameters.take("u", 0), v: parameters.take("v", 0), w: parameters.take("w", 0),
 	}
 	for i := range p.classes {
 		p.classes[i].margin = initialMargin

@@ -16,6 +16,8 @@ const (
 	// lastStageDeviations is kept free in a batch of the last stage, whose error
 	// no later stage can make up for.
 	lastStageDeviations = 1.5
+	// A request with less slack than lastChanceGaps worker gaps is never passed over.
+	lastChanceGaps = 4
 	// A document larger than the anchor pads the whole batch, a smaller one only itself.
 	largerDocumentWeight = 3
 )
@@ -31,13 +33,17 @@ const (
 type candidate struct {
 	queue   *deadlineQueue
 	builder *batchBuilder
-	now     time.Duration
+	// workerGap is the mean time from now until another worker is free.
+	now, workerGap time.Duration
 	// maxRunTime applies whatever the members allow.
 	maxRunTime time.Duration
 	// batchVariance and itemVariance are 0 except at the last stage.
 	batchVariance, itemVariance float64
 
 	anchor int
+	// Requests with up to groupItemTime are about as urgent as the anchor. Others
+	// only top the batch up, to topUpLimit, which ignores the anchor's keptItemTime.
+	groupItemTime, topUpLimit time.Duration
 	// indexes are the members' positions in the window, ascending.
 	indexes []int
 	shape   batchShape
@@ -56,14 +62,19 @@ func computeNeed(cost, itemTime time.Duration, maxCount int) float64 {
 
 func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *batchBuilder) {
 	stage := queue.pool.stage
-	c.queue, c.builder, c.now, c.anchor = queue, builder, now, -1
+	c.queue, c.builder, c.anchor = queue, builder, -1
+	c.now, c.workerGap = now, queue.plan.urgentRunTime/time.Duration(max(stage.usableWorkers, 1))
 	c.maxRunTime = stage.timeout / timeoutDivisor
 	if stage.index == len(queue.policy.plan.stages)-1 {
 		c.batchVariance, c.itemVariance = stage.profile().Variances()
 	}
 }
 
+// clear removes all members and keeps the anchor.
 func (c *candidate) clear() {
+	plan, anchor := c.queue.plan, &c.queue.waiting.window[c.anchor]
+	c.groupItemTime = scaleDuration(c.allotItemTime(c.anchor), anchorStep)
+	c.topUpLimit = plan.setup + anchor.cost + max(plan.allotItemTime(anchor.key-c.builder.resultBase), plan.minItemTime)
 	c.indexes, c.shape = c.indexes[:0], c.builder.batchShape
 	c.runTime, c.limit, c.score, c.costSquares = 0, c.maxRunTime, 0, 0
 }
@@ -94,7 +105,6 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 	window := c.queue.waiting.window
 	c.anchor, nextAnchor = anchor, len(window)
 	c.clear()
-	nextItemTime := scaleDuration(c.allotItemTime(anchor), anchorStep)
 	for index, skips := anchor, 0; index < len(window); index++ {
 		if !c.shape.hasRoomFor(window[index].request) {
 			if c.shape.count < c.shape.maxCount {
@@ -103,7 +113,7 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 			return min(nextAnchor, index)
 		}
 		itemTime := c.allotItemTime(index)
-		if itemTime > nextItemTime {
+		if itemTime > c.groupItemTime {
 			nextAnchor = min(nextAnchor, index)
 		}
 		if !c.tryAdd(index, itemTime) {
@@ -128,7 +138,7 @@ func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
 		allowance = time.Duration(lastStageDeviations * math.Sqrt(variance))
 	}
 	limit := min(c.limit, ownLimit)
-	if len(c.indexes) > 0 && runTime+allowance > limit {
+	if len(c.indexes) > 0 && (runTime+allowance > limit || (itemTime > c.groupItemTime && runTime+allowance > c.topUpLimit)) {
 		return false
 	}
 	c.shape.include(request)
@@ -137,8 +147,14 @@ func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
 
 	ownItemTime := max(ownLimit-plan.setup-allowance, request.cost)
 	need := computeNeed(scaleDuration(request.cost, c.shape.slowdown), ownItemTime, c.shape.maxCount)
-	c.score += need * (1 + waitWeight*float64(c.now-request.enqueuedAt)/float64(ownItemTime))
+	c.score += need * (1 + waitWeight*float64(c.now+c.workerGap-request.enqueuedAt)/float64(ownItemTime))
 	return true
+}
+
+// isLastChance reports whether the anchor could not afford to be passed over,
+// which happens in small pools, where workers are seldom free.
+func (c *candidate) isLastChance() bool {
+	return c.queue.waiting.window[c.anchor].key-c.builder.resultBase < lastChanceGaps*c.workerGap
 }
 
 // toleratesStart reports whether the candidate may be queued behind the

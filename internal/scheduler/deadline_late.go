@@ -24,7 +24,7 @@ const (
 // lateLane holds the requests that are no longer planned to be on time. They
 // run in full batches, in deadline order, when nothing else is ready.
 type lateLane struct {
-	requests requestHeap
+	requests orderedQueue
 	work     time.Duration
 	// While credit is positive, the next batch is a late one.
 	credit time.Duration
@@ -35,22 +35,28 @@ type lateLane struct {
 }
 
 func (l *lateLane) isReady(now time.Duration, maxCount int) bool {
-	return len(l.requests) >= maxCount || (len(l.requests) > 0 && now-l.requests[0].request.enqueuedAt >= lateLinger)
+	l.requests.refillWindow(maxCount)
+	window := l.requests.window
+	return len(window) >= maxCount || (len(window) > 0 && now-window[0].request.enqueuedAt >= lateLinger)
 }
 
 func (l *lateLane) earnCredit(runTime time.Duration) {
 	l.credit = min(l.credit+scaleDuration(runTime, lateShare), 1)
 }
 
+// fillBatch is called after isReady, which fills the window.
 func (l *lateLane) fillBatch(builder *batchBuilder, maxRunTime time.Duration) (runTime time.Duration) {
-	for len(l.requests) > 0 && builder.hasRoomFor(l.requests[0].request) {
-		longer := builder.predictWith(l.requests[0].request)
-		if longer > maxRunTime && len(builder.requests) > 0 {
+	l.indexes = l.indexes[:0]
+	for index, entry := range l.requests.window {
+		longer := builder.predictWith(entry.request)
+		if !builder.hasRoomFor(entry.request) || (index > 0 && longer > maxRunTime) {
 			break
 		}
 		runTime = longer
-		builder.add(l.requests.pop().request)
+		builder.add(entry.request)
+		l.indexes = append(l.indexes, index)
 	}
+	l.requests.removeAll(l.indexes)
 	l.work -= builder.itemSum
 	return runTime
 }
@@ -78,7 +84,7 @@ func (q *deadlineQueue) demote(limit time.Duration, matches func(heapEntry) bool
 }
 
 func (l *lateLane) push(request *Request) {
-	l.requests.push(request.Deadline, request)
+	l.requests.push(request.Deadline, request, minWindowSize)
 	l.work += request.cost
 }
 
@@ -98,8 +104,9 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 	q.late.checkedAt = now
 	limit, workerCount := now+q.plan.efficientSlack, float64(q.pool.stage.usableWorkers)
 	batchTime := min(q.plan.urgentRunTime, q.plan.efficientSlack)
-	excess := q.waiting.sumCostBefore(limit) - scaleDuration(batchTime, overloadWorkerShare*workerCount+2*math.Sqrt(workerCount))
-	if excess <= 0 {
+	allowedWork := scaleDuration(batchTime, overloadWorkerShare*workerCount+2*math.Sqrt(workerCount))
+	excess := q.waiting.sumCostBefore(limit) - allowedWork
+	if wasShedding := now-q.late.calmAt >= shedDelay+shedCheckInterval; excess <= -allowedWork/2 || (excess <= 0 && !wasShedding) {
 		q.late.calmAt = now
 	}
 	if now-q.late.calmAt < shedDelay {
@@ -108,7 +115,7 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 	q.demote(limit, func(entry heapEntry) bool {
 		request := entry.request
 		wait := request.earlierWait + now - request.enqueuedAt
-		if excess <= 0 || wait <= max(entry.key-now, request.totalTime()/shedWaitDivisor) {
+		if (excess <= 0 && entry.key > now) || wait <= max(entry.key-now, request.totalTime()/shedWaitDivisor) {
 			return false
 		}
 		excess -= entry.cost

@@ -22,8 +22,6 @@ const (
 	// All stages above saturatedUtilization have the same price.
 	saturatedUtilization = 0.97
 	minLogPrice          = -0.7
-	// overloadUtilization corresponds to a backlog of half of backlogHorizon.
-	overloadUtilization = 1.5
 	// overloadMemory is how long after shedding the chain counts as overloaded.
 	overloadMemory = time.Second
 )
@@ -50,6 +48,9 @@ type stageLoad struct {
 	// demand is in workers. sampledWork is the demand meter's last reading.
 	demand, sampledWork float64
 	utilization         float64
+	// urgentBatchRate, per nanosecond, is the smoothed sum of the needs of the
+	// tightest class. urgentNeed is that sum since the last update.
+	urgentBatchRate, urgentNeed float64
 	// logPrice is at most 0. It scales the stage's share of slack: a stage with
 	// idle workers runs smaller batches, so that a saturated one can run larger ones.
 	logPrice float64
@@ -66,6 +67,7 @@ func (l *chainLoad) update(elapsed time.Duration, stages []*stage, tuning *deadl
 		rate := (stage.demand.totalWork - load.sampledWork) / float64(elapsed)
 		load.sampledWork = stage.demand.totalWork
 		load.demand = smooth(load.demand, rate, elapsed, demandMemory)
+		load.urgentBatchRate, load.urgentNeed = smooth(load.urgentBatchRate, load.urgentNeed/float64(elapsed), elapsed, demandMemory), 0
 		demand := load.demand + float64(stage.queuedWork)/float64(backlogHorizon)
 		load.utilization = (demand + queueingAllowance*math.Sqrt(demand)) / float64(max(stage.usableWorkers, 1))
 		l.utilization = max(l.utilization, load.utilization)
@@ -80,7 +82,7 @@ func (l *chainLoad) update(elapsed time.Duration, stages []*stage, tuning *deadl
 
 func (l *chainLoad) classify(now time.Duration) loadLevel {
 	switch {
-	case now-l.shedAt < overloadMemory || l.utilization > overloadUtilization:
+	case now-l.shedAt < overloadMemory:
 		return loadOverloaded
 	case l.utilization < spareUtilization:
 		return loadSpare

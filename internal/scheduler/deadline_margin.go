@@ -16,7 +16,7 @@ const (
 	// of small streams, which share their class with large ones.
 	targetMissRate = 0.007
 	// Margins are shares of slack.
-	initialMargin, minMargin, maxMargin = 0.14, 0.06, 0.45
+	initialMargin, minMargin, maxMargin = 0.08, 0.02, 0.4
 
 	feedbackInterval = 100 * time.Millisecond
 	// maxMissExcess limits the effect of one interval, such as one with a pause.

@@ -22,6 +22,8 @@ const (
 	fullBatchFactor = 1.5
 	// waitFactor times the mean wait of urgent requests is reserved for each later stage.
 	waitFactor = 1.75
+	// outcomeDeviations of the commit delay are reserved at the end of the chain.
+	outcomeDeviations = 2
 	// ownCostDeviations is reserved on top of a request's own cost at each later
 	// stage, because the error of one large document does not average out.
 	ownCostDeviations = 1.5
@@ -45,13 +47,15 @@ type stagePlan struct {
 	setup time.Duration
 	// laterFixedTime runs from this stage's result to Finish, without item costs and waits.
 	laterFixedTime time.Duration
-	// laterWait is the queue time reserved for the later stages.
+	// laterWait is reserved for the queues of the later stages and for a slow commit.
 	laterWait time.Duration
 	// urgentWait is the queue time of the tightest class at this stage.
 	urgentWait movingAverage
 	// urgentRunTime is the batch time of the tightest class at this stage.
 	urgentRunTime time.Duration
-	minItemTime   time.Duration
+	// maxBlockingTime is how long the tightest class can wait for a worker.
+	maxBlockingTime time.Duration
+	minItemTime     time.Duration
 	// efficientSlack affords efficient batches at this stage and all later ones.
 	efficientSlack time.Duration
 	// ownCostFactor converts an item cost into the time reserved for it.
@@ -75,7 +79,8 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 	p.load.update(now-plan.updatedAt, p.scheduler.stages, &p.tuning)
 	plan.updatedAt = now
 	fixedTime := p.scheduler.outcomeDelay.value()
-	var wait, efficientSlack time.Duration
+	outcomeAllowance := scaleDuration(p.scheduler.outcomeDelay.deviation(), outcomeDeviations)
+	wait, efficientSlack := outcomeAllowance, time.Duration(0)
 	for index, stage := range slices.Backward(p.scheduler.stages) {
 		current := &plan.stages[index]
 		current.readCosts(stage, math.Exp(p.load.stages[index].logPrice))
@@ -117,11 +122,13 @@ func (p *deadlinePolicy) planUrgentBatches(now, wait time.Duration) {
 	for _, stage := range p.scheduler.stages {
 		slack -= stage.meanItemCost.value()
 	}
+	totalSlack := slack
 	for index, stage := range p.scheduler.stages {
 		current := &plan.stages[index]
 		itemTime := current.allotItemTime(slack)
 		slack -= itemTime
 		current.urgentRunTime = current.setup + stage.meanItemCost.value() + max(itemTime, current.minItemTime)
+		current.maxBlockingTime = max(min(current.urgentRunTime, totalSlack), current.setup+stage.meanItemCost.value()+current.minItemTime)
 	}
 }
 

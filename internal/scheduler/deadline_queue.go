@@ -1,6 +1,9 @@
 package scheduler
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// The window holds windowBatches full batches: the urgent requests that are
@@ -44,7 +47,7 @@ type deadlineQueue struct {
 	candidate candidate
 }
 
-func (q *deadlineQueue) length() int { return q.waiting.length() + len(q.late.requests) }
+func (q *deadlineQueue) length() int { return q.waiting.length() + q.late.requests.length() }
 
 func (q *deadlineQueue) windowSize() int {
 	return max(windowBatches*q.pool.stage.maxBatch, minWindowSize)
@@ -61,7 +64,7 @@ func (q *deadlineQueue) push(now time.Duration, request *Request) {
 	class := p.getClass(request)
 	if request.stage == 0 {
 		class.activeAt = now
-		class.deadline.add(request.totalTime())
+		class.deadline.add(now, request.totalTime())
 	}
 	if now-p.plan.updatedAt >= planInterval {
 		p.updatePlan(now)
@@ -80,7 +83,11 @@ func (q *deadlineQueue) push(now time.Duration, request *Request) {
 	request.hopelessAt = request.Deadline - aloneTime + aloneTime/hopelessTolerance
 	request.keptItemTime = scaleDuration(undelayedItemTime, p.tuning.keptItemTime)
 	request.stageDeadline = now + plan.setup + request.cost + itemTime
-	q.missingNeed -= computeNeed(request.cost, request.cost+itemTime, q.pool.stage.maxBatch)
+	need := computeNeed(request.cost, request.cost+itemTime, q.pool.stage.maxBatch)
+	q.missingNeed -= need
+	if request.totalTime() <= p.plan.urgentDeadline {
+		p.load.stages[request.stage].urgentNeed += need
+	}
 	q.waiting.push(latestStart, request, q.windowSize())
 }
 
@@ -118,8 +125,8 @@ func (q *deadlineQueue) findReadyCandidate() (bestScore float64) {
 	c := &q.candidate
 	for anchor := c.findFirstAnchor(); anchor < len(q.waiting.window); {
 		anchor = c.build(anchor)
-		if c.score >= q.policy.tuning.readyScore {
-			return c.score
+		if c.score >= q.policy.tuning.readyScore || c.isLastChance() {
+			return max(c.score, q.policy.tuning.readyScore)
 		}
 		bestScore = max(bestScore, c.score)
 	}
@@ -145,9 +152,13 @@ func (q *deadlineQueue) fillPartialBatch(now time.Duration, bestScore float64) (
 // commitCandidate moves the candidate's requests from the window to the builder.
 func (q *deadlineQueue) commitCandidate(now time.Duration) {
 	c := &q.candidate
-	if limit := q.plan.urgentRunTime; c.runTime > limit && q.limitBlocking(c.builder) == limit {
-		c.maxRunTime = limit
-		c.build(c.anchor)
+	if c.runTime > q.plan.maxBlockingTime {
+		if c.maxRunTime = q.limitBlocking(c.builder); c.runTime > c.maxRunTime {
+			c.build(c.anchor)
+		}
+	}
+	if wait := now - q.waiting.window[c.anchor].request.enqueuedAt; wait > max(q.waiting.window[c.anchor].request.totalTime()/2, 4*q.plan.urgentRunTime) {
+		q.policy.load.shedAt = now
 	}
 	c.regroupBySize()
 	for _, index := range c.indexes {
@@ -156,7 +167,7 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 		wait := now - request.enqueuedAt
 		request.earlierWait += wait
 		if request.totalTime() <= q.policy.plan.urgentDeadline {
-			q.plan.urgentWait.add(min(wait, q.plan.urgentRunTime))
+			q.plan.urgentWait.add(now, min(wait, q.plan.urgentRunTime))
 		}
 	}
 	q.waiting.removeAll(c.indexes)
@@ -166,21 +177,23 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 
 // limitBlocking returns the longest batch that the builder's worker may start.
 // In a small pool, long batches on every worker would block an urgent arrival,
-// so the last worker that is free soon stays on batches of the urgent length.
+// so enough workers for the tightest class, plus their square root, stay on
+// short batches.
 func (q *deadlineQueue) limitBlocking(builder *batchBuilder) time.Duration {
-	missing := q.policy.tuning.reservedWorkers
-	soon := builder.resultBase + q.plan.urgentRunTime
+	urgentWorkers := q.policy.load.stages[q.pool.stage.index].urgentBatchRate * float64(q.plan.maxBlockingTime)
+	missing := q.policy.tuning.reservedWorkers * max(urgentWorkers+math.Sqrt(urgentWorkers), 1)
+	soon := builder.resultBase + q.plan.maxBlockingTime
 	for _, worker := range q.pool.workers {
 		if missing <= 0 {
 			break
 		}
-		if count := len(worker.batches); worker != builder.worker && worker.isUsable && !worker.health.isStraggler &&
-			(count == 0 || worker.batches[count-1].expectedAt <= soon) {
+		if worker != builder.worker && worker.isUsable && !worker.health.isStraggler &&
+			(len(worker.batches) == 0 || worker.lastBatch().expectedAt <= soon) {
 			missing--
 		}
 	}
 	if missing > 0 {
-		return min(q.plan.urgentRunTime, q.pool.stage.timeout/timeoutDivisor)
+		return min(q.plan.maxBlockingTime, q.pool.stage.timeout/timeoutDivisor)
 	}
 	return q.pool.stage.timeout / timeoutDivisor
 }

@@ -42,7 +42,7 @@ func (s *Scheduler) sendBatch(now time.Duration, builder *batchBuilder) *Batch {
 	worker := builder.worker
 	s.documents = s.documents[:0]
 	for _, request := range builder.requests {
-		s.documents = append(s.documents, request.document)
+		s.documents = append(s.documents, request.describeInput())
 	}
 	prediction := worker.profile.PredictBatch(s.documents, &worker.replica)
 	worker.versionFactor = 1
@@ -55,11 +55,11 @@ func (s *Scheduler) sendBatch(now time.Duration, builder *batchBuilder) *Batch {
 		Items:     slices.Grow(s.buffers.take(), len(builder.requests)),
 		deviation: prediction.Deviation, sentAt: now, expectedAt: builder.resultBase + prediction.Mean,
 	}
-	for _, request := range builder.requests {
+	for i, request := range builder.requests {
 		request.attempts++
 		request.liveAttempts++
 		batch.Items = append(batch.Items, Item{
-			Request: request, Attempt: int(request.attempts), visit: request.visit, document: request.document,
+			Request: request, Attempt: int(request.attempts), visit: request.visit, document: s.documents[i],
 			Budget: request.stageDeadline - request.enqueuedAt, QueueTime: now - request.enqueuedAt,
 		})
 	}
@@ -89,9 +89,10 @@ func (s *Scheduler) Complete(now time.Duration, batch *Batch, runTime, waitTime 
 		return
 	}
 	s.learnFromBatch(now, batch, runTime, waitTime)
-	if len(worker.batches) > 0 {
-		next := worker.batches[0]
-		next.expectedAt = max(now, next.sentAt+worker.pool.stage.dispatchLatency.value()) + next.Predicted
+	previousAt := now
+	for _, next := range worker.batches {
+		next.expectedAt = max(previousAt, next.sentAt+worker.pool.stage.dispatchLatency.value()) + next.Predicted
+		previousAt = next.expectedAt
 	}
 	s.updateWorker(now, worker)
 	s.buffers.completed = append(s.buffers.completed, batch)
@@ -106,7 +107,7 @@ func (s *Scheduler) learnFromBatch(now time.Duration, batch *Batch, runTime, wai
 			s.documents = append(s.documents, batch.Items[i].document)
 		}
 		worker.profile.Observe(s.documents, &worker.replica, runTime)
-		stage.dispatchLatency.addDelay(now - batch.sentAt - waitTime - runTime)
+		stage.dispatchLatency.addDelay(now, now-batch.sentAt-waitTime-runTime)
 	}
 	worker.health.observeResult(now, batch)
 	if now-stage.reviewedAt >= reviewInterval {

@@ -9,7 +9,7 @@ type escalation uint8
 
 const (
 	escalationNone escalation = iota
-	// escalationRevoked: the batch is overdue and its prefetched successor was taken back.
+	// escalationRevoked: the batch is overdue and the batches behind it are revoked.
 	escalationRevoked
 	// escalationHedged: the batch's requests were offered to other workers.
 	escalationHedged
@@ -18,13 +18,13 @@ const (
 )
 
 const (
-	// A batch is overdue this many standard deviations, plus a multiple of the
-	// dispatch latency and minOverdueDelay, after its expected result.
-	overdueDeviations    = 4
-	overdueLatencyFactor = 3
-	minOverdueDelay      = 5 * time.Millisecond
-	// maxHedgeDelay bounds the wait of an overdue batch whose requests have slack.
-	maxHedgeDelay = 250 * time.Millisecond
+	// A batch is overdue this many standard deviations of its run time and of the
+	// dispatch latency, plus minOverdueDelay, after its expected result.
+	overdueDeviations = 4
+	minOverdueDelay   = 5 * time.Millisecond
+	// maxLastWorkerHedge is the longest batch that is hedged on a stage's last
+	// usable worker. A longer one may be a large document that would block it too.
+	maxLastWorkerHedge = 250 * time.Millisecond
 	// maxLiveAttempts bounds the workers that one request can occupy while it runs alone.
 	maxLiveAttempts = 3
 	// timeoutGrace lets a worker's own timeout come first.
@@ -43,7 +43,7 @@ func nextEscalationAt(batch *Batch) time.Duration {
 	abandonAt := batch.expectedAt - batch.Predicted + stage.timeout + timeoutGrace
 	switch batch.escalation {
 	case escalationNone:
-		delay := overdueDeviations*batch.deviation + overdueLatencyFactor*stage.dispatchLatency.value() + minOverdueDelay
+		delay := overdueDeviations*(batch.deviation+stage.dispatchLatency.deviation()) + minOverdueDelay
 		return min(batch.expectedAt+delay, abandonAt)
 	case escalationRevoked:
 		return min(batch.hedgeAt, abandonAt)
@@ -61,15 +61,19 @@ func (s *Scheduler) escalate(now time.Duration, worker *Worker) {
 	case escalationNone:
 		batch.escalation, batch.hedgeAt = escalationRevoked, planHedge(batch)
 		for _, prefetched := range worker.batches[1:] {
-			s.revokeBatch(now, prefetched)
+			if !prefetched.isRevoked {
+				prefetched.isRevoked = true
+				s.pending.Revocations = append(s.pending.Revocations, prefetched)
+			}
 		}
 	case escalationRevoked:
 		switch {
-		case pool.stage.isAtMostOnce() || batch.hedgeAt > now:
+		case pool.stage.isAtMostOnce() || batch.hedgeAt > now || (pool.stage.usableWorkers <= 2 && batch.Predicted > maxLastWorkerHedge):
 			batch.escalation = escalationHedged
 		case pool.takeHedgeCredit():
 			batch.escalation = escalationHedged
 			hedgeBatch(batch)
+			s.requeuePrefetched(now, worker)
 		default:
 			batch.hedgeAt = now + max(batch.Predicted, now-batch.expectedAt)
 		}
@@ -81,25 +85,24 @@ func (s *Scheduler) escalate(now time.Duration, worker *Worker) {
 
 // planHedge returns when to hedge an overdue batch. A stall usually ends before
 // a second run could, so the batch gets as long again as that run would take,
-// and longer while every request is inside its stage budget.
+// or half of what is left of its requests' stage budgets.
 func planHedge(batch *Batch) time.Duration {
+	stage := batch.Worker.pool.stage
+	delay := stage.timeout / timeoutDivisor
 	if !batch.Worker.profile.IsWarm() {
-		return batch.expectedAt + max(maxHedgeDelay, batch.Worker.pool.stage.timeout/4)
+		return batch.expectedAt + delay
 	}
-	budgetEnd := batch.expectedAt + maxHedgeDelay
 	for i := range batch.Items {
 		if item := &batch.Items[i]; item.isCurrent() {
-			budgetEnd = min(budgetEnd, item.Request.stageDeadline)
+			delay = min(delay, (item.Request.stageDeadline-batch.expectedAt)/2)
 		}
 	}
-	return max(budgetEnd, batch.expectedAt+batch.Predicted)
+	return batch.expectedAt + max(delay, batch.Predicted)
 }
 
-// revokeBatch takes a prefetched batch back. A silent worker never confirms, so
-// the requests are requeued at once unless a second run is forbidden.
-func (s *Scheduler) revokeBatch(now time.Duration, batch *Batch) {
-	s.pending.Revocations = append(s.pending.Revocations, batch)
-	if !batch.Worker.pool.stage.isAtMostOnce() {
+// requeuePrefetched stops waiting for a silent worker to confirm its revocations.
+func (s *Scheduler) requeuePrefetched(now time.Duration, worker *Worker) {
+	for _, batch := range worker.batches[1:] {
 		s.withdrawAttempts(batch, func(request *Request) { s.requeueUnlessLive(now, request) })
 	}
 }

@@ -54,6 +54,8 @@ type Request struct {
 // totalTime returns the time that the request had left when it was added.
 func (r *Request) totalTime() time.Duration { return r.Deadline - r.addedAt }
 
+func (r *Request) describeInput() predictor.Document { return r.document.WithInput(r.Bytes) }
+
 // Add registers a new or recovered request.
 func (s *Scheduler) Add(now time.Duration, request *Request) {
 	request.document = s.model.DescribeDocument(request.SizeBytes, request.Type)
@@ -65,13 +67,13 @@ func (s *Scheduler) Add(now time.Duration, request *Request) {
 func (s *Scheduler) Enqueue(now time.Duration, request *Request, stageIndex int) {
 	stage := s.stages[stageIndex]
 	if request.lastWorker != nil {
-		stage.entryDelay.addDelay(now - request.completedAt)
+		stage.entryDelay.addDelay(now, now-request.completedAt)
 	}
 	request.stage = int32(stageIndex)
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
 	request.enqueuedAt = now
-	request.cost, request.sizeCost = stage.profile().ItemCost(request.document), stage.profile().SizeCost(request.document)
-	stage.meanItemCost.add(request.cost)
+	request.cost, request.sizeCost = stage.profile().ItemCost(request.describeInput()), stage.profile().SizeCost(request.document)
+	stage.meanItemCost.add(now, request.cost)
 	s.beginVisit(request)
 	request.stageDeadline = request.Deadline
 	s.pushRequest(now, request)
@@ -82,7 +84,7 @@ func (s *Scheduler) Enqueue(now time.Duration, request *Request, stageIndex int)
 // Finish reports that the outcome of request has committed.
 func (s *Scheduler) Finish(now time.Duration, request *Request) {
 	if request.lastWorker != nil {
-		s.outcomeDelay.addDelay(now - request.completedAt)
+		s.outcomeDelay.addDelay(now, now-request.completedAt)
 		s.policy.observeOutcome(now, request)
 	}
 	request.visit = 0

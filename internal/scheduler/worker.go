@@ -14,6 +14,8 @@ const (
 	// maxPrefetchDeviation is in dispatch latencies. Behind a batch whose end is
 	// less certain than that, a prefetched batch loses more than the worker gains.
 	maxPrefetchDeviation = 2
+	// maxBatchesInFlight matters only for batches that are shorter than the dispatch latency.
+	maxBatchesInFlight = 8
 )
 
 // WorkerOptions describes a worker.
@@ -95,7 +97,7 @@ func (s *Scheduler) updateWorker(now time.Duration, worker *Worker) {
 		timerAt = min(timerAt, nextEscalationAt(worker.batches[0]))
 	}
 	worker.updateUsability()
-	if set != worker.set {
+	if set != worker.set || set == &worker.pool.prefetchable {
 		worker.moveTo(set)
 		if set != nil {
 			worker.pool.requestDispatch()
@@ -131,20 +133,26 @@ func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Du
 	case !w.canPrefetch():
 		return nil, Never
 	}
-	if prefetchAt := w.batches[0].expectedAt - pool.stage.dispatchLatency.value(); now < prefetchAt {
+	latency := &pool.stage.dispatchLatency
+	if prefetchAt := w.lastBatch().expectedAt - latency.value() - latency.deviation(); now < prefetchAt {
 		return nil, prefetchAt
 	}
 	return &pool.prefetchable, Never
 }
 
-// canPrefetch reports whether the end of the worker's only batch is predictable
-// enough to queue another one behind it.
+// canPrefetch reports whether the end of the worker's batches is predictable
+// enough to queue another one behind them.
 func (w *Worker) canPrefetch() bool {
-	running := w.batches[0]
-	return len(w.batches) == 1 && running.escalation == escalationNone && !running.hasSuspects &&
-		running.deviation <= maxPrefetchDeviation*w.pool.stage.dispatchLatency.value() &&
-		!w.health.isStraggler && w.health.limitBatchSize(w.pool.stage.maxBatch) == w.pool.stage.maxBatch
+	stage, running, depth := w.pool.stage, w.batches[0], maxBatchesInFlight
+	if stage.isAtMostOnce() {
+		depth = 2 // every batch in flight is in doubt if the worker is lost
+	}
+	return len(w.batches) < depth && running.escalation == escalationNone && !running.hasSuspects &&
+		w.startDeviation() <= maxPrefetchDeviation*stage.dispatchLatency.value() &&
+		!w.health.isStraggler && w.health.limitBatchSize(stage.maxBatch) == stage.maxBatch
 }
+
+func (w *Worker) lastBatch() *Batch { return w.batches[len(w.batches)-1] }
 
 func (s *Scheduler) expireWorkerTimers(now time.Duration) {
 	for s.timers.earliest() <= now {
@@ -156,11 +164,12 @@ func (s *Scheduler) expireWorkerTimers(now time.Duration) {
 	}
 }
 
-func (w *Worker) startDeviation() time.Duration {
-	if len(w.batches) == 0 {
-		return 0
+// startDeviation bounds the standard deviation of the start of a further batch.
+func (w *Worker) startDeviation() (sum time.Duration) {
+	for _, batch := range w.batches {
+		sum += batch.deviation
 	}
-	return w.batches[0].deviation
+	return sum
 }
 
 // workerSet holds workers by ascending startDeviation, then in the order of their insertion.

@@ -1,0 +1,332 @@
+package scheduler
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+func withEffect(stage testStage, effect pb.EffectMode) testStage {
+	stage.effect = effect
+	return stage
+}
+
+// findBusyWorker returns a worker with batchCount unanswered batches, advancing
+// the clock until there is one.
+func (c *testCell) findBusyWorker(batchCount int) *testWorker {
+	c.tb.Helper()
+	for range 100_000 {
+		c.advance(10 * time.Microsecond)
+		if index := slices.IndexFunc(c.workers, func(w *testWorker) bool { return len(w.batches) == batchCount }); index >= 0 {
+			return c.workers[index]
+		}
+	}
+	c.tb.Fatalf("no worker has %d batches", batchCount)
+	return nil
+}
+
+func TestLostBatchIsRetriedOrFailedByEffectMode(t *testing.T) {
+	for effect, expectedCode := range map[pb.EffectMode]string{
+		effectNone:                              "",
+		pb.EffectMode_EFFECT_MODE_TRANSACTIONAL: "",
+		effectIdempotent:                        "",
+		effectAtMostOnce:                        pb.CodeEffectUnknown,
+	} {
+		t.Run(effect.String(), func(t *testing.T) {
+			c := newWarmCell(t, "", withEffect(newTestStage(8), effect))
+			requests := c.submitAll(10, 150*ms)
+			c.kill(c.findBusyWorker(1))
+			c.drain()
+			for _, request := range requests {
+				if request.code != expectedCode || request.finishedAt > request.Deadline {
+					t.Fatalf("request ended with code %q at %v, expected %q by %v",
+						request.code, request.finishedAt, expectedCode, request.Deadline)
+				}
+			}
+		})
+	}
+}
+
+func TestLostRequestsAreRequeuedInDeadlineOrder(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(2))
+	for i := range 40 {
+		c.enqueue(time.Minute+time.Duration(i*7%40)*ms, 100<<10)
+	}
+	c.kill(c.findBusyWorker(1))
+	c.drain()
+	slices.SortFunc(c.requests, func(a, b *testRequest) int { return int(a.Deadline - b.Deadline) })
+	if !slices.IsSortedFunc(c.requests, func(a, b *testRequest) int { return int(a.finishedAt - b.finishedAt) }) {
+		t.Error("a request finished before one with an earlier deadline")
+	}
+	if sizes := c.listBatchSizes(); !slices.Equal(sizes, []int{8, 8, 8, 8, 8, 40}) {
+		t.Errorf("batch sizes are %v, expected the lost 40 to be retried 8 at a time", sizes)
+	}
+}
+
+func TestPoisonDocumentFailsAloneWithBoundedAttempts(t *testing.T) {
+	for _, test := range []struct {
+		name      string
+		poison    poison
+		effect    pb.EffectMode
+		code      string
+		maxStarts int
+	}{
+		{"retryable error", poisonRetryable, effectNone, pb.CodeAttemptsExhausted, 3},
+		{"panic", poisonPanic, effectNone, pb.CodeAttemptsExhausted, 4},
+		{"crash", poisonCrash, effectNone, pb.CodeAttemptsExhausted, 5},
+		{"hang", poisonHang, effectNone, pb.CodeAttemptsExhausted, 7},
+		{"crash with an external effect", poisonCrash, effectIdempotent, pb.CodeEffectUnknown, 5},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newWarmCell(t, "", withEffect(newTestStage(16), test.effect))
+			poisoned := c.submitAll(64, 2*time.Second)[20]
+			poisoned.poison = test.poison
+			c.offer(2000, 6*time.Second, 300*ms)
+			c.drain()
+			if poisoned.code != test.code || poisoned.starts[0] > test.maxStarts || countFailed(c.requests) != 1 {
+				t.Errorf("poison ended with %q after %d starts and %d requests failed, expected %q, at most %d and 1",
+					poisoned.code, poisoned.starts[0], countFailed(c.requests), test.code, test.maxStarts)
+			}
+			expectOnTime(t, c.requests[:64], 63.0/64)
+			expectOnTime(t, c.requests[64:], 0.999)
+		})
+	}
+}
+
+func TestLoggedAttemptsCountAfterAFailover(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(4))
+	request := &testRequest{starts: []int{0}, poison: poisonCrash}
+	request.Request = Request{Owner: request, Deadline: c.now + time.Second, LostAttempts: 4, FailedAttempts: 2}
+	c.requests = append(c.requests, request)
+	c.scheduler.Add(c.now, &request.Request)
+	c.scheduler.Enqueue(c.now, &request.Request, 0)
+	c.submitAll(30, time.Second)
+	c.drain()
+	if request.code != pb.CodeAttemptsExhausted || request.starts[0] != 1 {
+		t.Errorf("request ended with %q after %d starts, expected its last attempt only", request.code, request.starts[0])
+	}
+	if retried := countRequests(c.requests, func(r *testRequest) bool { return r.starts[0] > 1 }); retried > 0 {
+		t.Errorf("%d other requests shared a batch with the suspect", retried)
+	}
+}
+
+func TestSuspectsUseAQuarterOfTheWorkers(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(16))
+	c.submitAll(4*64, time.Minute)
+	c.advance(ms)
+	for _, worker := range c.workers {
+		if len(worker.batches) > 0 {
+			c.kill(worker)
+		}
+	}
+	c.advance(ms)
+	busy := slices.DeleteFunc(slices.Clone(c.workers), func(w *testWorker) bool { return len(w.batches) == 0 })
+	if len(busy) != 3 {
+		t.Errorf("%d of 12 workers run suspects, expected 3", len(busy))
+	}
+	c.drain()
+}
+
+func TestSilentWorkerIsHedgedAndUsedAgainOnceItAnswers(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(8))
+	c.offer(2000, time.Second, 200*ms)
+	silent := c.findBusyWorker(1)
+	silent.isSilent = true
+	batchCount := len(silent.sizes)
+	c.offer(2000, 2*time.Second, 200*ms)
+	if extra := len(silent.sizes) - batchCount; extra > 1 || c.scheduler.Load(c.now).Stages[0].Workers != 7 {
+		t.Errorf("the silent worker got %d more batches and Load is %+v", extra, c.scheduler.Load(c.now))
+	}
+	silent.isSilent = false
+	c.offer(2000, time.Second, 200*ms)
+	c.drain()
+	if len(silent.sizes) < batchCount+10 {
+		t.Errorf("the worker got %d batches in the second after it answered", len(silent.sizes)-batchCount)
+	}
+	expectOnTime(t, c.requests, 0.995)
+}
+
+func TestAtMostOnceBatchOnASilentWorkerEndsAsEffectUnknownAtTheTimeout(t *testing.T) {
+	c := newWarmCell(t, "", withEffect(newTestStage(4), effectAtMostOnce))
+	requests := c.submitAll(10, time.Second)
+	silent := c.findBusyWorker(1)
+	silent.isSilent = true
+	c.advance(testTimeout)
+	if countRequests(requests, func(r *testRequest) bool { return r.isFinished }) > 0 {
+		t.Error("a request ended before the batch timeout")
+	}
+	c.advance(2 * timeoutGrace)
+	silent.isSilent = false
+	c.advance(time.Second)
+	if count := countRequests(requests, func(r *testRequest) bool { return r.code == pb.CodeEffectUnknown }); count != 10 {
+		t.Errorf("%d of 10 requests ended as effect_unknown", count)
+	}
+}
+
+func TestPrefetchedAtMostOnceBatchMovesOnlyIfItsRevocationIsConfirmed(t *testing.T) {
+	for _, isConfirmed := range []bool{true, false} {
+		c := newWarmCell(t, "", withEffect(newTestStage(2), effectAtMostOnce))
+		c.latency = 3 * ms
+		c.offer(1400, 5*time.Second, time.Second)
+		c.submitAll(500, time.Minute)
+		stuck := c.findBusyWorker(2)
+		expectedFailures := len(stuck.batches[0].Items)
+		if stuck.endsAt, stuck.isSilent = Never, !isConfirmed; !isConfirmed {
+			expectedFailures += len(stuck.batches[1].Items)
+		}
+		c.drain()
+		if got := countFailed(c.requests); got != expectedFailures {
+			t.Errorf("isConfirmed = %v: %d requests failed, expected %d", isConfirmed, got, expectedFailures)
+		}
+	}
+}
+
+func TestSlowdownOfAWholeStageAddsFewHedges(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(40))
+	c.offer(3000, time.Second, 300*ms)
+	for _, worker := range c.workers {
+		worker.slowdown = 5
+	}
+	requests := c.offer(3000, 2*time.Second, 300*ms)
+	c.drain()
+	if repeated := countRequests(requests, func(r *testRequest) bool { return r.starts[0] > 1 }); repeated > len(requests)/50 {
+		t.Errorf("%d of %d requests ran twice, expected at most 2%%", repeated, len(requests))
+	}
+	if setup := c.scheduler.CostModel().SetupCost(0); setup < 30*ms || setup > 50*ms {
+		t.Errorf("SetupCost = %v, expected the model to follow to about 40ms", setup)
+	}
+}
+
+func TestStragglerIsTakenOutAndRampsBackIn(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(12))
+	c.offer(4000, time.Second, 50*ms)
+	straggler := c.workers[0]
+	straggler.slowdown = 8
+	c.offer(4000, time.Second, 50*ms)
+	straggler.sizes = nil
+	whileSlow := c.offer(4000, 3*time.Second, 50*ms)
+	if len(straggler.sizes) == 0 || len(straggler.sizes) > 4 || slices.Max(straggler.sizes) > 1 {
+		t.Errorf("the straggler got batches of %v, expected one probe a second", straggler.sizes)
+	}
+	straggler.slowdown, straggler.sizes = 1, nil
+	c.offer(4000, 4*time.Second, 50*ms)
+	c.drain()
+	if len(straggler.sizes) < 30 || slices.Max(straggler.sizes[:3]) > 2 {
+		t.Errorf("the recovered worker got batches of %v, expected many, starting small", straggler.sizes)
+	}
+	expectOnTime(t, whileSlow, 0.995)
+}
+
+func TestOnlyWorkerIsNeverAStraggler(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(1))
+	c.workers[0].slowdown = 10
+	for range 20 {
+		request, startedAt := c.submitAll(1, 10*time.Second)[0], c.now
+		if c.drain(); request.finishedAt-startedAt > 150*ms {
+			t.Fatalf("a lone request took %v on a worker that needs about 90ms", request.finishedAt-startedAt)
+		}
+	}
+}
+
+func TestWorkerThatFailsEveryItemDoesNotUseUpAttempts(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(4))
+	c.workers[0].isBroken = true
+	c.offer(1000, 5*time.Second, 300*ms)
+	c.drain()
+	if batchCount := len(c.workers[0].sizes); batchCount > 20 || countFailed(c.requests) > 0 {
+		t.Errorf("the broken worker got %d batches and %d requests failed", batchCount, countFailed(c.requests))
+	}
+}
+
+func TestNewWorkerRampsUpButAFleetJoinsANewLeaderAtFullCapacity(t *testing.T) {
+	old := newWarmCell(t, "", newTestStage(2))
+	joined := old.addWorker(WorkerOptions{})
+	old.submitAll(2000, time.Minute)
+	old.drain()
+	if expected := []int{1, 2, 4, 8, 16, 32, 64}; !slices.Equal(joined.sizes[:7], expected) {
+		t.Errorf("a new worker's batches are %v, expected %v first", joined.sizes, expected)
+	}
+
+	successor := newColdCell(t, Config{Chain: old.scheduler.chain, Model: old.scheduler.EncodeModel()}, newTestStage(8))
+	successor.submitAll(8*64, time.Minute)
+	successor.advance(0)
+	if sizes := successor.listBatchSizes(); !slices.Equal(sizes, slices.Repeat([]int{64}, 8)) {
+		t.Errorf("a new leader's first batches are %v, expected 8 full ones", sizes)
+	}
+}
+
+func TestRolloutOfASlowerVersionKeepsDeadlinesAndBecomesTheCostModel(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(10))
+	for _, old := range c.workers[:10] {
+		c.addWorker(WorkerOptions{Version: "v2"}).slowdown = 1.5
+		c.scheduler.DrainWorker(c.now, old.handle)
+		batchCount := len(old.sizes)
+		c.offer(3000, 500*ms, 100*ms, time.Second)
+		if len(old.sizes) != batchCount || old.handle.BatchCount() != 0 {
+			t.Fatal("a draining worker got a batch or still has one")
+		}
+		c.scheduler.RemoveWorker(c.now, old.handle)
+	}
+	c.drain()
+	expectOnTime(t, c.requests, 0.995)
+	if cost := c.scheduler.CostModel().ItemCost(0, 100<<10, ""); cost < 1300*time.Microsecond || cost > 1700*time.Microsecond {
+		t.Errorf("ItemCost = %v, expected that of the new version, 1.5ms", cost)
+	}
+}
+
+// The harness checks the invariants: one end per visit, no second start at an
+// at_most_once stage, no batch for a removed worker, and no request left behind.
+func TestEveryRequestEndsOnceUnderRandomFaults(t *testing.T) {
+	policies := []string{"deadline", "slack", "deadline", "fifo", "deadline", "priority"}
+	for seed := range uint64(18) {
+		policy := policies[int(seed)%len(policies)]
+		t.Run(fmt.Sprint(policy, "/", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			stages := make([]testStage, 1+random.IntN(4))
+			for i := range stages {
+				stages[i] = withEffect(newTestStage(1+random.IntN(8)), pb.EffectMode(1+random.IntN(4)))
+			}
+			c := newColdCell(t, Config{Chain: newTestChain(policy, stages)}, stages...)
+			c.latency = time.Duration(random.Int64N(int64(5 * ms)))
+			for range 100 {
+				c.offer(50+500*random.Float64(), 100*ms, 0, 80*ms, time.Second)
+				injectRandomFault(c, random)
+			}
+			for _, worker := range c.workers {
+				worker.isSilent, worker.isBroken, worker.slowdown = false, false, 1
+			}
+			c.drain()
+			c.advance(time.Minute)
+			for _, status := range c.scheduler.Stats() {
+				if status.Running != 0 {
+					t.Errorf("an idle stage reports %d running requests", status.Running)
+				}
+			}
+			if c.wakeAt != Never {
+				t.Errorf("an idle scheduler asks to be woken at %v", c.wakeAt)
+			}
+		})
+	}
+}
+
+func injectRandomFault(c *testCell, random *rand.Rand) {
+	worker := c.workers[random.IntN(len(c.workers))]
+	switch random.IntN(8) {
+	case 0:
+		c.kill(worker)
+	case 1:
+		worker.isSilent = true
+	case 2:
+		worker.slowdown = 1 + 20*random.Float64()
+	case 3:
+		worker.isBroken = true
+	case 4:
+		c.submitAll(1, time.Second)[0].poison = poison(random.IntN(int(poisonHang) + 1))
+	default:
+		worker.isSilent, worker.isBroken, worker.slowdown = false, false, 1
+	}
+}
