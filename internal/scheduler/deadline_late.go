@@ -106,6 +106,7 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 	batchTime := min(q.plan.urgentRunTime, q.plan.efficientSlack)
 	allowedWork := scaleDuration(batchTime, overloadWorkerShare*workerCount+2*math.Sqrt(workerCount))
 	excess := q.waiting.sumCostBefore(limit) - allowedWork
+	// The threshold for ending an episode is lower than the one for starting it.
 	if wasShedding := now-q.late.calmAt >= shedDelay+shedCheckInterval; excess <= -allowedWork/2 || (excess <= 0 && !wasShedding) {
 		q.late.calmAt = now
 	}
@@ -115,7 +116,8 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 	q.demote(limit, func(entry heapEntry) bool {
 		request := entry.request
 		wait := request.earlierWait + now - request.enqueuedAt
-		if (excess <= 0 && entry.key > now) || wait <= max(entry.key-now, request.totalTime()/shedWaitDivisor) {
+		canAffordBatch := q.plan.allotItemTime(entry.key-now) >= request.keptItemTime
+		if (excess <= 0 && canAffordBatch) || wait <= max(entry.key-now, request.totalTime()/shedWaitDivisor) {
 			return false
 		}
 		excess -= entry.cost

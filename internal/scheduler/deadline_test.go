@@ -104,8 +104,8 @@ func TestGoodputStaysNearCapacityUnderOverload(t *testing.T) {
 		startedAt := c.now
 		c.offer(factor*capacity, 2500*ms, 500*ms)
 		onTime := countRequests(c.requests, func(r *testRequest) bool { return r.isOnTime() && r.finishedAt > startedAt+1500*ms })
-		if share := float64(onTime) / capacity; share < 0.6 {
-			t.Errorf("at %v times the capacity, on-time throughput is %.2f of it, expected at least 0.6", factor, share)
+		if share := float64(onTime) / capacity; share < 0.7 {
+			t.Errorf("at %v times the capacity, on-time throughput is %.2f of it, expected at least 0.7", factor, share)
 		}
 	}
 }
