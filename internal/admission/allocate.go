@@ -15,31 +15,45 @@ const (
 	// horizonRatio is the spacing of the horizons at which feasibility is tested.
 	horizonRatio = 1.25
 
+	// yieldSetups gives plan.yieldTime as a multiple of the chain's setup time,
+	// which is the scale of a batch's length.
+	yieldSetups = 6.0
+
 	bisectionSteps = 24
 )
 
-// A tier is a class of traffic. Each is served only after the ones before it,
-// and only while the work due within any horizon fits into loadLimit of that
-// horizon. The lower limit for floods keeps a buffer free for others' bursts.
+// A tier is a class of traffic. Each is served only after the ones before it.
 type tier struct {
-	loadLimit float64
-	getRate   func(*streamTraffic) float64
+	// bufferShare is the part of each horizon's buffer that the tier may fill.
+	// A flood gains nothing from a long queue, so it leaves room for others' bursts.
+	bufferShare float64
+	getRate     func(*streamTraffic) float64
 }
 
-func getTiers() []tier {
-	return []tier{
-		{loadLimit: 0.92, getRate: func(s *streamTraffic) float64 { return min(s.rate, s.protectedRate) }},
-		{loadLimit: 0.88, getRate: func(s *streamTraffic) float64 {
+const (
+	tierProtected = iota
+	tierBurst
+	tierFlood
+	tierCount
+)
+
+const (
+	burstBufferShare = 0.9
+	floodBufferShare = 0.15
+)
+
+func getTiers() [tierCount]tier {
+	return [tierCount]tier{
+		tierProtected: {bufferShare: 1, getRate: func(s *streamTraffic) float64 { return min(s.rate, s.protectedRate) }},
+		tierBurst: {bufferShare: burstBufferShare, getRate: func(s *streamTraffic) float64 {
 			if s.hasBurstAllowance() {
 				return s.rate
 			}
 			return 0
 		}},
-		{loadLimit: floodLoadLimit, getRate: func(s *streamTraffic) float64 { return s.rate }},
+		tierFlood: {bufferShare: floodBufferShare, getRate: func(s *streamTraffic) float64 { return s.rate }},
 	}
 }
-
-const floodLoadLimit = 0.7
 
 // plan is the input of one allocation.
 type plan struct {
@@ -48,8 +62,12 @@ type plan struct {
 	capacity float64
 	// byteCapacity is the request bytes that the platform carries per second.
 	byteCapacity float64
-	horizons     []float64 // seconds, ascending
-	backlog      []float64 // unfinished work due within each horizon
+	// yieldTime is how many seconds half of the less urgent work takes to make way.
+	yieldTime float64
+	// restraints are those of latenessFeedback.
+	restraints [tierCount]float64
+	horizons   []float64 // seconds, ascending
+	backlog    []float64 // waiting work that must start within each horizon
 }
 
 // allocation is what one stream may send.
@@ -60,11 +78,11 @@ type allocation struct {
 	room float64
 }
 
-// listHorizons spans the streams' deadlines, each extended by planPeriod.
+// listHorizons spans the streams' slack, each extended by planPeriod.
 func listHorizons(streams []streamTraffic) []float64 {
 	shortest, longest := math.Inf(1), 0.0
 	for index := range streams {
-		shortest, longest = min(shortest, streams[index].deadline), max(longest, streams[index].deadline)
+		shortest, longest = min(shortest, streams[index].slack), max(longest, streams[index].slack)
 	}
 	var horizons []float64
 	for horizon := shortest + planPeriod; horizon < longest+planPeriod; horizon *= horizonRatio {
@@ -73,14 +91,14 @@ func listHorizons(streams []streamTraffic) []float64 {
 	return append(horizons, longest+planPeriod)
 }
 
-// allocate gives each stream the highest rate for which earliest-deadline-first
-// service of the whole chain stays feasible: within every horizon, the backlog
-// and the arrivals that fall due must fit the capacity.
-func (p *plan) allocate() []allocation {
+// allocate gives each stream the highest rate for which least-slack-first service
+// stays feasible: within every horizon, the backlog and the arrivals that must
+// start have to fit the capacity. It also reports the tiers that did not fit.
+func (p *plan) allocate() (allocations []allocation, isLimited [tierCount]bool) {
 	rates := make([]float64, len(p.streams))
-	committed := p.sumCommittedWork()
+	buffers := p.computeBuffers()
 	costs := make([]float64, len(p.streams))
-	for _, tier := range getTiers() {
+	for tierIndex, tier := range getTiers() {
 		increases := make([]float64, len(rates))
 		for index := range p.streams {
 			stream := &p.streams[index]
@@ -89,8 +107,9 @@ func (p *plan) allocate() []allocation {
 		granted := slices.Clone(increases)
 		for index, horizon := range p.horizons {
 			p.fillWorkCosts(costs, horizon)
-			p.shareRoom(tier.loadLimit*p.capacity*horizon-committed[index]-floats.Dot(rates, costs), costs, increases, granted)
+			p.shareRoom(p.computeLimit(tierIndex, buffers[index], horizon)-p.backlog[index]-floats.Dot(rates, costs), costs, increases, granted)
 		}
+		isLimited[tierIndex] = floats.Sum(granted) < 0.99*floats.Sum(increases)
 		for index := range p.streams {
 			costs[index] = p.streams[index].bytes
 		}
@@ -99,12 +118,35 @@ func (p *plan) allocate() []allocation {
 			rates[index] += granted[index]
 		}
 	}
-	return p.buildAllocations(rates, committed)
+	return p.buildAllocations(rates, buffers), isLimited
 }
 
-// sumCommittedWork returns, for each horizon, the backlog plus the protected
-// arrivals after planPeriod that fall due within it.
-func (p *plan) sumCommittedWork() []float64 {
+// computeLimit returns the most work, waiting or arriving within planPeriod,
+// that a tier accepts for a horizon with the given buffer.
+func (p *plan) computeLimit(tierIndex int, buffer, horizon float64) float64 {
+	restraint := p.restraints[tierIndex]
+	limit := (1-maxRateCut*restraint)*p.capacity*planPeriod + (1-restraint)*getTiers()[tierIndex].bufferShare*buffer
+	if tierIndex != tierProtected {
+		limit -= p.sumBlockingWork(horizon)
+	}
+	return limit
+}
+
+// sumBlockingWork returns the protected work of planPeriod that is not due within
+// horizon but still takes capacity: batches are not preempted, so less urgent
+// work makes way only gradually.
+func (p *plan) sumBlockingWork(horizon float64) float64 {
+	var work float64
+	for index := range p.streams {
+		stream := &p.streams[index]
+		work += min(stream.rate, stream.protectedRate) * stream.work * min(max(stream.slack+planPeriod-horizon, 0), planPeriod)
+	}
+	return work * p.yieldTime / max(p.yieldTime+horizon-planPeriod, minimumWork)
+}
+
+// computeBuffers returns, for each horizon, the work that may be waiting at the
+// end of planPeriod: the capacity from then on, less the protected arrivals.
+func (p *plan) computeBuffers() []float64 {
 	var protectedWork float64
 	for index := range p.streams {
 		stream := &p.streams[index]
@@ -112,15 +154,18 @@ func (p *plan) sumCommittedWork() []float64 {
 	}
 	// Reservations beyond the fleet's capacity will be refused, not run.
 	scale := min(1, p.capacity/max(protectedWork, minimumWork))
-	committed := slices.Clone(p.backlog)
+	buffers := make([]float64, len(p.horizons))
+	for index, horizon := range p.horizons {
+		buffers[index] = p.capacity * (horizon - planPeriod)
+	}
 	for index := range p.streams {
 		stream := &p.streams[index]
 		workRate := scale * min(stream.rate, stream.protectedRate) * stream.work
 		for horizonIndex, horizon := range p.horizons {
-			committed[horizonIndex] += workRate * max(horizon-stream.deadline-planPeriod, 0)
+			buffers[horizonIndex] -= workRate * max(horizon-stream.slack-planPeriod, 0)
 		}
 	}
-	return committed
+	return buffers
 }
 
 // fillWorkCosts sets costs to the work that one request per second, kept up for
@@ -128,7 +173,7 @@ func (p *plan) sumCommittedWork() []float64 {
 func (p *plan) fillWorkCosts(costs []float64, horizon float64) {
 	for index := range p.streams {
 		stream := &p.streams[index]
-		costs[index] = stream.work * min(max(horizon-stream.deadline, 0), planPeriod)
+		costs[index] = stream.work * min(max(horizon-stream.slack, 0), planPeriod)
 	}
 }
 
@@ -164,7 +209,7 @@ func (p *plan) shareRoom(room float64, costs, increases, granted []float64) {
 	}
 }
 
-func (p *plan) buildAllocations(rates, committed []float64) []allocation {
+func (p *plan) buildAllocations(rates, buffers []float64) []allocation {
 	allocations := make([]allocation, len(rates))
 	for index, rate := range rates {
 		allocations[index] = allocation{rate: rate, limited: rate < 0.99*p.streams[index].rate, room: math.Inf(1)}
@@ -172,10 +217,16 @@ func (p *plan) buildAllocations(rates, committed []float64) []allocation {
 	costs := make([]float64, len(rates))
 	for horizonIndex, horizon := range p.horizons {
 		p.fillWorkCosts(costs, horizon)
-		room := max(floodLoadLimit*p.capacity*horizon-committed[horizonIndex]-floats.Dot(rates, costs), 0)
+		used := p.backlog[horizonIndex] + floats.Dot(rates, costs)
+		burstRoom := p.computeLimit(tierBurst, buffers[horizonIndex], horizon) - used
+		floodRoom := p.computeLimit(tierFlood, buffers[horizonIndex], horizon) - used
 		for index, cost := range costs {
+			room := floodRoom
+			if p.streams[index].hasBurstAllowance() {
+				room = burstRoom
+			}
 			if cost > 0 {
-				allocations[index].room = min(allocations[index].room, room)
+				allocations[index].room = min(allocations[index].room, max(room, 0))
 			}
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // newTraffic returns a stream whose requests each take 1 ms of work.
 func newTraffic(deadline, reservedRate, rate, burstUsed float64) streamTraffic {
 	return streamTraffic{
-		deadline: deadline, reservedRate: reservedRate, protectedRate: reservedRate, maxRate: math.Inf(1),
+		deadline: deadline, slack: deadline, reservedRate: reservedRate, protectedRate: reservedRate, maxRate: math.Inf(1),
 		rate: rate, work: 0.001, bytes: requestOverheadBytes, burstUsed: burstUsed,
 	}
 }
@@ -21,32 +21,33 @@ func newTraffic(deadline, reservedRate, rate, burstUsed float64) streamTraffic {
 // work that was served after its deadline.
 func runFluidModel(streams []streamTraffic, byteCapacity float64) (rates []float64, lateWork float64) {
 	const step, duration = 10 * time.Millisecond, 20 * time.Second
-	unfinished := backlog{buckets: map[time.Duration]*dueBucket{}}
-	var queue []Ticket
+	var waiting backlog
+	var queue []bucket
 	rates = make([]float64, len(streams))
 	for now := time.Duration(0); now < duration; now += step {
 		horizons := listHorizons(streams)
-		next := plan{streams: streams, capacity: 1, byteCapacity: byteCapacity, horizons: horizons, backlog: unfinished.sumWorkDue(now, horizons)}
-		for index, allocated := range next.allocate() {
-			dueAt := now + time.Duration(streams[index].deadline*1e9)
-			queue = append(queue, unfinished.add(now, dueAt, allocated.rate*step.Seconds()*streams[index].work))
+		next := plan{streams: streams, capacity: 1, byteCapacity: byteCapacity, horizons: horizons, backlog: waiting.sumWorkDue(now, horizons)}
+		allocations, _ := next.allocate()
+		for index, allocated := range allocations {
+			arrived := bucket{now + time.Duration(streams[index].slack*1e9), allocated.rate * step.Seconds() * streams[index].work}
+			queue = append(queue, arrived)
+			waiting.add(now, arrived.startBy, arrived.work)
 			if now >= duration-time.Second {
 				rates[index] += allocated.rate * step.Seconds()
 			}
 		}
-		slices.SortStableFunc(queue, func(a, b Ticket) int { return cmp.Compare(a.bucket.dueAt, b.bucket.dueAt) })
-		for budget := step.Seconds(); budget > 0 && len(queue) > 0; {
-			head := &queue[0]
-			served := min(budget, head.work)
-			if head.bucket.dueAt < now {
+		slices.SortStableFunc(queue, func(a, b bucket) int { return cmp.Compare(a.startBy, b.startBy) })
+		budget, queuedWork := step.Seconds(), 0.0
+		for index := range queue {
+			served := min(budget, queue[index].work)
+			if queue[index].startBy < now {
 				lateWork += served
 			}
-			budget, head.work, head.bucket.work = budget-served, head.work-served, head.bucket.work-served
-			if head.work == 0 {
-				unfinished.remove(*head)
-				queue = queue[1:]
-			}
+			budget, queue[index].work = budget-served, queue[index].work-served
+			queuedWork += queue[index].work
 		}
+		queue = slices.DeleteFunc(queue, func(b bucket) bool { return b.work == 0 })
+		waiting.setTotal(now, queuedWork)
 	}
 	return rates, lateWork
 }
@@ -119,5 +120,23 @@ func TestPlatformLimitReactsToAStandingDelayOnly(t *testing.T) {
 	observeSecond(func(int) time.Duration { return 80 * time.Millisecond })
 	if limit.byteCapacity > 100<<20 {
 		t.Fatalf("byteCapacity = %.0f after a standing delay at 100 MiB/s, expected less than that", limit.byteCapacity)
+	}
+}
+
+func TestRestraintAppliesOnlyToTheTierThatIsRefused(t *testing.T) {
+	var feedback latenessFeedback
+	observeSecond := func(lateness time.Duration, isLimited [tierCount]bool) {
+		for range 50 {
+			feedback.observeOutcome(lateness)
+			feedback.update(DemandInterval.Seconds(), isLimited)
+		}
+	}
+	observeSecond(time.Millisecond, [tierCount]bool{tierFlood: true})
+	if expected := [tierCount]float64{tierFlood: 1}; feedback.restraints != expected {
+		t.Fatalf("restraints = %v after late outcomes in a flood, expected %v", feedback.restraints, expected)
+	}
+	observeSecond(time.Millisecond, [tierCount]bool{})
+	if restraint := feedback.restraints[tierFlood]; restraint > 0.01 {
+		t.Fatalf("restraint = %v a second after the flood, expected 0", restraint)
 	}
 }

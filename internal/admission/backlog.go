@@ -1,73 +1,72 @@
 package admission
 
 import (
+	"cmp"
 	"math/bits"
+	"slices"
 	"time"
 )
 
-// Ticket identifies a tracked request to Controller.Release.
-type Ticket struct {
-	bucket *dueBucket
-	work   float64
-	bytes  int
-}
-
-// backlog is a histogram of unfinished work by due time. A due time is rounded
-// to between 1/32 and 1/16 of its distance, so the bucket count does not depend
-// on the range of deadlines.
+// backlog is a histogram of the work that waits for a worker, by the time at
+// which it must start. Its total follows the scheduler's queues, and it assumes
+// that the most urgent work was served first.
+//
+// A start time is rounded to between 1/32 and 1/16 of its distance, so the
+// bucket count does not depend on the range of deadlines.
 type backlog struct {
-	buckets      map[time.Duration]*dueBucket
-	requestCount int
+	// buckets is sorted by startBy.
+	buckets []bucket
 }
 
-type dueBucket struct {
-	dueAt        time.Duration
-	work         float64
-	requestCount int
+type bucket struct {
+	startBy time.Duration
+	work    float64
 }
 
-func (b *backlog) add(now, dueAt time.Duration, work float64) Ticket {
-	distance := max(dueAt-now, 64*time.Millisecond)
-	dueAt &^= 1<<(bits.Len64(uint64(distance))-5) - 1
-	bucket := b.buckets[dueAt]
-	if bucket == nil {
-		bucket = &dueBucket{dueAt: dueAt}
-		b.buckets[dueAt] = bucket
+func (b *backlog) add(now, startBy time.Duration, work float64) {
+	distance := max(startBy-now, 64*time.Millisecond)
+	startBy &^= 1<<(bits.Len64(uint64(distance))-5) - 1
+	index, found := slices.BinarySearchFunc(b.buckets, startBy, func(existing bucket, target time.Duration) int {
+		return cmp.Compare(existing.startBy, target)
+	})
+	if !found {
+		b.buckets = slices.Insert(b.buckets, index, bucket{startBy: startBy})
 	}
-	bucket.work += work
-	bucket.requestCount++
-	b.requestCount++
-	return Ticket{bucket: bucket, work: work}
+	b.buckets[index].work += work
 }
 
-func (b *backlog) remove(ticket Ticket) {
-	b.requestCount--
-	ticket.bucket.work -= ticket.work
-	ticket.bucket.requestCount--
-	if ticket.bucket.requestCount == 0 {
-		delete(b.buckets, ticket.bucket.dueAt)
+// setTotal drops the most urgent work until queuedWork is left. Work beyond the
+// histogram's has come back, by a retry or at a later stage, and counts as overdue.
+func (b *backlog) setTotal(now time.Duration, queuedWork float64) {
+	for index := len(b.buckets) - 1; index >= 0; index-- {
+		if b.buckets[index].work >= queuedWork {
+			b.buckets[index].work = queuedWork
+			b.buckets = slices.Delete(b.buckets, 0, index)
+			return
+		}
+		queuedWork -= b.buckets[index].work
+	}
+	if len(b.buckets) > 0 && b.buckets[0].startBy < now {
+		b.buckets[0].work += queuedWork
+	} else {
+		b.add(now, now-1, queuedWork)
 	}
 }
 
-// sumWorkDue returns, for each of the ascending horizons, the work due within
-// it. Overdue work yields to requests that can still be on time, so it is
-// spread evenly up to the last horizon.
+// sumWorkDue returns, for each of the ascending horizons, the work that must
+// start within it. Overdue work yields to requests that can still be on time,
+// so it is spread evenly up to the last horizon.
 func (b *backlog) sumWorkDue(now time.Duration, horizons []float64) []float64 {
-	// Integer sums do not depend on the map's iteration order.
-	sums := make([]time.Duration, len(horizons))
+	work := make([]float64, len(horizons))
 	for _, bucket := range b.buckets {
-		distance := (bucket.dueAt - now).Seconds()
+		distance := (bucket.startBy - now).Seconds()
 		for index, horizon := range horizons {
 			if distance < 0 {
-				sums[index] += time.Duration(bucket.work * horizon / horizons[len(horizons)-1] * 1e9)
+				work[index] += bucket.work * horizon / horizons[len(horizons)-1]
 			} else if distance <= horizon {
-				sums[index] += time.Duration(bucket.work * 1e9)
+				work[index] += bucket.work
 			}
 		}
-	}
-	work := make([]float64, len(horizons))
-	for index, sum := range sums {
-		work[index] = sum.Seconds()
 	}
 	return work
 }

@@ -38,19 +38,23 @@ type State struct {
 
 // Controller issues a cell's credits for one term.
 type Controller struct {
-	chain     *pb.Chain
-	cellCount int
-	streams   []streamTraffic
-	gateways  []*gatewayTraffic
-	backlog   backlog
-	platform  platformLimit
-	stageWork []float64 // offered item work by stage; decays with costMemory
+	chain           *pb.Chain
+	cellCount       int
+	streams         []streamTraffic
+	gateways        []*gatewayTraffic
+	backlog         backlog
+	unfinishedCount int
+	lateness        latenessFeedback
+	platform        platformLimit
+	stageWork       []float64 // offered item work by stage; decays with costMemory
 
-	plannedAt   time.Duration // negative before the first plan
-	model       predictor.Snapshot
-	workers     []float64 // by stage
-	capacity    float64   // work per second; 0 while the model is cold
-	allocations []allocation
+	plannedAt time.Duration // negative before the first plan
+	model     predictor.Snapshot
+	workers   []float64 // by stage
+	capacity  float64   // work per second; 0 while the model is cold
+	// setupFactors holds each stage's total work over its item work.
+	setupFactors []float64
+	allocations  []allocation
 }
 
 // gatewayTraffic is one gateway's part of the demand.
@@ -64,12 +68,12 @@ type gatewayTraffic struct {
 // NewController returns the controller for one of cellCount cells.
 func NewController(chain *pb.Chain, cellCount int) *Controller {
 	controller := &Controller{
-		cellCount: max(cellCount, 1),
-		backlog:   backlog{buckets: map[time.Duration]*dueBucket{}},
-		platform:  newPlatformLimit(),
-		stageWork: make([]float64, len(chain.Stages)),
-		workers:   make([]float64, len(chain.Stages)),
-		plannedAt: -1,
+		cellCount:    max(cellCount, 1),
+		platform:     newPlatformLimit(),
+		stageWork:    make([]float64, len(chain.Stages)),
+		setupFactors: make([]float64, len(chain.Stages)),
+		workers:      make([]float64, len(chain.Stages)),
+		plannedAt:    -1,
 	}
 	controller.UpdateChain(chain)
 	return controller
@@ -86,16 +90,25 @@ func (c *Controller) UpdateChain(chain *pb.Chain) {
 	}
 }
 
-// Track adds an accepted request to the backlog until its Ticket is released.
-func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, payloadBytes int) Ticket {
-	ticket := c.backlog.add(now, dueAt, c.streams[stream].work)
-	ticket.bytes = payloadBytes + requestOverheadBytes
-	return ticket
+// Ticket identifies a tracked request to Controller.Release.
+type Ticket struct {
+	dueAt time.Duration
+	bytes int
 }
 
-// Release removes a finished request from the backlog.
-func (c *Controller) Release(ticket Ticket) {
-	c.backlog.remove(ticket)
+// Track counts an accepted request until its Ticket is released. Its outcome
+// must commit by dueAt.
+func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, payloadBytes int) Ticket {
+	traffic := &c.streams[stream]
+	c.backlog.add(now, dueAt-time.Duration((traffic.deadline-traffic.slack)*float64(time.Second)), traffic.work)
+	c.unfinishedCount++
+	return Ticket{dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes}
+}
+
+// Release reports that a request has finished.
+func (c *Controller) Release(now time.Duration, ticket Ticket) {
+	c.lateness.observeOutcome(now - ticket.dueAt)
+	c.unfinishedCount--
 	c.platform.finishedBytes += float64(ticket.bytes)
 }
 
@@ -118,7 +131,7 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 	case slices.Contains(c.workers, 0):
 		grant.RefusalCode = pb.CodeUnavailable
 	default:
-		freeBytes := float64(byteBudget - state.UnfinishedBytes - int64(c.backlog.requestCount)*requestOverheadBytes)
+		freeBytes := float64(byteBudget - state.UnfinishedBytes - int64(c.unfinishedCount)*requestOverheadBytes)
 		grant.Bytes = int64(min(freeBytes/float64(len(c.gateways)), c.platform.byteCapacity*planPeriod))
 		grant.Streams = c.buildCredits(gateway)
 	}
@@ -158,7 +171,8 @@ func (c *Controller) updatePlan(now time.Duration, core *scheduler.Scheduler) {
 	c.plannedAt = now
 	wasWarm := c.model.IsWarm()
 	c.model = core.CostModel()
-	for stage, load := range core.Load(now).Stages {
+	loads := core.Load(now).Stages
+	for stage, load := range loads {
 		c.workers[stage] = float64(load.Workers)
 	}
 	for index := range c.streams {
@@ -169,16 +183,21 @@ func (c *Controller) updatePlan(now time.Duration, core *scheduler.Scheduler) {
 	}
 	floats.Scale(1-getSmoothingWeight(elapsed, costMemory), c.stageWork)
 	c.updateCosts(elapsed)
+	c.backlog.setTotal(now, c.sumQueuedWork(loads))
 	if c.capacity == 0 {
 		c.allocations = c.allocateCold()
 		return
 	}
 	horizons := listHorizons(c.streams)
+	setupTime, _ := c.getBatching()
 	next := plan{
-		streams: c.streams, capacity: c.capacity, byteCapacity: c.platform.byteCapacity,
-		horizons: horizons, backlog: c.backlog.sumWorkDue(now, horizons),
+		yieldTime: yieldSetups * setupTime,
+		streams:   c.streams, capacity: c.capacity, byteCapacity: c.platform.byteCapacity,
+		restraints: c.lateness.restraints, horizons: horizons, backlog: c.backlog.sumWorkDue(now, horizons),
 	}
-	c.allocations = next.allocate()
+	allocations, isLimited := next.allocate()
+	c.allocations = allocations
+	c.lateness.update(elapsed, isLimited)
 }
 
 // updateCosts derives each stream's cost per request, and the capacity: the
@@ -200,12 +219,23 @@ func (c *Controller) updateCosts(elapsed float64) {
 	var utilization float64
 	for stage, work := range c.stageWork {
 		stageRate := itemWorkRate*work/offeredWork + batchRate*c.model.SetupCost(stage).Seconds()
+		c.setupFactors[stage] = stageRate / max(itemWorkRate*work/offeredWork, minimumWork)
 		utilization = max(utilization, stageRate/max(c.workers[stage], 1))
 	}
 	c.capacity = (itemWorkRate + batchRate*setupTime) / utilization
 	for index := range c.streams {
 		c.streams[index].updateProtectedRate(elapsed, meanItemWork)
 	}
+}
+
+// sumQueuedWork returns the whole-chain work that would take as long to serve
+// as the queues of all stages, one after the other.
+func (c *Controller) sumQueuedWork(loads []scheduler.StageLoad) float64 {
+	var waitTime float64
+	for stage, load := range loads {
+		waitTime += load.QueuedWork.Seconds() * c.setupFactors[stage] / max(c.workers[stage], 1)
+	}
+	return waitTime * c.capacity
 }
 
 // getBatching returns the chain's setup time in seconds, and the batch size at
@@ -231,7 +261,7 @@ func (c *Controller) allocateCold() []allocation {
 	}
 	allocations := make([]allocation, len(c.streams))
 	for index := range allocations {
-		room := max(requestLimit-float64(c.backlog.requestCount), 0) * c.streams[index].work
+		room := max(requestLimit-float64(c.unfinishedCount), 0) * c.streams[index].work
 		allocations[index] = allocation{limited: room == 0, room: room}
 	}
 	return allocations

@@ -8,11 +8,11 @@ import (
 
 const (
 	// A stream whose demand fits gets headroom times its offered rate, so that a
-	// rise is not refused before the next Demand reports it.
-	headroom = 2
+	// small rise is not refused before the next Demand reports it. A larger one borrows.
+	headroom = 1.3
 
 	// Bucket depths, in seconds of the granted rate.
-	openDepth    = 0.1
+	openDepth    = 0.04
 	limitedDepth = 0.02
 	// minimumDepthRequests absorbs the randomness of a slow stream.
 	minimumDepthRequests = 4

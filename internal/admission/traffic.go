@@ -10,7 +10,7 @@ import (
 
 // Time constants of the moving averages, in seconds.
 const (
-	rateMemory     = 0.1
+	rateMemory     = 0.05
 	costMemory     = 0.5
 	baselineMemory = 600
 )
@@ -27,6 +27,10 @@ const (
 	// batchDeadlineShare is the share of a deadline that is assumed to go to
 	// running batches, the rest being queueing and commits.
 	batchDeadlineShare = 0.7
+	// A request's slack excludes reservedSetups times the chain's setup time,
+	// for commits and prediction error, but is at least minSlackShare of its deadline.
+	reservedSetups = 0.5
+	minSlackShare  = 0.1
 )
 
 // streamTraffic is the leader's estimate of what one stream offers to the cell.
@@ -42,7 +46,9 @@ type streamTraffic struct {
 	itemWork  float64 // per request, in the gates' unit
 	work      float64 // per request, with its share of batch setup
 	batchSize float64
-	bytes     float64 // per request, with requestOverheadBytes
+	// slack is how many seconds a request can wait and still run in batches of batchSize.
+	slack float64
+	bytes float64 // per request, with requestOverheadBytes
 
 	// burstUsed is in [0, burstAllowance]. It grows with offered rather than
 	// admitted traffic, so that a flood cannot stretch its allowance.
@@ -106,6 +112,7 @@ func (s *streamTraffic) updateCost(meanItemWork, setupTime, maxBatch float64) {
 		s.bytes += s.smoothed.bytes / s.smoothed.requests
 	}
 	s.batchSize = min(max((batchDeadlineShare*s.deadline-setupTime)/s.itemWork, 1), maxBatch)
+	s.slack = max(s.deadline-(1+reservedSetups)*setupTime-s.batchSize*s.itemWork, minSlackShare*s.deadline)
 	s.work = s.itemWork + setupTime/s.batchSize
 }
 

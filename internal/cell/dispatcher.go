@@ -85,7 +85,7 @@ func (d *dispatcher) updateChain(chain *pb.Chain) {
 func (d *dispatcher) receiveHandoff(requests handoff) {
 	prefetchProgress(requests.added)
 	for _, r := range requests.added {
-		r.ticket = d.admission.Track(d.now, r.scheduled.Stream, r.dueAt, r.payloadBytes)
+		r.ticket = d.admission.Track(d.now, r.scheduled.Stream, r.scheduled.Deadline, r.payloadBytes)
 		d.scheduler.Add(d.now, &r.scheduled)
 	}
 	prefetchProgress(requests.released)
@@ -95,7 +95,7 @@ func (d *dispatcher) receiveHandoff(requests handoff) {
 	prefetchProgress(requests.finished)
 	for _, r := range requests.finished {
 		d.scheduler.Finish(d.now, &r.scheduled)
-		d.admission.Release(r.ticket)
+		d.admission.Release(d.now, r.ticket)
 	}
 }
 

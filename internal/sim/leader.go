@@ -133,7 +133,7 @@ func (l *leader) track(r *request) {
 	r.scheduled = scheduler.Request{
 		Owner: r, Stream: r.arrival.Stream, SizeBytes: r.arrival.SizeBytes, Type: r.arrival.Type, Deadline: dueAt - r.transit,
 	}
-	r.ticket = l.admission.Track(c.getNodeTime(), r.arrival.Stream, dueAt, c.workload.PayloadBytes)
+	r.ticket = l.admission.Track(c.getNodeTime(), r.arrival.Stream, r.scheduled.Deadline, c.workload.PayloadBytes)
 	l.unfinishedBytes += int64(l.countRequestBytes())
 	l.scheduler.Add(c.getNodeTime(), &r.scheduled)
 }
@@ -230,7 +230,7 @@ func (l *leader) commitEntry() {
 func (l *leader) finish(r *request, deliveredAt time.Duration) {
 	c := l.cell
 	l.scheduler.Finish(c.getNodeTime(), &r.scheduled)
-	l.admission.Release(r.ticket)
+	l.admission.Release(c.getNodeTime(), r.ticket)
 	l.unfinishedBytes -= int64(l.countRequestBytes())
 	verdict := report.OnTime
 	switch {

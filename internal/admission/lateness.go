@@ -1,0 +1,56 @@
+package admission
+
+import "time"
+
+const (
+	// lateShareTarget is the share of accepted requests that may be late while
+	// others are refused. Misses concentrate in the tightest streams, so it is
+	// well below the 1% that each stream is allowed.
+	lateShareTarget = 0.003
+	// restraintGain is the change of restraint per second at twice the target.
+	restraintGain = 0.25
+	// maxLateExcess bounds the late share that counts, in multiples of the
+	// target, so that one stall does not shut out traffic.
+	maxLateExcess = 12.0
+	// restraintRelease is the decrease per second while nothing is refused.
+	restraintRelease = 1.0
+	// maxRateCut is the share of the capacity that full restraint leaves unused.
+	maxRateCut = 0.4
+	// staleLateness excludes requests that missed their deadline long ago, and so say nothing about the present.
+	staleLateness = 250 * time.Millisecond
+)
+
+// latenessFeedback corrects the plan for what its fluid model lacks: near full
+// utilization, requests are late although the work fits on average.
+//
+// It acts on a tier only while that tier is already being refused. Otherwise a refusal
+// would merely replace a small chance of a miss by a certain one.
+type latenessFeedback struct {
+	// restraints run from 0 to 1, by tier.
+	restraints               [tierCount]float64
+	finishedCount, lateCount float64
+}
+
+func (f *latenessFeedback) observeOutcome(lateness time.Duration) {
+	if lateness < staleLateness {
+		f.finishedCount++
+		if lateness > 0 {
+			f.lateCount++
+		}
+	}
+}
+
+// update folds in the outcomes of the last elapsed seconds.
+func (f *latenessFeedback) update(elapsed float64, isLimited [tierCount]bool) {
+	excess := f.lateCount/max(f.finishedCount, 1)/lateShareTarget - 1
+	for tier := range f.restraints {
+		change := -restraintRelease
+		// Only a flood is probed slowly. The other tiers are released as soon as requests are on time again.
+		if isLimited[tier] && (excess > 0 || tier == tierFlood) {
+			change = restraintGain * min(excess, maxLateExcess)
+		}
+		f.restraints[tier] = min(max(f.restraints[tier]+change*elapsed, 0), 1)
+	}
+	kept := 1 - getSmoothingWeight(elapsed, rateMemory)
+	f.finishedCount, f.lateCount = kept*f.finishedCount, kept*f.lateCount
+}
