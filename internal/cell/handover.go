@@ -2,16 +2,23 @@ package cell
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 )
 
-const handoverPollInterval = 2 * time.Millisecond
+const (
+	handoverPollInterval  = 2 * time.Millisecond
+	handoverSliceRequests = 4096
+)
 
 // handOver moves the leadership to another member at the cost of the batches
 // that are running. It checkpoints every request where it stands, and waits for
 // the at_most_once batches, which the next leader could only fail.
 func (l *leader) handOver(ctx context.Context) error {
-	l.post(l.checkpointAllRequests)
+	if err := l.checkpointAllRequests(ctx); err != nil {
+		return err
+	}
 	for isReady := false; !isReady; time.Sleep(handoverPollInterval) {
 		var err error
 		isReady, err = call(ctx, l, func(finish func(bool, error)) {
@@ -37,14 +44,32 @@ func (l *leader) leaveForReplacement() {
 	}
 }
 
-func (l *leader) checkpointAllRequests() {
-	l.isHandingOver = true
-	for _, r := range l.index.byDigest {
-		if r.outcome == nil && len(r.timings) > r.checkpointStage {
-			l.logCheckpoint(r)
+// checkpointAllRequests returns once every request has a checkpoint at its current
+// stage, and keeps it so. It logs one slice per commit: all at once would stall
+// this leader's loop, and leave the next leader a backlog to apply before it serves.
+func (l *leader) checkpointAllRequests(ctx context.Context) error {
+	requests, err := call(ctx, l, func(finish func([]*request, error)) {
+		l.isHandingOver = true
+		l.logModel()
+		finish(slices.Collect(maps.Values(l.index.byDigest)), nil)
+	})
+	if err != nil {
+		return err
+	}
+	for slice := range slices.Chunk(requests, handoverSliceRequests) {
+		if _, err := call(ctx, l, func(finish func(struct{}, error)) {
+			prefetchRequests(slice)
+			for _, r := range slice {
+				if r.outcome == nil && len(r.timings) > r.checkpointStage {
+					l.logCheckpoint(r)
+				}
+			}
+			l.awaitCommit(func() { finish(struct{}{}, nil) })
+		}); err != nil {
+			return err
 		}
 	}
-	l.logModel()
+	return nil
 }
 
 // withholdIntents leaves further at_most_once batches to the next leader.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/slot"
 	"example.com/vireo/internal/timeline"
 )
 
@@ -67,7 +66,7 @@ type leader struct {
 func newLeader(node *Node, term uint64) (*leader, error) {
 	l := &leader{
 		node: node, term: term, submissionSlots: make(chan struct{}, maxQueuedSubmissions), startedAt: node.getTime(),
-		proposals: newProposals(), index: requestIndex{byDigest: map[slot.Digest]*request{}},
+		proposals: newProposals(),
 	}
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
@@ -79,7 +78,11 @@ func newLeader(node *Node, term uint64) (*leader, error) {
 	clock, isClockKnown := node.anchor.estimate(l.now)
 	l.clockOffset = max(clock, node.ledger.Clock()) - l.now
 	// Unfinished also waits until the store holds every earlier term's outcomes.
-	l.recoverRequests(node.ledger.Unfinished(), isClockKnown)
+	unfinished := node.ledger.Unfinished()
+	storedAt := node.getTime()
+	l.recoverRequests(unfinished, isClockKnown)
+	node.logger.Info("leading the cell", "term", term, "unfinished_requests", l.unfinishedCount,
+		"store_wait", storedAt-l.startedAt, "rebuild_time", node.getTime()-storedAt)
 	return l, nil
 }
 

@@ -1,11 +1,9 @@
 package cell
 
 import (
-	"fmt"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/ledger"
 	"example.com/vireo/internal/prefetch"
 	"example.com/vireo/internal/wire"
 )
@@ -51,32 +49,6 @@ func (l *leader) accept(r *request, stream int, submission *wire.Submission, rec
 		open.released = append(open.released, r)
 	} else {
 		l.handoff.released = append(l.handoff.released, r)
-	}
-}
-
-// recoverRequests resumes the requests of earlier terms at their checkpoints.
-// Without a known clock the outage may have been of any length, so every
-// deadline counts as passed.
-func (l *leader) recoverRequests(unfinished []ledger.Unfinished, isClockKnown bool) {
-	for _, logged := range unfinished {
-		r := newRequest(logged.Accept, len(l.chain.Stages))
-		r.state, r.retry = stateAccepted, logged.Retry
-		if checkpoint := logged.Checkpoint; checkpoint != nil {
-			r.stage, r.checkpointStage = int(checkpoint.Stage), int(checkpoint.Stage)
-			r.input, r.output = checkpoint.Input, checkpoint.Input
-			r.timings = append(r.timings, wire.UnpackTimings(checkpoint.Timings)...)
-		}
-		dueAt := toDuration(logged.Accept.DueClockUs) - l.clockOffset
-		if !isClockKnown {
-			dueAt = min(dueAt, l.now-1)
-		}
-		l.track(r, l.streamIndexes[r.content.Stream], dueAt, 0)
-		if logged.HasIntent {
-			l.complete(r, nil, &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
-				"the leader changed while at_most_once stage %q may have been running", l.chain.Stages[logged.IntentStage].Name)})
-		} else {
-			l.handoff.released = append(l.handoff.released, r)
-		}
 	}
 }
 

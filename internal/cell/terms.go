@@ -22,7 +22,6 @@ func (o termObserver) BeginLeading(term uint64) {
 		n.stop(err)
 		return
 	}
-	n.logger.Info("leading the cell", "term", term, "unfinished_requests", l.unfinishedCount)
 	n.leader.Store(l)
 	n.peers.announceLeadership(&wire.Leadership{Term: term, Leading: true, MemberAddresses: n.listMemberAddresses()}, l.chain)
 	l.start()

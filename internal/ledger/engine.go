@@ -24,10 +24,22 @@ const (
 	entryOverheadBytes = 64
 )
 
-// change is an encoded entry and the position after it.
+// change is an entry and the position after it.
 type change struct {
 	position position
 	data     []byte
+
+	// decode sets entry and err once, on whichever goroutine calls it first.
+	once  sync.Once
+	entry *wire.LogEntry
+	err   error
+}
+
+func (c *change) decode() {
+	c.once.Do(func() {
+		c.entry = &wire.LogEntry{}
+		c.err = c.entry.UnmarshalVTUnsafe(c.data)
+	})
 }
 
 // task is one element of the writer's queue.
@@ -52,6 +64,8 @@ type engine struct {
 	writer     writer
 	tasks      chan task
 	queueBytes *semaphore.Weighted
+	// urgentSignals ends the writer's pause.
+	urgentSignals chan struct{}
 
 	persistRequests chan persistRequest
 	// persistCount is the number of requests that the persister has not finished.
@@ -90,6 +104,7 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 		writer:          writer{state: state, encoder: newEncoder(), batch: db.NewBatch(), capturedClockUS: state.clockUS},
 		tasks:           make(chan task, maxQueuedTasks),
 		queueBytes:      semaphore.NewWeighted(maxQueuedBytes),
+		urgentSignals:   make(chan struct{}, 1),
 		persistRequests: make(chan persistRequest, 1),
 		mergeSignals:    make(chan struct{}, 1),
 	}
@@ -103,7 +118,7 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 		e.goroutines.Go(e.runWriter)
 		e.goroutines.Go(e.runPersister)
 		e.goroutines.Go(func() { e.runMerger(ctx) })
-		e.goroutines.Go(func() { e.watchFreeSpace(ctx) })
+		e.goroutines.Go(func() { e.runDiskTicker(ctx) })
 	}
 	return e, head, nil
 }
@@ -152,6 +167,17 @@ func (e *engine) submit(work task) {
 	// Acquire fails only if its context ends, and the writer always releases.
 	_ = e.queueBytes.Acquire(context.Background(), work.getQueueWeight())
 	e.tasks <- work
+	if work.captured != nil || work.flushed != nil {
+		sendSignal(e.urgentSignals)
+	}
+}
+
+// sendSignal leaves one signal in a channel of capacity 1.
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
 }
 
 // getQueueWeight lets a task above the limit pass when it is alone.

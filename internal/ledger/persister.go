@@ -14,7 +14,7 @@ import (
 const (
 	// feedErasureInterval limits how often the table at the start of the feed is rewritten.
 	feedErasureInterval = time.Minute
-	freeSpaceInterval   = 100 * time.Millisecond
+	diskInterval        = 50 * time.Millisecond
 	// maxReservedBytes caps the free space below which the disk counts as full. It
 	// covers the Raft log between truncations and the accepted requests.
 	maxReservedBytes = 8 << 30
@@ -42,10 +42,7 @@ func (e *engine) startPersist(request persistRequest) {
 func (e *engine) runPersister() {
 	for request := range e.persistRequests {
 		e.persist(request)
-		select {
-		case e.mergeSignals <- struct{}{}:
-		default:
-		}
+		sendSignal(e.mergeSignals)
 	}
 }
 
@@ -130,12 +127,13 @@ func (e *engine) deleteFeedBefore(offset uint64) error {
 	return e.db.DeleteRange(makeFeedKey(start), makeFeedKey(offset), pebble.NoSync)
 }
 
-func (e *engine) watchFreeSpace(ctx context.Context) {
-	ticker := time.NewTicker(freeSpaceInterval)
+func (e *engine) runDiskTicker(ctx context.Context) {
+	ticker := time.NewTicker(diskInterval)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ticker.C:
+			e.records.StartWriteback()
 			e.checkFreeSpace()
 		case <-ctx.Done():
 			return

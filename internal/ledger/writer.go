@@ -4,15 +4,24 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+)
 
-	"example.com/vireo/internal/wire"
+const (
+	groupInterval = 4 * time.Millisecond
+	maxGroupBytes = 8 << 20
+	// parallelDecodeBytes is more than arrives in groupInterval at peak traffic.
+	parallelDecodeBytes = 2 << 20
+	decoderCount        = 2
 )
 
 // maxBatchBytes bounds how long the writer groups queued tasks before readers
 // see them. Pebble reuses the buffers of batches up to 1 MiB.
-const maxBatchBytes = 512 << 10
+const maxBatchBytes = 768 << 10
 
 // stateBytesPerInterval lengthens the persist interval for a large state file,
 // so that a backlog of large payloads is not rewritten every few seconds.
@@ -29,19 +38,63 @@ type writer struct {
 	uncapturedBytes int64
 }
 
+// runWriter takes the queue in groups. The pause between them makes system calls
+// and wake-ups rare, and only a task that a caller waits for cuts it short.
 func (e *engine) runWriter() {
 	defer close(e.persistRequests)
-	for work := range e.tasks {
-		e.runTask(work, len(e.tasks) == 0)
-		e.queueBytes.Release(work.getQueueWeight())
+	pause := time.NewTimer(groupInterval)
+	defer pause.Stop()
+	var group []task
+	for first := range e.tasks {
+		group = append(group, first)
+		byteCount := first.byteCount
+		for len(e.tasks) > 0 && byteCount < maxGroupBytes {
+			group = append(group, <-e.tasks)
+			byteCount += group[len(group)-1].byteCount
+		}
+		e.runGroup(group, byteCount)
+		for _, work := range group {
+			e.queueBytes.Release(work.getQueueWeight())
+		}
+		if group = slices.Delete(group, 0, len(group)); byteCount < parallelDecodeBytes {
+			pause.Reset(groupInterval)
+			select {
+			case <-pause.C:
+			case <-e.urgentSignals:
+			}
+		}
+	}
+}
+
+// runGroup decodes a backlog on several goroutines, ahead of the writer.
+func (e *engine) runGroup(group []task, byteCount int64) {
+	var changes []*change
+	for _, work := range group {
+		for index := range work.changes {
+			changes = append(changes, &work.changes[index])
+		}
+	}
+	if byteCount >= parallelDecodeBytes {
+		var decoders sync.WaitGroup
+		defer decoders.Wait()
+		for first := range decoderCount {
+			decoders.Go(func() {
+				for index := first; index < len(changes); index += decoderCount {
+					changes[index].decode()
+				}
+			})
+		}
+	}
+	for index, work := range group {
+		e.runTask(work, index == len(group)-1)
 	}
 }
 
 func (e *engine) runTask(work task, isLast bool) {
 	w := &e.writer
-	for _, c := range work.changes {
+	for index := range work.changes {
 		if e.progress.getError() == nil {
-			e.report("store an entry", e.storeEntry(c))
+			e.report("store an entry", e.storeEntry(&work.changes[index]))
 		}
 	}
 	w.uncapturedBytes += work.byteCount
@@ -59,11 +112,11 @@ func (e *engine) runTask(work task, isLast bool) {
 	}
 }
 
-func (e *engine) storeEntry(c change) error {
-	w, entry := &e.writer, &wire.LogEntry{}
-	if err := entry.UnmarshalVTUnsafe(c.data); err != nil {
-		return fmt.Errorf("decode log entry %d: %w", c.position.index, err)
+func (e *engine) storeEntry(c *change) error {
+	if c.decode(); c.err != nil {
+		return fmt.Errorf("decode log entry %d: %w", c.position.index, c.err)
 	}
+	w, entry := &e.writer, c.entry
 	w.state.apply(c.position, entry, &w.output)
 	return errors.Join(
 		w.encoder.encodeRecords(e.records, &w.output, c.position.clockUS),

@@ -35,7 +35,7 @@ func (d directory) getPath(name string) string {
 	return d.fs.PathJoin(d.path, name)
 }
 
-// createFile returns a file that may be synced while it is being written.
+// createFile returns a file whose writes wait for the disk to keep up.
 func (d directory) createFile(name string) (vfs.File, error) {
 	file, err := d.fs.Create(d.getPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -1,10 +1,6 @@
 package wire
 
-import (
-	"slices"
-
-	pb "example.com/vireo/api/vireov1"
-)
+import pb "example.com/vireo/api/vireov1"
 
 // timingFieldCount is the number of fields of pb.StageTiming.
 const timingFieldCount = 5
@@ -20,12 +16,15 @@ func PackTimings(timings []*pb.StageTiming) []uint32 {
 	return packed
 }
 
-// UnpackTimings reverses PackTimings. It ignores an incomplete last timing.
-func UnpackTimings(packed []uint32) (timings []*pb.StageTiming) {
-	for fields := range slices.Chunk(packed[:len(packed)-len(packed)%timingFieldCount], timingFieldCount) {
-		timings = append(timings, &pb.StageTiming{BudgetUs: fields[0], QueueUs: fields[1], RunUs: fields[2], BatchSize: fields[3], Attempts: fields[4]})
+// UnpackTimings reverses PackTimings into timings, as far as both reach, and
+// returns the number that it filled.
+func UnpackTimings(timings []pb.StageTiming, packed []uint32) int {
+	timingCount := min(len(timings), len(packed)/timingFieldCount)
+	for index := range timingCount {
+		timing, fields := &timings[index], packed[index*timingFieldCount:]
+		timing.BudgetUs, timing.QueueUs, timing.RunUs, timing.BatchSize, timing.Attempts = fields[0], fields[1], fields[2], fields[3], fields[4]
 	}
-	return timings
+	return timingCount
 }
 
 // PackOutcome returns the form of outcome that is logged and stored.
@@ -35,5 +34,10 @@ func PackOutcome(outcome *pb.Outcome) *PackedOutcome {
 
 // Unpack reverses PackOutcome.
 func (p *PackedOutcome) Unpack() *pb.Outcome {
-	return &pb.Outcome{Result: p.GetResult(), Error: p.GetError(), CompletedLate: p.GetCompletedLate(), Stages: UnpackTimings(p.GetTimings())}
+	outcome := &pb.Outcome{Result: p.GetResult(), Error: p.GetError(), CompletedLate: p.GetCompletedLate()}
+	timings := make([]pb.StageTiming, len(p.GetTimings())/timingFieldCount)
+	for index := range UnpackTimings(timings, p.GetTimings()) {
+		outcome.Stages = append(outcome.Stages, &timings[index])
+	}
+	return outcome
 }

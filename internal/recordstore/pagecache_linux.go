@@ -12,3 +12,10 @@ func evictFromPageCache(file vfs.File) error {
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 	return nil
 }
+
+// startWriteback asks the kernel to write the file's dirty pages, without waiting.
+func startWriteback(file vfs.File) error {
+	// The fsync that follows reports any error.
+	_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+	return nil
+}

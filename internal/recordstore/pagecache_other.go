@@ -6,3 +6,6 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // evictFromPageCache has an effect only on Linux.
 func evictFromPageCache(vfs.File) error { return nil }
+
+// startWriteback has an effect only on Linux.
+func startWriteback(vfs.File) error { return nil }
