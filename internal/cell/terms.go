@@ -22,6 +22,7 @@ func (o termObserver) BeginLeading(term uint64) {
 		n.stop(err)
 		return
 	}
+	n.ledger.SetLeading(true)
 	n.leader.Store(l)
 	n.peers.announceLeadership(&wire.Leadership{Term: term, Leading: true, MemberAddresses: n.listMemberAddresses()}, l.chain)
 	l.start()
@@ -29,6 +30,7 @@ func (o termObserver) BeginLeading(term uint64) {
 
 func (o termObserver) EndLeading(term uint64) {
 	n := o.node
+	n.ledger.SetLeading(false)
 	if l := n.leader.Swap(nil); l != nil {
 		l.cancel()
 		n.peers.announceLeadership(&wire.Leadership{Term: term}, nil)

@@ -48,6 +48,7 @@ func runStoreBenchmark(b *testing.B, retention time.Duration) {
 	ledger, err := Open(b.TempDir(), Options{})
 	check(b, err)
 	defer func() { check(b, ledger.Close()) }()
+	ledger.SetLeading(true)
 	check(b, ledger.Apply([]raftlog.Entry{encodeEntry(b, 1, &wire.LogEntry{Chain: chain})}))
 	traffic := ledgertest.NewTraffic(chain.Streams, 0, benchmarkRate)
 	entryCount, startBytes := b.N/ledgertest.RequestsPerEntry+1, getWrittenBytes(b)

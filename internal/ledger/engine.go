@@ -15,11 +15,14 @@ import (
 	"example.com/vireo/internal/wire"
 )
 
-// The writer's queue holds about two seconds of peak traffic. When it is full,
-// Apply blocks, which in turn stops the Raft log from accepting proposals.
+// A leader's queue holds about two seconds of peak traffic, because its replies
+// wait while Apply blocks. Any other node's is short, so that Raft sees its backlog
+// and neither promotes it nor leaves it the leadership before it can serve.
 const (
 	maxQueuedTasks = 16384
 	maxQueuedBytes = 384 << 20
+	// followerWeight is how many times a byte counts on a node that does not lead.
+	followerWeight = 32
 	// entryOverheadBytes makes entries without data count against byte limits.
 	entryOverheadBytes = 64
 )
@@ -46,6 +49,7 @@ func (c *change) decode() {
 type task struct {
 	changes   []change
 	byteCount int64
+	isLeading bool
 	// captured, if not nil, receives the state after every earlier task.
 	captured chan<- *wire.LedgerState
 	// flushed, if not nil, is closed once that state is durable or the ledger has failed.
@@ -182,7 +186,10 @@ func sendSignal(signals chan<- struct{}) {
 
 // getQueueWeight lets a task above the limit pass when it is alone.
 func (t task) getQueueWeight() int64 {
-	return min(t.byteCount, maxQueuedBytes)
+	if t.isLeading {
+		return min(t.byteCount, maxQueuedBytes)
+	}
+	return min(t.byteCount*followerWeight, maxQueuedBytes)
 }
 
 // captureState returns the state after every submitted task.

@@ -19,8 +19,8 @@ var ErrClosed = errors.New("the ledger is closed")
 
 // Ledger implements raftlog.StateMachine.
 //
-// Apply, Restore, Unfinished, Clock, Model, Flush, HashState and Close must
-// be called by one goroutine at a time. The other methods are safe for
+// Apply, SetLeading, Restore, Unfinished, Clock, Model, Flush, HashState and Close
+// must be called by one goroutine at a time. The other methods are safe for
 // concurrent use.
 type Ledger struct {
 	directory string
@@ -28,8 +28,9 @@ type Ledger struct {
 	lock      io.Closer
 
 	// head is the last entry passed to Apply. The writer may be behind it.
-	head  position
-	chain atomic.Pointer[pb.Chain]
+	head      position
+	isLeading bool
+	chain     atomic.Pointer[pb.Chain]
 
 	// engineMutex is held for writing only while Restore or Close replaces
 	// engine, which is nil after Close or a failed Restore.
@@ -115,7 +116,7 @@ func (l *Ledger) Apply(entries []raftlog.Entry) error {
 	if err := l.progress.getError(); err != nil {
 		return err
 	}
-	work := task{changes: make([]change, 0, len(entries))}
+	work := task{changes: make([]change, 0, len(entries)), isLeading: l.isLeading}
 	for _, entry := range entries {
 		header, err := l.decodeNextHeader(entry)
 		if err != nil {
@@ -131,6 +132,11 @@ func (l *Ledger) Apply(entries []raftlog.Entry) error {
 	}
 	l.engine.submit(work)
 	return l.progress.getError()
+}
+
+// SetLeading lets Apply run far ahead of the writer while isLeading is true.
+func (l *Ledger) SetLeading(isLeading bool) {
+	l.isLeading = isLeading
 }
 
 func (l *Ledger) decodeNextHeader(entry raftlog.Entry) (*wire.LogEntry, error) {

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -221,6 +222,40 @@ func TestApplyContinuesWhileTheDiskIsStuck(t *testing.T) {
 	gate.Unlock()
 	if index != 0 {
 		t.Fatalf("the durable index reached %d on a stuck disk", index)
+	}
+}
+
+func TestApplyRunsFarAheadOfTheWriterOnlyOnALeader(t *testing.T) {
+	const entryCount = 3
+	data := marshal(t, &wire.LogEntry{Accepts: []*wire.Accept{{Request: &pb.Request{Payload: make([]byte, maxQueuedBytes/followerWeight)}}}})
+	for _, isLeading := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := make(chan struct{})
+			disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "records-") {
+					<-gate
+				}
+				return nil
+			}))
+			f := newFixture(t, testDirectory, Options{FS: disk})
+			f.SetLeading(isLeading)
+			check(t, f.Apply([]raftlog.Entry{encodeEntry(t, 2, &wire.LogEntry{Accepts: []*wire.Accept{{}}, Completions: []*wire.Completion{{}}})}))
+			var appliedCount atomic.Int32
+			var applier sync.WaitGroup
+			applier.Go(func() {
+				for index := range uint64(entryCount) {
+					if f.Apply([]raftlog.Entry{{Index: 3 + index, Data: data}}) == nil {
+						appliedCount.Add(1)
+					}
+				}
+			})
+			synctest.Wait()
+			if count := appliedCount.Load(); (count == entryCount) != isLeading {
+				t.Errorf("%d entries passed a stalled writer with isLeading = %t", count, isLeading)
+			}
+			close(gate)
+			applier.Wait()
+		})
 	}
 }
 
