@@ -7,7 +7,6 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/recordstore"
-	"example.com/vireo/internal/slot"
 	"example.com/vireo/internal/wire"
 )
 
@@ -33,14 +32,14 @@ func newEncoder() *encoder {
 }
 
 func (e *encoder) encodeRecords(records *recordstore.Store, out *output, clockUS int64) error {
-	for _, finished := range out.finished {
+	for index := range out.finished {
+		finished := &out.finished[index]
 		fillStoredRecord(&e.record, finished)
 		e.value = e.value[:0]
 		if err := e.appendValue(&e.record); err != nil {
 			return err
 		}
-		request := finished.accept.Request
-		if err := records.Add(slot.Hash(request.GetStream(), request.GetKey()), e.value, toDuration(clockUS), finished.retention); err != nil {
+		if err := records.Add(finished.digest, e.value, toDuration(clockUS), finished.retention); err != nil {
 			return err
 		}
 	}
@@ -52,8 +51,8 @@ func (e *encoder) encodeEffects(batch *pebble.Batch, out *output) error {
 	for index := 0; index < len(out.effects); {
 		e.value = e.value[:0]
 		for ; index < len(out.effects) && len(e.value) < feedBlockTargetBytes; index++ {
-			emitted := out.effects[index]
-			effect.RequestId, effect.Stream, effect.Key = emitted.accept.Id, emitted.accept.Request.GetStream(), emitted.accept.Request.GetKey()
+			emitted := &out.effects[index]
+			effect.RequestId, effect.Stream, effect.Key = emitted.id, emitted.stream, emitted.key
 			effect.Stage, effect.Data = emitted.stage, emitted.data
 			if err := e.appendValue(&e.feedBlock); err != nil {
 				return err

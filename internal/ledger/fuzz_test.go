@@ -33,7 +33,7 @@ func FuzzStateMachine(f *testing.F) {
 		var out output
 		state.apply(state.advance(1, 1, entry), entry, &out)
 		for _, finished := range out.finished {
-			fillStoredRecord(&wire.StoredRecord{}, finished)
+			fillStoredRecord(&wire.StoredRecord{}, &finished)
 		}
 		content, err := encodeState(state.capture())
 		check(t, err)
@@ -70,7 +70,7 @@ func FuzzDecodeState(f *testing.F) {
 
 func FuzzDecodeRecord(f *testing.F) {
 	stored := &wire.StoredRecord{}
-	fillStoredRecord(stored, finishedRequest{accept: &wire.Accept{}, outcome: &wire.PackedOutcome{Result: []byte("x"), Timings: []uint32{1, 2, 3, 4, 5}}})
+	fillStoredRecord(stored, &finishedRequest{completion: &wire.Completion{Outcome: &wire.PackedOutcome{Timings: []uint32{1, 2, 3, 4, 5}}}})
 	f.Add(marshal(f, stored))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := decodeRecord(data); err == nil && !bytes.Contains(data, record.ContentHash[:]) {

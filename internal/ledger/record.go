@@ -31,14 +31,11 @@ type Record struct {
 	Outcome     *pb.Outcome
 }
 
-// fillStoredRecord overwrites stored, reusing its slices.
-func fillStoredRecord(stored *wire.StoredRecord, finished finishedRequest) {
-	accept := finished.accept
-	contentHash := HashContent(accept.Request)
-	stored.ContentHash = append(stored.ContentHash[:0], contentHash[:]...)
-	stored.Cell, stored.Term, stored.Sequence = accept.Id.GetCell(), accept.Id.GetTerm(), accept.Id.GetSequence()
-	stored.DeadlineUs = accept.DeadlineUs
-	stored.Outcome = finished.outcome
+// fillStoredRecord overwrites stored, which then aliases finished.
+func fillStoredRecord(stored *wire.StoredRecord, finished *finishedRequest) {
+	id := finished.completion.Id
+	stored.Cell, stored.Term, stored.Sequence = id.GetCell(), id.GetTerm(), id.GetSequence()
+	stored.ContentHash, stored.DeadlineUs, stored.Outcome = finished.contentHash[:], finished.deadlineUS, finished.completion.Outcome
 }
 
 // decodeRecord returns a Record that aliases value.

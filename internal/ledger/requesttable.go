@@ -7,95 +7,148 @@ import (
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/slot"
 	"example.com/vireo/internal/wire"
 )
 
-const requestsPerPage = 64
+const requestsPerPage = 16
+
+// request is an unfinished request. The messages that it points to are immutable,
+// so that a capture can share them.
+type request struct {
+	// accept is nil in an unused element of a page.
+	accept      *wire.Accept
+	checkpoint  *wire.Checkpoint
+	retry       *wire.Retry
+	intentStage uint32
+	hasIntent   bool
+	// checkpointStage is the checkpoint's, or 0.
+	checkpointStage uint32
+
+	// These are derived from accept while it is in the CPU cache. Reaching them
+	// through it at the completion would take five dependent cache misses.
+	stream, key string
+	digest      slot.Digest
+	contentHash ContentHash
+	deadlineUS  int64
+}
+
+func (r *request) describe(target *wire.UnfinishedRequest) *wire.UnfinishedRequest {
+	target.Accept, target.Checkpoint, target.Retry = r.accept, r.checkpoint, r.retry
+	target.HasIntent, target.IntentStage = r.hasIntent, r.intentStage
+	return target
+}
+
+// detach replaces the request's messages by copies.
+func (r *request) detach() error {
+	var copied wire.UnfinishedRequest
+	encoded, err := r.describe(&wire.UnfinishedRequest{}).MarshalVT()
+	if err := errors.Join(err, copied.UnmarshalVTUnsafe(encoded)); err != nil {
+		return err
+	}
+	r.accept, r.checkpoint, r.retry = copied.Accept, copied.Checkpoint, copied.Retry
+	r.stream, r.key = copied.Accept.Request.GetStream(), copied.Accept.Request.GetKey()
+	return nil
+}
 
 // requestTable maps request IDs to unfinished requests. A leader numbers its
-// requests consecutively, so pages of neighbours stay in the CPU cache where a
-// plain map would miss on every access.
+// requests consecutively, so pages of neighbours keep the map small enough for
+// the CPU cache, and listing them in order needs little sorting.
 type requestTable map[pageID]*requestPage
 
 type pageID struct {
 	term, number uint64
-	cell         uint32
+	cell         uint64
 }
 
 type requestPage struct {
-	requests     [requestsPerPage]*wire.UnfinishedRequest
 	requestCount int
-	// age counts the calls of detachOldRequests since the last call of set.
-	age int
+	// age counts the calls of detachOldRequests since a message was last added.
+	age      int
+	requests [requestsPerPage]request
 }
 
 func locateRequest(id *pb.RequestID) (pageID, uint64) {
-	return pageID{term: id.GetTerm(), number: id.GetSequence() / requestsPerPage, cell: id.GetCell()}, id.GetSequence() % requestsPerPage
+	return pageID{term: id.GetTerm(), number: id.GetSequence() / requestsPerPage, cell: uint64(id.GetCell())}, id.GetSequence() % requestsPerPage
 }
 
-// get returns nil if id is not in the table.
-func (t requestTable) get(id *pb.RequestID) *wire.UnfinishedRequest {
+// requestRef is where a request is if it is unfinished. Making one does not touch
+// the page. It is valid until the next call of requestTable.add.
+type requestRef struct {
+	key   pageID
+	page  *requestPage
+	index uint64
+}
+
+func (t requestTable) find(id *pb.RequestID) requestRef {
 	key, index := locateRequest(id)
-	if page := t[key]; page != nil {
-		return page.requests[index]
-	}
-	return nil
+	return requestRef{key: key, page: t[key], index: index}
 }
 
-func (t requestTable) set(id *pb.RequestID, request *wire.UnfinishedRequest) {
-	key, index := locateRequest(id)
-	page := t[key]
-	if page == nil {
-		page = &requestPage{}
-		t[key] = page
+// get returns nil unless the request is unfinished.
+func (r requestRef) get() *request {
+	if r.page == nil || r.page.requests[r.index].accept == nil {
+		return nil
 	}
-	if page.requests[index] == nil {
-		page.requestCount++
-	}
-	page.requests[index], page.age = request, 0
+	return &r.page.requests[r.index]
 }
 
-// remove needs id to be in the table.
-func (t requestTable) remove(id *pb.RequestID) {
-	key, index := locateRequest(id)
-	page := t[key]
-	page.requests[index] = nil
-	if page.requestCount--; page.requestCount == 0 {
-		delete(t, key)
+// add returns the element to fill in, or nil if id is in the table.
+func (t requestTable) add(id *pb.RequestID) *request {
+	ref := t.find(id)
+	if ref.get() != nil {
+		return nil
+	}
+	if ref.page == nil {
+		ref.page = &requestPage{}
+		t[ref.key] = ref.page
+	}
+	ref.page.requestCount++
+	ref.page.age = 0
+	return &ref.page.requests[ref.index]
+}
+
+// remove needs the request to be unfinished.
+func (t requestTable) remove(ref requestRef) {
+	ref.page.requests[ref.index] = request{}
+	if ref.page.requestCount--; ref.page.requestCount == 0 {
+		delete(t, ref.key)
 	}
 }
 
-// detachOldRequests replaces the requests that were already there at its previous
-// call by copies. A decoded request aliases its log entry, so a few slow requests
-// would otherwise keep most of the log in memory.
+// detachOldRequests copies the requests that were already there at its previous
+// call. A decoded request aliases its log entry, so a few slow requests would
+// otherwise keep most of the log in memory.
 func (t requestTable) detachOldRequests() error {
 	for _, page := range t {
 		if page.age++; page.age != 2 {
 			continue
 		}
-		for index, request := range &page.requests {
-			if request == nil {
-				continue
+		for index := range page.requests {
+			if r := &page.requests[index]; r.accept != nil {
+				if err := r.detach(); err != nil {
+					return err
+				}
 			}
-			encoded, err := request.MarshalVT()
-			detached := &wire.UnfinishedRequest{}
-			if err := errors.Join(err, detached.UnmarshalVTUnsafe(encoded)); err != nil {
-				return err
-			}
-			page.requests[index] = detached
 		}
 	}
 	return nil
 }
 
 // listRequests returns the requests in the order of their IDs.
-func (t requestTable) listRequests() (requests []*wire.UnfinishedRequest) {
+func (t requestTable) listRequests() []*wire.UnfinishedRequest {
+	requestCount := 0
+	for _, page := range t {
+		requestCount += page.requestCount
+	}
+	storage, requests := make([]wire.UnfinishedRequest, requestCount), make([]*wire.UnfinishedRequest, 0, requestCount)
 	for _, key := range slices.SortedFunc(maps.Keys(t), func(a, b pageID) int {
 		return cmp.Or(cmp.Compare(a.cell, b.cell), cmp.Compare(a.term, b.term), cmp.Compare(a.number, b.number))
 	}) {
-		for _, request := range &t[key].requests {
-			if request != nil {
-				requests = append(requests, request)
+		page := t[key]
+		for index := range page.requests {
+			if r := &page.requests[index]; r.accept != nil {
+				requests = append(requests, r.describe(&storage[len(requests)]))
 			}
 		}
 	}

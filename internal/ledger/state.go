@@ -1,11 +1,12 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/prefetch"
+	"example.com/vireo/internal/slot"
 	"example.com/vireo/internal/wire"
 )
 
@@ -24,25 +25,28 @@ type output struct {
 }
 
 type finishedRequest struct {
-	accept    *wire.Accept
-	outcome   *wire.PackedOutcome
-	retention time.Duration
+	completion  *wire.Completion
+	digest      slot.Digest
+	contentHash ContentHash
+	deadlineUS  int64
+	retention   time.Duration
 }
 
 type emittedEffect struct {
-	accept *wire.Accept
-	stage  string
-	data   []byte
+	id                 *pb.RequestID
+	stream, key, stage string
+	data               []byte
 }
 
 // state is the in-memory state machine. It does no I/O.
 type state struct {
 	position
-	// unfinished holds immutable values, so that a capture can share them.
 	unfinished requestTable
 	feed       feedState
-	// retentions is derived from chain and keyed by stream name.
-	retentions map[string]time.Duration
+	// streams holds the chain's streams by name.
+	streams map[string]*pb.Stream
+	// refs is the buffer of findRequests.
+	refs []requestRef
 }
 
 func newState(saved *wire.LedgerState) *state {
@@ -55,8 +59,11 @@ func newState(saved *wire.LedgerState) *state {
 		},
 	}
 	s.setChain(saved.Chain)
-	for _, request := range saved.Unfinished {
-		s.unfinished.set(request.Accept.GetId(), request)
+	for _, logged := range saved.Unfinished {
+		if r := s.addRequest(logged.Accept); r != nil {
+			r.checkpoint, r.checkpointStage, r.retry = logged.Checkpoint, logged.Checkpoint.GetStage(), logged.Retry
+			r.hasIntent, r.intentStage = logged.HasIntent, logged.IntentStage
+		}
 	}
 	return s
 }
@@ -64,35 +71,33 @@ func newState(saved *wire.LedgerState) *state {
 // capture returns a copy that later entries do not modify.
 func (s *state) capture() *wire.LedgerState {
 	return &wire.LedgerState{
-		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model,
-		Unfinished: s.unfinished.listRequests(),
-		FeedStart:  s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
+		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.listRequests(),
+		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks,
 	}
 }
 
 func (s *state) getView() *view {
-	return &view{
-		index: s.index, term: s.term, clockUS: s.clockUS,
-		feedStart: s.feed.start, feedEnd: s.feed.end, sinks: s.feed.sinks,
-	}
+	return &view{index: s.index, term: s.term, clockUS: s.clockUS, feedStart: s.feed.start, feedEnd: s.feed.end, sinks: s.feed.sinks}
 }
 
 func (s *state) setChain(chain *pb.Chain) {
 	s.chain = chain
-	s.retentions = make(map[string]time.Duration, len(chain.GetStreams()))
+	s.streams = make(map[string]*pb.Stream, len(chain.GetStreams()))
 	for _, stream := range chain.GetStreams() {
-		if stream.RetentionUs > 0 {
-			s.retentions[stream.Name] = toDuration(min(stream.RetentionUs, maxRetention.Microseconds()))
-		}
+		s.streams[stream.Name] = stream
 	}
 }
 
-func (s *state) getRetention(accept *wire.Accept) time.Duration {
-	return cmp.Or(s.retentions[accept.Request.GetStream()], defaultRetention)
+func (s *state) getRetention(r *request) time.Duration {
+	if retentionUS := s.streams[r.stream].GetRetentionUs(); retentionUS > 0 {
+		return toDuration(min(retentionUS, maxRetention.Microseconds()))
+	}
+	return defaultRetention
 }
 
-// apply applies one entry and overwrites out with what the store must add.
+// apply applies one entry and overwrites out with what the store must add. It
+// takes ownership of entry.
 func (s *state) apply(after position, entry *wire.LogEntry, out *output) {
 	if after.chain != s.chain {
 		s.setChain(after.chain)
@@ -100,19 +105,21 @@ func (s *state) apply(after position, entry *wire.LogEntry, out *output) {
 	s.position = after
 	*out = output{finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0]}
 	for _, accept := range entry.Accepts {
-		s.applyAccept(accept)
+		s.addRequest(accept)
 	}
-	for _, checkpoint := range entry.Checkpoints {
-		s.applyCheckpoint(checkpoint, out)
+	for index, ref := range findRequests(s, entry.Checkpoints) {
+		s.applyCheckpoint(ref, entry.Checkpoints[index], out)
 	}
 	for _, intent := range entry.Intents {
 		s.applyIntent(intent)
 	}
-	for _, retry := range entry.Retries {
-		s.applyRetry(retry)
+	for index, ref := range findRequests(s, entry.Retries) {
+		if r, retry := ref.get(), entry.Retries[index]; r != nil && retry.Stage >= r.checkpointStage {
+			r.retry, ref.page.age = retry, 0
+		}
 	}
-	for _, completion := range entry.Completions {
-		s.applyCompletion(completion, out)
+	for index, ref := range findRequests(s, entry.Completions) {
+		s.applyCompletion(ref, entry.Completions[index], out)
 	}
 	for _, sinkChange := range entry.SinkChanges {
 		s.feed.changeSink(sinkChange)
@@ -120,78 +127,90 @@ func (s *state) apply(after position, entry *wire.LogEntry, out *output) {
 	s.feed.trim(s.clockUS)
 }
 
-func (s *state) applyAccept(accept *wire.Accept) {
-	if s.unfinished.get(accept.Id) == nil {
-		s.unfinished.set(accept.Id, &wire.UnfinishedRequest{Accept: accept})
+// findRequests also loads the requests into the CPU cache, with overlapping misses.
+func findRequests[Record interface{ GetId() *pb.RequestID }](s *state, records []Record) []requestRef {
+	s.refs = s.refs[:0]
+	for _, record := range records {
+		s.refs = append(s.refs, s.unfinished.find(record.GetId()))
 	}
+	for _, ref := range s.refs {
+		if ref.page != nil {
+			prefetch.Object(&ref.page.requestCount)
+			prefetch.Object(&ref.page.requests[ref.index])
+		}
+	}
+	for _, ref := range s.refs {
+		if r := ref.get(); r != nil {
+			prefetch.String(r.key)
+		}
+	}
+	return s.refs
 }
 
-func (s *state) applyCheckpoint(checkpoint *wire.Checkpoint, out *output) {
-	request := s.unfinished.get(checkpoint.Id)
-	if request == nil || request.Checkpoint != nil && checkpoint.Stage <= request.Checkpoint.Stage {
-		return
-	}
-	s.emitEffects(request.Accept, checkpoint.Effects, out)
-	s.unfinished.set(checkpoint.Id, &wire.UnfinishedRequest{
-		Accept:     request.Accept,
-		Checkpoint: &wire.Checkpoint{Id: checkpoint.Id, Stage: checkpoint.Stage, Input: checkpoint.Input, Timings: checkpoint.Timings},
-	})
-}
-
-// copyForUpdate replaces a request by a copy and returns the copy. It returns
-// nil if the request is finished or has a checkpoint beyond stage.
-func (s *state) copyForUpdate(id *pb.RequestID, stage uint32) *wire.UnfinishedRequest {
-	request := s.unfinished.get(id)
-	if request == nil || stage < request.Checkpoint.GetStage() {
+// addRequest returns nil if the request is already unfinished.
+func (s *state) addRequest(accept *wire.Accept) *request {
+	if accept == nil {
 		return nil
 	}
-	updated := &wire.UnfinishedRequest{
-		Accept: request.Accept, Checkpoint: request.Checkpoint,
-		HasIntent: request.HasIntent, IntentStage: request.IntentStage, Retry: request.Retry,
+	r, content := s.unfinished.add(accept.Id), accept.Request
+	if r == nil {
+		return nil
 	}
-	s.unfinished.set(id, updated)
-	return updated
+	r.accept, r.deadlineUS, r.stream, r.key = accept, accept.DeadlineUs, content.GetStream(), content.GetKey()
+	r.digest, r.contentHash = slot.Hash(r.stream, r.key), HashContent(content)
+	// The chain's copy of the name stays in the CPU cache.
+	if stream := s.streams[r.stream]; stream != nil {
+		r.stream = stream.Name
+	}
+	return r
+}
+
+func (s *state) applyCheckpoint(ref requestRef, checkpoint *wire.Checkpoint, out *output) {
+	r := ref.get()
+	if r == nil || r.checkpoint != nil && checkpoint.Stage <= r.checkpointStage {
+		return
+	}
+	s.emitEffects(checkpoint.Id, r, checkpoint.Effects, out)
+	checkpoint.Effects = nil
+	r.checkpoint, r.checkpointStage, ref.page.age = checkpoint, checkpoint.Stage, 0
+	r.retry, r.hasIntent, r.intentStage = nil, false, 0
 }
 
 func (s *state) applyIntent(intent *wire.Intent) {
 	for _, id := range intent.Ids {
-		switch request := s.copyForUpdate(id, intent.Stage); {
-		case request == nil:
+		switch r := s.unfinished.find(id).get(); {
+		case r == nil || intent.Stage < r.checkpointStage:
 		case !intent.Revoked:
-			request.HasIntent, request.IntentStage = true, intent.Stage
-		case request.IntentStage == intent.Stage:
-			request.HasIntent, request.IntentStage = false, 0
+			r.hasIntent, r.intentStage = true, intent.Stage
+		case r.intentStage == intent.Stage:
+			r.hasIntent, r.intentStage = false, 0
 		}
 	}
 }
 
-func (s *state) applyRetry(retry *wire.Retry) {
-	if request := s.copyForUpdate(retry.Id, retry.Stage); request != nil {
-		request.Retry = retry
-	}
-}
-
-func (s *state) applyCompletion(completion *wire.Completion, out *output) {
-	request := s.unfinished.get(completion.Id)
-	if request == nil {
+func (s *state) applyCompletion(ref requestRef, completion *wire.Completion, out *output) {
+	r := ref.get()
+	if r == nil {
 		return
 	}
-	s.unfinished.remove(completion.Id)
-	s.emitEffects(request.Accept, completion.Effects, out)
-	out.finished = append(out.finished, finishedRequest{accept: request.Accept, outcome: completion.Outcome, retention: s.getRetention(request.Accept)})
+	s.emitEffects(completion.Id, r, completion.Effects, out)
+	out.finished = append(out.finished, finishedRequest{
+		completion: completion, digest: r.digest, contentHash: r.contentHash, deadlineUS: r.deadlineUS, retention: s.getRetention(r),
+	})
+	s.unfinished.remove(ref)
 }
 
-func (s *state) emitEffects(accept *wire.Accept, effects []*wire.StageEffect, out *output) {
+func (s *state) emitEffects(id *pb.RequestID, r *request, effects []*wire.StageEffect, out *output) {
 	if len(effects) == 0 {
 		return
 	}
 	stages := s.chain.GetStages()
 	for _, effect := range effects {
-		emitted := emittedEffect{accept: accept, data: effect.Data}
+		emitted := emittedEffect{id: id, stream: r.stream, key: r.key, data: effect.Data}
 		if int(effect.Stage) < len(stages) {
 			emitted.stage = stages[effect.Stage].Name
 		}
 		out.effects = append(out.effects, emitted)
 	}
-	s.feed.extend(len(effects), s.clockUS, s.getRetention(accept))
+	s.feed.extend(len(effects), s.clockUS, s.getRetention(r))
 }

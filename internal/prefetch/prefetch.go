@@ -16,6 +16,11 @@ func Object[T any](object *T) byte {
 	return loadLines(unsafe.Pointer(object), unsafe.Sizeof(*object)) //nolint:gosec // reads within the object
 }
 
+// String is Object for the bytes of text.
+func String(text string) byte {
+	return loadLines(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) //nolint:gosec // reads within the string
+}
+
 // loadLines may race with a writer, which is harmless since no value is used.
 //
 //go:norace
