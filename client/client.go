@@ -254,7 +254,12 @@ func (r routedConn) Invoke(ctx context.Context, method string, request, reply an
 	if session == nil {
 		return status.Error(codes.Unavailable, r.client.describeOutage().Message)
 	}
-	return session.conn.Invoke(ctx, method, request, reply, options...)
+	err := session.conn.Invoke(ctx, method, request, reply, options...)
+	if status.Code(err) == codes.Canceled && ctx.Err() == nil {
+		// The session ended and closed its connection. Callers retry Unavailable.
+		return status.Error(codes.Unavailable, "the connection to the gateway was lost")
+	}
+	return err
 }
 
 func (r routedConn) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -20,8 +19,6 @@ const (
 	// rolloutShare of a stage is down at once: the spare replicas, with no surge.
 	rolloutShare = 0.05
 	newVersion   = "v2"
-	// seriesStep is the resolution of the rate series that scenarios generate.
-	seriesStep = 100 * time.Millisecond
 	// streamStartDelay is the time from adding a stream to its first request.
 	streamStartDelay = time.Second
 )
@@ -101,7 +98,7 @@ func omitLastStream(simulated *workload.Workload, local *bench.Local) error {
 	local.Chain = simulated.Chain(local.Policy)
 	local.Chain.Streams = local.Chain.Streams[:lastIndex]
 	start := simulated.Warmup() + scheduleStep(simulated, 0, 1) + streamStartDelay
-	return scaleRate(simulated, &simulated.Streams[lastIndex], func(at time.Duration) float64 {
+	return simulated.ScaleRate(lastIndex, func(at time.Duration) float64 {
 		if at < start {
 			return 0
 		}
@@ -116,18 +113,4 @@ func addLastStream(ctx context.Context, operator *operator) error {
 		_, err := chainedit.Update(ctx, operator.cluster.Admin, false, chainedit.ApplyFile(chain))
 		return err
 	})
-}
-
-// scaleRate multiplies the rate of stream by a function of the time since the
-// start of warm-up.
-func scaleRate(simulated *workload.Workload, stream *workload.Stream, computeFactor func(time.Duration) float64) error {
-	if stream.RateSeries != nil {
-		return fmt.Errorf("stream %q has a rate_series, which the scenario would replace", stream.Name)
-	}
-	factors := make([]float64, int(math.Ceil(float64(simulated.End())/float64(seriesStep))))
-	for index := range factors {
-		factors[index] = computeFactor(time.Duration(index) * seriesStep)
-	}
-	stream.RateSeries = &workload.RateSeries{StepSeconds: seriesStep.Seconds(), Factors: factors}
-	return nil
 }

@@ -16,8 +16,6 @@ import (
 
 const (
 	initialLoad = 0.2
-	// rampShare of the measured interval is the ramp; the rest is at full load.
-	rampShare = 0.85
 	// scalingInterval is how often the autoscaler reads desired_replicas.
 	scalingInterval = 2 * time.Second
 )
@@ -26,16 +24,7 @@ func rampLoad(simulated *workload.Workload, local *bench.Local) error {
 	if len(local.Fleet[0]) > 1 {
 		return errors.New("desired_replicas is per stage, so the policy must use one pool")
 	}
-	for index := range simulated.Streams {
-		err := scaleRate(simulated, &simulated.Streams[index], func(at time.Duration) float64 {
-			progress := float64(at-simulated.Warmup()) / (rampShare * float64(simulated.Duration()))
-			return initialLoad + (1-initialLoad)*min(1, max(0, progress))
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return simulated.RampUp(initialLoad)
 }
 
 // followDesiredReplicas is the simplest autoscaler: it has no smoothing and no

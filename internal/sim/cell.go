@@ -80,6 +80,9 @@ func (c *cell) getNodeTime() time.Duration { return c.now + startupTime }
 func (c *cell) run(ctx context.Context) error {
 	c.electLeader()
 	c.scheduleFaults()
+	if interval := c.config.ScalingInterval; interval > 0 {
+		c.repeat(interval, c.followDesiredReplicas)
+	}
 	c.repeat(report.TimelineStep, func() {
 		if err := ctx.Err(); err != nil {
 			c.err = err

@@ -58,6 +58,9 @@ type Config struct {
 	Policy   string
 	Fleet    workload.Fleet
 	Platform Platform
+	// ScalingInterval, if positive, is how often Fleet is replaced after warm-up by
+	// the scheduler's desired replicas.
+	ScalingInterval time.Duration
 	// AdmitAll disables admission control, to measure a scheduling policy by itself.
 	AdmitAll bool
 	// StopAtMissRatio, if positive, ends the run once a stream has missed this
