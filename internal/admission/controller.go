@@ -115,6 +115,9 @@ func (c *Controller) Release(now time.Duration, ticket Ticket) {
 // Grant records a gateway's demand and answers it.
 func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand, state State) *wire.Grant {
 	gateway := c.recordDemand(now, gatewayID, demand)
+	if c.capacity > 0 { // refusals under a cold model say nothing about the fleet
+		state.Scheduler.RecordOverload(int(demand.OverloadedRequests))
+	}
 	c.platform.observe(now, state.CommitDelay)
 	if c.plannedAt < 0 || now-c.plannedAt >= DemandInterval*3/4 || len(c.allocations) != len(c.streams) {
 		c.updatePlan(now, state.Scheduler)

@@ -47,6 +47,8 @@ type Gate struct {
 	sequence  uint64
 	marks     [demandHistory]demandMark // by sequence, modulo the length
 	stageWork []float64                 // offered since the last Demand
+	// overloadedRequests counts those refusals since the last Demand.
+	overloadedRequests uint32
 
 	roundTrips [roundTripCount]time.Duration // by sequence, modulo the length
 	roundTrip  time.Duration
@@ -103,8 +105,9 @@ func (g *Gate) UpdateChain(chain *pb.Chain) {
 func (g *Gate) NextDemand(now time.Duration) *wire.Demand {
 	g.sequence++
 	g.marks[g.sequence%demandHistory] = demandMark{sequence: g.sequence, createdAt: now, usage: g.usage}
-	demand := &wire.Demand{Sequence: g.sequence, StageWork: slices.Clone(g.stageWork)}
+	demand := &wire.Demand{Sequence: g.sequence, StageWork: slices.Clone(g.stageWork), OverloadedRequests: g.overloadedRequests}
 	clear(g.stageWork)
+	g.overloadedRequests = 0
 	for index := range g.streams {
 		stream := &g.streams[index]
 		if stream.offeredRequests == 0 {
@@ -169,6 +172,9 @@ func (g *Gate) Admit(now time.Duration, request Request) (refusalCode string) {
 		stream.firstRefusalAt = now
 	}
 	stream.refusalCount++
+	if refusalCode == pb.CodeOverloaded {
+		g.overloadedRequests++
+	}
 	return refusalCode
 }
 

@@ -61,6 +61,7 @@ func (s *Scheduler) Add(now time.Duration, request *Request) {
 	request.document = s.model.DescribeDocument(request.SizeBytes, request.Type)
 	request.addedAt, request.earlierWait = now, 0
 	request.lastWorker = nil
+	s.intake.addedCount++
 }
 
 // Enqueue makes request ready for the stage with index stageIndex.

@@ -79,6 +79,7 @@ type Scheduler struct {
 	outcomeDelay movingAverage
 	// demandStartedAt is the start of the demand meters' interval, or Never while they are idle.
 	demandStartedAt time.Duration
+	intake          intakeCounts
 
 	// pending collects decisions between calls of Schedule; the two are swapped.
 	pending, returned *Decisions

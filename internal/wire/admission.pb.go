@@ -31,9 +31,11 @@ type Demand struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Streams  []*StreamDemand        `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The offered work by stage.
-	StageWork     []float64 `protobuf:"fixed64,3,rep,packed,name=stage_work,json=stageWork,proto3" json:"stage_work,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StageWork []float64 `protobuf:"fixed64,3,rep,packed,name=stage_work,json=stageWork,proto3" json:"stage_work,omitempty"`
+	// The requests that were refused as overloaded.
+	OverloadedRequests uint32 `protobuf:"varint,4,opt,name=overloaded_requests,json=overloadedRequests,proto3" json:"overloaded_requests,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
@@ -85,6 +87,13 @@ func (x *Demand) GetStageWork() []float64 {
 		return x.StageWork
 	}
 	return nil
+}
+
+func (x *Demand) GetOverloadedRequests() uint32 {
+	if x != nil {
+		return x.OverloadedRequests
+	}
+	return 0
 }
 
 type StreamDemand struct {
@@ -313,12 +322,13 @@ var File_internal_wire_admission_proto protoreflect.FileDescriptor
 const file_internal_wire_admission_proto_rawDesc = "" +
 	"\n" +
 	"\x1dinternal/wire/admission.proto\x12\n" +
-	"vireo.wire\"w\n" +
+	"vireo.wire\"\xa8\x01\n" +
 	"\x06Demand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.wire.StreamDemandR\astreams\x12\x1d\n" +
 	"\n" +
-	"stage_work\x18\x03 \x03(\x01R\tstageWork\"{\n" +
+	"stage_work\x18\x03 \x03(\x01R\tstageWork\x12/\n" +
+	"\x13overloaded_requests\x18\x04 \x01(\rR\x12overloadedRequests\"{\n" +
 	"\fStreamDemand\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\rR\brequests\x12\x12\n" +

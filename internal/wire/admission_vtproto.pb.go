@@ -51,6 +51,11 @@ func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverloadedRequests != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverloadedRequests))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.StageWork) > 0 {
 		for iNdEx := len(m.StageWork) - 1; iNdEx >= 0; iNdEx-- {
 			f1 := math.Float64bits(float64(m.StageWork[iNdEx]))
@@ -283,6 +288,9 @@ func (m *Demand) SizeVT() (n int) {
 	if len(m.StageWork) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StageWork)*8)) + len(m.StageWork)*8
 	}
+	if m.OverloadedRequests != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OverloadedRequests))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -496,6 +504,25 @@ func (m *Demand) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StageWork", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverloadedRequests", wireType)
+			}
+			m.OverloadedRequests = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverloadedRequests |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -1066,6 +1093,25 @@ func (m *Demand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StageWork", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverloadedRequests", wireType)
+			}
+			m.OverloadedRequests = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverloadedRequests |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
