@@ -34,10 +34,16 @@ func (g *Gateway) writeReply(response http.ResponseWriter, name *pb.Request, rep
 		stageNames = current.stageNames
 	}
 	document := answerjson.NewDocument(name.Stream, name.Key, reply, stageNames)
+	markLate := func() (hasChanged bool) {
+		if hasChanged = document.Outcome != nil && !document.Late && isLate(); hasChanged {
+			document.Late = true
+		}
+		return hasChanged
+	}
+	markLate()
 	body := encodeJSON(document)
-	// Lateness is judged after the encoding, as close to the write as possible.
-	if outcome := document.Outcome; outcome != nil && !outcome.Late && isLate() {
-		outcome.Late = true
+	// The verdict must hold at the write, and encoding a large result takes time.
+	if markLate() {
 		body = encodeJSON(document)
 	}
 	g.writeBody(response, statusCode, body)
