@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/admission"
-	"example.com/vireo/internal/coalesce"
 	"example.com/vireo/internal/grpccodec"
 	"example.com/vireo/internal/transport"
 	"example.com/vireo/internal/wire"
@@ -21,20 +19,13 @@ import (
 
 const (
 	// A leader that has granted nothing for livenessTimeout is paused or cut off.
-	livenessTimeout = 150 * time.Millisecond
-	// submissionInterval applies only while several clients submit at once, so
-	// one client's batches do not wait for it.
-	submissionInterval     = 300 * time.Microsecond
+	livenessTimeout        = 150 * time.Millisecond
 	maxControlMessageBytes = 64 << 20
 )
 
 // leaderSession is one term of one leader, on one link.
 type leaderSession struct {
 	link *transport.Link
-	// submissions is bounded by the credit and the lookup window of a leader
-	// that has stopped reading.
-	submissions *coalesce.Queue[[]*wire.Submission]
-	cancel      context.CancelFunc
 	// control connects on first use.
 	control     *grpc.ClientConn
 	lastGrantAt time.Duration
@@ -166,11 +157,7 @@ func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uin
 	if r.leader != nil {
 		r.dropLeaderLocked()
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	r.term, r.leader = term, &leaderSession{
-		link: link, control: control, cancel: cancel, submissions: coalesce.NewQueue[[]*wire.Submission](submissionInterval),
-	}
-	go r.leader.sendSubmissions(ctx, term)
+	r.term, r.leader = term, &leaderSession{link: link, control: control}
 	r.gate.Reset(chain)
 	r.sendDemandLocked(now)
 	r.resendCallsLocked(now)
@@ -178,21 +165,9 @@ func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uin
 	return nil
 }
 
-// sendSubmissions runs until the session ends. A failure closes the link, and
-// the calls are resent to the next leader.
-func (s *leaderSession) sendSubmissions(ctx context.Context, term uint64) {
-	// Closing can wait seconds for an unresponsive peer, so no lock may be held.
-	context.AfterFunc(ctx, func() { _ = s.control.Close() })
-	for {
-		groups, err := s.submissions.Take(ctx, maxFrameBytes)
-		if err != nil || s.link.Write(&wire.FromGateway{Term: term, Submissions: slices.Concat(groups...)}) != nil {
-			return
-		}
-	}
-}
-
 func (r *route) dropLeaderLocked() {
-	r.leader.cancel()
+	// Close can wait seconds for an unresponsive peer.
+	go func(control *grpc.ClientConn) { _ = control.Close() }(r.leader.control)
 	r.leader = nil
 	r.isLive.Store(false)
 }

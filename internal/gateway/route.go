@@ -194,10 +194,11 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	}
 }
 
-// flushLocked passes the outgoing submissions to the leader's sender.
+// flushLocked ignores a failure to send: it closes the link, and the calls are
+// resent to the next leader.
 func (r *route) flushLocked() {
 	if len(r.outgoing) > 0 {
-		r.leader.submissions.Push(slices.Clone(r.outgoing), r.outgoingBytes)
+		_ = r.leader.link.Send(&wire.FromGateway{Term: r.term, Submissions: slices.Clone(r.outgoing)})
 		clear(r.outgoing)
 		r.outgoing, r.outgoingBytes = r.outgoing[:0], 0
 	}
