@@ -30,8 +30,9 @@ import (
 
 const (
 	defaultResendTimeout = 30 * time.Second
-	// maxQueuedBytes bounds the calls that wait to be written to one gateway.
-	maxQueuedBytes = 32 << 20
+	// maxQueuedBytes bounds the calls that wait to be written to one gateway. The
+	// wait counts against their deadlines, so a longer queue turns refusals into late results.
+	maxQueuedBytes = 8 << 20
 )
 
 var errClosed = errors.New("the client is closed")

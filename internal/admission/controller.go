@@ -46,6 +46,7 @@ type Controller struct {
 	unfinishedCount int
 	lateness        latenessFeedback
 	platform        platformLimit
+	payloads        payloadWindow
 	stageWork       []float64 // offered item work by stage; decays with costMemory
 
 	plannedAt time.Duration // negative before the first plan
@@ -70,6 +71,7 @@ func NewController(chain *pb.Chain, cellCount int) *Controller {
 	controller := &Controller{
 		cellCount:    max(cellCount, 1),
 		platform:     newPlatformLimit(),
+		payloads:     payloadWindow{limit: initialWindowBytes},
 		stageWork:    make([]float64, len(chain.Stages)),
 		setupFactors: make([]float64, len(chain.Stages)),
 		workers:      make([]float64, len(chain.Stages)),
@@ -92,8 +94,9 @@ func (c *Controller) UpdateChain(chain *pb.Chain) {
 
 // Ticket identifies a tracked request to Controller.Release.
 type Ticket struct {
-	dueAt time.Duration
-	bytes int
+	dueAt   time.Duration
+	bytes   int
+	payload *windowTicket
 }
 
 // Track counts an accepted request until its Ticket is released. Its outcome
@@ -102,13 +105,14 @@ func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, p
 	traffic := &c.streams[stream]
 	c.backlog.add(now, dueAt-time.Duration((traffic.deadline-traffic.slack)*float64(time.Second)), traffic.work)
 	c.unfinishedCount++
-	return Ticket{dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes}
+	return Ticket{dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes, payload: c.payloads.add(now, dueAt, payloadBytes)}
 }
 
 // Release reports that a request has finished.
 func (c *Controller) Release(now time.Duration, ticket Ticket) {
 	c.lateness.observeOutcome(now - ticket.dueAt)
 	c.unfinishedCount--
+	c.payloads.remove(now, ticket.payload)
 	c.platform.finishedBytes += float64(ticket.bytes)
 }
 
@@ -136,6 +140,7 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 	default:
 		freeBytes := float64(byteBudget - state.UnfinishedBytes - int64(c.unfinishedCount)*requestOverheadBytes)
 		grant.Bytes = int64(min(freeBytes/float64(len(c.gateways)), c.platform.byteCapacity*planPeriod))
+		grant.LargePayloadBytes = int64(c.payloads.updateRoom(now)) / int64(len(c.gateways))
 		grant.Streams = c.buildCredits(gateway)
 	}
 	return grant

@@ -56,8 +56,9 @@ type Gate struct {
 
 // usage holds totals that only grow; a grant limits their growth since its Demand.
 type usage struct {
-	borrowedWork float64
-	bytes        int64
+	borrowedWork      float64
+	bytes             int64
+	largePayloadBytes int64
 }
 
 type demandMark struct {
@@ -166,6 +167,9 @@ func (g *Gate) Admit(now time.Duration, request Request) (refusalCode string) {
 	if refusalCode == "" || !credit.Capped && stream.isProbeDue(now) {
 		stream.refusalCount = 0
 		g.usage.bytes += int64(request.PayloadBytes) + requestOverheadBytes
+		if request.PayloadBytes >= largePayloadBytes {
+			g.usage.largePayloadBytes += int64(request.PayloadBytes)
+		}
 		return ""
 	}
 	if stream.refusalCount == 0 {
@@ -200,7 +204,8 @@ func (g *Gate) charge(now time.Duration, request Request, stream *gateStream, cr
 
 	stream.refill(now, credit)
 	switch {
-	case g.usage.bytes-g.grantBase.usage.bytes >= g.grant.Bytes:
+	case g.usage.bytes-g.grantBase.usage.bytes >= g.grant.Bytes,
+		request.PayloadBytes >= largePayloadBytes && g.usage.largePayloadBytes-g.grantBase.usage.largePayloadBytes >= g.grant.LargePayloadBytes:
 		return pb.CodeOverloaded
 	case stream.balance > 0:
 		stream.balance -= work

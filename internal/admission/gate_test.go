@@ -38,7 +38,7 @@ func encodeModel(t *testing.T) []byte {
 // installCredit answers a new Demand at now with credit for every stream.
 func installCredit(gate *Gate, now time.Duration, credit *wire.StreamCredit, model []byte) {
 	sequence := gate.NextDemand(now).Sequence
-	gate.Install(now, &wire.Grant{Sequence: sequence, Bytes: 1 << 20, Streams: []*wire.StreamCredit{credit, credit}, Model: model})
+	gate.Install(now, &wire.Grant{Sequence: sequence, Bytes: 1 << 20, LargePayloadBytes: 1 << 20, Streams: []*wire.StreamCredit{credit, credit}, Model: model})
 }
 
 func newTestGate() *Gate {
@@ -119,8 +119,16 @@ func TestByteBudgetCountsFromTheDemand(t *testing.T) {
 		expectVerdict(t, gate, 0, request, "")
 	}
 	// The leader did not know of those four requests when it computed this grant.
-	gate.Install(0, &wire.Grant{Sequence: demand.Sequence, Bytes: 1 << 20, Streams: []*wire.StreamCredit{{BorrowLimit: 1}}})
+	gate.Install(0, &wire.Grant{Sequence: demand.Sequence, Bytes: 1 << 20, LargePayloadBytes: 1 << 30, Streams: []*wire.StreamCredit{{BorrowLimit: 1}}})
 	expectVerdict(t, gate, 0, request, pb.CodeOverloaded)
+}
+
+func TestFullPayloadWindowRefusesOnlyLargePayloads(t *testing.T) {
+	gate, large := newTestGate(), Request{PayloadBytes: 256 << 10, Remaining: time.Second}
+	gate.Install(0, &wire.Grant{Sequence: gate.NextDemand(0).Sequence, Bytes: 1 << 30, LargePayloadBytes: 1, Streams: []*wire.StreamCredit{{BorrowLimit: 1}}})
+	expectVerdict(t, gate, 0, large, "")
+	expectVerdict(t, gate, 0, large, pb.CodeOverloaded)
+	expectVerdict(t, gate, 0, Request{PayloadBytes: 4 << 10, Remaining: time.Second}, "")
 }
 
 func TestPessimisticModelIsProbed(t *testing.T) {

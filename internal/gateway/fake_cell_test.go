@@ -178,7 +178,7 @@ func (c *fakeCell) handleMessageLocked(link *transport.Link, message *wire.FromG
 	if message.Demand != nil {
 		credit := &wire.StreamCredit{Rate: 1e9, Depth: 1e9, BorrowLimit: 1e9}
 		_ = link.Send(&wire.ToGateway{Grant: &wire.Grant{
-			Sequence: message.Demand.Sequence, RefusalCode: c.refusalCode, Bytes: 1 << 40,
+			Sequence: message.Demand.Sequence, RefusalCode: c.refusalCode, Bytes: 1 << 40, LargePayloadBytes: 1 << 40,
 			Streams: slices.Repeat([]*wire.StreamCredit{credit}, len(c.chain.Streams)),
 		}})
 	}

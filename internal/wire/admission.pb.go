@@ -175,9 +175,11 @@ type Grant struct {
 	// The request bytes that may be admitted, counted from the Demand.
 	Bytes int64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The encoded cost model; empty keeps the previous one.
-	Model         []byte `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Model []byte `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
+	// Like bytes, for large payloads only.
+	LargePayloadBytes int64 `protobuf:"varint,6,opt,name=large_payload_bytes,json=largePayloadBytes,proto3" json:"large_payload_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -243,6 +245,13 @@ func (x *Grant) GetModel() []byte {
 		return x.Model
 	}
 	return nil
+}
+
+func (x *Grant) GetLargePayloadBytes() int64 {
+	if x != nil {
+		return x.LargePayloadBytes
+	}
+	return 0
 }
 
 type StreamCredit struct {
@@ -333,13 +342,14 @@ const file_internal_wire_admission_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\rR\brequests\x12\x12\n" +
 	"\x04work\x18\x03 \x01(\x01R\x04work\x12#\n" +
-	"\rpayload_bytes\x18\x04 \x01(\x04R\fpayloadBytes\"\xa6\x01\n" +
+	"\rpayload_bytes\x18\x04 \x01(\x04R\fpayloadBytes\"\xd6\x01\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\frefusal_code\x18\x02 \x01(\tR\vrefusalCode\x122\n" +
 	"\astreams\x18\x03 \x03(\v2\x18.vireo.wire.StreamCreditR\astreams\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05model\x18\x05 \x01(\fR\x05model\"s\n" +
+	"\x05model\x18\x05 \x01(\fR\x05model\x12.\n" +
+	"\x13large_payload_bytes\x18\x06 \x01(\x03R\x11largePayloadBytes\"s\n" +
 	"\fStreamCredit\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x02R\x04rate\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\x02R\x05depth\x12!\n" +

@@ -170,6 +170,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LargePayloadBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargePayloadBytes))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Model) > 0 {
 		i -= len(m.Model)
 		copy(dAtA[i:], m.Model)
@@ -342,6 +347,9 @@ func (m *Grant) SizeVT() (n int) {
 	l = len(m.Model)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LargePayloadBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LargePayloadBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -832,6 +840,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				m.Model = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargePayloadBytes", wireType)
+			}
+			m.LargePayloadBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargePayloadBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1422,6 +1449,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Model = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargePayloadBytes", wireType)
+			}
+			m.LargePayloadBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargePayloadBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
