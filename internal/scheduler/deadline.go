@@ -41,6 +41,8 @@ type deadlineTuning struct {
 	priceGain float64
 	// maxSpareMargin is the share of slack that a fleet with spare capacity leaves unspent.
 	maxSpareMargin float64
+	// pressureGain is how far overload trades the safety of tight deadlines for throughput.
+	pressureGain float64
 	// marginGain is the change of a margin per second at twice the target miss rate.
 	marginGain float64
 	// reservedWorkers scales the number of workers that run only short batches.
@@ -56,6 +58,7 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		regroupGain:     parameters.take("regroup_gain", 2),
 		priceGain:       parameters.take("price_gain", 4),
 		maxSpareMargin:  parameters.take("spare_margin", 0.2),
+		pressureGain:    parameters.take("pressure_gain", 1),
 		marginGain:      parameters.take("margin_gain", 0.006),
 		reservedWorkers: parameters.take("reserved_workers", 1),
 	}

@@ -121,7 +121,7 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 			return false
 		}
 		excess -= entry.cost
-		q.policy.load.shedAt = now
+		q.policy.load.overloadedAt = now
 		return true
 	})
 }

@@ -6,9 +6,10 @@ import (
 )
 
 const (
-	// demandMemory and priceMemory are time constants of exponential smoothing.
-	demandMemory = 200 * time.Millisecond
-	priceMemory  = 500 * time.Millisecond
+	// The time constants of exponential smoothing.
+	pressureMemory = time.Second
+	demandMemory   = 200 * time.Millisecond
+	priceMemory    = 500 * time.Millisecond
 	// queueingAllowance times the square root of a stage's demand is added to
 	// it, because small pools queue longer at the same utilization.
 	queueingAllowance = 0.3
@@ -22,7 +23,7 @@ const (
 	// All stages above saturatedUtilization have the same price.
 	saturatedUtilization = 0.97
 	minLogPrice          = -0.7
-	// overloadMemory is how long after shedding the chain counts as overloaded.
+	// overloadMemory is how long after overloadedAt the chain counts as overloaded.
 	overloadMemory = time.Second
 )
 
@@ -40,8 +41,10 @@ type chainLoad struct {
 	// utilization is that of the busiest stage.
 	utilization float64
 	spareMargin float64
-	// shedAt is when a queue last shed requests.
-	shedAt time.Duration
+	// overloadedAt is when a queue last shed a request or had aged one through half of its deadline.
+	overloadedAt time.Duration
+	// pressure, in [0, 1], is the recent share of time under overload.
+	pressure float64
 }
 
 type stageLoad struct {
@@ -57,10 +60,10 @@ type stageLoad struct {
 }
 
 func newChainLoad(stageCount int) chainLoad {
-	return chainLoad{stages: make([]stageLoad, stageCount), shedAt: -Never}
+	return chainLoad{stages: make([]stageLoad, stageCount), overloadedAt: -Never}
 }
 
-func (l *chainLoad) update(elapsed time.Duration, stages []*stage, tuning *deadlineTuning) {
+func (l *chainLoad) update(now, elapsed time.Duration, stages []*stage, tuning *deadlineTuning) {
 	l.utilization = 0
 	for index, stage := range stages {
 		load := &l.stages[index]
@@ -72,6 +75,11 @@ func (l *chainLoad) update(elapsed time.Duration, stages []*stage, tuning *deadl
 		load.utilization = (demand + queueingAllowance*math.Sqrt(demand)) / float64(max(stage.usableWorkers, 1))
 		l.utilization = max(l.utilization, load.utilization)
 	}
+	pressure := 0.0
+	if l.classify(now) == loadOverloaded {
+		pressure = tuning.pressureGain
+	}
+	l.pressure = smooth(l.pressure, pressure, elapsed, pressureMemory)
 	l.spareMargin = clamp(spareMarginSlope*(spareUtilization-l.utilization), 0, tuning.maxSpareMargin)
 	for index := range l.stages {
 		load := &l.stages[index]
@@ -82,7 +90,7 @@ func (l *chainLoad) update(elapsed time.Duration, stages []*stage, tuning *deadl
 
 func (l *chainLoad) classify(now time.Duration) loadLevel {
 	switch {
-	case now-l.shedAt < overloadMemory:
+	case now-l.overloadedAt < overloadMemory:
 		return loadOverloaded
 	case l.utilization < spareUtilization:
 		return loadSpare

@@ -17,6 +17,7 @@ const (
 	targetMissRate = 0.007
 	// Margins are shares of slack.
 	initialMargin, minMargin, maxMargin = 0.08, 0.02, 0.4
+	maxReserveShare                     = 0.6
 
 	feedbackInterval = 100 * time.Millisecond
 	// maxMissExcess limits the effect of one interval, such as one with a pause.
@@ -51,9 +52,13 @@ func (p *deadlinePolicy) getClass(request *Request) *deadlineClass {
 	return &p.classes[exponent<<classBits|int(deadline>>(exponent-classBits))&(1<<classBits-1)]
 }
 
-// getMargin returns the share of slack that the requests of class leave unspent.
-func (p *deadlinePolicy) getMargin(class *deadlineClass) float64 {
-	return min(class.margin+p.load.spareMargin, maxMargin)
+// computeReserve returns the slack that a request of class leaves unspent, given
+// the wait that is expected. Each millisecond of it makes batches smaller, which
+// lengthens the waits, so the total is limited, and more so under overload.
+func (p *deadlinePolicy) computeReserve(class *deadlineClass, deadline, wait time.Duration) time.Duration {
+	slack := max(deadline-p.plan.fixedTime, 0)
+	limit := scaleDuration(slack, maxReserveShare*(1-min(p.load.pressure, 1)/2))
+	return min(wait+scaleDuration(slack, min(class.margin+p.load.spareMargin, maxMargin)), limit)
 }
 
 // findTightestClass returns the active class with the shortest deadline above

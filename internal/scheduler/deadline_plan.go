@@ -13,7 +13,7 @@ const (
 	// minRunTime is the shortest batch time that a request can insist on.
 	minRunTime = 20 * batchOverhead
 	// minItemTimeShare times the setup cost is the least item time of any batch
-	// that has requests to fill it with.
+	// that has requests to fill it with. Overload raises the factor to 1.
 	minItemTimeShare = 0.3
 	// efficientItemTimeShare times the setup cost is the item time from which a
 	// larger batch saves little.
@@ -76,14 +76,14 @@ func newChainPlan(stageCount int) chainPlan {
 
 func (p *deadlinePolicy) updatePlan(now time.Duration) {
 	plan := &p.plan
-	p.load.update(now-plan.updatedAt, p.scheduler.stages, &p.tuning)
+	p.load.update(now, now-plan.updatedAt, p.scheduler.stages, &p.tuning)
 	plan.updatedAt = now
 	fixedTime := p.scheduler.outcomeDelay.value()
 	outcomeAllowance := scaleDuration(p.scheduler.outcomeDelay.deviation(), outcomeDeviations)
 	wait, efficientSlack := outcomeAllowance, time.Duration(0)
 	for index, stage := range slices.Backward(p.scheduler.stages) {
 		current := &plan.stages[index]
-		current.readCosts(stage, math.Exp(p.load.stages[index].logPrice))
+		current.readCosts(stage, math.Exp(p.load.stages[index].logPrice), p.load.pressure)
 		efficientSlack += min(efficientItemTimeShare*(current.setup+batchOverhead), time.Duration(current.fullItemTime/fullBatchFactor))
 		current.laterFixedTime, current.laterWait, current.efficientSlack = fixedTime, wait, efficientSlack
 		plan.buildBudgetCurve(index)
@@ -97,7 +97,7 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 // readCosts sets the stage's weight. A batch of b items has a setup cost of
 // setup/b per item and an item time of b*itemCost, so the total setup cost for a
 // given slack is least when item times are proportional to sqrt(setup*itemCost).
-func (p *stagePlan) readCosts(stage *stage, price float64) {
+func (p *stagePlan) readCosts(stage *stage, price, pressure float64) {
 	itemCost, latency := float64(max(stage.meanItemCost.value(), 1)), stage.dispatchLatency.value()
 	_, itemVariance := stage.profile().Variances()
 	p.setup = stage.profile().SetupCost()
@@ -105,7 +105,7 @@ func (p *stagePlan) readCosts(stage *stage, price float64) {
 	p.fullItemTime = fullBatchFactor * float64(stage.maxBatch-1) * itemCost
 	p.ownCostFactor = 1 + ownCostDeviations*math.Sqrt(itemVariance)
 	// One prefetched batch cannot hide a latency that exceeds its run time.
-	p.minItemTime = max(scaleDuration(p.setup, minItemTimeShare), max(minRunTime, latency)-p.setup)
+	p.minItemTime = max(scaleDuration(p.setup, minItemTimeShare+pressure*(1-minItemTimeShare)), max(minRunTime, latency)-p.setup)
 }
 
 // planUrgentBatches follows a typical request of the tightest class through the
@@ -117,7 +117,7 @@ func (p *deadlinePolicy) planUrgentBatches(now, wait time.Duration) {
 	if class := p.findTightestClass(now, plan.fixedTime); class != nil {
 		deadline := class.deadline.value()
 		plan.urgentDeadline = deadline + deadline/8
-		slack = scaleDuration(deadline-plan.fixedTime, 1-p.getMargin(class)) - wait
+		slack = deadline - plan.fixedTime - p.computeReserve(class, deadline, wait)
 	}
 	for _, stage := range p.scheduler.stages {
 		slack -= stage.meanItemCost.value()

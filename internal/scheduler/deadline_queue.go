@@ -21,6 +21,8 @@ const (
 	// A batch is prefetched only if the uncertainty of its start is at most
 	// this share of its item time.
 	startDeviationShare = 0.15
+	// A wait of less than backlogBatches urgent batches is no sign of overload.
+	backlogBatches = 4
 	// A batch is planned to take at most 1/timeoutDivisor of the batch timeout.
 	timeoutDivisor = 4
 )
@@ -70,7 +72,7 @@ func (q *deadlineQueue) push(now time.Duration, request *Request) {
 		p.updatePlan(now)
 	}
 	aloneTime := plan.setup + request.cost + plan.laterFixedTime
-	reservedTime := aloneTime + plan.laterWait + scaleDuration(max(request.totalTime()-p.plan.fixedTime, 0), p.getMargin(class))
+	reservedTime := aloneTime + p.computeReserve(class, request.totalTime(), plan.laterWait)
 	for _, later := range p.scheduler.stages[request.stage+1:] {
 		cost := later.profile().ItemCost(request.document)
 		aloneTime += cost
@@ -157,8 +159,8 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 			c.build(c.anchor)
 		}
 	}
-	if wait := now - q.waiting.window[c.anchor].request.enqueuedAt; wait > max(q.waiting.window[c.anchor].request.totalTime()/2, 4*q.plan.urgentRunTime) {
-		q.policy.load.shedAt = now
+	if anchor := q.waiting.window[c.anchor].request; now-anchor.enqueuedAt > max(anchor.totalTime()/2, backlogBatches*q.plan.urgentRunTime) {
+		q.policy.load.overloadedAt = now
 	}
 	c.regroupBySize()
 	for _, index := range c.indexes {

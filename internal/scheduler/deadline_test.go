@@ -11,7 +11,7 @@ func TestIdleCellRunsALoneRequestAtOnceAndABurstAsOneBatch(t *testing.T) {
 	c := newWarmCell(t, "", newTestStage(4))
 	lone, startedAt := c.submitAll(1, 10*time.Second)[0], c.now
 	c.advance(time.Second)
-	if elapsed := lone.finishedAt - startedAt; !lone.isFinished || elapsed > 12*ms {
+	if elapsed := lone.finioverloadedAt - startedAt; !lone.isFinished || elapsed > 12*ms {
 		t.Errorf("the lone request took %v, expected its run time of about 9ms", elapsed)
 	}
 	c.submitAll(40, time.Second)
@@ -103,7 +103,7 @@ func TestGoodputStaysNearCapacityUnderOverload(t *testing.T) {
 		c := newWarmCell(t, "", newTestStage(10), newTestStage(10))
 		startedAt := c.now
 		c.offer(factor*capacity, 2500*ms, 500*ms)
-		onTime := countRequests(c.requests, func(r *testRequest) bool { return r.isOnTime() && r.finishedAt > startedAt+1500*ms })
+		onTime := countRequests(c.requests, func(r *testRequest) bool { return r.isOnTime() && r.finioverloadedAt > startedAt+1500*ms })
 		if share := float64(onTime) / capacity; share < 0.7 {
 			t.Errorf("at %v times the capacity, on-time throughput is %.2f of it, expected at least 0.7", factor, share)
 		}
