@@ -17,7 +17,7 @@ var testSidePackages = []string{"workloads", "internal/workload", "internal/sim"
 // productionPackages run in a node or in a user's program. The rule extends to
 // everything that they import.
 var productionPackages = []string{"client", "stage", "internal/cell", "internal/gateway", "internal/httpstage",
-	"internal/pgsink", "internal/provision", "internal/chainedit", "internal/clusterstatus", "internal/metricsserver"}
+	"internal/pgsink", "internal/provision", "internal/chainedit", "internal/clusterstatus", "internal/membership", "internal/metricsserver"}
 
 // listDependencies returns the module's packages that name imports, directly or not.
 func listDependencies(t *testing.T, name string) (dependencies []string) {
