@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -78,9 +79,15 @@ func newLeader(node *Node, term uint64) (*leader, error) {
 	clock, isClockKnown := node.anchor.estimate(l.now)
 	l.clockOffset = max(clock, node.ledger.Clock()) - l.now
 	// Unfinished also waits until the store holds every earlier term's outcomes.
-	unfinished := node.ledger.Unfinished()
+	unfinished, err := node.ledger.Unfinished()
 	storedAt := node.getTime()
-	l.recoverRequests(unfinished, isClockKnown)
+	if err == nil {
+		err = l.recoverRequests(unfinished, isClockKnown)
+	}
+	if err != nil {
+		l.cancel()
+		return nil, fmt.Errorf("recover the requests of earlier terms: %w", err)
+	}
 	node.logger.Info("leading the cell", "term", term, "unfinished_requests", l.unfinishedCount,
 		"store_wait", storedAt-l.startedAt, "rebuild_time", node.getTime()-storedAt)
 	return l, nil

@@ -3,7 +3,8 @@ package cell
 import (
 	"fmt"
 	"slices"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ledger"
@@ -22,22 +23,32 @@ const (
 // recoverRequests resumes the requests of earlier terms at their checkpoints.
 // Without a known clock the outage may have been of any length, so every
 // deadline counts as passed.
-func (l *leader) recoverRequests(unfinished []ledger.Unfinished, isClockKnown bool) {
+func (l *leader) recoverRequests(unfinished ledger.UnfinishedList, isClockKnown bool) error {
 	requests := make([]*request, len(unfinished))
-	var rebuilders sync.WaitGroup
+	var rebuilders errgroup.Group
 	for rebuilder := range rebuilderCount {
-		rebuilders.Go(func() {
+		rebuilders.Go(func() error {
 			for start := rebuilder * rebuildChunkSize; start < len(unfinished); start += rebuilderCount * rebuildChunkSize {
 				chunk := unfinished[start:min(start+rebuildChunkSize, len(unfinished))]
-				prefetchUnfinished(chunk)
-				for index, logged := range chunk {
+				for _, logged := range chunk {
+					prefetch.Bytes(logged.Accept)
+					prefetch.Bytes(logged.Checkpoint)
+				}
+				for index := range chunk {
+					logged, err := chunk.Decode(index)
+					if err != nil {
+						return err
+					}
 					requests[start+index] = l.rebuildRequest(logged, isClockKnown)
 				}
 			}
+			return nil
 		})
 	}
 	l.index.byDigest = make(map[slot.Digest]*request, len(unfinished))
-	rebuilders.Wait()
+	if err := rebuilders.Wait(); err != nil {
+		return err
+	}
 
 	for chunk := range slices.Chunk(requests, rebuildChunkSize) {
 		prefetchRequests(chunk)
@@ -53,6 +64,7 @@ func (l *leader) recoverRequests(unfinished []ledger.Unfinished, isClockKnown bo
 			l.handoff.released = append(l.handoff.released, requests[index])
 		}
 	}
+	return nil
 }
 
 // rebuildRequest does not modify the leader.
@@ -68,20 +80,4 @@ func (l *leader) rebuildRequest(logged ledger.Unfinished, isClockKnown bool) *re
 		r.dueAt = min(r.dueAt, l.now-1)
 	}
 	return r
-}
-
-// prefetchUnfinished takes a pass for each level of pointers.
-func prefetchUnfinished(chunk []ledger.Unfinished) {
-	for _, logged := range chunk {
-		prefetch.Object(logged)
-	}
-	for _, logged := range chunk {
-		prefetch.Object(logged.Accept)
-		if logged.Checkpoint != nil {
-			prefetch.Object(logged.Checkpoint)
-		}
-	}
-	for _, logged := range chunk {
-		prefetch.Object(logged.Accept.Request)
-	}
 }

@@ -31,18 +31,6 @@ const (
 type change struct {
 	position position
 	data     []byte
-
-	// decode sets entry and err once, on whichever goroutine calls it first.
-	once  sync.Once
-	entry *wire.LogEntry
-	err   error
-}
-
-func (c *change) decode() {
-	c.once.Do(func() {
-		c.entry = &wire.LogEntry{}
-		c.err = c.entry.UnmarshalVTUnsafe(c.data)
-	})
 }
 
 // task is one element of the writer's queue.
@@ -94,6 +82,10 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 	if err != nil {
 		return nil, position{}, err
 	}
+	state, err := newState(saved)
+	if err != nil {
+		return nil, position{}, err
+	}
 	records, err := recordstore.Open(options.FS, directory, saved.Records)
 	if err != nil {
 		return nil, position{}, err
@@ -102,7 +94,6 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 	if err != nil {
 		return nil, position{}, err
 	}
-	state := newState(saved)
 	e := &engine{
 		directory: directory, options: options, progress: progress, db: db, records: records, manifest: saved.Records,
 		writer:          writer{state: state, encoder: newEncoder(), batch: db.NewBatch(), capturedClockUS: state.clockUS},

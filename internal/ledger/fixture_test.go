@@ -53,6 +53,17 @@ func encodeEntry(t failer, index uint64, entry *wire.LogEntry) raftlog.Entry {
 	return raftlog.Entry{Index: index, Term: 1 + index/7, Data: marshal(t, entry)}
 }
 
+func listUnfinished(t failer, ledger *Ledger) (requests []Unfinished) {
+	list, err := ledger.Unfinished()
+	check(t, err)
+	for index := range list {
+		request, err := list.Decode(index)
+		check(t, err)
+		requests = append(requests, request)
+	}
+	return requests
+}
+
 // fixture is a ledger and the log that drives it.
 type fixture struct {
 	*Ledger

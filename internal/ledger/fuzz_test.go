@@ -2,7 +2,11 @@ package ledger
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/wire"
@@ -14,10 +18,27 @@ func marshal(t failer, message interface{ MarshalVT() ([]byte, error) }) []byte 
 	return data
 }
 
+func TestRawMessagesHaveTheFieldsOfTheirOriginals(t *testing.T) {
+	listFields := func(message proto.Message) (names []string) {
+		fields := message.ProtoReflect().Descriptor().Fields()
+		for index := range fields.Len() {
+			names = append(names, fmt.Sprint(fields.Get(index).Number(), fields.Get(index).Name()))
+		}
+		return names
+	}
+	for raw, original := range map[proto.Message]proto.Message{
+		&wire.RawEntry{}: &wire.LogEntry{}, &wire.RawCheckpoint{}: &wire.Checkpoint{}, &wire.RawCompletion{}: &wire.Completion{},
+	} {
+		if actual, expected := listFields(raw), listFields(original); !slices.Equal(actual, expected) {
+			t.Errorf("%T has the fields %v, expected %v", raw, actual, expected)
+		}
+	}
+}
+
 func FuzzStateMachine(f *testing.F) {
 	id := &pb.RequestID{Term: 1, Sequence: 1}
 	f.Add(
-		marshal(f, &wire.LedgerState{Chain: makeChain(1, 1), Unfinished: []Unfinished{{Accept: &wire.Accept{Id: id}}}}),
+		marshal(f, &wire.LedgerState{Chain: makeChain(1, 1), Unfinished: []*wire.UnfinishedRequest{{Accept: marshal(f, &wire.Accept{Id: id})}}}),
 		marshal(f, &wire.LogEntry{
 			ClockUs:     5,
 			Checkpoints: []*wire.Checkpoint{{Id: id, Stage: 1, Effects: []*wire.StageEffect{{Stage: 9}}}},
@@ -25,13 +46,17 @@ func FuzzStateMachine(f *testing.F) {
 			SinkChanges: []*wire.SinkChange{{Kind: wire.SinkChange_KIND_REGISTER, Name: "a"}},
 		}))
 	f.Fuzz(func(t *testing.T, stateData, entryData []byte) {
-		saved, entry := &wire.LedgerState{}, &wire.LogEntry{}
-		if saved.UnmarshalVT(stateData) != nil || entry.UnmarshalVT(entryData) != nil {
+		saved, entry := &wire.LedgerState{}, &decodedEntry{}
+		header, headerError := decodeHeader(entryData)
+		if headerError != nil || saved.UnmarshalVT(stateData) != nil || entry.decode(entryData) != nil {
 			return
 		}
-		state := newState(saved)
+		state, err := newState(saved)
+		if err != nil {
+			return
+		}
 		var out output
-		state.apply(state.advance(1, 1, entry), entry, &out)
+		state.apply(state.advance(1, 1, header), entry, &out)
 		for _, finished := range out.finished {
 			fillStoredRecord(&wire.StoredRecord{}, &finished)
 		}
@@ -39,7 +64,9 @@ func FuzzStateMachine(f *testing.F) {
 		check(t, err)
 		decoded, err := decodeState(content)
 		check(t, err)
-		again, err := encodeState(newState(decoded).capture())
+		reloaded, err := newState(decoded)
+		check(t, err)
+		again, err := encodeState(reloaded.capture())
 		check(t, err)
 		if !bytes.Equal(content, again) {
 			t.Fatal("the state changed in a round trip through the state file")
@@ -70,7 +97,7 @@ func FuzzDecodeState(f *testing.F) {
 
 func FuzzDecodeRecord(f *testing.F) {
 	stored := &wire.StoredRecord{}
-	fillStoredRecord(stored, &finishedRequest{completion: &wire.Completion{Outcome: &wire.PackedOutcome{Timings: []uint32{1, 2, 3, 4, 5}}}})
+	fillStoredRecord(stored, &finishedRequest{completion: &wire.RawCompletion{Outcome: marshal(f, &wire.PackedOutcome{Timings: []uint32{1, 2, 3, 4, 5}})}})
 	f.Add(marshal(f, stored))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := decodeRecord(data); err == nil && !bytes.Contains(data, record.ContentHash[:]) {

@@ -150,20 +150,6 @@ func (l *Ledger) decodeNextHeader(entry raftlog.Entry) (*wire.LogEntry, error) {
 	return header, nil
 }
 
-// Unfinished is an accepted request that has no outcome. Its Checkpoint and
-// Retry may be nil, and its Checkpoint has no effects. It is immutable.
-type Unfinished = *wire.UnfinishedRequest
-
-// Unfinished returns the unfinished requests in the order of their IDs. It
-// waits for the writer, so StoredIndex is then the last applied index. After a
-// storage error it returns nil, and every Lookup fails.
-func (l *Ledger) Unfinished() []Unfinished {
-	if state := l.engine.captureState(); l.progress.getError() == nil {
-		return state.Unfinished
-	}
-	return nil
-}
-
 // Flush advances DurablePosition to the last applied index.
 func (l *Ledger) Flush() error {
 	if err := l.progress.getError(); err != nil {

@@ -132,7 +132,7 @@ func TestSlowRequestDoesNotKeepItsLogEntryInMemory(t *testing.T) {
 	f.advanceClock(10 * time.Second)
 	f.advanceClock(10 * time.Second)
 	clear(f.log[1].Data)
-	if payload := f.Unfinished()[0].Accept.Request.Payload; string(payload) != "payload" {
+	if payload := listUnfinished(t, f.Ledger)[0].Accept.Request.Payload; string(payload) != "payload" {
 		t.Fatalf("the payload %q still aliases its entry", payload)
 	}
 }
@@ -239,7 +239,7 @@ func TestApplyRunsFarAheadOfTheWriterOnlyOnALeader(t *testing.T) {
 			}))
 			f := newFixture(t, testDirectory, Options{FS: disk})
 			f.SetLeading(isLeading)
-			check(t, f.Apply([]raftlog.Entry{encodeEntry(t, 2, &wire.LogEntry{Accepts: []*wire.Accept{{}}, Completions: []*wire.Completion{{}}})}))
+			check(t, f.Apply([]raftlog.Entry{encodeEntry(t, 2, &wire.LogEntry{Accepts: []*wire.Accept{{DeadlineUs: 1}}, Completions: []*wire.Completion{{}}})}))
 			var appliedCount atomic.Int32
 			var applier sync.WaitGroup
 			applier.Go(func() {

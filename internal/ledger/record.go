@@ -41,7 +41,12 @@ func fillStoredRecord(stored *wire.StoredRecord, finished *finishedRequest) {
 // decodeRecord returns a Record that aliases value.
 func decodeRecord(value []byte) (*Record, error) {
 	var stored wire.StoredRecord
-	if err := stored.UnmarshalVTUnsafe(value); err != nil {
+	var outcome wire.PackedOutcome
+	err := stored.UnmarshalVTUnsafe(value)
+	if err == nil {
+		err = outcome.UnmarshalVTUnsafe(stored.Outcome)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("decode a record: %w", err)
 	}
 	if len(stored.ContentHash) != len(ContentHash{}) {
@@ -51,6 +56,6 @@ func decodeRecord(value []byte) (*Record, error) {
 		ID:          &pb.RequestID{Cell: stored.Cell, Term: stored.Term, Sequence: stored.Sequence},
 		ContentHash: ContentHash(stored.ContentHash),
 		Deadline:    toDuration(stored.DeadlineUs),
-		Outcome:     stored.Outcome.Unpack(),
+		Outcome:     outcome.Unpack(),
 	}, nil
 }

@@ -1,10 +1,11 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/slot"
@@ -13,42 +14,28 @@ import (
 
 const requestsPerPage = 16
 
-// request is an unfinished request. The messages that it points to are immutable,
-// so that a capture can share them.
+// request is an unfinished request. What it points to is immutable, so that a
+// capture can share it.
 type request struct {
-	// accept is nil in an unused element of a page.
-	accept      *wire.Accept
-	checkpoint  *wire.Checkpoint
-	retry       *wire.Retry
-	intentStage uint32
-	hasIntent   bool
+	// accept and checkpoint are encoded. accept is nil in an unused element of a page.
+	accept, checkpoint []byte
+	retry              *wire.Retry
+	intentStage        uint32
+	hasIntent          bool
 	// checkpointStage is the checkpoint's, or 0.
 	checkpointStage uint32
 
-	// These are derived from accept while it is in the CPU cache. Reaching them
-	// through it at the completion would take five dependent cache misses.
+	// These are derived from accept while it is in the CPU cache.
 	stream, key string
 	digest      slot.Digest
 	contentHash ContentHash
 	deadlineUS  int64
 }
 
-func (r *request) describe(target *wire.UnfinishedRequest) *wire.UnfinishedRequest {
-	target.Accept, target.Checkpoint, target.Retry = r.accept, r.checkpoint, r.retry
-	target.HasIntent, target.IntentStage = r.hasIntent, r.intentStage
-	return target
-}
-
-// detach replaces the request's messages by copies.
-func (r *request) detach() error {
-	var copied wire.UnfinishedRequest
-	encoded, err := r.describe(&wire.UnfinishedRequest{}).MarshalVT()
-	if err := errors.Join(err, copied.UnmarshalVTUnsafe(encoded)); err != nil {
-		return err
-	}
-	r.accept, r.checkpoint, r.retry = copied.Accept, copied.Checkpoint, copied.Retry
-	r.stream, r.key = copied.Accept.Request.GetStream(), copied.Accept.Request.GetKey()
-	return nil
+// detach copies what the request shares with log entries.
+func (r *request) detach() {
+	r.accept, r.checkpoint = bytes.Clone(r.accept), bytes.Clone(r.checkpoint)
+	r.stream, r.key = strings.Clone(r.stream), strings.Clone(r.key)
 }
 
 // requestTable maps request IDs to unfinished requests. A leader numbers its
@@ -117,22 +104,17 @@ func (t requestTable) remove(ref requestRef) {
 }
 
 // detachOldRequests copies the requests that were already there at its previous
-// call. A decoded request aliases its log entry, so a few slow requests would
+// call. A request aliases its log entry, so a few slow requests would
 // otherwise keep most of the log in memory.
-func (t requestTable) detachOldRequests() error {
+func (t requestTable) detachOldRequests() {
 	for _, page := range t {
 		if page.age++; page.age != 2 {
 			continue
 		}
 		for index := range page.requests {
-			if r := &page.requests[index]; r.accept != nil {
-				if err := r.detach(); err != nil {
-					return err
-				}
-			}
+			page.requests[index].detach()
 		}
 	}
-	return nil
 }
 
 // listRequests returns the requests in the order of their IDs.
@@ -148,7 +130,10 @@ func (t requestTable) listRequests() []*wire.UnfinishedRequest {
 		page := t[key]
 		for index := range page.requests {
 			if r := &page.requests[index]; r.accept != nil {
-				requests = append(requests, r.describe(&storage[len(requests)]))
+				saved := &storage[len(requests)]
+				saved.Accept, saved.Checkpoint, saved.Retry = r.accept, r.checkpoint, r.retry
+				saved.HasIntent, saved.IntentStage = r.hasIntent, r.intentStage
+				requests = append(requests, saved)
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,7 +18,7 @@ const defaultRetention = 24 * time.Hour
 // maxRetention keeps every expiry within the range of time.Duration.
 const maxRetention = 100 * 365 * 24 * time.Hour
 
-// output is what one entry adds to the store.
+// output is what one entry adds to the store. It points into the decodedEntry.
 type output struct {
 	finished []finishedRequest
 	// firstOffset is the feed offset of effects[0].
@@ -25,7 +27,7 @@ type output struct {
 }
 
 type finishedRequest struct {
-	completion  *wire.Completion
+	completion  *wire.RawCompletion
 	digest      slot.Digest
 	contentHash ContentHash
 	deadlineUS  int64
@@ -49,7 +51,7 @@ type state struct {
 	refs []requestRef
 }
 
-func newState(saved *wire.LedgerState) *state {
+func newState(saved *wire.LedgerState) (*state, error) {
 	s := &state{
 		position:   position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model},
 		unfinished: requestTable{},
@@ -59,13 +61,18 @@ func newState(saved *wire.LedgerState) *state {
 		},
 	}
 	s.setChain(saved.Chain)
+	var accept decodedAccept
+	var checkpoint decodedCheckpoint
 	for _, logged := range saved.Unfinished {
-		if r := s.addRequest(logged.Accept); r != nil {
-			r.checkpoint, r.checkpointStage, r.retry = logged.Checkpoint, logged.Checkpoint.GetStage(), logged.Retry
+		if err := errors.Join(accept.decode(logged.Accept), checkpoint.decode(logged.Checkpoint)); err != nil {
+			return nil, fmt.Errorf("decode an unfinished request: %w", err)
+		}
+		if r := s.addRequest(&accept); r != nil {
+			r.checkpoint, r.checkpointStage, r.retry = logged.Checkpoint, checkpoint.message.Stage, logged.Retry
 			r.hasIntent, r.intentStage = logged.HasIntent, logged.IntentStage
 		}
 	}
-	return s
+	return s, nil
 }
 
 // capture returns a copy that later entries do not modify.
@@ -96,42 +103,41 @@ func (s *state) getRetention(r *request) time.Duration {
 	return defaultRetention
 }
 
-// apply applies one entry and overwrites out with what the store must add. It
-// takes ownership of entry.
-func (s *state) apply(after position, entry *wire.LogEntry, out *output) {
+// apply applies one entry and overwrites out with what the store must add.
+func (s *state) apply(after position, entry *decodedEntry, out *output) {
 	if after.chain != s.chain {
 		s.setChain(after.chain)
 	}
 	s.position = after
 	*out = output{finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0]}
-	for _, accept := range entry.Accepts {
-		s.addRequest(accept)
+	for index := range entry.accepts {
+		s.addRequest(&entry.accepts[index])
 	}
-	for index, ref := range findRequests(s, entry.Checkpoints) {
-		s.applyCheckpoint(ref, entry.Checkpoints[index], out)
+	for index, ref := range s.findRequests(len(entry.checkpoints), func(index int) *pb.RequestID { return &entry.checkpoints[index].id }) {
+		s.applyCheckpoint(ref, &entry.checkpoints[index], out)
 	}
-	for _, intent := range entry.Intents {
+	for _, intent := range entry.raw.Intents {
 		s.applyIntent(intent)
 	}
-	for index, ref := range findRequests(s, entry.Retries) {
-		if r, retry := ref.get(), entry.Retries[index]; r != nil && retry.Stage >= r.checkpointStage {
-			r.retry, ref.page.age = retry, 0
+	for _, retry := range entry.raw.Retries {
+		if r := s.unfinished.find(retry.Id).get(); r != nil && retry.Stage >= r.checkpointStage {
+			r.retry = retry
 		}
 	}
-	for index, ref := range findRequests(s, entry.Completions) {
-		s.applyCompletion(ref, entry.Completions[index], out)
+	for index, ref := range s.findRequests(len(entry.completions), func(index int) *pb.RequestID { return &entry.completions[index].id }) {
+		s.applyCompletion(ref, &entry.completions[index], out)
 	}
-	for _, sinkChange := range entry.SinkChanges {
+	for _, sinkChange := range entry.raw.SinkChanges {
 		s.feed.changeSink(sinkChange)
 	}
 	s.feed.trim(s.clockUS)
 }
 
 // findRequests also loads the requests into the CPU cache, with overlapping misses.
-func findRequests[Record interface{ GetId() *pb.RequestID }](s *state, records []Record) []requestRef {
+func (s *state) findRequests(requestCount int, getID func(index int) *pb.RequestID) []requestRef {
 	s.refs = s.refs[:0]
-	for _, record := range records {
-		s.refs = append(s.refs, s.unfinished.find(record.GetId()))
+	for index := range requestCount {
+		s.refs = append(s.refs, s.unfinished.find(getID(index)))
 	}
 	for _, ref := range s.refs {
 		if ref.page != nil {
@@ -147,16 +153,16 @@ func findRequests[Record interface{ GetId() *pb.RequestID }](s *state, records [
 	return s.refs
 }
 
-// addRequest returns nil if the request is already unfinished.
-func (s *state) addRequest(accept *wire.Accept) *request {
-	if accept == nil {
+// addRequest returns nil if the accept is empty or its request is already unfinished.
+func (s *state) addRequest(accept *decodedAccept) *request {
+	if len(accept.data) == 0 {
 		return nil
 	}
-	r, content := s.unfinished.add(accept.Id), accept.Request
+	r, content := s.unfinished.add(&accept.id), &accept.content
 	if r == nil {
 		return nil
 	}
-	r.accept, r.deadlineUS, r.stream, r.key = accept, accept.DeadlineUs, content.GetStream(), content.GetKey()
+	r.accept, r.deadlineUS, r.stream, r.key = accept.data, accept.message.DeadlineUs, content.Stream, content.Key
 	r.digest, r.contentHash = slot.Hash(r.stream, r.key), HashContent(content)
 	// The chain's copy of the name stays in the CPU cache.
 	if stream := s.streams[r.stream]; stream != nil {
@@ -165,14 +171,13 @@ func (s *state) addRequest(accept *wire.Accept) *request {
 	return r
 }
 
-func (s *state) applyCheckpoint(ref requestRef, checkpoint *wire.Checkpoint, out *output) {
+func (s *state) applyCheckpoint(ref requestRef, checkpoint *decodedCheckpoint, out *output) {
 	r := ref.get()
-	if r == nil || r.checkpoint != nil && checkpoint.Stage <= r.checkpointStage {
+	if r == nil || r.checkpoint != nil && checkpoint.message.Stage <= r.checkpointStage {
 		return
 	}
-	s.emitEffects(checkpoint.Id, r, checkpoint.Effects, out)
-	checkpoint.Effects = nil
-	r.checkpoint, r.checkpointStage, ref.page.age = checkpoint, checkpoint.Stage, 0
+	s.emitEffects(&checkpoint.id, r, checkpoint.effects, out)
+	r.checkpoint, r.checkpointStage, ref.page.age = checkpoint.data, checkpoint.message.Stage, 0
 	r.retry, r.hasIntent, r.intentStage = nil, false, 0
 }
 
@@ -188,24 +193,25 @@ func (s *state) applyIntent(intent *wire.Intent) {
 	}
 }
 
-func (s *state) applyCompletion(ref requestRef, completion *wire.Completion, out *output) {
+func (s *state) applyCompletion(ref requestRef, completion *decodedCompletion, out *output) {
 	r := ref.get()
 	if r == nil {
 		return
 	}
-	s.emitEffects(completion.Id, r, completion.Effects, out)
+	s.emitEffects(&completion.id, r, completion.effects, out)
 	out.finished = append(out.finished, finishedRequest{
-		completion: completion, digest: r.digest, contentHash: r.contentHash, deadlineUS: r.deadlineUS, retention: s.getRetention(r),
+		completion: &completion.message, digest: r.digest, contentHash: r.contentHash, deadlineUS: r.deadlineUS, retention: s.getRetention(r),
 	})
 	s.unfinished.remove(ref)
 }
 
-func (s *state) emitEffects(id *pb.RequestID, r *request, effects []*wire.StageEffect, out *output) {
+func (s *state) emitEffects(id *pb.RequestID, r *request, effects []wire.StageEffect, out *output) {
 	if len(effects) == 0 {
 		return
 	}
 	stages := s.chain.GetStages()
-	for _, effect := range effects {
+	for index := range effects {
+		effect := &effects[index]
 		emitted := emittedEffect{id: id, stream: r.stream, key: r.key, data: effect.Data}
 		if int(effect.Stage) < len(stages) {
 			emitted.stage = stages[effect.Stage].Name

@@ -54,7 +54,7 @@ func decodeState(content []byte) (*wire.LedgerState, error) {
 	if binary.BigEndian.Uint32(content[checksumOffset:]) != computeChecksum(body) {
 		return nil, errors.New("the state file is corrupt: its checksum does not match")
 	}
-	// The copying decoder, because the chain would keep the whole file in memory.
+	// The copying decoder, because one request would keep the whole file in memory.
 	state := &wire.LedgerState{}
 	if err := state.UnmarshalVT(body); err != nil {
 		return nil, fmt.Errorf("decode the state file: %w", err)

@@ -19,7 +19,7 @@ import (
 type twin struct {
 	clockUS    int64
 	chain      *pb.Chain
-	unfinished map[uint64]*wire.UnfinishedRequest
+	unfinished map[uint64]*Unfinished
 	records    map[[2]string]twinRecord
 	effects    []*pb.Effect
 	// effectExpiriesUS is parallel to effects.
@@ -32,7 +32,7 @@ type twinRecord struct {
 }
 
 func newTwin() *twin {
-	return &twin{unfinished: map[uint64]*wire.UnfinishedRequest{}, records: map[[2]string]twinRecord{}}
+	return &twin{unfinished: map[uint64]*Unfinished{}, records: map[[2]string]twinRecord{}}
 }
 
 func (w *twin) getExpiryUS(request *pb.Request) int64 {
@@ -60,7 +60,7 @@ func (w *twin) apply(entry *wire.LogEntry) {
 		w.chain = entry.Chain
 	}
 	for _, accept := range entry.Accepts {
-		w.unfinished[accept.Id.Sequence] = &wire.UnfinishedRequest{Accept: accept}
+		w.unfinished[accept.Id.Sequence] = &Unfinished{Accept: accept}
 	}
 	for _, checkpoint := range entry.Checkpoints {
 		if request := w.unfinished[checkpoint.Id.Sequence]; request != nil && (request.Checkpoint == nil || checkpoint.Stage > request.Checkpoint.Stage) {
@@ -124,11 +124,17 @@ func listAllKeys() (requests []*pb.Request) {
 // compare fails unless every read of ledger agrees with the twin.
 func (w *twin) compare(t failer, ledger *Ledger) {
 	t.Helper()
-	var expectedUnfinished []Unfinished
-	for _, sequence := range slices.Sorted(maps.Keys(w.unfinished)) {
-		expectedUnfinished = append(expectedUnfinished, w.unfinished[sequence])
+	unfinished := listUnfinished(t, ledger)
+	if len(unfinished) != len(w.unfinished) {
+		t.Fatalf("%d unfinished requests, expected %d", len(unfinished), len(w.unfinished))
 	}
-	expectEqualMessages(t, "unfinished requests", ledger.Unfinished(), expectedUnfinished)
+	for index, sequence := range slices.Sorted(maps.Keys(w.unfinished)) {
+		a, b := unfinished[index], w.unfinished[sequence]
+		if !proto.Equal(a.Accept, b.Accept) || !proto.Equal(a.Checkpoint, b.Checkpoint) || !proto.Equal(a.Retry, b.Retry) ||
+			a.HasIntent != b.HasIntent || a.IntentStage != b.IntentStage {
+			t.Fatalf("unfinished request %d = %.2000s, expected %.2000s", sequence, fmt.Sprint(a), fmt.Sprint(*b))
+		}
+	}
 	if ledger.Clock().Microseconds() != w.clockUS || !proto.Equal(ledger.Chain(), w.chain) {
 		t.Fatalf("clock %v and chain %v, expected %d µs and %v", ledger.Clock(), ledger.Chain(), w.clockUS, w.chain)
 	}

@@ -4,20 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const (
-	groupInterval = 4 * time.Millisecond
-	maxGroupBytes = 8 << 20
-	// parallelDecodeBytes is more than arrives in groupInterval at peak traffic.
-	parallelDecodeBytes = 2 << 20
-	decoderCount        = 2
-)
+// writerPause lets entries accumulate, which makes system calls and wake-ups rare.
+const writerPause = 4 * time.Millisecond
 
 // maxBatchBytes bounds how long the writer groups queued tasks before readers
 // see them. Pebble reuses the buffers of batches up to 1 MiB.
@@ -30,6 +23,7 @@ const stateBytesPerInterval = 128 << 20
 // writer is the data of the writer goroutine.
 type writer struct {
 	state   *state
+	entry   decodedEntry
 	output  output
 	encoder *encoder
 	batch   *pebble.Batch
@@ -38,26 +32,18 @@ type writer struct {
 	uncapturedBytes int64
 }
 
-// runWriter takes the queue in groups. The pause between them makes system calls
-// and wake-ups rare, and only a task that a caller waits for cuts it short.
+// runWriter pauses whenever it has emptied the queue, unless a caller waits for it.
 func (e *engine) runWriter() {
 	defer close(e.persistRequests)
-	pause := time.NewTimer(groupInterval)
+	pause := time.NewTimer(writerPause)
 	defer pause.Stop()
-	var group []task
-	for first := range e.tasks {
-		group = append(group, first)
-		byteCount := first.byteCount
-		for len(e.tasks) > 0 && byteCount < maxGroupBytes {
-			group = append(group, <-e.tasks)
-			byteCount += group[len(group)-1].byteCount
-		}
-		e.runGroup(group, byteCount)
-		for _, work := range group {
-			e.queueBytes.Release(work.getQueueWeight())
-		}
-		if group = slices.Delete(group, 0, len(group)); byteCount < parallelDecodeBytes {
-			pause.Reset(groupInterval)
+	for work := range e.tasks {
+		isLast := len(e.tasks) == 0
+		e.runTask(work, isLast)
+		e.queueBytes.Release(work.getQueueWeight())
+		// After a large task, Apply may have been waiting for room.
+		if isLast && work.byteCount < maxBatchBytes {
+			pause.Reset(writerPause)
 			select {
 			case <-pause.C:
 			case <-e.urgentSignals:
@@ -66,35 +52,11 @@ func (e *engine) runWriter() {
 	}
 }
 
-// runGroup decodes a backlog on several goroutines, ahead of the writer.
-func (e *engine) runGroup(group []task, byteCount int64) {
-	var changes []*change
-	for _, work := range group {
-		for index := range work.changes {
-			changes = append(changes, &work.changes[index])
-		}
-	}
-	if byteCount >= parallelDecodeBytes {
-		var decoders sync.WaitGroup
-		defer decoders.Wait()
-		for first := range decoderCount {
-			decoders.Go(func() {
-				for index := first; index < len(changes); index += decoderCount {
-					changes[index].decode()
-				}
-			})
-		}
-	}
-	for index, work := range group {
-		e.runTask(work, index == len(group)-1)
-	}
-}
-
 func (e *engine) runTask(work task, isLast bool) {
 	w := &e.writer
-	for index := range work.changes {
+	for _, c := range work.changes {
 		if e.progress.getError() == nil {
-			e.report("store an entry", e.storeEntry(&work.changes[index]))
+			e.report("store an entry", e.storeEntry(c))
 		}
 	}
 	w.uncapturedBytes += work.byteCount
@@ -107,21 +69,21 @@ func (e *engine) runTask(work task, isLast bool) {
 	}
 	if isPersistDue {
 		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
-		e.report("copy old requests", w.state.unfinished.detachOldRequests())
+		w.state.unfinished.detachOldRequests()
 		e.startPersist(persistRequest{state: w.state.capture(), generation: e.records.Seal(toDuration(w.state.clockUS)), done: work.flushed})
 	}
 }
 
-func (e *engine) storeEntry(c *change) error {
-	if c.decode(); c.err != nil {
-		return fmt.Errorf("decode log entry %d: %w", c.position.index, c.err)
+func (e *engine) storeEntry(c change) error {
+	w := &e.writer
+	if err := w.entry.decode(c.data); err != nil {
+		return fmt.Errorf("decode log entry %d: %w", c.position.index, err)
 	}
-	w, entry := &e.writer, c.entry
-	w.state.apply(c.position, entry, &w.output)
+	w.state.apply(c.position, &w.entry, &w.output)
 	return errors.Join(
 		w.encoder.encodeRecords(e.records, &w.output, c.position.clockUS),
 		w.encoder.encodeEffects(w.batch, &w.output),
-		w.encoder.encodeHistory(w.batch, c.position.index, entry.History),
+		w.encoder.encodeHistory(w.batch, c.position.index, w.entry.raw.History),
 	)
 }
 

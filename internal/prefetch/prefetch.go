@@ -16,6 +16,11 @@ func Object[T any](object *T) byte {
 	return loadLines(unsafe.Pointer(object), unsafe.Sizeof(*object)) //nolint:gosec // reads within the object
 }
 
+// Bytes is Object for the elements of data, up to the first 512.
+func Bytes(data []byte) byte {
+	return loadLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(min(len(data), 512))) //nolint:gosec // reads within the slice
+}
+
 // String is Object for the bytes of text.
 func String(text string) byte {
 	return loadLines(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) //nolint:gosec // reads within the string

@@ -162,13 +162,13 @@ func (x *LedgerState) GetTerm() uint64 {
 }
 
 type UnfinishedRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Accept *Accept                `protobuf:"bytes,1,opt,name=accept,proto3" json:"accept,omitempty"`
-	// Without its effects, which are in the feed.
-	Checkpoint    *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	HasIntent     bool        `protobuf:"varint,3,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
-	IntentStage   uint32      `protobuf:"varint,4,opt,name=intent_stage,json=intentStage,proto3" json:"intent_stage,omitempty"`
-	Retry         *Retry      `protobuf:"bytes,5,opt,name=retry,proto3" json:"retry,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded Accept and Checkpoint, as they were logged.
+	Accept        []byte `protobuf:"bytes,1,opt,name=accept,proto3" json:"accept,omitempty"`
+	Checkpoint    []byte `protobuf:"bytes,2,opt,name=checkpoint,proto3,oneof" json:"checkpoint,omitempty"`
+	HasIntent     bool   `protobuf:"varint,3,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
+	IntentStage   uint32 `protobuf:"varint,4,opt,name=intent_stage,json=intentStage,proto3" json:"intent_stage,omitempty"`
+	Retry         *Retry `protobuf:"bytes,5,opt,name=retry,proto3" json:"retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,14 +203,14 @@ func (*UnfinishedRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_store_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *UnfinishedRequest) GetAccept() *Accept {
+func (x *UnfinishedRequest) GetAccept() []byte {
 	if x != nil {
 		return x.Accept
 	}
 	return nil
 }
 
-func (x *UnfinishedRequest) GetCheckpoint() *Checkpoint {
+func (x *UnfinishedRequest) GetCheckpoint() []byte {
 	if x != nil {
 		return x.Checkpoint
 	}
@@ -555,13 +555,14 @@ func (x *IndexRun) GetMaxExpiryUs() int64 {
 
 // StoredRecord is a value of the record store.
 type StoredRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ContentHash   []byte                 `protobuf:"bytes,1,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
-	Cell          uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	DeadlineUs    int64                  `protobuf:"varint,5,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
-	Outcome       *PackedOutcome         `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ContentHash []byte                 `protobuf:"bytes,1,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	Cell        uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Term        uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Sequence    uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	DeadlineUs  int64                  `protobuf:"varint,5,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	// An encoded PackedOutcome.
+	Outcome       []byte `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,7 +632,7 @@ func (x *StoredRecord) GetDeadlineUs() int64 {
 	return 0
 }
 
-func (x *StoredRecord) GetOutcome() *PackedOutcome {
+func (x *StoredRecord) GetOutcome() []byte {
 	if x != nil {
 		return x.Outcome
 	}
@@ -684,12 +685,264 @@ func (x *FeedBlock) GetEffects() []*vireov1.Effect {
 	return nil
 }
 
+type RawEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClockUs       int64                  `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	Chain         []byte                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Accepts       [][]byte               `protobuf:"bytes,3,rep,name=accepts,proto3" json:"accepts,omitempty"`
+	Checkpoints   [][]byte               `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Intents       []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
+	Retries       []*Retry               `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
+	Completions   [][]byte               `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
+	Model         []byte                 `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	SinkChanges   []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
+	History       []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RawEntry) Reset() {
+	*x = RawEntry{}
+	mi := &file_internal_wire_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RawEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RawEntry) ProtoMessage() {}
+
+func (x *RawEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RawEntry.ProtoReflect.Descriptor instead.
+func (*RawEntry) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RawEntry) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
+func (x *RawEntry) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *RawEntry) GetAccepts() [][]byte {
+	if x != nil {
+		return x.Accepts
+	}
+	return nil
+}
+
+func (x *RawEntry) GetCheckpoints() [][]byte {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+func (x *RawEntry) GetIntents() []*Intent {
+	if x != nil {
+		return x.Intents
+	}
+	return nil
+}
+
+func (x *RawEntry) GetRetries() []*Retry {
+	if x != nil {
+		return x.Retries
+	}
+	return nil
+}
+
+func (x *RawEntry) GetCompletions() [][]byte {
+	if x != nil {
+		return x.Completions
+	}
+	return nil
+}
+
+func (x *RawEntry) GetModel() []byte {
+	if x != nil {
+		return x.Model
+	}
+	return nil
+}
+
+func (x *RawEntry) GetSinkChanges() []*SinkChange {
+	if x != nil {
+		return x.SinkChanges
+	}
+	return nil
+}
+
+func (x *RawEntry) GetHistory() []*HistoryRecord {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+type RawCheckpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Stage         uint32                 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Input         []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
+	Effects       [][]byte               `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
+	Timings       []byte                 `protobuf:"bytes,5,opt,name=timings,proto3" json:"timings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RawCheckpoint) Reset() {
+	*x = RawCheckpoint{}
+	mi := &file_internal_wire_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RawCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RawCheckpoint) ProtoMessage() {}
+
+func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RawCheckpoint.ProtoReflect.Descriptor instead.
+func (*RawCheckpoint) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RawCheckpoint) GetId() *vireov1.RequestID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *RawCheckpoint) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *RawCheckpoint) GetInput() []byte {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
+func (x *RawCheckpoint) GetEffects() [][]byte {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
+func (x *RawCheckpoint) GetTimings() []byte {
+	if x != nil {
+		return x.Timings
+	}
+	return nil
+}
+
+type RawCompletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Outcome       []byte                 `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Effects       [][]byte               `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RawCompletion) Reset() {
+	*x = RawCompletion{}
+	mi := &file_internal_wire_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RawCompletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RawCompletion) ProtoMessage() {}
+
+func (x *RawCompletion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RawCompletion.ProtoReflect.Descriptor instead.
+func (*RawCompletion) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RawCompletion) GetId() *vireov1.RequestID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *RawCompletion) GetOutcome() []byte {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *RawCompletion) GetEffects() [][]byte {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
 var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\x19internal/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1ainternal/wire/ledger.proto\"\xc4\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1ainternal/wire/ledger.proto\"\xc4\x03\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -706,16 +959,17 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\rfeed_expiries\x18\n" +
 	" \x03(\v2\x16.vireo.wire.FeedExpiryR\ffeedExpiries\x12$\n" +
 	"\x05sinks\x18\v \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12\x12\n" +
-	"\x04term\x18\f \x01(\x04R\x04term\"\xe2\x01\n" +
-	"\x11UnfinishedRequest\x12*\n" +
-	"\x06accept\x18\x01 \x01(\v2\x12.vireo.wire.AcceptR\x06accept\x126\n" +
+	"\x04term\x18\f \x01(\x04R\x04term\"\xca\x01\n" +
+	"\x11UnfinishedRequest\x12\x16\n" +
+	"\x06accept\x18\x01 \x01(\fR\x06accept\x12#\n" +
 	"\n" +
-	"checkpoint\x18\x02 \x01(\v2\x16.vireo.wire.CheckpointR\n" +
-	"checkpoint\x12\x1d\n" +
+	"checkpoint\x18\x02 \x01(\fH\x00R\n" +
+	"checkpoint\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"has_intent\x18\x03 \x01(\bR\thasIntent\x12!\n" +
 	"\fintent_stage\x18\x04 \x01(\rR\vintentStage\x12'\n" +
-	"\x05retry\x18\x05 \x01(\v2\x11.vireo.wire.RetryR\x05retry\"F\n" +
+	"\x05retry\x18\x05 \x01(\v2\x11.vireo.wire.RetryR\x05retryB\r\n" +
+	"\v_checkpoint\"F\n" +
 	"\n" +
 	"FeedExpiry\x12\x1d\n" +
 	"\n" +
@@ -740,17 +994,39 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12!\n" +
 	"\ffilter_bytes\x18\x03 \x01(\x04R\vfilterBytes\x12\"\n" +
-	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\xcb\x01\n" +
+	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\xb0\x01\n" +
 	"\fStoredRecord\x12!\n" +
 	"\fcontent_hash\x18\x01 \x01(\fR\vcontentHash\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vdeadline_us\x18\x05 \x01(\x03R\n" +
-	"deadlineUs\x123\n" +
-	"\aoutcome\x18\x06 \x01(\v2\x19.vireo.wire.PackedOutcomeR\aoutcome\"7\n" +
+	"deadlineUs\x12\x18\n" +
+	"\aoutcome\x18\x06 \x01(\fR\aoutcome\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffectsB!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xfa\x02\n" +
+	"\bRawEntry\x12\x19\n" +
+	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
+	"\aaccepts\x18\x03 \x03(\fR\aaccepts\x12 \n" +
+	"\vcheckpoints\x18\x04 \x03(\fR\vcheckpoints\x12,\n" +
+	"\aintents\x18\x05 \x03(\v2\x12.vireo.wire.IntentR\aintents\x12+\n" +
+	"\aretries\x18\x06 \x03(\v2\x11.vireo.wire.RetryR\aretries\x12 \n" +
+	"\vcompletions\x18\a \x03(\fR\vcompletions\x12\x14\n" +
+	"\x05model\x18\b \x01(\fR\x05model\x129\n" +
+	"\fsink_changes\x18\t \x03(\v2\x16.vireo.wire.SinkChangeR\vsinkChanges\x123\n" +
+	"\ahistory\x18\n" +
+	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\"\x94\x01\n" +
+	"\rRawCheckpoint\x12#\n" +
+	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
+	"\x05input\x18\x03 \x01(\fR\x05input\x12\x18\n" +
+	"\aeffects\x18\x04 \x03(\fR\aeffects\x12\x18\n" +
+	"\atimings\x18\x05 \x01(\fR\atimings\"h\n" +
+	"\rRawCompletion\x12#\n" +
+	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x18\n" +
+	"\aoutcome\x18\x02 \x01(\fR\aoutcome\x12\x18\n" +
+	"\aeffects\x18\x03 \x03(\fR\aeffectsB!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_store_proto_rawDescOnce sync.Once
@@ -764,7 +1040,7 @@ func file_internal_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_wire_store_proto_rawDescData
 }
 
-var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_store_proto_goTypes = []any{
 	(*LedgerState)(nil),       // 0: vireo.wire.LedgerState
 	(*UnfinishedRequest)(nil), // 1: vireo.wire.UnfinishedRequest
@@ -775,33 +1051,40 @@ var file_internal_wire_store_proto_goTypes = []any{
 	(*IndexRun)(nil),          // 6: vireo.wire.IndexRun
 	(*StoredRecord)(nil),      // 7: vireo.wire.StoredRecord
 	(*FeedBlock)(nil),         // 8: vireo.wire.FeedBlock
-	(*vireov1.Chain)(nil),     // 9: vireo.v1.Chain
-	(*vireov1.Sink)(nil),      // 10: vireo.v1.Sink
-	(*Accept)(nil),            // 11: vireo.wire.Accept
-	(*Checkpoint)(nil),        // 12: vireo.wire.Checkpoint
-	(*Retry)(nil),             // 13: vireo.wire.Retry
-	(*PackedOutcome)(nil),     // 14: vireo.wire.PackedOutcome
+	(*RawEntry)(nil),          // 9: vireo.wire.RawEntry
+	(*RawCheckpoint)(nil),     // 10: vireo.wire.RawCheckpoint
+	(*RawCompletion)(nil),     // 11: vireo.wire.RawCompletion
+	(*vireov1.Chain)(nil),     // 12: vireo.v1.Chain
+	(*vireov1.Sink)(nil),      // 13: vireo.v1.Sink
+	(*Retry)(nil),             // 14: vireo.wire.Retry
 	(*vireov1.Effect)(nil),    // 15: vireo.v1.Effect
+	(*Intent)(nil),            // 16: vireo.wire.Intent
+	(*SinkChange)(nil),        // 17: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 18: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 19: vireo.v1.RequestID
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
-	9,  // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
+	12, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
 	1,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
 	3,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
 	2,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
-	10, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
-	11, // 5: vireo.wire.UnfinishedRequest.accept:type_name -> vireo.wire.Accept
-	12, // 6: vireo.wire.UnfinishedRequest.checkpoint:type_name -> vireo.wire.Checkpoint
-	13, // 7: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	4,  // 8: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
-	5,  // 9: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
-	6,  // 10: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	14, // 11: vireo.wire.StoredRecord.outcome:type_name -> vireo.wire.PackedOutcome
-	15, // 12: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
+	14, // 5: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
+	4,  // 6: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	5,  // 7: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	6,  // 8: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	15, // 9: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	16, // 10: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	14, // 11: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	17, // 12: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	18, // 13: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	19, // 14: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	19, // 15: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_store_proto_init() }
@@ -810,13 +1093,14 @@ func file_internal_wire_store_proto_init() {
 		return
 	}
 	file_internal_wire_ledger_proto_init()
+	file_internal_wire_store_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_store_proto_rawDesc), len(file_internal_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
