@@ -40,7 +40,9 @@ func TestConfigApplyCapsARateAndRefusesAnImpossibleReservation(t *testing.T) {
 	d := newDeployment(t).start()
 	d.writeConfig(strings.Replace(twoStreams, "reserved_rate: 10", "reserved_rate: 1000000", 1))
 	waitUntil(t, "the leader has measured its fleet and refuses", func() bool {
-		d.requireResult(d.submit(d.Token, "alpha", "", "x"), "X")
+		for range 20 {
+			d.requireResult(d.submit(d.Token, "alpha", "", "x"), "X")
+		}
 		output, err := d.newCommand("config", "apply", "vireo.yaml", "--dry-run").CombinedOutput()
 		return err != nil && strings.Contains(string(output), "of the fleet's capacity")
 	})

@@ -22,7 +22,7 @@ import (
 	"example.com/vireo/internal/localcluster/clustertest"
 )
 
-const waitTimeout = 30 * time.Second
+const waitTimeout = time.Minute
 
 // TestMain doubles as a user's HTTP stage when `vireo up` starts it with a port.
 func TestMain(m *testing.M) {

@@ -50,7 +50,7 @@ func TestCertificatesRotateOneNodeAtATime(t *testing.T) {
 	requireNoError(t, err)
 	old, renewed := readCertificates(t, cluster.Layout), readCertificates(t, provision.Layout(filepath.Join(d.directory, "new")))
 
-	ctx, cancel := context.WithTimeout(t.Context(), 3*waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	defer cancel()
 	for pass, step := range []struct{ own, trusted certificates }{{old, renewed}, {renewed, old}, {renewed, renewed}} {
 		for _, role := range pki.ListRoles() {

@@ -164,7 +164,12 @@ func TestPayloadsAndTokensReachNoLogOrMetric(t *testing.T) {
 			t.Errorf("reply = %s, expected %s", result.body, expected)
 		}
 	}
-	outputs := map[string]string{"status": d.run(0, "alpha", "status"), "overview": d.call(http.MethodGet, "/v1/overview", d.AdminToken, "", "").body}
+	outputs := map[string]string{"overview": d.call(http.MethodGet, "/v1/overview", d.AdminToken, "", "").body}
+	waitUntil(t, "vireo status answers", func() bool {
+		output, err := d.newCommand("status", "--json").Output()
+		outputs["status"] = string(output)
+		return err == nil
+	})
 	for _, node := range d.Nodes {
 		if node.MetricsAddress != "" {
 			outputs["metrics of "+node.Name] = sendRequest(t, http.DefaultClient, http.MethodGet, "http://"+node.MetricsAddress+"/metrics", "", "", "").body

@@ -121,7 +121,9 @@ func (cluster *Cluster) resolveListenAddress() (string, error) {
 		return "", fmt.Errorf("listen address: %w", err)
 	}
 	if port != "0" {
-		return address, cluster.ports.reserve(address)
+		// Recording it makes the next Start wait for it too.
+		cluster.state.Addresses["listen"] = address
+		return address, cluster.ports.hold(address)
 	}
 	if address, err = cluster.ports.reserveAny(); err != nil {
 		return "", err

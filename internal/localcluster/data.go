@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
+	"slices"
 	"syscall"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
@@ -20,7 +23,10 @@ import (
 	"example.com/vireo/internal/provision"
 )
 
-const stateFileName = "local.json"
+const (
+	stateFileName      = "local.json"
+	previousRunTimeout = 10 * time.Second
+)
 
 // localState is what one Start leaves for the next.
 type localState struct {
@@ -45,7 +51,7 @@ func (cluster *Cluster) lockDirectory(context.Context) (err error) {
 	return os.RemoveAll(cluster.getPath(ManifestFileName))
 }
 
-func (cluster *Cluster) openData(context.Context) error {
+func (cluster *Cluster) openData(ctx context.Context) error {
 	_, err := os.Stat(string(cluster.Layout))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = cluster.createData()
@@ -64,11 +70,26 @@ func (cluster *Cluster) openData(context.Context) error {
 		return fmt.Errorf("%s holds a cluster with a cell count of %d, not %d; the count decides which cell stores each key and cannot change",
 			cluster.options.DataDirectory, existing, requested)
 	}
+	cluster.waitForPreviousRun(ctx)
 	if cluster.Token, err = cluster.Layout.ReadToken(provision.ClientTokenName); err != nil {
 		return err
 	}
 	cluster.AdminToken, err = cluster.Layout.ReadToken(provision.AdminTokenName)
 	return err
+}
+
+// waitForPreviousRun gives the nodes of a cluster that was just killed time to
+// release their ports. One that stays in use is reported or replaced later.
+func (cluster *Cluster) waitForPreviousRun(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, previousRunTimeout)
+	defer cancel()
+	addresses := slices.Collect(maps.Values(cluster.state.Addresses))
+	for _, cell := range cluster.topology.Cells {
+		addresses = append(addresses, cell.ListAddresses()...)
+	}
+	for _, address := range addresses {
+		_ = cluster.poll(ctx, func(context.Context) error { return cluster.ports.hold(address) })
+	}
 }
 
 func (cluster *Cluster) createData() error {
@@ -131,7 +152,7 @@ func writeJSON(path string, value any) error {
 // reserveStableAddress returns the address that the listener called name had in
 // the previous run if it is free, and otherwise a new one.
 func (cluster *Cluster) reserveStableAddress(name string) (address string, err error) {
-	if address = cluster.state.Addresses[name]; address == "" || cluster.ports.reserve(address) != nil {
+	if address = cluster.state.Addresses[name]; address == "" || cluster.ports.hold(address) != nil {
 		address, err = cluster.ports.reserveAny()
 	}
 	cluster.state.Addresses[name] = address
