@@ -75,7 +75,10 @@ func (p *deadlinePolicy) newQueue(pool *pool) queue {
 }
 
 func (p *deadlinePolicy) observeOutcome(now time.Duration, request *Request) {
-	class := p.getClass(request)
+	if request.totalTime() < p.getNominalDeadline(request)/4*3 {
+		return // a failover or a pause took more of its time than any margin covers
+	}
+	class := &p.classes[request.class]
 	if class.countOutcome(now, now > request.Deadline) {
 		class.adjustMargin(now, p.tuning.marginGain, p.load.classify(now))
 	}

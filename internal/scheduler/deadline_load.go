@@ -14,7 +14,7 @@ const (
 	// it, because small pools queue longer at the same utilization.
 	queueingAllowance = 0.3
 	// backlogHorizon converts queued work into demand.
-	backlogHorizon = time.Second
+	backlogHorizon = 250 * time.Millisecond
 
 	// Below spareUtilization, each point of spare capacity adds spareMarginSlope
 	// points of margin: smaller batches cost nothing while workers are idle.
@@ -23,7 +23,9 @@ const (
 	// All stages above saturatedUtilization have the same price.
 	saturatedUtilization = 0.97
 	minLogPrice          = -0.7
-	// overloadMemory is how long after overloadedAt the chain counts as overloaded.
+	// A wait of less than backlogBatches urgent batches is no sign of a backlog.
+	backlogBatches = 4
+	// overloadMemory is how long such a sign determines the load level.
 	overloadMemory = time.Second
 )
 
@@ -32,6 +34,7 @@ type loadLevel uint8
 const (
 	loadSpare loadLevel = iota
 	loadBusy
+	loadBacklogged
 	loadOverloaded
 )
 
@@ -41,8 +44,9 @@ type chainLoad struct {
 	// utilization is that of the busiest stage.
 	utilization float64
 	spareMargin float64
-	// overloadedAt is when a queue last shed a request or had aged one through half of its deadline.
-	overloadedAt time.Duration
+	// overloadedAt is when a request was last shed or had waited for half of its
+	// deadline, and backloggedAt when one had waited for an eighth.
+	overloadedAt, backloggedAt time.Duration
 	// pressure, in [0, 1], is the recent share of time under overload.
 	pressure float64
 }
@@ -60,7 +64,7 @@ type stageLoad struct {
 }
 
 func newChainLoad(stageCount int) chainLoad {
-	return chainLoad{stages: make([]stageLoad, stageCount), overloadedAt: -Never}
+	return chainLoad{stages: make([]stageLoad, stageCount), overloadedAt: -Never, backloggedAt: -Never}
 }
 
 func (l *chainLoad) update(now, elapsed time.Duration, stages []*stage, tuning *deadlineTuning) {
@@ -88,10 +92,25 @@ func (l *chainLoad) update(now, elapsed time.Duration, stages []*stage, tuning *
 	}
 }
 
+// observeWait looks for signs of a backlog in the wait of a batch's anchor.
+func (l *chainLoad) observeWait(now time.Duration, anchor *Request, plan *stagePlan) {
+	wait := now - anchor.enqueuedAt
+	if wait < backlogBatches*plan.urgentRunTime {
+		return
+	}
+	if wait += anchor.earlierWait; wait > anchor.totalTime()/2 {
+		l.overloadedAt = now
+	} else if wait > anchor.totalTime()/8 {
+		l.backloggedAt = now
+	}
+}
+
 func (l *chainLoad) classify(now time.Duration) loadLevel {
 	switch {
 	case now-l.overloadedAt < overloadMemory:
 		return loadOverloaded
+	case now-l.backloggedAt < overloadMemory:
+		return loadBacklogged
 	case l.utilization < spareUtilization:
 		return loadSpare
 	default:

@@ -14,14 +14,14 @@ const (
 
 	// targetMissRate leaves room below the promised 1% for the sampling error
 	// of small streams, which share their class with large ones.
-	targetMissRate = 0.007
+	targetMissRate = 0.006
 	// Margins are shares of slack.
 	initialMargin, minMargin, maxMargin = 0.08, 0.02, 0.4
 	maxReserveShare                     = 0.6
 
 	feedbackInterval = 100 * time.Millisecond
 	// maxMissExcess limits the effect of one interval, such as one with a pause.
-	maxMissExcess = 20
+	maxMissExcess = 5
 	// overloadExcess is the negative excess that unwinds a margin under overload.
 	overloadExcess = -4
 	// The gain starts at 1 + settlingSeconds/2 times its final value.
@@ -46,10 +46,16 @@ type deadlineClass struct {
 	observedSeconds float64
 }
 
-func (p *deadlinePolicy) getClass(request *Request) *deadlineClass {
-	deadline := uint64(max(request.totalTime(), time.Millisecond))
-	exponent := bits.Len64(deadline) - 1
-	return &p.classes[exponent<<classBits|int(deadline>>(exponent-classBits))&(1<<classBits-1)]
+// getNominalDeadline returns the deadline that request was submitted with, as far
+// as it is known. One that was delayed before Add has less time than its stream allows.
+func (p *deadlinePolicy) getNominalDeadline(request *Request) time.Duration {
+	tightest := time.Duration(p.scheduler.chain.Streams[request.Stream].GetMinDeadlineUs()) * time.Microsecond
+	return max(request.totalTime(), tightest, time.Millisecond)
+}
+
+func computeClassIndex(deadline time.Duration) uint8 {
+	exponent := bits.Len64(uint64(deadline)) - 1
+	return uint8(exponent<<classBits | int(deadline>>(exponent-classBits))&(1<<classBits-1))
 }
 
 // computeReserve returns the slack that a request of class leaves unspent, given
@@ -62,14 +68,14 @@ func (p *deadlinePolicy) computeReserve(class *deadlineClass, deadline, wait tim
 }
 
 // findTightestClass returns the active class with the shortest deadline above
-// minDeadline, or nil.
-func (p *deadlinePolicy) findTightestClass(now, minDeadline time.Duration) *deadlineClass {
+// minDeadline, or -1.
+func (p *deadlinePolicy) findTightestClass(now, minDeadline time.Duration) int {
 	for i := range p.classes {
 		if class := &p.classes[i]; class.deadline.value() > minDeadline && now-class.activeAt < classIdleTimeout {
-			return class
+			return i
 		}
 	}
-	return nil
+	return -1
 }
 
 // countOutcome reports whether an adjustment is due.
@@ -88,6 +94,8 @@ func (c *deadlineClass) adjustMargin(now time.Duration, gain float64, level load
 	case level == loadOverloaded && isRaised:
 		// A larger margin means smaller batches, which would deepen the overload.
 		excess = overloadExcess
+	case level == loadBacklogged && isRaised:
+		excess = min(excess, 0)
 	case level == loadOverloaded, level == loadSpare && excess < 0 && !isRaised:
 		// These outcomes do not show which margin a busy fleet needs.
 		excess = 0

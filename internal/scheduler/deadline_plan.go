@@ -36,9 +36,9 @@ type chainPlan struct {
 	updatedAt time.Duration
 	// fixedTime is the time through the chain of a lone request without item costs.
 	fixedTime time.Duration
-	// urgentDeadline is the longest deadline that counts as the tightest in use.
-	urgentDeadline time.Duration
-	levels         []float64
+	// urgentClass is the index of the tightest class in use, or -1.
+	urgentClass int
+	levels      []float64
 }
 
 // stagePlan describes the rest of the chain as seen from one stage. Item time
@@ -112,11 +112,10 @@ func (p *stagePlan) readCosts(stage *stage, price, pressure float64) {
 // chain. A class that cannot be on time at all is ignored.
 func (p *deadlinePolicy) planUrgentBatches(now, wait time.Duration) {
 	plan := &p.plan
-	plan.urgentDeadline = 0
 	slack := time.Hour
-	if class := p.findTightestClass(now, plan.fixedTime); class != nil {
+	if plan.urgentClass = p.findTightestClass(now, plan.fixedTime); plan.urgentClass >= 0 {
+		class := &p.classes[plan.urgentClass]
 		deadline := class.deadline.value()
-		plan.urgentDeadline = deadline + deadline/8
 		slack = deadline - plan.fixedTime - p.computeReserve(class, deadline, wait)
 	}
 	for _, stage := range p.scheduler.stages {

@@ -21,8 +21,6 @@ const (
 	// A batch is prefetched only if the uncertainty of its start is at most
 	// this share of its item time.
 	startDeviationShare = 0.15
-	// A wait of less than backlogBatches urgent batches is no sign of overload.
-	backlogBatches = 4
 	// A batch is planned to take at most 1/timeoutDivisor of the batch timeout.
 	timeoutDivisor = 4
 )
@@ -63,10 +61,13 @@ func (q *deadlineQueue) sumLateWork(now time.Duration) time.Duration {
 // stage is spread over all later ones.
 func (q *deadlineQueue) push(now time.Duration, request *Request) {
 	p, plan := q.policy, q.plan
-	class := p.getClass(request)
+	if request.class == 0 {
+		request.class = computeClassIndex(p.getNominalDeadline(request))
+	}
+	class := &p.classes[request.class]
 	if request.stage == 0 {
 		class.activeAt = now
-		class.deadline.add(now, request.totalTime())
+		class.deadline.add(now, max(request.totalTime(), 0))
 	}
 	if now-p.plan.updatedAt >= planInterval {
 		p.updatePlan(now)
@@ -87,7 +88,7 @@ func (q *deadlineQueue) push(now time.Duration, request *Request) {
 	request.stageDeadline = now + plan.setup + request.cost + itemTime
 	need := computeNeed(request.cost, request.cost+itemTime, q.pool.stage.maxBatch)
 	q.missingNeed -= need
-	if request.totalTime() <= p.plan.urgentDeadline {
+	if int(request.class) == p.plan.urgentClass {
 		p.load.stages[request.stage].urgentNeed += need
 	}
 	q.waiting.push(latestStart, request, q.windowSize())
@@ -159,16 +160,14 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 			c.build(c.anchor)
 		}
 	}
-	if anchor := q.waiting.window[c.anchor].request; now-anchor.enqueuedAt > max(anchor.totalTime()/2, backlogBatches*q.plan.urgentRunTime) {
-		q.policy.load.overloadedAt = now
-	}
+	q.policy.load.observeWait(now, q.waiting.window[c.anchor].request, q.plan)
 	c.regroupBySize()
 	for _, index := range c.indexes {
 		request := q.waiting.window[index].request
 		c.builder.add(request)
 		wait := now - request.enqueuedAt
 		request.earlierWait += wait
-		if request.totalTime() <= q.policy.plan.urgentDeadline {
+		if int(request.class) == q.policy.plan.urgentClass {
 			q.plan.urgentWait.add(now, min(wait, q.plan.urgentRunTime))
 		}
 	}

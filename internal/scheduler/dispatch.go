@@ -63,6 +63,7 @@ func (s *Scheduler) sendBatch(now time.Duration, builder *batchBuilder) *Batch {
 			Budget: request.stageDeadline - request.enqueuedAt, QueueTime: now - request.enqueuedAt,
 		})
 	}
+	worker.pool.stage.demand.totalWork += float64(builder.predictPadding())
 	clear(builder.requests)
 	worker.pool.stage.runningCount += len(batch.Items)
 	worker.batches = append(worker.batches, batch)

@@ -43,6 +43,8 @@ type Request struct {
 
 	// The remaining fields belong to the deadline policy.
 
+	// class indexes deadlinePolicy.classes, and is 0 until the first push.
+	class uint8
 	// earlierWait is the queue time before the current visit.
 	earlierWait time.Duration
 	// keptItemTime is the least item time that the request allows its batch.
@@ -59,7 +61,7 @@ func (r *Request) describeInput() predictor.Document { return r.document.WithInp
 // Add registers a new or recovered request.
 func (s *Scheduler) Add(now time.Duration, request *Request) {
 	request.document = s.model.DescribeDocument(request.SizeBytes, request.Type)
-	request.addedAt, request.earlierWait = now, 0
+	request.addedAt, request.earlierWait, request.class = now, 0, 0
 	request.lastWorker = nil
 	s.intake.addedCount++
 }
