@@ -351,3 +351,22 @@ func TestHashContentCoversPayloadSizeAndTypeOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryCountsLastUntilACheckpointPassesTheirStage(t *testing.T) {
+	f := newMemoryFixture(t)
+	id := &pb.RequestID{Term: 1, Sequence: 1}
+	expectFailedAttempts := func(expected uint32, entry *wire.LogEntry) {
+		t.Helper()
+		f.commit(entry)
+		if actual := listUnfinished(t, f.Ledger)[0].Retry.GetFailedAttempts(); actual != expected {
+			t.Fatalf("FailedAttempts = %d, expected %d", actual, expected)
+		}
+	}
+	expectFailedAttempts(2, &wire.LogEntry{
+		Accepts: []*wire.Accept{{Id: id, Request: &pb.Request{Stream: "long", Key: "k"}}},
+		Retries: []*wire.Retry{{Id: id, Stage: 1, FailedAttempts: 2}},
+	})
+	expectFailedAttempts(2, &wire.LogEntry{Retries: []*wire.Retry{{Id: id, Stage: 0, FailedAttempts: 1}}})
+	expectFailedAttempts(2, &wire.LogEntry{Checkpoints: []*wire.Checkpoint{{Id: id, Stage: 1}}})
+	expectFailedAttempts(0, &wire.LogEntry{Checkpoints: []*wire.Checkpoint{{Id: id, Stage: 2}}})
+}

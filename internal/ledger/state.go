@@ -120,7 +120,7 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 		s.applyIntent(intent)
 	}
 	for _, retry := range entry.raw.Retries {
-		if r := s.unfinished.find(retry.Id).get(); r != nil && retry.Stage >= r.checkpointStage {
+		if r := s.unfinished.find(retry.Id).get(); r != nil && retry.Stage >= max(r.checkpointStage, r.retry.GetStage()) {
 			r.retry = retry
 		}
 	}
@@ -178,7 +178,11 @@ func (s *state) applyCheckpoint(ref requestRef, checkpoint *decodedCheckpoint, o
 	}
 	s.emitEffects(&checkpoint.id, r, checkpoint.effects, out)
 	r.checkpoint, r.checkpointStage, ref.page.age = checkpoint.data, checkpoint.message.Stage, 0
-	r.retry, r.hasIntent, r.intentStage = nil, false, 0
+	r.hasIntent, r.intentStage = false, 0
+	// A handover checkpoints a request at the stage whose attempts it is using up.
+	if r.retry.GetStage() < r.checkpointStage {
+		r.retry = nil
+	}
 }
 
 func (s *state) applyIntent(intent *wire.Intent) {

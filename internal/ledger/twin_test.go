@@ -65,7 +65,10 @@ func (w *twin) apply(entry *wire.LogEntry) {
 	for _, checkpoint := range entry.Checkpoints {
 		if request := w.unfinished[checkpoint.Id.Sequence]; request != nil && (request.Checkpoint == nil || checkpoint.Stage > request.Checkpoint.Stage) {
 			w.emit(request.Accept, checkpoint.Effects)
-			request.Checkpoint, request.HasIntent, request.IntentStage, request.Retry = proto.CloneOf(checkpoint), false, 0, nil
+			request.Checkpoint, request.HasIntent, request.IntentStage = proto.CloneOf(checkpoint), false, 0
+			if request.Retry.GetStage() < checkpoint.Stage {
+				request.Retry = nil
+			}
 			request.Checkpoint.Effects = nil
 		}
 	}
@@ -79,7 +82,7 @@ func (w *twin) apply(entry *wire.LogEntry) {
 		}
 	}
 	for _, retry := range entry.Retries {
-		if request := w.unfinished[retry.Id.Sequence]; request != nil && retry.Stage >= request.Checkpoint.GetStage() {
+		if request := w.unfinished[retry.Id.Sequence]; request != nil && retry.Stage >= request.Checkpoint.GetStage() && retry.Stage >= request.Retry.GetStage() {
 			request.Retry = retry
 		}
 	}

@@ -14,7 +14,7 @@ type Unfinished struct {
 	Checkpoint  *wire.Checkpoint
 	HasIntent   bool
 	IntentStage uint32
-	// Retry is nil or the last one since the checkpoint.
+	// Retry is nil or the last one at the furthest stage, which is not before the checkpoint.
 	Retry *wire.Retry
 }
 

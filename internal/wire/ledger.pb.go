@@ -324,7 +324,7 @@ func (x *Accept) GetDueClockUs() int64 {
 
 // Checkpoint fixes the input of a stage with an external effect. It is ignored
 // unless stage is beyond the request's last checkpoint. It clears the request's
-// intent and retry counts.
+// intent, and its retry counts at earlier stages.
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -527,7 +527,8 @@ func (x *Intent) GetRevoked() bool {
 }
 
 // Retry records a request's failed attempts, so that the limit survives a
-// failover. It replaces the request's previous Retry.
+// failover. It replaces the request's previous Retry, unless that is at a later
+// stage, which the request will reach again.
 type Retry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
