@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -272,3 +273,30 @@ func TestAddressesUseTLSUnlessLoopbackOrExplicit(t *testing.T) {
 		}
 	}
 }
+
+func TestResumedCallNeverGetsTheOutcomeOfALaterRequestWithItsKey(t *testing.T) {
+	var replyCount atomic.Int64
+	respond := func(call *pb.Call) *pb.Reply {
+		if replyCount.Add(1) == 1 {
+			return &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: &pb.RequestID{Term: 1, Sequence: 7}}
+		}
+		return newOutcomeReply(call)
+	}
+	gateways := []*scriptedGateway{startGateway(t, respond), startGateway(t, respond)}
+	handler := channelHandler{accepts: make(chan struct{}, 1), answers: make(chan Answer, 1)}
+	dialGateways(t, 0, gateways...).SubmitAsync(Request{Stream: "s", Key: "k"}, handler)
+	<-handler.accepts
+	gateways[slices.IndexFunc(gateways, func(g *scriptedGateway) bool { return g.callCount.Load() > 0 })].server.Stop()
+	if answer := <-handler.answers; answer.Status != StatusAccepted || answer.Error.Code != pb.CodeNotFound || answer.RequestID.Sequence != 7 {
+		t.Errorf("got %+v, expected request 7 as accepted, with the error not_found", answer)
+	}
+}
+
+type channelHandler struct {
+	accepts chan struct{}
+	answers chan Answer
+}
+
+func (h channelHandler) HandleAccepted(*pb.RequestID) { h.accepts <- struct{}{} }
+
+func (h channelHandler) HandleAnswer(answer Answer) { h.answers <- answer }

@@ -226,6 +226,9 @@ func (s *session) matchReplies(replies []*pb.Reply, calls []*call) []*call {
 }
 
 func (s *session) handleReply(call *call, reply *pb.Reply) {
+	if id := call.acceptedID.Load(); id != nil && reply.RequestId != nil && !id.IsSame(reply.RequestId) {
+		reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewKeyReusedError()}
+	}
 	cause := convertError(reply.Error)
 	switch reply.Status {
 	case pb.Status_STATUS_ACCEPTED:

@@ -45,6 +45,17 @@ func (id *RequestID) Format() string {
 	return fmt.Sprintf("%d-%d-%d", id.GetCell(), id.GetTerm(), id.GetSequence())
 }
 
+// IsSame reports whether id and other name one request.
+func (id *RequestID) IsSame(other *RequestID) bool {
+	return id.GetSequence() == other.GetSequence() && id.GetTerm() == other.GetTerm() && id.GetCell() == other.GetCell()
+}
+
+// NewKeyReusedError returns the answer to a call that resumes its wait for an
+// accepted request and finds another one under the key.
+func NewKeyReusedError() *Error {
+	return &Error{Code: CodeNotFound, Message: "the request's retention period has ended, and its key now names another request"}
+}
+
 // IsExternal reports whether the stage writes to a system outside the cluster.
 func (mode EffectMode) IsExternal() bool {
 	return mode == EffectMode_EFFECT_MODE_IDEMPOTENT || mode == EffectMode_EFFECT_MODE_AT_MOST_ONCE

@@ -49,6 +49,8 @@ type call struct {
 	isAccepted, isDuplicate bool
 	holdsLookupSlot         bool
 	isFinished              bool
+	// acceptedID is set with isAccepted.
+	acceptedID *pb.RequestID
 }
 
 // newCall validates message, which the gateway read at receivedAt.

@@ -171,3 +171,22 @@ func TestDrainTimeoutReportsAcceptedAndTheSDKMovesOn(t *testing.T) {
 	cell.finishRequests()
 	expectStatus(t, calls.waitForCounts(t, 20, 20), client.StatusSucceeded)
 }
+
+func TestWaitingCallNeverGetsTheOutcomeOfALaterRequestWithItsKey(t *testing.T) {
+	cluster := startCluster(t, 1)
+	cell, g := cluster.cell, cluster.startGateway(Options{})
+	cell.update(func() { cell.holdsOutcomes = true })
+	waitForAnswer := g.postAsync("", "k", "first")
+	waitUntil(t, "the request commits", func() bool { return cell.countRequests() == 1 })
+	// Replies arrive in order, so the POST has its accept once this read has an answer.
+	g.get("k").expect(t, 202, "accepted")
+
+	// While the gateway is cut off, the request ends, expires and is replaced.
+	cell.update(func() {
+		cell.requests[[2]string{"team-a", "k"}] = &fakeRequest{
+			id: &pb.RequestID{Term: 2}, submission: &wire.Submission{}, outcome: &pb.Outcome{Result: []byte("second")},
+		}
+	})
+	cell.electLeader(1)
+	waitForAnswer().expect(t, 404, "")
+}

@@ -227,6 +227,9 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 		if isFirstProof {
 			// The key and the payload alias a whole batch of calls.
 			c.isAccepted, c.isDuplicate, c.request, c.key = true, reply.Duplicate, nil, strings.Clone(c.key)
+			c.acceptedID = reply.RequestId
+		} else if reply.RequestId != nil && !reply.RequestId.IsSame(c.acceptedID) {
+			reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewKeyReusedError()}
 		}
 		reply.Duplicate, reply.Resent = c.isDuplicate, c.isResent
 		if reply.Status == pb.Status_STATUS_REFUSED && (c.isResend || c.isResent) {
