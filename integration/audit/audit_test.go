@@ -1,0 +1,154 @@
+package audit
+
+import (
+	"context"
+	"flag"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+)
+
+var (
+	seeds             = flag.String("seeds", "1", "comma-separated seeds, each of which selects a chain, traffic and faults")
+	roundCount        = flag.Int("rounds", 1, "how many times each kind of fault is injected")
+	sessionRate       = flag.Int("rate", 100, "client sessions per second")
+	cellCount         = flag.Int("cells", 1, "number of cells")
+	maxExtraFaultTime = flag.Duration("extra-fault-time", 400*time.Millisecond, "the most by which a fault outlasts the minimum")
+)
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	for text := range strings.SplitSeq(*seeds, ",") {
+		seed, err := strconv.ParseUint(text, 10, 64)
+		check(t, err)
+		t.Run("seed="+text, func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			modes := []string{modeNone, modeTransactional, modeTransactional, modeIdempotent, modeAtMostOnce, drawElement(random, modeNone, modeIdempotent, modeAtMostOnce)}
+			random.Shuffle(len(modes), func(i, j int) { modes[i], modes[j] = modes[j], modes[i] })
+			t.Logf("chain: %v", modes)
+			h := startHarness(t, setup{modes: modes, cellCount: *cellCount, replicasPerCell: 2, stageTimeout: 3 * time.Second})
+			recorded := h.recordRun(random, len(modes))
+			result := h.reportViolations(recorded, modes)
+			checkCoverage(t, result)
+			if !t.Failed() {
+				checkRulesCanFail(t, recorded, modes)
+			}
+		})
+	}
+}
+
+// recordRun injects the faults under traffic, then reads every key and the feeds.
+func (h *harness) recordRun(random *rand.Rand, stageCount int) record {
+	sdk, admin := h.dialSDK(h.cluster.Token), h.dialSDK(h.cluster.AdminToken)
+	ctx, cancel := context.WithCancel(h.t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer cancel()
+	for cell := range *cellCount {
+		// The sink acknowledges nothing, so the feed must keep even expired effects.
+		_, err := admin.Feed(cell).RegisterSink(h.newTimeoutContext(), "audit")
+		check(h.t, err)
+		load.Go(func() {
+			h.readFeed(ctx, admin, cell, math.MaxUint64, func(r *record, e effect) { r.followedEffects = append(r.followedEffects, e) })
+		})
+	}
+	trafficRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+	load.Go(func() { h.runTraffic(ctx, sdk, trafficRandom, stageCount, *sessionRate) })
+	time.Sleep(time.Second)
+	for range *roundCount {
+		h.injectFaults(random, *cellCount)
+	}
+	cancel()
+	load.Wait()
+	h.readEveryKey()
+	h.checkExits()
+	for cell := range *cellCount {
+		h.readFinalFeed(admin, cell)
+		h.waitUntilIdle(cell)
+	}
+	return h.getRecord()
+}
+
+// readEveryKey also requires that each key with a short retention does expire.
+func (h *harness) readEveryKey() {
+	names := map[keyName]bool{}
+	for _, sent := range h.getRecord().attempts {
+		if sent.expectedCode == "" {
+			names[sent.keyName] = true
+		}
+	}
+	var readers errgroup.Group
+	readers.SetLimit(32)
+	for name := range names {
+		readers.Go(func() error {
+			h.waitUntil(name.key+" expires", func() bool {
+				return h.t.Failed() || h.readOutcome(name).httpCode == http.StatusNotFound || name.stream != streamExpiring
+			})
+			return nil
+		})
+	}
+	_ = readers.Wait() // no reader returns an error
+}
+
+func (h *harness) readFinalFeed(admin *client.Client, cell int) {
+	ctx := h.newTimeoutContext()
+	status, err := admin.Feed(cell).GetStatus(ctx)
+	check(h.t, err)
+	h.readFeed(ctx, admin, cell, status.EndOffset, func(r *record, e effect) { r.finalEffects = append(r.finalEffects, e) })
+}
+
+// waitUntilIdle requires every counter of work in progress to return to zero.
+func (h *harness) waitUntilIdle(cell int) {
+	ctx := h.newTimeoutContext()
+	h.waitUntil("the leader counts no unfinished, queued or running request", func() bool {
+		status, err := h.cluster.Admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: uint32(cell)})
+		return err == nil && status.UnfinishedRequests == 0 && status.UnfinishedBytes == 0 &&
+			!slices.ContainsFunc(status.Stages, func(stage *pb.StageStatus) bool { return stage.Queued > 0 || stage.Running > 0 })
+	})
+}
+
+func (h *harness) reportViolations(recorded record, modes []string) *auditor {
+	result := auditRecord(recorded, modes)
+	for rule, messages := range result.violations {
+		h.t.Errorf("%d violations of the rule %q:\n%s", len(messages), rule, strings.Join(messages[:min(len(messages), 5)], "\n"))
+	}
+	return result
+}
+
+// checkCoverage fails a run that was too tame, or too broken, to prove anything.
+func checkCoverage(t *testing.T, result *auditor) {
+	counts := map[string]int{}
+	for _, current := range result.attempts {
+		counts[strings.TrimSpace(current.Status+" "+current.Error.Code)]++
+		if current.isOutcome() {
+			counts["late="+strconv.FormatBool(current.Late)]++
+		}
+		if current.isMarked && !current.isGet && current.RequestID != "" {
+			counts["resolved resend"]++
+		}
+	}
+	t.Logf("%d attempts, %d request IDs, %d executions, %d effects", len(result.attempts), len(result.requests), len(result.executions), len(result.finalEffects))
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%7d %s", counts[name], name)
+	}
+	for _, name := range []string{
+		"succeeded", "accepted", "failed stage_error", "refused unavailable", "error conflict", "error not_found",
+		"error invalid_request", "late=true", "late=false", "resolved resend",
+	} {
+		if counts[name] == 0 {
+			t.Errorf("no attempt ended as %q", name)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/vireo/client"
+	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/localcluster/clustertest"
+)
+
+const (
+	streamBulk     = "bulk"
+	streamUrgent   = "urgent"
+	streamExpiring = "expiring"
+	// streamCapped has a max_rate far below its traffic, so that refusals are certain.
+	streamCapped = "capped"
+
+	urgentDeadline = 100 * time.Millisecond
+	bulkDeadline   = 10 * time.Second
+	shortRetention = 1500 * time.Millisecond
+	maxAttempts    = 3
+	// progressTimeout bounds every wait for something that must happen.
+	progressTimeout = 90 * time.Second
+)
+
+func getDeadline(stream string) time.Duration {
+	if stream == streamUrgent {
+		return urgentDeadline
+	}
+	return bulkDeadline
+}
+
+func getRetention(stream string) time.Duration {
+	if stream == streamExpiring {
+		return shortRetention
+	}
+	return 24 * time.Hour
+}
+
+// setup describes a cluster.
+type setup struct {
+	// modes has the effect mode of each stage.
+	modes                      []string
+	cellCount, replicasPerCell int
+	stageTimeout               time.Duration
+	intercept                  func(stage int, current item)
+}
+
+// harness is a cluster with its stages and clients.
+type harness struct {
+	t       *testing.T
+	cluster *localcluster.Cluster
+	*recorder
+	httpClient   *http.Client
+	attemptCount atomic.Uint64
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startHarness(t *testing.T, s setup) *harness {
+	h := &harness{t: t, recorder: &recorder{startedAt: time.Now()}}
+	h.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxSessions}, Timeout: 2 * bulkDeadline}
+	t.Cleanup(h.httpClient.CloseIdleConnections)
+	var content strings.Builder
+	content.WriteString("stages:\n")
+	for index, mode := range s.modes {
+		server := httptest.NewServer(&stageService{index: index, mode: mode, recorder: h.recorder, intercept: s.intercept})
+		t.Cleanup(server.Close)
+		fmt.Fprintf(&content, "  - {name: %s, effect: %s, handler_url: %q, replicas: %d, timeout: %v, max_attempts: %d}\n",
+			formatStageName(index), mode, server.URL, s.cellCount*s.replicasPerCell, s.stageTimeout, maxAttempts)
+	}
+	content.WriteString("streams:\n")
+	for stream, extra := range map[string]string{streamBulk: "", streamUrgent: "", streamExpiring: "", streamCapped: ", max_rate: 1"} {
+		fmt.Fprintf(&content, "  - {name: %s, deadline: %v, retention: %v%s}\n", stream, getDeadline(stream), getRetention(stream), extra)
+	}
+	file, err := config.Parse([]byte(content.String()))
+	check(t, err)
+	options, err := localcluster.NewFileOptions(file, s.cellCount)
+	check(t, err)
+	options.Partitionable = true
+	h.cluster = clustertest.Start(t, options)
+	return h
+}
+
+func (h *harness) newTimeoutContext() context.Context {
+	ctx, cancel := context.WithTimeout(h.t.Context(), progressTimeout)
+	h.t.Cleanup(cancel)
+	return ctx
+}
+
+func (h *harness) dialSDK(token string) *client.Client {
+	sdk, err := client.Dial(h.newTimeoutContext(), h.cluster.NewClientConfig(token))
+	check(h.t, err)
+	h.t.Cleanup(sdk.Close)
+	return sdk
+}
+
+func (h *harness) findLeader(cell int) *localcluster.Node {
+	leader, err := h.cluster.FindLeader(h.newTimeoutContext(), cell)
+	check(h.t, err)
+	return leader
+}
+
+// waitUntil may run on any goroutine.
+func (h *harness) waitUntil(description string, isTrue func() bool) {
+	for deadline := time.Now().Add(progressTimeout); !isTrue(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			h.t.Errorf("timeout while waiting until %s", description)
+			return
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package audit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// checkRulesCanFail corrupts a clean record in one way for each rule, around one
+// request that went through the whole chain, and expects that rule to break.
+func checkRulesCanFail(t *testing.T, clean record, modes []string) {
+	index := slices.IndexFunc(clean.attempts, func(a attempt) bool {
+		return a.stream == streamBulk && !a.isGet && !a.isSDK && !a.isMarked && !a.Late && strings.Count(string(a.Result), ";") == len(modes)
+	})
+	if index < 0 {
+		t.Fatal("no request went through the whole chain on time")
+	}
+	sample := clean.attempts[index]
+	addAttempt := func(change func(*attempt)) func(*record) {
+		return func(r *record) {
+			added := sample
+			added.sentAt, added.receivedAt = sample.receivedAt+time.Second, sample.receivedAt+2*time.Second
+			change(&added)
+			r.attempts = append(slices.Clip(r.attempts), added)
+		}
+	}
+	addExecution := func(mode string, change func(*execution)) func(*record) {
+		return func(r *record) {
+			added := r.executions[slices.IndexFunc(r.executions, func(run execution) bool { return run.RequestID == sample.RequestID && modes[run.stage] == mode })]
+			change(&added)
+			r.executions = append(slices.Clip(r.executions), added)
+		}
+	}
+	effectIndex := slices.IndexFunc(clean.finalEffects, func(e effect) bool { return e.requestID == sample.RequestID })
+	replaceEffect := func(change func(*effect)) func(*record) {
+		return func(r *record) {
+			r.finalEffects, r.followedEffects = slices.Clone(r.finalEffects), nil
+			change(&r.finalEffects[effectIndex])
+		}
+	}
+	setError := func(a *attempt, httpCode int, code string) {
+		a.httpCode, a.response = httpCode, response{Status: statusError}
+		a.Error.Code = code
+	}
+	for rule, corrupt := range map[string]func(*record){
+		ruleOneOutcome: addAttempt(func(a *attempt) { a.Result = []byte("other") }),
+		ruleDurable:    addAttempt(func(a *attempt) { setError(a, 404, "not_found") }),
+		ruleOneRequest: addAttempt(func(a *attempt) { a.RequestID = "9-9-9" }),
+		ruleConflict:   addAttempt(func(a *attempt) { a.payload = "other" }),
+		ruleRefusal:    addAttempt(func(a *attempt) { a.response = response{Status: "refused"} }),
+		ruleProtocol:   addAttempt(func(a *attempt) { a.httpCode = 202 }),
+		ruleLateFlag:   addAttempt(func(a *attempt) { a.isGet = true }),
+		ruleResult:     addExecution(modeNone, func(run *execution) { run.Input = []byte("other") }),
+		ruleIdempotent: addExecution(modeIdempotent, func(run *execution) { run.IdempotencyKey = "other" }),
+		ruleAtMostOnce: addExecution(modeAtMostOnce, func(*execution) {}),
+		ruleConsistent: replaceEffect(func(e *effect) { e.data = "/0:0;" }),
+		ruleFeed:       replaceEffect(func(e *effect) { e.stage = "other" }),
+	} {
+		corrupted := clean
+		corrupt(&corrupted)
+		if len(auditRecord(corrupted, modes).violations[rule]) == 0 {
+			t.Errorf("the rule %q did not notice its corruption", rule)
+		}
+	}
+}

@@ -1,0 +1,12 @@
+// Package audit checks the promises of docs/guarantees.md from outside a cluster.
+//
+// The test process is every client, every stage's HTTP service and every outside
+// system, so one monotonic clock orders all that it records. It shares no logic
+// with internal/checker, internal/simstage or the stage SDK, and most of its
+// clients speak plain HTTP.
+//
+// A rule reports only what the record proves, so a slow machine cannot cause a
+// violation. For a longer run:
+//
+//	go test ./integration/audit -run TestPromisesHold -v -timeout 1h -seeds 1,2,3 -rounds 5 -rate 1000 -cells 2
+package audit

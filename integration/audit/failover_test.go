@@ -1,0 +1,125 @@
+package audit
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/vireo/internal/localcluster"
+)
+
+// runForEachFailover gives test a function that ends the leader's term, in one of
+// several ways, and returns once another term serves.
+func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*harness))) {
+	for _, f := range []fault{{"kill", killNode}, {"drain", drainNode}, {"restart the cell", killEveryLogNode}} {
+		t.Run(f.name, func(t *testing.T) {
+			t.Parallel()
+			test(t, func(h *harness) {
+				check(t, f.inject(h, h.findLeader(0), func() { time.Sleep(minFaultTime) }))
+				h.findLeader(0)
+			})
+		})
+	}
+}
+
+func killEveryLogNode(h *harness, _ *localcluster.Node, hold func()) error {
+	return killNodes(h, h.cluster.Nodes(localcluster.RoleLog), hold)
+}
+
+// gate blocks one execution of one key at stage 1 until it is released.
+type gate struct {
+	blockedNumber  int64
+	executionCount atomic.Int64
+	released       chan struct{}
+	release        func()
+}
+
+// startGatedCluster returns once the gate blocks execution number blockedNumber,
+// counted from 1, of payload, and everything that the leader proposed before has committed.
+func startGatedCluster(t *testing.T, modes []string, name keyName, payload string, blockedNumber int64) (*harness, *gate) {
+	g := &gate{blockedNumber: blockedNumber, released: make(chan struct{})}
+	g.release = sync.OnceFunc(func() { close(g.released) })
+	h := startHarness(t, setup{modes: modes, cellCount: 1, replicasPerCell: 1, stageTimeout: 10 * time.Minute, intercept: func(stage int, current item) {
+		if stage == 1 && current.Key == name.key && g.executionCount.Add(1) == g.blockedNumber {
+			<-g.released
+		}
+	}})
+	t.Cleanup(g.release)
+	h.submitUntilAccepted(name, payload, "wait=accept")
+	h.waitUntil("the execution blocks", func() bool { return g.executionCount.Load() == blockedNumber })
+	// The status passes through both of the leader's event loops, and the feed's through the log.
+	h.findLeader(0)
+	_, err := h.dialSDK(h.cluster.AdminToken).Feed(0).GetStatus(h.newTimeoutContext())
+	check(t, err)
+	return h, g
+}
+
+func TestAttemptLimitSurvivesFailover(t *testing.T) {
+	runForEachFailover(t, func(t *testing.T, failOver func(*harness)) {
+		name, payload := keyName{streamBulk, "gated"}, document{Behaviour: behaviourRetryable, Stage: 1}.encode()
+		h, g := startGatedCluster(t, []string{modeNone, modeNone}, name, payload, maxAttempts)
+		failOver(h)
+		g.release()
+		if code := h.readOutcome(name).Error.Code; code != "attempts_exhausted" {
+			t.Errorf("the outcome's code is %q, expected attempts_exhausted", code)
+		}
+		// The attempt that the failover interrupted is not counted.
+		if count := g.executionCount.Load(); count != maxAttempts+1 {
+			t.Errorf("the stage ran %d times, expected %d", count, maxAttempts+1)
+		}
+	})
+}
+
+func TestDeadlineThatPassesDuringAFailoverIsLate(t *testing.T) {
+	runForEachFailover(t, func(t *testing.T, failOver func(*harness)) {
+		name, modes := keyName{streamUrgent, "gated"}, []string{modeTransactional, modeIdempotent}
+		h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
+		failOver(h)
+		g.release()
+		if outcome := h.readOutcome(name); outcome.Status != "succeeded" || !outcome.CompletedLate || !outcome.Late {
+			t.Errorf("got %+v, expected a late success", outcome.response)
+		}
+		h.readFinalFeed(h.dialSDK(h.cluster.AdminToken), 0)
+		h.reportViolations(h.getRecord(), modes)
+	})
+}
+
+func TestAtMostOnceStageIsNotRepeatedAfterALeaderCrash(t *testing.T) {
+	t.Parallel()
+	name, modes := keyName{streamBulk, "gated"}, []string{modeTransactional, modeAtMostOnce}
+	h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
+	check(t, h.findLeader(0).Kill())
+	outcome := h.readOutcome(name)
+	g.release()
+	// The stage has one worker, so this request passes after any repeat of the first.
+	h.submitUntilAccepted(keyName{streamBulk, "next"}, document{}.encode(), "")
+	if count := g.executionCount.Load(); outcome.Error.Code != "effect_unknown" || count != 1 {
+		t.Errorf("got %+v after %d executions, expected effect_unknown after 1", outcome.response, count)
+	}
+	h.readFinalFeed(h.dialSDK(h.cluster.AdminToken), 0)
+	h.reportViolations(h.getRecord(), modes)
+}
+
+func TestPausedWorkerAddsNoSecondEffectOrResult(t *testing.T) {
+	t.Parallel()
+	name, modes := keyName{streamBulk, "gated"}, []string{modeNone, modeTransactional}
+	h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
+	workers := h.cluster.Nodes(localcluster.RoleWorker)
+	paused := workers[slices.IndexFunc(workers, func(node *localcluster.Node) bool { return node.Stage == formatStageName(1) })]
+	check(t, paused.Pause())
+	g.release()
+	replacement, err := h.cluster.AddWorker(0, 0, 1, "")
+	check(t, err)
+	if outcome := h.readOutcome(name); outcome.Status != "succeeded" || g.executionCount.Load() != 2 {
+		t.Errorf("got %+v after %d executions, expected a success after 2", outcome.response, g.executionCount.Load())
+	}
+	check(t, replacement.Terminate(h.newTimeoutContext()))
+	check(t, paused.Resume())
+	// Only the resumed worker can serve this request, and it first ends its stale batch.
+	h.submitUntilAccepted(keyName{streamBulk, "next"}, document{}.encode(), "")
+	h.readOutcome(name)
+	h.readFinalFeed(h.dialSDK(h.cluster.AdminToken), 0)
+	h.reportViolations(h.getRecord(), modes)
+}

@@ -1,0 +1,121 @@
+package audit
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/vireo/internal/localcluster"
+)
+
+// minFaultTime is longer than an election timeout, and long enough for a leader
+// to stop reporting a stopped member as active.
+const minFaultTime = 600 * time.Millisecond
+
+// fault harms node, calls hold, and undoes the harm.
+type fault struct {
+	name   string
+	inject func(h *harness, node *localcluster.Node, hold func()) error
+}
+
+func killNode(_ *harness, node *localcluster.Node, hold func()) error {
+	err := node.Kill()
+	hold()
+	return errors.Join(err, node.Start())
+}
+
+func pauseNode(_ *harness, node *localcluster.Node, hold func()) error {
+	err := node.Pause()
+	hold()
+	return errors.Join(err, node.Resume())
+}
+
+func partitionNode(_ *harness, node *localcluster.Node, hold func()) error {
+	defer node.Heal()
+	defer hold()
+	return node.Partition()
+}
+
+func drainNode(h *harness, node *localcluster.Node, hold func()) error {
+	err := node.Terminate(h.newTimeoutContext())
+	hold()
+	return errors.Join(err, node.Start())
+}
+
+func wipeNode(_ *harness, node *localcluster.Node, hold func()) error {
+	err := node.Wipe()
+	hold()
+	return errors.Join(err, node.Start())
+}
+
+func rollBackNode(_ *harness, node *localcluster.Node, hold func()) error {
+	err := node.CopyData()
+	hold()
+	err = errors.Join(err, node.Rollback())
+	hold()
+	return errors.Join(err, node.Start())
+}
+
+func killEveryNode(h *harness, _ *localcluster.Node, hold func()) error {
+	return killNodes(h, h.cluster.Nodes(), hold)
+}
+
+func killNodes(h *harness, nodes []*localcluster.Node, hold func()) error {
+	errs := make([]error, len(nodes))
+	var kills sync.WaitGroup
+	for index, node := range nodes {
+		kills.Go(func() { errs[index] = killNode(h, node, hold) })
+	}
+	kills.Wait()
+	return errors.Join(errs...)
+}
+
+// wipeAndKillEveryNode is the worst case that must lose nothing: the one node that
+// is sure to have every commit loses its disk, and no running node can testify.
+func wipeAndKillEveryNode(h *harness, node *localcluster.Node, hold func()) error {
+	err := node.Wipe()
+	return errors.Join(err, killEveryNode(h, node, hold))
+}
+
+func listProcessFaults() []fault {
+	return []fault{{"kill", killNode}, {"pause", pauseNode}, {"partition", partitionNode}, {"drain", drainNode}}
+}
+
+// injectFaults applies each fault once to a leader, in a random order. A fault of
+// a gateway or a worker overlaps each one that leaves other nodes running.
+func (h *harness) injectFaults(random *rand.Rand, cellCount int) {
+	faults := append(listProcessFaults(), fault{"wipe", wipeNode}, fault{"roll back", rollBackNode})
+	singleNodeCount := len(faults)
+	faults = append(faults, fault{"kill every node with", killEveryNode}, fault{"kill every node and wipe", wipeAndKillEveryNode})
+	for _, index := range random.Perm(len(faults)) {
+		var overlapping sync.WaitGroup
+		start := func(f fault, node *localcluster.Node) {
+			delay, duration := time.Duration(random.Int64N(int64(minFaultTime/2))), minFaultTime+time.Duration(random.Int64N(int64(*maxExtraFaultTime)))
+			h.t.Logf("%v: %s %s for %v", (h.getTime() + delay).Round(time.Millisecond), f.name, node.Name, duration.Round(time.Millisecond))
+			overlapping.Go(func() {
+				time.Sleep(delay)
+				if err := f.inject(h, node, func() { time.Sleep(duration) }); err != nil {
+					h.t.Errorf("%s %s: %v", f.name, node.Name, err)
+				}
+			})
+		}
+		start(faults[index], h.findLeader(random.IntN(cellCount)))
+		if index < singleNodeCount {
+			for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleWorker} {
+				start(drawElement(random, listProcessFaults()...), drawElement(random, h.cluster.Nodes(role)...))
+			}
+		}
+		overlapping.Wait()
+		check(h.t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
+		time.Sleep(minFaultTime / 2)
+	}
+}
+
+// checkExits allows only workers to end by themselves, as they do at a batch timeout.
+func (h *harness) checkExits() {
+	for _, exit := range slices.DeleteFunc(h.cluster.ListUnexpectedExits(), func(exit localcluster.Exit) bool { return exit.Node.Role == localcluster.RoleWorker }) {
+		h.t.Errorf("%s ended by itself with %s", exit.Node.Name, exit.Status)
+	}
+}

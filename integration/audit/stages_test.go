@@ -1,0 +1,99 @@
+package audit
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	modeNone          = "none"
+	modeTransactional = "transactional"
+	modeIdempotent    = "idempotent"
+	modeAtMostOnce    = "at_most_once"
+
+	batchTime = 2 * time.Millisecond
+	slowTime  = 2 * urgentDeadline
+)
+
+func formatStageName(stage int) string { return fmt.Sprintf("stage-%d", stage) }
+
+// stageService is the handler of every replica of one stage. It is not
+// deterministic: each output is the input plus the number of the execution, so an
+// output names all the executions that led to it.
+type stageService struct {
+	index    int
+	mode     string
+	recorder *recorder
+	// intercept, if set, runs before each item and may block.
+	intercept func(stage int, current item)
+
+	executionCount atomic.Uint64
+	// firstOutputs is the outside system of an idempotent stage, by idempotency key.
+	firstOutputs sync.Map
+}
+
+type itemResult struct {
+	Output []byte     `json:"output,omitempty"`
+	Effect []byte     `json:"effect,omitempty"`
+	Final  bool       `json:"final,omitempty"`
+	Error  *itemError `json:"error,omitempty"`
+}
+
+type itemError struct {
+	Message   string `json:"message"`
+	Retryable bool   `json:"retryable,omitempty"`
+}
+
+func (s *stageService) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	var batch struct {
+		Items []item `json:"items"`
+	}
+	if request.Method != http.MethodPost || json.NewDecoder(request.Body).Decode(&batch) != nil {
+		return // a readiness check, or a worker that was killed
+	}
+	time.Sleep(batchTime)
+	results := make([]itemResult, len(batch.Items))
+	for index, current := range batch.Items {
+		results[index] = s.executeItem(current)
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(map[string]any{"results": results}) // the worker may be gone
+}
+
+func (s *stageService) executeItem(current item) (result itemResult) {
+	run := execution{item: current, stage: s.index, startedAt: s.recorder.getTime()}
+	defer func() {
+		run.output, run.endedAt = string(result.Output), s.recorder.getTime()
+		s.recorder.update(func(r *record) { r.executions = append(r.executions, run) })
+	}()
+	if s.intercept != nil {
+		s.intercept(s.index, current)
+	}
+	if d := decodeDocument(current.Payload); d.Stage == s.index {
+		switch d.Behaviour {
+		case behaviourSlow:
+			time.Sleep(slowTime)
+		case behaviourFinal:
+			result.Final = true
+		case behaviourPermanent:
+			return itemResult{Error: &itemError{Message: string(current.Input) + "/rejected"}}
+		case behaviourRetryable:
+			return itemResult{Error: &itemError{Message: "try again", Retryable: true}}
+		case behaviourPoison:
+			panic(http.ErrAbortHandler)
+		}
+	}
+	result.Output = fmt.Appendf(nil, "%s/%d:%d;", current.Input, s.index, s.executionCount.Add(1))
+	switch s.mode {
+	case modeTransactional:
+		result.Effect = result.Output
+	case modeIdempotent:
+		first, _ := s.firstOutputs.LoadOrStore(current.IdempotencyKey, result.Output)
+		result.Output = first.([]byte)
+	}
+	return result
+}
