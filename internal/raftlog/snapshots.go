@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
+	"strconv"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -15,9 +17,12 @@ import (
 	"example.com/vireo/internal/transport"
 )
 
-// snapshotBytesPerSecond leaves most of a disk and a 10 Gbit/s link to the log,
-// and sends 30 GB before the peak load fills the default Limits.MaxLogBytes.
+// snapshotBytesPerSecond leaves most of a disk and a 10 Gbit/s link to the log.
 const snapshotBytesPerSecond = 256 << 20
+
+// lastRoundsPerLog is how many times the last round of a transfer fits into
+// Limits.MaxLogBytes, so that the log still reaches back to it when it has arrived.
+const lastRoundsPerLog = 32
 
 type snapshotTransfer struct {
 	member                Member
@@ -55,55 +60,68 @@ func (n *Node) startSnapshotLocked(member Member, id uint64) {
 	})
 }
 
-func (n *Node) sendSnapshot(ctx context.Context, transfer *snapshotTransfer, directory string) (installedIndex uint64, err error) {
-	if err := n.options.FS.MkdirAll(n.getSnapshotRoot(), 0o700); err != nil {
+// sendSnapshot sends snapshots in rounds, each with only the files that the one
+// before it lacked, until little is new. Sending a large state takes longer than
+// the log lasts, so the member could never catch up from the first one.
+func (n *Node) sendSnapshot(ctx context.Context, transfer *snapshotTransfer, root string) (installedIndex uint64, err error) {
+	filesystem := n.options.FS
+	if err := filesystem.MkdirAll(root, 0o700); err != nil {
 		return 0, err
-	}
-	index, err := n.options.StateMachine.Snapshot(directory)
-	if err != nil {
-		return 0, err
-	}
-	var header *logpb.SnapshotHeader
-	n.withReplica(func(r *replica.Replica) { header, err = r.DescribeSnapshot(transfer.id, index) })
-	if err != nil {
-		return 0, err
-	}
-	if header.Files, err = snapshot.ListFiles(n.options.FS, directory); err != nil {
-		return 0, err
-	}
-	if err := n.streamSnapshot(ctx, transfer, header, directory); err != nil {
-		return 0, err
-	}
-	return index, nil
-}
-
-func (n *Node) streamSnapshot(ctx context.Context, transfer *snapshotTransfer, header *logpb.SnapshotHeader, directory string) error {
-	for _, file := range header.Files {
-		transfer.totalBytes.Add(file.SizeBytes)
 	}
 	connection, err := n.options.Dialer.Dial(ctx, transfer.member.Address, transport.ChannelSnapshot)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	link := transport.NewLink(connection)
 	defer link.Close()
 	defer context.AfterFunc(ctx, func() { _ = link.Close() })()
+	for round, previousBytes := 1, int64(math.MaxInt64); ; round++ {
+		directory, previous := filesystem.PathJoin(root, strconv.Itoa(round)), filesystem.PathJoin(root, strconv.Itoa(round-1))
+		header, err := n.takeSnapshot(transfer.id, directory)
+		if err != nil {
+			return 0, err
+		}
+		snapshot.MarkKeptFiles(filesystem, directory, previous, header.Files)
+		byteCount := snapshot.CountSentBytes(header.Files)
+		header.HasSuccessor, previousBytes = byteCount > n.options.Limits.MaxLogBytes/lastRoundsPerLog && byteCount < previousBytes, byteCount
+		transfer.totalBytes.Add(byteCount)
+		n.options.Logger.Info("sending a snapshot", "member", transfer.member.Name, "index", header.Position.Index, "round", round, "bytes", byteCount)
+		if err := errors.Join(filesystem.RemoveAll(previous), n.streamSnapshot(ctx, link, transfer, header, directory)); err != nil {
+			return 0, err
+		}
+		if !header.HasSuccessor {
+			if err := receiveSnapshotReply(link); err != nil {
+				return 0, err
+			}
+			return header.Position.Index, nil
+		}
+	}
+}
+
+func (n *Node) takeSnapshot(id uint64, directory string) (header *logpb.SnapshotHeader, err error) {
+	index, err := n.options.StateMachine.Snapshot(directory)
+	if err != nil {
+		return nil, err
+	}
+	if n.withReplica(func(r *replica.Replica) { header, err = r.DescribeSnapshot(id, index) }); err != nil {
+		return nil, err
+	}
+	header.Files, err = snapshot.ListFiles(n.options.FS, directory)
+	return header, err
+}
+
+func (n *Node) streamSnapshot(ctx context.Context, link *transport.Link, transfer *snapshotTransfer, header *logpb.SnapshotHeader, directory string) error {
 	if err := errors.Join(link.Write(header), receiveSnapshotReply(link)); err != nil {
 		return err
 	}
-	n.options.Logger.Info("sending a snapshot", "member", transfer.member.Name, "index", header.Position.Index, "bytes", transfer.totalBytes.Load())
 	limiter := rate.NewLimiter(snapshotBytesPerSecond, 4*snapshot.ChunkBytes)
-	err = snapshot.ReadChunks(n.options.FS, directory, header.Files, func(chunk *logpb.SnapshotChunk) error {
+	return snapshot.ReadChunks(n.options.FS, directory, header.Files, func(chunk *logpb.SnapshotChunk) error {
 		if err := limiter.WaitN(ctx, len(chunk.Data)); err != nil {
 			return err
 		}
 		transfer.sentBytes.Add(int64(len(chunk.Data)))
 		return link.Write(chunk)
 	})
-	if err != nil {
-		return err
-	}
-	return receiveSnapshotReply(link)
 }
 
 func receiveSnapshotReply(link *transport.Link) error {
@@ -134,18 +152,15 @@ func (n *Node) installSnapshot(link *transport.Link, header *logpb.SnapshotHeade
 		return errors.New("another snapshot is being received")
 	}
 	defer n.receiveMutex.Unlock()
-	if n.withReplica(func(r *replica.Replica) { err = r.CheckSnapshot(header) }); err != nil {
-		return err
-	}
-	if err := link.Write(&logpb.SnapshotReply{}); err != nil {
-		return err
-	}
 	installed := make(chan struct{})
 	directory := n.options.FS.PathJoin(n.getSnapshotRoot(), "incoming")
-	err = snapshot.WriteChunks(n.options.FS, directory, header.Files, func() (*logpb.SnapshotChunk, error) {
-		chunk := &logpb.SnapshotChunk{}
-		return chunk, link.Receive(chunk)
-	})
+	err = n.receiveRound(link, header, directory)
+	for err == nil && header.HasSuccessor {
+		header = &logpb.SnapshotHeader{}
+		if err = link.Receive(header); err == nil {
+			err = n.receiveRound(link, header, directory)
+		}
+	}
 	if err == nil {
 		n.withReplica(func(r *replica.Replica) { err = r.InstallSnapshot(header, directory, func() { close(installed) }) })
 	}
@@ -159,4 +174,17 @@ func (n *Node) installSnapshot(link *transport.Link, header *logpb.SnapshotHeade
 		}
 	}
 	return errors.Join(err, n.options.FS.RemoveAll(directory))
+}
+
+func (n *Node) receiveRound(link *transport.Link, header *logpb.SnapshotHeader, directory string) (err error) {
+	if n.withReplica(func(r *replica.Replica) { err = r.CheckSnapshot(header) }); err != nil {
+		return err
+	}
+	if err := link.Write(&logpb.SnapshotReply{}); err != nil {
+		return err
+	}
+	return snapshot.WriteChunks(n.options.FS, directory, header.Files, func() (*logpb.SnapshotChunk, error) {
+		chunk := &logpb.SnapshotChunk{}
+		return chunk, link.Receive(chunk)
+	})
 }

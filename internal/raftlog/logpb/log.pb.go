@@ -864,7 +864,9 @@ type SnapshotHeader struct {
 	Membership *Membership     `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
 	Files      []*SnapshotFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	// The sender's term.
-	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	// The header of a newer snapshot follows the files, and replaces this one.
+	HasSuccessor  bool `protobuf:"varint,7,opt,name=has_successor,json=hasSuccessor,proto3" json:"has_successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,11 +943,20 @@ func (x *SnapshotHeader) GetTerm() uint64 {
 	return 0
 }
 
+func (x *SnapshotHeader) GetHasSuccessor() bool {
+	if x != nil {
+		return x.HasSuccessor
+	}
+	return false
+}
+
 type SnapshotFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Relative, with forward slashes.
-	Path          string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	SizeBytes     int64  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Path      string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	SizeBytes int64  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The previous snapshot of the transfer had this file, so it is not sent again.
+	IsKept        bool `protobuf:"varint,3,opt,name=is_kept,json=isKept,proto3" json:"is_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +1003,13 @@ func (x *SnapshotFile) GetSizeBytes() int64 {
 		return x.SizeBytes
 	}
 	return 0
+}
+
+func (x *SnapshotFile) GetIsKept() bool {
+	if x != nil {
+		return x.IsKept
+	}
+	return false
 }
 
 type SnapshotChunk struct {
@@ -1175,7 +1193,7 @@ const file_internal_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x04last\x18\b \x01(\v2\x17.vireo.raftlog.PositionR\x04last\x12/\n" +
 	"\x06commit\x18\t \x01(\v2\x17.vireo.raftlog.PositionR\x06commit\x12-\n" +
 	"\x04plan\x18\n" +
-	" \x01(\v2\x19.vireo.raftlog.MembershipR\x04plan\"\xf6\x01\n" +
+	" \x01(\v2\x19.vireo.raftlog.MembershipR\x04plan\"\x9b\x02\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x0e\n" +
@@ -1185,11 +1203,13 @@ const file_internal_raftlog_logpb_log_proto_rawDesc = "" +
 	"membership\x18\x04 \x01(\v2\x19.vireo.raftlog.MembershipR\n" +
 	"membership\x121\n" +
 	"\x05files\x18\x05 \x03(\v2\x1b.vireo.raftlog.SnapshotFileR\x05files\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"A\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12#\n" +
+	"\rhas_successor\x18\a \x01(\bR\fhasSuccessor\"Z\n" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\"?\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x17\n" +
+	"\ais_kept\x18\x03 \x01(\bR\x06isKept\"?\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"%\n" +

@@ -31,7 +31,8 @@ type StateMachine interface {
 	// any goroutine.
 	DurablePosition() (index, term uint64)
 	// Snapshot creates directory and fills it with the state as of index, which
-	// is at least the last DurablePosition. It may be called on any goroutine.
+	// is at least the last DurablePosition. A file that is a hard link must never
+	// change. It may be called on any goroutine.
 	Snapshot(directory string) (index uint64, err error)
 	// Restore atomically and durably replaces the state by the snapshot in
 	// directory, whose files it may move. It is called on the apply goroutine.

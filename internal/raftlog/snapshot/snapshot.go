@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -54,10 +55,38 @@ func ListFiles(filesystem vfs.FS, directory string) ([]*logpb.SnapshotFile, erro
 	return files, nil
 }
 
-// ReadChunks passes the content of files to send, which must not keep a chunk.
+// MarkKeptFiles marks the files of directory that are hard links to the files of
+// the same name in previousDirectory.
+func MarkKeptFiles(filesystem vfs.FS, directory, previousDirectory string, files []*logpb.SnapshotFile) {
+	for _, file := range files {
+		current, currentError := filesystem.Stat(filesystem.PathJoin(directory, file.Path))
+		previous, previousError := filesystem.Stat(filesystem.PathJoin(previousDirectory, file.Path))
+		if currentError == nil && previousError == nil {
+			a, hasInode := current.Sys().(*syscall.Stat_t)
+			b, _ := previous.Sys().(*syscall.Stat_t)
+			file.IsKept = hasInode && a.Dev == b.Dev && a.Ino == b.Ino
+		}
+	}
+}
+
+// CountSentBytes returns the size of the files that are not kept.
+func CountSentBytes(files []*logpb.SnapshotFile) (byteCount int64) {
+	for _, file := range files {
+		if !file.IsKept {
+			byteCount += file.SizeBytes
+		}
+	}
+	return byteCount
+}
+
+// ReadChunks passes the content of the files that are not kept to send, which must
+// not retain a chunk.
 func ReadChunks(filesystem vfs.FS, directory string, files []*logpb.SnapshotFile, send func(*logpb.SnapshotChunk) error) error {
 	var buffer []byte
 	for _, file := range files {
+		if file.IsKept {
+			continue
+		}
 		buffer = slices.Grow(buffer, int(min(file.SizeBytes, ChunkBytes)))
 		if err := readFile(filesystem, filesystem.PathJoin(directory, file.Path), file.SizeBytes, buffer, send); err != nil {
 			return fmt.Errorf("send snapshot file %q: %w", file.Path, err)
@@ -88,8 +117,12 @@ func readFile(filesystem vfs.FS, filePath string, sizeBytes int64, buffer []byte
 }
 
 // WriteChunks creates files under directory from the chunks that receive returns.
+// Of the files that are already there, it leaves only those marked as kept.
 func WriteChunks(filesystem vfs.FS, directory string, files []*logpb.SnapshotFile, receive func() (*logpb.SnapshotChunk, error)) error {
 	if err := filesystem.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := removeStaleFiles(filesystem, directory, files); err != nil {
 		return err
 	}
 	parents := []string{"."}
@@ -100,6 +133,9 @@ func WriteChunks(filesystem vfs.FS, directory string, files []*logpb.SnapshotFil
 		for parent := path.Dir(file.Path); !slices.Contains(parents, parent); parent = path.Dir(parent) {
 			parents = append(parents, parent)
 		}
+		if file.IsKept {
+			continue
+		}
 		if err := writeFile(filesystem, filesystem.PathJoin(directory, file.Path), file.SizeBytes, receive); err != nil {
 			return fmt.Errorf("receive snapshot file %q: %w", file.Path, err)
 		}
@@ -108,6 +144,30 @@ func WriteChunks(filesystem vfs.FS, directory string, files []*logpb.SnapshotFil
 		if err := wal.SyncDirectory(filesystem, filesystem.PathJoin(directory, parent)); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func removeStaleFiles(filesystem vfs.FS, directory string, files []*logpb.SnapshotFile) error {
+	missingSizes := map[string]int64{}
+	for _, file := range files {
+		if file.IsKept {
+			missingSizes[file.Path] = file.SizeBytes
+		}
+	}
+	existing, err := ListFiles(filesystem, directory)
+	if err != nil {
+		return err
+	}
+	for _, file := range existing {
+		if size, isKept := missingSizes[file.Path]; isKept && size == file.SizeBytes {
+			delete(missingSizes, file.Path)
+		} else if err := filesystem.Remove(filesystem.PathJoin(directory, file.Path)); err != nil {
+			return err
+		}
+	}
+	if len(missingSizes) > 0 {
+		return fmt.Errorf("%d kept snapshot files were not received earlier", len(missingSizes))
 	}
 	return nil
 }

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -98,4 +101,39 @@ func FuzzWriteChunksStaysInsideDirectory(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestLaterRoundSendsOnlyNewFiles(t *testing.T) {
+	root := t.TempDir()
+	first, second, target := filepath.Join(root, "1"), filepath.Join(root, "2"), filepath.Join(root, "copy")
+	checkError(t, os.CopyFS(first, fstest.MapFS{"linked": {Data: []byte("linked")}, "replaced": {Data: []byte("old")}, "removed": {Data: []byte("x")}}))
+	checkError(t, os.CopyFS(second, fstest.MapFS{"replaced": {Data: []byte("new")}, "added": {Data: []byte("added")}}))
+	checkError(t, os.Link(filepath.Join(first, "linked"), filepath.Join(second, "linked")))
+	sendRound := func(directory, previous, target string) (sent string, err error) {
+		files, err := ListFiles(vfs.Default, directory)
+		checkError(t, err)
+		MarkKeptFiles(vfs.Default, directory, previous, files)
+		var chunks []*logpb.SnapshotChunk
+		checkError(t, ReadChunks(vfs.Default, directory, files, func(chunk *logpb.SnapshotChunk) error {
+			chunks, sent = append(chunks, proto.CloneOf(chunk)), sent+string(chunk.Data)
+			return nil
+		}))
+		return sent, WriteChunks(vfs.Default, target, files, func() (chunk *logpb.SnapshotChunk, _ error) {
+			chunk, chunks = chunks[0], chunks[1:]
+			return chunk, nil
+		})
+	}
+	_, err := sendRound(first, filepath.Join(root, "0"), target)
+	checkError(t, err)
+	if sent, err := sendRound(second, first, target); sent != "addednew" || err != nil {
+		t.Fatalf("the second round sent %q, with error %v", sent, err)
+	}
+	for name, expected := range map[string]string{"linked": "linked", "replaced": "new", "added": "added", "removed": ""} {
+		if content, _ := os.ReadFile(filepath.Join(target, name)); string(content) != expected {
+			t.Errorf("file %s holds %q, expected %q", name, content, expected)
+		}
+	}
+	if _, err := sendRound(second, first, filepath.Join(root, "empty")); err == nil {
+		t.Fatal("a receiver without the kept file accepted the round")
+	}
 }
