@@ -57,7 +57,7 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		dispatchGap:     scaleDuration(time.Millisecond, parameters.take("dispatch_gap_ms", 1)),
 		regroupGain:     parameters.take("regroup_gain", 2),
 		priceGain:       parameters.take("price_gain", 4),
-		maxSpareMargin:  parameters.take("spare_margin", 0.2),
+		maxSpareMargin:  parameters.take("spare_margin", 0.25),
 		pressureGain:    parameters.take("pressure_gain", 1),
 		marginGain:      parameters.take("margin_gain", 0.006),
 		reservedWorkers: parameters.take("reserved_workers", 1),
@@ -80,6 +80,6 @@ func (p *deadlinePolicy) observeOutcome(now time.Duration, request *Request) {
 	}
 	class := &p.classes[request.class]
 	if class.countOutcome(now, now > request.Deadline) {
-		class.adjustMargin(now, p.tuning.marginGain, p.load.classify(now))
+		class.adjustMargin(now, p.tuning.marginGain, p.load.computeHeadroom(), p.load.classify(now))
 	}
 }

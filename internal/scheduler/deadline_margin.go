@@ -20,8 +20,8 @@ const (
 	maxReserveShare                     = 0.6
 
 	feedbackInterval = 100 * time.Millisecond
-	// maxMissExcess limits the effect of one interval, such as one with a pause.
-	maxMissExcess = 5
+	// maxExcessSeconds limits the effect of one pause to the misses allowed in that time.
+	maxExcessSeconds = 4
 	// overloadExcess is the negative excess that unwinds a margin under overload.
 	overloadExcess = -4
 	// The gain starts at 1 + settlingSeconds/2 times its final value.
@@ -87,23 +87,24 @@ func (c *deadlineClass) countOutcome(now time.Duration, isMiss bool) bool {
 	return now-c.adjustedAt >= feedbackInterval
 }
 
-func (c *deadlineClass) adjustMargin(now time.Duration, gain float64, level loadLevel) {
+// adjustMargin integrates the misses above the target. headroom, in [0, 1],
+// scales increases: a larger margin means smaller batches, which a fleet without
+// room for them would turn into a backlog and far more misses.
+func (c *deadlineClass) adjustMargin(now time.Duration, gain, headroom float64, level loadLevel) {
 	expectedMisses := float64(c.outcomes) * targetMissRate
-	excess := min(float64(c.misses)/expectedMisses-1, maxMissExcess)
-	switch isRaised := c.margin > initialMargin; {
-	case level == loadOverloaded && isRaised:
-		// A larger margin means smaller batches, which would deepen the overload.
-		excess = overloadExcess
-	case level == loadBacklogged && isRaised:
-		excess = min(excess, 0)
-	case level == loadOverloaded, level == loadSpare && excess < 0 && !isRaised:
-		// These outcomes do not show which margin a busy fleet needs.
-		excess = 0
-	}
 	// In a class with little traffic, one expected miss weighs as much as a second.
 	weight := min((now - c.adjustedAt).Seconds(), expectedMisses)
+	excess := weight * (float64(c.misses)/expectedMisses - 1)
+	switch isRaised := c.margin > initialMargin; {
+	case level == loadOverloaded && isRaised:
+		excess = weight * overloadExcess
+	case level == loadOverloaded, level == loadSpare && excess < 0 && !isRaised:
+		excess = 0 // these outcomes do not show which margin a busy fleet needs
+	case excess > 0:
+		excess = headroom * min(excess, maxExcessSeconds)
+	}
 	c.observedSeconds += weight
-	c.margin = clamp(c.margin+gain*(1+settlingSeconds/(2+c.observedSeconds))*weight*excess, minMargin, maxMargin)
+	c.margin = clamp(c.margin+gain*(1+settlingSeconds/(2+c.observedSeconds))*excess, minMargin, maxMargin)
 	c.outcomes, c.misses, c.adjustedAt = 0, 0, now
 }
 

@@ -218,20 +218,22 @@ func TestAdjustMargin(t *testing.T) {
 		margin       float64
 		misses       int
 		level        loadLevel
+		headroom     float64
 		expectedSign float64
 	}{
-		{"misses above the target", initialMargin, 50, loadBusy, 1},
-		{"misses below the target", initialMargin, 0, loadBusy, -1},
-		{"misses despite spare capacity", initialMargin, 50, loadSpare, 1},
-		{"spare capacity keeps the initial margin", initialMargin, 0, loadSpare, 0},
-		{"spare capacity lowers a raised margin", raised, 0, loadSpare, -1},
-		{"overload does not raise it", initialMargin, 900, loadOverloaded, 0},
-		{"overload lowers a raised margin", raised, 900, loadOverloaded, -1},
-		{"upper limit", maxMargin, 900, loadBusy, 0},
-		{"lower limit", minMargin, 0, loadBusy, 0},
+		{"misses above the target", initialMargin, 50, loadBusy, 1, 1},
+		{"misses below the target", initialMargin, 0, loadBusy, 1, -1},
+		{"misses despite spare capacity", initialMargin, 50, loadSpare, 1, 1},
+		{"spare capacity keeps the initial margin", initialMargin, 0, loadSpare, 1, 0},
+		{"spare capacity lowers a raised margin", raised, 0, loadSpare, 1, -1},
+		{"overload does not raise it", initialMargin, 900, loadOverloaded, 1, 0},
+		{"overload lowers a raised margin", raised, 900, loadOverloaded, 1, -1},
+		{"no headroom", initialMargin, 50, loadBusy, 0, 0},
+		{"upper limit", maxMargin, 900, loadBusy, 1, 0},
+		{"lower limit", minMargin, 0, loadBusy, 1, 0},
 	} {
 		class := deadlineClass{margin: test.margin, outcomes: 1000, misses: test.misses}
-		class.adjustMargin(feedbackInterval, 0.01, test.level)
+		class.adjustMargin(feedbackInterval, 0.01, test.headroom, test.level)
 		if change := class.margin - test.margin; (change == 0) != (test.expectedSign == 0) || math.Signbit(change) != (test.expectedSign < 0) {
 			t.Errorf("%s: the margin changed by %v, expected the sign %v", test.name, change, test.expectedSign)
 		}
