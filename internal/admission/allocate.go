@@ -37,15 +37,12 @@ const (
 	tierCount
 )
 
-const (
-	burstBufferShare = 0.9
-	floodBufferShare = 0.15
-)
+const floodBufferShare = 0.05
 
 func getTiers() [tierCount]tier {
 	return [tierCount]tier{
 		tierProtected: {bufferShare: 1, getRate: func(s *streamTraffic) float64 { return min(s.rate, s.protectedRate) }},
-		tierBurst: {bufferShare: burstBufferShare, getRate: func(s *streamTraffic) float64 {
+		tierBurst: {bufferShare: 1, getRate: func(s *streamTraffic) float64 {
 			if s.hasBurstAllowance() {
 				return s.rate
 			}
@@ -98,7 +95,11 @@ func (p *plan) allocate() (allocations []allocation, isLimited [tierCount]bool) 
 	rates := make([]float64, len(p.streams))
 	buffers := p.computeBuffers()
 	costs := make([]float64, len(p.streams))
+	var ratesBeforeFloods []float64
 	for tierIndex, tier := range getTiers() {
+		if tierIndex == tierFlood {
+			ratesBeforeFloods = slices.Clone(rates)
+		}
 		increases := make([]float64, len(rates))
 		for index := range p.streams {
 			stream := &p.streams[index]
@@ -118,7 +119,7 @@ func (p *plan) allocate() (allocations []allocation, isLimited [tierCount]bool) 
 			rates[index] += granted[index]
 		}
 	}
-	return p.buildAllocations(rates, buffers), isLimited
+	return p.buildAllocations(rates, ratesBeforeFloods, buffers), isLimited
 }
 
 // computeLimit returns the most work, waiting or arriving within planPeriod,
@@ -209,7 +210,8 @@ func (p *plan) shareRoom(room float64, costs, increases, granted []float64) {
 	}
 }
 
-func (p *plan) buildAllocations(rates, buffers []float64) []allocation {
+// buildAllocations lets a burst borrow what floods were given, which the next plan takes from them.
+func (p *plan) buildAllocations(rates, ratesBeforeFloods, buffers []float64) []allocation {
 	allocations := make([]allocation, len(rates))
 	for index, rate := range rates {
 		allocations[index] = allocation{rate: rate, limited: rate < 0.99*p.streams[index].rate, room: math.Inf(1)}
@@ -217,9 +219,9 @@ func (p *plan) buildAllocations(rates, buffers []float64) []allocation {
 	costs := make([]float64, len(rates))
 	for horizonIndex, horizon := range p.horizons {
 		p.fillWorkCosts(costs, horizon)
-		used := p.backlog[horizonIndex] + floats.Dot(rates, costs)
+		used := p.backlog[horizonIndex] + floats.Dot(ratesBeforeFloods, costs)
 		burstRoom := p.computeLimit(tierBurst, buffers[horizonIndex], horizon) - used
-		floodRoom := p.computeLimit(tierFlood, buffers[horizonIndex], horizon) - used
+		floodRoom := p.computeLimit(tierFlood, buffers[horizonIndex], horizon) - p.backlog[horizonIndex] - floats.Dot(rates, costs)
 		for index, cost := range costs {
 			room := floodRoom
 			if p.streams[index].hasBurstAllowance() {

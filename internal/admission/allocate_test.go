@@ -140,3 +140,9 @@ func TestRestraintAppliesOnlyToTheTierThatIsRefused(t *testing.T) {
 		t.Fatalf("restraint = %v a second after the flood, expected 0", restraint)
 	}
 }
+
+func TestTenfoldRateIsAFloodFromItsStart(t *testing.T) {
+	if burst, flood := newTraffic(1, 1000, 3500, 0), newTraffic(1, 1000, 10000, 0); !burst.hasBurstAllowance() || flood.hasBurstAllowance() {
+		t.Error("expected a burst allowance at 3.5 times the reserved rate, and none at 10 times")
+	}
+}

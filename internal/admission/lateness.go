@@ -6,7 +6,7 @@ const (
 	// lateShareTarget is the share of accepted requests that may be late while
 	// others are refused. Misses concentrate in the tightest streams, so it is
 	// well below the 1% that each stream is allowed.
-	lateShareTarget = 0.003
+	lateShareTarget = 0.0015
 	// restraintGain is the change of restraint per second at twice the target.
 	restraintGain = 0.25
 	// maxLateExcess bounds the late share that counts, in multiples of the
@@ -43,6 +43,9 @@ func (f *latenessFeedback) observeOutcome(lateness time.Duration) {
 // update folds in the outcomes of the last elapsed seconds.
 func (f *latenessFeedback) update(elapsed float64, isLimited [tierCount]bool) {
 	excess := f.lateCount/max(f.finishedCount, 1)/lateShareTarget - 1
+	if isLimited[tierFlood] && f.restraints[tierFlood] < 1 && f.restraints[tierFlood] > f.restraints[tierBurst] {
+		isLimited[tierBurst] = false // the flood yields first
+	}
 	for tier := range f.restraints {
 		change := -restraintRelease
 		// Only a flood is probed slowly. The other tiers are released as soon as requests are on time again.

@@ -20,13 +20,17 @@ const (
 	// above that rate before the surplus counts as a flood.
 	burstAllowance = 5.0
 
+	// maxBurstFactor is the multiple of its reserved rate from which a stream
+	// counts as a flood at once, so that its start does not displace real bursts.
+	maxBurstFactor = 4.5
+
 	// costTolerance is how far a stream's relative cost per request may rise
 	// above its long-term mean before its reserved rate shrinks in proportion.
 	costTolerance = 1.25
 
 	// batchDeadlineShare is the share of a deadline that is assumed to go to
 	// running batches, the rest being queueing and commits.
-	batchDeadlineShare = 0.7
+	batchDeadlineShare = 0.75
 	// A request's slack excludes reservedSetups times the chain's setup time,
 	// for commits and prediction error, but is at least minSlackShare of its deadline.
 	reservedSetups = 0.5
@@ -100,7 +104,8 @@ func (s *streamTraffic) updateRate(elapsed float64) {
 // hasBurstAllowance leaves a gap below the limit of burstUsed, so that a stream
 // that hovers around its reserved rate after a flood does not flap.
 func (s *streamTraffic) hasBurstAllowance() bool {
-	return s.protectedRate > 0 && s.burstUsed < 0.95*burstAllowance
+	return s.protectedRate > 0 && s.burstUsed < 0.95*burstAllowance &&
+		s.rate < maxBurstFactor*s.protectedRate+minimumDepthRequests/rateMemory
 }
 
 // updateCost derives the cost per request. A stream that has sent nothing is
