@@ -21,15 +21,20 @@ const (
 	minPeakFactor, maxPeakFactor = 1.1, 100
 	// burstDeviations is how far above its mean a pool's rate is taken to peak.
 	burstDeviations = 3
+	// The deadline policy leaves groupedPaddingShare of the padding, by grouping
+	// documents by size, and runs smaller batches at the last stage, whose errors
+	// no later stage can make up for.
+	groupedPaddingShare, lastStageSetupFactor = 0.5, 1.2
 	// minBatchMs stands for the platform's own cost, so that free stages still get replicas.
 	minBatchMs, minItemMs = 0.1, 0.005
 )
 
 // poolModel estimates the replicas that each stage of one pool needs.
 type poolModel struct {
-	workload  *workload.Workload
-	cellCount int
-	streams   []streamModel
+	workload         *workload.Workload
+	cellCount        int
+	streams          []streamModel
+	isDeadlinePolicy bool
 }
 
 type streamModel struct {
@@ -91,7 +96,14 @@ func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
 	demand := make([]float64, len(stages))
 	for _, stream := range p.streams {
 		for i, batchSize := range stream.chooseBatchSizes(stages, runShare*stream.DeadlineMs) {
-			costMs := getSetupMs(&stages[i])/batchSize + stream.itemMs[i] + stream.estimatePaddingMs(&stages[i].Cost, i, batchSize)
+			setupMs, paddingMs := getSetupMs(&stages[i])/batchSize, stream.estimatePaddingMs(&stages[i].Cost, i, batchSize)
+			if p.isDeadlinePolicy {
+				paddingMs *= groupedPaddingShare
+				if i == len(stages)-1 {
+					setupMs *= lastStageSetupFactor
+				}
+			}
+			costMs := setupMs + stream.itemMs[i] + paddingMs
 			demand[i] += rateFactor * stream.MeanRate() * costMs / 1000
 		}
 	}

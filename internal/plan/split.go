@@ -93,7 +93,7 @@ func newPoolModels(w *workload.Workload, policy string, cellCount int) ([]*poolM
 	var pools []*poolModel
 	for stream, pool := range poolOfStream {
 		for len(pools) <= pool {
-			pools = append(pools, &poolModel{workload: w, cellCount: cellCount})
+			pools = append(pools, &poolModel{workload: w, cellCount: cellCount, isDeadlinePolicy: scheduler.IsDeadlinePolicy(policy)})
 		}
 		pools[pool].addStream(stream)
 	}

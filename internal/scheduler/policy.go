@@ -35,6 +35,12 @@ type queue interface {
 	sumLateWork(now time.Duration) time.Duration
 }
 
+// IsDeadlinePolicy reports whether specification selects the default policy.
+func IsDeadlinePolicy(specification string) bool {
+	name, _, _ := strings.Cut(specification, ":")
+	return name == "" || name == "deadline"
+}
+
 // newPolicy parses "NAME" or "NAME:key=value,...".
 func newPolicy(s *Scheduler, specification string) (policy, error) {
 	name, parameterList, _ := strings.Cut(specification, ":")
