@@ -37,12 +37,15 @@ const (
 	tierCount
 )
 
-const floodBufferShare = 0.05
+const (
+	burstBufferShare = 0.8
+	floodBufferShare = 0.05
+)
 
 func getTiers() [tierCount]tier {
 	return [tierCount]tier{
 		tierProtected: {bufferShare: 1, getRate: func(s *streamTraffic) float64 { return min(s.rate, s.protectedRate) }},
-		tierBurst: {bufferShare: 1, getRate: func(s *streamTraffic) float64 {
+		tierBurst: {bufferShare: burstBufferShare, getRate: func(s *streamTraffic) float64 {
 			if s.hasBurstAllowance() {
 				return s.rate
 			}

@@ -30,7 +30,7 @@ const (
 
 	// batchDeadlineShare is the share of a deadline that is assumed to go to
 	// running batches, the rest being queueing and commits.
-	batchDeadlineShare = 0.75
+	batchDeadlineShare = 0.7
 	// A request's slack excludes reservedSetups times the chain's setup time,
 	// for commits and prediction error, but is at least minSlackShare of its deadline.
 	reservedSetups = 0.5
