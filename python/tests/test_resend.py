@@ -114,6 +114,14 @@ def test_call_in_doubt_is_never_refused(
     assert submit(gateway.url, timeout_s=0.3).status == "unknown"
 
 
+def test_wait_never_gets_a_later_request_with_its_key(
+    gateway: ScriptedGateway, submit: Submit
+) -> None:
+    gateway.steps = [ACCEPTED, create_outcome(request_id="0-2-1")]
+    with pytest.raises(vireo.RequestError, match="expired"):
+        submit(gateway.url)
+
+
 def test_refusal_for_overload_is_not_retried(gateway: ScriptedGateway, submit: Submit) -> None:
     gateway.steps = [OVERLOADED]
     assert submit(gateway.url, gateway.url).status == "refused"

@@ -156,6 +156,8 @@ class Call:
         except msgspec.DecodeError:
             document = _Document()
         error = document.error or Error("unavailable", f"unexpected status {status_code}")
+        if self._request_id and document.request_id not in (None, self._request_id):
+            raise RequestError("not_found", "the request has expired, and its key names another")
         match document.status:
             case "succeeded" | "failed":
                 return self._convert_outcome(document.status, document)
