@@ -71,8 +71,8 @@ func (h *harness) recordAttempt(a attempt) attempt {
 func (h *harness) submitHTTP(ctx context.Context, name keyName, payload, query string) attempt {
 	startedAt := h.getTime()
 	last := h.sendHTTP(attempt{keyName: name, payload: payload}, query)
-	for last.isInDoubt() && ctx.Err() == nil {
-		time.Sleep(50 * time.Millisecond)
+	for backoff := 25 * time.Millisecond; last.isInDoubt() && ctx.Err() == nil; backoff = min(2*backoff, time.Second) {
+		time.Sleep(backoff)
 		last = h.sendHTTP(attempt{keyName: name, payload: payload, isMarked: true, elapsed: h.getTime() - startedAt}, query)
 	}
 	return last

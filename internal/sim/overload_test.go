@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/vireo/internal/report"
+	"example.com/vireo/internal/workload"
+)
+
+const entriesPerSecond = int(time.Second / report.TimelineStep)
+
+// findPeakQueue returns the longest queue of stage in the seconds [from, to).
+func findPeakQueue(result *report.Report, stage, from, to int) (peak int) {
+	for _, entry := range result.Timeline[from*entriesPerSecond : to*entriesPerSecond] {
+		peak = max(peak, entry.Queued[stage])
+	}
+	return peak
+}
+
+// The flood starts in the warm-up: its first second does cost deadlines, as
+// docs/guarantees.md says. Streams are summed by deadline, because a few seconds
+// of a small one are too few requests.
+func TestSustainedFloodOfOneStreamLeavesTheOthersOnTime(t *testing.T) {
+	t.Parallel()
+	const flooded = "team-02"
+	w := loadWorkload(t, "overload")
+	w.WarmupSeconds, w.DurationSeconds = 4, 8
+	w.Events = nil
+	err := w.ScaleRate(slices.IndexFunc(w.Streams, func(s workload.Stream) bool { return s.Name == flooded }), func(at time.Duration) float64 {
+		if at < w.Warmup()-time.Second {
+			return 1
+		}
+		return 10
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	countsByDeadline := map[float64]report.Counts{}
+	for _, stream := range runAndCheck(t, Config{Workload: w, Fleet: workload.Fleet{{{35, 46, 62, 47, 44, 36}}}, Platform: NewLocalPlatform()}).Streams {
+		if stream.Name != flooded {
+			stream.Add(countsByDeadline[stream.DeadlineMs])
+			countsByDeadline[stream.DeadlineMs] = stream.Counts
+		} else if stream.Refused == 0 || stream.OnTime == 0 {
+			t.Errorf("%s has %+v, expected both refusals and progress", flooded, stream.Counts)
+		}
+	}
+	for deadlineMs, counts := range countsByDeadline {
+		if counts.OnTimeShare() < 0.99 {
+			t.Errorf("the other streams with a deadline of %g ms have %+v", deadlineMs, counts)
+		}
+	}
+}
+
+func TestSlowStageCausesRefusalsAndNoGrowingQueue(t *testing.T) {
+	t.Parallel()
+	for stage, description := range newDemoConfig(t).Workload.Stages {
+		config := newDemoConfig(t)
+		config.Workload.DurationSeconds = 20
+		config.Workload.Events = []workload.Event{{Kind: workload.EventCost, Target: description.Name, Window: workload.Window{AtSeconds: 1}, Factor: 10}}
+		result := runAndCheck(t, config)
+		early, late := findPeakQueue(result, stage, 0, 10), findPeakQueue(result, stage, 10, 20)
+		if result.Refused == 0 || result.Failed > 0 || late > early {
+			t.Errorf("slow stage %s: counts %+v, and its queue peaked at %d and later at %d", description.Name, result.Counts, early, late)
+		}
+	}
+}
+
+func TestCrashOfOneReplicaIn200CausesNoHerd(t *testing.T) {
+	t.Parallel()
+	const extractStage, crashSecond = 2, 1
+	sumQueue := func(faults ...workload.Fault) (sum int) {
+		w := loadWorkload(t, "herd")
+		w.WarmupSeconds, w.DurationSeconds, w.Faults = 2, crashSecond+1, faults
+		result := runAndCheck(t, Config{Workload: w, Fleet: workload.Fleet{{{100, 140, 200, 135, 130, 125}}}, Platform: NewLocalPlatform()})
+		for _, entry := range result.Timeline[crashSecond*entriesPerSecond:] {
+			sum += entry.Queued[extractStage]
+		}
+		return sum
+	}
+	normal := sumQueue()
+	afterCrash := sumQueue(workload.Fault{Kind: workload.FaultKill, Target: "worker:extract", Window: workload.Window{AtSeconds: crashSecond}})
+	if normal == 0 || 2*afterCrash > 3*normal {
+		t.Errorf("the queue samples of the second after the crash sum to %d, and to %d without it", afterCrash, normal)
+	}
+}
