@@ -47,11 +47,11 @@ func (c *curve) sizeCost(document Document) float64 {
 }
 
 func (c *curve) itemCost(document Document) float64 {
-	return c.sizeCost(document) * c.itemFactor(document)
+	return c.sizeCost(document) * c.itemFactor(document, c.inputExcess(document))
 }
 
-func (c *curve) itemFactor(document Document) float64 {
-	return c.TypeFactor[document.typeSlot] * exponential(c.InputExponent*c.inputExcess(document))
+func (c *curve) itemFactor(document Document, inputExcess float64) float64 {
+	return c.TypeFactor[document.typeSlot] * exponential(c.InputExponent*inputExcess)
 }
 
 // inputExcess is 0 for an unknown input, which is thus taken to be typical.
@@ -103,7 +103,16 @@ func exponential(x float64) float64 {
 	return math.Exp(x)
 }
 
-func clamp(value, lower, upper float64) float64 { return min(max(value, lower), upper) }
+// clamp is several times faster than min and max, which must order zeros and NaNs.
+func clamp(value, lower, upper float64) float64 {
+	if value < lower {
+		return lower
+	}
+	if value > upper {
+		return upper
+	}
+	return value
+}
 
 // evaluation is a curve's prediction for one batch.
 type evaluation struct {
@@ -128,13 +137,14 @@ func (c *curve) evaluate(documents []Document, result *evaluation) {
 	largestCost := c.sizeCost(largest)
 	var factorSum, itemSum, squareSum float64
 	for _, document := range documents {
-		factor, ownCost := c.itemFactor(document), c.sizeCost(document)
+		inputExcess, ownCost := c.inputExcess(document), c.sizeCost(document)
+		factor := c.itemFactor(document, inputExcess)
 		cost := factor * (ownCost + c.Padding*(largestCost-ownCost))
 		factorSum += factor
 		itemSum += cost
 		squareSum += cost * cost
 		types[document.typeSlot] += cost
-		gradient[inputIndex] += cost * c.inputExcess(document)
+		gradient[inputIndex] += cost * inputExcess
 		gradient[paddingIndex] += factor * (largestCost - ownCost)
 		document.addInterpolationWeights(knots, factor*(1-c.Padding))
 	}

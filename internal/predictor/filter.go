@@ -70,8 +70,9 @@ func (c *covariance) blendWithPrior(share float64) {
 
 func (c *covariance) addScaleVariance(variance float64) {
 	for i := range firstTypeIndex {
-		for j := range firstTypeIndex {
-			if isCostIndex(i) && isCostIndex(j) {
+		if isCostIndex(i) {
+			c[i][setupIndex] += variance
+			for j := firstKnotIndex; j < firstTypeIndex; j++ {
 				c[i][j] += variance
 			}
 		}

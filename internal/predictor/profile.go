@@ -74,6 +74,12 @@ func (p *Profile) ItemCost(document Document) time.Duration {
 	return time.Duration(clamp(p.curve.itemCost(document), 1, maxCost))
 }
 
+// TypicalItemCost is ItemCost for a stage that the document has not reached, so
+// that its input is unknown.
+func (p *Profile) TypicalItemCost(document Document) time.Duration {
+	return time.Duration(p.curve.sizeCost(document) * p.curve.TypeFactor[document.typeSlot])
+}
+
 // SizeCost returns ItemCost without the factors of the document's type and input.
 func (p *Profile) SizeCost(document Document) time.Duration {
 	return time.Duration(p.curve.sizeCost(document))

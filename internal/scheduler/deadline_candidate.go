@@ -57,7 +57,10 @@ type candidate struct {
 
 // computeNeed returns the share of a batch with itemTime that cost takes.
 func computeNeed(cost, itemTime time.Duration, maxCount int) float64 {
-	return max(float64(cost)/float64(max(itemTime, cost)), 1/float64(maxCount))
+	if cost*time.Duration(maxCount) <= itemTime {
+		return 1 / float64(maxCount)
+	}
+	return float64(cost) / float64(max(itemTime, cost, 1))
 }
 
 func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *batchBuilder) {

@@ -87,7 +87,7 @@ func (l *chainLoad) update(now, elapsed time.Duration, stages []*stage, tuning *
 	}
 	pressure := 0.0
 	if l.classify(now) == loadOverloaded {
-		pressure = tuning.pressureGain
+		pressure = min(tuning.pressureGain, 1)
 	}
 	l.pressure = smooth(l.pressure, pressure, elapsed, pressureMemory)
 	l.spareMargin = clamp(spareMarginSlope*(saturatedUtilization-l.utilization), 0, tuning.maxSpareMargin)

@@ -63,8 +63,8 @@ func computeClassIndex(deadline time.Duration) uint8 {
 // lengthens the waits, so the total is limited, and more so under overload.
 func (p *deadlinePolicy) computeReserve(class *deadlineClass, deadline, wait time.Duration) time.Duration {
 	slack := max(deadline-p.plan.fixedTime, 0)
-	limit := scaleDuration(slack, maxReserveShare*(1-min(p.load.pressure, 1)/2))
-	return min(wait+scaleDuration(slack, min(class.margin+p.load.spareMargin, maxMargin)), limit)
+	limit := scaleDuration(slack, maxReserveShare*(1-p.load.pressure/2))
+	return min(wait+scaleDuration(slack, class.margin+p.load.spareMargin), limit)
 }
 
 // findTightestClass returns the active class with the shortest deadline above

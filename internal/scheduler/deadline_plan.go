@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/predictor"
 )
 
 const (
@@ -44,7 +46,8 @@ type chainPlan struct {
 // stagePlan describes the rest of the chain as seen from one stage. Item time
 // is the part of a batch's run time that a request grants to the other items.
 type stagePlan struct {
-	setup time.Duration
+	profile *predictor.Profile
+	setup   time.Duration
 	// laterFixedTime runs from this stage's result to Finish, without item costs and waits.
 	laterFixedTime time.Duration
 	// laterWait is reserved for the queues of the later stages and for a slow commit.
@@ -99,8 +102,8 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 // given slack is least when item times are proportional to sqrt(setup*itemCost).
 func (p *stagePlan) readCosts(stage *stage, price, pressure float64) {
 	itemCost, latency := float64(max(stage.meanItemCost.value(), 1)), stage.dispatchLatency.value()
-	_, itemVariance := stage.profile().Variances()
-	p.setup = stage.profile().SetupCost()
+	p.profile, p.setup = stage.profile(), stage.profile().SetupCost()
+	_, itemVariance := p.profile.Variances()
 	p.weight = price * math.Sqrt(float64(p.setup+stage.estimateBatchOverhead())*itemCost)
 	p.fullItemTime = fullBatchFactor * float64(stage.maxBatch-1) * itemCost
 	p.ownCostFactor = 1 + ownCostDeviations*math.Sqrt(itemVariance)

@@ -74,10 +74,11 @@ func (q *deadlineQueue) push(now time.Duration, request *Request) {
 	}
 	aloneTime := plan.setup + request.cost + plan.laterFixedTime
 	reservedTime := aloneTime + p.computeReserve(class, request.totalTime(), plan.laterWait)
-	for _, later := range p.scheduler.stages[request.stage+1:] {
-		cost := later.profile().ItemCost(request.document)
+	for i := int(request.stage) + 1; i < len(p.plan.stages); i++ {
+		later := &p.plan.stages[i]
+		cost := later.profile.TypicalItemCost(request.document)
 		aloneTime += cost
-		reservedTime += scaleDuration(cost, p.plan.stages[later.index].ownCostFactor)
+		reservedTime += scaleDuration(cost, later.ownCostFactor)
 	}
 	latestStart := request.Deadline - reservedTime
 	itemTime := max(plan.allotItemTime(latestStart-now), plan.minItemTime)
@@ -188,8 +189,7 @@ func (q *deadlineQueue) limitBlocking(builder *batchBuilder) time.Duration {
 		if missing <= 0 {
 			break
 		}
-		if worker != builder.worker && worker.isUsable && !worker.health.isStraggler &&
-			(len(worker.batches) == 0 || worker.lastBatch().expectedAt <= soon) {
+		if worker.freeAt <= soon && worker != builder.worker {
 			missing--
 		}
 	}

@@ -75,7 +75,8 @@ func (s *Scheduler) Enqueue(now time.Duration, request *Request, stageIndex int)
 	request.stage = int32(stageIndex)
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
 	request.enqueuedAt = now
-	request.cost, request.sizeCost = stage.profile().ItemCost(request.describeInput()), stage.profile().SizeCost(request.document)
+	profile := stage.profile()
+	request.cost, request.sizeCost = profile.ItemCost(request.describeInput()), profile.SizeCost(request.document)
 	stage.meanItemCost.add(now, request.cost)
 	s.beginVisit(request)
 	request.stageDeadline = request.Deadline

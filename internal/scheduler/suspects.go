@@ -55,8 +55,8 @@ func (q *suspectQueue) fillBatch(builder *batchBuilder) bool {
 		slices.SortStableFunc(q.entries, func(a, b suspect) int { return cmp.Compare(b.request.Deadline, a.request.Deadline) })
 		q.isSorted = true
 	}
-	for last := len(q.entries) - 1; last >= 0; last-- {
-		if entry := q.entries[last]; !entry.isStale() {
+	for last, entry := range slices.Backward(q.entries) {
+		if !entry.isStale() {
 			request := entry.request
 			splits := request.LostAttempts + int(request.hedgeCount)
 			builder.maxCount = min(builder.maxCount, max(pool.stage.maxBatch>>(suspectSplitBits*splits), 1))

@@ -40,6 +40,8 @@ type Worker struct {
 	isDraining, isRemoved bool
 	// isUsable means that the worker is expected to take further batches.
 	isUsable bool
+	// freeAt is the expected end of the worker's batches, or Never if urgent work cannot count on it.
+	freeAt time.Duration
 
 	// set is the workerSet that contains the worker, or nil.
 	set *workerSet
@@ -96,7 +98,7 @@ func (s *Scheduler) updateWorker(now time.Duration, worker *Worker) {
 	if len(worker.batches) > 0 {
 		timerAt = min(timerAt, nextEscalationAt(worker.batches[0]))
 	}
-	worker.updateUsability()
+	worker.updateAvailability()
 	if set != worker.set || set == &worker.pool.prefetchable {
 		worker.moveTo(set)
 		if set != nil {
@@ -106,7 +108,7 @@ func (s *Scheduler) updateWorker(now time.Duration, worker *Worker) {
 	s.timers.reset(worker, timerAt)
 }
 
-func (w *Worker) updateUsability() {
+func (w *Worker) updateAvailability() {
 	isUsable := !w.isRemoved && !w.isDraining && (len(w.batches) == 0 || w.batches[0].escalation < escalationHedged)
 	switch {
 	case isUsable && !w.isUsable:
@@ -115,6 +117,14 @@ func (w *Worker) updateUsability() {
 		w.pool.stage.usableWorkers--
 	}
 	w.isUsable = isUsable
+	switch {
+	case !isUsable || w.health.isStraggler:
+		w.freeAt = Never
+	case len(w.batches) > 0:
+		w.freeAt = w.lastBatch().expectedAt
+	default:
+		w.freeAt = w.health.suspendedUntil
+	}
 }
 
 // selectSet returns the set that the worker belongs in, or nil, and the time at
