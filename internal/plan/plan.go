@@ -33,7 +33,8 @@ type Options struct {
 	Drift float64
 	// Spare is the share of replicas added to each stage after the search.
 	Spare float64
-	// TunesBaseline is as in Search, and applies to each pool by itself.
+	// TunesBaseline is as in Search, and applies to each pool by itself. Without
+	// it, the policies after the first are sized on one seed.
 	TunesBaseline bool
 	// MeasuresCurves fills Sizing.Curve.
 	MeasuresCurves bool
@@ -112,6 +113,10 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		search.Config.Policy = policy
 		if i > 0 {
 			search.OnTrial = nil
+			if !options.TunesBaseline {
+				// The comparison would take most of the time. One seed can only flatter a baseline.
+				search.Seeds, search.Tolerance = seeds[:1], 2*search.Tolerance
+			}
 		}
 		group.Go(func() (err error) {
 			sizings[i], err = sizeFleet(ctx, search, &options)

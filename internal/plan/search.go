@@ -16,6 +16,8 @@ const (
 	stopAtMissRatio = 1.4
 	// maxGrowth bounds a fleet's size, as a multiple of its estimate.
 	maxGrowth = 8
+	// startShare removes the room to spare from an estimate.
+	startShare = 0.88
 	// firstStep is the first relative step away from the start; each further one doubles.
 	firstStep = 0.08
 )
@@ -52,7 +54,7 @@ func (s Search) FindMinimum(ctx context.Context) (Trial, error) {
 	if err != nil {
 		return nil, err
 	}
-	sizes := bracket{failing: minimum - 1, current: estimate, limit: min(maxGrowth*estimate, maxReplicas), step: firstStep}
+	sizes := bracket{failing: minimum - 1, current: max(int(startShare*float64(estimate)), minimum), limit: min(maxGrowth*estimate, maxReplicas), step: firstStep}
 	if s.Start > 0 {
 		sizes.current, sizes.limit, sizes.step = max(s.Start, minimum), max(s.Start, sizes.limit), firstStep/2
 	}

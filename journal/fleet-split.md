@@ -1,0 +1,56 @@
+# Dividing a fleet between stages
+
+**Problem.** `--replicas N` has to become a count per stage at once, without a simulation, and for any workload. A stage that
+is a few replicas short decides the size of the whole fleet.
+
+## The model
+
+A stream's batches may take a share of its deadline in total. The batch sizes that spend the least on setup within that time
+are proportional to `sqrt(setup / item)`. They give each stage's work, to which a stage adds `staffingFactor * sqrt(work)`.
+One free variable is then solved so that the stages sum to N. The choice of that variable mattered more than anything else.
+
+| free variable | reading of a large N | result |
+| --- | --- | --- |
+| the share of the deadline, at 1.1 times the mean rate (commit c42ffa3) | batches are small | spare replicas go to the stages with a high setup cost |
+| the rate, at 60% of the deadline (commit 20bddb0) | the peak is high | every stage gets the same headroom |
+
+The first was a wrong guess. Batches do shrink in a large fleet, but only while load is low, and then it does not matter. At
+the peak the stages whose batches cannot grow, because `max_batch` is small, run out first. The planner does not read bursts,
+but a fleet's size implies how high they are.
+
+Fewest replicas under the `deadline` policy of the time, one seed, 0.4 ms round trips:
+
+| workload | share | rate |
+| --- | --- | --- |
+| `aligned` | 295 | 243 |
+| `low-batch-gain` | 198 | 183 |
+| `noisy` | 216 | 212 |
+| `random-2` | 176 | 147 |
+| `random-18` | 351 | 254 |
+| `random-23` | 277 | 193 |
+| `random-24` | 289 | 244 |
+| `random-1` | 554 | 622 |
+
+`random-1` got worse, but it needed only 477 without admission control, which led to [admission.md](admission.md).
+
+## The constants
+
+Geometric mean of the minimum over 15 workloads, relative to the first row:
+
+| `staffingFactor` | share of the deadline | replicas |
+| --- | --- | --- |
+| 0.5 | 0.6 | 1 |
+| 1.2 | 0.6 | 1.004 |
+| 1.2 | 0.45 | 1.006 |
+| 1.2 | 0.8 | 1.014 |
+| 2.5 | 0.6 | 1.025 |
+
+The optimum is flat. With the first model, a factor of 0 cost 12% over 17 workloads, and more than doubled `random-1`.
+
+## What did not work
+
+- **Following the gradient by simulation.** Adding 4 replicas to any one stage of the reference at 612 raised the worst
+  stream's misses from 0.5% to between 0.7% and 1.4%. The scheduler's feedback on its margins moves more than the split does,
+  so a local search would fit noise.
+- **Bisecting all pools of `silo` in one simulation.** The pools share a cost model, so a size that held could fail in the next
+  run, and four minutes were not enough for the search to settle. `plan` now sizes each pool as a workload of its own.

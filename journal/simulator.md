@@ -1,0 +1,40 @@
+# The simulator's model of the platform
+
+**Problem.** The scheduler is tuned in the simulator, so whatever the simulator leaves out, the scheduler is not prepared for.
+
+## Delays
+
+The first defaults came from an idle machine: round trips of 0.4 ms, commits of 2 ms. The reference then held at 640 replicas
+with 99.5% in the worst stream. The first real run of that fleet, on a busy machine, had 26% in the worst stream: 30,000 requests
+stood at the first stage, its mean batch was 8.6, and the later stages were a third idle.
+
+The same run with `--round-trip 2ms --commit-delay 6ms --jitter 0.8 --batch-overhead 400us` showed the same picture: a mean
+batch of 7.0 at the first stage, and 155 replicas idle. So the fault was in the scheduler, which shrank its batches when late,
+and it could be fixed in the simulator. The defaults were raised so that it is tuned under such delays.
+
+**A wrong model.** Each message drew its own log-normal delay, and a link kept its messages in order. A busy link therefore always
+waited for the slowest of its recent draws, and was far slower than its stated median. With the raised defaults no baseline held at any
+size up to 6,432 replicas. A link now keeps each draw for twice its median. With that, and with the baselines allowing for
+platform delays, `slack` held at 800.
+
+## Calibration
+
+At commit 0740c94 the real cluster, on an otherwise idle 32-core machine, held the reference at 660 replicas and not at 630.
+The worst stream in the simulator, at that commit, over 30 s:
+
+| round trip, commit, jitter, batch overhead | 630 | 660 |
+| --- | --- | --- |
+| 0.4 ms, 1.5 ms, 0.6, 0.2 ms | 99.48% | 99.48% |
+| 0.6 ms, 2 ms, 0.7, 0.3 ms | 98.96% | 99.27% |
+| 1 ms, 3 ms, 0.7, 0.3 ms (the default) | 88.60% | 99.23% |
+
+The last two rows agree with the cluster. The slower one is the default, because a plan should err on the safe side.
+
+## Speed
+
+A request of the reference costs about 12 µs of CPU, so one core simulates it at about 1.4 times real time. A little over half
+is the scheduler and the predictor; the rest is mostly cache misses on requests, and `math.Exp` in the cost model.
+
+Gathering a batch's requests in a loop of its own, to overlap those misses, and moving the hot fields together made no
+measurable difference (6.7 and 7.9 s before, 7.0 and 6.9 s after, for 10 simulated seconds) and was dropped. Searches are
+shortened instead: seeds and cells run in parallel, and a run stops as soon as it can no longer hold.
