@@ -29,13 +29,13 @@ type mutant struct {
 
 var mutants = map[string]mutant{
 	"new leader forgets requests": {[]edit{
-		{"internal/cell/progress.go", "range unfinished {", "range unfinished[:len(unfinished)/2] {"},
+		{"internal/cell/takeover.go", "requests := make(", "unfinished = unfinished[:len(unfinished)/2]\nrequests := make("},
 	}, []string{"no_outcome", "read_as_absent"}},
 	"new leader ignores intents": {[]edit{
-		{"internal/cell/progress.go", "if logged.HasIntent {", "if false {"},
+		{"internal/cell/takeover.go", "if logged.HasIntent {", "if false {"},
 	}, []string{"effect_twice"}},
 	"new leader ignores checkpoints": {[]edit{
-		{"internal/cell/progress.go", "checkpoint := logged.Checkpoint; checkpoint != nil", "checkpoint := logged.Checkpoint; false"},
+		{"internal/cell/takeover.go", "checkpoint := logged.Checkpoint; checkpoint != nil", "checkpoint := logged.Checkpoint; false"},
 	}, []string{"effect_twice", "mixed_executions"}},
 	"finished keys are not deduplicated": {[]edit{
 		{"internal/cell/submissions.go", "case batch.records[index] != nil:",
