@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -122,4 +123,33 @@ func TestPausedWorkerAddsNoSecondEffectOrResult(t *testing.T) {
 	h.readOutcome(name)
 	h.readFinalFeed(h.dialSDK(h.cluster.AdminToken), 0)
 	h.reportViolations(h.getRecord(), modes)
+}
+
+func TestLeaderWithoutAMajorityNeitherAcceptsNorDeniesAKey(t *testing.T) {
+	t.Parallel()
+	modes := []string{modeIdempotent}
+	h := startHarness(t, setup{modes: modes, cellCount: 1, replicasPerCell: 1, stageTimeout: time.Minute})
+	// The leader admits requests only until it notices, so a slow machine may need several rounds.
+	round := 0
+	h.waitUntil("a submission reaches a leader without a majority", func() bool {
+		round++
+		check(t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
+		leader := h.findLeader(0)
+		for _, node := range h.cluster.Nodes(localcluster.RoleLog) {
+			if node != leader {
+				check(t, node.Pause())
+				defer func() { check(t, node.Resume()) }()
+			}
+		}
+		executionCount, reads := len(h.getRecord().executions), make(chan attempt)
+		go func() { reads <- h.sendHTTP(attempt{keyName: keyName{streamBulk, "absent"}, isGet: true}, "") }()
+		submission := h.sendHTTP(attempt{keyName: keyName{streamBulk, strconv.Itoa(round)}, payload: document{}.encode()}, "wait=accept")
+		if read := <-reads; read.Status != "unknown" || submission.Status != "unknown" && submission.Status != "refused" {
+			t.Errorf("a read got %+v and a submission %+v, expected unknown", read.response, submission.response)
+		}
+		if len(h.getRecord().executions) > executionCount {
+			t.Error("an idempotent stage ran before its input had committed")
+		}
+		return submission.Status != "refused"
+	})
 }

@@ -211,6 +211,9 @@ func (a *auditor) checkKey(attempts []*attempt, requests []*request) {
 	for _, current := range attempts {
 		switch current.Error.Code {
 		case "not_found":
+			if !current.isGet && current.stream != streamExpiring {
+				a.report(ruleDurable, "a submission lost the request that it waited for: %+v", current)
+			}
 			for _, r := range requests {
 				if r.provenAt < current.sentAt && current.receivedAt < r.getExpiryBound() {
 					a.report(ruleDurable, "request %s, accepted by %v, reads as absent: %+v", r.id, r.provenAt, current)

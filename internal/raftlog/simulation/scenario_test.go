@@ -166,6 +166,22 @@ func TestReturningNodeDoesNotDisturbTheLeader(t *testing.T) {
 	})
 }
 
+func TestSnapshotCausesNoElection(t *testing.T) {
+	w := newRealisticWorld(1, 3)
+	w.persistBytes, w.limits.SegmentBytes, w.limits.MinLogBytes = 2<<10, 8<<10, 1
+	err := w.run(func(w *world) {
+		w.runUntil(10 * time.Second)
+		w.wipe(w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.process.leadingTerm == 0 })])
+		w.runUntil(w.now + 10*time.Second)
+		if w.counters["restored a snapshot"] == 0 || w.counters["elected leader"] != 1 {
+			w.fail("%d snapshots and %d elections, expected a snapshot and only the first election", w.counters["restored a snapshot"], w.counters["elected leader"])
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestNodeWithStorageBacklogPassesLeadershipOn(t *testing.T) {
 	for followerIndex := range 2 {
 		runScenario(t, 3, func(w *world) {
