@@ -20,8 +20,9 @@ const (
 	// efficientItemTimeShare times the setup cost is the item time from which a
 	// larger batch saves little.
 	efficientItemTimeShare = 6
-	// fullBatchFactor allows for requests that cost more than the stage's mean.
-	fullBatchFactor = 1.5
+	// fullBatchDeviations allows for a full batch of requests that cost more than
+	// the mean, if the standard deviation of one cost is about that mean.
+	fullBatchDeviations = 4
 	// waitFactor times the mean wait of urgent requests is reserved for each later stage.
 	waitFactor = 1.75
 	// outcomeDeviations of the commit delay are reserved at the end of the chain.
@@ -87,7 +88,7 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 	for index, stage := range slices.Backward(p.scheduler.stages) {
 		current := &plan.stages[index]
 		current.readCosts(stage, math.Exp(p.load.stages[index].logPrice), p.load.pressure)
-		efficientSlack += min(efficientItemTimeShare*(current.setup+batchOverhead), time.Duration(current.fullItemTime/fullBatchFactor))
+		efficientSlack += min(efficientItemTimeShare*(current.setup+batchOverhead), time.Duration(stage.maxBatch-1)*stage.meanItemCost.value())
 		current.laterFixedTime, current.laterWait, current.efficientSlack = fixedTime, wait, efficientSlack
 		plan.buildBudgetCurve(index)
 		fixedTime += current.setup + stage.dispatchLatency.value() + stage.entryDelay.value()
@@ -105,7 +106,8 @@ func (p *stagePlan) readCosts(stage *stage, price, pressure float64) {
 	p.profile, p.setup = stage.profile(), stage.profile().SetupCost()
 	_, itemVariance := p.profile.Variances()
 	p.weight = price * math.Sqrt(float64(p.setup+stage.estimateBatchOverhead())*itemCost)
-	p.fullItemTime = fullBatchFactor * float64(stage.maxBatch-1) * itemCost
+	others := float64(stage.maxBatch - 1)
+	p.fullItemTime = (others + fullBatchDeviations*math.Sqrt(others)) * itemCost
 	p.ownCostFactor = 1 + ownCostDeviations*math.Sqrt(itemVariance)
 	// One prefetched batch cannot hide a latency that exceeds its run time.
 	p.minItemTime = max(scaleDuration(p.setup, minItemTimeShare+pressure*(1-minItemTimeShare)), max(minRunTime, latency)-p.setup)
