@@ -23,8 +23,26 @@ type hashIndex struct {
 	multiplier uint64
 }
 
+func countSlots(expectedCount int) int {
+	return max(minHashIndexSlots, 2<<bits.Len(uint(expectedCount)))
+}
+
 func newHashIndex(expectedCount int) *hashIndex {
-	return &hashIndex{slots: make([]indexEntry, max(minHashIndexSlots, 2<<bits.Len(uint(expectedCount)))), multiplier: rand.Uint64() | 1}
+	return &hashIndex{slots: make([]indexEntry, countSlots(expectedCount)), multiplier: rand.Uint64() | 1}
+}
+
+// reuseHashIndex returns spare, which is nil or empty, if its size suits. The page
+// faults of a new table can stall the writer for over 100 ms.
+func reuseHashIndex(spare *hashIndex, expectedCount int) *hashIndex {
+	if slotCount := countSlots(expectedCount); spare == nil || len(spare.slots) < slotCount || len(spare.slots) > 2*slotCount {
+		return newHashIndex(expectedCount)
+	}
+	return spare
+}
+
+func (h *hashIndex) reset() {
+	clear(h.slots)
+	h.entryCount = 0
 }
 
 func (h *hashIndex) getHomeSlot(key uint64) int {

@@ -39,7 +39,7 @@ func (s *Store) Seal(now time.Duration) *Generation {
 		}
 		c.segments = slices.Delete(c.segments, 0, sealed.closedCount)
 
-		sealed.index, c.newest = c.newest, newHashIndex(c.newest.entryCount)
+		sealed.index, c.newest = c.newest, reuseHashIndex(c.spareIndex.Swap(nil), c.newest.entryCount)
 		s.mutex.Lock()
 		c.hashIndexes = append(c.hashIndexes, c.newest)
 		s.mutex.Unlock()
@@ -114,8 +114,10 @@ func (s *Store) persistClass(sealed sealedClass) error {
 		}
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	c.runs, c.hashIndexes = append(c.runs, runs...), slices.Delete(c.hashIndexes, 0, 1)
+	s.mutex.Unlock()
+	sealed.index.reset()
+	c.spareIndex.Store(sealed.index)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,6 +59,9 @@ type class struct {
 	dirtySegment uint32
 	// firstSegment is the least number that a live segment can have.
 	firstSegment uint32
+
+	// spareIndex passes an emptied hash index from the persister to the writer.
+	spareIndex atomic.Pointer[hashIndex]
 
 	// persistedSegments belongs to the persister. Its elements are immutable.
 	persistedSegments []*wire.RecordSegment
