@@ -1,0 +1,50 @@
+# From elected to serving
+
+## Problem
+
+At 60,000 requests/s a new leader took 225 to 1,340 ms from its election to its first accept, and accepts must
+resume within 500 ms of a crash. It has to wait for the ledger's writer and then rebuild about 45,000 requests.
+
+All figures are from the reference workload at 800 replicas on one shared 32-core machine, at a load average of 30 to 100.
+The log line `leading the cell` reports both parts, as `store_wait` and `rebuild_time`.
+
+## Causes and changes
+
+| cause | evidence | change |
+| --- | --- | --- |
+| The writer waited for the disk after each MiB, in the `sync_file_range` of Pebble's file wrapper | a guess, from a lag of up to 550 ms in `BenchmarkStore` | another goroutine starts the writeback, and nothing waits for it |
+| The rebuild followed cold pointers on one goroutine | five dependent cache misses per request | four goroutines, prefetching, a map of the right size |
+| A handover logged a checkpoint for every request in one pass | about 20 MB for the next leader to apply | 4,096 requests per commit |
+| A restarted node hid its replay in the writer's queue, so Raft promoted it and let it lead | `store_wait` of 979 ms, after the first three changes | the queue holds 384 MiB only on a leader, and 12 MiB elsewhere |
+
+The first three landed together, so we have no figure for each alone.
+
+| commit | event | unfinished requests | `store_wait` | `rebuild_time` |
+| --- | --- | --- | --- | --- |
+| 1bf84fb | leader killed | 44,089 | 2.5 ms | 31 ms |
+| 1bf84fb | leader killed | 29,369 | 2.1 ms | 22 ms |
+| 1bf84fb | handover | 73,976 | 44 ms | 71 ms |
+| 1bf84fb | handover to a node that had just restarted | 34,454 | 979 ms | 21 ms |
+| c02bf82 | handover to a node that had just restarted | 50,190 | 53 ms | 30 ms |
+| 71dc7ea | handover | 29,383 | 11 ms | 54 ms |
+| 71dc7ea | handover to a node that had just restarted | 25,914 | 3.9 ms | 43 ms |
+
+Since 71dc7ea the rebuild also decodes the requests, which moved time from the first column to the second.
+
+Clients saw accepts again 224 and 204 ms after the two kills.
+
+## A wrong guess
+
+Removing the wait for the disk left the benchmark's worst lag at about 250 ms. Timing each step showed the longest stall,
+162 ms, in the growth of the record store's hash table, which is new memory. The tables are now reused between
+generations, so that only a new process pays this. On the loaded machine the worst lag did not measurably change.
+
+## Tried and removed
+
+Decoding a backlog on two more goroutines (commit 1bf84fb). Decoding without allocations (71dc7ea) made it unnecessary.
+
+## Still slow
+
+A restarted follower needs 1 s to read its log and then 1 to 10 s to vote again. In a profile of those seconds, 29% of the
+CPU is in `memmove`, which we attribute to first writes to a new process's memory: on this virtual machine those can run as slowly as
+72 MB/s (log-storage.md), about the rate of the log itself.
