@@ -9,6 +9,7 @@ import (
 )
 
 func TestFleetThatFollowsDesiredReplicasHoldsARamp(t *testing.T) {
+	skipIfShort(t)
 	config := newDemoConfig(t)
 	config.Workload.WarmupSeconds, config.Workload.DurationSeconds, config.ScalingInterval = 10, 120, 2*time.Second
 	if err := config.Workload.RampUp(0.2); err != nil {

@@ -23,6 +23,7 @@ func findPeakQueue(result *report.Report, stage, from, to int) (peak int) {
 // docs/guarantees.md says. Streams are summed by deadline, because a few seconds
 // of a small one are too few requests.
 func TestSustainedFloodOfOneStreamLeavesTheOthersOnTime(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const flooded = "team-02"
 	w := loadWorkload(t, "overload")
@@ -54,6 +55,7 @@ func TestSustainedFloodOfOneStreamLeavesTheOthersOnTime(t *testing.T) {
 }
 
 func TestSlowStageCausesRefusalsAndNoGrowingQueue(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for stage, description := range newDemoConfig(t).Workload.Stages {
 		config := newDemoConfig(t)
@@ -68,6 +70,7 @@ func TestSlowStageCausesRefusalsAndNoGrowingQueue(t *testing.T) {
 }
 
 func TestCrashOfOneReplicaIn200CausesNoHerd(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const extractStage, crashSecond = 2, 1
 	sumQueue := func(faults ...workload.Fault) (sum int) {

@@ -20,6 +20,14 @@ func loadWorkload(tb testing.TB, name string) *workload.Workload {
 	return w
 }
 
+// skipIfShort skips a long run of one cell, which has no concurrency for the race detector to check.
+func skipIfShort(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("long simulation")
+	}
+}
+
 // newDemoConfig returns a short run of the demo on a fleet with room to spare.
 func newDemoConfig(t *testing.T) Config {
 	t.Helper()
@@ -49,6 +57,7 @@ func runAndCheck(t *testing.T, config Config) *report.Report {
 }
 
 func TestEveryPolicyHoldsWithRoomToSpare(t *testing.T) {
+	skipIfShort(t)
 	for _, policy := range []string{"deadline", "slack", "slack:routed_ms=20", "fifo", "priority", "tiers", "silo"} {
 		config := newDemoConfig(t)
 		stages := []int{40, 40, 40, 40, 40, 40}
@@ -100,6 +109,7 @@ func TestWaitingTimeMatchesQueueingTheory(t *testing.T) {
 }
 
 func TestEveryFaultIsSurvived(t *testing.T) {
+	skipIfShort(t)
 	for _, fault := range []workload.Fault{
 		{Kind: workload.FaultKill, Target: "leader"},
 		{Kind: workload.FaultKill, Target: "gateway"},
@@ -134,6 +144,7 @@ func TestFailoverFailsOnlyAtMostOnceAttemptsInDoubt(t *testing.T) {
 }
 
 func TestOnlyPoisonDocumentsFail(t *testing.T) {
+	skipIfShort(t)
 	for _, mode := range []workload.PoisonMode{workload.PoisonError, workload.PoisonCrash, workload.PoisonHang} {
 		config := newDemoConfig(t)
 		w := config.Workload
