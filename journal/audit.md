@@ -24,7 +24,7 @@ Three ideas did most of the work:
 
 ## What reading found
 
-The fault runs found none of these. Each has a test that fails without its fix.
+The fault runs found none of these. The first three each have a test that fails without the fix.
 
 | fault | how it showed | fix |
 | --- | --- | --- |
@@ -78,3 +78,15 @@ On a 32-core machine that other work kept at a load average of 45 to 160.
 | commit | seeds | size | attempts | request IDs | violations |
 | --- | --- | --- | --- | --- | --- |
 | e582ba3 | 2, 3, 4 | 3 rounds of 8 leader faults of up to 3.6 s, 400 sessions/s | 1,619,114 | 41,350 | 0 |
+| 230ea91 | 5, 6 | 2 cells, 2 rounds of up to 2.6 s, 600 sessions/s | 190,954 | 18,744 | 0 |
+| 230ea91, with small limits | 7 to 10 | 3 rounds of up to 2.6 s, 400 sessions/s | 578,844 | 37,192 | 0 |
+
+Most of the first row's attempts were resends without backoff, which the clients now have. The default run also passes with
+every process under the race detector, and on two cores.
+
+A run of minutes never fills the 512 MiB of log after which a wiped node needs a snapshot. The last row therefore used a build
+overlay: 64 KiB log segments, at most 256 KiB of log, a ledger sync every 150 ms, keys that leave the leader's index after 1 ms, and
+store lookups delayed by up to 57 ms. Its log nodes installed 67 snapshots.
+
+Not covered here: power loss, which a kill does not imitate; five members; a member's replacement; rates above a few thousand
+attempts a second. The log's simulation and `vireo bench` cover those.

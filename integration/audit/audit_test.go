@@ -29,6 +29,7 @@ var (
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
 	for text := range strings.SplitSeq(*seeds, ",") {
 		seed, err := strconv.ParseUint(text, 10, 64)
 		check(t, err)

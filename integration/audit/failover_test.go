@@ -14,6 +14,7 @@ import (
 // runForEachFailover gives test a function that ends the leader's term, in one of
 // several ways, and returns once another term serves.
 func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*harness))) {
+	t.Parallel()
 	for _, f := range []fault{{"kill", killNode}, {"drain", drainNode}, {"restart the cell", killEveryLogNode}} {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
