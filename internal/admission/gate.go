@@ -50,8 +50,9 @@ type Gate struct {
 	// overloadedRequests counts those refusals since the last Demand.
 	overloadedRequests uint32
 
-	roundTrips [roundTripCount]time.Duration // by sequence, modulo the length
-	roundTrip  time.Duration
+	roundTrips  [roundTripCount]time.Duration // by sequence, modulo the length
+	roundTrip   time.Duration
+	installedAt time.Duration // of the current grant
 }
 
 // usage holds totals that only grow; a grant limits their growth since its Demand.
@@ -130,7 +131,11 @@ func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
 		return
 	}
 	g.grant, g.grantBase = grant, mark
-	g.recordRoundTrip(mark.sequence, now-mark.createdAt)
+	// The grants that a stall releases together are one observation, not many.
+	if now-g.installedAt >= DemandInterval/4 {
+		g.recordRoundTrip(mark.sequence, now-mark.createdAt)
+	}
+	g.installedAt = now
 	var model predictor.Snapshot
 	if len(grant.Model) > 0 && model.UnmarshalBinary(grant.Model) == nil {
 		g.model, g.setupTime = model, sumSetupCosts(model, len(g.stageWork))

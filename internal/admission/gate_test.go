@@ -144,3 +144,17 @@ func TestPessimisticModelIsProbed(t *testing.T) {
 		t.Fatalf("%d probes in 5 s, expected 2", admitted)
 	}
 }
+
+func TestOneStallDoesNotRaiseTheRoundTrip(t *testing.T) {
+	gate := newTestGate()
+	var demands []*wire.Demand
+	for index := range demandHistory - 1 {
+		demands = append(demands, gate.NextDemand(time.Duration(index)*DemandInterval))
+	}
+	for _, demand := range demands {
+		gate.Install(demandHistory*DemandInterval, &wire.Grant{Sequence: demand.Sequence})
+	}
+	if roundTrip := gate.RoundTrip(); roundTrip != 0 {
+		t.Errorf("after one stall the round trip is %v, expected it unchanged", roundTrip)
+	}
+}
