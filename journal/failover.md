@@ -55,3 +55,16 @@ by other work in both runs, so they say nothing about deadlines.
 The first watchdog transferred leadership once a write was 500 ms old and the followers had been ahead for
 100 ms. With all three disks slow, it fired, the transfer timed out, and the cell had no leader for 1.5 s.
 Commits do not wait for the leader's disk, so there is no hurry: the followers must now stay ahead for 500 ms.
+
+## A wiped follower on a shared disk
+
+In the `chaos.json` runs of docs/performance.md, only 36-46% of requests were on time in the second after a follower was
+wiped, in each of the six runs that were examined. In the two that were read bucket by bucket, the dip began with the
+deletion and ended 0.7 s before the node restarted, so it is not the cost of committing on two nodes or of the rebuild. All
+nodes share one disk that is mounted with `discard`.
+
+The guess was that only syncs of a growing file suffer, through the file system's journal, and that zeroing segments ahead
+of time would cure it. It was wrong: while 1 GiB of files was deleted, a loop of 16 KiB synced writes spent 121-159 ms in
+syncs of over 10 ms when overwriting, and 133-156 ms when growing. Nothing was changed. That is also much less than the
+1.3 s dip, so deletion is the likely cause and not a proven one; separate machines would settle it. A shorter dip about 21 s
+after the start, in five of those six runs, is unexplained.
