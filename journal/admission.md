@@ -51,7 +51,7 @@ left no refusal in the worst streams on three seeds.
 The code has 0.8 and 0.7. At a share of 0.9, six of eight generated workloads still lost 0.1% to 1.1% of their requests to refusals
 at the smallest fleet that holds without admission control, so admission is not yet free there.
 
-After all 250 workers paused for 200 ms, requests sent 200 ms after the pause were on time again, and 100 were refused.
+When all 250 workers paused for 200 ms, about 100 requests were refused, and 98.8% of those sent in the 200 ms after the pause were on time.
 
 ## The platform's own limit
 

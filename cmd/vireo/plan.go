@@ -34,7 +34,7 @@ func newPlanCommand() *cobra.Command {
 			"The planner uses seeds of its own, and ignores the workload's events and faults.",
 		Example: "  vireo plan --workload demo\n" +
 			"  vireo plan --trace arrivals.csv --profile profile.json --deadline 500ms\n" +
-			"  vireo plan --workload reference --drift 0.1 --spare 0.05 --round-trip 3ms --commit-delay 6ms --html plan.html",
+			"  vireo plan --workload reference --drift 0.1 --spare 0.05 --round-trip 3ms --commit-delay 6ms --jitter 0.35 --html plan.html",
 		Args: cobra.NoArgs,
 	}
 	options := &planOptions{workloadFlags: addWorkloadFlags(command), search: plan.NewOptions(), files: addReportFileFlags(command)}

@@ -2,10 +2,10 @@ package plan
 
 import "example.com/vireo/internal/workload"
 
-// The platform's cost per request, measured with 256-byte payloads; see docs/performance.md.
+// The platform's cost per request, measured on the reference workload on a busy machine.
 const (
-	logMicrosPerRequest     = 60
-	gatewayMicrosPerRequest = 20
+	logMicrosPerRequest     = 150
+	gatewayMicrosPerRequest = 28
 	// retainedOverheadBytes is the size of a retained outcome without its result.
 	retainedOverheadBytes, retainedBytesPerStage = 72, 12
 )
