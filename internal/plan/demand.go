@@ -24,7 +24,7 @@ const (
 	// The deadline policy leaves groupedPaddingShare of the padding, by grouping
 	// documents by size, and runs smaller batches at the last stage, whose errors
 	// no later stage can make up for.
-	groupedPaddingShare, lastStageSetupFactor = 0.5, 1.2
+	groupedPaddingShare, lastStageSetupFactor = 0.6, 1.2
 	// minBatchMs stands for the platform's own cost, so that free stages still get replicas.
 	minBatchMs, minItemMs = 0.1, 0.005
 )

@@ -111,7 +111,10 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 		q.late.calmAt = now
 	}
 	if now-q.late.calmAt < shedDelay {
-		return
+		if q.policy.load.classify(now) != loadOverloaded {
+			return
+		}
+		excess = 0 // behind an overloaded stage, shed only what cannot afford its batch
 	}
 	q.demote(limit, func(entry heapEntry) bool {
 		request := entry.request

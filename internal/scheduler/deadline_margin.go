@@ -13,8 +13,8 @@ const (
 	classIdleTimeout = 10 * time.Second
 
 	// targetMissRate leaves room below the promised 1% for the sampling error
-	// of small streams, which share their class with large ones.
-	targetMissRate = 0.006
+	// of small streams, and for the misses that the limits below leave uncorrected.
+	targetMissRate = 0.004
 	// Margins are shares of slack.
 	initialMargin, minMargin, maxMargin = 0.08, 0.02, 0.4
 	maxReserveShare                     = 0.6
@@ -24,6 +24,8 @@ const (
 	maxExcessSeconds = 4
 	// overloadExcess is the negative excess that unwinds a margin under overload.
 	overloadExcess = -4
+	// spareDecay slows the fall of a margin while the spare margin hides its misses.
+	spareDecay = 0.25
 	// The gain starts at 1 + settlingSeconds/2 times its final value.
 	settlingSeconds = 8
 )
@@ -100,6 +102,8 @@ func (c *deadlineClass) adjustMargin(now time.Duration, gain, headroom float64, 
 		excess = weight * overloadExcess
 	case level == loadOverloaded, level == loadSpare && excess < 0 && !isRaised:
 		excess = 0 // these outcomes do not show which margin a busy fleet needs
+	case level == loadSpare && excess < 0:
+		excess *= spareDecay
 	case excess > 0:
 		excess = headroom * min(excess, maxExcessSeconds)
 	}
