@@ -116,8 +116,8 @@ shrink the batches.
 Tried without a measurable gain: a floor on batch time from the queue's drain time,
 more slack for later stages, reserving for the variance of the checkpoint commit,
 and not shedding while batches are full (worse). The score's constants sit on a
-flat optimum: halving or doubling the weight of waiting moved the total by less
-than 4 replicas.
+flat optimum: halving or doubling the weight of waiting moved the total by at
+most 4.2 replicas.
 
 ## Unseen workloads
 

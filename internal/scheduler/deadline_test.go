@@ -50,6 +50,7 @@ func TestBatchIsLimitedByBytes(t *testing.T) {
 // Each case sits between the capacity that the policy has with the mechanism
 // and the capacity that it has without.
 func TestMechanismDecidesWhetherALoadHolds(t *testing.T) {
+	skipIfShort(t)
 	padded := newTestStage(20)
 	padded.isPadded = true
 	for _, test := range []struct {
@@ -98,6 +99,7 @@ func TestUrgentRequestsPassAGiantDocument(t *testing.T) {
 }
 
 func TestGoodputStaysNearCapacityUnderOverload(t *testing.T) {
+	skipIfShort(t)
 	const capacity = 10 * 64 / 0.072
 	for _, factor := range []float64{2, 10} {
 		c := newWarmCell(t, "", newTestStage(10), newTestStage(10))
@@ -143,6 +145,7 @@ func TestStagesWithoutCostStillFormLargeBatches(t *testing.T) {
 }
 
 func TestPrefetchHidesTheDispatchLatency(t *testing.T) {
+	skipIfShort(t)
 	c := newWarmCell(t, "", testStage{workers: 2, setup: 4 * ms, itemCost: ms / 4, effect: effectNone})
 	c.latency = 4 * ms
 	c.submitAll(200_000, time.Hour)

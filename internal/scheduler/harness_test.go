@@ -323,6 +323,13 @@ func (c *testCell) listBatchSizes() []int {
 	return sizes
 }
 
+// skipIfShort spares the race detector a long run of single-threaded code.
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates hundreds of thousands of requests")
+	}
+}
+
 func countRequests(requests []*testRequest, matches func(*testRequest) bool) (count int) {
 	for _, request := range requests {
 		if matches(request) {
