@@ -69,7 +69,8 @@ A new simulation test for "one tenant at ten times its share leaves the others a
 | `overload` on 270 replicas, `team-02` at 10 times for all 8 s | 97.7%; nearly every miss is in the first 0.6 s |
 | the same, measured from 1 s after the flood starts | 99.9% |
 
-Nothing was refused or wrongly flagged. The test that is kept measures the third row, and says so; the onset is listed as a limit.
+At 5e8bc0a, five seeds of the second row gave 97.6% to 99.4%.
+The test that is kept measures the third row, and says so; the onset is listed as a limit.
 
 ## Runs
 
