@@ -30,6 +30,7 @@ func (l *leader) handOver(ctx context.Context) error {
 			return err
 		}
 	}
+	l.isTransferring.Store(true)
 	return l.node.log.TransferLeadership(ctx)
 }
 

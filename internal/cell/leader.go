@@ -35,6 +35,8 @@ type leader struct {
 	// publishedChain is chain, for other goroutines.
 	publishedChain  atomic.Pointer[pb.Chain]
 	submissionSlots chan struct{}
+	// isTransferring is set once a handover asks Raft to move the leadership.
+	isTransferring atomic.Bool
 
 	// The remaining fields belong to the event loop.
 	eventLoop

@@ -33,7 +33,7 @@ func (o termObserver) EndLeading(term uint64) {
 	n.ledger.SetLeading(false)
 	if l := n.leader.Swap(nil); l != nil {
 		l.cancel()
-		n.peers.announceLeadership(&wire.Leadership{Term: term}, nil)
+		n.peers.announceLeadership(&wire.Leadership{Term: term, HandedOver: l.isTransferring.Load()}, nil)
 		n.logger.Info("no longer leading the cell", "term", term)
 	}
 }

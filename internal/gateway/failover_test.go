@@ -190,3 +190,22 @@ func TestWaitingCallNeverGetsTheOutcomeOfALaterRequestWithItsKey(t *testing.T) {
 	cell.electLeader(1)
 	waitForAnswer().expect(t, 404, "")
 }
+
+func TestHandoverWithoutASuccessorEndsInRefusals(t *testing.T) {
+	cluster := startCluster(t, 1)
+	cell, g := cluster.cell, cluster.startGateway(Options{})
+	sdk := dialClient(t, teamToken, g)
+	cell.update(func() {
+		cell.leaderIndex = -1
+		for link := range cell.links {
+			_ = link.Send(&wire.ToGateway{Leadership: &wire.Leadership{Term: cell.term, HandedOver: true}})
+		}
+	})
+	g.waitForState(pb.GatewayState_GATEWAY_STATE_NO_LEADER)
+	time.Sleep(livenessTimeout) // the last grant outlives the leader's liveness by less than this
+	expectStatus(t, submitRequests(sdk, "refused-", 10).waitForCounts(t, 0, 10), client.StatusRefused)
+
+	cell.electLeader(1)
+	g.waitForState(pb.GatewayState_GATEWAY_STATE_SERVING)
+	expectStatus(t, submitRequests(sdk, "served-", 10).waitForCounts(t, 0, 10), client.StatusSucceeded)
+}

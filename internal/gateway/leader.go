@@ -83,7 +83,7 @@ func (r *route) serveLink(address string, link *transport.Link, members *transpo
 	defer func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if r.isLeaderLocked(link) {
+		if r.isLeaderLocked(link) && !r.isHandingOver {
 			r.dropLeaderLocked()
 		}
 	}()
@@ -127,17 +127,27 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 		r.gateway.catalogs.install(message.Chain)
 	}
 	if message.Grant != nil {
-		r.gate.Install(now, message.Grant)
-		r.leader.lastGrantAt = now
-		r.isLive.Store(true)
+		r.installGrantLocked(message.Grant, now)
 	}
 	r.handleRepliesLocked(message.Replies, now)
 	if isCurrent && !leadership.Leading {
-		r.dropLeaderLocked()
+		if r.isHandingOver = leadership.HandedOver; !r.isHandingOver {
+			r.dropLeaderLocked()
+		}
 	}
 	r.sendLookupsLocked(now)
 	r.flushLocked()
 	return nil
+}
+
+func (r *route) installGrantLocked(grant *wire.Grant, now time.Duration) {
+	// A successor is unavailable until the workers have joined it, moments later.
+	if !r.isHandingOver || grant.RefusalCode != pb.CodeUnavailable {
+		r.isHandingOver = false
+		r.gate.Install(now, grant)
+	}
+	r.leader.lastGrantAt = now
+	r.isLive.Store(true)
 }
 
 func (r *route) isLeaderLocked(link *transport.Link) bool {
@@ -158,7 +168,9 @@ func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uin
 		r.dropLeaderLocked()
 	}
 	r.term, r.leader = term, &leaderSession{link: link, control: control}
-	r.gate.Reset(chain)
+	if !r.isHandingOver {
+		r.gate.Reset(chain)
+	}
 	r.sendDemandLocked(now)
 	r.resendCallsLocked(now)
 	r.gateway.options.Logger.Info("following a leader", "cell", r.cell, "term", term, "address", address, "open_calls", len(r.open))

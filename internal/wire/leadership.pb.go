@@ -30,8 +30,10 @@ type Leadership struct {
 	Leading bool   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
 	// The addresses of the cell's log nodes; set if leading.
 	MemberAddresses []string `protobuf:"bytes,3,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The term ended by a planned transfer, so a successor follows at once.
+	HandedOver    bool `protobuf:"varint,4,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Leadership) Reset() {
@@ -85,17 +87,26 @@ func (x *Leadership) GetMemberAddresses() []string {
 	return nil
 }
 
+func (x *Leadership) GetHandedOver() bool {
+	if x != nil {
+		return x.HandedOver
+	}
+	return false
+}
+
 var File_internal_wire_leadership_proto protoreflect.FileDescriptor
 
 const file_internal_wire_leadership_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/wire/leadership.proto\x12\n" +
-	"vireo.wire\"e\n" +
+	"vireo.wire\"\x86\x01\n" +
 	"\n" +
 	"Leadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12)\n" +
-	"\x10member_addresses\x18\x03 \x03(\tR\x0fmemberAddressesB!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
+	"\x10member_addresses\x18\x03 \x03(\tR\x0fmemberAddresses\x12\x1f\n" +
+	"\vhanded_over\x18\x04 \x01(\bR\n" +
+	"handedOverB!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_leadership_proto_rawDescOnce sync.Once
