@@ -37,6 +37,11 @@ At 60,000 requests/s on a busy machine, Raft elected the successor within 2 ms, 
 1,340 ms later. After the ledger's takeover was shortened, a handover at 15,000 requests/s still costs about 900 refused and
 2,000 late requests. That misses the target in the two scenarios that move leadership.
 
+The refusals came from the gateway, which dropped its credit when the old leader stepped down. On two contended cores that made the
+small `replace-member` test fail, with 7 of 571 requests refused. The old leader now says that its term ended by a transfer, and
+the gateway treats it as silent instead of gone: it spends the last grant for at most 200 ms, and the successor receives those
+submissions. The test then passed three runs of three on the same cores. The gain under real load has not been measured.
+
 ## What could not be measured
 
 The full reference load, on a machine at a load average of 50 to 120, was under 50% on time with no change in progress. The

@@ -1,0 +1,28 @@
+# Journal
+
+One entry per design decision: the problem, the options with their numbers, what failed, and the choice. Unlike the
+documents in `docs/`, entries describe past versions. Many figures were taken on a 32-core virtual machine that other work
+kept overloaded; each entry says where.
+
+## Baseline
+
+Commit `9cc8ab0252a9`, tagged `baseline`, is the first that ran the main job from start to finish: the reference workload at
+800 replicas, for its full 70 s, with no violation. Later versions are measured against it.
+
+| seed | worst stream on time | holds | CPU per request: log nodes, gateways |
+| --- | --- | --- | --- |
+| 102 | 98.00% | no | 147 µs, 28 µs |
+| 104 | 99.56% | yes | 141 µs, 28 µs |
+| 106 | 99.71% | yes | 140 µs, 27 µs |
+
+## Entries
+
+| area | entries |
+| --- | --- |
+| Architecture | [where the queue lives](queue-location.md), [what is logged](logged-records.md), [transport](transport.md), [the leader's event loop](leader-event-loop.md), [the gateway](gateway.md) |
+| Scheduling | [the deadline policy](deadline-policy.md), [the cost model](cost-model.md), [real costs](real-costs.md), [admission](admission.md), [worker failures](worker-failures.md) |
+| Planning | [the simulator](simulator.md), [the baselines](baselines.md), [pooling](pooling.md), [dividing a fleet](fleet-split.md) |
+| Replication | [storing the log](log-storage.md), [recovery](recovery.md), [elections](failover.md), [takeover](takeover.md), [planned changes](planned-changes.md) |
+| Storage | [outcomes](outcome-store.md), [the effect feed](effect-feed.md) |
+| Workers | [the runtime](worker-runtime.md), [HTTP stages](http-stages.md) |
+| Measurement | [the load generator](load-generator.md), [the history checker](history-checker.md), [the local cluster](local-cluster.md), [separate machines](separate-machines.md), [the audit](audit.md) |
