@@ -25,10 +25,6 @@ const testWorkload = `{
   ]
 }`
 
-// maxStallMs is the stall of the whole machine beyond which it is a fault of its
-// own: grants expire and followers start an election.
-const maxStallMs = 200
-
 func TestPlannedChangesCostNoRequest(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a cluster for several seconds")
@@ -49,12 +45,7 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 				t.Fatal(err)
 			}
 			during := result.DuringChange
-			isSafe := len(result.Violations) == 0 && len(result.UnexpectedExits) == 0 && result.Unknown == 0 && during.Offered > 0
-			isHarmless := result.Failed == 0 && during.OnTimeShare() >= report.RequiredOnTime
-			if stall := result.Generator.LagMs.Max; isSafe && !isHarmless && stall > maxStallMs {
-				t.Skipf("the promises held, but the cost of the change cannot be judged: the machine stalled for %.0f ms", stall)
-			}
-			if !isSafe || !isHarmless {
+			if len(result.Violations) > 0 || len(result.UnexpectedExits) > 0 || result.Failed+result.Unknown > 0 || during.Offered == 0 || during.OnTimeShare() < report.RequiredOnTime {
 				var text strings.Builder
 				_ = result.WriteText(&text)
 				t.Error(text.String())
