@@ -91,3 +91,21 @@ store lookups delayed by up to 57 ms. Its log nodes installed 67 snapshots.
 
 Not covered here: power loss, which a kill does not imitate; five members; a member's replacement; rates above a few thousand
 attempts a second. The log's simulation and `vireo bench` cover those.
+
+## The final round
+
+| commit | run | attempts | result |
+| --- | --- | --- | --- |
+| 01bf39d | seeds 11 to 13, 2 rounds, 400 sessions/s | 250,811 | no violation |
+| 01bf39d, with small limits | seed 14, the same size; 11 snapshots, some in several rounds | 103,808 | no violation |
+| 01bf39d, with small limits | seed 15 | | **failed**: a node did not rejoin in 90 s, so the record was never checked |
+| 01bf39d | the log's simulation, seeds 100,001 to 102,000 | | passed |
+| 2f3dda7 | seeds 16 to 18 at the default size, and the directed tests | 19,784 | no violation |
+
+In seed 15 a learner installed a snapshot every 2 to 3 s and rejoined only when the load ended. The last round of each transfer was
+3 MB and took about a second, and the log was capped at 256 KiB, so the log had probably moved on each time. The default cap is 32 GiB,
+or a quarter of the free disk. This is not fixed. The simulation sends each snapshot in one round, so it does not cover transfers in several.
+
+`TestPlannedChangesCostNoRequest` had gained a skip for runs in which the generator lagged by 200 ms. That was less strict, and is
+removed. The strict test failed 3 runs of 3 at 01bf39d, beside five audit clusters and with the generator 240 to 760 ms behind at p99,
+by refusals and in three scenarios by failed requests. It passed its one run at 2f3dda7, on a quieter machine.
