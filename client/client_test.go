@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/testwait"
 )
 
 // scriptedGateway answers each call with the result of respond, unless it is nil.
@@ -29,9 +31,7 @@ type scriptedGateway struct {
 
 func startGateway(t *testing.T, respond func(*pb.Call) *pb.Reply) *scriptedGateway {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	g := &scriptedGateway{address: listener.Addr().String(), server: grpc.NewServer(), respond: respond}
 	pb.RegisterRequestsServer(g.server, g)
 	go func() { _ = g.server.Serve(listener) }()
@@ -70,27 +70,16 @@ func newErrorReply(status pb.Status, code string) *pb.Reply {
 	return &pb.Reply{Status: status, Error: &pb.Error{Code: code}}
 }
 
-func waitUntil(t *testing.T, description string, isTrue func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !isTrue(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 func dialGateways(t *testing.T, resendTimeout time.Duration, gateways ...*scriptedGateway) *Client {
 	config := Config{ResendTimeout: resendTimeout}
 	for _, g := range gateways {
 		config.Addresses = append(config.Addresses, g.address)
 	}
 	c, err := Dial(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(c.Close)
 	for _, g := range c.gateways {
-		waitUntil(t, "every gateway has answered", func() bool { return g.session.Load() != nil })
+		testwait.Until(t, "every gateway has answered", func() bool { return g.session.Load() != nil })
 	}
 	return c
 }
@@ -205,7 +194,7 @@ func TestOpenCallsMoveAwayFromAFailedGateway(t *testing.T) {
 				return newOutcomeReply(call)
 			})
 			waitForCounts := submitMany(dialGateways(t, 0, failing, healthy), 100)
-			waitUntil(t, "every call is sent", func() bool { return failing.callCount.Load()+healthy.callCount.Load() >= 100 })
+			testwait.Until(t, "every call is sent", func() bool { return failing.callCount.Load()+healthy.callCount.Load() >= 100 })
 			fail(failing)
 			if counts := waitForCounts(); counts[StatusSucceeded] != 100 {
 				t.Errorf("got %v, expected 100 successes", counts)
@@ -226,9 +215,9 @@ func TestAnswersWithoutAGatewayStateWhatIsKnown(t *testing.T) {
 	accepted.handler = HandlerFunc(func(answer Answer) { answers <- answer })
 	c.SubmitAsync(Request{Stream: "s", Key: "unknown"}, accepted.handler)
 	c.start(accepted)
-	waitUntil(t, "one call is accepted", func() bool { return accepted.acceptedID.Load() != nil })
+	testwait.Until(t, "one call is accepted", func() bool { return accepted.acceptedID.Load() != nil })
 	g.server.Stop()
-	waitUntil(t, "the session has closed", func() bool { return c.pickSession() == nil })
+	testwait.Until(t, "the session has closed", func() bool { return c.pickSession() == nil })
 	c.SubmitAsync(Request{Stream: "s", Key: "refused"}, accepted.handler)
 	for range 3 {
 		if answer := <-answers; string(answer.Status) != answer.Key || answer.Error.Code != pb.CodeUnavailable {

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/localcluster/clustertest"
 )
 
@@ -43,18 +45,14 @@ func TestCheckReproducesTheReportOfBench(t *testing.T) {
 			t.Fatalf("%s: %v\n%s", arguments[0], err, output)
 		}
 		content, err := os.ReadFile(jsonPath)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		reports = append(reports, content)
 	}
 	if !bytes.Equal(reports[0], reports[1]) {
 		t.Error("the reports of bench and check differ")
 	}
 	var fields map[string]any
-	if err := json.Unmarshal(reports[0], &fields); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, json.Unmarshal(reports[0], &fields))
 	for _, key := range reportKeys {
 		if fields[key] == nil {
 			t.Errorf("the report has no %q", key)

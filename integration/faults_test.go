@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/bench"
 	"example.com/vireo/internal/localcluster/clustertest"
 	"example.com/vireo/internal/workload"
@@ -18,9 +20,7 @@ var workloadPath = filepath.Join("testdata", "small.json")
 func loadWorkload(t *testing.T, durationSeconds float64, faults ...workload.Fault) *workload.Workload {
 	t.Helper()
 	w, err := workload.Load(workloadPath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	w.DurationSeconds, w.Faults = durationSeconds, faults
 	return w
 }
@@ -47,9 +47,7 @@ func skipIfShort(t *testing.T) {
 func runLocal(t *testing.T, w *workload.Workload) *bench.Report {
 	t.Helper()
 	result, err := bench.RunLocal(t.Context(), bench.Options{Workload: w}, bench.Local{Fleet: newFleet(w, 1), Binary: clustertest.BuildBinary(t)})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if len(result.Faults) != len(w.Faults) {
 		t.Errorf("%d of %d faults were injected: %v", len(result.Faults), len(w.Faults), result.Warnings)
 	}

@@ -16,36 +16,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/testwait"
 	"example.com/vireo/internal/timeline"
 )
 
 const waitTimeout = 30 * time.Second
-
-func requireNoError(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
-}
-
-func waitUntil(tb testing.TB, description string, isTrue func() bool) {
-	tb.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isTrue(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			tb.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
 
 func dialCluster(tb testing.TB, cluster *localcluster.Cluster) *client.Client {
 	tb.Helper()
 	ctx, cancel := context.WithTimeout(tb.Context(), waitTimeout)
 	defer cancel()
 	sdk, err := client.Dial(ctx, cluster.NewClientConfig(cluster.Token))
-	requireNoError(tb, err)
+	require.NoError(tb, err)
 	tb.Cleanup(sdk.Close)
 	return sdk
 }
@@ -59,7 +46,7 @@ func TestCommandLineAndTimelineSurviveAFailover(t *testing.T) {
 	}
 	waitForOutput := func(expected string, arguments ...string) (output string) {
 		t.Helper()
-		waitUntil(t, fmt.Sprintf("%v prints %q", arguments, expected), func() bool {
+		testwait.Until(t, fmt.Sprintf("%v prints %q", arguments, expected), func() bool {
 			output, _ = run(arguments...)
 			return strings.Contains(output, expected)
 		})
@@ -80,15 +67,15 @@ func TestCommandLineAndTimelineSurviveAFailover(t *testing.T) {
 	waitForOutput("1 requests were refused as deadline_infeasible", "explain", "--stream", "previews")
 
 	leader, err := cluster.FindLeader(t.Context(), 0)
-	requireNoError(t, err)
-	requireNoError(t, leader.Kill())
+	require.NoError(t, err)
+	require.NoError(t, leader.Kill())
 	waitForOutput(`"status": "succeeded"`, "get", "--stream", "previews", "--key", "k")
 	successor, err := cluster.FindLeader(t.Context(), 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitForOutput("leader "+successor.Name, "status")
 	var explanation timeline.Explanation
 	output := waitForOutput(successor.Name+" became the leader", "explain", "--stream", "previews", "--json")
-	requireNoError(t, json.Unmarshal([]byte(output), &explanation))
+	require.NoError(t, json.Unmarshal([]byte(output), &explanation))
 	if explanation.Stream.OnTime != 1 || explanation.Refusals["deadline_infeasible"] != 1 {
 		t.Errorf("after the failover, expected the earlier success and refusal in %s", output)
 	}
@@ -99,25 +86,25 @@ func TestRequestThatWaitedInAPausedGatewayIsLate(t *testing.T) {
 	const deadline = time.Second
 	cluster := startCluster(t, loadWorkload(t, 1), 1)
 	sdk := dialCluster(t, cluster)
-	waitUntil(t, "a request succeeds", func() bool {
+	testwait.Until(t, "a request succeeds", func() bool {
 		_, err := sdk.Submit(t.Context(), client.Request{Stream: "previews", Key: "k", Deadline: deadline})
 		return err == nil
 	})
 	gateway := cluster.Nodes(localcluster.RoleGateway)[0]
-	requireNoError(t, gateway.Pause())
+	require.NoError(t, gateway.Pause())
 	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", gateway.Address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	// A read needs no credit, so the gateway serves it as soon as it resumes.
 	_, err = fmt.Fprintf(connection, "GET /v1/streams/previews/requests/k?elapsed_ms=0 HTTP/1.1\r\nHost: vireo\r\nAuthorization: Bearer %s\r\n\r\n", cluster.Token)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if answer, err := sdk.Get(t.Context(), client.Request{Stream: "previews", Key: "k"}); err != nil {
 		t.Errorf("the SDK did not use the other gateway: %+v", answer)
 	}
 	time.Sleep(deadline)
-	requireNoError(t, gateway.Resume())
+	require.NoError(t, gateway.Resume())
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if body, _ := io.ReadAll(response.Body); !strings.Contains(string(body), `"late":true`) {
 		t.Errorf("got %s, expected a late outcome", body)
@@ -128,21 +115,21 @@ func TestAlertRulesAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, loadWorkload(t, 1), 1)
 	admin, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.AdminToken))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer admin.Close()
 	_, err = pb.NewFeedClient(admin.Conn()).RegisterSink(t.Context(), &pb.RegisterSinkRequest{Name: "archive"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var exported []byte
 	for _, node := range cluster.Nodes(localcluster.RoleLog, localcluster.RoleGateway) {
 		response, err := http.Get("http://" + node.MetricsAddress + "/metrics")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		body, err := io.ReadAll(response.Body)
-		requireNoError(t, errors.Join(err, response.Body.Close()))
+		require.NoError(t, errors.Join(err, response.Body.Close()))
 		exported = append(exported, body...)
 	}
 	for _, path := range []string{"../deploy/alerts.yml", "../docs/monitoring.md"} {
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, name := range regexp.MustCompile(`\bvireo_[a-z_]+`).FindAllString(string(content), -1) {
 			if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `\b`).Match(exported) {
 				t.Errorf("%s names %s, which no node exports", path, name)

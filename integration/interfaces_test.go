@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/client"
@@ -71,7 +72,7 @@ func BenchmarkLargePayloadFlood(b *testing.B) {
 
 func startInterfaceLoad(b *testing.B, payloadBytes, streamCount int) *interfaceLoad {
 	w, err := workload.Load("../workloads/throughput.json")
-	requireNoError(b, err)
+	require.NoError(b, err)
 	template := w.Streams[0]
 	template.Rate, template.DeadlineMs = 100, float64(benchmarkDeadline.Milliseconds())
 	w.PayloadBytes, w.Streams = payloadBytes, nil
@@ -80,7 +81,7 @@ func startInterfaceLoad(b *testing.B, payloadBytes, streamCount int) *interfaceL
 		w.Streams = append(w.Streams, template)
 	}
 	encoded, err := json.Marshal(w)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	cluster := clustertest.Start(b, clustertest.NewSimulationOptions(b, encoded, replicasPerStage))
 	load := &interfaceLoad{
 		cluster: cluster, sdk: dialCluster(b, cluster), urls: cluster.GatewayAddresses(), streamCount: streamCount, payloadBytes: payloadBytes,
@@ -108,7 +109,7 @@ func (l *interfaceLoad) storeOutcomes(b *testing.B, callerCount int) {
 			}
 		})
 	}
-	requireNoError(b, callers.Wait())
+	require.NoError(b, callers.Wait())
 	l.lastID.Store(storedKeyCount)
 }
 

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/report"
 	"example.com/vireo/internal/workload"
 )
@@ -74,21 +76,15 @@ func buildMutant(t *testing.T, directory string, edits []edit) string {
 	replacements := map[string]string{}
 	for index, edit := range edits {
 		source, err := os.ReadFile(filepath.Join("..", edit.path))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if count := strings.Count(string(source), edit.original); count != 1 {
 			t.Fatalf("%s holds %q %d times, expected once: update this mutant", edit.path, edit.original, count)
 		}
 		replacements[edit.path] = filepath.Join(directory, fmt.Sprint(index, ".go"))
-		if err := os.WriteFile(replacements[edit.path], []byte(strings.Replace(string(source), edit.original, edit.replacement, 1)), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(replacements[edit.path], []byte(strings.Replace(string(source), edit.original, edit.replacement, 1)), 0o600))
 	}
 	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "vireo")
-	if err := report.WriteJSON(overlayPath, map[string]any{"Replace": replacements}); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, report.WriteJSON(overlayPath, map[string]any{"Replace": replacements}))
 	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlayPath, "-o", binary, "./cmd/vireo")
 	build.Dir = ".."
 	if output, err := build.CombinedOutput(); err != nil {
@@ -103,9 +99,7 @@ func listViolatedRules(t *testing.T, edits []edit) []string {
 	directory := t.TempDir()
 	path, reportPath := filepath.Join(directory, "workload.json"), filepath.Join(directory, "report.json")
 	w := loadWorkload(t, 5, newFault(workload.FaultKill, "leader", 1, 0.2), newFault(workload.FaultKill, "leader", 4, 0))
-	if err := report.WriteJSON(path, w); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, report.WriteJSON(path, w))
 	command := exec.CommandContext(t.Context(), buildMutant(t, directory, edits),
 		"bench", "--workload", path, "--replicas", "12", "--drain-timeout", "5s", "--json", reportPath)
 	output, runErr := command.CombinedOutput()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/internal/bench"
@@ -22,9 +23,7 @@ const connectTimeout = 2 * time.Second
 func startCluster(t *testing.T, w *workload.Workload, cellCount int) *localcluster.Cluster {
 	t.Helper()
 	options, err := localcluster.NewWorkloadOptions(w, "", newFleet(w, cellCount), "sleep")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return clustertest.Start(t, options)
 }
 
@@ -47,18 +46,14 @@ func runShards(t *testing.T, cluster *localcluster.Cluster, w *workload.Workload
 		})
 	}
 	time.Sleep(time.Until(startAt.Add(w.Warmup() + time.Second)))
-	if err := errors.Join(disturb(), tasks.Wait()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(disturb(), tasks.Wait()))
 	return paths
 }
 
 func analyze(t *testing.T, paths ...string) *bench.Report {
 	t.Helper()
 	result, err := bench.Analyze(paths)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return result
 }
 

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/stubcell"
 	"example.com/vireo/internal/transport"
@@ -32,9 +34,7 @@ func startReplica(t *testing.T, handler stage.Handler) *fixture {
 	t.Parallel()
 	logger, directory := slog.New(slog.DiscardHandler), t.TempDir()
 	cell, err := stubcell.Start(directory, 2, logger)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(cell.Close)
 	ctx, drain := context.WithCancel(t.Context())
 	f := &fixture{T: t, cell: cell, drain: drain, exit: make(chan error, 1)}
@@ -42,9 +42,7 @@ func startReplica(t *testing.T, handler stage.Handler) *fixture {
 	go func() { f.exit <- stage.Run(ctx, options, handler) }()
 	f.acceptLink(1)
 	f.acceptLink(0)
-	if err := stubcell.LeadWorker(f.links[0], 1); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, stubcell.LeadWorker(f.links[0], 1))
 	return f
 }
 
@@ -217,9 +215,7 @@ func TestQueuedBatchIsDroppedWithItsLink(t *testing.T) {
 	_ = f.links[0].Close()
 	f.acceptLink(0)
 	close(h.released)
-	if err := stubcell.LeadWorker(f.links[0], 1); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, stubcell.LeadWorker(f.links[0], 1))
 	f.send(0, newBatch(1, 3, "after the reconnect"))
 	f.expectResult(0, 3)
 	h.expectStart(t, "after the reconnect")
@@ -240,9 +236,7 @@ func TestDrainFinishesEveryDispatchedBatch(t *testing.T) {
 			t.Errorf("batch %d: %v", id, result.Error)
 		}
 	}
-	if err := <-f.exit; err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, <-f.exit)
 }
 
 func TestDrainEndsWhenTheLeaderIsLost(t *testing.T) {
@@ -250,9 +244,7 @@ func TestDrainEndsWhenTheLeaderIsLost(t *testing.T) {
 	f.drain()
 	f.expectDrain(0)
 	_ = f.links[0].Close()
-	if err := <-f.exit; err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, <-f.exit)
 }
 
 func TestBatchTimeoutEndsRunWhileTheHandlerHangs(t *testing.T) {
@@ -325,9 +317,7 @@ func TestDeadHandlerReturnsUnstartedBatchesAndRejoins(t *testing.T) {
 
 			h.isDown.Store(false)
 			f.acceptLink(0)
-			if err := stubcell.LeadWorker(f.links[0], 1); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, stubcell.LeadWorker(f.links[0], 1))
 			f.send(0, newBatch(1, 4, "recovered"))
 			f.expectResult(0, 4)
 			h.expectStart(t, "recovered")

@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/client"
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/localcluster"
@@ -16,9 +18,7 @@ import (
 func buildExample(t *testing.T) *config.File {
 	t.Helper()
 	file, err := config.Load("vireo.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	file.Directory = t.TempDir()
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", file.Directory, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
@@ -30,9 +30,7 @@ func TestExampleServesAClusterAndCanBeProfiled(t *testing.T) {
 	file := buildExample(t)
 	cluster := clustertest.Start(t, localcluster.Options{Chain: file.Chain(), File: file, Replicas: [][][]int{{{2}}}})
 	c, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.Token))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer c.Close()
 	answer, err := c.Submit(t.Context(), client.Request{Stream: "mail", Payload: []byte("write to a@example.com.")})
 	if err != nil || string(answer.Result) != "write to [redacted]." {

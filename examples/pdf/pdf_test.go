@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/localcluster/clustertest"
 	"example.com/vireo/stage"
 )
@@ -32,9 +34,7 @@ func TestExampleIndexesRedactsAndIsolatesABrokenFile(t *testing.T) {
 
 func TestExtractStaysInsideItsDirectory(t *testing.T) {
 	documents, err := os.OpenRoot("documents")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer documents.Close()
 	result := extractor{documents}.extractText(t.Context(), stage.Item{Payload: []byte("../documents/invoice.pdf")})
 	if result.Err == nil || !strings.Contains(result.Err.Error(), "escapes") {

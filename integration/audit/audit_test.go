@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	pb "example.com/vireo/api/vireov1"
@@ -32,7 +33,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	for text := range strings.SplitSeq(*seeds, ",") {
 		seed, err := strconv.ParseUint(text, 10, 64)
-		check(t, err)
+		require.NoError(t, err)
 		t.Run("seed="+text, func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -60,7 +61,7 @@ func (h *harness) recordRun(random *rand.Rand, stageCount int) record {
 	for cell := range *cellCount {
 		// The sink acknowledges nothing, so the feed must keep even expired effects.
 		_, err := admin.Feed(cell).RegisterSink(h.newTimeoutContext(), "audit")
-		check(h.t, err)
+		require.NoError(h.t, err)
 		load.Go(func() {
 			h.readFeed(ctx, admin, cell, math.MaxUint64, func(r *record, e effect) { r.followedEffects = append(r.followedEffects, e) })
 		})
@@ -106,7 +107,7 @@ func (h *harness) readEveryKey() {
 func (h *harness) readFinalFeed(admin *client.Client, cell int) {
 	ctx := h.newTimeoutContext()
 	status, err := admin.Feed(cell).GetStatus(ctx)
-	check(h.t, err)
+	require.NoError(h.t, err)
 	h.readFeed(ctx, admin, cell, status.EndOffset, func(r *record, e effect) { r.finalEffects = append(r.finalEffects, e) })
 }
 

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/client"
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/localcluster"
@@ -63,13 +65,6 @@ type harness struct {
 	attemptCount atomic.Uint64
 }
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startHarness(t *testing.T, s setup) *harness {
 	h := &harness{t: t, recorder: &recorder{startedAt: time.Now()}}
 	h.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxSessions}, Timeout: 2 * bulkDeadline}
@@ -87,9 +82,9 @@ func startHarness(t *testing.T, s setup) *harness {
 		fmt.Fprintf(&content, "  - {name: %s, deadline: %v, retention: %v%s}\n", stream, getDeadline(stream), getRetention(stream), extra)
 	}
 	file, err := config.Parse([]byte(content.String()))
-	check(t, err)
+	require.NoError(t, err)
 	options, err := localcluster.NewFileOptions(file, s.cellCount)
-	check(t, err)
+	require.NoError(t, err)
 	options.Partitionable = true
 	h.cluster = clustertest.Start(t, options)
 	return h
@@ -103,14 +98,14 @@ func (h *harness) newTimeoutContext() context.Context {
 
 func (h *harness) dialSDK(token string) *client.Client {
 	sdk, err := client.Dial(h.newTimeoutContext(), h.cluster.NewClientConfig(token))
-	check(h.t, err)
+	require.NoError(h.t, err)
 	h.t.Cleanup(sdk.Close)
 	return sdk
 }
 
 func (h *harness) findLeader(cell int) *localcluster.Node {
 	leader, err := h.cluster.FindLeader(h.newTimeoutContext(), cell)
-	check(h.t, err)
+	require.NoError(h.t, err)
 	return leader
 }
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/localcluster"
 )
 
@@ -19,7 +21,7 @@ func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*har
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
 			test(t, func(h *harness) {
-				check(t, f.inject(h, h.findLeader(0), func() { time.Sleep(minFaultTime) }))
+				require.NoError(t, f.inject(h, h.findLeader(0), func() { time.Sleep(minFaultTime) }))
 				h.findLeader(0)
 			})
 		})
@@ -54,7 +56,7 @@ func startGatedCluster(t *testing.T, modes []string, name keyName, payload strin
 	// The status passes through both of the leader's event loops, and the feed's through the log.
 	h.findLeader(0)
 	_, err := h.dialSDK(h.cluster.AdminToken).Feed(0).GetStatus(h.newTimeoutContext())
-	check(t, err)
+	require.NoError(t, err)
 	return h, g
 }
 
@@ -92,7 +94,7 @@ func TestAtMostOnceStageIsNotRepeatedAfterALeaderCrash(t *testing.T) {
 	t.Parallel()
 	name, modes := keyName{streamBulk, "gated"}, []string{modeTransactional, modeAtMostOnce}
 	h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
-	check(t, h.findLeader(0).Kill())
+	require.NoError(t, h.findLeader(0).Kill())
 	outcome := h.readOutcome(name)
 	g.release()
 	// The stage has one worker, so this request passes after any repeat of the first.
@@ -110,15 +112,15 @@ func TestPausedWorkerAddsNoSecondEffectOrResult(t *testing.T) {
 	h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
 	workers := h.cluster.Nodes(localcluster.RoleWorker)
 	paused := workers[slices.IndexFunc(workers, func(node *localcluster.Node) bool { return node.Stage == formatStageName(1) })]
-	check(t, paused.Pause())
+	require.NoError(t, paused.Pause())
 	g.release()
 	replacement, err := h.cluster.AddWorker(0, 0, 1, "")
-	check(t, err)
+	require.NoError(t, err)
 	if outcome := h.readOutcome(name); outcome.Status != "succeeded" || g.executionCount.Load() != 2 {
 		t.Errorf("got %+v after %d executions, expected a success after 2", outcome.response, g.executionCount.Load())
 	}
-	check(t, replacement.Terminate(h.newTimeoutContext()))
-	check(t, paused.Resume())
+	require.NoError(t, replacement.Terminate(h.newTimeoutContext()))
+	require.NoError(t, paused.Resume())
 	// Only the resumed worker can serve this request, and it first ends its stale batch.
 	h.submitUntilAccepted(keyName{streamBulk, "next"}, document{}.encode(), "")
 	h.readOutcome(name)
@@ -134,12 +136,12 @@ func TestLeaderWithoutAMajorityNeitherAcceptsNorDeniesAKey(t *testing.T) {
 	round := 0
 	h.waitUntil("a submission reaches a leader without a majority", func() bool {
 		round++
-		check(t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
+		require.NoError(t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
 		leader := h.findLeader(0)
 		for _, node := range h.cluster.Nodes(localcluster.RoleLog) {
 			if node != leader {
-				check(t, node.Pause())
-				defer func() { check(t, node.Resume()) }()
+				require.NoError(t, node.Pause())
+				defer func() { require.NoError(t, node.Resume()) }()
 			}
 		}
 		executionCount, reads := len(h.getRecord().executions), make(chan attempt)

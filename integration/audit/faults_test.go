@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/localcluster"
 )
 
@@ -108,7 +110,7 @@ func (h *harness) injectFaults(random *rand.Rand, cellCount int) {
 			}
 		}
 		overlapping.Wait()
-		check(h.t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
+		require.NoError(h.t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
 		time.Sleep(minFaultTime / 2)
 	}
 }

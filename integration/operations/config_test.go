@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"example.com/vireo/internal/testwait"
 )
 
 func TestConfigApplyChangesEveryCell(t *testing.T) {
@@ -22,7 +24,7 @@ func TestConfigApplyChangesEveryCell(t *testing.T) {
 	// Each key selects a cell, and a request ID starts with that cell's index.
 	for _, cell := range []string{"0-", "1-"} {
 		keyIndex := 0
-		waitUntil(t, "cell "+cell+" serves the added stream", func() bool {
+		testwait.Until(t, "cell "+cell+" serves the added stream", func() bool {
 			keyIndex++
 			return strings.HasPrefix(d.submit(d.Token, "gamma", fmt.Sprint(keyIndex), "x").RequestID, cell)
 		})
@@ -39,7 +41,7 @@ func TestConfigApplyCapsARateAndRefusesAnImpossibleReservation(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t).start()
 	d.writeConfig(strings.Replace(twoStreams, "reserved_rate: 10", "reserved_rate: 1000000", 1))
-	waitUntil(t, "the leader has measured its fleet and refuses", func() bool {
+	testwait.Until(t, "the leader has measured its fleet and refuses", func() bool {
 		for range 20 {
 			d.requireResult(d.submit(d.Token, "alpha", "", "x"), "X")
 		}
@@ -50,7 +52,7 @@ func TestConfigApplyCapsARateAndRefusesAnImpossibleReservation(t *testing.T) {
 
 	d.writeConfig(strings.Replace(twoStreams, "reserved_rate: 10", "max_rate: 1", 1))
 	d.run(0, "Applied as version 2", "config", "apply", "vireo.yaml")
-	waitUntil(t, "the cap refuses a request", func() bool {
+	testwait.Until(t, "the cap refuses a request", func() bool {
 		result := d.submit(d.Token, "alpha", "", "x")
 		return result.code == http.StatusTooManyRequests && result.Reason == "rate_limited"
 	})

@@ -17,9 +17,11 @@ import (
 	"time"
 
 	osprocess "github.com/shirou/gopsutil/v4/process"
+	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/localcluster"
 	"example.com/vireo/internal/localcluster/clustertest"
+	"example.com/vireo/internal/testwait"
 )
 
 const waitTimeout = time.Minute
@@ -55,22 +57,6 @@ const twoStreams = `
   - {name: beta, deadline: 20s, reserved_rate: 10}
 `
 
-func requireNoError(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 // isAlive is false for a zombie, which only waits for its adoptive parent.
 func isAlive(pid int) bool {
 	states, err := (&osprocess.Process{Pid: int32(pid)}).Status()
@@ -89,18 +75,18 @@ type deployment struct {
 func newDeployment(t *testing.T) *deployment {
 	// The space checks that no path is passed through a shell.
 	d := &deployment{t: t, directory: filepath.Join(t.TempDir(), "my chain")}
-	requireNoError(t, os.Mkdir(d.directory, 0o700))
+	require.NoError(t, os.Mkdir(d.directory, 0o700))
 	d.writeConfig(twoStreams)
 	return d
 }
 
 func (d *deployment) writeFile(name, content string) {
-	requireNoError(d.t, os.WriteFile(filepath.Join(d.directory, name), []byte(content), 0o600))
+	require.NoError(d.t, os.WriteFile(filepath.Join(d.directory, name), []byte(content), 0o600))
 }
 
 func (d *deployment) writeConfig(streams string) {
 	executable, err := os.Executable()
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	d.writeFile("vireo.yaml", fmt.Sprintf(`stages:
   - name: upper
     effect: none
@@ -137,7 +123,7 @@ func (d *deployment) getManifestPath() string {
 func (d *deployment) readManifest() bool {
 	content, err := os.ReadFile(d.getManifestPath())
 	if err == nil {
-		requireNoError(d.t, json.Unmarshal(content, &d.Manifest))
+		require.NoError(d.t, json.Unmarshal(content, &d.Manifest))
 	}
 	return err == nil
 }
@@ -146,7 +132,7 @@ func (d *deployment) start(flags ...string) *deployment {
 	d.t.Helper()
 	process, exited := d.newCommand(listUpArguments(flags...)...), make(chan struct{})
 	process.Stderr = d.t.Output()
-	requireNoError(d.t, os.RemoveAll(d.getManifestPath()), process.Start())
+	require.NoError(d.t, errors.Join(os.RemoveAll(d.getManifestPath()), process.Start()))
 	go func() {
 		_ = process.Wait()
 		close(exited)
@@ -156,7 +142,7 @@ func (d *deployment) start(flags ...string) *deployment {
 		_ = process.Process.Signal(syscall.SIGTERM)
 		<-exited
 	})
-	waitUntil(d.t, "cluster.json exists", func() bool {
+	testwait.Until(d.t, "cluster.json exists", func() bool {
 		select {
 		case <-exited:
 			d.t.Fatalf("vireo up ended with %v", process.ProcessState)
@@ -171,10 +157,10 @@ func (d *deployment) start(flags ...string) *deployment {
 func (d *deployment) stop(signal syscall.Signal) {
 	d.t.Helper()
 	d.readManifest()
-	requireNoError(d.t, d.process.Process.Signal(signal))
+	require.NoError(d.t, d.process.Process.Signal(signal))
 	<-d.exited
 	for _, node := range slices.Concat(d.Nodes, d.Services) {
-		waitUntil(d.t, node.Name+" has ended", func() bool { return !isAlive(node.PID) })
+		testwait.Until(d.t, node.Name+" has ended", func() bool { return !isAlive(node.PID) })
 	}
 }
 
@@ -193,7 +179,7 @@ type reply struct {
 func sendRequest(t *testing.T, httpClient *http.Client, method, url, token, key, payload string) reply {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(payload))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -201,10 +187,10 @@ func sendRequest(t *testing.T, httpClient *http.Client, method, url, token, key,
 		request.Header.Set("Idempotency-Key", key)
 	}
 	response, err := httpClient.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	result := reply{code: response.StatusCode, body: string(body)}
 	_ = json.Unmarshal(body, &result) // metrics are not JSON
 	return result
@@ -214,7 +200,7 @@ func sendRequest(t *testing.T, httpClient *http.Client, method, url, token, key,
 // slow machine can cause at any time.
 func (d *deployment) call(method, path, token, key, payload string) (result reply) {
 	d.t.Helper()
-	waitUntil(d.t, "the cluster answers "+path, func() bool {
+	testwait.Until(d.t, "the cluster answers "+path, func() bool {
 		result = sendRequest(d.t, http.DefaultClient, method, d.URL+path, token, key, payload)
 		return result.Reason != "unavailable" && result.Reason != "overloaded" && result.code != http.StatusGatewayTimeout
 	})
@@ -242,6 +228,6 @@ func (d *deployment) requireResult(result reply, expected string) {
 func (d *deployment) createToken(name, stream string) string {
 	d.t.Helper()
 	token := d.run(0, "vireo_", "token", "create", name, "--stream", stream)
-	waitUntil(d.t, "the token is valid", func() bool { return d.get(token, stream, "absent").code == http.StatusNotFound })
+	testwait.Until(d.t, "the token is valid", func() bool { return d.get(token, stream, "absent").code == http.StatusNotFound })
 	return token
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/localcluster"
 	"example.com/vireo/internal/localcluster/clustertest"
@@ -23,11 +25,11 @@ type certificates struct {
 
 func readCertificates(t *testing.T, layout provision.Layout) certificates {
 	authority, err := os.ReadFile(layout.GetAuthorityPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	nodes := map[pki.Role][]byte{}
 	for _, role := range pki.ListRoles() {
 		nodes[role], err = os.ReadFile(filepath.Join(layout.GetRoleDirectory(role), "node.pem"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return certificates{authority, nodes}
 }
@@ -40,14 +42,14 @@ func TestCertificatesRotateOneNodeAtATime(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t)
 	file, err := config.Load(filepath.Join(d.directory, "vireo.yaml"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options, err := localcluster.NewFileOptions(file, 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster := clustertest.Start(t, options)
 	d.URL = cluster.URL
 	d.run(0, "Wrote", "certificates", "--config", "vireo.yaml", "--output-dir", "new")
 	retired, err := pki.Load(filepath.Join(cluster.Layout.GetRoleDirectory(pki.RoleWorker), "node.pem"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	old, renewed := readCertificates(t, cluster.Layout), readCertificates(t, provision.Layout(filepath.Join(d.directory, "new")))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
@@ -55,10 +57,10 @@ func TestCertificatesRotateOneNodeAtATime(t *testing.T) {
 	for pass, step := range []struct{ own, trusted certificates }{{old, renewed}, {renewed, old}, {renewed, renewed}} {
 		for _, role := range pki.ListRoles() {
 			bundle := slices.Concat(step.own.nodes[role], step.trusted.authority)
-			requireNoError(t, os.WriteFile(filepath.Join(cluster.Layout.GetRoleDirectory(role), "node.pem"), bundle, 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(cluster.Layout.GetRoleDirectory(role), "node.pem"), bundle, 0o600))
 		}
 		for _, node := range cluster.Nodes(localcluster.RoleLog, localcluster.RoleGateway, localcluster.RoleWorker) {
-			requireNoError(t, cluster.RestartGracefully(ctx, node))
+			require.NoError(t, cluster.RestartGracefully(ctx, node))
 			d.requireResult(d.submit(cluster.Token, "alpha", fmt.Sprint(pass, node.Name), "x"), "X")
 		}
 	}

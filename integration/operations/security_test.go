@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -22,6 +23,7 @@ import (
 
 	"example.com/vireo/internal/localcluster"
 	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/testwait"
 	"example.com/vireo/internal/transport"
 )
 
@@ -56,7 +58,7 @@ func TestEveryListenerRefusesAWrongOrMissingCredential(t *testing.T) {
 	}
 	for _, url := range d.GatewayURLs {
 		connection, err := grpc.NewClient(strings.TrimPrefix(url, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer connection.Close()
 		for _, method := range methods {
 			expectedCodes := map[string]codes.Code{"": codes.Unauthenticated, "vireo_wrong": codes.Unauthenticated}
@@ -86,11 +88,11 @@ func TestEveryListenerRefusesAWrongOrMissingCredential(t *testing.T) {
 
 func requireLogNodesRefuseOtherRoles(t *testing.T, d *deployment) {
 	worker, err := pki.Load(strings.TrimSuffix(d.AuthorityFile, "ca.pem") + "worker/node.pem")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	authority, err := pki.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	foreign, err := authority.Issue(pki.RoleWorker)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	foreign.Roots = worker.Roots // so that the log node is the side that refuses
 	for _, node := range d.Nodes {
 		if node.Role != localcluster.RoleLog {
@@ -103,7 +105,7 @@ func requireLogNodesRefuseOtherRoles(t *testing.T, d *deployment) {
 					t.Errorf("%s, channel %s: error = %v, expected allowed = %t", node.Name, channel, err, isAllowed)
 				}
 				if err == nil {
-					requireNoError(t, connection.Close())
+					require.NoError(t, connection.Close())
 				}
 			}
 		}
@@ -135,7 +137,7 @@ func TestTeamsCannotReadOrCollideAndRevocationEndsAccess(t *testing.T) {
 	d.run(1, "last admin token", "token", "revoke", "admin")
 
 	d.run(0, "Revoked", "token", "revoke", "team-alpha")
-	waitUntil(t, "the revoked token is refused", func() bool { return d.get(alpha, "alpha", "same-key").code == http.StatusUnauthorized })
+	testwait.Until(t, "the revoked token is refused", func() bool { return d.get(alpha, "alpha", "same-key").code == http.StatusUnauthorized })
 	d.requireResult(d.get(beta, "beta", "same-key"), "SECOND")
 	if list := d.run(0, "team-beta", "token", "list"); strings.Contains(list, "team-alpha") || strings.Contains(list, beta) {
 		t.Errorf("token list shows a revoked name or a secret:\n%s", list)
@@ -165,7 +167,7 @@ func TestPayloadsAndTokensReachNoLogOrMetric(t *testing.T) {
 		}
 	}
 	outputs := map[string]string{"overview": d.call(http.MethodGet, "/v1/overview", d.AdminToken, "", "").body}
-	waitUntil(t, "vireo status answers", func() bool {
+	testwait.Until(t, "vireo status answers", func() bool {
 		output, err := d.newCommand("status", "--json").Output()
 		outputs["status"] = string(output)
 		return err == nil
@@ -178,7 +180,7 @@ func TestPayloadsAndTokensReachNoLogOrMetric(t *testing.T) {
 	d.stop(syscall.SIGTERM)
 	for _, node := range d.Nodes {
 		content, err := os.ReadFile(node.LogFile)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		outputs["log of "+node.Name] = string(content) + strings.Join(node.Command, " ")
 	}
 	secrets := []string{payload, strings.ToUpper(payload), base64.StdEncoding.EncodeToString([]byte(payload)[:18]), token, wrongToken, d.Token, d.AdminToken}

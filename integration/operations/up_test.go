@@ -13,7 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/testwait"
 )
 
 func TestUpLeavesNoChildAndReopensItsData(t *testing.T) {
@@ -22,7 +25,7 @@ func TestUpLeavesNoChildAndReopensItsData(t *testing.T) {
 	first, url := d.submit(d.Token, "alpha", "k1", "hello"), d.URL
 	d.requireResult(first, "HELLO")
 	d.run(1, "in use by a running cluster", listUpArguments()...)
-	requireNoError(t, syscall.Kill(d.findNode(localcluster.RoleWorker).PID, syscall.SIGSTOP))
+	require.NoError(t, syscall.Kill(d.findNode(localcluster.RoleWorker).PID, syscall.SIGSTOP))
 	d.stop(syscall.SIGKILL)
 
 	d.run(1, "cell count of 1, not 2", listUpArguments("--cells", "2")...)
@@ -34,7 +37,7 @@ func TestUpLeavesNoChildAndReopensItsData(t *testing.T) {
 	if again := d.get(d.Token, "alpha", "k1"); again.RequestID != first.RequestID || d.URL != url {
 		t.Errorf("after reopening: %s at %s, expected request %s at %s", again.body, d.URL, first.RequestID, url)
 	}
-	waitUntil(t, "the added stream serves", func() bool { return string(d.submit(d.Token, "gamma", "k1", "new").Result) == "NEW" })
+	testwait.Until(t, "the added stream serves", func() bool { return string(d.submit(d.Token, "gamma", "k1", "new").Result) == "NEW" })
 	d.stop(syscall.SIGTERM)
 	if !d.process.ProcessState.Success() || d.readManifest() {
 		t.Errorf("after SIGTERM: %v, expected status 0 and no cluster.json", d.process.ProcessState)
@@ -44,7 +47,7 @@ func TestUpLeavesNoChildAndReopensItsData(t *testing.T) {
 
 func requirePrivate(t *testing.T, directory string) {
 	t.Helper()
-	requireNoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %v", path, info.Mode())
 		}
@@ -56,22 +59,22 @@ func TestUpRestartsADeadNode(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t).start()
 	dead := d.findNode(localcluster.RoleWorker)
-	requireNoError(t, syscall.Kill(dead.PID, syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(dead.PID, syscall.SIGKILL))
 	d.requireResult(d.submit(d.Token, "alpha", "", "again"), "AGAIN")
-	waitUntil(t, "cluster.json has the new PID", func() bool { return d.readManifest() && d.findNode(localcluster.RoleWorker).PID != dead.PID })
+	testwait.Until(t, "cluster.json has the new PID", func() bool { return d.readManifest() && d.findNode(localcluster.RoleWorker).PID != dead.PID })
 }
 
 func TestNoRestartLeavesANodeToItsCommand(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t).start("--no-restart")
 	dead := d.findNode(localcluster.RoleWorker)
-	requireNoError(t, syscall.Kill(dead.PID, syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(dead.PID, syscall.SIGKILL))
 	time.Sleep(1500 * time.Millisecond) // longer than the restart delay
 	if d.readManifest(); isAlive(d.findNode(localcluster.RoleWorker).PID) {
 		t.Fatal("the worker was restarted")
 	}
 	restarted := exec.CommandContext(t.Context(), dead.Command[0], dead.Command[1:]...)
-	requireNoError(t, restarted.Start())
+	require.NoError(t, restarted.Start())
 	t.Cleanup(func() { _ = restarted.Wait() })
 	d.requireResult(d.submit(d.Token, "alpha", "", "again"), "AGAIN")
 }
@@ -80,15 +83,15 @@ func TestUpServesOtherInterfacesWithTLS(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t).start("--listen", "0.0.0.0:0")
 	authority, err := os.ReadFile(d.AuthorityFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}, DisableKeepAlives: true}
 	transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(authority)
 	url := d.URL + "/v1/streams/alpha/requests"
-	waitUntil(t, "HTTPS serves", func() bool {
+	testwait.Until(t, "HTTPS serves", func() bool {
 		return string(sendRequest(t, &http.Client{Transport: transport}, http.MethodPost, url, d.Token, "k1", "secure").Result) == "SECURE"
 	})
 	if response, err := http.Get(strings.Replace(d.URL, "https:", "http:", 1) + "/healthz"); err == nil {
-		if requireNoError(t, response.Body.Close()); response.StatusCode == http.StatusOK {
+		if require.NoError(t, response.Body.Close()); response.StatusCode == http.StatusOK {
 			t.Error("the gateway answered without TLS")
 		}
 	}

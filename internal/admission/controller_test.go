@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/scheduler"
 )
@@ -21,9 +23,7 @@ func TestCellStateDecidesWhetherAGrantAdmits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			core, err := scheduler.New(scheduler.Config{Chain: newTestChain()})
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			for range test.workerCount {
 				core.AddWorker(0, scheduler.WorkerOptions{})
 			}

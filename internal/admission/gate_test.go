@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/predictor"
 	"example.com/vireo/internal/wire"
@@ -29,9 +31,7 @@ func encodeModel(t *testing.T) []byte {
 		model.Primary(0).Observe(documents, &predictor.Replica{}, time.Duration(40+10*len(documents))*time.Millisecond)
 	}
 	data, err := model.TakeSnapshot().MarshalBinary()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return data
 }
 

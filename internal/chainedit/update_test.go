@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -30,9 +31,7 @@ type fakeCells struct {
 func parseChain(t *testing.T, streams string) *pb.Chain {
 	t.Helper()
 	file, err := config.Parse([]byte("stages: [{name: scan, effect: none}]\nstreams: " + streams))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return file.Chain()
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/history"
@@ -130,13 +131,9 @@ func writeFile(t testing.TB, header *history.Header, sources []history.Source, s
 			writer.RecordEffect(effect)
 		}
 	}
-	if err := writer.Close(&history.Trailer{CompleteSources: sources}); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, writer.Close(&history.Trailer{CompleteSources: sources}))
 	reader, err := history.NewReader(fmt.Sprint("shard-", header.Shard), bytes.NewReader(file.Bytes()))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return reader
 }
 
@@ -144,9 +141,7 @@ func checkFiles(t testing.TB, files ...*history.Reader) (*Result, map[uint64]Ver
 	t.Helper()
 	verdicts := map[uint64]Verdict{}
 	result, err := Check(files, func(request Request) { verdicts[request.DocumentId] = request.Verdict })
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return result, verdicts
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
@@ -31,9 +32,7 @@ cells:
 func parseChain(t *testing.T, content string) *pb.Chain {
 	t.Helper()
 	file, err := Parse([]byte(content))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return file.Chain()
 }
 

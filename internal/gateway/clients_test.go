@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -16,15 +17,16 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/testwait"
 )
 
 func (g *testGateway) openExchange(token string) pb.Requests_ExchangeClient {
 	conn, err := grpc.NewClient(strings.TrimPrefix(g.url, "http://"),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
-	requireNoError(g.t, err)
+	require.NoError(g.t, err)
 	g.t.Cleanup(func() { _ = conn.Close() })
 	stream, err := pb.NewRequestsClient(conn).Exchange(metadata.AppendToOutgoingContext(g.t.Context(), "authorization", "Bearer "+token))
-	requireNoError(g.t, err)
+	require.NoError(g.t, err)
 	return stream
 }
 
@@ -59,7 +61,7 @@ func TestAbandonedCallsReleaseEverything(t *testing.T) {
 	expectStatus(t, remaining.waitForCounts(t, 20, 20), client.StatusSucceeded)
 	g.post("", "after", "x").expect(t, 200, "succeeded")
 	g.waitForOpenCalls(0)
-	waitUntil(t, "no bytes are buffered", func() bool { return g.bufferedBytes.Load() == 0 })
+	testwait.Until(t, "no bytes are buffered", func() bool { return g.bufferedBytes.Load() == 0 })
 }
 
 func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
@@ -73,10 +75,10 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 	for tag := range uint64(40) {
 		batch.Calls = append(batch.Calls, &pb.Call{Tag: tag, Get: true, Request: &pb.Request{Stream: "team-a", Key: "large"}})
 	}
-	requireNoError(t, stream.Send(batch))
-	waitUntil(t, "the reads reach the leader", func() bool { return cluster.cell.countSubmissions() > 40 })
+	require.NoError(t, stream.Send(batch))
+	testwait.Until(t, "the reads reach the leader", func() bool { return cluster.cell.countSubmissions() > 40 })
 	g.waitForOpenCalls(0)
-	waitUntil(t, "the replies are released", func() bool { return g.bufferedBytes.Load() == maxBufferedBytes })
+	testwait.Until(t, "the replies are released", func() bool { return g.bufferedBytes.Load() == maxBufferedBytes })
 	var err error
 	for err == nil {
 		_, err = stream.Recv()
@@ -97,7 +99,7 @@ func TestReadsBeyondTheLookupWindowWaitTheirTurn(t *testing.T) {
 		sdk.GetAsync(client.Request{Stream: "team-a", Key: "k"}, calls)
 	}
 	g.waitForOpenCalls(readCount)
-	waitUntil(t, "the window is full", func() bool { return cell.countSubmissions() > maxLookupsInFlight })
+	testwait.Until(t, "the window is full", func() bool { return cell.countSubmissions() > maxLookupsInFlight })
 	if count := cell.countSubmissions() - 1; count != maxLookupsInFlight {
 		t.Errorf("the leader received %d reads, expected %d", count, maxLookupsInFlight)
 	}
@@ -107,13 +109,13 @@ func TestReadsBeyondTheLookupWindowWaitTheirTurn(t *testing.T) {
 
 func TestExchangeAnswersEachCallOfABatchAndEndsAfterHalfClose(t *testing.T) {
 	stream := startCluster(t, 1).startGateway(Options{}).openExchange(teamToken)
-	requireNoError(t, stream.Send(&pb.CallBatch{Calls: []*pb.Call{
+	require.NoError(t, stream.Send(&pb.CallBatch{Calls: []*pb.Call{
 		{Tag: 1},
 		{Tag: 2, Request: &pb.Request{Stream: "team-b", Key: "k"}},
 		{Tag: 3, Request: &pb.Request{Stream: "team-a", Key: "k"}, ElapsedUs: -1},
 		{Tag: 4, Request: &pb.Request{Stream: "team-a", Key: "k"}, WaitForOutcome: true},
 	}}))
-	requireNoError(t, stream.CloseSend())
+	require.NoError(t, stream.CloseSend())
 	var replies []string
 	for batch, err := stream.Recv(); err == nil; batch, err = stream.Recv() {
 		for _, reply := range batch.Replies {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/localcluster/clustertest"
@@ -68,19 +69,19 @@ func TestDashboardInABrowser(t *testing.T) {
 	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Streams[1].Name, chain.Stages[0].Name = markupName, markupName })
 	g := cluster.startGateway(Options{})
 	signIn := func(token string) {
-		requireNoError(t, chromedp.Do(browser, chromedp.SendKeys(chromedp.CSS("#token"), token), chromedp.Click(chromedp.CSS("#sign-in button"))))
+		require.NoError(t, chromedp.Do(browser, chromedp.SendKeys(chromedp.CSS("#token"), token), chromedp.Click(chromedp.CSS("#sign-in button"))))
 	}
 	expectText := func(selector, expected string) {
 		t.Helper()
-		requireNoError(t, chromedp.Do(browser, chromedp.WaitVisible(chromedp.CSS(selector))))
+		require.NoError(t, chromedp.Do(browser, chromedp.WaitVisible(chromedp.CSS(selector))))
 		text, err := chromedp.Run(browser, chromedp.Text(chromedp.CSS(selector)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if text = strings.Join(strings.Fields(text), " "); !strings.Contains(text, expected) {
 			t.Errorf("%s reads %q, expected %q", selector, text, expected)
 		}
 	}
 
-	requireNoError(t, chromedp.Do(browser, chromedp.Navigate(g.url)))
+	require.NoError(t, chromedp.Do(browser, chromedp.Navigate(g.url)))
 	signIn("wrong")
 	expectText("#message", "unknown or revoked")
 	signIn(adminToken)
@@ -96,10 +97,10 @@ func TestDashboardInABrowser(t *testing.T) {
 		t.Errorf("injected elements and external resources: %v, %v", problems, err)
 	}
 	screenshot, err := chromedp.Run(browser, chromedp.FullScreenshot(100))
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "dashboard.png"), screenshot, 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "dashboard.png"), screenshot, 0o600))
 
 	cluster.cell.electLeader(-1)
 	expectText("#message", "no link to a leader of cell 0")
-	requireNoError(t, chromedp.Do(browser, chromedp.Click(chromedp.CSS("#sign-out")), chromedp.WaitNotVisible(chromedp.CSS("#overview"))))
+	require.NoError(t, chromedp.Do(browser, chromedp.Click(chromedp.CSS("#sign-out")), chromedp.WaitNotVisible(chromedp.CSS("#overview"))))
 }

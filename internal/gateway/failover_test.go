@@ -8,6 +8,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/testwait"
 	"example.com/vireo/internal/wire"
 )
 
@@ -29,14 +30,14 @@ func TestLeaderChangeAnswersEveryOpenCall(t *testing.T) {
 	accepted.waitForCounts(t, 50, 0)
 	cell.update(func() { cell.dropsReplies = true })
 	committed := submitRequests(sdk, "committed-", 50)
-	waitUntil(t, "the requests commit", func() bool { return cell.countRequests() == 100 })
+	testwait.Until(t, "the requests commit", func() bool { return cell.countRequests() == 100 })
 	cell.update(func() { cell.dropsSubmissions = true })
 	lost := submitRequests(sdk, "lost-", 50)
 	waitForHTTP := g.postAsync("", "lost-http", "x")
 	g.waitForOpenCalls(151)
 
 	cell.electLeader(1)
-	waitUntil(t, "the lost requests are resent", func() bool { return cell.countRequests() == 151 })
+	testwait.Until(t, "the lost requests are resent", func() bool { return cell.countRequests() == 151 })
 	cell.finishRequests()
 	for calls, term := range map[*recorder]uint64{accepted: 1, committed: 1, lost: 2} {
 		for _, answer := range calls.waitForCounts(t, 50, 50) {
@@ -56,7 +57,7 @@ func TestLostProposalIsUnknownAndNeverRefused(t *testing.T) {
 	cell, g := cluster.cell, cluster.startGateway(Options{CommitTimeout: 300 * time.Millisecond})
 	cell.update(func() { cell.dropsSubmissions = true })
 	waitForAnswer := g.postAsync("", "k", "x")
-	waitUntil(t, "the submission is sent", func() bool { return cell.countSubmissions() == 1 })
+	testwait.Until(t, "the submission is sent", func() bool { return cell.countSubmissions() == 1 })
 	cell.electLeader(-1)
 	waitForAnswer().expect(t, 504, "unknown")
 	g.post("elapsed_ms=300", "k", "x").expect(t, 504, "unknown")
@@ -69,7 +70,7 @@ func TestSDKGetsTheOriginalOutcomeAfterALostReply(t *testing.T) {
 	cell, g := cluster.cell, cluster.startGateway(Options{CommitTimeout: 100 * time.Millisecond})
 	cell.update(func() { cell.dropsReplies = true })
 	calls := submitRequests(dialClient(t, teamToken, g), "k", 1)
-	waitUntil(t, "the SDK resends", func() bool { return cell.countSubmissions() >= 2 })
+	testwait.Until(t, "the SDK resends", func() bool { return cell.countSubmissions() >= 2 })
 	g.setRefusal(cell, pb.CodeOverloaded)
 	cell.update(func() { cell.dropsReplies = false })
 	answer := calls.waitForCounts(t, 1, 1)[0]
@@ -83,7 +84,7 @@ func TestStaleLeaderIsIgnored(t *testing.T) {
 	cell, g := cluster.cell, cluster.startGateway(Options{})
 	cell.electLeader(1)
 	g.post("elapsed_ms=0", "first", "x").expect(t, 200, "succeeded")
-	waitUntil(t, "both members are linked", func() (isLinked bool) {
+	testwait.Until(t, "both members are linked", func() (isLinked bool) {
 		cell.update(func() { isLinked = len(cell.links) == 2 })
 		return isLinked
 	})
@@ -130,13 +131,13 @@ func TestDrainFinishesOpenCallsAndMovesNewOnes(t *testing.T) {
 	sdk := dialClient(t, teamToken, draining, other)
 	cell.update(func() { cell.holdsOutcomes = true })
 	calls, callCount := &recorder{}, 0
-	waitUntil(t, "both gateways have SDK calls", func() bool {
+	testwait.Until(t, "both gateways have SDK calls", func() bool {
 		sdk.SubmitAsync(client.Request{Stream: "team-a"}, calls)
 		callCount++
 		return draining.routes[0].countOpenCalls() > 0 && other.routes[0].countOpenCalls() > 0
 	})
 	waitForHTTP := draining.postAsync("", "http", "x")
-	waitUntil(t, "all are accepted", func() bool { return cell.countRequests() == callCount+1 })
+	testwait.Until(t, "all are accepted", func() bool { return cell.countRequests() == callCount+1 })
 
 	draining.drain()
 	draining.waitForState(pb.GatewayState_GATEWAY_STATE_DRAINING)
@@ -162,7 +163,7 @@ func TestDrainTimeoutReportsAcceptedAndTheSDKMovesOn(t *testing.T) {
 	calls := submitRequests(dialClient(t, teamToken, first, second), "k", 20)
 	calls.waitForCounts(t, 20, 0)
 	waitForHTTP := first.postAsync("", "http", "x")
-	waitUntil(t, "all are accepted", func() bool { return cell.countRequests() == 21 })
+	testwait.Until(t, "all are accepted", func() bool { return cell.countRequests() == 21 })
 	first.get("http").expect(t, 202, "accepted")
 
 	first.drain()
@@ -177,7 +178,7 @@ func TestWaitingCallNeverGetsTheOutcomeOfALaterRequestWithItsKey(t *testing.T) {
 	cell, g := cluster.cell, cluster.startGateway(Options{})
 	cell.update(func() { cell.holdsOutcomes = true })
 	waitForAnswer := g.postAsync("", "k", "first")
-	waitUntil(t, "the request commits", func() bool { return cell.countRequests() == 1 })
+	testwait.Until(t, "the request commits", func() bool { return cell.countRequests() == 1 })
 	// Replies arrive in order, so the POST has its accept once this read has an answer.
 	g.get("k").expect(t, 202, "accepted")
 

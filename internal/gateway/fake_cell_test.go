@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -78,11 +79,11 @@ type fakeRequest struct {
 
 func startFakeCell(t testing.TB, authority *pki.Authority, index int) *fakeCell {
 	credentials, err := authority.Issue(pki.RoleLog)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cell := &fakeCell{index: index, chain: newTestChain(), term: 1, links: map[*transport.Link]int{}, requests: map[[2]string]*fakeRequest{}}
 	for member := range 2 {
 		mux, err := transport.Listen("127.0.0.1:0", credentials, slog.New(slog.DiscardHandler))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		cell.addresses = append(cell.addresses, mux.Addr().String())
 		server := grpc.NewServer()
 		pb.RegisterAdminServer(server, cell)

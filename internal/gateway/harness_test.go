@@ -17,11 +17,13 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/answerjson"
 	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/testwait"
 	"example.com/vireo/internal/transport"
 )
 
@@ -47,25 +49,9 @@ type testGateway struct {
 	http    *http.Client
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, isTrue func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isTrue(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 func startCluster(t testing.TB, cellCount int) *testCluster {
 	authority, err := pki.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster := &testCluster{t: t, authority: authority}
 	for index := range cellCount {
 		cluster.cells = append(cluster.cells, startFakeCell(t, authority, index))
@@ -76,8 +62,8 @@ func startCluster(t testing.TB, cellCount int) *testCluster {
 
 func loadSpecification(t testing.TB) *openapi3.T {
 	specification, err := openapi3.NewLoader().LoadFromFile("../../api/openapi.yaml")
-	requireNoError(t, err)
-	requireNoError(t, specification.Validate(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, specification.Validate(t.Context()))
 	return specification
 }
 
@@ -90,9 +76,9 @@ func (c *testCluster) startGateway(options Options) *testGateway {
 
 func (c *testCluster) startUnreadyGateway(options Options) *testGateway {
 	credentials, err := c.authority.Issue(pki.RoleGateway)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	specification := loadSpecification(c.t)
 	specification.Servers = nil
 	g := &testGateway{
@@ -100,7 +86,7 @@ func (c *testCluster) startUnreadyGateway(options Options) *testGateway {
 		http: &http.Client{Transport: &http.Transport{}, Timeout: testTimeout},
 	}
 	g.router, err = legacy.NewRouter(specification)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 
 	for _, cell := range c.cells {
 		options.Cells = append(options.Cells, cell.describe())
@@ -125,19 +111,19 @@ func (c *testCluster) startUnreadyGateway(options Options) *testGateway {
 
 func (g *testGateway) waitForState(state pb.GatewayState) {
 	g.t.Helper()
-	waitUntil(g.t, "the gateway is in "+state.String(), func() bool { return g.getState() == state })
+	testwait.Until(g.t, "the gateway is in "+state.String(), func() bool { return g.getState() == state })
 }
 
 func (g *testGateway) waitForOpenCalls(count int) {
 	g.t.Helper()
-	waitUntil(g.t, "the expected calls are open", func() bool { return g.routes[0].countOpenCalls() == count })
+	testwait.Until(g.t, "the expected calls are open", func() bool { return g.routes[0].countOpenCalls() == count })
 }
 
 // setRefusal returns once the gateway has a grant that refuses with code, or admits for "".
 func (g *testGateway) setRefusal(cell *fakeCell, code string) {
 	cell.update(func() { cell.refusalCode = code })
 	route := g.routes[cell.index]
-	waitUntil(g.t, "the grant is installed", func() bool {
+	testwait.Until(g.t, "the grant is installed", func() bool {
 		route.mutex.Lock()
 		defer route.mutex.Unlock()
 		probe := &call{stream: &streamEntry{Stream: &pb.Stream{}}, request: &pb.Request{}, isResend: true}
@@ -153,7 +139,7 @@ func dialClient(t testing.TB, token string, gateways ...*testGateway) *client.Cl
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	sdk, err := client.Dial(ctx, config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(sdk.Close)
 	return sdk
 }
@@ -169,7 +155,7 @@ type httpAnswer struct {
 func (g *testGateway) send(method, path, token, key string, body io.Reader) httpAnswer {
 	g.t.Helper()
 	request, err := http.NewRequestWithContext(g.t.Context(), method, g.url+path, body)
-	requireNoError(g.t, err)
+	require.NoError(g.t, err)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -177,10 +163,10 @@ func (g *testGateway) send(method, path, token, key string, body io.Reader) http
 		request.Header.Set("Idempotency-Key", key)
 	}
 	response, err := g.http.Do(request)
-	requireNoError(g.t, err)
+	require.NoError(g.t, err)
 	defer func() { _ = response.Body.Close() }()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(g.t, err)
+	require.NoError(g.t, err)
 	if route, parameters, err := g.router.FindRoute(request); err == nil {
 		input := &openapi3filter.ResponseValidationInput{
 			RequestValidationInput: &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route},
@@ -192,7 +178,7 @@ func (g *testGateway) send(method, path, token, key string, body io.Reader) http
 	}
 	answer := httpAnswer{statusCode: response.StatusCode, body: string(content)}
 	if response.Header.Get("Content-Type") == "application/json" {
-		requireNoError(g.t, json.Unmarshal(content, &answer.Document))
+		require.NoError(g.t, json.Unmarshal(content, &answer.Document))
 	}
 	return answer
 }
@@ -245,7 +231,7 @@ func (r *recorder) HandleAnswer(answer client.Answer) {
 func (r *recorder) waitForCounts(t testing.TB, acceptedCount, answerCount int) []client.Answer {
 	t.Helper()
 	var answers []client.Answer
-	waitUntil(t, "the calls have their replies", func() bool {
+	testwait.Until(t, "the calls have their replies", func() bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		answers = r.answers

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/testwait"
 	"example.com/vireo/internal/wire"
 )
 
@@ -178,7 +179,7 @@ func TestSurpriseOverrunIsMarkedLate(t *testing.T) {
 	g := cluster.startGateway(Options{})
 	cluster.cell.update(func() { cluster.cell.holdsOutcomes = true })
 	waitForAnswer := g.postAsync("deadline_ms=200", "k", "x")
-	waitUntil(t, "the request is accepted", func() bool { return cluster.cell.countRequests() == 1 })
+	testwait.Until(t, "the request is accepted", func() bool { return cluster.cell.countRequests() == 1 })
 	time.Sleep(200 * time.Millisecond)
 	cluster.cell.finishRequests()
 	if answer := waitForAnswer().expect(t, 200, "succeeded"); !answer.Late {

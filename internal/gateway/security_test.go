@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -76,9 +77,9 @@ func TestControlCallsNeedAnAdminTokenAndGoToTheirCell(t *testing.T) {
 func TestTLSServesBothProtocolsAndRejectsPlaintext(t *testing.T) {
 	cluster := startCluster(t, 1)
 	bundle, err := cluster.authority.IssueServer([]string{"127.0.0.1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(bundle, bundle)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	g := cluster.startGateway(Options{Certificate: &certificate})
 	if answer := g.post("", "k", "x"); answer.statusCode != http.StatusBadRequest || !strings.Contains(answer.body, "https://") {
 		t.Errorf("plaintext got %d %s", answer.statusCode, answer.body)
@@ -91,10 +92,10 @@ func TestTLSServesBothProtocolsAndRejectsPlaintext(t *testing.T) {
 	g.http.Transport = &http.Transport{TLSClientConfig: trust.Clone(), ForceAttemptHTTP2: true}
 	g.post("", "k", "x").expect(t, 200, "succeeded")
 	sdk, err := client.Dial(t.Context(), client.Config{Addresses: []string{g.url}, Token: teamToken, TLS: trust})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer sdk.Close()
 	_, err = sdk.Submit(t.Context(), client.Request{Stream: "team-a"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestPlaintextOnAPublicAddressNeedsAnExplicitOption(t *testing.T) {

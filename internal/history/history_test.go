@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func writeHistory(t testing.TB, documentCount int) []byte {
@@ -25,9 +27,7 @@ func writeHistory(t testing.TB, documentCount int) []byte {
 		})
 	}
 	senders.Wait()
-	if err := writer.Close(&Trailer{Measurements: []byte("{}")}); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, writer.Close(&Trailer{Measurements: []byte("{}")}))
 	return file.Bytes()
 }
 
@@ -49,9 +49,7 @@ func readPartitions(file []byte) (*Reader, []*Block, error) {
 func TestRecordsOfADocumentShareAPartitionAndKeepTheirOrder(t *testing.T) {
 	const documentCount = 60_000 // several blocks in each partition
 	reader, blocks, err := readPartitions(writeHistory(t, documentCount))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if reader.Header.RunId != "run" || string(reader.Trailer.Measurements) != "{}" {
 		t.Errorf("header = %v, trailer = %v", reader.Header, reader.Trailer)
 	}

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"github.com/vmihailenco/msgpack/v5"
 
 	"example.com/vireo/stage"
@@ -26,9 +27,7 @@ func startService(tb testing.TB, concurrency int, serve http.HandlerFunc) (*Hand
 	server := httptest.NewServer(serve)
 	tb.Cleanup(server.Close)
 	handler, err := NewHandler(Options{URL: server.URL, Concurrency: concurrency, Logger: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		tb.Fatal(err)
-	}
+	require.NoError(tb, err)
 	tb.Cleanup(handler.Close)
 	return handler, server
 }
@@ -80,9 +79,7 @@ func TestEachItemHasItsOwnResult(t *testing.T) {
 		{"error": {"message": "corrupt"}}, {"error": {"message": "busy", "retryable": true}},
 		{"error": {"message": "lost", "retryable": true, "in_doubt": true}}, {}]}`))
 	results, err := handler.HandleBatch(t.Context(), make([]stage.Item, 6))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if expected := (stage.Result{Output: []byte("out"), Effect: []byte("e"), Final: true}); !reflect.DeepEqual(results[0], expected) || results[1].Err != nil {
 		t.Errorf("results = %v", results[:2])
 	}
@@ -201,9 +198,7 @@ func TestServiceCanAskForMessagePack(t *testing.T) {
 			_ = msgpack.NewEncoder(w).Encode(map[string]any{"results": []map[string]any{{"output": []byte{0xff}}, {"output": []byte{}}, {}}})
 		}
 	})
-	if err := handler.CheckReadiness(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, handler.CheckReadiness(t.Context()))
 	results, err := handler.HandleBatch(t.Context(), []stage.Item{{Key: "\xff", Payload: []byte{0xfe}}, {}, {}})
 	if err != nil || string(results[0].Output) != "\xff" || results[1].Err != nil || results[2].Err == nil {
 		t.Fatalf("results = %v, error = %v", results, err)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ledger/ledgertest"
 	"example.com/vireo/internal/raftlog"
@@ -19,7 +21,7 @@ const (
 )
 
 func getUsage(b *testing.B) (usage syscall.Rusage) {
-	check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return usage
 }
 
@@ -46,15 +48,15 @@ func runStoreBenchmark(b *testing.B, retention time.Duration) {
 		chain.Streams = append(chain.Streams, &pb.Stream{Name: name, RetentionUs: retention.Microseconds()})
 	}
 	ledger, err := Open(b.TempDir(), Options{})
-	check(b, err)
-	defer func() { check(b, ledger.Close()) }()
+	require.NoError(b, err)
+	defer func() { require.NoError(b, ledger.Close()) }()
 	ledger.SetLeading(true)
-	check(b, ledger.Apply([]raftlog.Entry{encodeEntry(b, 1, &wire.LogEntry{Chain: chain})}))
+	require.NoError(b, ledger.Apply([]raftlog.Entry{encodeEntry(b, 1, &wire.LogEntry{Chain: chain})}))
 	traffic := ledgertest.NewTraffic(chain.Streams, 0, benchmarkRate)
 	entryCount, startBytes := b.N/ledgertest.RequestsPerEntry+1, getWrittenBytes(b)
 	measureApply(b, ledger, traffic, entryCount, measureGeneratorCPU(b, chain))
-	check(b, ledger.Apply([]raftlog.Entry{encodeEntry(b, uint64(entryCount)+2, traffic.LastEntry())}))
-	check(b, ledger.Flush())
+	require.NoError(b, ledger.Apply([]raftlog.Entry{encodeEntry(b, uint64(entryCount)+2, traffic.LastEntry())}))
+	require.NoError(b, ledger.Flush())
 
 	b.ReportMetric(float64(getWrittenBytes(b)-startBytes)/float64(b.N), "written-B/op")
 	files := fixture{Ledger: ledger, t: b}
@@ -86,7 +88,7 @@ func measureApply(b *testing.B, ledger *Ledger, traffic *ledgertest.Traffic, ent
 		entries := []raftlog.Entry{encodeEntry(b, uint64(index)+2, entry)}
 		time.Sleep(toDuration(entry.ClockUs) - time.Since(startedAt))
 		calledAt := time.Now()
-		check(b, ledger.Apply(entries))
+		require.NoError(b, ledger.Apply(entries))
 		applyTimes[index] = time.Since(calledAt)
 		applyTime += applyTimes[index]
 		maxLagEntries = max(maxLagEntries, entries[0].Index-ledger.StoredIndex())
@@ -107,7 +109,7 @@ func measureLookup(b *testing.B, ledger *Ledger, unit string, drawKey func() *pb
 	startedAt := time.Now()
 	for group := range slices.Chunk(requests, lookupGroupSize) {
 		_, err := ledger.Lookup(group)
-		check(b, err)
+		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(time.Since(startedAt))/float64(len(requests)), unit)
 }
@@ -117,7 +119,7 @@ func measureFeed(b *testing.B, ledger *Ledger) {
 	offset := status.StartOffset
 	for offset < min(status.EndOffset, status.StartOffset+2_000_000) {
 		effects, err := ledger.ReadFeed(offset, 1<<20)
-		check(b, err)
+		require.NoError(b, err)
 		offset += uint64(len(effects))
 	}
 	b.ReportMetric(float64(time.Since(startedAt))/float64(offset-status.StartOffset), "feed-ns/effect")

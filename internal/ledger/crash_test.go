@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"example.com/vireo/internal/raftlog"
@@ -25,13 +26,13 @@ func replayLog(t failer, ledger *Ledger, log []raftlog.Entry) {
 	if index > 0 && term != log[index-1].Term {
 		t.Fatalf("durable term %d at index %d, expected %d", term, index, log[index-1].Term)
 	}
-	check(t, ledger.Apply(log[index:]))
+	require.NoError(t, ledger.Apply(log[index:]))
 }
 
 func getHash(t failer, ledger *Ledger) [32]byte {
 	t.Helper()
 	hash, err := ledger.HashState()
-	check(t, err)
+	require.NoError(t, err)
 	return hash
 }
 
@@ -40,8 +41,8 @@ func TestLedgerAgreesWithItsTwinThroughCrashesAndSnapshots(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		options := Options{FS: disk, Synchronous: rapid.Bool().Draw(t, "synchronous")}
 		ledger, err := Open(testDirectory, options)
-		check(t, err)
-		defer func() { check(t, ledger.Close()) }()
+		require.NoError(t, err)
+		defer func() { require.NoError(t, ledger.Close()) }()
 		leader := leader{twin: newTwin()}
 		var log []raftlog.Entry
 		t.Repeat(map[string]func(*rapid.T){
@@ -50,23 +51,23 @@ func TestLedgerAgreesWithItsTwinThroughCrashesAndSnapshots(t *testing.T) {
 				for range rapid.IntRange(1, 4).Draw(t, "entries") {
 					log = append(log, encodeEntry(t, uint64(len(log)+1), leader.drawEntry(t)))
 				}
-				check(t, ledger.Apply(log[start:]))
+				require.NoError(t, ledger.Apply(log[start:]))
 			},
 			"crash": func(t *rapid.T) {
 				// Pebble flushes by itself when a memtable fills, ahead of the state file.
-				check(t, ledger.engine.db.Flush())
+				require.NoError(t, ledger.engine.db.Flush())
 				disk = disk.CrashClone(vfs.CrashCloneCfg{})
-				check(t, ledger.Close())
+				require.NoError(t, ledger.Close())
 				options.FS = disk
 				ledger, err = Open(testDirectory, options)
-				check(t, err)
+				require.NoError(t, err)
 				replayLog(t, ledger, log)
 			},
 			"restore": func(t *rapid.T) {
-				check(t, disk.RemoveAll("/snapshot"))
+				require.NoError(t, disk.RemoveAll("/snapshot"))
 				_, err := ledger.Snapshot("/snapshot")
-				check(t, err)
-				check(t, ledger.Restore("/snapshot"))
+				require.NoError(t, err)
+				require.NoError(t, ledger.Restore("/snapshot"))
 				replayLog(t, ledger, log)
 			},
 			"": func(t *rapid.T) { leader.twin.compare(t, ledger) },
@@ -84,13 +85,13 @@ func makeHistory(t *testing.T, entryCount int) (log []raftlog.Entry, hashes [][3
 		return log
 	}).Example(1)
 	ledger, err := Open(testDirectory, Options{FS: vfs.NewMem(), Synchronous: true, PersistInterval: maxRetention})
-	check(t, err)
+	require.NoError(t, err)
 	hashes = append(hashes, getHash(t, ledger))
 	for index := range log {
-		check(t, ledger.Apply(log[index:index+1]))
+		require.NoError(t, ledger.Apply(log[index:index+1]))
 		hashes = append(hashes, getHash(t, ledger))
 	}
-	check(t, ledger.Close())
+	require.NoError(t, ledger.Close())
 	return log, hashes
 }
 
@@ -133,25 +134,25 @@ func TestCrashAtEveryWriteLeavesTheStateOfTheDurableIndex(t *testing.T) {
 	log, hashes := makeHistory(t, entryCount)
 	recorder := &crashRecorder{disk: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2))}
 	source, err := Open("/source", Options{FS: recorder.disk, Synchronous: true})
-	check(t, err)
-	check(t, source.Apply(log[:snapshotIndex]))
-	check(t, source.Flush())
+	require.NoError(t, err)
+	require.NoError(t, source.Apply(log[:snapshotIndex]))
+	require.NoError(t, source.Flush())
 	_, err = source.Snapshot("/snapshot")
-	check(t, err)
-	check(t, source.Close())
+	require.NoError(t, err)
+	require.NoError(t, source.Close())
 
 	ledger, err := Open(testDirectory, Options{FS: errorfs.Wrap(recorder.disk, errorfs.InjectorFunc(recorder.record)), Synchronous: true})
-	check(t, err)
+	require.NoError(t, err)
 	for index := 0; index < entryCount; index++ {
 		if index == restoreAfter {
-			check(t, ledger.Restore("/snapshot"))
+			require.NoError(t, ledger.Restore("/snapshot"))
 			recorder.recordPromise(ledger)
 			index = snapshotIndex
 		}
-		check(t, ledger.Apply(log[index:index+1]))
+		require.NoError(t, ledger.Apply(log[index:index+1]))
 		recorder.recordPromise(ledger)
 	}
-	check(t, ledger.Close())
+	require.NoError(t, ledger.Close())
 
 	recoveredIndexes := map[uint64]bool{}
 	for position, image := range recorder.images {
@@ -171,7 +172,7 @@ func TestCrashAtEveryWriteLeavesTheStateOfTheDurableIndex(t *testing.T) {
 		if getHash(t, recovered) != hashes[entryCount] {
 			t.Fatalf("crash before %+v: wrong state after replay from index %d", image.operation, index)
 		}
-		check(t, recovered.Close())
+		require.NoError(t, recovered.Close())
 	}
 	if len(recoveredIndexes) < 5 || !recoveredIndexes[snapshotIndex] {
 		t.Fatalf("%d crashes recovered only the indexes %v", len(recorder.images), recoveredIndexes)
@@ -180,16 +181,16 @@ func TestCrashAtEveryWriteLeavesTheStateOfTheDurableIndex(t *testing.T) {
 
 func rewriteFile(t *testing.T, disk vfs.FS, path string, modify func([]byte) []byte) {
 	file, err := disk.Open(path)
-	check(t, err)
+	require.NoError(t, err)
 	content, err := io.ReadAll(file)
-	check(t, err)
-	check(t, file.Close())
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
 	if len(content) > 0 {
 		file, err = disk.Create(path, vfs.WriteCategoryUnspecified)
-		check(t, err)
+		require.NoError(t, err)
 		_, err = file.Write(modify(content))
-		check(t, err)
-		check(t, file.Close())
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
 	}
 }
 
@@ -225,15 +226,15 @@ func TestDamagedFileGivesAnErrorOrTheRightState(t *testing.T) {
 	log, hashes := makeHistory(t, 12)
 	disk := vfs.NewCrashableMem()
 	ledger, err := Open(testDirectory, Options{FS: disk, Synchronous: true, PersistInterval: maxRetention})
-	check(t, err)
+	require.NoError(t, err)
 	for entries := range slices.Chunk(log, 6) {
-		check(t, ledger.Apply(entries))
-		check(t, ledger.Flush())
+		require.NoError(t, ledger.Apply(entries))
+		require.NoError(t, ledger.Flush())
 	}
-	check(t, ledger.Close())
+	require.NoError(t, ledger.Close())
 	store := disk.PathJoin(testDirectory, storeName)
 	names, err := disk.List(store)
-	check(t, err)
+	require.NoError(t, err)
 	errorCount := 0
 	for _, name := range names {
 		for description, damage := range listDamages() {
@@ -246,7 +247,7 @@ func TestDamagedFileGivesAnErrorOrTheRightState(t *testing.T) {
 			}
 		}
 		damaged := disk.CrashClone(vfs.CrashCloneCfg{})
-		check(t, damaged.Remove(disk.PathJoin(store, name)))
+		require.NoError(t, damaged.Remove(disk.PathJoin(store, name)))
 		if hash, err := readDamagedStore(damaged); err == nil && hash != hashes[len(log)] {
 			t.Errorf("removing %s gave a wrong state and no error", name)
 		}
@@ -258,9 +259,9 @@ func TestDamagedFileGivesAnErrorOrTheRightState(t *testing.T) {
 
 func TestInvalidSnapshotLeavesTheStateIntact(t *testing.T) {
 	f := newMemoryFixture(t)
-	check(t, f.Flush())
+	require.NoError(t, f.Flush())
 	_, err := f.Snapshot("/snapshot")
-	check(t, err)
+	require.NoError(t, err)
 	f.finish("long", "kept", "k")
 	rewriteFile(t, f.options.FS, "/snapshot/"+stateFileName, func(content []byte) []byte { return content[:len(content)-1] })
 	if err := f.Restore("/snapshot"); err == nil {
@@ -273,7 +274,7 @@ func TestInvalidSnapshotLeavesTheStateIntact(t *testing.T) {
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	f := newMemoryFixture(t)
-	check(t, f.Close())
+	require.NoError(t, f.Close())
 	rewriteFile(t, f.options.FS, f.options.FS.PathJoin(testDirectory, storeName, stateFileName), func(content []byte) []byte {
 		binary.BigEndian.PutUint32(content[versionOffset:], 7)
 		return content

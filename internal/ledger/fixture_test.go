@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
 	pb "example.com/vireo/api/vireov1"
@@ -25,18 +26,12 @@ func TestMain(m *testing.M) {
 
 // failer is the part of testing.TB that rapid.T also has.
 type failer interface {
+	require.TestingT
 	Helper()
 	Fatalf(format string, arguments ...any)
 }
 
 const testDirectory = "/ledger"
-
-func check(t failer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("%v", err)
-	}
-}
 
 func makeChain(version uint64, shortRetention time.Duration) *pb.Chain {
 	return &pb.Chain{
@@ -55,10 +50,10 @@ func encodeEntry(t failer, index uint64, entry *wire.LogEntry) raftlog.Entry {
 
 func listUnfinished(t failer, ledger *Ledger) (requests []Unfinished) {
 	list, err := ledger.Unfinished()
-	check(t, err)
+	require.NoError(t, err)
 	for index := range list {
 		request, err := list.Decode(index)
-		check(t, err)
+		require.NoError(t, err)
 		requests = append(requests, request)
 	}
 	return requests
@@ -80,8 +75,8 @@ func newFixture(t *testing.T, directory string, options Options) *fixture {
 	f := &fixture{t: t, directory: directory, options: options}
 	var err error
 	f.Ledger, err = Open(directory, options)
-	check(t, err)
-	t.Cleanup(func() { check(t, f.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, f.Close()) })
 	f.commit(&wire.LogEntry{Chain: makeChain(1, time.Minute)})
 	return f
 }
@@ -94,8 +89,8 @@ func (f *fixture) commit(entry *wire.LogEntry) {
 	f.t.Helper()
 	entry.ClockUs = f.clock.Microseconds()
 	f.log = append(f.log, encodeEntry(f.t, uint64(len(f.log)+1), entry))
-	check(f.t, f.Apply(f.log[len(f.log)-1:]))
-	check(f.t, f.WaitUntilStored(f.t.Context(), uint64(len(f.log))))
+	require.NoError(f.t, f.Apply(f.log[len(f.log)-1:]))
+	require.NoError(f.t, f.WaitUntilStored(f.t.Context(), uint64(len(f.log))))
 }
 
 func (f *fixture) advanceClock(duration time.Duration) {
@@ -126,7 +121,7 @@ func (f *fixture) changeSink(kind wire.SinkChange_Kind, name string, offset uint
 func (f *fixture) expectResult(stream, key, expected string) {
 	f.t.Helper()
 	records, err := f.Lookup([]*pb.Request{{Stream: stream, Key: key}})
-	check(f.t, err)
+	require.NoError(f.t, err)
 	actual := ""
 	if records[0] != nil {
 		actual = string(records[0].Outcome.Result)
@@ -139,20 +134,20 @@ func (f *fixture) expectResult(stream, key, expected string) {
 // restart reopens the ledger and replays the log after its durable index.
 func (f *fixture) restart() {
 	f.t.Helper()
-	check(f.t, f.Close())
+	require.NoError(f.t, f.Close())
 	reopened, err := Open(f.directory, f.options)
-	check(f.t, err)
+	require.NoError(f.t, err)
 	f.Ledger = reopened
 	index, _ := f.DurablePosition()
-	check(f.t, f.Apply(f.log[index:]))
-	check(f.t, f.WaitUntilStored(f.t.Context(), uint64(len(f.log))))
+	require.NoError(f.t, f.Apply(f.log[index:]))
+	require.NoError(f.t, f.WaitUntilStored(f.t.Context(), uint64(len(f.log))))
 }
 
 // countFileBytes returns the size of the store's files whose names have prefix.
 func (f *fixture) countFileBytes(prefix string) (byteCount int64) {
 	disk := f.engine.options.FS
 	names, err := disk.List(f.engine.directory)
-	check(f.t, err)
+	require.NoError(f.t, err)
 	for _, name := range names {
 		if info, err := disk.Stat(disk.PathJoin(f.engine.directory, name)); err == nil && strings.HasPrefix(name, prefix) {
 			byteCount += info.Size()
@@ -164,10 +159,10 @@ func (f *fixture) countFileBytes(prefix string) (byteCount int64) {
 // countFeedBlocks includes the blocks before the start of the feed.
 func (f *fixture) countFeedBlocks() (blockCount int) {
 	iterator, err := f.engine.db.NewIter(&pebble.IterOptions{UpperBound: []byte{feedPrefix + 1}})
-	check(f.t, err)
+	require.NoError(f.t, err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		blockCount++
 	}
-	check(f.t, iterator.Close())
+	require.NoError(f.t, iterator.Close())
 	return blockCount
 }

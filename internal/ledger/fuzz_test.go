@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
@@ -14,7 +15,7 @@ import (
 
 func marshal(t failer, message interface{ MarshalVT() ([]byte, error) }) []byte {
 	data, err := message.MarshalVT()
-	check(t, err)
+	require.NoError(t, err)
 	return data
 }
 
@@ -61,13 +62,13 @@ func FuzzStateMachine(f *testing.F) {
 			fillStoredRecord(&wire.StoredRecord{}, &finished)
 		}
 		content, err := encodeState(state.capture())
-		check(t, err)
+		require.NoError(t, err)
 		decoded, err := decodeState(content)
-		check(t, err)
+		require.NoError(t, err)
 		reloaded, err := newState(decoded)
-		check(t, err)
+		require.NoError(t, err)
 		again, err := encodeState(reloaded.capture())
-		check(t, err)
+		require.NoError(t, err)
 		if !bytes.Equal(content, again) {
 			t.Fatal("the state changed in a round trip through the state file")
 		}
@@ -86,7 +87,7 @@ func FuzzDecodeHeader(f *testing.F) {
 
 func FuzzDecodeState(f *testing.F) {
 	content, err := encodeState(&wire.LedgerState{Index: 3, Chain: makeChain(1, 1)})
-	check(f, err)
+	require.NoError(f, err)
 	f.Add(content)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if _, err := decodeState(data); err == nil && !bytes.HasPrefix(data, content[:checksumOffset]) {

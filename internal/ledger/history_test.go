@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/wire"
 )
 
@@ -17,7 +19,7 @@ func TestHistoryIsOrderedBoundedAndTrimmed(t *testing.T) {
 	expect := func(fromSecond, toSecond int64, maxBytes int, expected string) {
 		t.Helper()
 		records, err := f.ReadHistory(fromSecond, toSecond, maxBytes)
-		check(t, err)
+		require.NoError(t, err)
 		if actual := string(bytes.Join(records, nil)); actual != expected {
 			t.Fatalf("ReadHistory(%d, %d, %d) = %q, expected %q", fromSecond, toSecond, maxBytes, actual, expected)
 		}

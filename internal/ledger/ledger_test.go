@@ -16,9 +16,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/raftlog"
+	"example.com/vireo/internal/testwait"
 	"example.com/vireo/internal/wire"
 )
 
@@ -28,15 +30,6 @@ func makeKeys(prefix string, keyCount int) []string {
 		keys[index] = prefix + strconv.Itoa(index)
 	}
 	return keys
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
 }
 
 func TestOutcomeExpiresByTheLogClockAlone(t *testing.T) {
@@ -78,18 +71,18 @@ func TestKeysSurviveCompactionSnapshotAndRestart(t *testing.T) {
 	for group := range slices.Chunk(keys, 250) {
 		f.finish("long", "kept", group...)
 		f.finish("short", "expired", group...)
-		check(t, f.Flush())
+		require.NoError(t, f.Flush())
 	}
 	f.advanceClock(2 * time.Minute)
-	waitUntil(t, "the eight runs of the index are merged", func() bool {
-		check(t, f.Flush())
+	testwait.Until(t, "the eight runs of the index are merged", func() bool {
+		require.NoError(t, f.Flush())
 		return len(f.engine.manifest.Classes[0].Runs) < 4
 	})
-	check(t, f.engine.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	require.NoError(t, f.engine.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	snapshot := filepath.Join(t.TempDir(), "snapshot")
 	_, err := f.Snapshot(snapshot)
-	check(t, err)
-	check(t, f.Restore(snapshot))
+	require.NoError(t, err)
+	require.NoError(t, f.Restore(snapshot))
 	f.restart()
 	for _, key := range keys {
 		f.expectResult("long", key, "kept")
@@ -156,19 +149,19 @@ func TestFullDiskIsSignalledAndForgetsNoKey(t *testing.T) {
 		t.Fatal("StorageFull with half of the disk free")
 	}
 	disk.availableBytes.Store(1e9)
-	waitUntil(t, "StorageFull is true", f.StorageFull)
+	testwait.Until(t, "StorageFull is true", f.StorageFull)
 	f.expectResult("long", "k", "kept")
 	disk.availableBytes.Store(50e9)
-	waitUntil(t, "StorageFull is false", func() bool { return !f.StorageFull() })
+	testwait.Until(t, "StorageFull is false", func() bool { return !f.StorageFull() })
 }
 
 func TestFeedIsNeverTrimmedPastASink(t *testing.T) {
 	f := newMemoryFixture(t)
 	expectStart := func(expected uint64) {
 		t.Helper()
-		check(t, f.Flush())
+		require.NoError(t, f.Flush())
 		effects, err := f.ReadFeed(expected, 1<<20)
-		check(t, err)
+		require.NoError(t, err)
 		if start := f.GetFeedStatus().StartOffset; start != expected || len(effects) != 10-int(expected) {
 			t.Fatalf("the feed starts at %d and has %d effects, expected a start of %d", start, len(effects), expected)
 		}
@@ -195,8 +188,8 @@ func TestWaitForEffectEndsWithAnEffectOrWithClose(t *testing.T) {
 		go func() { results <- f.WaitForEffect(context.Background(), offset) }()
 	}
 	f.finish("short", "effect", "k")
-	check(t, <-results)
-	check(t, f.Close())
+	require.NoError(t, <-results)
+	require.NoError(t, f.Close())
 	if err := <-results; !errors.Is(err, ErrClosed) {
 		t.Fatalf("WaitForEffect returned %v, expected ErrClosed", err)
 	}
@@ -239,7 +232,7 @@ func TestApplyRunsFarAheadOfTheWriterOnlyOnALeader(t *testing.T) {
 			}))
 			f := newFixture(t, testDirectory, Options{FS: disk})
 			f.SetLeading(isLeading)
-			check(t, f.Apply([]raftlog.Entry{encodeEntry(t, 2, &wire.LogEntry{Accepts: []*wire.Accept{{DeadlineUs: 1}}, Completions: []*wire.Completion{{}}})}))
+			require.NoError(t, f.Apply([]raftlog.Entry{encodeEntry(t, 2, &wire.LogEntry{Accepts: []*wire.Accept{{DeadlineUs: 1}}, Completions: []*wire.Completion{{}}})}))
 			var appliedCount atomic.Int32
 			var applier sync.WaitGroup
 			applier.Go(func() {
@@ -277,9 +270,9 @@ func TestWriteErrorStopsTheLedger(t *testing.T) {
 func TestLookupIsCorrectDuringRestore(t *testing.T) {
 	f := newFixture(t, testDirectory, Options{FS: vfs.NewMem()})
 	f.finish("long", "kept", "k")
-	check(t, f.Flush())
+	require.NoError(t, f.Flush())
 	_, err := f.Snapshot("/snapshot")
-	check(t, err)
+	require.NoError(t, err)
 	var isDone atomic.Bool
 	var readers sync.WaitGroup
 	defer readers.Wait()
@@ -293,7 +286,7 @@ func TestLookupIsCorrectDuringRestore(t *testing.T) {
 		}
 	})
 	for range 20 {
-		check(t, f.Restore("/snapshot"))
+		require.NoError(t, f.Restore("/snapshot"))
 	}
 }
 
@@ -322,12 +315,12 @@ func TestDataIsPrivateAndLocked(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "ledger")
 	f := newFixture(t, directory, Options{})
 	f.finish("long", "secret", "k")
-	check(t, f.Flush())
+	require.NoError(t, f.Flush())
 	if _, err := Open(directory, Options{}); err == nil {
 		t.Fatal("a second Open of the same directory succeeded")
 	}
-	check(t, f.Close())
-	check(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+	require.NoError(t, f.Close())
+	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Size() > 0 && info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %v", path, info.Mode())
 		}

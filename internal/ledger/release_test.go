@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/raftlog"
@@ -55,19 +57,19 @@ type releasedAnswers struct {
 func TestCellOfTheFirstReleaseRestartsWithEverything(t *testing.T) {
 	root := t.TempDir()
 	archive, err := zip.OpenReader(releasedArchive)
-	check(t, err)
-	check(t, os.CopyFS(root, archive))
-	check(t, archive.Close())
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(root, archive))
+	require.NoError(t, archive.Close())
 	content, err := os.ReadFile(filepath.Join(root, "expected.json"))
-	check(t, err)
+	require.NoError(t, err)
 	var expected releasedAnswers
-	check(t, json.Unmarshal(content, &expected))
+	require.NoError(t, json.Unmarshal(content, &expected))
 
 	var ledgers []*Ledger
 	for _, member := range listReleasedMembers() {
 		ledger, err := Open(filepath.Join(root, member.Name, "ledger"), Options{})
-		check(t, err)
-		t.Cleanup(func() { check(t, ledger.Close()) })
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, ledger.Close()) })
 		// The state file holds these. Their outcomes are only in the log.
 		expectCheckpointedKeys(t, ledger, "resumed-0", "resumed-1")
 		ledgers = append(ledgers, ledger)
@@ -104,14 +106,14 @@ func (electionObserver) EndLeading(uint64) {}
 // first entry of a new term.
 func restartReleasedCell(t *testing.T, root string, ledgers []*Ledger) {
 	authority, err := pki.NewAuthority()
-	check(t, err)
+	require.NoError(t, err)
 	credentials, err := authority.Issue(pki.RoleLog)
-	check(t, err)
+	require.NoError(t, err)
 	logger, members := slog.New(slog.DiscardHandler), listReleasedMembers()
 	muxes := map[string]*transport.Mux{}
 	for _, member := range members {
 		muxes[member.Address], err = transport.Listen("127.0.0.1:0", credentials, logger)
-		check(t, err)
+		require.NoError(t, err)
 		defer muxes[member.Address].Close()
 	}
 	dialer := transport.Dialer{Credentials: credentials, DialSocket: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -125,19 +127,19 @@ func restartReleasedCell(t *testing.T, root string, ledgers []*Ledger) {
 			Mux: muxes[member.Address], Dialer: dialer, Logger: logger,
 			StateMachine: ledgers[index], Observer: electionObserver{ledgers[index], indexes},
 		})
-		check(t, err)
+		require.NoError(t, err)
 		result := make(chan error, 1)
 		go func() { result <- node.Run(ctx) }()
 		defer func() {
 			cancel()
-			check(t, <-result)
+			require.NoError(t, <-result)
 		}()
 	}
 	defer cancel()
 	select {
 	case index := <-indexes:
 		for _, ledger := range ledgers {
-			check(t, ledger.WaitUntilStored(ctx, index))
+			require.NoError(t, ledger.WaitUntilStored(ctx, index))
 		}
 	case <-ctx.Done():
 		t.Fatal("no leader was elected")
@@ -167,7 +169,7 @@ func expectReleasedOutcomes(t *testing.T, ledger *Ledger, expected releasedAnswe
 	for _, outcome := range expected.Outcomes {
 		request := &pb.Request{Stream: outcome.Stream, Key: outcome.Key, Payload: fmt.Append(nil, "s3://inbox/", outcome.Key), SizeBytes: 1000, Type: "pdf"}
 		records, err := ledger.Lookup([]*pb.Request{request})
-		check(t, err)
+		require.NoError(t, err)
 		if record := records[0]; record == nil || record.ID.Sequence != outcome.Sequence || record.ContentHash != HashContent(request) ||
 			!slices.Equal(record.Outcome.Result, outcome.Result) || len(record.Outcome.Stages) != releasedIndexStage+1 {
 			t.Errorf("record of %s/%s = %+v, expected %+v", outcome.Stream, outcome.Key, record, outcome)
@@ -178,7 +180,7 @@ func expectReleasedOutcomes(t *testing.T, ledger *Ledger, expected releasedAnswe
 func expectReleasedFeed(t *testing.T, ledger *Ledger, expected releasedAnswers) {
 	t.Helper()
 	stored, err := ledger.ReadFeed(0, 1<<20)
-	check(t, err)
+	require.NoError(t, err)
 	var effects []releasedEffect
 	for _, effect := range stored {
 		effects = append(effects, releasedEffect{effect.Key, effect.Stage, effect.Data})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
@@ -143,7 +144,7 @@ func (w *twin) compare(t failer, ledger *Ledger) {
 	}
 	requests := listAllKeys()
 	records, err := ledger.Lookup(requests)
-	check(t, err)
+	require.NoError(t, err)
 	for index, request := range requests {
 		if actual, expected := records[index], w.lookup(request); !areRecordsEqual(actual, expected) {
 			t.Fatalf("Lookup(%v) = %v, expected %v", request, actual, expected)
@@ -162,7 +163,7 @@ func (w *twin) compare(t failer, ledger *Ledger) {
 	}
 	for _, offset := range []uint64{status.StartOffset, (status.StartOffset + status.EndOffset) / 2} {
 		effects, err := ledger.ReadFeed(offset, math.MaxInt)
-		check(t, err)
+		require.NoError(t, err)
 		expectEqualMessages(t, "effects", effects, w.effects[offset:])
 	}
 }

@@ -12,27 +12,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/transport"
 )
-
-func requireNoError(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestReservedPortIsFreeForTheChildButNotForAnotherCluster(t *testing.T) {
 	var first, second portSet
 	defer first.releaseAll()
 	address, err := first.reserveAny()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if second.reserve(address) == nil {
 		t.Errorf("%s was reserved twice", address)
 	}
 	listener, err := net.Listen("tcp", address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	if first.releaseAll(); second.reserve(address) == nil {
 		t.Errorf("%s was reserved while a program listens on it", address)
@@ -42,34 +37,34 @@ func TestReservedPortIsFreeForTheChildButNotForAnotherCluster(t *testing.T) {
 func TestRelayHoldsDataAndCloseUntilHealed(t *testing.T) {
 	for _, isolatedEnd := range []string{"caller", "callee"} {
 		relay, err := startRelay()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(relay.close)
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		caller, err := transport.Dialer{Proxy: relay.formatURL("caller")}.DialTCP(t.Context(), listener.Addr().String())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		callee, err := listener.Accept()
-		requireNoError(t, err, listener.Close())
+		require.NoError(t, errors.Join(err, listener.Close()))
 
 		address := map[string]string{"callee": listener.Addr().String()}[isolatedEnd]
 		relay.isolate(isolatedEnd, address)
 		_, err = caller.Write([]byte("held"))
-		requireNoError(t, err, caller.Close(), callee.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+		require.NoError(t, errors.Join(err, caller.Close(), callee.SetReadDeadline(time.Now().Add(100*time.Millisecond))))
 		if count, err := callee.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("%s isolated: Read = %d, %v; expected silence", isolatedEnd, count, err)
 		}
 		relay.reconnect(isolatedEnd, address)
-		requireNoError(t, callee.SetReadDeadline(time.Time{}))
+		require.NoError(t, callee.SetReadDeadline(time.Time{}))
 		if data, err := io.ReadAll(callee); err != nil || string(data) != "held" {
 			t.Errorf("%s healed: read %q, %v", isolatedEnd, data, err)
 		}
-		requireNoError(t, callee.Close())
+		require.NoError(t, callee.Close())
 	}
 }
 
 func readTree(t *testing.T, directory string) map[string]string {
 	files := map[string]string{}
-	requireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -85,12 +80,12 @@ func TestMirrorFollowsEveryKindOfChange(t *testing.T) {
 	write := func(name, content string) error {
 		return os.WriteFile(filepath.Join(source, name), []byte(content), 0o600)
 	}
-	requireNoError(t, os.Mkdir(filepath.Join(source, "raft"), 0o700), write("raft/deleted", "1"), write("overwritten", "2"), write("replaced", "3"), write("old", "4"))
+	require.NoError(t, errors.Join(os.Mkdir(filepath.Join(source, "raft"), 0o700), write("raft/deleted", "1"), write("overwritten", "2"), write("replaced", "3"), write("old", "4")))
 	time.Sleep(2 * timestampResolution)
 	mirror, err := newMirror(source, target)
-	requireNoError(t, err, mirror.update())
-	requireNoError(t, os.RemoveAll(filepath.Join(source, "raft")), write("overwritten", "5"), write("added", "6"),
-		os.Rename(filepath.Join(source, "old"), filepath.Join(source, "replaced")), mirror.update())
+	require.NoError(t, errors.Join(err, mirror.update()))
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(source, "raft")), write("overwritten", "5"), write("added", "6"),
+		os.Rename(filepath.Join(source, "old"), filepath.Join(source, "replaced")), mirror.update()))
 	if actual, expected := readTree(t, target), readTree(t, source); !maps.Equal(actual, expected) {
 		t.Errorf("copy = %v, expected %v", actual, expected)
 	}
@@ -98,7 +93,7 @@ func TestMirrorFollowsEveryKindOfChange(t *testing.T) {
 
 func TestFileReplicasAreDealtOutOverCells(t *testing.T) {
 	file, err := config.Parse([]byte("stages: [{name: a, effect: none, replicas: 5}, {name: b, effect: none}]\nstreams: [{name: s, deadline: 1s}]"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options, err := NewFileOptions(file, 2)
 	if expected := [][][]int{{{3, 1}}, {{2, 1}}}; err != nil || !reflect.DeepEqual(options.Replicas, expected) {
 		t.Errorf("replicas = %v, error = %v; expected %v", options.Replicas, err, expected)

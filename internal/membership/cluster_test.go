@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/client"
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/localcluster"
@@ -28,13 +30,6 @@ const testWorkload = `{
   "streams": [{"name": "team", "rate": 100, "deadline_ms": 5000, "size_kib": {"median": 10, "sigma": 0.1, "max": 20}, "types": {"pdf": 1}}]
 }`
 
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // operator drives a real cluster with the vireo command.
 type operator struct {
 	*localcluster.Cluster
@@ -47,7 +42,7 @@ type operator struct {
 func startCluster(t *testing.T) *operator {
 	cluster := clustertest.Start(t, clustertest.NewSimulationOptions(t, []byte(testWorkload), 1))
 	sdk, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.Token))
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(sdk.Close)
 	return &operator{Cluster: cluster, t: t, client: sdk, results: map[string]string{}}
 }
@@ -98,23 +93,23 @@ func (o *operator) submit(key string) {
 
 func (o *operator) findLogNodes() (leader *localcluster.Node, followers []*localcluster.Node) {
 	leader, err := o.FindLeader(o.t.Context(), 0)
-	checkError(o.t, err)
+	require.NoError(o.t, err)
 	return leader, slices.DeleteFunc(o.Nodes(localcluster.RoleLog), func(node *localcluster.Node) bool { return node == leader })
 }
 
 // startReplacement starts a log node as an operator would on a new machine.
 func (o *operator) startReplacement(oldName string, member config.Member) {
 	directory := o.t.TempDir()
-	checkError(o.t, os.CopyFS(directory, os.DirFS(o.Layout.GetRoleDirectory(pki.RoleLog))))
+	require.NoError(o.t, os.CopyFS(directory, os.DirFS(o.Layout.GetRoleDirectory(pki.RoleLog))))
 	node, err := config.LoadNode(directory)
-	checkError(o.t, err)
+	require.NoError(o.t, err)
 	members := node.Cells[0].Members
 	members[slices.IndexFunc(members, func(old config.Member) bool { return old.Name == oldName })] = member
 	topology, err := json.Marshal(node.Topology)
-	checkError(o.t, errors.Join(err, os.WriteFile(filepath.Join(directory, config.TopologyFileName), topology, 0o600)))
+	require.NoError(o.t, errors.Join(err, os.WriteFile(filepath.Join(directory, config.TopologyFileName), topology, 0o600)))
 	command := o.buildCommand("log", "--cluster-dir", directory, "--name", member.Name, "--data-dir", o.t.TempDir())
 	command.Stderr = o.t.Output()
-	checkError(o.t, command.Start())
+	require.NoError(o.t, command.Start())
 	o.t.Cleanup(func() { _ = command.Wait() })
 }
 
@@ -123,9 +118,9 @@ func TestLostMemberIsReplaced(t *testing.T) {
 	o.submit("before")
 	leader, followers := o.findLogNodes()
 	lost := followers[0]
-	checkError(t, lost.Wipe())
+	require.NoError(t, lost.Wipe())
 	reservation, err := net.Listen("tcp", "127.0.0.1:0")
-	checkError(t, err)
+	require.NoError(t, err)
 	member := config.Member{Name: "log-new", Address: reservation.Addr().String()}
 	o.expectOutput(1, `has a member "log-typo"`, "member", "replace", "log-typo", member.Name, member.Address)
 	o.expectOutput(1, "HOST:PORT", "member", "replace", lost.Name, member.Name, "no-port")
@@ -134,20 +129,20 @@ func TestLostMemberIsReplaced(t *testing.T) {
 	command := o.buildCommand("member", "replace", lost.Name, member.Name, member.Address)
 	command.Stderr = t.Output()
 	output, err := command.StdoutPipe()
-	checkError(t, errors.Join(err, command.Start()))
+	require.NoError(t, errors.Join(err, command.Start()))
 	for lines, isStarted := bufio.NewScanner(output), false; lines.Scan(); {
 		if t.Log(lines.Text()); !isStarted && strings.HasPrefix(lines.Text(), "waiting for log-new to start") {
 			o.submit("during")
-			checkError(t, reservation.Close())
+			require.NoError(t, reservation.Close())
 			o.startReplacement(lost.Name, member)
 			isStarted = true
 		}
 	}
-	checkError(t, command.Wait())
+	require.NoError(t, command.Wait())
 	o.expectOutput(0, "log-new has replaced", "member", "replace", lost.Name, member.Name, member.Address)
 
 	// The quorum now needs the new member.
-	checkError(t, leader.Kill())
+	require.NoError(t, leader.Kill())
 	o.submit("after")
 }
 
@@ -161,27 +156,27 @@ func TestSafeToStopFollowsTheQuorum(t *testing.T) {
 	o.expectOutput(1, "no log node or connected gateway", "status", "--safe-to-stop", "log-typo")
 	o.expectOutput(0, "is safe to stop", "status", "--safe-to-stop", o.Nodes(localcluster.RoleGateway)[0].Name)
 
-	checkError(t, followers[0].Kill())
+	require.NoError(t, followers[0].Kill())
 	o.expectOutput(1, "down or catching up: "+followers[0].Name, "status", "--safe-to-stop", leader.Name)
-	checkError(t, followers[0].Start())
+	require.NoError(t, followers[0].Start())
 	waitUntilSafe(leader.Name)
 }
 
 func TestRecoverRestartsCellFromOneNode(t *testing.T) {
 	o := startCluster(t)
 	survivor, others := o.findLogNodes()
-	checkError(t, others[0].Wipe())
+	require.NoError(t, others[0].Wipe())
 	// With one follower gone, the leader's own log holds every committed entry.
 	o.submit("before")
 	o.expectOutput(1, "another process", "recover", "--data-dir", survivor.DataDirectory)
-	checkError(t, errors.Join(others[1].Wipe(), survivor.Kill()))
+	require.NoError(t, errors.Join(others[1].Wipe(), survivor.Kill()))
 	o.expectOutput(0, "Nothing was changed", "recover", "--data-dir", survivor.DataDirectory)
 	o.expectOutput(0, "only voter", "recover", "--data-dir", survivor.DataDirectory, "--accept-data-loss")
-	checkError(t, survivor.Start())
+	require.NoError(t, survivor.Start())
 	o.submit("alone")
-	checkError(t, errors.Join(others[0].Start(), others[1].Start()))
+	require.NoError(t, errors.Join(others[0].Start(), others[1].Start()))
 	o.retryUntilSuccess(o.WaitUntilServing)
 	o.retryUntilSuccess(func(context.Context) error { return o.buildCommand("status", "--safe-to-stop", survivor.Name).Run() })
-	checkError(t, survivor.Kill())
+	require.NoError(t, survivor.Kill())
 	o.submit("after")
 }

@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/client"
 	"example.com/vireo/internal/localcluster/clustertest"
 	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/testwait"
 	"example.com/vireo/stage"
 )
 
@@ -31,7 +33,7 @@ func BenchmarkFeed(b *testing.B) {
 			admin := fillFeed(b, size.effectBytes, size.effectCount)
 			startedAt := time.Now()
 			for _, err := range admin.Feed(0).ReadRange(b.Context(), 0, uint64(size.effectCount)) {
-				check(b, err)
+				require.NoError(b, err)
 			}
 			b.ReportMetric(float64(size.effectCount)/time.Since(startedAt).Seconds(), "sdk-effects/s")
 			b.ReportMetric(float64(size.effectCount)/measureSink(b, admin, size.effectCount).Seconds(), "postgres-effects/s")
@@ -61,7 +63,7 @@ func fillFeed(b *testing.B, effectBytes, effectCount int) *client.Client {
 	for range effectCount {
 		requests.Go(func() error { s.submitRequest(); return nil })
 	}
-	check(b, requests.Wait())
+	require.NoError(b, requests.Wait())
 	return s.dial(s.cluster.AdminToken)
 }
 
@@ -72,11 +74,11 @@ func measureSink(b *testing.B, admin *client.Client, effectCount int) time.Durat
 	go func() {
 		results <- Run(ctx, admin, Options{Name: "postgres", DatabaseURL: d.url, Table: "effects", Logger: slog.New(slog.DiscardHandler)})
 	}()
-	waitUntil(b, "the sink has stored the feed", func() bool {
+	testwait.Until(b, "the sink has stored the feed", func() bool {
 		return d.countRows(fmt.Sprintf("effects_offsets WHERE next_offset = %d", effectCount)) == 1
 	})
 	elapsed := time.Since(startedAt)
 	stop()
-	check(b, <-results)
+	require.NoError(b, <-results)
 	return elapsed
 }

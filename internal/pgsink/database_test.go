@@ -8,29 +8,14 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/localcluster/clustertest"
+	"example.com/vireo/internal/testwait"
 )
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(60 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
 
 // database is a PostgreSQL server that ends with its test.
 type database struct {
@@ -44,11 +29,11 @@ func startDatabase(t testing.TB) *database {
 	clustertest.RequireProgram(t, "psql")
 	// The server's user cannot enter t.TempDir, whose path may also be too long for a socket.
 	directory, err := os.MkdirTemp("", "vireo-postgres") //nolint:usetesting // see above
-	check(t, err)
+	require.NoError(t, err)
 	d := &database{t: t, directory: directory, url: "postgres:///postgres?user=vireo&host=" + directory}
 	t.Cleanup(func() {
 		d.crash()
-		check(t, os.RemoveAll(directory))
+		require.NoError(t, os.RemoveAll(directory))
 	})
 	d.start()
 	return d
@@ -57,14 +42,14 @@ func startDatabase(t testing.TB) *database {
 func (d *database) start() {
 	d.server = exec.Command("../../scripts/run-postgres", d.directory)
 	d.server.Stderr = d.t.Output()
-	check(d.t, d.server.Start())
-	waitUntil(d.t, "PostgreSQL accepts connections", func() bool { return d.run("SELECT 1", new(int)) == nil })
+	require.NoError(d.t, d.server.Start())
+	testwait.Until(d.t, "PostgreSQL accepts connections", func() bool { return d.run("SELECT 1", new(int)) == nil })
 }
 
 // crash is an immediate shutdown, after which the server replays its log.
 func (d *database) crash() {
-	check(d.t, d.server.Process.Signal(syscall.SIGQUIT))
-	check(d.t, d.server.Wait())
+	require.NoError(d.t, d.server.Process.Signal(syscall.SIGQUIT))
+	require.NoError(d.t, d.server.Wait())
 }
 
 // run executes sql and scans the first row, if there are results to fill.
@@ -98,9 +83,9 @@ const auditSQL = `CREATE TABLE audit (position bigserial, feed_offset bigint, ke
 
 func (d *database) openAuditedTable() *table {
 	table, err := openTable(d.t.Context(), d.url, "vireo_effects", 4)
-	check(d.t, err)
+	require.NoError(d.t, err)
 	d.t.Cleanup(table.close)
-	check(d.t, d.run(auditSQL))
+	require.NoError(d.t, d.run(auditSQL))
 	return table
 }
 
@@ -108,7 +93,7 @@ func (d *database) openAuditedTable() *table {
 func (d *database) expectOffsets(end int) {
 	d.t.Helper()
 	var rowCount, misplacedCount int
-	check(d.t, d.run(`SELECT count(*), count(*) FILTER (WHERE feed_offset <> rank - 1)
+	require.NoError(d.t, d.run(`SELECT count(*), count(*) FILTER (WHERE feed_offset <> rank - 1)
 		FROM (SELECT feed_offset, row_number() OVER (ORDER BY position) AS rank FROM audit) AS ranked`, &rowCount, &misplacedCount))
 	if rowCount != end || misplacedCount > 0 {
 		d.t.Fatalf("%d effects were inserted, %d of them out of order; expected %d", rowCount, misplacedCount, end)
@@ -130,7 +115,7 @@ func TestTable(t *testing.T) {
 		return table.appendEffects(t.Context(), position{offset: start}, makeEffects(start, end))
 	}
 	_, err := table.loadOffset(t.Context(), position{})
-	check(t, err)
+	require.NoError(t, err)
 
 	t.Run("overlapping writers insert each effect once", func(t *testing.T) {
 		var writers sync.WaitGroup
@@ -153,7 +138,7 @@ func TestTable(t *testing.T) {
 		d.expectOffsets(120)
 	})
 	t.Run("a rejected effect rolls back the page and its offset", func(t *testing.T) {
-		check(t, d.run("ALTER TABLE audit ADD CHECK (feed_offset <> 125)"))
+		require.NoError(t, d.run("ALTER TABLE audit ADD CHECK (feed_offset <> 125)"))
 		if _, err := appendRange(120, 130); err == nil || isTransient(err) {
 			t.Fatalf("appendEffects returned %v, expected a permanent error", err)
 		}
@@ -170,7 +155,7 @@ func TestTable(t *testing.T) {
 	t.Run("keys and data arrive unchanged", func(t *testing.T) {
 		var key string
 		var data []byte
-		check(t, d.run("SELECT key, data FROM vireo_effects LIMIT 1", &key, &data))
+		require.NoError(t, d.run("SELECT key, data FROM vireo_effects LIMIT 1", &key, &data))
 		if expected := makeEffects(0, 1)[0]; key != expected.Key || string(data) != string(expected.Data) {
 			t.Fatalf("key %q and data %x, expected %v", key, data, expected)
 		}

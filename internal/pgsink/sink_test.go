@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -19,6 +20,7 @@ import (
 	"example.com/vireo/internal/localcluster"
 	"example.com/vireo/internal/localcluster/clustertest"
 	"example.com/vireo/internal/simstage"
+	"example.com/vireo/internal/testwait"
 )
 
 const effectsPerRequest = 2
@@ -58,7 +60,7 @@ func startSystem(t *testing.T, retention time.Duration) *system {
 
 func (s *system) dial(token string) *client.Client {
 	connection, err := client.Dial(s.t.Context(), s.cluster.NewClientConfig(token))
-	check(s.t, err)
+	require.NoError(s.t, err)
 	s.t.Cleanup(connection.Close)
 	return connection
 }
@@ -89,13 +91,13 @@ func (s *system) newCommand(arguments ...string) *exec.Cmd {
 func (s *system) startSinkProcess() *exec.Cmd {
 	command := s.newCommand("postgres", "--database-url", s.database.url)
 	command.Stderr = s.t.Output()
-	check(s.t, command.Start())
+	require.NoError(s.t, command.Start())
 	s.t.Cleanup(func() { _ = command.Wait() }) // the test's context has killed it
 	return command
 }
 
 func (s *system) killSinkProcess(command *exec.Cmd) {
-	check(s.t, command.Process.Kill())
+	require.NoError(s.t, command.Process.Kill())
 	if _ = command.Wait(); command.ProcessState.Exited() {
 		s.t.Fatalf("the sink had exited by itself: %v", command.ProcessState)
 	}
@@ -104,7 +106,7 @@ func (s *system) killSinkProcess(command *exec.Cmd) {
 func (s *system) waitForMoreRows() {
 	s.t.Helper()
 	rowCount := s.database.countRows("audit")
-	waitUntil(s.t, "the sink has stored more effects", func() bool { return s.database.countRows("audit") > rowCount+50 })
+	testwait.Until(s.t, "the sink has stored more effects", func() bool { return s.database.countRows("audit") > rowCount+50 })
 }
 
 func TestEachEffectIsStoredOnceWhileSinksLeaderAndDatabaseCrash(t *testing.T) {
@@ -126,11 +128,11 @@ func TestEachEffectIsStoredOnceWhileSinksLeaderAndDatabaseCrash(t *testing.T) {
 		s.killSinkProcess(sinks[round%2])
 		if round%3 == 1 {
 			leader, err := s.cluster.FindLeader(t.Context(), 0)
-			check(t, err)
-			check(t, leader.Kill())
+			require.NoError(t, err)
+			require.NoError(t, leader.Kill())
 			s.waitForMoreRows()
-			check(t, leader.Start())
-			check(t, s.cluster.WaitUntilServing(t.Context()))
+			require.NoError(t, leader.Start())
+			require.NoError(t, s.cluster.WaitUntilServing(t.Context()))
 		} else if round == 2 {
 			s.database.crash()
 			s.database.start()
@@ -142,9 +144,9 @@ func TestEachEffectIsStoredOnceWhileSinksLeaderAndDatabaseCrash(t *testing.T) {
 	submitters.Wait()
 
 	effectCount := effectsPerRequest * int(s.nextKey.Load())
-	waitUntil(t, "the sink has acknowledged the whole feed", func() bool {
+	testwait.Until(t, "the sink has acknowledged the whole feed", func() bool {
 		feed, err := s.admin.Feed(0).GetStatus(t.Context())
-		check(t, err)
+		require.NoError(t, err)
 		return feed.FindSink("postgres").GetOffset() == feed.EndOffset
 	})
 	s.database.expectOffsets(effectCount)
@@ -162,23 +164,23 @@ func TestFeedWaitsForASinkAndReportsAGapAfterItsRemoval(t *testing.T) {
 	feed := s.admin.Feed(0)
 	options := Options{Name: "slow", DatabaseURL: s.database.url, Table: "vireo_effects", Logger: slog.New(slog.DiscardHandler)}
 	registered, err := feed.RegisterSink(t.Context(), options.Name)
-	check(t, err)
+	require.NoError(t, err)
 	s.submitRequest()
-	waitUntil(t, "the outcome has expired", func() bool {
+	testwait.Until(t, "the outcome has expired", func() bool {
 		answer, _ := s.client.Get(t.Context(), client.Request{Stream: "team", Key: "1"})
 		return answer.Status == client.StatusError
 	})
 	ctx, stop := context.WithCancel(t.Context())
 	results := make(chan error)
 	go func() { results <- Run(ctx, s.admin, options) }()
-	waitUntil(t, "the sink has stored the old effects", func() bool { return s.database.countRows("audit") == effectsPerRequest })
+	testwait.Until(t, "the sink has stored the old effects", func() bool { return s.database.countRows("audit") == effectsPerRequest })
 	stop()
-	check(t, <-results)
+	require.NoError(t, <-results)
 
 	s.submitRequest()
 	var stages []string
 	for effect, err := range feed.ReadRange(t.Context(), effectsPerRequest, 2*effectsPerRequest) {
-		check(t, err)
+		require.NoError(t, err)
 		stages = append(stages, effect.Key+" "+effect.Stage)
 	}
 	if actual := strings.Join(stages, ", "); actual != "2 scan, 2 audit" {
@@ -206,7 +208,7 @@ func TestFeedWaitsForASinkAndReportsAGapAfterItsRemoval(t *testing.T) {
 			t.Fatalf("vireo sink %s printed %q, expected %q", step.arguments, output, step.expected)
 		}
 	}
-	waitUntil(t, "the feed is trimmed", func() bool {
+	testwait.Until(t, "the feed is trimmed", func() bool {
 		bounds, err := feed.GetStatus(t.Context())
 		return err == nil && bounds.StartOffset == bounds.EndOffset
 	})

@@ -7,36 +7,30 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func newAuthority(t *testing.T) *Authority {
 	t.Helper()
 	authority, err := NewAuthority()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return authority
 }
 
 func loadContent(t *testing.T, content string) (*Credentials, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "node.pem")
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return Load(path)
 }
 
 func TestLoadChecksTheBundle(t *testing.T) {
 	authority := newAuthority(t)
 	issued, err := authority.Issue(RoleGateway)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	server, err := authority.IssueServer([]string{"localhost"})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	bundle, root := string(issued.EncodePEM()), string(authority.EncodeCertificate())
 	if loaded, err := loadContent(t, strings.ReplaceAll(bundle, "\n", "\r\n")); err != nil || loaded.Role != RoleGateway {
 		t.Errorf("Load = %v, %v; expected role gateway", loaded, err)
@@ -56,13 +50,9 @@ func TestLoadChecksTheBundle(t *testing.T) {
 func TestServerCertificateCoversItsHostsAndNoRole(t *testing.T) {
 	authority := newAuthority(t)
 	bundle, err := authority.IssueServer([]string{"vireo.example.com", "192.0.2.1"})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(bundle, bundle)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority.EncodeCertificate())
 	for host, isValid := range map[string]bool{"vireo.example.com": true, "192.0.2.1": true, "example.com": false, RoleLog.DNSName(): false} {

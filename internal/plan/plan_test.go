@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/sim"
 	"example.com/vireo/internal/workload"
 )
@@ -16,9 +18,7 @@ import (
 func loadWorkload(t *testing.T, name string) *workload.Workload {
 	t.Helper()
 	w, err := workload.LoadBuiltin(name)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return w
 }
 
@@ -35,9 +35,7 @@ func TestSplitUsesEveryReplicaAndCoversEveryStage(t *testing.T) {
 		for _, policy := range []string{"deadline", "tiers", "silo"} {
 			const replicas, cellCount = 1501, 2
 			fleet, err := Split(loadWorkload(t, name), policy, replicas, cellCount)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			if fleet.CountReplicas() != replicas || len(fleet) != cellCount || slices.Min(slices.Concat(slices.Concat(fleet...)...)) < 1 {
 				t.Errorf("%s under %s: fleet %v, expected %d replicas in %d cells and no empty stage", name, policy, fleet, replicas, cellCount)
 			}
@@ -48,9 +46,7 @@ func TestSplitUsesEveryReplicaAndCoversEveryStage(t *testing.T) {
 func TestSplitKeepsEachStageAboveItsLowerBound(t *testing.T) {
 	w := loadWorkload(t, "reference")
 	fleet, err := Split(w, "deadline", 580, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for stage, count := range fleet.CountPerStage() {
 		if float64(count) < w.StageLowerBound(stage) {
 			t.Errorf("stage %d has %d replicas, below its lower bound of %.1f", stage, count, w.StageLowerBound(stage))
@@ -85,9 +81,7 @@ func TestBracketFindsTheThreshold(t *testing.T) {
 func TestMinimumHoldsAndOneReplicaFewerDoesNot(t *testing.T) {
 	search := Search{Config: sim.Config{Workload: loadSmallWorkload(t), Platform: sim.NewLocalPlatform()}, CellCount: 1, Seeds: []uint64{1, 2}}
 	minimum, err := search.FindMinimum(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	smaller, err := search.runSize(t.Context(), minimum[0].Replicas-1)
 	if err != nil || !minimum.Holds() || len(minimum) != 2 || smaller.Holds() {
 		t.Errorf("minimum: %v; smaller: %v; error %v", minimum, smaller, err)
@@ -107,9 +101,7 @@ func TestPlanIgnoresSeedEventsAndFaults(t *testing.T) {
 	options.Policies, options.RunCount = []string{"deadline"}, 1
 	build := func(w *workload.Workload) *Plan {
 		plan, err := Build(t.Context(), w, options)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		return plan
 	}
 	plain, changed := build(loadSmallWorkload(t)), loadSmallWorkload(t)

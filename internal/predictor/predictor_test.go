@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // trueStage generates batches whose costs follow a power law with padding,
@@ -240,13 +242,9 @@ func TestSnapshotSurvivesEncoding(t *testing.T) {
 	}
 	stage.train(make([]Replica, 5), 500)
 	encoded, err := stage.model.TakeSnapshot().MarshalBinary()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var decoded Snapshot
-	if err := decoded.UnmarshalBinary(encoded); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, decoded.UnmarshalBinary(encoded))
 	restored := RestoreModel(decoded)
 	expected := stage.profile.ItemCost(stage.model.DescribeDocument(300<<10, "scan"))
 	if got := decoded.ItemCost(0, 300<<10, "scan"); got != expected || !decoded.IsWarm() {

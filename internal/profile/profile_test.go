@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/workload"
 )
@@ -58,9 +60,7 @@ func TestFitRecoversAKnownModel(t *testing.T) {
 	profile, err := fitProfile(make([]config.Stage, 2), [][]observation{
 		simulateObservations(truth, 0, samples, random), simulateObservations(truth, 1, samples, random),
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	first, second, noise := profile.Stages[0].Cost, profile.Stages[1].Cost, profile.Noise
 	for name, c := range map[string]struct{ actual, expected, tolerance float64 }{
 		"setup 0": {first.SetupMs, 2, 0.4}, "item and size 0": {first.ItemMs + first.SizeMs, 3.5, 0.4},
@@ -80,9 +80,7 @@ func TestFitIsFiniteForOneEmptySample(t *testing.T) {
 	documents := newDocuments(make([]Sample, 1))
 	observed := observation{documents: documents, times: [runCount]time.Duration{time.Millisecond, time.Millisecond, time.Millisecond}}
 	profile, err := fitProfile(make([]config.Stage, 1), [][]observation{{observed, observed}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if _, err := json.Marshal(profile); err != nil || profile.Summaries[0].MedianError > 0.02 { // JSON has no NaN
 		t.Errorf("profile = %+v, error = %v", profile, err)
 	}
@@ -147,9 +145,7 @@ func TestCommandThatExitsIsReported(t *testing.T) {
 func TestLoadSamples(t *testing.T) {
 	directory := t.TempDir()
 	for name, sizeBytes := range map[string]int{"large.PDF": 300 << 10, ".hidden": 1} {
-		if err := os.WriteFile(filepath.Join(directory, name), make([]byte, sizeBytes), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), make([]byte, sizeBytes), 0o600))
 	}
 	if _, err := LoadSamples([]string{directory}, false); err == nil || !strings.Contains(err.Error(), "--by-reference") {
 		t.Errorf("an oversize payload gave %v", err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/raftlog"
+	"example.com/vireo/internal/testwait"
 )
 
 // BenchmarkCommit proposes on an open loop to three nodes that share one process
@@ -34,7 +35,7 @@ func BenchmarkCommit(b *testing.B) {
 				proposalTimes[i] = time.Now()
 				leader.Propose(term, data)
 			}
-			waitUntil(b, "every proposal is applied in its term", func() bool { return len(applyTimes) == count || leader.machine.getLeadingTerm() != term })
+			testwait.Until(b, "every proposal is applied in its term", func() bool { return len(applyTimes) == count || leader.machine.getLeadingTerm() != term })
 			if len(applyTimes) != count {
 				b.Fatal("the leader changed")
 			}

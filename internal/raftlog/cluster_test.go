@@ -15,10 +15,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
 	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/raftlog"
+	"example.com/vireo/internal/testwait"
 	"example.com/vireo/internal/transport"
 )
 
@@ -28,22 +30,6 @@ const (
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
 
 // listState is a list of the first bytes of each entry.
 type listState struct {
@@ -185,15 +171,15 @@ type testCluster struct {
 // newCluster bootstraps members without starting them.
 func newCluster(t testing.TB, memberCount int) *testCluster {
 	authority, err := pki.NewAuthority()
-	checkError(t, err)
+	require.NoError(t, err)
 	c := &testCluster{t: t, committed: []string{"first"}}
 	c.credentials, err = authority.Issue(pki.RoleLog)
-	checkError(t, err)
+	require.NoError(t, err)
 	for range memberCount {
 		c.seeds = append(c.seeds, c.addNode().Member)
 	}
 	for _, node := range c.nodes {
-		checkError(t, raftlog.Bootstrap(node.getLogDirectory(), clusterID, node.Name, c.seeds, []byte("first")))
+		require.NoError(t, raftlog.Bootstrap(node.getLogDirectory(), clusterID, node.Name, c.seeds, []byte("first")))
 	}
 	return c
 }
@@ -208,7 +194,7 @@ func startCluster(t testing.TB, memberCount int) *testCluster {
 // addNode keeps the node's port bound until its first start.
 func (c *testCluster) addNode() *testNode {
 	mux, err := transport.Listen("127.0.0.1:0", c.credentials, slog.New(slog.DiscardHandler))
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	node := &testNode{
 		Member:    raftlog.Member{Name: fmt.Sprintf("log-%d", len(c.nodes)), Address: mux.Addr().String()},
 		directory: c.t.TempDir(), mux: mux,
@@ -232,7 +218,7 @@ func (c *testCluster) tryStart(node *testNode) error {
 	logger := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.Name)
 	if node.mux == nil {
 		// Another test's outgoing connection can hold the port for a moment.
-		waitUntil(c.t, "the port is free", func() bool {
+		testwait.Until(c.t, "the port is free", func() bool {
 			var err error
 			node.mux, err = transport.Listen(node.Address, c.credentials, logger)
 			return err == nil
@@ -262,7 +248,7 @@ func (c *testCluster) tryStart(node *testNode) error {
 func (c *testCluster) start(nodes ...*testNode) {
 	c.t.Helper()
 	for _, node := range nodes {
-		checkError(c.t, c.tryStart(node))
+		require.NoError(c.t, c.tryStart(node))
 	}
 }
 
@@ -272,14 +258,14 @@ func (c *testCluster) stop(nodes ...*testNode) {
 	for _, node := range nodes {
 		if node.cancel != nil {
 			node.cancel()
-			checkError(c.t, c.waitForExit(node))
+			require.NoError(c.t, c.waitForExit(node))
 		}
 	}
 }
 
 func (c *testCluster) waitForExit(node *testNode) error {
 	c.t.Helper()
-	waitUntil(c.t, node.Name+" exits", func() bool { return len(node.result) > 0 })
+	testwait.Until(c.t, node.Name+" exits", func() bool { return len(node.result) > 0 })
 	node.cancel()
 	node.cancel = nil
 	node.closeMux()
@@ -296,7 +282,7 @@ func (c *testCluster) listOthers(excluded *testNode) []*testNode {
 
 func (c *testCluster) waitForLeader() (leader *testNode, term uint64) {
 	c.t.Helper()
-	waitUntil(c.t, "a node leads", func() bool {
+	testwait.Until(c.t, "a node leads", func() bool {
 		for _, node := range c.listRunning() {
 			if leadingTerm := node.machine.getLeadingTerm(); leadingTerm > term {
 				leader, term = node, leadingTerm
@@ -311,7 +297,7 @@ func (c *testCluster) waitForLeader() (leader *testNode, term uint64) {
 // that holds every committed value.
 func (c *testCluster) waitUntilHealthy() (leader *testNode) {
 	c.t.Helper()
-	waitUntil(c.t, "every running node is a voter with every committed value", func() bool {
+	testwait.Until(c.t, "every running node is a voter with every committed value", func() bool {
 		leader, _ = c.waitForLeader()
 		for _, node := range c.listRunning() {
 			state := node.Status().State
@@ -333,7 +319,7 @@ func (c *testCluster) commit(count, sizeBytes int) {
 		data := append([]byte(value), make([]byte, max(sizeBytes-len(value), 0))...)
 		var leader *testNode
 		var term uint64
-		waitUntil(c.t, "the entry is applied", func() bool {
+		testwait.Until(c.t, "the entry is applied", func() bool {
 			if leader == nil || leader.machine.getLeadingTerm() != term {
 				leader, term = c.waitForLeader()
 				leader.Propose(term, data)
@@ -349,13 +335,13 @@ func (c *testCluster) wipe(node *testNode) { node.directory = c.t.TempDir() }
 // copyDirectory returns a copy of a stopped node's data.
 func (c *testCluster) copyDirectory(node *testNode) string {
 	directory := c.t.TempDir()
-	checkError(c.t, os.CopyFS(directory, os.DirFS(node.directory)))
+	require.NoError(c.t, os.CopyFS(directory, os.DirFS(node.directory)))
 	return directory
 }
 
 func waitForReason(t *testing.T, node *testNode, expected string) {
 	t.Helper()
-	waitUntil(t, fmt.Sprintf("%s waits because of %q", node.Name, expected), func() bool {
+	testwait.Until(t, fmt.Sprintf("%s waits because of %q", node.Name, expected), func() bool {
 		status := node.Status()
 		return status.State == raftlog.StateRecovering && strings.Contains(status.WaitReason, expected)
 	})

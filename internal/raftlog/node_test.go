@@ -14,9 +14,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/raftlog"
 	"example.com/vireo/internal/raftlog/replica"
+	"example.com/vireo/internal/testwait"
 )
 
 func TestEntriesOfEverySizeReachEveryMember(t *testing.T) {
@@ -39,7 +41,7 @@ func TestOneMemberCellSurvivesRestart(t *testing.T) {
 	if term <= firstTerm || !leader.machine.hasValue(c.committed[5]) {
 		t.Fatalf("term %d after term %d began without the committed entries", term, firstTerm)
 	}
-	checkError(t, leader.ReadBarrier(t.Context(), term))
+	require.NoError(t, leader.ReadBarrier(t.Context(), term))
 }
 
 func TestStoppedLeaderIsReplacedAndRejoins(t *testing.T) {
@@ -60,8 +62,8 @@ func TestStoppedLeaderIsReplacedAndRejoins(t *testing.T) {
 func TestTransferEndsTheTermAndFailsItsBarriers(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, term := c.waitForLeader()
-	checkError(t, leader.ReadBarrier(t.Context(), term))
-	checkError(t, leader.TransferLeadership(t.Context()))
+	require.NoError(t, leader.ReadBarrier(t.Context(), term))
+	require.NoError(t, leader.TransferLeadership(t.Context()))
 	if err := leader.ReadBarrier(t.Context(), term); !errors.Is(err, raftlog.ErrNotLeader) {
 		t.Fatalf("ReadBarrier after the transfer returned %v, expected ErrNotLeader", err)
 	}
@@ -76,9 +78,9 @@ func TestResignationEndsOnlyItsTerm(t *testing.T) {
 	c := startCluster(t, 1)
 	leader, term := c.waitForLeader()
 	leader.Resign(term - 1)
-	checkError(t, leader.ReadBarrier(t.Context(), term))
+	require.NoError(t, leader.ReadBarrier(t.Context(), term))
 	leader.Resign(term)
-	waitUntil(t, "a later term begins", func() bool { return leader.machine.getLeadingTerm() > term })
+	testwait.Until(t, "a later term begins", func() bool { return leader.machine.getLeadingTerm() > term })
 }
 
 func TestLeaderWithoutQuorumAnswersItsWaiters(t *testing.T) {
@@ -89,7 +91,7 @@ func TestLeaderWithoutQuorumAnswersItsWaiters(t *testing.T) {
 	if err := leader.ReadBarrier(t.Context(), term); !errors.Is(err, raftlog.ErrNotLeader) {
 		t.Fatalf("ReadBarrier returned %v, expected ErrNotLeader", err)
 	}
-	waitUntil(t, "EndLeading is called", func() bool { return leader.machine.getLeadingTerm() == 0 })
+	testwait.Until(t, "EndLeading is called", func() bool { return leader.machine.getLeadingTerm() == 0 })
 	if leader.machine.hasValue("uncommitted") {
 		t.Fatal("an entry was applied without a quorum")
 	}
@@ -124,10 +126,10 @@ func TestDeadMemberCannotGrowTheLogAndReturnsBySnapshot(t *testing.T) {
 	c.commit(100, 8<<10)
 	c.commit(1, 100)
 	for _, node := range c.listRunning() {
-		waitUntil(t, "the log is compacted", func() bool {
-			checkError(t, node.machine.flush())
+		testwait.Until(t, "the log is compacted", func() bool {
+			require.NoError(t, node.machine.flush())
 			segments, err := filepath.Glob(filepath.Join(node.getLogDirectory(), "*.wal"))
-			checkError(t, err)
+			require.NoError(t, err)
 			// MaxLogBytes is four segments; the oldest and the open one come on top.
 			return len(segments) <= 6
 		})
@@ -153,16 +155,16 @@ func TestQuietCellErasesOldEntries(t *testing.T) {
 	c.waitUntilHealthy()
 	holdsEntry := func(node *testNode) bool {
 		paths, err := filepath.Glob(filepath.Join(node.getLogDirectory(), "0*"))
-		checkError(t, err)
+		require.NoError(t, err)
 		return slices.ContainsFunc(paths, func(path string) bool {
 			data, err := os.ReadFile(path)
 			return err != nil || bytes.Contains(data, []byte(c.committed[1]))
 		})
 	}
 	for _, node := range c.nodes {
-		waitUntil(t, "the entry is on disk", func() bool { return holdsEntry(node) })
-		checkError(t, node.machine.flush())
-		waitUntil(t, "the entry is erased", func() bool { return !holdsEntry(node) })
+		testwait.Until(t, "the entry is on disk", func() bool { return holdsEntry(node) })
+		require.NoError(t, node.machine.flush())
+		testwait.Until(t, "the entry is erased", func() bool { return !holdsEntry(node) })
 	}
 	c.stop(c.nodes...)
 	c.start(c.nodes...)
@@ -192,7 +194,7 @@ func TestStuckDiskMovesLeadership(t *testing.T) {
 	leader := c.waitUntilHealthy()
 	victim.Store(leader.Name)
 	c.commit(3, 100)
-	waitUntil(t, "another node leads", func() bool {
+	testwait.Until(t, "another node leads", func() bool {
 		current, _ := c.waitForLeader()
 		return current != leader
 	})
@@ -220,14 +222,14 @@ func TestLeaderIsReplacedByNewMember(t *testing.T) {
 	replacement := c.addNode()
 	c.start(replacement)
 	waitForReason(t, replacement, "not a member")
-	waitUntil(t, "the old member has left", func() bool {
+	testwait.Until(t, "the old member has left", func() bool {
 		leader, _ := c.waitForLeader()
 		err := leader.ReplaceMember(old.Name, replacement.Member)
 		if err != nil && !errors.Is(err, raftlog.ErrChangeInProgress) && !errors.Is(err, raftlog.ErrNotLeader) {
 			t.Fatal(err)
 		}
 		if leader.Status().NeedsTransfer {
-			checkError(t, leader.TransferLeadership(t.Context()))
+			require.NoError(t, leader.TransferLeadership(t.Context()))
 		}
 		return !slices.ContainsFunc(leader.Status().Members, func(member raftlog.MemberStatus) bool { return member.Name == old.Name })
 	})
@@ -259,11 +261,11 @@ func TestSecondStopIsUnsafe(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, _ := c.waitForLeader()
 	followers := c.listOthers(leader)
-	waitUntil(t, "stopping the leader is safe", func() bool { return leader.CheckSafeToStop(leader.Name) == nil })
+	testwait.Until(t, "stopping the leader is safe", func() bool { return leader.CheckSafeToStop(leader.Name) == nil })
 	c.stop(followers[0])
-	waitUntil(t, "the answer names the stopped node", func() bool {
+	testwait.Until(t, "the answer names the stopped node", func() bool {
 		err := leader.CheckSafeToStop(followers[1].Name)
 		return err != nil && strings.Contains(err.Error(), followers[0].Name)
 	})
-	waitUntil(t, "stopping the stopped node is safe", func() bool { return leader.CheckSafeToStop(followers[0].Name) == nil })
+	testwait.Until(t, "stopping the stopped node is safe", func() bool { return leader.CheckSafeToStop(followers[0].Name) == nil })
 }

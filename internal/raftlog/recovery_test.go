@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/raftlog"
 	"example.com/vireo/internal/raftlog/replica"
 	"example.com/vireo/internal/raftlog/wal"
@@ -84,7 +86,7 @@ func TestLostMajorityNeedsForcedRecovery(t *testing.T) {
 		t.Fatalf("ForceRecovery of a running node returned %v, expected a lock error", err)
 	}
 	c.stop(survivor)
-	checkError(t, raftlog.ForceRecovery(survivor.getLogDirectory()))
+	require.NoError(t, raftlog.ForceRecovery(survivor.getLogDirectory()))
 	c.start(survivor)
 	c.waitUntilHealthy()
 	if _, term := c.waitForLeader(); term < oldTerm+1000 {
@@ -103,7 +105,7 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 	c := startCluster(t, 3)
 	c.commit(5, 100)
 	c.waitUntilHealthy()
-	checkError(t, c.nodes[2].machine.flush())
+	require.NoError(t, c.nodes[2].machine.flush())
 	c.stop(c.nodes...)
 	checkRefusal := func(node *testNode, expected string) {
 		t.Helper()
@@ -115,10 +117,10 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 	c.nodes[0].directory = c.nodes[1].directory
 	checkRefusal(c.nodes[0], `belongs to node "log-1"`)
 
-	checkError(t, os.Truncate(filepath.Join(c.nodes[1].getLogDirectory(), "0000000000000001.wal"), 10))
+	require.NoError(t, os.Truncate(filepath.Join(c.nodes[1].getLogDirectory(), "0000000000000001.wal"), 10))
 	checkRefusal(c.nodes[1], "Move the node's data directory aside")
 
-	checkError(t, os.RemoveAll(c.nodes[2].getLogDirectory()))
+	require.NoError(t, os.RemoveAll(c.nodes[2].getLogDirectory()))
 	checkRefusal(c.nodes[2], wal.ErrCorrupt.Error())
 }
 
@@ -126,7 +128,7 @@ func TestBootstrapIsPrivateAndHappensOnce(t *testing.T) {
 	c := newCluster(t, 1)
 	node := c.nodes[0]
 	info, err := os.Stat(node.getLogDirectory())
-	checkError(t, err)
+	require.NoError(t, err)
 	if mode := info.Mode().Perm(); mode != 0o700 {
 		t.Errorf("the directory has mode %o, expected 700", mode)
 	}

@@ -9,13 +9,13 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestTimerNeverWakesEarly(t *testing.T) {
 	timer, err := NewTimer()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer timer.Close()
 	for step := -1; step < 100; step++ {
 		deadline := time.Now().Add(time.Duration(step) * 10 * time.Microsecond)
@@ -27,9 +27,7 @@ func TestTimerNeverWakesEarly(t *testing.T) {
 
 func TestConnectionBehavesLikeTCP(t *testing.T) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer listener.Close()
 	// The data exceeds the socket buffers, so both directions must wait.
 	sent := make([]byte, 32<<20)
@@ -41,9 +39,7 @@ func TestConnectionBehavesLikeTCP(t *testing.T) {
 		}
 	}()
 	connection, err := Dial(t.Context(), "tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 
 	_ = connection.SetReadDeadline(time.Now().Add(time.Millisecond))
 	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {

@@ -14,31 +14,25 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/slot"
 	"example.com/vireo/internal/wire"
 )
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openStore(t *testing.T, disk vfs.FS, manifest *wire.RecordManifest) *Store {
 	t.Helper()
 	store, err := Open(disk, "/", manifest)
-	check(t, err)
+	require.NoError(t, err)
 	return store
 }
 
 func persistStore(t *testing.T, store *Store, now time.Duration) *wire.RecordManifest {
 	t.Helper()
-	check(t, store.Commit())
+	require.NoError(t, store.Commit())
 	manifest, obsoleteNames, err := store.Persist(store.Seal(now))
-	check(t, err)
-	check(t, store.RemoveObsolete(obsoleteNames))
+	require.NoError(t, err)
+	require.NoError(t, store.RemoveObsolete(obsoleteNames))
 	return manifest
 }
 
@@ -52,7 +46,7 @@ type model map[slot.Digest]Record
 func (m model) compare(t *testing.T, store *Store, digests []slot.Digest, now time.Duration) {
 	t.Helper()
 	values, err := store.Lookup(digests, now)
-	check(t, err)
+	require.NoError(t, err)
 	for index, digest := range digests {
 		var expected []byte
 		if now < m[digest].Expiry {
@@ -78,19 +72,19 @@ func TestStoreAgreesWithAMapThroughMergesExpiryAndCrashes(t *testing.T) {
 			if digest := digests[random.IntN(len(digests))]; expected[digest].Expiry <= now {
 				retention := retentions[random.IntN(len(retentions))]
 				value := bytes.Repeat([]byte{byte(random.Int())}, 1+random.IntN(firstReadBytes+100))
-				check(t, store.Add(digest, value, now, retention))
+				require.NoError(t, store.Add(digest, value, now, retention))
 				expected[digest] = Record{Expiry: now + retention, Value: value}
 			}
 		}
-		check(t, store.Commit())
+		require.NoError(t, store.Commit())
 		expected.compare(t, store, digests[:300], now)
 		manifest := persistStore(t, store, now)
-		check(t, store.Merge(t.Context()))
+		require.NoError(t, store.Merge(t.Context()))
 		if random.IntN(6) == 0 {
-			check(t, store.Add(makeDigest(-1), []byte("not durable"), now, time.Hour))
-			check(t, store.Commit())
+			require.NoError(t, store.Add(makeDigest(-1), []byte("not durable"), now, time.Hour))
+			require.NoError(t, store.Commit())
 			disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
-			check(t, store.Close())
+			require.NoError(t, store.Close())
 			store = openStore(t, disk, manifest)
 			expected.compare(t, store, append(slices.Clone(digests), makeDigest(-1)), now)
 		}
@@ -115,10 +109,10 @@ func TestDigestsThatShareAnIndexKeyAreToldApart(t *testing.T) {
 		}
 		if number%5 != 0 {
 			expected[digest] = Record{Expiry: time.Hour, Value: []byte(strconv.Itoa(number))}
-			check(t, store.Add(digest, expected[digest].Value, 0, time.Hour))
+			require.NoError(t, store.Add(digest, expected[digest].Value, 0, time.Hour))
 		}
 	}
-	check(t, store.Commit())
+	require.NoError(t, store.Commit())
 	expected.compare(t, store, probes, 0)
 	persistStore(t, store, 0)
 	expected.compare(t, store, probes, 0)
@@ -130,18 +124,18 @@ func TestRecordsSpanFullSegments(t *testing.T) {
 	}
 	directory := t.TempDir()
 	store, err := Open(vfs.Default, directory, nil)
-	check(t, err)
+	require.NoError(t, err)
 	expected, value := model{}, make([]byte, maxSegmentBytes/8)
 	for number := range 10 {
 		expected[makeDigest(number)] = Record{Expiry: time.Hour, Value: value[number:]}
-		check(t, store.Add(makeDigest(number), value[number:], 0, time.Hour))
+		require.NoError(t, store.Add(makeDigest(number), value[number:], 0, time.Hour))
 	}
 	manifest := persistStore(t, store, 0)
 	if segments := manifest.Classes[0].Segments; len(segments) != 2 || segments[0].IsOpen || !segments[1].IsOpen {
 		t.Fatalf("segments = %v, expected a closed and an open one", segments)
 	}
 	expected.compare(t, store, []slot.Digest{makeDigest(7), makeDigest(8), makeDigest(9)}, 0)
-	check(t, store.Close())
+	require.NoError(t, store.Close())
 }
 
 func TestLookupNeverMissesDuringPersistAndMerge(t *testing.T) {
@@ -170,8 +164,8 @@ func TestLookupNeverMissesDuringPersistAndMerge(t *testing.T) {
 		}
 	})
 	for number := range 3000 {
-		check(t, store.Add(makeDigest(number), []byte("value"), 0, time.Hour))
-		check(t, store.Commit())
+		require.NoError(t, store.Add(makeDigest(number), []byte("value"), 0, time.Hour))
+		require.NoError(t, store.Commit())
 		if addedCount.Add(1)%10 == 0 {
 			persistStore(t, store, 0)
 		}
@@ -182,16 +176,16 @@ func TestDamagedOrMissingFileIsAnErrorAndNotAnAbsentRecord(t *testing.T) {
 	for _, name := range []string{formatFileName(segmentPrefix, 1), formatFileName(runPrefix, 2)} {
 		disk := vfs.NewMem()
 		store := openStore(t, disk, nil)
-		check(t, store.Add(makeDigest(0), []byte("value"), 0, time.Hour))
+		require.NoError(t, store.Add(makeDigest(0), []byte("value"), 0, time.Hour))
 		persistStore(t, store, time.Minute*30)
 		file, err := disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
-		check(t, err)
+		require.NoError(t, err)
 		_, err = file.WriteAt([]byte{0x55}, 5)
-		check(t, errors.Join(err, file.Close()))
+		require.NoError(t, errors.Join(err, file.Close()))
 		if _, err := store.Lookup([]slot.Digest{makeDigest(0)}, 0); err == nil {
 			t.Errorf("no error after a byte of %s changed", name)
 		}
-		check(t, disk.Remove(name))
+		require.NoError(t, disk.Remove(name))
 		if _, err := store.Lookup([]slot.Digest{makeDigest(0)}, 0); err == nil {
 			t.Errorf("no error after %s was removed", name)
 		}

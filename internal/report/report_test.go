@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/workload"
 )
@@ -118,9 +120,7 @@ func TestPageKeepsNamesAsText(t *testing.T) {
 	collector.workload.Name, collector.workload.Stages[0].Name, collector.workload.Streams[0].Name = "<script>", `"><script>`, "<script>"
 	recordRanked(collector, 0, missBetween(0, 150, Late))
 	path := filepath.Join(t.TempDir(), "report.html")
-	if err := collector.BuildReport("p", testFleet).BuildPage().WriteFile(path); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, collector.BuildReport("p", testFleet).BuildPage().WriteFile(path))
 	page, _ := os.ReadFile(path)
 	if text := string(page); strings.Contains(text, "<script") || strings.Contains(text, "NaN") || !strings.Contains(text, "&lt;script&gt;") {
 		t.Errorf("the page has unescaped names or invalid coordinates:\n%s", text)

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/bench"
 	"example.com/vireo/internal/localcluster/clustertest"
 	"example.com/vireo/internal/report"
@@ -30,9 +32,7 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 		t.Skip("runs a cluster for several seconds")
 	}
 	simulated, err := workload.Parse([]byte(testWorkload))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, scenario := range List() {
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
@@ -41,9 +41,7 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 				run.DurationSeconds = 15 // five restarts in sequence
 			}
 			result, err := scenario.Run(t.Context(), bench.Options{Workload: run}, bench.Local{Fleet: workload.Fleet{{{2, 3}}}, Binary: clustertest.BuildBinary(t)})
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			during := result.DuringChange
 			if len(result.Violations) > 0 || len(result.UnexpectedExits) > 0 || result.Failed+result.Unknown > 0 || during.Offered == 0 || during.OnTimeShare() < report.RequiredOnTime {
 				var text strings.Builder

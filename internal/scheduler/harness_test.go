@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "example.com/vireo/api/vireov1"
 )
 
@@ -97,9 +99,7 @@ func newTestChain(policy string, stages []testStage) *pb.Chain {
 
 func newColdCell(tb testing.TB, config Config, stages ...testStage) *testCell {
 	core, err := New(config)
-	if err != nil {
-		tb.Fatal(err)
-	}
+	require.NoError(tb, err)
 	c := &testCell{tb: tb, scheduler: core, stages: stages, random: rand.New(rand.NewPCG(1, 2)), latency: ms / 4}
 	for index, stage := range stages {
 		for range stage.workers {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/report"
 	"example.com/vireo/internal/workload"
 )
@@ -12,9 +14,7 @@ func TestFleetThatFollowsDesiredReplicasHoldsARamp(t *testing.T) {
 	skipIfShort(t)
 	config := newDemoConfig(t)
 	config.Workload.WarmupSeconds, config.Workload.DurationSeconds, config.ScalingInterval = 10, 120, 2*time.Second
-	if err := config.Workload.RampUp(0.2); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, config.Workload.RampUp(0.2))
 	if result := runAndCheck(t, config); !result.Holds {
 		t.Errorf("the fleet does not hold: %+v", result.Counts)
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/report"
 	"example.com/vireo/internal/workload"
 )
@@ -35,9 +37,7 @@ func TestSustainedFloodOfOneStreamLeavesTheOthersOnTime(t *testing.T) {
 		}
 		return 10
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	countsByDeadline := map[float64]report.Counts{}
 	for _, stream := range runAndCheck(t, Config{Workload: w, Fleet: workload.Fleet{{{35, 46, 62, 47, 44, 36}}}, Platform: NewLocalPlatform()}).Streams {
 		if stream.Name != flooded {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/report"
 	"example.com/vireo/internal/workload"
 )
@@ -14,9 +16,7 @@ import (
 func loadWorkload(tb testing.TB, name string) *workload.Workload {
 	tb.Helper()
 	w, err := workload.LoadBuiltin(name)
-	if err != nil {
-		tb.Fatal(err)
-	}
+	require.NoError(tb, err)
 	return w
 }
 
@@ -40,9 +40,7 @@ func newDemoConfig(t *testing.T) Config {
 func runAndCheck(t *testing.T, config Config) *report.Report {
 	t.Helper()
 	result, err := Run(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var offered int64
 	arrivals := config.Workload.NewArrivals(0, 1)
 	for arrival, ok := arrivals.Next(); ok; arrival, ok = arrivals.Next() {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/workload"
 	"example.com/vireo/stage"
@@ -29,21 +30,14 @@ const testWorkload = `{"name": "t", "seed": 1, "warmup_s": 5, "duration_s": 60, 
 	"streams": [{"name": "s", "rate": 1, "deadline_ms": 100, "size_kib": {"median": 1, "sigma": 0, "max": 1}, "types": {"pdf": 1}}],
 	"events": [{"kind": "cost", "target": "scan", "at_s": 100, "factor": 2}]}`
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startIndex(t *testing.T, recordPath string) (address string, stop func()) {
 	t.Helper()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	exit := make(chan error)
 	go func() { exit <- ServeIndex(ctx, listener, recordPath, slog.New(slog.DiscardHandler)) }()
-	stop = sync.OnceFunc(func() { cancel(); requireNoError(t, <-exit) })
+	stop = sync.OnceFunc(func() { cancel(); require.NoError(t, <-exit) })
 	t.Cleanup(stop)
 	return listener.Addr().String(), stop
 }
@@ -52,12 +46,12 @@ func startHandler(t *testing.T, stageName string, options WorkerOptions) *handle
 	t.Helper()
 	var err error
 	options.Workload, err = workload.Parse([]byte(testWorkload))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	h, err := newHandler(stageName, "w", options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, h.close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, h.close()) })
 	go h.subscription.run(t.Context())
-	requireNoError(t, h.CheckReadiness(t.Context()))
+	require.NoError(t, h.CheckReadiness(t.Context()))
 	return h
 }
 
@@ -65,13 +59,13 @@ func runItem(t *testing.T, h *handler, input []byte) stage.Result {
 	t.Helper()
 	key := fmt.Sprint("key:", h.stageIndex)
 	results, err := h.HandleBatch(t.Context(), []stage.Item{{IdempotencyKey: key, Payload: EncodePayload(7, 45), Input: input}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return results[0]
 }
 
 func listRecordKinds(t *testing.T, path string) (kinds []RecordKind) {
 	t.Helper()
-	requireNoError(t, ReadRecords(path, func(record Record) error {
+	require.NoError(t, ReadRecords(path, func(record Record) error {
 		kinds = append(kinds, record.Kind)
 		return nil
 	}))
@@ -113,7 +107,7 @@ func TestIndexKeepsTheFirstWriteAcrossARestartAndTheSinkKeepsAll(t *testing.T) {
 		runItem(t, mail, nil)
 		stop()
 		content, err := os.ReadFile(path)
-		requireNoError(t, errors.Join(err, os.WriteFile(path, append(content, content[:9]...), 0o600))) // a torn record
+		require.NoError(t, errors.Join(err, os.WriteFile(path, append(content, content[:9]...), 0o600))) // a torn record
 	}
 	if distinct := slices.CompactFunc(outputs, bytes.Equal); len(distinct) != 1 {
 		t.Errorf("one key gave the outputs %x", distinct)
@@ -128,7 +122,7 @@ func TestBatchNeverTakesLessThanItsModelledTime(t *testing.T) {
 	for _, burnsCPU := range []bool{false, true} {
 		address, _ := startIndex(t, filepath.Join(t.TempDir(), "records"))
 		// The worker starts late, inside the cost event and the fault.
-		requireNoError(t, SetConditions(t.Context(), address, Conditions{
+		require.NoError(t, SetConditions(t.Context(), address, Conditions{
 			MeasurementStart: time.Now().Add(-101 * time.Second), Slowdowns: map[string]float64{"w": 1.5, "other": 9},
 		}))
 		h := startHandler(t, "scan", WorkerOptions{IndexAddress: address, BurnsCPU: burnsCPU})
@@ -141,7 +135,7 @@ func TestBatchNeverTakesLessThanItsModelledTime(t *testing.T) {
 		for totals.Modelled == 0 {
 			var err error
 			totals, err = FetchServiceTimes(t.Context(), address)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		if totals.Modelled != expected || totals.Busy < expected || elapsed < totals.Busy {
 			t.Errorf("burn = %t: totals = %+v after %s, expected %s to be modelled", burnsCPU, totals, elapsed, expected)
@@ -160,7 +154,7 @@ func TestRunningWorkerFollowsTheConditions(t *testing.T) {
 		{Conditions{MeasurementStart: time.Now().Add(-time.Hour)}, 4 * time.Millisecond},
 		{Conditions{MeasurementStart: time.Now().Add(-time.Second)}, 2 * time.Millisecond},
 	} {
-		requireNoError(t, SetConditions(t.Context(), address, step.conditions))
+		require.NoError(t, SetConditions(t.Context(), address, step.conditions))
 		for deadline := time.Now().Add(10 * time.Second); h.drawBatchTime(time.Now(), nil) != step.expected; time.Sleep(time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("%+v: setup takes %s, expected %s", step.conditions, h.drawBatchTime(time.Now(), nil), step.expected)
@@ -210,6 +204,6 @@ func FuzzApplyWrites(f *testing.F) {
 			return
 		}
 		reply, err := x.applyWrites(slices.Clone(writes), nil)
-		requireNoError(t, errors.Join(err, validateWrites(reply)))
+		require.NoError(t, errors.Join(err, validateWrites(reply)))
 	})
 }

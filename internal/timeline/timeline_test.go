@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
@@ -95,9 +96,7 @@ func TestExplanationNamesTheCauseAndNothingElse(t *testing.T) {
 	} {
 		explanation := Explain(newTestChain(), 0, recordIncident(test.disturb), 1060, 1080)
 		var text strings.Builder
-		if err := explanation.WriteText(&text, time.UTC); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, explanation.WriteText(&text, time.UTC))
 		expected := append([]string{"from 00:17:50 to 00:17:55"}, test.findings...)
 		if test.findings == nil {
 			expected = []string{"2000 on time, 0 late", "missed nothing"}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
 	"example.com/vireo/internal/workload"
@@ -72,14 +73,10 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 
 func TestWorkloadReplaysTheTrace(t *testing.T) {
 	trace, err := Read(strings.NewReader("time,stream,size,type,deadline_ms\n3.5,a,30,SCAN,100\n0.5,a,10,pdf,100\n1.25,A,20,pdf,900\n"), 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	profile := &workload.Profile{Stages: []workload.Stage{{Name: "s", Effect: "none", MaxBatch: 1, Cost: workload.Cost{TypeFactor: map[string]float64{"scan": 2}}}}}
 	w, err := trace.BuildWorkload("trace", profile)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var measured []workload.Arrival
 	arrivals := w.NewArrivals(0, 1)
 	for arrival, ok := arrivals.Next(); ok; arrival, ok = arrivals.Next() {

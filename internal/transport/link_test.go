@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // rawMessage is its own encoding.
@@ -67,9 +69,7 @@ func TestLinkKeepsEachSendersOrder(t *testing.T) {
 	var nextSequences [senderCount]int
 	for range senderCount * messageCount {
 		var message rawMessage
-		if err := receiver.Receive(&message); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, receiver.Receive(&message))
 		senderIndex := int(message[0])
 		if !bytes.Equal(message, buildMessage(senderIndex, nextSequences[senderIndex])) {
 			t.Errorf("sender %d: message %d is wrong", senderIndex, nextSequences[senderIndex])
@@ -148,9 +148,7 @@ func TestFlushWaitsForQueuedMessages(t *testing.T) {
 	link, peer := newLinkAndConnection(t)
 	received := make(chan []byte)
 	go func() { received <- mustSucceed(io.ReadAll(peer)) }()
-	if err := errors.Join(link.Send(rawMessage("ab")), link.Flush(t.Context()), link.Close()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(link.Send(rawMessage("ab")), link.Flush(t.Context()), link.Close()))
 	if data := <-received; string(data) != "\x00\x00\x00\x02ab" {
 		t.Errorf("received %q", data)
 	}

@@ -3,13 +3,13 @@ package workload
 import (
 	"math"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestScaleTimeKeepsTheOfferedWork(t *testing.T) {
 	original, err := LoadBuiltin("demo")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	scaled := original.ScaleTime(3)
 	for stage := range original.Stages {
 		if actual, expected := scaled.StageLowerBound(stage), original.StageLowerBound(stage); math.Abs(actual-expected) > 1e-9 {

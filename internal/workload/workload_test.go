@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/workloads"
 )
 
@@ -19,9 +21,7 @@ const minimalWorkload = `{"name": "w", "seed": 7, "duration_s": 20,
 func parseMinimal(t *testing.T) *Workload {
 	t.Helper()
 	w, err := Parse([]byte(minimalWorkload))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return w
 }
 
@@ -52,9 +52,7 @@ func TestBuiltinWorkloadsAreValid(t *testing.T) {
 
 func TestReferenceLowerBound(t *testing.T) {
 	w, err := LoadBuiltin("reference")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if bound := w.LowerBound(); bound != 490 {
 		t.Errorf("LowerBound() = %d, expected 490", bound)
 	}

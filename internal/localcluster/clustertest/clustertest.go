@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/localcluster"
 	"example.com/vireo/internal/workload"
 )
@@ -24,9 +26,7 @@ var buildOnce = sync.OnceValues(buildBinary)
 func BuildBinary(tb testing.TB) string {
 	tb.Helper()
 	path, err := buildOnce()
-	if err != nil {
-		tb.Fatal(err)
-	}
+	require.NoError(tb, err)
 	return path
 }
 
@@ -61,9 +61,7 @@ func buildBinary() (string, error) {
 func NewSimulationOptions(tb testing.TB, workloadJSON []byte, replicasPerStage int) localcluster.Options {
 	tb.Helper()
 	parsed, err := workload.Parse(workloadJSON)
-	if err != nil {
-		tb.Fatal(err)
-	}
+	require.NoError(tb, err)
 	return localcluster.Options{
 		Chain:      parsed.Chain(""),
 		Replicas:   [][][]int{{slices.Repeat([]int{replicasPerStage}, len(parsed.Stages))}},
@@ -81,9 +79,7 @@ func Start(tb testing.TB, options localcluster.Options) *localcluster.Cluster {
 		options.DataDirectory = tb.TempDir()
 	}
 	cluster, err := localcluster.Start(tb.Context(), options)
-	if err != nil {
-		tb.Fatal(err)
-	}
+	require.NoError(tb, err)
 	tb.Cleanup(func() {
 		cluster.Stop()
 		for _, node := range cluster.Nodes() {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/vireo/internal/raftlog/logpb"
@@ -27,9 +28,7 @@ func runScenario(t *testing.T, memberCount int, steps func(*world)) {
 		w.runUntil(time.Second)
 		steps(w)
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 }
 
 func TestShortPausesCauseNoElection(t *testing.T) {
@@ -177,9 +176,7 @@ func TestSnapshotCausesNoElection(t *testing.T) {
 			w.fail("%d snapshots and %d elections, expected a snapshot and only the first election", w.counters["restored a snapshot"], w.counters["elected leader"])
 		}
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 }
 
 func TestNodeWithStorageBacklogPassesLeadershipOn(t *testing.T) {

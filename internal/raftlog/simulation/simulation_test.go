@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
@@ -70,9 +71,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	first, second := newWorld(3, defects{}), newWorld(3, defects{})
 	for _, w := range []*world{first, second} {
-		if err := w.run(injectFaultsAndConverge); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, w.run(injectFaultsAndConverge))
 	}
 	if first.eventCount != second.eventCount || !maps.Equal(first.counters, second.counters) {
 		t.Fatalf("two runs had %d and %d events", first.eventCount, second.eventCount)

@@ -13,18 +13,12 @@ import (
 	"testing/fstest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/vireo/internal/raftlog/logpb"
 	"example.com/vireo/internal/raftlog/wal"
 )
-
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func buildContents() map[string][]byte {
 	return map[string][]byte{"empty": nil, "large": bytes.Repeat([]byte("abc"), ChunkBytes), "a/b/nested": []byte("nested")}
@@ -32,16 +26,16 @@ func buildContents() map[string][]byte {
 
 func readSource(t *testing.T) (files []*logpb.SnapshotFile, chunks []*logpb.SnapshotChunk) {
 	source := vfs.NewMem()
-	checkError(t, source.MkdirAll("/source/a/b", 0o700))
+	require.NoError(t, source.MkdirAll("/source/a/b", 0o700))
 	for name, data := range buildContents() {
 		file, err := source.Create("/source/"+name, vfs.WriteCategoryUnspecified)
-		checkError(t, err)
+		require.NoError(t, err)
 		_, err = file.Write(data)
-		checkError(t, errors.Join(err, file.Close()))
+		require.NoError(t, errors.Join(err, file.Close()))
 	}
 	files, err := ListFiles(source, "/source")
-	checkError(t, err)
-	checkError(t, ReadChunks(source, "/source", files, func(chunk *logpb.SnapshotChunk) error {
+	require.NoError(t, err)
+	require.NoError(t, ReadChunks(source, "/source", files, func(chunk *logpb.SnapshotChunk) error {
 		chunks = append(chunks, proto.CloneOf(chunk))
 		return nil
 	}))
@@ -62,7 +56,7 @@ func writeCopy(disk vfs.FS, files []*logpb.SnapshotFile, chunks []*logpb.Snapsho
 func TestCopySurvivesPowerLoss(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	files, chunks := readSource(t)
-	checkError(t, errors.Join(writeCopy(disk, files, chunks), wal.SyncDirectory(disk, "/")))
+	require.NoError(t, errors.Join(writeCopy(disk, files, chunks), wal.SyncDirectory(disk, "/")))
 	survivor := disk.CrashClone(vfs.CrashCloneCfg{})
 	for name, expected := range buildContents() {
 		if actual, err := survivor.UnsafeGetFileDataBuffer("/copy/" + name); err != nil || !bytes.Equal(actual, expected) {
@@ -94,7 +88,7 @@ func FuzzWriteChunksStaysInsideDirectory(f *testing.F) {
 		writeErr := writeCopy(disk, []*logpb.SnapshotFile{{Path: filePath, SizeBytes: sizeBytes}},
 			[]*logpb.SnapshotChunk{{Data: data, Checksum: crc32.Checksum(data, castagnoliTable)}})
 		files, err := ListFiles(disk, "/")
-		checkError(t, err)
+		require.NoError(t, err)
 		for _, file := range files {
 			if !strings.HasPrefix(file.Path, "copy/") || writeErr == nil && file.SizeBytes != sizeBytes {
 				t.Fatalf("wrote %d bytes to %q for a file %q of %d bytes", file.SizeBytes, file.Path, filePath, sizeBytes)
@@ -106,15 +100,15 @@ func FuzzWriteChunksStaysInsideDirectory(f *testing.F) {
 func TestLaterRoundSendsOnlyNewFiles(t *testing.T) {
 	root := t.TempDir()
 	first, second, target := filepath.Join(root, "1"), filepath.Join(root, "2"), filepath.Join(root, "copy")
-	checkError(t, os.CopyFS(first, fstest.MapFS{"linked": {Data: []byte("linked")}, "replaced": {Data: []byte("old")}, "removed": {Data: []byte("x")}}))
-	checkError(t, os.CopyFS(second, fstest.MapFS{"replaced": {Data: []byte("new")}, "added": {Data: []byte("added")}}))
-	checkError(t, os.Link(filepath.Join(first, "linked"), filepath.Join(second, "linked")))
+	require.NoError(t, os.CopyFS(first, fstest.MapFS{"linked": {Data: []byte("linked")}, "replaced": {Data: []byte("old")}, "removed": {Data: []byte("x")}}))
+	require.NoError(t, os.CopyFS(second, fstest.MapFS{"replaced": {Data: []byte("new")}, "added": {Data: []byte("added")}}))
+	require.NoError(t, os.Link(filepath.Join(first, "linked"), filepath.Join(second, "linked")))
 	sendRound := func(directory, previous, target string) (sent string, err error) {
 		files, err := ListFiles(vfs.Default, directory)
-		checkError(t, err)
+		require.NoError(t, err)
 		MarkKeptFiles(vfs.Default, directory, previous, files)
 		var chunks []*logpb.SnapshotChunk
-		checkError(t, ReadChunks(vfs.Default, directory, files, func(chunk *logpb.SnapshotChunk) error {
+		require.NoError(t, ReadChunks(vfs.Default, directory, files, func(chunk *logpb.SnapshotChunk) error {
 			chunks, sent = append(chunks, proto.CloneOf(chunk)), sent+string(chunk.Data)
 			return nil
 		}))
@@ -124,7 +118,7 @@ func TestLaterRoundSendsOnlyNewFiles(t *testing.T) {
 		})
 	}
 	_, err := sendRound(first, filepath.Join(root, "0"), target)
-	checkError(t, err)
+	require.NoError(t, err)
 	if sent, err := sendRound(second, first, target); sent != "addednew" || err != nil {
 		t.Fatalf("the second round sent %q, with error %v", sent, err)
 	}

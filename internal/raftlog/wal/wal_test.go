@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/raftlog/logpb"
 )
@@ -19,13 +20,6 @@ const (
 	testDirectory    = "/data/log"
 	testSegmentBytes = 4 * blockBytes
 )
-
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newDisk() *vfs.MemFS {
 	disk := vfs.NewCrashableMem()
@@ -45,11 +39,11 @@ func buildFrame(index uint64, dataBytes int) *logpb.Frame {
 func writeLog(t testing.TB, frameCount uint64) *vfs.MemFS {
 	disk := newDisk()
 	log, _, err := Open(disk, testDirectory, testSegmentBytes)
-	checkError(t, err)
+	require.NoError(t, err)
 	for index := range frameCount {
-		checkError(t, log.Append(buildFrame(index+1, 100)))
+		require.NoError(t, log.Append(buildFrame(index+1, 100)))
 	}
-	checkError(t, log.Close())
+	require.NoError(t, log.Close())
 	return disk
 }
 
@@ -59,15 +53,15 @@ func formatSegmentPath(sequence int) string {
 
 func getFileData(t testing.TB, disk *vfs.MemFS, sequence int) []byte {
 	data, err := disk.UnsafeGetFileDataBuffer(formatSegmentPath(sequence))
-	checkError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
 func replaceFile(t testing.TB, disk *vfs.MemFS, sequence int, data []byte) {
 	file, err := disk.Create(formatSegmentPath(sequence), vfs.WriteCategoryUnspecified)
-	checkError(t, err)
+	require.NoError(t, err)
 	_, err = file.Write(bytes.Clone(data))
-	checkError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 func readLastIndex(disk vfs.FS) (uint64, error) {
@@ -82,7 +76,7 @@ func readAll(t *testing.T, log *Log, firstIndex, lastIndex uint64) (entries []*l
 	t.Helper()
 	for firstIndex <= lastIndex {
 		batch, err := log.Read(firstIndex, lastIndex, 2*blockBytes)
-		checkError(t, err)
+		require.NoError(t, err)
 		entries, firstIndex = append(entries, batch...), firstIndex+uint64(len(batch))
 	}
 	return entries
@@ -106,15 +100,15 @@ func TestPowerLossKeepsEveryAcknowledgedFrame(t *testing.T) {
 			}
 			return nil
 		})), testDirectory, testSegmentBytes)
-		checkError(t, err)
+		require.NoError(t, err)
 		for ; survivor == nil; acknowledgedIndex++ {
 			_, err := log.Compact(Retention{DurableIndex: acknowledgedIndex / 2, NeededIndex: acknowledgedIndex})
-			checkError(t, errors.Join(err, log.Append(buildFrame(acknowledgedIndex+1, random.IntN(3*blockBytes)))))
+			require.NoError(t, errors.Join(err, log.Append(buildFrame(acknowledgedIndex+1, random.IntN(3*blockBytes)))))
 		}
-		checkError(t, log.Close())
+		require.NoError(t, log.Close())
 
 		log, contents, err := Open(survivor, testDirectory, testSegmentBytes)
-		checkError(t, err)
+		require.NoError(t, err)
 		baseIndex, lastIndex := contents.Terms.GetBaseIndex(), contents.Terms.GetLastIndex()
 		if lastIndex < requiredIndex || baseIndex > requiredIndex/2 {
 			t.Fatalf("crash at operation %d: the log is (%d, %d], expected (%d, %d]", crashAt, baseIndex, lastIndex, requiredIndex/2, requiredIndex)
@@ -124,7 +118,7 @@ func TestPowerLossKeepsEveryAcknowledgedFrame(t *testing.T) {
 				t.Fatalf("crash at operation %d: entry %d has other content", crashAt, index)
 			}
 		}
-		checkError(t, errors.Join(log.Append(buildFrame(lastIndex+1, 1)), log.Close()))
+		require.NoError(t, errors.Join(log.Append(buildFrame(lastIndex+1, 1)), log.Close()))
 		if index, err := readLastIndex(survivor); err != nil || index != lastIndex+1 {
 			t.Fatalf("crash at operation %d: the next start found index %d and error %v", crashAt, index, err)
 		}
@@ -158,7 +152,7 @@ func TestTruncatedOrMissingSegmentIsDetected(t *testing.T) {
 		}
 	}
 	disk := writeLog(t, 11)
-	checkError(t, disk.Remove(formatSegmentPath(2)))
+	require.NoError(t, disk.Remove(formatSegmentPath(2)))
 	if _, err := readLastIndex(disk); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("a missing segment gave %v, expected ErrCorrupt", err)
 	}
@@ -167,7 +161,7 @@ func TestTruncatedOrMissingSegmentIsDetected(t *testing.T) {
 func TestReadDetectsDamageAfterOpen(t *testing.T) {
 	disk := writeLog(t, 3)
 	log, _, err := Open(disk, testDirectory, testSegmentBytes)
-	checkError(t, err)
+	require.NoError(t, err)
 	defer log.Close()
 	getFileData(t, disk, 1)[blockBytes+60] ^= 1
 	if _, err := log.Read(1, 3, 1<<20); !errors.Is(err, ErrCorrupt) {
@@ -188,14 +182,14 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 func TestLaterFrameReplacesSuffix(t *testing.T) {
 	disk := newDisk()
 	log, _, err := Open(disk, testDirectory, testSegmentBytes)
-	checkError(t, err)
-	checkError(t, log.Append(&logpb.Frame{State: &logpb.State{}, Entries: []*logpb.Entry{{Index: 1, Term: 1}, {Index: 2, Term: 1}, {Index: 3, Term: 1}}}))
-	checkError(t, log.Append(&logpb.Frame{
+	require.NoError(t, err)
+	require.NoError(t, log.Append(&logpb.Frame{State: &logpb.State{}, Entries: []*logpb.Entry{{Index: 1, Term: 1}, {Index: 2, Term: 1}, {Index: 3, Term: 1}}}))
+	require.NoError(t, log.Append(&logpb.Frame{
 		State: &logpb.State{Commit: 1}, Previous: &logpb.Position{Index: 1, Term: 1}, Entries: []*logpb.Entry{{Index: 2, Term: 2}},
 	}))
-	checkError(t, log.Close())
+	require.NoError(t, log.Close())
 	log, contents, err := Open(disk, testDirectory, testSegmentBytes)
-	checkError(t, err)
+	require.NoError(t, err)
 	defer log.Close()
 	entries := readAll(t, log, 1, contents.Terms.GetLastIndex())
 	if len(entries) != 2 || entries[1].Term != 2 || len(contents.Uncommitted) != 1 || contents.Uncommitted[0].Term != 2 {
@@ -222,7 +216,7 @@ func TestCompactObeysRetention(t *testing.T) {
 			disk := writeLog(t, 20)
 			disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: test.availableBytes})
 			log, _, err := Open(disk, testDirectory, testSegmentBytes)
-			checkError(t, err)
+			require.NoError(t, err)
 			defer log.Close()
 			if index, err := log.Compact(test.retention); err != nil || index != test.expectedIndex {
 				t.Fatalf("Compact returned %d and %v, expected %d", index, err, test.expectedIndex)
@@ -238,7 +232,7 @@ func TestCompactObeysRetention(t *testing.T) {
 func TestDirectoryIsLocked(t *testing.T) {
 	disk := newDisk()
 	log, _, err := Open(disk, testDirectory, testSegmentBytes)
-	checkError(t, err)
+	require.NoError(t, err)
 	defer log.Close()
 	if _, err := readLastIndex(disk); err == nil {
 		t.Fatal("a second Open succeeded")
@@ -249,7 +243,7 @@ func TestDirectoryIsLocked(t *testing.T) {
 // frame with valid checksums. Whatever Open accepts must be readable.
 func FuzzOpen(f *testing.F) {
 	payload, err := buildFrame(3, 10).MarshalVT()
-	checkError(f, err)
+	require.NoError(f, err)
 	f.Add(payload, true)
 	f.Add([]byte(frameMagic), false)
 	f.Fuzz(func(t *testing.T, input []byte, isPayload bool) {
@@ -286,16 +280,16 @@ func BenchmarkAppend(b *testing.B) {
 		for _, isRecycled := range []bool{false, true} {
 			b.Run(fmt.Sprintf("bytes=%d/recycled=%v", dataBytes, isRecycled), func(b *testing.B) {
 				log, _, err := Open(vfs.Default, b.TempDir(), segmentBytes)
-				checkError(b, err)
+				require.NoError(b, err)
 				defer log.Close()
 				index := uint64(1)
 				for ; isRecycled && index <= (maxSpareCount+1)*segmentBytes>>20; index++ {
-					checkError(b, log.Append(buildFrame(index, 1<<20)))
+					require.NoError(b, log.Append(buildFrame(index, 1<<20)))
 				}
 				_, err = log.Compact(Retention{DurableIndex: index, NeededIndex: index})
-				checkError(b, err)
+				require.NoError(b, err)
 				for ; b.Loop(); index++ {
-					checkError(b, log.Append(buildFrame(index, dataBytes)))
+					require.NoError(b, log.Append(buildFrame(index, dataBytes)))
 				}
 			})
 		}
