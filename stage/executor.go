@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -85,7 +86,8 @@ func (e *executor) decodeItems(sources []*wire.Item, arrivalTime time.Time) []It
 		items[index] = Item{
 			RequestID: key[len(e.clusterID)+1:][:len(id)], IdempotencyKey: key,
 			Stream: request.GetStream(), Key: request.GetKey(),
-			Payload: request.GetPayload(), Input: source.Input,
+			// The decoder leaves the following items in these slices' spare capacity.
+			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(source.Input),
 			SizeBytes: request.GetSizeBytes(), Type: request.GetType(),
 			Deadline: arrivalTime.Add(time.Duration(source.BudgetUs) * time.Microsecond),
 			Attempt:  int(source.Attempt), Traceparent: request.GetTraceparent(),

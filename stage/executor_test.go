@@ -99,3 +99,17 @@ func TestResultsBeyondTheFrameLimitAreInDoubt(t *testing.T) {
 		t.Errorf("the first item %s and the last is %s", first, last)
 	}
 }
+
+func TestAppendingToAnItemDoesNotOverwriteTheNextOne(t *testing.T) {
+	suffix := strings.Repeat("!", 48)
+	f := startReplica(t, stage.PerItem(1, func(_ context.Context, item stage.Item) stage.Result {
+		return stage.Result{Output: append(item.Payload, suffix...)}
+	}))
+	payloads := []string{"first", "second", strings.Repeat("third", 20)}
+	f.send(0, newBatch(1, 1, payloads...))
+	for index, result := range f.expectResult(0, 1) {
+		if expected := payloads[index] + suffix; string(result.Output) != expected {
+			t.Errorf("output %d is %q, expected %q", index, result.Output, expected)
+		}
+	}
+}
