@@ -14,7 +14,7 @@ type Request struct {
 	Stream string
 	// Key is the idempotency key. If it is empty, Submit generates one.
 	Key string
-	// Payload must not be modified until the call has its answer.
+	// Payload must not be modified until Submit returns or HandleAnswer is called.
 	Payload []byte
 	// SizeBytes and Type describe the document that the payload refers to.
 	// A SizeBytes of 0 selects the payload's length.

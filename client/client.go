@@ -12,6 +12,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -136,6 +137,10 @@ func (c *Client) GetAsync(request Request, handler Handler) {
 }
 
 func (c *Client) waitForAnswer(ctx context.Context, request Request, isGet bool) (Answer, error) {
+	if ctx.Done() != nil {
+		// The call can outlive ctx, after which the caller may reuse the payload.
+		request.Payload = bytes.Clone(request.Payload)
+	}
 	answers := make(chan Answer, 1)
 	call := newCall(request, isGet, HandlerFunc(func(answer Answer) { answers <- answer }))
 	c.start(call)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -232,6 +233,25 @@ func TestCancelledSubmitIsUnknownAndReturnsItsKey(t *testing.T) {
 	if answer, err := c.Submit(ctx, Request{Stream: "s"}); answer.Status != StatusUnknown || answer.Key == "" || !errors.Is(err, context.Canceled) {
 		t.Errorf("got %+v, %v", answer, err)
 	}
+}
+
+func TestPayloadMayBeReusedAfterACancelledSubmit(t *testing.T) {
+	const callCount = 200
+	g := startGateway(t, func(call *pb.Call) *pb.Reply {
+		if string(call.Request.Payload) != call.Request.Key {
+			t.Errorf("key %q was submitted with payload %q", call.Request.Key, call.Request.Payload)
+		}
+		return nil
+	})
+	c := dialGateways(t, 0, g)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var payload []byte
+	for index := range callCount {
+		payload = fmt.Appendf(payload[:0], "%03d", index)
+		_, _ = c.Submit(ctx, Request{Stream: "s", Key: string(payload), Payload: payload})
+	}
+	waitUntil(t, "every call is sent", func() bool { return g.callCount.Load() == callCount })
 }
 
 func TestOversizedPayloadFailsAloneWithoutBeingSent(t *testing.T) {

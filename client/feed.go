@@ -71,7 +71,7 @@ func (f Feed) ReadPage(ctx context.Context, offset uint64, wait time.Duration) (
 
 // ReadRange yields the effects with offsets in [start, end) in order, waiting
 // for those that do not exist yet; an end of math.MaxUint64 follows the feed. It
-// stops after yielding an error. An effect shares memory with its whole page.
+// stops after yielding an error.
 func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Effect, error] {
 	return func(yield func(*pb.Effect, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
