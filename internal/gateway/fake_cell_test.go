@@ -175,13 +175,17 @@ func (c *fakeCell) serveLink(link *transport.Link, member int) {
 	}
 }
 
+func newAmpleGrant(sequence uint64, refusalCode string, streamCount int) *wire.Grant {
+	credit := &wire.StreamCredit{Rate: 1e9, Depth: 1e9, BorrowLimit: 1e9}
+	return &wire.Grant{
+		Sequence: sequence, RefusalCode: refusalCode, Bytes: 1 << 40, LargePayloadBytes: 1 << 40,
+		Streams: slices.Repeat([]*wire.StreamCredit{credit}, streamCount),
+	}
+}
+
 func (c *fakeCell) handleMessageLocked(link *transport.Link, message *wire.FromGateway) {
 	if message.Demand != nil {
-		credit := &wire.StreamCredit{Rate: 1e9, Depth: 1e9, BorrowLimit: 1e9}
-		_ = link.Send(&wire.ToGateway{Grant: &wire.Grant{
-			Sequence: message.Demand.Sequence, RefusalCode: c.refusalCode, Bytes: 1 << 40, LargePayloadBytes: 1 << 40,
-			Streams: slices.Repeat([]*wire.StreamCredit{credit}, len(c.chain.Streams)),
-		}})
+		_ = link.Send(&wire.ToGateway{Grant: newAmpleGrant(message.Demand.Sequence, c.refusalCode, len(c.chain.Streams))})
 	}
 	for _, submission := range message.Submissions {
 		c.submissionCount++
