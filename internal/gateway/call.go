@@ -82,6 +82,8 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	c.transit = fromMicroseconds(min(max(message.TransitUs, 0), c.deadline.Microseconds()/4))
 	if c.isSubmission {
 		c.request = request
+		// The decoder keeps unknown fields, which no limit counts and the log would store.
+		request.ProtoReflect().SetUnknown(nil)
 		if !isPrintable(request.Traceparent) || len(request.Traceparent) > pb.MaxTraceparentBytes {
 			request.Traceparent = "" // W3C trace context: an invalid header is ignored
 		}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
@@ -126,4 +127,18 @@ func TestExchangeAnswersEachCallOfABatchAndEndsAfterHalfClose(t *testing.T) {
 	if got := strings.Join(replies, ","); got != expected {
 		t.Errorf("got %q, expected %q", got, expected)
 	}
+}
+
+func TestUnknownFieldsOfARequestDoNotBypassThePayloadLimit(t *testing.T) {
+	cluster := startCluster(t, 1)
+	stream := cluster.startGateway(Options{}).openExchange(teamToken)
+	request := &pb.Request{Stream: "team-a", Key: "k"}
+	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 3<<20)))
+	requireNoError(t, stream.Send(&pb.CallBatch{Calls: []*pb.Call{{Request: request}}}))
+	waitUntil(t, "the request commits", func() bool { return cluster.cell.countRequests() == 1 })
+	cluster.cell.update(func() {
+		if sizeBytes := cluster.cell.requests[[2]string{"team-a", "k"}].submission.SizeVT(); sizeBytes > submissionOverheadSize {
+			t.Errorf("the leader received %d bytes for an empty payload", sizeBytes)
+		}
+	})
 }

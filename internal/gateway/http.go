@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"path"
 	"strings"
 	"time"
 
@@ -46,6 +47,11 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 		// The server reads a body even if the handler does not.
 		if request.ContentLength != 0 {
 			_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(clientTimeout))
+		}
+		// The mux would redirect the key "s3://a" to the key "s3:/a".
+		if escaped := request.URL.EscapedPath(); strings.HasPrefix(escaped, "/v1/") && path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
+			g.writeError(response, http.StatusBadRequest, newInvalidError(`the path has an empty, "." or ".." segment; percent-encode "/" and "." in the key`))
+			return
 		}
 		mux.ServeHTTP(response, request)
 	})
