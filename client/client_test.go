@@ -251,7 +251,7 @@ func TestPayloadMayBeReusedAfterACancelledSubmit(t *testing.T) {
 		payload = fmt.Appendf(payload[:0], "%03d", index)
 		_, _ = c.Submit(ctx, Request{Stream: "s", Key: string(payload), Payload: payload})
 	}
-	waitUntil(t, "every call is sent", func() bool { return g.callCount.Load() == callCount })
+	testwait.Until(t, "every call is sent", func() bool { return g.callCount.Load() == callCount })
 }
 
 func TestOversizedPayloadFailsAloneWithoutBeingSent(t *testing.T) {

@@ -134,8 +134,8 @@ func TestUnknownFieldsOfARequestDoNotBypassThePayloadLimit(t *testing.T) {
 	stream := cluster.startGateway(Options{}).openExchange(teamToken)
 	request := &pb.Request{Stream: "team-a", Key: "k"}
 	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 3<<20)))
-	requireNoError(t, stream.Send(&pb.CallBatch{Calls: []*pb.Call{{Request: request}}}))
-	waitUntil(t, "the request commits", func() bool { return cluster.cell.countRequests() == 1 })
+	require.NoError(t, stream.Send(&pb.CallBatch{Calls: []*pb.Call{{Request: request}}}))
+	testwait.Until(t, "the request commits", func() bool { return cluster.cell.countRequests() == 1 })
 	cluster.cell.update(func() {
 		if sizeBytes := cluster.cell.requests[[2]string{"team-a", "k"}].submission.SizeVT(); sizeBytes > submissionOverheadSize {
 			t.Errorf("the leader received %d bytes for an empty payload", sizeBytes)
