@@ -12,6 +12,9 @@ const (
 	MaxStageCount   = 12
 )
 
+// DefaultPolicy is the scheduling policy that an empty Chain.Policy selects.
+const DefaultPolicy = "deadline"
+
 // Error codes of STATUS_REFUSED.
 const (
 	CodeOverloaded         = "overloaded"

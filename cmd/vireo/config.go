@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/chainedit"
 	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/control"
 	"example.com/vireo/internal/provision"
 )
 
@@ -61,7 +61,7 @@ func newConfigCheckCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			chain, err := loadChain(arguments[0])
 			if err == nil {
-				printLines(command.OutOrStdout(), chainedit.Describe(chain))
+				printLines(command.OutOrStdout(), config.DescribeChain(chain))
 			}
 			return err
 		},
@@ -95,9 +95,9 @@ that its workers cannot serve.`,
 			return err
 		}
 		return callAdmin(command.Context(), connection, func(ctx context.Context, admin pb.AdminClient) error {
-			result, err := chainedit.Update(ctx, admin, isDryRun, chainedit.ApplyFile(chain))
+			result, err := control.UpdateChain(ctx, admin, isDryRun, control.ApplyFile(chain))
 			if err == nil {
-				printLines(command.OutOrStdout(), append(result.ListChanges(), summarizeUpdate(result, isDryRun)))
+				printLines(command.OutOrStdout(), append(config.ListChainChanges(result.Before, result.After), summarizeUpdate(result, isDryRun)))
 			}
 			return err
 		})
@@ -105,7 +105,7 @@ that its workers cannot serve.`,
 	return command
 }
 
-func summarizeUpdate(result chainedit.Result, isDryRun bool) string {
+func summarizeUpdate(result control.ChainUpdate, isDryRun bool) string {
 	switch version := result.After.GetVersion(); {
 	case version == result.Before.GetVersion():
 		return fmt.Sprintf("No change; the chain is at version %d.", version)

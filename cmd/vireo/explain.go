@@ -12,7 +12,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
-	"example.com/vireo/internal/chainedit"
+	"example.com/vireo/internal/control"
 	"example.com/vireo/internal/timeline"
 )
 
@@ -70,7 +70,7 @@ func newExplainCommand() *cobra.Command {
 func explainStream(ctx context.Context, cluster *client.Client, name string, fromSecond, toSecond int64) (*timeline.Explanation, error) {
 	ctx, cancel := context.WithTimeout(ctx, explainTimeout)
 	defer cancel()
-	chain, err := chainedit.Fetch(ctx, cluster.Admin())
+	chain, err := control.FetchChain(ctx, cluster.Admin())
 	if err != nil {
 		return nil, err
 	}

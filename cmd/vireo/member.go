@@ -8,8 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/clusterstatus"
-	"example.com/vireo/internal/membership"
+	"example.com/vireo/internal/control"
 )
 
 func newMemberCommand() *cobra.Command {
@@ -41,9 +40,9 @@ A node that keeps its name and address needs no command, even with a new disk.`,
 			defer cluster.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), statusTimeout)
 			defer cancel()
-			cells, readError := clusterstatus.ReadCells(ctx, cluster.Admin(), cluster.CountCells())
-			cell, isFound := membership.FindCell(cells, request.OldName)
-			if newCell, isTaken := membership.FindCell(cells, request.NewName); isTaken {
+			cells, readError := control.ReadCells(ctx, cluster.Admin(), cluster.CountCells())
+			cell, isFound := control.FindCell(cells, request.OldName)
+			if newCell, isTaken := control.FindCell(cells, request.NewName); isTaken {
 				// The replacement may have finished. Otherwise that cell refuses.
 				cell, isFound = newCell, true
 			}
@@ -51,7 +50,7 @@ A node that keeps its name and address needs no command, even with a new disk.`,
 				return errors.Join(fmt.Errorf("no cell with a leader has a member %q", request.OldName), readError)
 			}
 			request.Cell = cell
-			return membership.Replace(command.Context(), pb.NewMembersClient(cluster.Conn()), request, func(text string) {
+			return control.ReplaceMember(command.Context(), pb.NewMembersClient(cluster.Conn()), request, func(text string) {
 				fmt.Fprintln(command.OutOrStdout(), text)
 			})
 		},

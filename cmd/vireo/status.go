@@ -9,8 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/clusterstatus"
-	"example.com/vireo/internal/membership"
+	"example.com/vireo/internal/control"
 )
 
 const statusTimeout = 5 * time.Second
@@ -35,10 +34,10 @@ func newStatusCommand() *cobra.Command {
 		defer cluster.Close()
 		ctx, cancel := context.WithTimeout(command.Context(), statusTimeout)
 		defer cancel()
-		cells, readError := clusterstatus.ReadCells(ctx, cluster.Admin(), cluster.CountCells())
+		cells, readError := control.ReadCells(ctx, cluster.Admin(), cluster.CountCells())
 		if command.Flags().Changed("safe-to-stop") {
 			if readError == nil {
-				readError = membership.CheckSafeToStop(ctx, pb.NewMembersClient(cluster.Conn()), cells, *nodeToStop)
+				readError = control.CheckSafeToStop(ctx, pb.NewMembersClient(cluster.Conn()), cells, *nodeToStop)
 			}
 			if readError != nil {
 				return fmt.Errorf("%q is not safe to stop: %w", *nodeToStop, readError)
@@ -46,9 +45,9 @@ func newStatusCommand() *cobra.Command {
 			fmt.Fprintf(command.OutOrStdout(), "%s is safe to stop\n", *nodeToStop)
 			return nil
 		}
-		write := clusterstatus.WriteText
+		write := control.WriteStatusText
 		if *isJSON {
-			write = clusterstatus.WriteJSON
+			write = control.WriteStatusJSON
 		}
 		if err := write(command.OutOrStdout(), cells); err != nil {
 			return errors.Join(readError, fmt.Errorf("write the status: %w", err))

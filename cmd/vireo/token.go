@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/chainedit"
 	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/control"
 )
 
 func newTokenCommand() *cobra.Command {
@@ -37,7 +37,7 @@ func newTokenCreateCommand(connection *clientFlags) *cobra.Command {
 			}
 			secret, token := config.GenerateToken(arguments[0], streams, isAdmin)
 			return callAdmin(command.Context(), connection, func(ctx context.Context, admin pb.AdminClient) error {
-				if _, err := chainedit.Update(ctx, admin, false, chainedit.AddToken(token)); err != nil {
+				if _, err := control.UpdateChain(ctx, admin, false, control.AddToken(token)); err != nil {
 					return err
 				}
 				_, err := fmt.Fprintln(command.OutOrStdout(), secret)
@@ -58,7 +58,7 @@ func newTokenListCommand(connection *clientFlags) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return callAdmin(command.Context(), connection, func(ctx context.Context, admin pb.AdminClient) error {
-				chain, err := chainedit.Fetch(ctx, admin)
+				chain, err := control.FetchChain(ctx, admin)
 				if err != nil {
 					return err
 				}
@@ -81,7 +81,7 @@ func newTokenRevokeCommand(connection *clientFlags) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return callAdmin(command.Context(), connection, func(ctx context.Context, admin pb.AdminClient) error {
-				_, err := chainedit.Update(ctx, admin, false, chainedit.RevokeToken(arguments[0]))
+				_, err := control.UpdateChain(ctx, admin, false, control.RevokeToken(arguments[0]))
 				if err == nil {
 					fmt.Fprintf(command.OutOrStdout(), "Revoked token %q.\n", arguments[0])
 				}

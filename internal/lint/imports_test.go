@@ -12,12 +12,13 @@ const module = "example.com/vireo/"
 
 // testSidePackages generate load, know the stages' true costs, or check results.
 var testSidePackages = []string{"workloads", "internal/workload", "internal/sim", "internal/simstage", "internal/plan",
-	"internal/report", "internal/bench", "internal/checker", "internal/history", "internal/localcluster", "internal/scenario"}
+	"internal/report", "internal/bench", "internal/checker", "internal/history", "internal/localcluster", "internal/scenario", "internal/profile",
+	"internal/trace", "internal/stubcell", "internal/testwait"}
 
 // productionPackages run in a node or in a user's program. The rule extends to
 // everything that they import.
 var productionPackages = []string{"client", "stage", "internal/cell", "internal/gateway", "internal/httpstage",
-	"internal/pgsink", "internal/provision", "internal/chainedit", "internal/clusterstatus", "internal/membership", "internal/metricsserver"}
+	"internal/pgsink", "internal/provision", "internal/control", "internal/metricsserver"}
 
 // listDependencies returns the module's packages that name imports, directly or not.
 func listDependencies(t *testing.T, name string) (dependencies []string) {

@@ -17,8 +17,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/chainedit"
 	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/control"
 	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/provision"
 )
@@ -128,7 +128,7 @@ func (cluster *Cluster) reopenData() error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	next := proto.CloneOf(cluster.state.Chain)
-	if err = chainedit.ApplyFile(cluster.options.Chain)(next); err == nil {
+	if err = control.ApplyFile(cluster.options.Chain)(next); err == nil {
 		err = config.ValidateChainChange(cluster.state.Chain, next)
 	}
 	if err != nil {
@@ -161,11 +161,11 @@ func (cluster *Cluster) reserveStableAddress(name string) (address string, err e
 
 func (cluster *Cluster) applyChangedChain(ctx context.Context) error {
 	if !proto.Equal(cluster.state.Chain, cluster.options.Chain) {
-		result, err := chainedit.Update(ctx, cluster.Admin, false, chainedit.ApplyFile(cluster.options.Chain))
+		result, err := control.UpdateChain(ctx, cluster.Admin, false, control.ApplyFile(cluster.options.Chain))
 		if err != nil {
 			return fmt.Errorf("apply the changed chain: %w", err)
 		}
-		cluster.options.Logger.Info("applied the changed chain", "changes", result.ListChanges())
+		cluster.options.Logger.Info("applied the changed chain", "changes", config.ListChainChanges(result.Before, result.After))
 		cluster.state.Chain = cluster.options.Chain
 	}
 	return cluster.saveState()

@@ -6,9 +6,8 @@ import (
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/clusterstatus"
 	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/membership"
+	"example.com/vireo/internal/control"
 )
 
 // ReplaceLogNode follows the operator's procedure: it updates the topology,
@@ -33,7 +32,7 @@ func (cluster *Cluster) ReplaceLogNode(ctx context.Context, old *Node, name stri
 	}
 	old.disableRestart() // it may exit by itself once it is no member
 	request := &pb.ReplaceMemberRequest{Cell: uint32(old.Cell), OldName: old.Name, NewName: name, NewAddress: address}
-	if err := membership.Replace(ctx, cluster.members, request, func(string) {}); err != nil {
+	if err := control.ReplaceMember(ctx, cluster.members, request, func(string) {}); err != nil {
 		return nil, fmt.Errorf("replace %s: %w", old.Name, err)
 	}
 	return node, cluster.RemoveNode(ctx, old)
@@ -46,11 +45,11 @@ func (cluster *Cluster) RestartGracefully(ctx context.Context, node *Node) error
 		if node.Role != RoleLog && node.Role != RoleGateway {
 			return nil
 		}
-		cells, err := clusterstatus.ReadCells(ctx, cluster.Admin, len(cluster.topology.Cells))
+		cells, err := control.ReadCells(ctx, cluster.Admin, len(cluster.topology.Cells))
 		if err != nil {
 			return err
 		}
-		return membership.CheckSafeToStop(ctx, cluster.members, cells, node.Name)
+		return control.CheckSafeToStop(ctx, cluster.members, cells, node.Name)
 	})
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/internal/bench"
-	"example.com/vireo/internal/chainedit"
+	"example.com/vireo/internal/control"
 	"example.com/vireo/internal/localcluster"
 	"example.com/vireo/internal/workload"
 )
@@ -110,7 +110,7 @@ func addLastStream(ctx context.Context, operator *operator) error {
 	chain := operator.workload.Chain(operator.policy)
 	description := "add stream " + chain.GetStreams()[len(chain.GetStreams())-1].GetName()
 	return operator.perform(ctx, scheduleStep(operator.workload, 0, 1), description, func() error {
-		_, err := chainedit.Update(ctx, operator.cluster.Admin, false, chainedit.ApplyFile(chain))
+		_, err := control.UpdateChain(ctx, operator.cluster.Admin, false, control.ApplyFile(chain))
 		return err
 	})
 }

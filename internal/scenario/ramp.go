@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/internal/bench"
-	"example.com/vireo/internal/clusterstatus"
+	"example.com/vireo/internal/control"
 	"example.com/vireo/internal/localcluster"
 	"example.com/vireo/internal/workload"
 )
@@ -34,7 +34,7 @@ func followDesiredReplicas(ctx context.Context, operator *operator) error {
 		if err := operator.waitUntil(ctx, offset); err != nil {
 			return err
 		}
-		cells, err := clusterstatus.ReadCells(ctx, operator.cluster.Admin, len(operator.fleet))
+		cells, err := control.ReadCells(ctx, operator.cluster.Admin, len(operator.fleet))
 		if err != nil {
 			return err
 		}

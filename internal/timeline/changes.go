@@ -5,34 +5,18 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/config"
 )
 
 const maxListedChanges = 8
 
 // DescribeChainChange returns the message of a configuration event.
 func DescribeChainChange(old, next *pb.Chain) string {
-	var changes []string
-	for index, stream := range next.Streams {
-		verb := "added"
-		if index < len(old.Streams) {
-			if proto.Equal(old.Streams[index], stream) {
-				continue
-			}
-			verb = "changed"
-		}
-		changes = append(changes, fmt.Sprintf("stream %s %s (deadline %v, reserved rate %g/s, max rate %g/s, paused %t)",
-			stream.Name, verb, time.Duration(stream.DeadlineUs)*time.Microsecond, stream.ReservedRate, stream.MaxRate, stream.Paused))
-	}
-	for index, stage := range next.Stages {
-		if index < len(old.Stages) && !proto.Equal(old.Stages[index], stage) {
-			changes = append(changes, fmt.Sprintf("stage %s changed", stage.Name))
-		}
-	}
+	changes := config.ListChainChanges(old, next)
 	if !slices.EqualFunc(old.Tokens, next.Tokens, func(a, b *pb.Token) bool { return proto.Equal(a, b) }) {
 		changes = append(changes, "tokens changed")
 	}

@@ -169,7 +169,7 @@ func TestChangesBecomeEvents(t *testing.T) {
 	for _, event := range listEvents([]*pb.Interval{recorder.CloseInterval(1, nil)}) {
 		messages = append(messages, event.Kind+": "+event.describe())
 	}
-	expected := "config: chain version 2 applied; stream bulk changed (deadline 2s, reserved rate 100/s, max rate 0/s, paused true); tokens changed\n" +
+	expected := "config: chain version 2 applied; ~ stream \"bulk\": paused false -> true; tokens changed\n" +
 		"member: b is unreachable (2 times)\nmember: c left (2 times)"
 	if got := strings.Join(messages, "\n"); got != expected {
 		t.Errorf("got:\n%s\nexpected:\n%s", got, expected)

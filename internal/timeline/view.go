@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/config"
 )
 
 const (
@@ -56,7 +57,7 @@ type StreamSummary struct {
 // NewView summarizes the ViewSeconds before toSecond for the holder of token. It
 // omits the streams that token may not use, and the events that could name them.
 func NewView(chain *pb.Chain, token *pb.Token, intervals []*pb.Interval, toSecond int64) View {
-	seesEverything := token.Admin || slices.Contains(token.Streams, "*")
+	seesEverything := token.Admin || slices.Contains(token.Streams, config.AllStreams)
 	visibility := make([]bool, len(chain.Streams))
 	for index, stream := range chain.Streams {
 		visibility[index] = seesEverything || slices.Contains(token.Streams, stream.Name)

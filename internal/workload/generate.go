@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+
+	pb "example.com/vireo/api/vireov1"
 )
 
 const (
@@ -29,7 +31,7 @@ func Generate(seed uint64) *Workload {
 	}
 	scaleMs := g.drawLogUniform(0.4, 6)
 	w.Noise.StallMs = scaleMs * g.drawUniform(5, 40)
-	for index := range 1 + g.IntN(MaxStages) {
+	for index := range 1 + g.IntN(pb.MaxStageCount) {
 		w.Stages = append(w.Stages, g.drawStage(index, scaleMs))
 	}
 	deadlineSpread, skew := g.drawLogUniform(1, 30), g.drawUniform(0, 1.3)

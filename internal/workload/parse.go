@@ -25,6 +25,7 @@ func Load(path string) (*Workload, error) {
 		if builtin, builtinErr := LoadBuiltin(path); builtinErr == nil {
 			return builtin, nil
 		}
+		return nil, fmt.Errorf("workload %q is neither a file nor one of %s or random-N", path, strings.Join(listBuiltinNames(), ", "))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read workload: %w", err)
@@ -34,6 +35,14 @@ func Load(path string) (*Workload, error) {
 		return nil, fmt.Errorf("workload %s: %w", path, err)
 	}
 	return workload, nil
+}
+
+func listBuiltinNames() (names []string) {
+	entries, _ := workloads.Files.ReadDir(".") // an embedded directory cannot fail
+	for _, entry := range entries {
+		names = append(names, strings.TrimSuffix(entry.Name(), ".json"))
+	}
+	return names
 }
 
 // LoadBuiltin returns the embedded workload with the given name, such as "demo".

@@ -6,12 +6,12 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	pb "example.com/vireo/api/vireov1"
 )
 
 // Limits of a workload. Those on times keep every sum inside a time.Duration.
 const (
-	MaxStages       = 12
-	maxPayloadBytes = 256 << 10
 	maxBatch        = 1 << 16
 	maxRate         = 1e8
 	maxSizeKiB      = 1 << 40
@@ -36,13 +36,13 @@ func (w *Workload) Validate() error {
 	v := &validator{workload: w}
 	v.checkRange("warmup_s", w.WarmupSeconds, 0, maxSeconds)
 	v.checkRange("duration_s", w.DurationSeconds, minSeconds, maxSeconds)
-	v.checkRange("payload_bytes", float64(w.PayloadBytes), 0, maxPayloadBytes)
+	v.checkRange("payload_bytes", float64(w.PayloadBytes), 0, pb.MaxPayloadBytes)
 	v.checkRange("noise.request_sigma", w.Noise.RequestSigma, 0, maxSigma)
 	v.checkRange("noise.batch_sigma", w.Noise.BatchSigma, 0, maxSigma)
 	v.checkRange("noise.replica_sigma", w.Noise.ReplicaSigma, 0, maxSigma)
 	v.checkRange("noise.stall_probability", w.Noise.StallProbability, 0, 1)
 	v.checkRange("noise.stall_ms", w.Noise.StallMs, 0, maxMilliseconds)
-	v.checkRange("the number of stages", float64(len(w.Stages)), 1, MaxStages)
+	v.checkRange("the number of stages", float64(len(w.Stages)), 1, pb.MaxStageCount)
 	v.require(len(w.Streams) > 0, "streams must list at least one stream")
 	for i := range w.Stages {
 		v.prefix = fmt.Sprintf("stages[%d] (%q): ", i, w.Stages[i].Name)
@@ -86,8 +86,7 @@ func (v *validator) checkName(name string, isUnique bool) {
 }
 
 func (v *validator) checkStage(stage *Stage) {
-	_, isKnown := effectModes[stage.Effect]
-	v.require(isKnown, "effect must be none, transactional, idempotent or at_most_once, got %q", stage.Effect)
+	v.require(stage.EffectMode() != pb.EffectMode_EFFECT_MODE_UNSPECIFIED, "effect must be none, transactional, idempotent or at_most_once, got %q", stage.Effect)
 	v.checkRange("max_batch", float64(stage.MaxBatch), 1, maxBatch)
 	v.checkRange("cost.setup_ms", stage.Cost.SetupMs, 0, maxMilliseconds)
 	v.checkRange("cost.item_ms", stage.Cost.ItemMs, 0, maxMilliseconds)

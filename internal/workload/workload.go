@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/config"
 )
 
 // Workload is the content of a workload file.
@@ -128,15 +129,8 @@ const (
 	RestartDelay = time.Second
 )
 
-var effectModes = map[string]pb.EffectMode{
-	"none":          pb.EffectMode_EFFECT_MODE_NONE,
-	"transactional": pb.EffectMode_EFFECT_MODE_TRANSACTIONAL,
-	"idempotent":    pb.EffectMode_EFFECT_MODE_IDEMPOTENT,
-	"at_most_once":  pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE,
-}
-
 // EffectMode returns the stage's effect as the protocol's enumeration.
-func (s *Stage) EffectMode() pb.EffectMode { return effectModes[s.Effect] }
+func (s *Stage) EffectMode() pb.EffectMode { return config.ParseEffect(s.Effect) }
 
 // Deadline returns the time from a request's scheduled send to its due outcome.
 func (s *Stream) Deadline() time.Duration { return fromMilliseconds(s.DeadlineMs) }

@@ -1,7 +1,4 @@
-// Package membership is the operator's side of changes to log nodes: it follows
-// a replacement, and asks whether a node may be stopped. Any doubt, such as a
-// cell without a leader, counts as unsafe.
-package membership
+package control
 
 import (
 	"context"
@@ -21,19 +18,19 @@ const (
 	callTimeout  = 5 * time.Second
 )
 
-// FindCell returns the cell that has a member with one of names.
-func FindCell(cells []*pb.CellStatus, names ...string) (cell uint32, isFound bool) {
+// FindCell returns the cell that has a member called name.
+func FindCell(cells []*pb.CellStatus, name string) (cell uint32, isFound bool) {
 	for _, cellStatus := range cells {
-		if slices.ContainsFunc(cellStatus.GetMembers(), func(member *pb.MemberStatus) bool { return slices.Contains(names, member.Name) }) {
+		if slices.ContainsFunc(cellStatus.GetMembers(), func(member *pb.MemberStatus) bool { return member.Name == name }) {
 			return cellStatus.Cell, true
 		}
 	}
 	return 0, false
 }
 
-// Replace returns once the replacement is done, and calls report whenever its
-// progress changes. If ctx ends first, the cell carries on by itself.
-func Replace(ctx context.Context, client pb.MembersClient, request *pb.ReplaceMemberRequest, report func(string)) error {
+// ReplaceMember returns once the replacement is done, and calls report whenever
+// its progress changes. If ctx ends first, the cell carries on by itself.
+func ReplaceMember(ctx context.Context, client pb.MembersClient, request *pb.ReplaceMemberRequest, report func(string)) error {
 	var lastText string
 	for {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
@@ -75,7 +72,8 @@ func describeProgress(request *pb.ReplaceMemberRequest, progress *pb.Replacement
 }
 
 // CheckSafeToStop returns nil if the named log node or gateway can be stopped
-// without an outage, and otherwise the reason. cells must hold every cell.
+// without an outage, and otherwise the reason. Any doubt counts as unsafe.
+// cells must hold every cell.
 func CheckSafeToStop(ctx context.Context, client pb.MembersClient, cells []*pb.CellStatus, name string) error {
 	if cell, isMember := FindCell(cells, name); isMember {
 		safety, err := client.CheckSafeToStop(ctx, &pb.CheckSafeToStopRequest{Cell: cell, Name: name})

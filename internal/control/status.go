@@ -1,6 +1,4 @@
-// Package clusterstatus reads the status of every cell and formats it for
-// `vireo status`. One cell without a leader does not hide the others.
-package clusterstatus
+package control
 
 import (
 	"cmp"
@@ -21,7 +19,8 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
-// ReadCells returns the cells that answered, in order, and the others' errors.
+// ReadCells returns the cells that answered, in order, and the others' errors:
+// one cell without a leader does not hide the rest.
 func ReadCells(ctx context.Context, admin pb.AdminClient, cellCount int) ([]*pb.CellStatus, error) {
 	cells, failures := make([]*pb.CellStatus, cellCount), make([]error, cellCount)
 	var calls sync.WaitGroup
@@ -37,8 +36,8 @@ func ReadCells(ctx context.Context, admin pb.AdminClient, cellCount int) ([]*pb.
 	return slices.DeleteFunc(cells, func(cell *pb.CellStatus) bool { return cell == nil }), errors.Join(failures...)
 }
 
-// WriteJSON writes {"cells": [...]} in the protobuf JSON mapping.
-func WriteJSON(output io.Writer, cells []*pb.CellStatus) error {
+// WriteStatusJSON writes {"cells": [...]} in the protobuf JSON mapping.
+func WriteStatusJSON(output io.Writer, cells []*pb.CellStatus) error {
 	documents := make([]json.RawMessage, len(cells))
 	for index, cell := range cells {
 		var err error
@@ -51,13 +50,13 @@ func WriteJSON(output io.Writer, cells []*pb.CellStatus) error {
 	return encoder.Encode(map[string]any{"cells": documents})
 }
 
-// WriteText writes a summary and three tables for each cell.
-func WriteText(output io.Writer, cells []*pb.CellStatus) error {
+// WriteStatusText writes a summary and three tables for each cell.
+func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, cell := range cells {
 		fmt.Fprintf(table, "Cell %d of %d: leader %s for %v (term %d), policy %s, chain version %d, %d unfinished requests\n",
 			cell.Cell, cell.CellCount, cell.Leader, (time.Duration(cell.UptimeUs) * time.Microsecond).Round(time.Second),
-			cell.Term, cmp.Or(cell.Policy, "deadline"), cell.ChainVersion, cell.UnfinishedRequests)
+			cell.Term, cmp.Or(cell.Policy, pb.DefaultPolicy), cell.ChainVersion, cell.UnfinishedRequests)
 		fmt.Fprintf(table, "Gateways: %s\n", strings.Join(cell.Gateways, ", "))
 		writeMembers(table, cell)
 		writeStages(table, cell.Stages)

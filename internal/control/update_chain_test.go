@@ -1,4 +1,4 @@
-package chainedit
+package control
 
 import (
 	"context"
@@ -88,15 +88,15 @@ func TestApplyFileKeepsStreamIndexesAndTokens(t *testing.T) {
 		changes  []string
 		version  uint64
 	}{{true, expected, 1}, {false, expected, 2}, {false, nil, 2}} {
-		result, err := Update(t.Context(), cells, step.isDryRun, edit)
-		if err != nil || !slices.Equal(result.ListChanges(), step.changes) {
-			t.Fatalf("changes = %q, error = %v; expected %q", result.ListChanges(), err, step.changes)
+		result, err := UpdateChain(t.Context(), cells, step.isDryRun, edit)
+		if err != nil || !slices.Equal(config.ListChainChanges(result.Before, result.After), step.changes) {
+			t.Fatalf("changes = %q, error = %v; expected %q", config.ListChainChanges(result.Before, result.After), err, step.changes)
 		}
 		cells.requireAll(t, fmt.Sprint("the token, and version ", step.version), func(chain *pb.Chain) bool {
 			return chain.Version == step.version && len(chain.Tokens) == 1
 		})
 	}
-	if _, err := Update(t.Context(), cells, false, ApplyFile(parseChain(t, "[{name: a, deadline: 1s}]"))); err == nil || !strings.Contains(err.Error(), `"b" is in the cluster`) {
+	if _, err := UpdateChain(t.Context(), cells, false, ApplyFile(parseChain(t, "[{name: a, deadline: 1s}]"))); err == nil || !strings.Contains(err.Error(), `"b" is in the cluster`) {
 		t.Errorf("omitted stream: error = %v", err)
 	}
 }
@@ -109,7 +109,7 @@ func TestRefusalByOneCellChangesNoCell(t *testing.T) {
 		}
 		return nil
 	}
-	if _, err := Update(t.Context(), cells, false, RevokeToken("team")); status.Code(err) != codes.FailedPrecondition {
+	if _, err := UpdateChain(t.Context(), cells, false, RevokeToken("team")); status.Code(err) != codes.FailedPrecondition {
 		t.Errorf("error = %v", err)
 	}
 	cells.requireAll(t, "version 1", func(chain *pb.Chain) bool { return chain.Version == 1 })
@@ -123,7 +123,7 @@ func TestLostRepliesDoNotRepeatAnEdit(t *testing.T) {
 		}
 		return nil
 	}
-	if _, err := Update(t.Context(), cells, false, RevokeToken("team")); err != nil {
+	if _, err := UpdateChain(t.Context(), cells, false, RevokeToken("team")); err != nil {
 		t.Fatal(err)
 	}
 	cells.requireAll(t, "version 2 without tokens", func(chain *pb.Chain) bool { return chain.Version == 2 && len(chain.Tokens) == 0 })
@@ -140,11 +140,11 @@ func TestRepeatingAnInterruptedUpdateCompletesIt(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := Update(ctx, cells, false, RevokeToken("team")); err == nil || !strings.Contains(err.Error(), "only some cells") {
+		if _, err := UpdateChain(ctx, cells, false, RevokeToken("team")); err == nil || !strings.Contains(err.Error(), "only some cells") {
 			t.Fatalf("error = %v", err)
 		}
 		isDown = false
-		if _, err := Update(t.Context(), cells, false, RevokeToken("team")); err == nil || !strings.Contains(err.Error(), "does not exist") {
+		if _, err := UpdateChain(t.Context(), cells, false, RevokeToken("team")); err == nil || !strings.Contains(err.Error(), "does not exist") {
 			t.Errorf("error = %v", err)
 		}
 		cells.requireAll(t, "no token", func(chain *pb.Chain) bool { return len(chain.Tokens) == 0 })
@@ -159,7 +159,7 @@ func TestConcurrentEditorsLoseNoChange(t *testing.T) {
 		for index := range editorCount {
 			editors.Go(func() {
 				_, token := config.GenerateToken(fmt.Sprint(index), nil, true)
-				if _, err := Update(t.Context(), cells, false, AddToken(token)); err != nil {
+				if _, err := UpdateChain(t.Context(), cells, false, AddToken(token)); err != nil {
 					t.Error(err)
 				}
 			})

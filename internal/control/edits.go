@@ -1,4 +1,4 @@
-package chainedit
+package control
 
 import (
 	"cmp"
@@ -27,15 +27,12 @@ func ApplyFile(file *pb.Chain) Edit {
 			}
 		}
 		chain.Stages = file.GetStages()
-		if cmp.Or(chain.GetPolicy(), defaultPolicy) != cmp.Or(file.GetPolicy(), defaultPolicy) {
+		if cmp.Or(chain.GetPolicy(), pb.DefaultPolicy) != cmp.Or(file.GetPolicy(), pb.DefaultPolicy) {
 			chain.Policy = file.GetPolicy()
 		}
 		return nil
 	}
 }
-
-// defaultPolicy is what an empty Chain.Policy selects.
-const defaultPolicy = "deadline"
 
 // AddToken returns the edit that adds token.
 func AddToken(token *pb.Token) Edit {

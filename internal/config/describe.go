@@ -1,4 +1,4 @@
-package chainedit
+package config
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/config"
 )
 
 // setting is a key of the cluster file with its value.
@@ -16,10 +15,9 @@ type setting struct {
 	value any
 }
 
-// ListChanges describes, one line each, how the policy, stages and streams
-// changed, using the cluster file's keys.
-func (result Result) ListChanges() []string {
-	before, after := result.Before, result.After
+// ListChainChanges describes, one line each, how the policy, stages and streams
+// changed, using the cluster file's keys. The change must be a valid one.
+func ListChainChanges(before, after *pb.Chain) []string {
 	changes := compareSettings("chain", listChainSettings(before), listChainSettings(after))
 	for index, stage := range after.GetStages() {
 		subject := fmt.Sprintf("stage %q", stage.GetName())
@@ -36,8 +34,8 @@ func (result Result) ListChanges() []string {
 	return changes
 }
 
-// Describe returns one line for the policy, and one for each stage and stream.
-func Describe(chain *pb.Chain) []string {
+// DescribeChain returns one line for the policy, and one for each stage and stream.
+func DescribeChain(chain *pb.Chain) []string {
 	lines := []string{formatSettings("chain", listChainSettings(chain))}
 	for _, stage := range chain.GetStages() {
 		lines = append(lines, formatSettings(fmt.Sprintf("stage %q", stage.GetName()), listStageSettings(stage)))
@@ -66,12 +64,12 @@ func compareSettings(subject string, before, after []setting) (changes []string)
 }
 
 func listChainSettings(chain *pb.Chain) []setting {
-	return []setting{{"policy", cmp.Or(chain.GetPolicy(), defaultPolicy)}}
+	return []setting{{"policy", cmp.Or(chain.GetPolicy(), pb.DefaultPolicy)}}
 }
 
 func listStageSettings(stage *pb.Stage) []setting {
 	return []setting{
-		{"effect", config.FormatEffect(stage.GetEffect())},
+		{"effect", FormatEffect(stage.GetEffect())},
 		{"max_batch", stage.GetMaxBatch()},
 		{"timeout", time.Duration(stage.GetTimeoutUs()) * time.Microsecond},
 		{"max_attempts", stage.GetMaxAttempts()},

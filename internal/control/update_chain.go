@@ -1,10 +1,4 @@
-// Package chainedit changes the chain of a running cluster.
-//
-// Each cell logs its own copy of the chain, and no transaction spans cells. An
-// edit is therefore a compare-and-swap on cell 0, whose copy is then propagated
-// to the others. Concurrent editors cannot lose each other's changes, and any
-// later Update completes one that was interrupted.
-package chainedit
+package control
 
 import (
 	"context"
@@ -25,14 +19,14 @@ const retryDelay = 50 * time.Millisecond
 // a conflict with another editor.
 type Edit func(chain *pb.Chain) error
 
-// Result holds cell 0's chain before and after an edit.
-type Result struct {
+// ChainUpdate holds cell 0's chain before and after an edit.
+type ChainUpdate struct {
 	Before, After *pb.Chain
 }
 
-// Update applies edit to every cell, once all of them have accepted it in a dry
+// UpdateChain applies edit to every cell, once all of them have accepted it in a dry
 // run. It retries through leader changes until ctx ends.
-func Update(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit Edit) (Result, error) {
+func UpdateChain(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit Edit) (ChainUpdate, error) {
 	var cellCount uint32
 	err := retry(ctx, func() error {
 		cellStatus, err := admin.GetStatus(ctx, &pb.GetStatusRequest{})
@@ -40,11 +34,11 @@ func Update(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit Edit)
 		return err
 	})
 	if err != nil {
-		return Result{}, err
+		return ChainUpdate{}, err
 	}
 	if !isDryRun {
 		if err := propagateChain(ctx, admin, cellCount); err != nil {
-			return Result{}, fmt.Errorf("complete an earlier change: %w", err)
+			return ChainUpdate{}, fmt.Errorf("complete an earlier change: %w", err)
 		}
 	}
 	result, err := editFirstCell(ctx, admin, cellCount, isDryRun, edit)
@@ -57,8 +51,8 @@ func Update(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit Edit)
 	return result, nil
 }
 
-// Fetch returns cell 0's chain.
-func Fetch(ctx context.Context, admin pb.AdminClient) (chain *pb.Chain, err error) {
+// FetchChain returns cell 0's chain.
+func FetchChain(ctx context.Context, admin pb.AdminClient) (chain *pb.Chain, err error) {
 	err = retry(ctx, func() error {
 		chain, err = admin.GetChain(ctx, &pb.GetChainRequest{})
 		return err
@@ -66,7 +60,7 @@ func Fetch(ctx context.Context, admin pb.AdminClient) (chain *pb.Chain, err erro
 	return chain, err
 }
 
-func editFirstCell(ctx context.Context, admin pb.AdminClient, cellCount uint32, isDryRun bool, edit Edit) (result Result, err error) {
+func editFirstCell(ctx context.Context, admin pb.AdminClient, cellCount uint32, isDryRun bool, edit Edit) (result ChainUpdate, err error) {
 	err = retry(ctx, func() error {
 		current, err := admin.GetChain(ctx, &pb.GetChainRequest{})
 		if err != nil || proto.Equal(current, result.After) {
@@ -76,7 +70,7 @@ func editFirstCell(ctx context.Context, admin pb.AdminClient, cellCount uint32, 
 		if err := edit(next); err != nil {
 			return err
 		}
-		result = Result{Before: current, After: next}
+		result = ChainUpdate{Before: current, After: next}
 		if proto.Equal(next, current) {
 			return nil
 		}

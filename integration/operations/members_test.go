@@ -1,4 +1,4 @@
-package membership_test
+package operations
 
 import (
 	"bufio"
@@ -39,7 +39,7 @@ type operator struct {
 	results map[string]string
 }
 
-func startCluster(t *testing.T) *operator {
+func startOperator(t *testing.T) *operator {
 	cluster := clustertest.Start(t, clustertest.NewSimulationOptions(t, []byte(testWorkload), 1))
 	sdk, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.Token))
 	require.NoError(t, err)
@@ -114,7 +114,8 @@ func (o *operator) startReplacement(oldName string, member config.Member) {
 }
 
 func TestLostMemberIsReplaced(t *testing.T) {
-	o := startCluster(t)
+	t.Parallel()
+	o := startOperator(t)
 	o.submit("before")
 	leader, followers := o.findLogNodes()
 	lost := followers[0]
@@ -147,7 +148,8 @@ func TestLostMemberIsReplaced(t *testing.T) {
 }
 
 func TestSafeToStopFollowsTheQuorum(t *testing.T) {
-	o := startCluster(t)
+	t.Parallel()
+	o := startOperator(t)
 	leader, followers := o.findLogNodes()
 	waitUntilSafe := func(name string) {
 		o.retryUntilSuccess(func(context.Context) error { return o.buildCommand("status", "--safe-to-stop", name).Run() })
@@ -163,7 +165,8 @@ func TestSafeToStopFollowsTheQuorum(t *testing.T) {
 }
 
 func TestRecoverRestartsCellFromOneNode(t *testing.T) {
-	o := startCluster(t)
+	t.Parallel()
+	o := startOperator(t)
 	survivor, others := o.findLogNodes()
 	require.NoError(t, others[0].Wipe())
 	// With one follower gone, the leader's own log holds every committed entry.
