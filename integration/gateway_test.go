@@ -121,7 +121,7 @@ func TestAlertRulesAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 	require.NoError(t, err)
 	var exported []byte
 	for _, node := range cluster.Nodes(localcluster.RoleLog, localcluster.RoleGateway) {
-		response, err := http.Get("http://" + node.MetricsAddress + "/metrics")
+		response, err := http.Get("http://:" + string(cluster.ServiceToken) + "@" + node.MetricsAddress + "/metrics")
 		require.NoError(t, err)
 		body, err := io.ReadAll(response.Body)
 		require.NoError(t, errors.Join(err, response.Body.Close()))

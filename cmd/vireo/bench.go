@@ -13,9 +13,9 @@ import (
 
 type benchOptions struct {
 	*workloadFlags
-	run    bench.Options
-	local  bench.Local
-	target bench.Target
+	run   bench.Options
+	local bench.Local
+	index indexFlags
 
 	connection                 clientFlags
 	adminToken, shard, startAt string
@@ -46,7 +46,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&o.adminToken, "admin-token", "", "with --target: a token for the status and the effect feed (default: $VIREO_ADMIN_TOKEN)")
 	flags.StringVar(&o.connection.authorityPath, "ca-file", "", "with --target: PEM `file` of the gateways' certificate authority")
 	flags.StringVar(&o.connection.clusterPath, "cluster", "", "with --target: take the tokens from this data `directory` of \"vireo up\"")
-	flags.StringVar(&o.target.IndexAddress, "index-address", "", "with --target: `address` of the index service, for cost events and service times")
+	o.index.register(command, "--target")
 	flags.StringVar(&o.shard, "shard", "0/1", "with --target: send only part `I/N` of the arrivals, where I counts from 0")
 	flags.StringVar(&o.startAt, "start-at", "", "with --target: start `time` of warm-up, in Unix seconds or RFC 3339; all shards need the same")
 	for _, name := range []string{"replicas", "cells", "policy", "work", "data-dir", "profile"} {
@@ -93,8 +93,11 @@ func (o *benchOptions) runLocal(command *cobra.Command) (*bench.Report, error) {
 }
 
 func (o *benchOptions) runTarget(command *cobra.Command) (*bench.Report, error) {
-	target := o.target
+	var target bench.Target
 	var err error
+	if target.Index, err = o.index.loadEndpoint(); err != nil {
+		return nil, err
+	}
 	if target.Client, err = o.connection.buildConfig(); err != nil {
 		return nil, err
 	}

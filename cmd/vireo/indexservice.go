@@ -2,34 +2,62 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 
 	"github.com/spf13/cobra"
 
+	"example.com/vireo/internal/secret"
 	"example.com/vireo/internal/simstage"
 )
 
 func newIndexServiceCommand() *cobra.Command {
-	var address, recordPath string
+	var address, tokenPath, recordPath string
 	command := &cobra.Command{
 		Use:     "index-service",
 		Short:   "Run the outside system that simulated stages write to",
 		Hidden:  true,
-		Example: "  vireo index-service --listen 127.0.0.1:7500 --record-file index.records",
+		Example: "  vireo index-service --listen 127.0.0.1:7500 --token-file cluster/index.token --record-file index.records",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if address == "" || recordPath == "" {
-				return errors.New("--listen and --record-file are required")
+			if address == "" || tokenPath == "" || recordPath == "" {
+				return errors.New("--listen, --token-file and --record-file are required")
+			}
+			token, err := secret.Load(tokenPath)
+			if err != nil {
+				return fmt.Errorf("--token-file: %w", err)
 			}
 			listener, err := new(net.ListenConfig).Listen(command.Context(), "tcp", address)
 			if err != nil {
 				return err
 			}
-			return simstage.ServeIndex(command.Context(), listener, recordPath, slog.Default())
+			return simstage.ServeIndex(command.Context(), listener, token, recordPath, slog.Default())
 		},
 	}
-	command.Flags().StringVar(&address, "listen", "", "`address` to serve, without authentication (required)")
+	command.Flags().StringVar(&address, "listen", "", "`address` to serve (required)")
+	command.Flags().StringVar(&tokenPath, "token-file", "", "`file` with the token that clients must present, such as index.token of \"vireo bench init\" (required)")
 	command.Flags().StringVar(&recordPath, "record-file", "", "`file` that records every write (required)")
 	return command
+}
+
+// indexFlags say how a command reaches the index service.
+type indexFlags struct {
+	address, tokenPath string
+}
+
+// register adds the flags, which apply only together with the flag called condition.
+func (index *indexFlags) register(command *cobra.Command, condition string) {
+	flags := command.Flags()
+	flags.StringVar(&index.address, "index-address", "", "with "+condition+": `address` of the index service")
+	flags.StringVar(&index.tokenPath, "index-token-file", "", "with --index-address: `file` with the index service's token")
+	command.MarkFlagsRequiredTogether("index-address", "index-token-file")
+}
+
+func (index *indexFlags) loadEndpoint() (simstage.Endpoint, error) {
+	token, err := secret.Load(index.tokenPath)
+	if err != nil {
+		return simstage.Endpoint{}, fmt.Errorf("--index-token-file: %w", err)
+	}
+	return simstage.Endpoint{Address: index.address, Token: token}, nil
 }

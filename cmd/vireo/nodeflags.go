@@ -15,17 +15,18 @@ import (
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/metricsserver"
 	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/secret"
 	"example.com/vireo/internal/transport"
 )
 
 // nodeFlags are the flags that `vireo log`, `gateway` and `worker` share.
 type nodeFlags struct {
-	clusterDirectory   string
-	name               string
-	dialProxy          string
-	metricsAddress     string
-	allowRemoteMetrics bool
-	logLevel           slog.Level
+	clusterDirectory string
+	name             string
+	dialProxy        string
+	metrics          metricsserver.Options
+	metricsTokenPath string
+	logLevel         slog.Level
 }
 
 // nodeEnvironment is what nodeFlags provide to a running node.
@@ -44,8 +45,9 @@ func addNodeFlags(command *cobra.Command) *nodeFlags {
 	flags.StringVar(&node.clusterDirectory, "cluster-dir", "", "`directory` that \"vireo init\" wrote for this role (required)")
 	flags.StringVar(&node.name, "name", "", "`name` of this node, unique in the cluster (required)")
 	flags.StringVar(&node.dialProxy, "dial-proxy", "", "SOCKS5 proxy `URL` for connections to other nodes")
-	flags.StringVar(&node.metricsAddress, "metrics-listen", "", "`address` for /metrics and /debug/pprof/ (default: none)")
-	flags.BoolVar(&node.allowRemoteMetrics, "metrics-allow-remote", false, "allow --metrics-listen on a non-loopback address, without TLS")
+	flags.StringVar(&node.metrics.Address, "metrics-listen", "", "`address` for /metrics and /debug/pprof/ (default: none)")
+	flags.BoolVar(&node.metrics.AllowRemote, "metrics-allow-remote", false, "allow --metrics-listen on a non-loopback address, without TLS")
+	flags.StringVar(&node.metricsTokenPath, "metrics-token-file", "", "`file` with the bearer token that --metrics-listen requires, such as metrics.token in --cluster-dir")
 	flags.TextVar(&node.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	return node
 }
@@ -72,9 +74,12 @@ func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(node
 		Logger:   slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: node.logLevel})).With("node", node.name),
 		Registry: prometheus.NewRegistry(),
 	}
-	if node.metricsAddress != "" {
+	if node.metrics.Address != "" {
+		if node.metrics.Token, err = secret.Load(node.metricsTokenPath); err != nil {
+			return fmt.Errorf("--metrics-token-file: %w", err)
+		}
 		environment.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-		server, err := metricsserver.Start(ctx, node.metricsAddress, node.allowRemoteMetrics, environment.Registry)
+		server, err := metricsserver.Start(ctx, node.metrics, environment.Registry)
 		if err != nil {
 			return fmt.Errorf("--metrics-listen: %w", err)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/vireo/internal/httpstage"
 	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/secret"
 	"example.com/vireo/internal/simstage"
 	"example.com/vireo/internal/workload"
 	"example.com/vireo/stage"
@@ -22,6 +23,7 @@ type simulatedStageFlags struct {
 	seed         uint64
 	hasSeed      bool
 	work         string
+	index        indexFlags
 	options      simstage.WorkerOptions
 }
 
@@ -48,14 +50,15 @@ supervisor that restarts it.`,
 	flags.IntVar(&replica.Pool, "pool", 0, "`index` of the partition, under the silo and tiers policies")
 	flags.StringVar(&replica.Version, "version", "", "`version` of the stage's code; each has its own cost model")
 	flags.StringVar(&service.URL, "handler-url", "", "`URL` of the service that handles the batches")
-	flags.StringVar(&service.ReadinessURL, "ready-url", "", "`URL` that answers 2xx when the service is ready (default: any answer from --handler-url but 502 to 504)")
+	flags.StringVar(&service.ReadinessURL, "ready-url", "", "`URL` that answers 2xx when the service is ready (default: any answer from --handler-url but 401 and 502 to 504)")
+	tokenPath := flags.String("handler-token-file", "", "`file` with a token to send to the service, in the header "+httpstage.TokenHeader)
 	flags.IntVar(&service.Concurrency, "concurrency", 1, "above 1, send each item in a call of its own, this many at a time")
 	flags.BoolVar(&service.AllowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
 	flags.StringVar(&simulated.workloadPath, "workload", "", "simulate the stage as this workload `file` describes it")
 	flags.Uint64Var(&simulated.seed, "seed", 0, "with --workload: replaces the file's seed")
 	flags.StringVar(&simulated.work, "work", "sleep", "with --workload: sleep, or burn CPU")
 	flags.IntVar(&simulated.options.ReplicaIndex, "replica", 0, "with --workload: `index` of the replica within its stage")
-	flags.StringVar(&simulated.options.IndexAddress, "index-address", "", "with --workload: `address` of the index service")
+	simulated.index.register(command, "--workload")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if replica.Stage == "" {
 			return errors.New("--stage is required")
@@ -68,7 +71,7 @@ supervisor that restarts it.`,
 			replica.ClusterDirectory, replica.DialProxy = node.clusterDirectory, node.dialProxy
 			replica.Name, replica.Logger = environment.Name, environment.Logger
 			if service.URL != "" {
-				return runServiceWorker(command.Context(), replica, service)
+				return runServiceWorker(command.Context(), replica, service, *tokenPath)
 			}
 			return simulated.runWorker(command.Context(), replica)
 		})
@@ -76,7 +79,10 @@ supervisor that restarts it.`,
 	return command
 }
 
-func runServiceWorker(ctx context.Context, replica stage.Options, service httpstage.Options) error {
+func runServiceWorker(ctx context.Context, replica stage.Options, service httpstage.Options, tokenPath string) (err error) {
+	if service.Token, err = secret.Load(tokenPath); err != nil {
+		return fmt.Errorf("--handler-token-file: %w", err)
+	}
 	service.Logger, replica.AsyncResults = replica.Logger, true
 	handler, err := httpstage.NewHandler(service)
 	if err != nil {
@@ -99,8 +105,11 @@ func (simulated *simulatedStageFlags) runWorker(ctx context.Context, replica sta
 	default:
 		return fmt.Errorf("--work is %q, expected sleep or burn", simulated.work)
 	}
-	if options.IndexAddress == "" {
+	if simulated.index.address == "" {
 		return errors.New("--workload requires --index-address")
+	}
+	if options.Index, err = simulated.index.loadEndpoint(); err != nil {
+		return err
 	}
 	if options.Workload, err = workload.Load(simulated.workloadPath); err != nil {
 		return err

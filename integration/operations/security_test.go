@@ -82,8 +82,24 @@ func TestEveryListenerRefusesAWrongOrMissingCredential(t *testing.T) {
 		}
 	}
 	requireLogNodesRefuseOtherRoles(t, d)
+	requireMetricsListenersNeedTheirToken(t, d)
 	command := d.findNode(localcluster.RoleWorker).Command[1:]
 	d.run(1, "--metrics-allow-remote", append(command, "--metrics-listen", "0.0.0.0:0")...)
+}
+
+func requireMetricsListenersNeedTheirToken(t *testing.T, d *deployment) {
+	expectedCodes := map[string]int{
+		"": http.StatusUnauthorized, "vireo_wrong": http.StatusUnauthorized, d.Token: http.StatusUnauthorized, string(d.ServiceToken): http.StatusOK,
+	}
+	for _, role := range []localcluster.Role{localcluster.RoleLog, localcluster.RoleGateway} {
+		for _, path := range []string{"/metrics", "/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/trace?seconds=0.01"} {
+			for token, expected := range expectedCodes {
+				if code := sendRequest(t, http.DefaultClient, http.MethodGet, "http://"+d.findNode(role).MetricsAddress+path, token, "", "").code; code != expected {
+					t.Errorf("%s of a %s node with token %.8q: status = %d, expected %d", path, role, token, code, expected)
+				}
+			}
+		}
+	}
 }
 
 func requireLogNodesRefuseOtherRoles(t *testing.T, d *deployment) {
@@ -174,7 +190,7 @@ func TestPayloadsAndTokensReachNoLogOrMetric(t *testing.T) {
 	})
 	for _, node := range d.Nodes {
 		if node.MetricsAddress != "" {
-			outputs["metrics of "+node.Name] = sendRequest(t, http.DefaultClient, http.MethodGet, "http://"+node.MetricsAddress+"/metrics", "", "", "").body
+			outputs["metrics of "+node.Name] = sendRequest(t, http.DefaultClient, http.MethodGet, "http://"+node.MetricsAddress+"/metrics", string(d.ServiceToken), "", "").body
 		}
 	}
 	d.stop(syscall.SIGTERM)
@@ -183,7 +199,7 @@ func TestPayloadsAndTokensReachNoLogOrMetric(t *testing.T) {
 		require.NoError(t, err)
 		outputs["log of "+node.Name] = string(content) + strings.Join(node.Command, " ")
 	}
-	secrets := []string{payload, strings.ToUpper(payload), base64.StdEncoding.EncodeToString([]byte(payload)[:18]), token, wrongToken, d.Token, d.AdminToken}
+	secrets := []string{payload, strings.ToUpper(payload), base64.StdEncoding.EncodeToString([]byte(payload)[:18]), token, wrongToken, d.Token, d.AdminToken, string(d.ServiceToken)}
 	for source, output := range outputs {
 		for _, secret := range secrets {
 			if output == "" || strings.Contains(output, secret) {

@@ -12,6 +12,7 @@ import (
 
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/provision"
+	"example.com/vireo/internal/secret"
 	"example.com/vireo/internal/workload"
 )
 
@@ -21,6 +22,8 @@ const (
 	WorkloadFileName = "workload.json"
 	// WorkersFileName holds one line of `vireo worker` flags for each replica.
 	WorkersFileName = "workers.txt"
+	// IndexTokenFileName holds the token of the index service.
+	IndexTokenFileName = "index.token"
 )
 
 // Deployment describes a cluster on separate machines that runs a workload's
@@ -55,6 +58,7 @@ func (d *Deployment) Create(directory string) error {
 		return err
 	}
 	return errors.Join(
+		secret.Generate().Save(filepath.Join(directory, IndexTokenFileName)),
 		os.WriteFile(filepath.Join(directory, WorkloadFileName), encoded, 0o600),
 		os.WriteFile(filepath.Join(directory, WorkersFileName), []byte(workers.String()), 0o600))
 }

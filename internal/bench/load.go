@@ -57,9 +57,9 @@ type Target struct {
 	// AdminToken gives access to the cells' status and the effect feed. If it is
 	// empty, Client.Token is tried, and the run goes without them if that fails.
 	AdminToken string
-	// IndexAddress is optional. The index service starts the workload's cost
+	// Index is optional. The index service starts the workload's cost
 	// events and supplies the service time ratio.
-	IndexAddress string
+	Index simstage.Endpoint
 	// Shard's zero value selects all arrivals.
 	Shard Shard
 	// StartAt is the start of warm-up, which all shards must share; zero means now.
@@ -187,8 +187,8 @@ func createUnlinkedFile() (*os.File, error) {
 // it, with a context that ends when every request has its final answer.
 func (r *loadRun) execute(ctx context.Context, tasks ...func(context.Context)) error {
 	defer debug.SetGCPercent(debug.SetGCPercent(loadGCPercent))
-	if address := r.target.IndexAddress; address != "" && r.shard.Index == 0 {
-		if err := simstage.SetConditions(ctx, address, simstage.Conditions{MeasurementStart: r.getMeasurementStart()}); err != nil {
+	if index := r.target.Index; index.Address != "" && r.shard.Index == 0 {
+		if err := simstage.SetConditions(ctx, index, simstage.Conditions{MeasurementStart: r.getMeasurementStart()}); err != nil {
 			return fmt.Errorf("index service: %w", err)
 		}
 	}
@@ -248,8 +248,8 @@ func (r *loadRun) gatherEvidence(ctx context.Context) {
 			r.sources = append(r.sources, history.Source_SOURCE_FEED)
 		}
 	}
-	if address := r.target.IndexAddress; address != "" {
-		if times, err := simstage.FetchServiceTimes(ctx, address); err != nil {
+	if index := r.target.Index; index.Address != "" {
+		if times, err := simstage.FetchServiceTimes(ctx, index); err != nil {
 			r.measurements.addWarning("The service times could not be read: %v.", err)
 		} else {
 			r.measurements.ServiceTimeRatio = new(computeServiceTimeRatio(times))

@@ -62,9 +62,9 @@ func RunLocal(ctx context.Context, options Options, local Local) (*Report, error
 	}
 	defer cluster.Stop()
 	target := Target{
-		Client:       cluster.NewClientConfig(cluster.Token),
-		AdminToken:   cluster.AdminToken,
-		IndexAddress: cluster.IndexAddress,
+		Client:     cluster.NewClientConfig(cluster.Token),
+		AdminToken: cluster.AdminToken,
+		Index:      cluster.Index,
 	}
 	run, err := startLoadRun(ctx, options, target, true)
 	if err != nil {

@@ -85,7 +85,7 @@ func (r *loadRun) collectProfiles(ctx context.Context, cluster *localcluster.Clu
 		}
 		isStageProfiled[node.Stage] = true
 		save(node.Name, func(output io.Writer) error {
-			return download(ctx, fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", node.MetricsAddress, duration.Seconds()), output)
+			return download(ctx, fmt.Sprintf("http://:%s@%s/debug/pprof/profile?seconds=%.0f", cluster.ServiceToken, node.MetricsAddress, duration.Seconds()), output)
 		})
 	}
 	if err := profilers.Wait(); err != nil {
@@ -115,7 +115,7 @@ func download(ctx context.Context, url string, output io.Writer) error {
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", url, response.Status)
+		return fmt.Errorf("%s: %s", request.URL.Redacted(), response.Status)
 	}
 	_, err = io.Copy(output, response.Body)
 	return err

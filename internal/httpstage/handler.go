@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/secret"
 	"example.com/vireo/stage"
 )
 
@@ -35,13 +36,19 @@ const (
 	maxResponseBytesPerItem = 4 * pb.MaxPayloadBytes
 )
 
+// TokenHeader carries Options.Token. It leaves Authorization to the URL's user.
+const TokenHeader = "Vireo-Handler-Token"
+
 // Options describes the service.
 type Options struct {
 	// URL receives the batches.
 	URL string
 	// ReadinessURL answers a GET with 2xx when the service is ready. If it is
-	// empty, the service is ready when a GET of URL gets any answer but 502 to 504.
+	// empty, the service is ready when a GET of URL gets any answer but 401
+	// and 502 to 504.
 	ReadinessURL string
+	// Token, if set, is sent with every call.
+	Token secret.Token
 	// Concurrency above 1 sends each item in a call of its own, that many at a time.
 	Concurrency int
 	// AllowPlaintext permits an http URL whose host is not loopback.
@@ -100,7 +107,9 @@ func (h *Handler) CheckReadiness(ctx context.Context) error {
 	defer response.Body.Close()
 	isReady := response.StatusCode/100 == 2
 	if h.options.ReadinessURL == "" {
-		isReady = response.StatusCode < http.StatusBadGateway || response.StatusCode > http.StatusGatewayTimeout
+		isReady = !slices.Contains([]int{
+			http.StatusUnauthorized, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
+		}, response.StatusCode)
 	}
 	if !isReady {
 		return fmt.Errorf("the readiness check got status %d", response.StatusCode)
@@ -180,6 +189,9 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, body 
 	}
 	// An Idempotency-Key header would make net/http replay the call by itself.
 	request.Header.Set("Content-Type", string(h.encoding))
+	if h.options.Token != "" {
+		request.Header.Set(TokenHeader, string(h.options.Token))
+	}
 	if user := request.URL.User; user != nil {
 		password, _ := user.Password()
 		request.SetBasicAuth(user.Username(), password)

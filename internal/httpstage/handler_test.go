@@ -165,7 +165,7 @@ func TestReadiness(t *testing.T) {
 	for _, c := range []struct {
 		status                   int
 		hasReadinessURL, isReady bool
-	}{{405, false, true}, {501, false, true}, {503, false, false}, {204, true, true}, {404, true, false}} {
+	}{{405, false, true}, {401, false, false}, {501, false, true}, {503, false, false}, {204, true, true}, {404, true, false}} {
 		handler, server := startService(t, 1, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(c.status) })
 		if c.hasReadinessURL {
 			handler.options.ReadinessURL = server.URL + "/ready"

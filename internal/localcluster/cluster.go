@@ -28,6 +28,7 @@ import (
 	"example.com/vireo/client"
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/provision"
+	"example.com/vireo/internal/secret"
 	"example.com/vireo/internal/simstage"
 )
 
@@ -48,8 +49,12 @@ type Cluster struct {
 	Token, AdminToken string
 	Admin             pb.AdminClient
 	Layout            provision.Layout
-	// IndexAddress and RecordFile belong to a Simulation's index service.
-	IndexAddress, RecordFile string
+	// ServiceToken opens the metrics listeners, the stages' handlers and the index
+	// service. Each Start draws a new one.
+	ServiceToken secret.Token
+	// Index and RecordFile belong to a Simulation's index service.
+	Index      simstage.Endpoint
+	RecordFile string
 
 	options     Options
 	lock        *os.File
@@ -83,6 +88,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	cluster := &Cluster{
 		Layout:        provision.Layout(filepath.Join(options.DataDirectory, "cluster")),
+		ServiceToken:  secret.Generate(),
 		options:       options,
 		replicaCounts: make([]int, len(options.Chain.GetStages())),
 		exitedCPU:     make(map[Role]time.Duration),

@@ -17,6 +17,9 @@ import (
 
 // startPlatform starts every process that is not a worker or its handler.
 func (cluster *Cluster) startPlatform(context.Context) (err error) {
+	if err := cluster.ServiceToken.Save(cluster.getServiceTokenPath()); err != nil {
+		return err
+	}
 	if cluster.group, err = newProcessGroup(); err != nil {
 		return err
 	}
@@ -43,6 +46,8 @@ func (cluster *Cluster) startPlatform(context.Context) (err error) {
 	return nil
 }
 
+func (cluster *Cluster) getServiceTokenPath() string { return cluster.getPath("service.token") }
+
 func (cluster *Cluster) addNode(node *Node) error {
 	node.cluster = cluster
 	if err := node.Start(); err != nil {
@@ -58,6 +63,9 @@ func (cluster *Cluster) addNode(node *Node) error {
 // formatCommand returns the command of a node, with the flags that all roles share.
 func (cluster *Cluster) formatCommand(role pki.Role, name string, flags ...string) []string {
 	command := []string{cluster.options.Binary, string(role), "--cluster-dir", cluster.Layout.GetRoleDirectory(role), "--name", name}
+	if role != pki.RoleWorker {
+		command = append(command, "--metrics-token-file", cluster.getServiceTokenPath())
+	}
 	if level := cluster.options.LogLevel; level != slog.LevelInfo {
 		command = append(command, "--log-level", level.String())
 	}
@@ -158,9 +166,11 @@ func (cluster *Cluster) describeIndexService() (_ []*Node, err error) {
 	}
 	const name = "index-service"
 	cluster.RecordFile = cluster.getPath("index.records")
-	cluster.IndexAddress, err = cluster.reserveStableAddress(name)
-	command := []string{cluster.options.Binary, name, "--listen", cluster.IndexAddress, "--record-file", cluster.RecordFile}
-	return []*Node{{Name: name, Role: RoleService, Address: cluster.IndexAddress, Command: command}}, err
+	cluster.Index.Token = cluster.ServiceToken
+	cluster.Index.Address, err = cluster.reserveStableAddress(name)
+	command := []string{cluster.options.Binary, name,
+		"--listen", cluster.Index.Address, "--token-file", cluster.getServiceTokenPath(), "--record-file", cluster.RecordFile}
+	return []*Node{{Name: name, Role: RoleService, Address: cluster.Index.Address, Command: command}}, err
 }
 
 func (cluster *Cluster) startWorkers(ctx context.Context) error {
@@ -194,7 +204,8 @@ func (cluster *Cluster) AddWorker(cell, pool, stage int, version string) (*Node,
 	}
 	if simulation := cluster.options.Simulation; simulation != nil {
 		node.Command = append(node.Command, "--workload", cluster.getWorkloadPath(), "--seed", strconv.FormatUint(simulation.Seed, 10),
-			"--work", cmp.Or(simulation.Work, "sleep"), "--replica", strconv.Itoa(replica), "--index-address", cluster.IndexAddress)
+			"--work", cmp.Or(simulation.Work, "sleep"), "--replica", strconv.Itoa(replica),
+			"--index-address", cluster.Index.Address, "--index-token-file", cluster.getServiceTokenPath())
 		// The worker chooses its own value; this keeps the runtime of each of a
 		// thousand processes from first starting threads for every core.
 		node.environment = []string{"GOMAXPROCS=1"}
@@ -221,9 +232,10 @@ func (cluster *Cluster) attachHandler(node *Node, stage config.Stage, version st
 			Name: node.Name + "-handler", Role: RoleService, Cell: node.Cell, Stage: node.Stage, workingDirectory: cluster.options.File.Directory,
 		}
 		var err error
-		if node.handler.Command, handlerURL, err = cluster.ports.assignStagePort(stage); err != nil {
+		if node.handler.Command, handlerURL, err = cluster.ports.assignStagePort(stage, "VIREO_HANDLER_TOKEN_FILE="+cluster.getServiceTokenPath()); err != nil {
 			return err
 		}
+		node.Command = append(node.Command, "--handler-token-file", cluster.getServiceTokenPath())
 		if err := cluster.addNode(node.handler); err != nil {
 			return err
 		}

@@ -124,5 +124,5 @@ func (cluster *Cluster) updateConditions(ctx context.Context, update func(*simst
 	cluster.conditionsMutex.Lock()
 	defer cluster.conditionsMutex.Unlock()
 	update(&cluster.conditions)
-	return simstage.SetConditions(ctx, cluster.IndexAddress, cluster.conditions)
+	return simstage.SetConditions(ctx, cluster.Index, cluster.conditions)
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/vireo/internal/secret"
 )
 
 // ManifestFileName is the file in the data directory that describes a serving cluster.
@@ -20,6 +22,7 @@ type Manifest struct {
 	GatewayURLs   []string       `json:"gateway_urls"`
 	Token         string         `json:"token"`
 	AdminToken    string         `json:"admin_token"`
+	ServiceToken  secret.Token   `json:"service_token"`
 	AuthorityFile string         `json:"ca_file"`
 	Nodes         []ManifestNode `json:"nodes"`
 	Services      []ManifestNode `json:"services"`
@@ -42,7 +45,7 @@ type ManifestNode struct {
 func (cluster *Cluster) buildManifest() Manifest {
 	manifest := Manifest{
 		URL: cluster.URL, GatewayURLs: cluster.GatewayAddresses(), Token: cluster.Token, AdminToken: cluster.AdminToken,
-		AuthorityFile: cluster.Layout.GetAuthorityPath(), Services: []ManifestNode{},
+		ServiceToken: cluster.ServiceToken, AuthorityFile: cluster.Layout.GetAuthorityPath(), Services: []ManifestNode{},
 	}
 	for _, node := range cluster.Nodes() {
 		list := &manifest.Nodes

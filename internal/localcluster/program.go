@@ -27,7 +27,7 @@ func StartProgram(stage config.Stage, directory string, environment []string, ou
 	if program.group, err = newProcessGroup(); err != nil {
 		return nil, err
 	}
-	arguments, handlerURL, err := program.ports.assignStagePort(stage)
+	arguments, handlerURL, err := program.ports.assignStagePort(stage, environment...)
 	if err != nil {
 		program.Stop()
 		return nil, err
@@ -35,7 +35,6 @@ func StartProgram(stage config.Stage, directory string, environment []string, ou
 	program.HandlerURL = handlerURL
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir, command.Stdout, command.Stderr, command.WaitDelay = directory, output, output, time.Second
-	command.Env = append(command.Environ(), environment...)
 	if err := program.group.startMember(command); err != nil {
 		program.Stop()
 		return nil, err
@@ -54,14 +53,14 @@ func (program *Program) Stop() {
 }
 
 // assignStagePort returns the command and the handler URL of one copy of stage,
-// on a port of its own.
-func (ports *portSet) assignStagePort(stage config.Stage) (command []string, handlerURL string, err error) {
+// on a port of its own and with the variables of environment.
+func (ports *portSet) assignStagePort(stage config.Stage, environment ...string) (command []string, handlerURL string, err error) {
 	address, err := ports.reserveAny()
 	if err != nil {
 		return nil, "", err
 	}
 	port := parsePort(address)
-	command = []string{"env", "PORT=" + strconv.Itoa(port)}
+	command = append([]string{"env", "PORT=" + strconv.Itoa(port)}, environment...)
 	for _, argument := range stage.Command {
 		command = append(command, config.ExpandPort(argument, port))
 	}

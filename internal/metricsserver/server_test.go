@@ -14,7 +14,7 @@ import (
 func TestServesMetricsOnLoopback(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.NewCounter(prometheus.CounterOpts{Name: "example_total"}))
-	server, err := Start(t.Context(), "127.0.0.1:0", false, registry)
+	server, err := Start(t.Context(), Options{Address: "127.0.0.1:0"}, registry)
 	require.NoError(t, err)
 	defer server.Close()
 	response, err := http.Get("http://" + server.Addr + "/metrics")
@@ -27,7 +27,7 @@ func TestServesMetricsOnLoopback(t *testing.T) {
 
 func TestOtherInterfacesNeedTheExplicitFlag(t *testing.T) {
 	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
-		if _, err := Start(t.Context(), address, false, prometheus.NewRegistry()); err == nil || !strings.Contains(err.Error(), "--metrics-allow-remote") {
+		if _, err := Start(t.Context(), Options{Address: address}, prometheus.NewRegistry()); err == nil || !strings.Contains(err.Error(), "--metrics-allow-remote") {
 			t.Errorf("address %q: error = %v", address, err)
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/scheduler"
+	"example.com/vireo/internal/secret"
 )
 
 // The names of the tokens that a new cluster has.
@@ -31,6 +32,9 @@ const (
 	AdminTokenName  = "admin"
 	ClientTokenName = "client"
 )
+
+// metricsTokenFileName is in every role's directory, for --metrics-token-file.
+const metricsTokenFileName = "metrics.token"
 
 // Layout is the path of an output directory. Its methods name the contents.
 type Layout string
@@ -149,6 +153,12 @@ func writeCluster(layout Layout, options Options) error {
 		return err
 	}
 	topology := config.Topology{ClusterID: strings.ToLower(rand.Text()[:16]), Cells: options.Cells}
+	metricsToken := secret.Generate()
+	for _, role := range pki.ListRoles() {
+		if err := metricsToken.Save(filepath.Join(layout.GetRoleDirectory(role), metricsTokenFileName)); err != nil {
+			return err
+		}
+	}
 	adminSecret, adminToken := config.GenerateToken(AdminTokenName, nil, true)
 	clientSecret, clientToken := config.GenerateToken(ClientTokenName, []string{config.AllStreams}, false)
 	chain := proto.CloneOf(options.Chain)

@@ -64,19 +64,19 @@ func (conditions Conditions) getSlowdown(workerName string) float64 {
 }
 
 // SetConditions replaces the conditions of all present and future workers.
-func SetConditions(ctx context.Context, indexAddress string, conditions Conditions) error {
-	_, err := callControl(ctx, indexAddress, &conditions)
+func SetConditions(ctx context.Context, index Endpoint, conditions Conditions) error {
+	_, err := callControl(ctx, index, &conditions)
 	return err
 }
 
 // FetchServiceTimes returns the totals of all workers, dead ones included. A busy
 // worker reports once per second.
-func FetchServiceTimes(ctx context.Context, indexAddress string) (ServiceTimes, error) {
-	return callControl(ctx, indexAddress, nil)
+func FetchServiceTimes(ctx context.Context, index Endpoint) (ServiceTimes, error) {
+	return callControl(ctx, index, nil)
 }
 
-func callControl(ctx context.Context, address string, conditions *Conditions) (totals ServiceTimes, err error) {
-	connection, err := dialService(ctx, address, protocolControl)
+func callControl(ctx context.Context, index Endpoint, conditions *Conditions) (totals ServiceTimes, err error) {
+	connection, err := index.dial(ctx, protocolControl)
 	if err != nil {
 		return totals, err
 	}

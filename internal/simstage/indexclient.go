@@ -11,7 +11,7 @@ import (
 // indexClient sends a batch's writes and collects the reply later, so that the
 // round trip overlaps the modelled time.
 type indexClient struct {
-	address    string
+	endpoint   Endpoint
 	connection net.Conn // nil after an error
 	reader     *bufio.Reader
 	buffer     []byte
@@ -19,7 +19,7 @@ type indexClient struct {
 
 func (client *indexClient) connect(ctx context.Context) (err error) {
 	if client.connection == nil {
-		client.connection, err = dialService(ctx, client.address, protocolWrites)
+		client.connection, err = client.endpoint.dial(ctx, protocolWrites)
 		client.reader = bufio.NewReader(client.connection)
 	}
 	return err
@@ -67,5 +67,5 @@ func (client *indexClient) checkError(err error) error {
 		return nil
 	}
 	client.disconnect()
-	return fmt.Errorf("index service at %s: %w", client.address, err)
+	return fmt.Errorf("index service at %s: %w", client.endpoint.Address, err)
 }

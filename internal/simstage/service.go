@@ -11,11 +11,14 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/vireo/internal/rawio"
+	"example.com/vireo/internal/secret"
 )
 
-// The first byte of a connection to the index service selects its protocol.
+// A connection to the index service begins with a byte that selects its protocol,
+// the token and a line feed. The service accepts by echoing that byte.
 const (
 	// Each frame of records is answered by a frame that holds the first write of
 	// each duplicate. A frame is a little-endian uint32 length and that many bytes.
@@ -27,11 +30,21 @@ const (
 const (
 	frameHeaderBytes = 4
 	maxFrameBytes    = 64 << 20
+	handshakeTimeout = 10 * time.Second
 )
 
+var errWrongToken = errors.New("the token is wrong")
+
+// Endpoint says how to reach the index service.
+type Endpoint struct {
+	Address string
+	Token   secret.Token
+}
+
 // ServeIndex runs the index service until ctx is cancelled or its record file
-// fails. It stands for a system outside the cluster, and takes no credentials.
-func ServeIndex(ctx context.Context, listener net.Listener, recordPath string, logger *slog.Logger) error {
+// fails. It stands for a system outside the cluster, and sees no user's data,
+// so it has no TLS.
+func ServeIndex(ctx context.Context, listener net.Listener, token secret.Token, recordPath string, logger *slog.Logger) error {
 	defer listener.Close()
 	store, err := openIndex(recordPath)
 	if err != nil {
@@ -39,7 +52,7 @@ func ServeIndex(ctx context.Context, listener net.Listener, recordPath string, l
 	}
 	serveContext, stop := context.WithCancelCause(ctx)
 	context.AfterFunc(serveContext, func() { _ = listener.Close() })
-	s := &service{index: store, board: newConditionsBoard(), stop: stop}
+	s := &service{token: token, index: store, board: newConditionsBoard(), stop: stop}
 	var connections sync.WaitGroup
 	for {
 		connection, err := listener.Accept()
@@ -61,6 +74,7 @@ func ServeIndex(ctx context.Context, listener net.Listener, recordPath string, l
 }
 
 type service struct {
+	token secret.Token
 	index *index
 	board *conditionsBoard
 	stop  context.CancelCauseFunc
@@ -68,7 +82,7 @@ type service struct {
 
 func (s *service) serveConnection(connection net.Conn) error {
 	reader := bufio.NewReader(connection)
-	switch protocol, err := reader.ReadByte(); {
+	switch protocol, err := s.authenticate(connection, reader); {
 	case err != nil:
 		return err
 	case protocol == protocolWrites:
@@ -78,6 +92,19 @@ func (s *service) serveConnection(connection net.Conn) error {
 	default:
 		return fmt.Errorf("unknown protocol %q", protocol)
 	}
+}
+
+func (s *service) authenticate(connection net.Conn, reader *bufio.Reader) (protocol byte, err error) {
+	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
+	line, _, err := reader.ReadLine()
+	if err != nil {
+		return 0, err
+	}
+	if len(line) == 0 || !s.token.Matches(string(line[1:])) {
+		return 0, errWrongToken
+	}
+	_, err = connection.Write(line[:1])
+	return line[0], errors.Join(err, connection.SetDeadline(time.Time{}))
 }
 
 func (s *service) serveWrites(reader io.Reader, writer io.Writer) (err error) {
@@ -125,14 +152,22 @@ func readFrame(reader io.Reader, buffer []byte) ([]byte, error) {
 	return buffer, err
 }
 
-// dialService opens a connection to the index service for protocol.
-func dialService(ctx context.Context, address string, protocol byte) (net.Conn, error) {
-	connection, err := rawio.Dial(ctx, "tcp", address)
+// dial opens a connection for protocol.
+func (endpoint Endpoint) dial(ctx context.Context, protocol byte) (net.Conn, error) {
+	connection, err := rawio.Dial(ctx, "tcp", endpoint.Address)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the index service: %w", err)
 	}
-	if _, err := connection.Write([]byte{protocol}); err != nil {
-		return nil, errors.Join(err, connection.Close())
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	if _, err = fmt.Fprintf(connection, "%c%s\n", protocol, endpoint.Token); err == nil {
+		_, err = connection.Read(make([]byte, 1))
+	}
+	if errors.Is(err, io.EOF) {
+		err = errWrongToken
+	}
+	if err != nil {
+		_ = connection.Close()
+		return nil, fmt.Errorf("index service at %s: %w", endpoint.Address, err)
 	}
 	return connection, nil
 }

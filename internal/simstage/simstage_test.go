@@ -18,6 +18,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/secret"
 	"example.com/vireo/internal/workload"
 	"example.com/vireo/stage"
 )
@@ -30,16 +31,17 @@ const testWorkload = `{"name": "t", "seed": 1, "warmup_s": 5, "duration_s": 60, 
 	"streams": [{"name": "s", "rate": 1, "deadline_ms": 100, "size_kib": {"median": 1, "sigma": 0, "max": 1}, "types": {"pdf": 1}}],
 	"events": [{"kind": "cost", "target": "scan", "at_s": 100, "factor": 2}]}`
 
-func startIndex(t *testing.T, recordPath string) (address string, stop func()) {
+func startIndex(t *testing.T, recordPath string) (endpoint Endpoint, stop func()) {
 	t.Helper()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
+	endpoint = Endpoint{Address: listener.Addr().String(), Token: secret.Generate()}
 	exit := make(chan error)
-	go func() { exit <- ServeIndex(ctx, listener, recordPath, slog.New(slog.DiscardHandler)) }()
+	go func() { exit <- ServeIndex(ctx, listener, endpoint.Token, recordPath, slog.New(slog.DiscardHandler)) }()
 	stop = sync.OnceFunc(func() { cancel(); require.NoError(t, <-exit) })
 	t.Cleanup(stop)
-	return listener.Addr().String(), stop
+	return endpoint, stop
 }
 
 func startHandler(t *testing.T, stageName string, options WorkerOptions) *handler {
@@ -81,8 +83,8 @@ func TestPayloadIsPaddedWithSplitMix64(t *testing.T) {
 }
 
 func TestOutputsChainTheirInputsAndDifferOnEveryExecution(t *testing.T) {
-	address, _ := startIndex(t, filepath.Join(t.TempDir(), "records"))
-	scan := startHandler(t, "scan", WorkerOptions{IndexAddress: address})
+	endpoint, _ := startIndex(t, filepath.Join(t.TempDir(), "records"))
+	scan := startHandler(t, "scan", WorkerOptions{Index: endpoint})
 	first, second := runItem(t, scan, nil), runItem(t, scan, nil)
 	if bytes.Equal(first.Output, second.Output) || len(first.Output) != 45 {
 		t.Errorf("outputs = %x and %x", first.Output, second.Output)
@@ -90,7 +92,7 @@ func TestOutputsChainTheirInputsAndDifferOnEveryExecution(t *testing.T) {
 	if expected := append(EncodePayload(7, 8), first.Output[:16]...); !bytes.Equal(first.Effect, expected) {
 		t.Errorf("effect = %x, expected %x", first.Effect, expected)
 	}
-	output := runItem(t, startHandler(t, "index", WorkerOptions{IndexAddress: address}), first.Output).Output
+	output := runItem(t, startHandler(t, "index", WorkerOptions{Index: endpoint}), first.Output).Output
 	digest := xxhash.Sum64(append(EncodePayload(7, 45), first.Output...))
 	if binary.LittleEndian.Uint64(output) != digest || !bytes.Equal(output[8:16], first.Output[8:16]) {
 		t.Errorf("output %x does not continue %x", output, first.Output)
@@ -101,8 +103,8 @@ func TestIndexKeepsTheFirstWriteAcrossARestartAndTheSinkKeepsAll(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "records")
 	var outputs [][]byte
 	for range 2 {
-		address, stop := startIndex(t, path)
-		index, mail := startHandler(t, "index", WorkerOptions{IndexAddress: address}), startHandler(t, "mail", WorkerOptions{IndexAddress: address})
+		endpoint, stop := startIndex(t, path)
+		index, mail := startHandler(t, "index", WorkerOptions{Index: endpoint}), startHandler(t, "mail", WorkerOptions{Index: endpoint})
 		outputs = append(outputs, runItem(t, index, nil).Output, runItem(t, index, nil).Output)
 		runItem(t, mail, nil)
 		stop()
@@ -120,12 +122,12 @@ func TestIndexKeepsTheFirstWriteAcrossARestartAndTheSinkKeepsAll(t *testing.T) {
 
 func TestBatchNeverTakesLessThanItsModelledTime(t *testing.T) {
 	for _, burnsCPU := range []bool{false, true} {
-		address, _ := startIndex(t, filepath.Join(t.TempDir(), "records"))
+		endpoint, _ := startIndex(t, filepath.Join(t.TempDir(), "records"))
 		// The worker starts late, inside the cost event and the fault.
-		require.NoError(t, SetConditions(t.Context(), address, Conditions{
+		require.NoError(t, SetConditions(t.Context(), endpoint, Conditions{
 			MeasurementStart: time.Now().Add(-101 * time.Second), Slowdowns: map[string]float64{"w": 1.5, "other": 9},
 		}))
-		h := startHandler(t, "scan", WorkerOptions{IndexAddress: address, BurnsCPU: burnsCPU})
+		h := startHandler(t, "scan", WorkerOptions{Index: endpoint, BurnsCPU: burnsCPU})
 		const expected = 9 * time.Millisecond // (2 + 1) * 2 * 1.5
 		startTime := time.Now()
 		runItem(t, h, nil)
@@ -134,7 +136,7 @@ func TestBatchNeverTakesLessThanItsModelledTime(t *testing.T) {
 		var totals ServiceTimes
 		for totals.Modelled == 0 {
 			var err error
-			totals, err = FetchServiceTimes(t.Context(), address)
+			totals, err = FetchServiceTimes(t.Context(), endpoint)
 			require.NoError(t, err)
 		}
 		if totals.Modelled != expected || totals.Busy < expected || elapsed < totals.Busy {
@@ -144,8 +146,8 @@ func TestBatchNeverTakesLessThanItsModelledTime(t *testing.T) {
 }
 
 func TestRunningWorkerFollowsTheConditions(t *testing.T) {
-	address, _ := startIndex(t, filepath.Join(t.TempDir(), "records"))
-	h := startHandler(t, "scan", WorkerOptions{IndexAddress: address})
+	endpoint, _ := startIndex(t, filepath.Join(t.TempDir(), "records"))
+	h := startHandler(t, "scan", WorkerOptions{Index: endpoint})
 	for _, step := range []struct {
 		conditions Conditions
 		expected   time.Duration
@@ -154,7 +156,7 @@ func TestRunningWorkerFollowsTheConditions(t *testing.T) {
 		{Conditions{MeasurementStart: time.Now().Add(-time.Hour)}, 4 * time.Millisecond},
 		{Conditions{MeasurementStart: time.Now().Add(-time.Second)}, 2 * time.Millisecond},
 	} {
-		require.NoError(t, SetConditions(t.Context(), address, step.conditions))
+		require.NoError(t, SetConditions(t.Context(), endpoint, step.conditions))
 		for deadline := time.Now().Add(10 * time.Second); h.drawBatchTime(time.Now(), nil) != step.expected; time.Sleep(time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("%+v: setup takes %s, expected %s", step.conditions, h.drawBatchTime(time.Now(), nil), step.expected)
@@ -165,9 +167,9 @@ func TestRunningWorkerFollowsTheConditions(t *testing.T) {
 
 func TestPoisonDocumentHasNoEffect(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "records")
-	address, _ := startIndex(t, path)
+	endpoint, _ := startIndex(t, path)
 	hasCrashed := false
-	h := startHandler(t, "mail", WorkerOptions{IndexAddress: address, Crash: func() { hasCrashed = true }})
+	h := startHandler(t, "mail", WorkerOptions{Index: endpoint, Crash: func() { hasCrashed = true }})
 	poison := &workload.Poison{Probability: 1, Stage: "mail"}
 	h.workload.Streams[0].Poison = poison
 	items := []stage.Item{{Payload: EncodePayload(7, 8)}, {Payload: EncodePayload(1<<64-1, 8)}} // the second has no stream
@@ -206,4 +208,12 @@ func FuzzApplyWrites(f *testing.F) {
 		reply, err := x.applyWrites(slices.Clone(writes), nil)
 		require.NoError(t, errors.Join(err, validateWrites(reply)))
 	})
+}
+
+func TestIndexServiceRefusesAWrongOrMissingToken(t *testing.T) {
+	endpoint, _ := startIndex(t, filepath.Join(t.TempDir(), "records"))
+	for _, endpoint.Token = range []secret.Token{"", secret.Generate()} {
+		require.ErrorIs(t, SetConditions(t.Context(), endpoint, Conditions{}), errWrongToken)
+		require.ErrorIs(t, (&indexClient{endpoint: endpoint}).connect(t.Context()), errWrongToken)
+	}
 }

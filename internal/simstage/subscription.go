@@ -15,7 +15,8 @@ const (
 
 // subscription is a worker's side of the control protocol.
 type subscription struct {
-	address, workerName string
+	endpoint   Endpoint
+	workerName string
 
 	mutex      sync.Mutex
 	conditions Conditions
@@ -41,7 +42,7 @@ func (s *subscription) run(ctx context.Context) {
 }
 
 func (s *subscription) receiveConditions(ctx context.Context) error {
-	connection, err := dialService(ctx, s.address, protocolControl)
+	connection, err := s.endpoint.dial(ctx, protocolControl)
 	if err != nil {
 		return err
 	}

@@ -15,8 +15,8 @@ type WorkerOptions struct {
 	// ReplicaIndex is unique within the stage, and draws the replica's speed.
 	ReplicaIndex int
 	// BurnsCPU spends the modelled time on the CPU instead of asleep.
-	BurnsCPU     bool
-	IndexAddress string
+	BurnsCPU bool
+	Index    Endpoint
 	// Crash ends the process, for a poison document of mode "crash".
 	Crash func()
 }
@@ -49,8 +49,8 @@ func newHandler(stageName, workerName string, options WorkerOptions) (*handler, 
 		stageIndex:   stageIndex,
 		effectMode:   options.Workload.Stages[stageIndex].EffectMode(),
 		replica:      options.Workload.NewReplica(stageIndex, options.ReplicaIndex),
-		subscription: &subscription{address: options.IndexAddress, workerName: workerName},
-		index:        &indexClient{address: options.IndexAddress},
+		subscription: &subscription{endpoint: options.Index, workerName: workerName},
+		index:        &indexClient{endpoint: options.Index},
 		crash:        options.Crash,
 	}
 	var err error

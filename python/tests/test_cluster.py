@@ -5,6 +5,7 @@ import dataclasses
 import json
 import os
 import signal
+import urllib.error
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
@@ -39,6 +40,14 @@ def test_request_passes_every_stage_on_time(client: vireo.Client) -> None:
     assert (answer.status, answer.late) == ("succeeded", False)
     assert answer.result.decode() == f"first:a&b:7:{TRACEPARENT};second:a&b:7:{TRACEPARENT};"
     assert [timing.name for timing in answer.stages] == ["first", "second"]
+
+
+@pytest.mark.usefixtures("config")
+def test_stage_that_vireo_up_starts_needs_its_token(data_directory: Path) -> None:
+    nodes = json.loads((data_directory / "cluster.json").read_text())["nodes"]
+    command = next(node["command"] for node in nodes if node["role"] == "worker")
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        urllib.request.urlopen(command[command.index("--handler-url") + 1])
 
 
 @pytest.mark.parametrize("key", ["plain", "a/b?c#d %2F", "..", "résumé 履歴書"])

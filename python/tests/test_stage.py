@@ -71,3 +71,17 @@ def test_per_item_runs_coroutines_concurrently_and_isolates_exceptions() -> None
 def test_remote_host_needs_an_explicit_option() -> None:
     with pytest.raises(ValueError, match="allow_remote"):
         stage.serve(lambda _: [], host="stage.invalid")
+
+
+@pytest.mark.parametrize(
+    ("presented", "expected"), [(None, 401), ("", 401), ("wrong", 401), ("é", 401), ("right", 200)]
+)
+def test_wrong_or_missing_token_is_refused(presented: str | None, expected: int) -> None:
+    async def list_statuses() -> list[int]:
+        headers = {} if presented is None else {"Vireo-Handler-Token": presented}
+        app = stage.create_app(lambda _: [], token="right")
+        async with TestClient(TestServer(app), headers=headers) as client:
+            responses = [await client.get("/"), await client.post("/", json={"items": []})]
+            return [response.status for response in responses]
+
+    assert asyncio.run(list_statuses()) == [expected, expected]
