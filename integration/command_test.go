@@ -74,7 +74,7 @@ func TestBadArgumentsNameTheirCause(t *testing.T) {
 		"--shard needs --target":    {"bench", "--workload", "demo", "--shard", "0/2"},
 		"--shard needs --start-at":  {"bench", "--workload", "demo", "--target", unusedTarget, "--token", "t", "--shard", "0/2"},
 		"I from 0 to N-1":           {"bench", "--workload", "demo", "--target", unusedTarget, "--token", "t", "--shard", "2/2"},
-		"must be sleep or burn":     {"bench", "--workload", "demo", "--work", "spin"},
+		"one of sleep, burn":        {"bench", "--workload", "demo", "--work", "spin"},
 		"testdata is not empty":     {"bench", "--workload", "demo", "--data-dir", "testdata"},
 		"cannot write absent/x":     {"bench", "--workload", "demo", "--json", "absent/x"},
 		"not a history file":        {"check", workloadPath},

@@ -38,7 +38,7 @@ func newBenchCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&o.run.HistoryPath, "history", "", "keep the history in `file`, for \"vireo check\"")
 	flags.DurationVar(&o.run.DrainTimeout, "drain-timeout", bench.DefaultDrainTimeout, "longest wait for outcomes after the last arrival")
-	flags.StringVar(&o.local.Work, "work", "sleep", "whether simulated stages sleep or burn CPU")
+	addWorkFlag(command, &o.local.Work)
 	flags.StringVar(&o.local.DataDirectory, "data-dir", "", "keep the cluster's data and logs in this new `directory` (default: a temporary one)")
 	flags.BoolVar(&o.local.Profile, "profile", false, "write CPU profiles to the profiles directory of --data-dir")
 	flags.StringVar(&o.connection.urls, "target", "", "comma-separated gateway `addresses` of a running cluster")
@@ -80,9 +80,6 @@ func (o *benchOptions) runLocal(command *cobra.Command) (*bench.Report, error) {
 	}
 	if o.local.Profile && o.local.DataDirectory == "" {
 		return nil, errors.New("--profile needs --data-dir")
-	}
-	if o.local.Work != "sleep" && o.local.Work != "burn" {
-		return nil, fmt.Errorf("--work must be sleep or burn, got %q", o.local.Work)
 	}
 	var err error
 	o.local.Policy = o.policy

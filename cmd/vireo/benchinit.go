@@ -21,11 +21,10 @@ func newBenchInitCommand() *cobra.Command {
 	selection := addWorkloadFlags(command).addReplicasFlag()
 	var deployment bench.Deployment
 	flags := command.Flags()
-	flags.StringSliceVar(&deployment.LogAddresses, "log-addresses", nil, "comma-separated `HOST:PORT` of the 3 or 5 log nodes of each cell in turn (required)")
+	flags.StringSliceVar(&deployment.LogAddresses, "log-addresses", nil, "comma-separated `HOST:PORT` of the 3 or 5 log nodes of each cell in turn")
 	flags.StringSliceVar(&deployment.GatewayHosts, "gateway-hosts", nil, "comma-separated `names` and IP addresses for the gateways' certificate")
-	directory := flags.String("output-dir", "", "`directory` to create (required)")
-	cobra.CheckErr(command.MarkFlagRequired("log-addresses"))
-	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
+	directory := flags.String("output-dir", "", "`directory` to create")
+	requireFlags(command, "log-addresses", "output-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var err error
 		if deployment.Workload, err = selection.loadWorkload(); err != nil {

@@ -17,27 +17,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/client"
+	"example.com/vireo/internal/localcluster"
 )
 
 const dialTimeout = 3 * time.Second
 
 // clientFlags say how a command reaches a cluster. A flag overrides its
-// environment variable, and both override cluster.json.
+// environment variable, and both override cluster.json. The exception is
+// --cluster, which overrides the variables that locate a cluster.
 type clientFlags struct {
 	urls          string
 	token         string
 	authorityPath string
 	clusterPath   string
 	needsAdmin    bool
-}
-
-// clusterManifest is the part of cluster.json that a client needs.
-type clusterManifest struct {
-	URL           string   `json:"url"`
-	GatewayURLs   []string `json:"gateway_urls"`
-	Token         string   `json:"token"`
-	AdminToken    string   `json:"admin_token"`
-	AuthorityPath string   `json:"ca_file"`
 }
 
 // addClientFlags adds persistent flags, so subcommands of command inherit them.
@@ -68,6 +61,11 @@ func (connection *clientFlags) dial(ctx context.Context) (*client.Client, error)
 }
 
 func (connection *clientFlags) buildConfig() (client.Config, error) {
+	urlVariable, authorityVariable := os.Getenv("VIREO_URL"), os.Getenv("VIREO_CA_FILE")
+	if connection.clusterPath != "" {
+		// A variable that is left over from another cluster must not redirect the command.
+		urlVariable, authorityVariable = "", ""
+	}
 	manifest, err := readClusterManifest(cmp.Or(connection.clusterPath, os.Getenv("VIREO_CLUSTER")))
 	if err != nil {
 		return client.Config{}, fmt.Errorf("--cluster: %w", err)
@@ -77,12 +75,12 @@ func (connection *clientFlags) buildConfig() (client.Config, error) {
 		token = cmp.Or(connection.token, os.Getenv("VIREO_ADMIN_TOKEN"), manifest.AdminToken, token)
 	}
 	config := client.Config{Token: strings.TrimSpace(token), Addresses: strings.FieldsFunc(
-		cmp.Or(connection.urls, os.Getenv("VIREO_URL"), strings.Join(manifest.GatewayURLs, ","), manifest.URL),
+		cmp.Or(connection.urls, urlVariable, strings.Join(manifest.GatewayURLs, ","), manifest.URL),
 		func(character rune) bool { return character == ',' || character == ' ' })}
 	if len(config.Addresses) == 0 || config.Token == "" {
 		return config, errors.New("pass --cluster with the data directory of \"vireo up\", or --url and --token (or set VIREO_CLUSTER, or VIREO_URL and VIREO_TOKEN)")
 	}
-	if path := cmp.Or(connection.authorityPath, os.Getenv("VIREO_CA_FILE"), manifest.AuthorityPath); path != "" {
+	if path := cmp.Or(connection.authorityPath, authorityVariable, manifest.AuthorityFile); path != "" {
 		certificates, err := os.ReadFile(path)
 		if err != nil {
 			return config, fmt.Errorf("--ca-file: %w", err)
@@ -96,12 +94,12 @@ func (connection *clientFlags) buildConfig() (client.Config, error) {
 }
 
 // readClusterManifest returns an empty manifest for an empty path.
-func readClusterManifest(path string) (manifest clusterManifest, err error) {
+func readClusterManifest(path string) (manifest localcluster.Manifest, err error) {
 	if path == "" {
 		return manifest, nil
 	}
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		path = filepath.Join(path, "cluster.json")
+		path = filepath.Join(path, localcluster.ManifestFileName)
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {

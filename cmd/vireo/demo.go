@@ -8,17 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench"
 	"example.com/vireo/internal/plan"
 	"example.com/vireo/internal/workload"
 )
 
-const (
-	demoPolicy = "deadline"
-	// demoCoreCount is what the demo's processes need to run at full speed without
-	// waiting for a core; see journal/load-generator.md.
-	demoCoreCount = 6
-)
+// demoCoreCount is what the demo's processes need to run at full speed without
+// waiting for a core; see journal/load-generator.md.
+const demoCoreCount = 6
 
 func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -45,21 +43,21 @@ func runDemo(ctx context.Context, files *reportFiles, output, progress io.Writer
 	if coreCount := runtime.GOMAXPROCS(0); coreCount < demoCoreCount {
 		factor := demoCoreCount / float64(coreCount)
 		w = w.ScaleTime(factor)
-		_, _ = fmt.Fprintf(progress, "To fit %d cores, stage times and deadlines are multiplied by %.2g, and rates are divided by it.\n", coreCount, factor)
+		fmt.Fprintf(progress, "To fit %d cores, stage times and deadlines are multiplied by %.2g, and rates are divided by it.\n", coreCount, factor)
 	}
-	fleet, err := plan.ParseFleet(w, demoPolicy, "", 1)
+	fleet, err := plan.ParseFleet(w, pb.DefaultPolicy, "", 1)
 	if err != nil {
 		return err
 	}
-	_, _ = fmt.Fprintf(progress, "%d teams send %.0f requests/s through one shared chain of %d stages.\n", len(w.Streams), w.TotalRate(), len(w.Stages))
-	result, err := bench.RunLocal(ctx, bench.Options{Workload: w, Progress: progress}, bench.Local{Policy: demoPolicy, Fleet: fleet})
+	fmt.Fprintf(progress, "%d teams send %.0f requests/s through one shared chain of %d stages.\n", len(w.Streams), w.TotalRate(), len(w.Stages))
+	result, err := bench.RunLocal(ctx, bench.Options{Workload: w, Progress: progress}, bench.Local{Policy: pb.DefaultPolicy, Fleet: fleet})
 	if err != nil {
 		return err
 	}
 	if err := writeBenchReport(output, files, result); err != nil {
 		return err
 	}
-	_, _ = fmt.Fprint(progress, "\nSimulating the smallest fleet for each scheduler.\n\n")
+	fmt.Fprint(progress, "\nSimulating the smallest fleet for each scheduler.\n\n")
 	comparison, err := plan.Compare(ctx, w)
 	if err != nil {
 		return err

@@ -33,11 +33,11 @@ func newExplainCommand() *cobra.Command {
 	}
 	connection := addClientFlags(command, true)
 	flags := command.Flags()
-	stream := flags.String("stream", "", "`name` of the stream (required)")
+	stream := flags.String("stream", "", "`name` of the stream")
 	at := flags.String("at", "now", "`time`: now, 14:03 (local), 2027-01-08 14:03:20, RFC 3339, Unix seconds, or an age such as 10m")
 	window := flags.Duration("window", time.Minute, "length of the period to explain, from 1s to 1h")
 	isJSON := flags.Bool("json", false, "print JSON")
-	_ = command.MarkFlagRequired("stream")
+	requireFlags(command, "stream")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *window < time.Second || *window > maxExplainWindow {
 			return fmt.Errorf("--window is %v; expected 1s to %v", *window, maxExplainWindow)

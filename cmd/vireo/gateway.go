@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -21,7 +22,7 @@ const (
 
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "gateway",
+		Use:   "gateway --cluster-dir DIR --name NAME",
 		Short: "Run a gateway, which serves HTTP and gRPC to clients on one port",
 		Long: "Run a gateway, which serves HTTP and gRPC to clients on one port.\n\n" +
 			"A loopback address is served without TLS, and any other with TLS.\n" +
@@ -43,7 +44,7 @@ func newGatewayCommand() *cobra.Command {
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if min(options.CommitTimeout, options.LateMargin, options.DrainDelay, options.DrainTimeout) <= 0 {
-			return fmt.Errorf("--commit-timeout, --late-margin, --drain-delay and --drain-timeout must be positive")
+			return errors.New("--commit-timeout, --late-margin, --drain-delay and --drain-timeout must be positive")
 		}
 		ctx := command.Context()
 		return node.runNode(ctx, pki.RoleGateway, func(environment nodeEnvironment) error {

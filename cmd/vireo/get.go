@@ -15,8 +15,8 @@ func newGetCommand() *cobra.Command {
 		Example: "  vireo get --cluster ./data --stream team-01 --key invoice-7 --wait outcome",
 		Args:    cobra.NoArgs,
 	}
-	call := addCallFlags(command, "accept")
-	_ = command.MarkFlagRequired("key")
+	call := addCallFlags(command, "accept", "outcome")
+	requireFlags(command, "key")
 	command.RunE = func(command *cobra.Command, _ []string) error { return call.run(command, (*client.Client).Get) }
 	return command
 }

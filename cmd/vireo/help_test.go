@@ -2,10 +2,12 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
 )
 
 func executeRoot(arguments ...string) (string, error) {
@@ -13,7 +15,7 @@ func executeRoot(arguments ...string) (string, error) {
 	root := newRootCommand()
 	root.SetOut(&output)
 	root.SetArgs(arguments)
-	err := root.Execute()
+	err := executeCommand(context.Background(), root)
 	return output.String(), err
 }
 
@@ -63,5 +65,20 @@ func TestVersionAndCompletion(t *testing.T) {
 		if output, err := executeRoot(arguments...); err != nil || !strings.Contains(output, expected) {
 			t.Errorf("vireo %v: error = %v, expected %q in:\n%s", arguments, err, expected, output)
 		}
+	}
+}
+
+func TestOnlyAnErrorInTheArgumentsShowsTheUsage(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"member replace a":               "Usage: vireo member replace OLD_NAME NEW_NAME NEW_ADDRESS",
+		"up --workload demo":             "\"data-dir\" not set\nUsage: vireo up",
+		"up --data-dir d":                "[config workload] is required\nUsage: vireo up",
+		"get --wait forever":             "expected one of accept, outcome\nUsage: vireo get",
+		"sim --workload absent":          "neither a file nor one of aligned,",
+		"sim --workload demo --json ../": "it is a directory",
+	} {
+		_, err := executeRoot(strings.Fields(arguments)...)
+		require.ErrorContains(t, err, expected)
+		require.Equal(t, strings.Contains(expected, "Usage:"), strings.Contains(err.Error(), "Usage:"), err)
 	}
 }

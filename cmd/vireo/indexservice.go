@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -21,9 +20,6 @@ func newIndexServiceCommand() *cobra.Command {
 		Example: "  vireo index-service --listen 127.0.0.1:7500 --token-file cluster/index.token --record-file index.records",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if address == "" || tokenPath == "" || recordPath == "" {
-				return errors.New("--listen, --token-file and --record-file are required")
-			}
 			token, err := secret.Load(tokenPath)
 			if err != nil {
 				return fmt.Errorf("--token-file: %w", err)
@@ -35,9 +31,10 @@ func newIndexServiceCommand() *cobra.Command {
 			return simstage.ServeIndex(command.Context(), listener, token, recordPath, slog.Default())
 		},
 	}
-	command.Flags().StringVar(&address, "listen", "", "`address` to serve (required)")
-	command.Flags().StringVar(&tokenPath, "token-file", "", "`file` with the token that clients must present, such as index.token of \"vireo bench init\" (required)")
-	command.Flags().StringVar(&recordPath, "record-file", "", "`file` that records every write (required)")
+	command.Flags().StringVar(&address, "listen", "", "`address` to serve")
+	command.Flags().StringVar(&tokenPath, "token-file", "", "`file` with the token that clients must present, such as index.token of \"vireo bench init\"")
+	command.Flags().StringVar(&recordPath, "record-file", "", "`file` that records every write")
+	requireFlags(command, "listen", "token-file", "record-file")
 	return command
 }
 

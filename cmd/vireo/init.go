@@ -53,9 +53,8 @@ func attachProvisioning(command *cobra.Command, create func(*config.File, provis
 		}
 		return create(file, provision.Layout(outputDirectory))
 	}
-	command.Flags().StringVar(&configPath, "config", "", "cluster `file` in YAML (required)")
-	command.Flags().StringVar(&outputDirectory, "output-dir", "", "`directory` to create (required)")
-	cobra.CheckErr(command.MarkFlagRequired("config"))
-	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
+	command.Flags().StringVar(&configPath, "config", "", "cluster `file` in YAML")
+	command.Flags().StringVar(&outputDirectory, "output-dir", "", "`directory` to create")
+	requireFlags(command, "config", "output-dir")
 	return command
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"errors"
-
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/internal/cell"
@@ -19,7 +17,7 @@ const (
 func newLogCommand() *cobra.Command {
 	var options cell.Options
 	command := &cobra.Command{
-		Use:   "log",
+		Use:   "log --cluster-dir DIR --name NAME --data-dir DIR",
 		Short: "Run one log node",
 		Long: `Run one log node. It replicates its cell's log and, while it leads, schedules
 the cell's workers. SIGTERM hands the leadership over before the node stops.
@@ -29,12 +27,10 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 		Args:    cobra.NoArgs,
 	}
 	node := addNodeFlags(command)
-	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "`directory` for the log and the retained outcomes (required)")
+	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "`directory` for the log and the retained outcomes")
 	command.Flags().StringVar(&options.ListenAddress, "listen", "", "`address` to listen on (default: this node's address in the cluster directory)")
+	requireFlags(command, "data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if options.DataDirectory == "" {
-			return errors.New("--data-dir is required")
-		}
 		return node.runNode(command.Context(), pki.RoleLog, func(environment nodeEnvironment) error {
 			goruntime.Tune(logNodeThreads, logNodeHeapBytes)
 			options.Cluster, options.Name = environment.Node, environment.Name

@@ -3,9 +3,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -15,15 +17,30 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts a graceful stop; a second one ends the process.
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	if err := executeCommand(ctx, newRootCommand()); err != nil {
 		fmt.Fprintln(os.Stderr, "vireo:", err)
 		os.Exit(1)
 	}
 }
 
+// executeCommand adds the command's usage to an error in its arguments.
+func executeCommand(ctx context.Context, root *cobra.Command) error {
+	hasValidArguments := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		hasValidArguments = err == nil
+		return err
+	}
+	command, err := root.ExecuteContextC(ctx)
+	if err != nil && !hasValidArguments {
+		return fmt.Errorf("%s\nUsage: %s\nRun \"%s --help\" for more", strings.TrimSpace(err.Error()), command.UseLine(), command.CommandPath())
+	}
+	return err
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:   "vireo",
+		Use:   "vireo COMMAND",
 		Short: "A durable deadline scheduler for a shared chain of batched stages",
 		Example: `  vireo demo
   vireo up --config vireo.yaml --data-dir ./data
@@ -32,9 +49,6 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-		return fmt.Errorf("%w; see \"%s --help\"", err, command.CommandPath())
-	})
 	addCommandGroup(root, "Run a local cluster and send requests:",
 		newDemoCommand(),
 		newUpCommand(),
@@ -81,7 +95,7 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 // makes a misspelt subcommand an error instead of a help page with exit status 0.
 func newGroupCommand(name, summary string) *cobra.Command {
 	return &cobra.Command{
-		Use:   name,
+		Use:   name + " COMMAND",
 		Short: summary,
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },

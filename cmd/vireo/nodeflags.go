@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -42,22 +41,20 @@ type nodeEnvironment struct {
 func addNodeFlags(command *cobra.Command) *nodeFlags {
 	node := new(nodeFlags)
 	flags := command.Flags()
-	flags.StringVar(&node.clusterDirectory, "cluster-dir", "", "`directory` that \"vireo init\" wrote for this role (required)")
-	flags.StringVar(&node.name, "name", "", "`name` of this node, unique in the cluster (required)")
+	flags.StringVar(&node.clusterDirectory, "cluster-dir", "", "`directory` that \"vireo init\" wrote for this role")
+	flags.StringVar(&node.name, "name", "", "`name` of this node, unique in the cluster")
 	flags.StringVar(&node.dialProxy, "dial-proxy", "", "SOCKS5 proxy `URL` for connections to other nodes")
 	flags.StringVar(&node.metrics.Address, "metrics-listen", "", "`address` for /metrics and /debug/pprof/ (default: none)")
 	flags.BoolVar(&node.metrics.AllowRemote, "metrics-allow-remote", false, "allow --metrics-listen on a non-loopback address, without TLS")
 	flags.StringVar(&node.metricsTokenPath, "metrics-token-file", "", "`file` with the bearer token that --metrics-listen requires, such as metrics.token in --cluster-dir")
 	flags.TextVar(&node.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	requireFlags(command, "cluster-dir", "name")
 	return node
 }
 
 // runNode loads the credentials of role and calls run, serving metrics until
 // it returns.
 func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(nodeEnvironment) error) error {
-	if node.clusterDirectory == "" || node.name == "" {
-		return errors.New("--cluster-dir and --name are required")
-	}
 	loaded, err := config.LoadNode(node.clusterDirectory)
 	if err != nil {
 		return fmt.Errorf("--cluster-dir: %w", err)

@@ -93,7 +93,7 @@ func (o *planOptions) loadInput(output io.Writer) (*workload.Workload, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read trace: %w", err)
 	}
-	defer func() { _ = file.Close() }()
+	defer file.Close()
 	requests, err := trace.Read(file, o.deadline)
 	if err != nil {
 		return nil, fmt.Errorf("trace %s: %w", o.tracePath, err)

@@ -1,18 +1,15 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/profile"
+	"example.com/vireo/internal/report"
 )
 
 func newProfileCommand() *cobra.Command {
@@ -41,7 +38,7 @@ No cluster is needed. Measure on the hardware that the replicas will use.`,
 	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
 	flags.StringVar(&single.HandlerURL, "handler-url", "", "`URL` of one running stage to measure")
 	flags.StringVar(&single.Name, "stage", "stage", "with --handler-url: the stage's `name`")
-	flags.StringVar(&single.Effect, "effect", "none", "with --handler-url: the stage's effect `mode`")
+	flags.Var(newChoiceValue(&single.Effect, "none", "transactional", "idempotent", "at_most_once"), "effect", "with --handler-url: the stage's effect mode")
 	flags.Uint32Var(&single.MaxBatch, "max-batch", config.DefaultMaxBatch, "with --handler-url: the largest batch")
 	flags.IntVar(&single.Concurrency, "concurrency", 1, "with --handler-url: as for \"vireo worker\"")
 	command.MarkFlagsOneRequired("config", "handler-url")
@@ -49,6 +46,9 @@ No cluster is needed. Measure on the hardware that the replicas will use.`,
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
 	command.RunE = func(command *cobra.Command, paths []string) (err error) {
+		if err := checkOutputPath(jsonPath); err != nil {
+			return err
+		}
 		if options.Stages, options.Directory, err = selectProfileStages(configPath, single); err != nil {
 			return err
 		}
@@ -63,23 +63,20 @@ No cluster is needed. Measure on the hardware that the replicas will use.`,
 		if err := measured.WriteText(command.OutOrStdout()); err != nil || jsonPath == "" {
 			return err
 		}
-		content, err := json.MarshalIndent(measured, "", "  ")
-		return errors.Join(err, os.WriteFile(jsonPath, append(content, '\n'), 0o644)) //nolint:gosec // a profile holds no secret
+		return report.WriteJSON(jsonPath, measured)
 	}
 	return command
 }
 
 func selectProfileStages(configPath string, single config.Stage) (stages []config.Stage, directory string, err error) {
-	switch {
-	case configPath != "":
+	if configPath != "" {
 		file, err := config.Load(configPath)
 		if err != nil {
 			return nil, "", err
 		}
 		return file.Stages, file.Directory, nil
-	case config.ParseEffect(single.Effect) == pb.EffectMode_EFFECT_MODE_UNSPECIFIED:
-		return nil, "", fmt.Errorf("--effect is %q, expected none, transactional, idempotent or at_most_once", single.Effect)
-	case single.MaxBatch == 0 || single.Concurrency < 1:
+	}
+	if single.MaxBatch == 0 || single.Concurrency < 1 {
 		return nil, "", errors.New("--max-batch and --concurrency must be 1 or more")
 	}
 	return []config.Stage{single}, "", nil

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 
@@ -35,9 +34,6 @@ running, or when every member comes back. Use this only if neither can happen.
 		Example: "  vireo recover --data-dir /var/lib/vireo\n  vireo recover --data-dir /var/lib/vireo --accept-data-loss",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if dataDirectory == "" {
-				return errors.New("--data-dir is required")
-			}
 			directory, output := cell.GetLogDirectory(dataDirectory), command.OutOrStdout()
 			summary, err := raftlog.InspectLog(directory)
 			if err != nil {
@@ -59,7 +55,8 @@ running, or when every member comes back. Use this only if neither can happen.
 			return nil
 		},
 	}
-	command.Flags().StringVar(&dataDirectory, "data-dir", "", "data `directory` of a stopped log node (required)")
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "data `directory` of a stopped log node")
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "make this node the cell's only voter")
+	requireFlags(command, "data-dir")
 	return command
 }

@@ -18,13 +18,8 @@ import (
 )
 
 func newSinkCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "sink",
-		Short: "Run, list and remove the consumers of the effect feed",
-		Long:  "Run, list and remove the consumers of the effect feed.\nA cell keeps every effect that a registered sink has not acknowledged.",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newGroupCommand("sink", "Run, list and remove the consumers of the effect feed")
+	command.Long = command.Short + ".\nA cell keeps every effect that a registered sink has not acknowledged."
 	connection := addClientFlags(command, true)
 	command.AddCommand(newSinkListCommand(connection), newSinkRemoveCommand(connection), newSinkPostgresCommand(connection))
 	return command

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,7 +26,7 @@ func newSubmitCommand() *cobra.Command {
 			"  vireo submit --cluster ./data --stream team-01 --key invoice-7 --raw invoice.pdf > result",
 		Args: cobra.MaximumNArgs(1),
 	}
-	call := addCallFlags(command, "outcome")
+	call := addCallFlags(command, "outcome", "accept")
 	flags := command.Flags()
 	data := flags.String("data", "", "the payload, as `text`")
 	flags.Int64Var(&call.request.SizeBytes, "size-bytes", 0, "size of the document that the payload refers to (default: the payload's length)")
@@ -35,9 +36,9 @@ func newSubmitCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		switch {
 		case call.request.Resend && call.request.Key == "":
-			return fmt.Errorf("--resend needs the --key of the first attempt")
+			return errors.New("--resend needs the --key of the first attempt")
 		case flags.Changed("data") && len(arguments) > 0:
-			return fmt.Errorf("pass either FILE or --data, not both")
+			return errors.New("pass either FILE or --data, not both")
 		case flags.Changed("data"):
 			call.request.Payload = []byte(*data)
 		default:
@@ -57,7 +58,7 @@ func readPayload(input io.Reader, arguments []string) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		defer func() { _ = file.Close() }()
+		defer file.Close()
 		input = file
 	}
 	return io.ReadAll(io.LimitReader(input, pb.MaxPayloadBytes+1))
@@ -72,22 +73,19 @@ type callFlags struct {
 	isRaw      bool
 }
 
-func addCallFlags(command *cobra.Command, defaultWait string) *callFlags {
+func addCallFlags(command *cobra.Command, waitChoices ...string) *callFlags {
 	call := &callFlags{connection: addClientFlags(command, false)}
 	flags := command.Flags()
-	flags.StringVar(&call.request.Stream, "stream", "", "`name` of the stream (required)")
+	flags.StringVar(&call.request.Stream, "stream", "", "`name` of the stream")
 	flags.StringVar(&call.request.Key, "key", "", "idempotency `key` of the request")
-	flags.StringVar(&call.wait, "wait", defaultWait, "what to wait for: accept or outcome")
+	flags.Var(newChoiceValue(&call.wait, waitChoices...), "wait", "what to wait for")
 	flags.DurationVar(&call.timeout, "timeout", time.Minute, "how long to wait")
 	flags.BoolVar(&call.isRaw, "raw", false, "print only the result's bytes")
-	_ = command.MarkFlagRequired("stream")
+	requireFlags(command, "stream")
 	return call
 }
 
 func (call *callFlags) run(command *cobra.Command, send func(*client.Client, context.Context, client.Request) (client.Answer, error)) error {
-	if call.wait != "accept" && call.wait != "outcome" {
-		return fmt.Errorf("--wait is %q; expected accept or outcome", call.wait)
-	}
 	call.request.NoWait = call.wait == "accept"
 	cluster, err := call.connection.dial(command.Context())
 	if err != nil {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -50,11 +49,12 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 	up.workload = addWorkloadFlags(command).addReplicasFlag()
 	flags := command.Flags()
 	flags.StringVar(&up.configPath, "config", "", "cluster `file` in YAML, with a handler_url or a command for each stage")
-	flags.StringVar(&up.dataDirectory, "data-dir", "", "`directory` for the cluster's data, credentials and logs (required)")
+	flags.StringVar(&up.dataDirectory, "data-dir", "", "`directory` for the cluster's data, credentials and logs")
 	flags.StringVar(&up.listenAddress, "listen", "", "`address` of the first gateway; uses TLS unless it is loopback (default: a free loopback port)")
-	flags.StringVar(&up.work, "work", "sleep", "whether simulated stages sleep or burn CPU")
+	addWorkFlag(command, &up.work)
 	flags.BoolVar(&up.noRestart, "no-restart", false, "leave a dead node down instead of restarting it after 1s")
 	flags.TextVar(&up.logLevel, "log-level", slog.LevelInfo, "lowest `level` that the nodes log: debug, info, warn or error")
+	requireFlags(command, "data-dir")
 	command.MarkFlagsOneRequired("config", "workload")
 	for _, name := range []string{"workload", "seed", "work", "warmup", "duration"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
@@ -63,9 +63,6 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 }
 
 func (up *upFlags) buildOptions() (localcluster.Options, error) {
-	if up.dataDirectory == "" {
-		return localcluster.Options{}, errors.New("--data-dir is required")
-	}
 	if up.configPath != "" {
 		return up.buildFileOptions()
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -32,7 +31,7 @@ func newWorkerCommand() *cobra.Command {
 	var simulated simulatedStageFlags
 	var service httpstage.Options
 	command := &cobra.Command{
-		Use:   "worker",
+		Use:   "worker --cluster-dir DIR --name NAME --stage STAGE --handler-url URL",
 		Short: "Run one replica of a stage",
 		Long: `Run one replica of a stage: an HTTP service that speaks the batch protocol of
 docs/stages.md, or a simulated stage of a workload file.
@@ -45,7 +44,7 @@ supervisor that restarts it.`,
 		Args: cobra.NoArgs,
 	}
 	node, flags := addNodeFlags(command), command.Flags()
-	flags.StringVar(&replica.Stage, "stage", "", "`name` of the stage in the chain (required)")
+	flags.StringVar(&replica.Stage, "stage", "", "`name` of the stage in the chain")
 	flags.IntVar(&replica.Cell, "cell", 0, "`index` of the cell to serve")
 	flags.IntVar(&replica.Pool, "pool", 0, "`index` of the partition, under the silo and tiers policies")
 	flags.StringVar(&replica.Version, "version", "", "`version` of the stage's code; each has its own cost model")
@@ -56,16 +55,14 @@ supervisor that restarts it.`,
 	flags.BoolVar(&service.AllowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
 	flags.StringVar(&simulated.workloadPath, "workload", "", "simulate the stage as this workload `file` describes it")
 	flags.Uint64Var(&simulated.seed, "seed", 0, "with --workload: replaces the file's seed")
-	flags.StringVar(&simulated.work, "work", "sleep", "with --workload: sleep, or burn CPU")
+	addWorkFlag(command, &simulated.work)
 	flags.IntVar(&simulated.options.ReplicaIndex, "replica", 0, "with --workload: `index` of the replica within its stage")
 	simulated.index.register(command, "--workload")
+	requireFlags(command, "stage")
+	command.MarkFlagsOneRequired("handler-url", "workload")
+	command.MarkFlagsMutuallyExclusive("handler-url", "workload")
+	command.MarkFlagsRequiredTogether("workload", "index-address")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if replica.Stage == "" {
-			return errors.New("--stage is required")
-		}
-		if (service.URL == "") == (simulated.workloadPath == "") {
-			return errors.New("pass either --handler-url or --workload")
-		}
 		simulated.hasSeed = flags.Changed("seed")
 		return node.runNode(command.Context(), pki.RoleWorker, func(environment nodeEnvironment) error {
 			replica.ClusterDirectory, replica.DialProxy = node.clusterDirectory, node.dialProxy
@@ -102,11 +99,6 @@ func (simulated *simulatedStageFlags) runWorker(ctx context.Context, replica sta
 		// The second processor receives the next batch meanwhile, even on one core.
 		runtime.GOMAXPROCS(2)
 		options.BurnsCPU = true
-	default:
-		return fmt.Errorf("--work is %q, expected sleep or burn", simulated.work)
-	}
-	if simulated.index.address == "" {
-		return errors.New("--workload requires --index-address")
 	}
 	if options.Index, err = simulated.index.loadEndpoint(); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/plan"
 	"example.com/vireo/internal/workload"
 )
@@ -28,7 +29,7 @@ func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 	f := &workloadFlags{flags: command.Flags()}
 	f.flags.StringVar(&f.path, "workload", "", "workload `file`, or the name of a built-in one such as demo or reference")
 	f.flags.IntVar(&f.cellCount, "cells", 1, "number of cells")
-	f.flags.StringVar(&f.policy, "policy", "deadline", "deadline, slack, tiers, priority, fifo or silo, optionally followed by :key=value,...")
+	f.flags.StringVar(&f.policy, "policy", pb.DefaultPolicy, "scheduling `policy`: deadline, slack, tiers, priority, fifo or silo, optionally followed by :key=value,...")
 	f.flags.Uint64Var(&f.seed, "seed", 0, "random seed (default: the workload's)")
 	f.flags.DurationVar(&f.warmup, "warmup", 0, "time before measurement starts (default: the workload's)")
 	f.flags.DurationVar(&f.duration, "duration", 0, "measured time (default: the workload's)")

@@ -83,7 +83,7 @@ func RunLocal(ctx context.Context, options Options, local Local) (*Report, error
 }
 
 func startCluster(ctx context.Context, w *workload.Workload, local Local) (*localcluster.Cluster, error) {
-	options, err := localcluster.NewWorkloadOptions(w, local.Policy, local.Fleet, cmp.Or(local.Work, "sleep"))
+	options, err := localcluster.NewWorkloadOptions(w, local.Policy, local.Fleet, local.Work)
 	if err != nil {
 		return nil, err
 	}

@@ -217,9 +217,10 @@ func (cluster *Cluster) AddWorker(cell, pool, stage int, version string) (*Node,
 
 // attachHandler completes the command of a worker for a stage of the user's.
 func (cluster *Cluster) attachHandler(node *Node, stage config.Stage, version string) error {
+	// The directory is part of the command, so that cluster.json's works anywhere.
+	changeDirectory := []string{"/bin/sh", "-c", `cd "$0" && exec "$@"`, cluster.options.File.Directory}
 	if stage.HandlerURL == "" {
-		node.workingDirectory = cluster.options.File.Directory
-		node.Command = slices.Concat([]string{
+		node.Command = slices.Concat(changeDirectory, []string{
 			"env", "VIREO_CLUSTER_DIR=" + cluster.Layout.GetRoleDirectory(pki.RoleWorker), "VIREO_NAME=" + node.Name,
 			"VIREO_CELL=" + strconv.Itoa(node.Cell), "VIREO_STAGE=" + node.Stage, "VIREO_VERSION=" + version,
 			"VIREO_DIAL_PROXY=" + cluster.relay.formatURL(node.Name),
@@ -228,13 +229,12 @@ func (cluster *Cluster) attachHandler(node *Node, stage config.Stage, version st
 	}
 	handlerURL := stage.HandlerURL
 	if len(stage.Command) > 0 {
-		node.handler = &Node{
-			Name: node.Name + "-handler", Role: RoleService, Cell: node.Cell, Stage: node.Stage, workingDirectory: cluster.options.File.Directory,
-		}
-		var err error
-		if node.handler.Command, handlerURL, err = cluster.ports.assignStagePort(stage, "VIREO_HANDLER_TOKEN_FILE="+cluster.getServiceTokenPath()); err != nil {
+		command, url, err := cluster.ports.assignStagePort(stage, "VIREO_HANDLER_TOKEN_FILE="+cluster.getServiceTokenPath())
+		if err != nil {
 			return err
 		}
+		handlerURL = url
+		node.handler = &Node{Name: node.Name + "-handler", Role: RoleService, Cell: node.Cell, Stage: node.Stage, Command: slices.Concat(changeDirectory, command)}
 		node.Command = append(node.Command, "--handler-token-file", cluster.getServiceTokenPath())
 		if err := cluster.addNode(node.handler); err != nil {
 			return err

@@ -43,8 +43,7 @@ type Node struct {
 	// Command restarts the node.
 	Command []string
 
-	cluster          *Cluster
-	workingDirectory string
+	cluster *Cluster
 	// environment holds tuning only: Command works without it.
 	environment []string
 	// handler is the service that belongs to this worker, if any.
@@ -132,7 +131,7 @@ func (node *Node) startLocked() error {
 	}
 	defer output.Close()
 	command := exec.Command(node.Command[0], node.Command[1:]...)
-	command.Dir, command.Stdout, command.Stderr = node.workingDirectory, output, output
+	command.Stdout, command.Stderr = output, output
 	command.Env = append(command.Environ(), node.environment...)
 	if err := node.cluster.group.startMember(command); err != nil {
 		return fmt.Errorf("start %s: %w", node.Name, err)

@@ -53,9 +53,6 @@ type Simulation struct {
 
 // NewWorkloadOptions returns the options that run fleet on simulated stages.
 func NewWorkloadOptions(simulated *workload.Workload, policy string, fleet workload.Fleet, work string) (Options, error) {
-	if work != "sleep" && work != "burn" {
-		return Options{}, fmt.Errorf("work is %q, expected sleep or burn", work)
-	}
 	content, err := json.Marshal(simulated)
 	return Options{Chain: simulated.Chain(policy), Replicas: fleet, Simulation: &Simulation{Workload: content, Seed: simulated.Seed, Work: work}}, err
 }
