@@ -4,12 +4,14 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
@@ -173,4 +175,44 @@ func TestBadOptionsFailAtOnceWithoutThePassword(t *testing.T) {
 			t.Errorf("openTable(%q, %q) returned %v, expected %q", test.url, test.table, err, test.expected)
 		}
 	}
+}
+
+func TestRemoteDatabaseIsReachedInPlaintextOnlyOnRequest(t *testing.T) {
+	t.Setenv("PGSSLMODE", "")
+	for url, expected := range map[string]bool{
+		"postgres://db.example/search":                 false,
+		"postgres://db.example/search?sslmode=allow":   false,
+		"postgres://a.example,b.example/search":        false,
+		"postgres://db.example/search?sslmode=disable": true,
+		"postgres://localhost/search":                  true,
+		"postgres:///search?host=/run/postgresql":      true,
+	} {
+		config, err := parseDatabaseURL(url)
+		require.NoError(t, err)
+		isPlaintext := func(attempt *pgconn.FallbackConfig) bool { return attempt.TLSConfig == nil }
+		if actual := config.ConnConfig.TLSConfig == nil || slices.ContainsFunc(config.ConnConfig.Fallbacks, isPlaintext); actual != expected {
+			t.Errorf("%s: plaintext is allowed = %t, expected %t", url, actual, expected)
+		}
+	}
+}
+
+func TestDatabaseSettings(t *testing.T) {
+	t.Parallel()
+	d := startDatabase(t)
+	t.Run("an encoding that cannot hold every key is refused", func(t *testing.T) {
+		require.NoError(t, d.run("CREATE DATABASE latin ENCODING 'LATIN1' TEMPLATE template0"))
+		_, err := openTable(t.Context(), d.url+"&dbname=latin", "effects", 1)
+		require.ErrorContains(t, err, "LATIN1")
+	})
+	t.Run("a connection to a read-only server is replaced", func(t *testing.T) {
+		table, err := openTable(t.Context(), d.url, "effects", 1)
+		require.NoError(t, err)
+		defer table.close()
+		_, err = table.pool.Exec(t.Context(), "SET default_transaction_read_only = on")
+		require.NoError(t, err)
+		_, err = table.loadOffset(t.Context(), position{})
+		require.True(t, err != nil && isTransient(err), "loadOffset returned %v, expected a transient error", err)
+		_, err = table.loadOffset(t.Context(), position{})
+		require.NoError(t, err)
+	})
 }

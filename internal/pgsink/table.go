@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -65,7 +66,7 @@ func openTable(ctx context.Context, databaseURL, name string, cellCount int) (*t
 	if !tableNamePattern.MatchString(name) {
 		return nil, fmt.Errorf("table name %q must be TABLE or SCHEMA.TABLE, where TABLE has at most 55 lower-case letters, digits or '_'", name)
 	}
-	config, err := pgxpool.ParseConfig(databaseURL)
+	config, err := parseDatabaseURL(databaseURL)
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +83,26 @@ func openTable(ctx context.Context, databaseURL, name string, cellCount int) (*t
 	return t, nil
 }
 
+// parseDatabaseURL removes the plaintext attempts of sslmode=prefer, the default,
+// and of sslmode=allow for remote hosts. Only sslmode=disable sends effects unencrypted.
+func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
+	config, err := pgxpool.ParseConfig(databaseURL)
+	if err != nil {
+		return nil, err
+	}
+	first := &config.ConnConfig.Config
+	first.RuntimeParams["client_encoding"] = "UTF8" // pgx sends UTF-8, but does not say so
+	attempts := append([]*pgconn.FallbackConfig{{Host: first.Host, Port: first.Port, TLSConfig: first.TLSConfig}}, first.Fallbacks...)
+	if slices.ContainsFunc(attempts, func(attempt *pgconn.FallbackConfig) bool { return attempt.TLSConfig != nil }) {
+		attempts = slices.DeleteFunc(attempts, func(attempt *pgconn.FallbackConfig) bool {
+			network, _ := pgconn.NetworkAddress(attempt.Host, attempt.Port)
+			return attempt.TLSConfig == nil && network == "tcp" && attempt.Host != "localhost" && !net.ParseIP(attempt.Host).IsLoopback()
+		})
+	}
+	first.Host, first.Port, first.TLSConfig, first.Fallbacks = attempts[0].Host, attempts[0].Port, attempts[0].TLSConfig, attempts[1:]
+	return config, nil
+}
+
 func (t *table) close() {
 	t.pool.Close()
 }
@@ -89,12 +110,21 @@ func (t *table) close() {
 func (t *table) runTransaction(ctx context.Context, body func(context.Context, pgx.Tx) error) error {
 	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
 	defer cancel()
-	return pgx.BeginTxFunc(ctx, t.pool, pgx.TxOptions{BeginQuery: beginSQL}, func(tx pgx.Tx) error { return body(ctx, tx) })
+	err := pgx.BeginTxFunc(ctx, t.pool, pgx.TxOptions{BeginQuery: beginSQL}, func(tx pgx.Tx) error { return body(ctx, tx) })
+	if err != nil {
+		// After a failover, the pool would keep its connections to a read-only server.
+		t.pool.Reset()
+	}
+	return err
 }
 
 // createTables avoids IF NOT EXISTS, which fails when two sessions race and needs
 // the CREATE privilege even if the table exists.
 func (t *table) createTables(ctx context.Context, tx pgx.Tx) error {
+	// In another encoding, one stream's key could stop the sink for all streams.
+	if encoding := tx.Conn().PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" && encoding != "SQL_ASCII" {
+		return fmt.Errorf("the database's encoding is %s; expected UTF8, which can hold every key", encoding)
+	}
 	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('vireo sink'))`); err != nil {
 		return err
 	}
