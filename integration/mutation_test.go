@@ -54,14 +54,14 @@ var mutants = map[string]mutant{
 		{"client/call.go", "c.acceptedID.Store(reply.RequestId)", "reply.RequestId.Term = 1; c.acceptedID.Store(reply.RequestId)"},
 	}, []string{"request_id_reused", "wrong_effect"}},
 	"a batch's outputs are reversed": {[]edit{
-		{"internal/cell/batches.go", "for index, itemResult := range result.Items {", "slices.Reverse(result.Items)\nfor index, itemResult := range result.Items {"},
+		{"internal/cell/batches.go", "for index, status := range result.Statuses {", "slices.Reverse(result.Outputs)\nfor index, status := range result.Statuses {"},
 	}, []string{"wrong_result", "wrong_failure"}},
 	"effects are dropped at checkpoints": {[]edit{
-		{"internal/cell/progress.go", "Effects: effects, Timings:", "Effects: effects[:0], Timings:"},
+		{"internal/cell/entry_encoder.go", "e.takeEffects(source), source.timings", "e.takeEffects(source)[:0], source.timings"},
 	}, []string{"effect_missing"}},
 	"accepted requests are reported as refused": {[]edit{
 		{"internal/cell/submissions.go", "candidate.waiters = append(candidate.waiters, caller)",
-			`if l.sequence%50 == 7 { l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeOverloaded, "") } else { candidate.waiters = append(candidate.waiters, caller) }`},
+			`if candidate.id.Sequence%50 == 7 { l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeOverloaded, "") } else { candidate.waiters = append(candidate.waiters, caller) }`},
 	}, []string{"refused_but_ran"}},
 	"resends are refused": {[]edit{
 		{"client/call.go", "answer.Key = c.request.Key", "answer.Key = c.request.Key\nif c.request.Resend { answer.Status = StatusRefused }"},

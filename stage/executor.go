@@ -28,6 +28,7 @@ type executor struct {
 	clusterID string
 	stageName string
 	logger    *slog.Logger
+	accepts   wire.AcceptDecoder
 }
 
 func (e *executor) CheckReadiness(ctx context.Context) error {
@@ -37,8 +38,11 @@ func (e *executor) CheckReadiness(ctx context.Context) error {
 	return nil
 }
 
-func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalTime time.Time) ([]*wire.ItemResult, error) {
-	items := e.decodeItems(batch.Items, arrivalTime)
+func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalTime time.Time) (*wire.BatchResult, error) {
+	items, err := e.decodeItems(batch, arrivalTime)
+	if err != nil {
+		return nil, err
+	}
 	results, err := e.callHandler(ctx, items)
 	if errors.Is(err, ErrUnavailable) {
 		return nil, err
@@ -65,14 +69,21 @@ func (e *executor) callHandler(ctx context.Context, items []Item) (results []Res
 	return e.handler.HandleBatch(ctx, items)
 }
 
-func (e *executor) decodeItems(sources []*wire.Item, arrivalTime time.Time) []Item {
-	items := make([]Item, len(sources))
+func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time) ([]Item, error) {
+	if !batch.HasEqualColumns() {
+		return nil, fmt.Errorf("the columns of batch %d differ in length", batch.Id)
+	}
+	items := make([]Item, len(batch.Accepts))
 	// All keys of a batch share one allocation, which a Builder only appends to.
 	var keys strings.Builder
 	const typicalIDBytes = 24
-	keys.Grow(len(sources) * (len(e.clusterID) + len(e.stageName) + typicalIDBytes))
+	keys.Grow(len(items) * (len(e.clusterID) + len(e.stageName) + typicalIDBytes))
 	var scratch [64]byte
-	for index, source := range sources {
+	for index, encoded := range batch.Accepts {
+		source, err := e.accepts.Decode(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("decode item %d of batch %d: %w", index, batch.Id, err)
+		}
 		id := strconv.AppendUint(scratch[:0], uint64(source.Id.GetCell()), 10)
 		id = strconv.AppendUint(append(id, '-'), source.Id.GetTerm(), 10)
 		id = strconv.AppendUint(append(id, '-'), source.Id.GetSequence(), 10)
@@ -87,44 +98,45 @@ func (e *executor) decodeItems(sources []*wire.Item, arrivalTime time.Time) []It
 			RequestID: key[len(e.clusterID)+1:][:len(id)], IdempotencyKey: key,
 			Stream: request.GetStream(), Key: request.GetKey(),
 			// The decoder leaves the following items in these slices' spare capacity.
-			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(source.Input),
+			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(batch.Inputs[index]),
 			SizeBytes: request.GetSizeBytes(), Type: request.GetType(),
-			Deadline: arrivalTime.Add(time.Duration(source.BudgetUs) * time.Microsecond),
-			Attempt:  int(source.Attempt), Traceparent: request.GetTraceparent(),
+			Deadline: arrivalTime.Add(time.Duration(batch.BudgetsUs[index]) * time.Microsecond),
+			Attempt:  int(batch.Attempts[index]), Traceparent: request.GetTraceparent(),
 		}
 	}
-	return items
+	return items, nil
 }
 
-func encodeResults(results []Result) []*wire.ItemResult {
-	storage, encoded := make([]wire.ItemResult, len(results)), make([]*wire.ItemResult, len(results))
-	totalBytes := 0
+func encodeResults(results []Result) *wire.BatchResult {
+	encoded, totalBytes := wire.NewBatchResult(len(results)), 0
 	for index, result := range results {
-		target := &storage[index]
-		encoded[index] = target
 		switch sizeBytes := len(result.Output) + len(result.Effect); {
 		case result.Err != nil:
-			encodeError(target, result.Err)
+			encodeError(encoded, index, result.Err)
 		case max(len(result.Output), len(result.Effect)) > pb.MaxPayloadBytes:
-			encodeError(target, fmt.Errorf("output has %d bytes and effect has %d, limit is %d each; pass larger data by reference",
+			encodeError(encoded, index, fmt.Errorf("output has %d bytes and effect has %d, limit is %d each; pass larger data by reference",
 				len(result.Output), len(result.Effect), pb.MaxPayloadBytes))
 		case totalBytes+sizeBytes > maxResultBytes:
 			// The item ran and its result is lost, so it is retried in a smaller batch.
-			encodeError(target, InDoubt(fmt.Errorf("the batch's results exceed %d bytes; lower max_batch", maxResultBytes)))
+			encodeError(encoded, index, InDoubt(fmt.Errorf("the batch's results exceed %d bytes; lower max_batch", maxResultBytes)))
 		default:
 			totalBytes += sizeBytes
-			target.Output, target.Effect, target.Final = result.Output, result.Effect, result.Final
+			encoded.Outputs[index], encoded.Effects[index] = result.Output, result.Effect
+			if result.Final {
+				encoded.Statuses[index] = wire.ItemStatus_ITEM_STATUS_FINAL
+			}
 		}
 	}
 	return encoded
 }
 
-func encodeError(target *wire.ItemResult, err error) {
-	message := err.Error()
-	message = strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], "")
-	target.Error = &pb.Error{Code: pb.CodeStageError, Message: message}
-	_, target.InDoubt = errors.AsType[inDoubtError](err)
-	if !target.InDoubt {
-		_, target.Retryable = errors.AsType[retryableError](err)
+func encodeError(encoded *wire.BatchResult, index int, err error) {
+	status, message := wire.ItemStatus_ITEM_STATUS_FAILED, err.Error()
+	if _, isInDoubt := errors.AsType[inDoubtError](err); isInDoubt {
+		status = wire.ItemStatus_ITEM_STATUS_IN_DOUBT
+	} else if _, isRetryable := errors.AsType[retryableError](err); isRetryable {
+		status = wire.ItemStatus_ITEM_STATUS_RETRYABLE
 	}
+	encoded.Statuses[index] = status
+	encoded.Outputs[index] = []byte(strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], ""))
 }

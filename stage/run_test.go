@@ -67,11 +67,11 @@ func (f *fixture) send(member int, message *wire.ToWorker) {
 }
 
 func newBatch(term, id uint64, payloads ...string) *wire.ToWorker {
-	batch := &wire.Batch{Term: term, Id: id, TimeoutUs: testTimeout.Microseconds()}
+	batch := wire.NewBatch(term, id, testTimeout, len(payloads))
 	for index, payload := range payloads {
-		batch.Items = append(batch.Items, &wire.Item{
+		batch.AddItem(wire.EncodeAccept(&wire.Accept{
 			Id: &pb.RequestID{Term: term, Sequence: 100*id + uint64(index)}, Request: &pb.Request{Payload: []byte(payload)},
-		})
+		}), nil, 0, 1)
 	}
 	return &wire.ToWorker{Batch: batch}
 }
@@ -85,13 +85,13 @@ func (f *fixture) receive(member int) *wire.FromWorker {
 	return message
 }
 
-func (f *fixture) expectResult(member int, id uint64) []*wire.ItemResult {
+func (f *fixture) expectResult(member int, id uint64) *wire.BatchResult {
 	f.Helper()
 	message := f.receive(member)
 	if message.Result.GetId() != id {
 		f.Fatalf("received %v, expected the result of batch %d", message, id)
 	}
-	return message.Result.Items
+	return message.Result
 }
 
 func (f *fixture) expectRevoked(member int, id uint64) {
@@ -146,13 +146,16 @@ func TestHandlerReceivesTheRequestAndItsContext(t *testing.T) {
 		received <- item
 		return stage.Result{Output: []byte("out"), Effect: []byte("effect"), Final: true}
 	}))
-	message, sendTime := newBatch(1, 1, "payload"), time.Now()
-	source := message.Batch.Items[0]
-	source.Input, source.Attempt, source.BudgetUs = []byte("in"), 2, time.Hour.Microseconds()
-	source.Request.Stream, source.Request.Key, source.Request.Traceparent = "team", "k", "00-trace"
-	f.send(0, message)
+	source := &wire.Accept{
+		Id:      &pb.RequestID{Term: 1, Sequence: 100},
+		Request: &pb.Request{Stream: "team", Key: "k", Payload: []byte("payload"), Traceparent: "00-trace"},
+	}
+	batch, sendTime := wire.NewBatch(1, 1, testTimeout, 1), time.Now()
+	batch.AddItem(wire.EncodeAccept(source), []byte("in"), time.Hour, 2)
+	f.send(0, &wire.ToWorker{Batch: batch})
 
-	if result := f.expectResult(0, 1)[0]; string(result.Output) != "out" || string(result.Effect) != "effect" || !result.Final {
+	result := f.expectResult(0, 1)
+	if string(result.Outputs[0]) != "out" || string(result.Effects[0]) != "effect" || result.Statuses[0] != wire.ItemStatus_ITEM_STATUS_FINAL {
 		t.Errorf("result = %v", result)
 	}
 	item := <-received
@@ -232,8 +235,8 @@ func TestDrainFinishesEveryDispatchedBatch(t *testing.T) {
 	f.send(0, &wire.ToWorker{Drained: true})
 	close(h.released)
 	for id := uint64(1); id <= 2; id++ {
-		if result := f.expectResult(0, id)[0]; result.Error != nil {
-			t.Errorf("batch %d: %v", id, result.Error)
+		if failure := f.expectResult(0, id).GetItemError(0); failure != nil {
+			t.Errorf("batch %d: %v", id, failure)
 		}
 	}
 	require.NoError(t, <-f.exit)
@@ -307,7 +310,7 @@ func TestDeadHandlerReturnsUnstartedBatchesAndRejoins(t *testing.T) {
 				f.expectRevoked(0, 2)
 			} else {
 				f.expectRevoked(0, 2)
-				if result := f.expectResult(0, 1)[0]; !result.InDoubt {
+				if result := f.expectResult(0, 1); result.Statuses[0] != inDoubt {
 					t.Errorf("result = %v, expected it to be in doubt", result)
 				}
 			}

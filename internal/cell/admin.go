@@ -45,14 +45,17 @@ func (s *adminService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*
 }
 
 func (l *leader) readStatus(finish func(*pb.CellStatus, error)) {
-	askDispatcher(l, (*dispatcher).getStageStatus, func(stages []*pb.StageStatus) { finish(l.buildStatus(stages), nil) })
+	askDispatcher(l, func(d *dispatcher) *pb.CellStatus {
+		return &pb.CellStatus{UnfinishedBytes: uint64(d.unfinishedBytes), Stages: d.getStageStatus()}
+	}, func(dispatched *pb.CellStatus) { finish(l.buildStatus(dispatched), nil) })
 }
 
-func (l *leader) buildStatus(stages []*pb.StageStatus) *pb.CellStatus {
+// buildStatus adds the leader's part to the dispatcher's.
+func (l *leader) buildStatus(dispatched *pb.CellStatus) *pb.CellStatus {
 	cellStatus := &pb.CellStatus{
 		Cell: uint32(l.node.identity.Cell), CellCount: uint32(l.node.identity.CellCount), Term: l.term, Leader: l.node.name,
 		ChainVersion: l.chain.Version, Policy: l.chain.Policy, UptimeUs: (l.now - l.startedAt).Microseconds(),
-		UnfinishedRequests: uint64(l.unfinishedCount), UnfinishedBytes: uint64(l.unfinishedBytes), Stages: stages,
+		UnfinishedRequests: uint64(l.unfinishedCount), UnfinishedBytes: dispatched.UnfinishedBytes, Stages: dispatched.Stages,
 	}
 	for _, stream := range l.streamStatus {
 		cellStatus.Streams = append(cellStatus.Streams, &pb.StreamStatus{

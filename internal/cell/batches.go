@@ -35,20 +35,20 @@ func (d *dispatcher) startBatch(scheduled *scheduler.Batch) {
 	message := d.buildBatchMessage(scheduled)
 	switch {
 	case d.stages[scheduled.Stage].Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE:
-		d.send(s.peer, message)
-	case d.isHandingOver:
+		s.peer.send(message)
+	case d.withholdsIntents:
 		b.state = batchWithheld
 	default:
 		b.state = batchAwaitingIntent
 		b.intent = &wire.Intent{Stage: uint32(scheduled.Stage), WorkerIncarnation: s.hello.Incarnation}
-		for _, item := range message.Batch.Items {
-			b.intent.Ids = append(b.intent.Ids, item.Id)
+		for _, item := range scheduled.Items {
+			b.intent.Ids = append(b.intent.Ids, &getRequest(item.Request).id)
 		}
 		d.exposedBatches++
 		d.reportIntent(b.intent, func() {
 			if b.state == batchAwaitingIntent {
 				b.state = batchSent
-				d.send(s.peer, message)
+				s.peer.send(message)
 				d.confirmDrain(s)
 			}
 		})
@@ -59,19 +59,26 @@ func (d *dispatcher) reportIntent(intent *wire.Intent, onCommit func()) {
 	d.report(func() { d.leader.logIntent(intent, onCommit) })
 }
 
-func (d *dispatcher) buildBatchMessage(scheduled *scheduler.Batch) *wire.ToWorker {
+func (d *dispatcher) buildBatchMessage(scheduled *scheduler.Batch) batchMessage {
 	prefetchItems(scheduled.Items)
-	storage, items := make([]wire.Item, len(scheduled.Items)), make([]*wire.Item, len(scheduled.Items))
+	message := wire.NewBatch(d.leader.term, scheduled.ID, toDuration(d.stages[scheduled.Stage].TimeoutUs), len(scheduled.Items))
 	for index := range scheduled.Items {
-		source, item := &scheduled.Items[index], &storage[index]
-		r := getRequest(source.Request)
-		item.Id, item.Request, item.Input = r.id, r.content, r.input
-		item.BudgetUs, item.Attempt = (source.Budget - source.QueueTime).Microseconds(), uint32(source.Attempt)
-		items[index] = item
+		item := &scheduled.Items[index]
+		r := getRequest(item.Request)
+		message.AddItem(r.accept, r.input, item.Budget-item.QueueTime, item.Attempt)
 	}
-	return &wire.ToWorker{Batch: &wire.Batch{
-		Term: d.leader.term, Id: scheduled.ID, TimeoutUs: d.stages[scheduled.Stage].TimeoutUs, Items: items,
-	}}
+	return batchMessage{&wire.ToWorker{Batch: message}}
+}
+
+// batchMessage overlaps the cache misses of its encoding.
+type batchMessage struct{ *wire.ToWorker }
+
+func (m batchMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	for index, accept := range m.Batch.Accepts {
+		prefetch.Slice(accept)
+		prefetch.Slice(m.Batch.Inputs[index])
+	}
+	return m.ToWorker.MarshalToSizedBufferVT(buffer)
 }
 
 func (s *workerSession) findBatch(id uint64) int {
@@ -98,7 +105,7 @@ func (d *dispatcher) revokeBatch(scheduled *scheduler.Batch) {
 	switch index := s.findBatch(scheduled.ID); {
 	case index < 0:
 	case s.batches[index].state == batchSent:
-		d.send(s.peer, &wire.ToWorker{RevokeBatch: scheduled.ID})
+		s.peer.send(&wire.ToWorker{RevokeBatch: scheduled.ID})
 	default:
 		d.confirmRevocation(s, scheduled.ID)
 		d.confirmDrain(s)
@@ -125,9 +132,9 @@ func (d *dispatcher) handleResult(s *workerSession, result *wire.BatchResult) {
 		return
 	}
 	scheduled := s.batches[index].scheduled
-	if len(result.Items) != len(scheduled.Items) {
+	if !result.HasItemCount(len(scheduled.Items)) {
 		d.leader.node.logger.Error("a worker returned the wrong number of results",
-			"worker", s.peer.name, "expected", len(scheduled.Items), "actual", len(result.Items))
+			"worker", s.peer.name, "expected", len(scheduled.Items), "actual", len(result.Statuses))
 		_ = s.peer.link.Close() // its reader then reports the worker as lost
 		return
 	}
@@ -137,30 +144,23 @@ func (d *dispatcher) handleResult(s *workerSession, result *wire.BatchResult) {
 
 func (d *dispatcher) completeBatch(scheduled *scheduler.Batch, result *wire.BatchResult) {
 	prefetchItems(scheduled.Items)
-	for _, itemResult := range result.Items {
-		prefetch.Object(itemResult)
-	}
 	runTime := max(toDuration(result.RunUs), 1) // 0 would mean "not measured"
 	d.scheduler.Complete(d.now, scheduled, runTime, toDuration(result.WaitUs))
-	report := &batchReport{
-		stage: scheduled.Stage, runUs: toMicroseconds(runTime), batchSize: uint32(len(result.Items)), visits: make([]visit, 0, len(result.Items)),
-	}
-	for index, itemResult := range result.Items {
+	timing := pb.StageTiming{RunUs: toMicroseconds(runTime), BatchSize: uint32(len(scheduled.Items))}
+	for index, status := range result.Statuses {
 		item := &scheduled.Items[index]
 		switch r := getRequest(item.Request); {
 		case item.Superseded:
-		case itemResult.InDoubt:
-			r.lastError = itemResult.Error
+		case status == wire.ItemStatus_ITEM_STATUS_IN_DOUBT:
+			r.lastError = result.GetItemError(index)
 			d.scheduler.Lose(d.now, item.Request)
-		case itemResult.Error != nil && itemResult.Retryable:
-			r.lastError = itemResult.Error
+		case status == wire.ItemStatus_ITEM_STATUS_RETRYABLE:
+			r.lastError = result.GetItemError(index)
 			d.scheduler.Retry(d.now, item.Request)
 		default:
-			report.visits = append(report.visits, visit{
-				request: r, result: itemResult, budgetUs: toMicroseconds(item.Budget), queueUs: toMicroseconds(item.QueueTime),
-				attempts: uint32(item.Attempt), isLast: d.advance(r, itemResult),
-			})
+			timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(item.Budget), toMicroseconds(item.QueueTime), uint32(item.Attempt)
+			r.timings = wire.AppendTiming(r.timings, &timing)
+			d.advance(r, result, index)
 		}
 	}
-	d.report(func() { d.leader.recordBatch(report) })
 }

@@ -24,11 +24,10 @@ type eventLoop struct {
 	taken []func()
 	// now is the node's clock at the start of the current step of a pass.
 	now time.Duration
-	outbox
 }
 
 func (e *eventLoop) init(now time.Duration) {
-	e.now, e.wake, e.outbox = now, make(chan struct{}, 1), newOutbox()
+	e.now, e.wake = now, make(chan struct{}, 1)
 }
 
 // post runs events on the loop, in order, unless the term ends first.
@@ -52,7 +51,6 @@ func (e *eventLoop) run(ctx context.Context, getTime func() time.Duration, finis
 		e.handleEvents()
 		e.now = getTime()
 		wakeAt := finishPass()
-		e.flushOutbox(ctx)
 		if e.takeEvents() {
 			continue
 		}

@@ -3,7 +3,6 @@ package cell
 import (
 	"fmt"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/admission"
 	"example.com/vireo/internal/transport"
 	"example.com/vireo/internal/wire"
@@ -21,7 +20,7 @@ type gatewaySession struct {
 	leader *leader
 	peer   *peer
 	// replies, and an estimate of their size, belong to the event loop.
-	replies    []*pb.Reply
+	replies    []*wire.Reply
 	replyBytes int
 }
 
@@ -76,13 +75,13 @@ func (n *Node) serveGateway(link *transport.Link) error {
 func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
 	d := l.dispatcher
 	state := admission.State{
-		Scheduler:       d.scheduler,
-		UnfinishedBytes: l.unfinishedBytes,
-		CommitDelay:     l.proposals.getCommitDelay(l.now),
-		StorageFull:     l.node.ledger.StorageFull(),
+		Scheduler:   d.scheduler,
+		CommitDelay: l.proposals.getCommitDelay(l.now),
+		StorageFull: l.node.ledger.StorageFull(),
 	}
 	postedAt := l.now
 	d.post(func() {
+		state.UnfinishedBytes = d.unfinishedBytes
 		state.CommitDelay += d.now - postedAt // a saturated dispatcher delays outcomes as a slow log does
 		gateway.send(&wire.ToGateway{Grant: d.admission.Grant(d.now, gateway.id, demand, state)})
 	})

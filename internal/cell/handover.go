@@ -50,7 +50,7 @@ func (l *leader) leaveForReplacement() {
 // this leader's loop, and leave the next leader a backlog to apply before it serves.
 func (l *leader) checkpointAllRequests(ctx context.Context) error {
 	requests, err := call(ctx, l, func(finish func([]*request, error)) {
-		l.isHandingOver = true
+		l.dispatcher.post(func() { l.dispatcher.checkpointsEveryStage = true })
 		l.logModel()
 		finish(slices.Collect(maps.Values(l.index.byDigest)), nil)
 	})
@@ -59,13 +59,9 @@ func (l *leader) checkpointAllRequests(ctx context.Context) error {
 	}
 	for slice := range slices.Chunk(requests, handoverSliceRequests) {
 		if _, err := call(ctx, l, func(finish func(struct{}, error)) {
-			prefetchRequests(slice)
-			for _, r := range slice {
-				if r.outcome == nil && len(r.timings) > r.checkpointStage {
-					l.logCheckpoint(r)
-				}
-			}
-			l.awaitCommit(func() { finish(struct{}{}, nil) })
+			askDispatcher(l, func(d *dispatcher) struct{} { d.checkpointRequests(slice); return struct{}{} }, func(struct{}) {
+				l.awaitCommit(func() { finish(struct{}{}, nil) })
+			})
 		}); err != nil {
 			return err
 		}
@@ -73,8 +69,17 @@ func (l *leader) checkpointAllRequests(ctx context.Context) error {
 	return nil
 }
 
+func (d *dispatcher) checkpointRequests(requests []*request) {
+	prefetchProgress(requests)
+	for _, r := range requests {
+		if !r.hasEnded && r.stage > r.checkpointStage {
+			d.checkpoint(r, false)
+		}
+	}
+}
+
 // withholdIntents leaves further at_most_once batches to the next leader.
 func (d *dispatcher) withholdIntents() (exposedBatches int) {
-	d.isHandingOver = true
+	d.withholdsIntents = true
 	return d.exposedBatches
 }

@@ -37,27 +37,28 @@ type leader struct {
 	submissionSlots chan struct{}
 	// isTransferring is set once a handover asks Raft to move the leadership.
 	isTransferring atomic.Bool
+	// lastSequence numbers the candidates for acceptance, so request IDs have gaps.
+	lastSequence atomic.Uint64
+	// clockOffset converts the node's clock to the log clock. It does not change.
+	clockOffset time.Duration
 
 	// The remaining fields belong to the event loop.
 	eventLoop
 	startedAt time.Duration
-	// clockOffset converts the node's clock to the log clock.
-	clockOffset time.Duration
 
 	chain         *pb.Chain
 	streamIndexes map[string]int
 	streamStatus  []*pb.StreamStatus
 	// isChainChanging is set while a new chain version is proposed.
 	isChainChanging bool
-	isHandingOver   bool
 
 	proposals proposals
 	index     requestIndex
 	timeline  timeline.Recorder
+	// timings is the buffer of recordCompletion.
+	timings []pb.StageTiming
 
-	sequence        uint64
 	unfinishedCount int
-	unfinishedBytes int64
 	modelLoggedAt   time.Duration
 
 	// handoff and the replies of repliedGateways leave at the end of the pass.
@@ -73,6 +74,7 @@ func newLeader(node *Node, term uint64) (*leader, error) {
 	}
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
+	l.timings = make([]pb.StageTiming, len(l.chain.Stages))
 	var err error
 	if l.dispatcher, err = newDispatcher(l, l.chain); err != nil {
 		return nil, err
@@ -104,8 +106,6 @@ func (l *leader) start() {
 		defer runtime.UnlockOSThread()
 		d.run(l.ctx, l.node.getTime, d.finishPass)
 	})
-	tasks.Go(func() { l.deliverOutbox(l.ctx) })
-	tasks.Go(func() { d.deliverOutbox(l.ctx) })
 	tasks.Go(l.encodeProposals)
 	tasks.Go(l.watchMembers)
 	tasks.Go(l.recordTimeline)

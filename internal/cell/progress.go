@@ -1,157 +1,125 @@
 package cell
 
 import (
-	"time"
+	"cmp"
+	"fmt"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/prefetch"
 	"example.com/vireo/internal/wire"
 )
 
-// This file decides what is logged as a request moves along the chain.
+// This file runs on the dispatcher's loop. It moves a request along the chain and
+// decides what is logged on the way.
 
-// visit is the attempt that decided one stage of one request.
-type visit struct {
-	request                     *request
-	result                      *wire.ItemResult
-	budgetUs, queueUs, attempts uint32
-	isLast                      bool
+// progressRecord is a checkpoint or a completion on its way to the log. It holds
+// all that it needs of the request's progress, which may move on meanwhile.
+type progressRecord struct {
+	request *request
+	timings []uint32
+	// effects starts at firstEffectStage.
+	effects          [][]byte
+	firstEffectStage int
+	// output is the input of the next stage, or the result.
+	output []byte
+	// sizeBytes counts output, effects and failure.
+	sizeBytes int
+
+	// awaitsCommit means that a checkpoint's request is enqueued by its commit.
+	awaitsCommit bool
+
+	isCompletion, isLate bool
+	failure              *pb.Error
+	// outcome is set when a completion is encoded.
+	outcome []byte
 }
 
-// batchReport holds the visits that one batch decided.
-type batchReport struct {
-	stage            int
-	runUs, batchSize uint32
-	visits           []visit
+// getStage returns the stage that follows the record.
+func (p *progressRecord) getStage() int { return p.firstEffectStage + len(p.effects) }
+
+// takeRecord hands r's progress since its last checkpoint to a record.
+func (d *dispatcher) takeRecord(r *request) progressRecord {
+	taken := progressRecord{
+		request: r, timings: r.timings, effects: r.effects[r.checkpointStage:r.stage], firstEffectStage: r.checkpointStage,
+		output: r.input, sizeBytes: len(r.input) + r.effectBytes,
+	}
+	d.unfinishedBytes -= int64(r.effectBytes)
+	r.checkpointStage, r.effectBytes = r.stage, 0
+	return taken
 }
 
-// track makes a new or recovered request known to both loops. The scheduler aims
-// to finish it transit before dueAt.
-func (l *leader) track(r *request, stream int, dueAt, transit time.Duration) {
-	r.stream, r.dueAt = stream, dueAt
-	r.scheduled.Stream, r.scheduled.Deadline = stream, dueAt-transit
-	l.index.byDigest[r.digest] = r
-	l.unfinishedCount++
-	l.unfinishedBytes += int64(r.payloadBytes + len(r.output))
-	l.handoff.added = append(l.handoff.added, r)
+func (d *dispatcher) enqueue(r *request) {
+	r.scheduled.Bytes, r.scheduled.LostAttempts, r.scheduled.FailedAttempts = r.payloadBytes+len(r.input), 0, 0
+	if r.retry != nil && int(r.retry.Stage) == r.stage {
+		r.scheduled.LostAttempts, r.scheduled.FailedAttempts = int(r.retry.LostAttempts), int(r.retry.FailedAttempts)
+	}
+	d.scheduler.Enqueue(d.now, &r.scheduled, r.stage)
 }
 
-// accept proposes a new request and starts it.
-func (l *leader) accept(r *request, stream int, submission *wire.Submission, receivedAt time.Duration) {
-	dueAt := receivedAt + toDuration(submission.RemainingUs)
-	l.sequence++
-	r.id.Sequence, r.accept.DueClockUs = l.sequence, (dueAt + l.clockOffset).Microseconds()
-	l.track(r, stream, dueAt, toDuration(submission.TransitUs))
-	open := l.proposals.open(l.now, r.payloadBytes)
-	open.entry.Accepts = append(open.entry.Accepts, r.accept)
-	open.accepted = append(open.accepted, r)
-	if needsCommittedInput(l.chain.Stages[0]) {
-		open.released = append(open.released, r)
-	} else {
-		l.handoff.released = append(l.handoff.released, r)
+// advance applies the item of result at index, which decides r's current stage.
+func (d *dispatcher) advance(r *request, result *wire.BatchResult, index int) {
+	stage, effect, failure := d.stages[r.stage], result.Effects[index], result.GetItemError(index)
+	if len(effect) > 0 && stage.Effect != pb.EffectMode_EFFECT_MODE_TRANSACTIONAL {
+		effect, failure = nil, cmp.Or(failure, &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
+			"stage %q returned an effect, but its effect mode is not transactional", stage.Name)})
 	}
-}
-
-func (l *leader) recordBatch(report *batchReport) {
-	for _, visited := range report.visits {
-		prefetch.Object(&visited.request.record)
-		prefetch.Object(visited.result)
+	d.unfinishedBytes -= r.countBytes()
+	if len(effect) > 0 {
+		r.effects[r.stage], r.effectBytes = effect, r.effectBytes+len(effect)
 	}
-	for _, visited := range report.visits {
-		prefetch.Object(&visited.request.timingStorage[report.stage])
-		prefetch.Object(&visited.request.id)
-	}
-	for _, visited := range report.visits {
-		r := visited.request
-		timing := &r.timingStorage[report.stage]
-		timing.BudgetUs, timing.QueueUs, timing.Attempts = visited.budgetUs, visited.queueUs, visited.attempts
-		timing.RunUs, timing.BatchSize = report.runUs, report.batchSize
-		r.timings = r.timings[:report.stage+1]
-		l.recordResult(r, report.stage, visited.result, visited.isLast)
-	}
-}
-
-func (l *leader) recordResult(r *request, stage int, result *wire.ItemResult, isLast bool) {
-	if len(result.Effect) > 0 {
-		r.effects = append(r.effects, &wire.StageEffect{Stage: uint32(stage), Data: result.Effect})
-		r.effectBytes += len(result.Effect)
-		l.unfinishedBytes += int64(len(result.Effect))
-	}
-	switch {
-	case result.Error != nil:
-		l.complete(r, nil, result.Error)
-		return
-	case isLast:
-		l.complete(r, result.Output, nil)
+	r.stage, r.input, r.lastError = r.stage+1, result.Outputs[index], nil
+	d.unfinishedBytes += r.countBytes()
+	if failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL || r.stage == len(d.stages) {
+		d.complete(r, failure)
 		return
 	}
-	l.unfinishedBytes += int64(len(result.Output) - len(r.output))
-	r.output = result.Output
 	// A checkpoint after an at_most_once stage clears its intent, so that a later
 	// failover resumes the request instead of failing it.
-	next := l.chain.Stages[stage+1]
-	if next.Effect.IsExternal() || l.chain.Stages[stage].Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE || l.isHandingOver {
-		if open := l.logCheckpoint(r); needsCommittedInput(next) {
-			open.released = append(open.released, r)
-		}
+	next := d.stages[r.stage]
+	if next.Effect.IsExternal() || stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE || d.checkpointsEveryStage {
+		d.checkpoint(r, needsCommittedInput(next))
+	}
+	if !needsCommittedInput(next) {
+		d.enqueue(r)
 	}
 }
 
-func (l *leader) logCheckpoint(r *request) *proposal {
-	effects, effectBytes := l.takeEffects(r)
-	r.checkpointStage = len(r.timings)
-	open := l.proposals.open(l.now, len(r.output)+effectBytes)
-	open.entry.Checkpoints = append(open.entry.Checkpoints, &wire.Checkpoint{
-		Id: r.id, Stage: uint32(r.checkpointStage), Input: r.output, Effects: effects, Timings: wire.PackTimings(r.timings),
-	})
-	return open
+// needsCommittedInput reports whether a request stays out of stage's queue until
+// its input has committed. At an at_most_once stage it is the batch that waits,
+// for its intent, which comes later in the log.
+func needsCommittedInput(stage *pb.Stage) bool {
+	return stage.Effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT
 }
 
-// takeEffects hands r's pending effects to a checkpoint or a completion.
-func (l *leader) takeEffects(r *request) (effects []*wire.StageEffect, bytes int) {
-	effects, bytes, r.effects, r.effectBytes = r.effects, r.effectBytes, nil, 0
-	l.unfinishedBytes -= int64(bytes)
-	return effects, bytes
+func (d *dispatcher) checkpoint(r *request, awaitsCommit bool) {
+	checkpoint := d.takeRecord(r)
+	checkpoint.awaitsCommit = awaitsCommit
+	d.records = append(d.records, checkpoint)
 }
 
-func (l *leader) logRetry(retry *wire.Retry) {
-	entry := l.proposals.open(l.now, 0).entry
-	entry.Retries = append(entry.Retries, retry)
-}
-
-// logIntent runs onCommit on the dispatcher's loop once intent has committed.
-func (l *leader) logIntent(intent *wire.Intent, onCommit func()) {
-	entry := l.awaitCommit(func() { l.dispatcher.post(onCommit) })
-	entry.Intents = append(entry.Intents, intent)
-}
-
-// complete proposes r's outcome.
-func (l *leader) complete(r *request, result []byte, failure *pb.Error) {
-	r.outcome = &pb.Outcome{Result: result, Error: failure, CompletedLate: l.now > r.dueAt, Stages: r.timings}
-	effects, effectBytes := l.takeEffects(r)
-	open := l.proposals.open(l.now, len(result)+len(failure.GetMessage())+effectBytes)
-	open.entry.Completions = append(open.entry.Completions, &wire.Completion{Id: r.id, Outcome: wire.PackOutcome(r.outcome), Effects: effects})
-	open.completed = append(open.completed, r)
-	for stage := range r.timings {
-		prefetch.Object(&r.timingStorage[stage]) // the timeline reads them at the commit
+// complete ends r with failure, or with its input as the result if that is nil.
+func (d *dispatcher) complete(r *request, failure *pb.Error) {
+	completion := d.takeRecord(r)
+	completion.isCompletion, r.hasEnded = true, true
+	if failure != nil {
+		completion.output, completion.failure = nil, failure
+		completion.sizeBytes += len(failure.Message)
 	}
+	d.records = append(d.records, completion)
 }
 
-// finish delivers the outcome that committed at commitIndex.
-func (l *leader) finish(r *request, commitIndex uint64) {
-	r.state = stateFinished
-	l.answerWaiters(r)
-	l.recordCompletion(r)
-	l.handoff.finished = append(l.handoff.finished, r)
-	l.index.finished = append(l.index.finished, finishedKey{digest: r.digest, commitIndex: commitIndex})
-	l.unfinishedCount--
-	l.unfinishedBytes -= int64(r.payloadBytes + len(r.output))
-	switch status := l.streamStatus[r.stream]; {
-	case r.outcome.Error != nil:
-		status.Failed++
-	case l.now > r.dueAt:
-		status.Late++
-	default:
-		status.OnTime++
+// failRequest ends a request that will not be attempted again.
+func (d *dispatcher) failRequest(r *request, code string) {
+	cause := "its worker crashed, timed out or became unreachable"
+	if r.lastError != nil {
+		cause = r.lastError.Message
 	}
+	d.complete(r, &pb.Error{Code: code, Message: fmt.Sprintf("stage %q: %s", d.stages[r.stage].Name, cause)})
+}
+
+func (d *dispatcher) reportRetry(r *request) {
+	retry := &wire.Retry{
+		Id: &r.id, Stage: uint32(r.stage),
+		LostAttempts: uint32(r.scheduled.LostAttempts), FailedAttempts: uint32(r.scheduled.FailedAttempts),
+	}
+	d.report(func() { d.leader.logRetry(retry) })
 }

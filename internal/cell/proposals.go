@@ -22,15 +22,18 @@ const (
 
 // proposal is a log entry with the work that waits for its commit.
 type proposal struct {
+	// entry holds the records that have no field of their own below.
 	entry    *wire.LogEntry
 	openedAt time.Duration
 	bytes    int
 
-	accepted []*request
+	// accepts holds the encoded accept of each request in accepted.
+	accepts                  [][]byte
+	accepted                 []*request
+	checkpoints, completions []progressRecord
 	// released are enqueued at their stage, whose input this entry makes durable.
-	released  []*request
-	completed []*request
-	onCommit  []func()
+	released []*request
+	onCommit []func()
 }
 
 // proposals queues a term's entries. They commit in order and without gaps, so
@@ -40,13 +43,13 @@ type proposals struct {
 	// proposedCount is how many of uncommitted are closed and proposed.
 	proposedCount int
 	proposedAt    time.Duration
-	encodeQueue   chan *wire.LogEntry
+	encodeQueue   chan *proposal
 	// committedIndex is the log index of the last proposal that committed.
 	committedIndex uint64
 }
 
 func newProposals() proposals {
-	return proposals{encodeQueue: make(chan *wire.LogEntry, encodeQueueLength)}
+	return proposals{encodeQueue: make(chan *proposal, encodeQueueLength)}
 }
 
 // open returns the proposal that takes a record with the given payload size.
@@ -77,7 +80,7 @@ func (l *leader) propose() (wakeAt time.Duration) {
 		}
 		next.entry.ClockUs = (l.now + l.clockOffset).Microseconds()
 		select {
-		case p.encodeQueue <- next.entry:
+		case p.encodeQueue <- next:
 			p.proposedCount, p.proposedAt = p.proposedCount+1, l.now
 		default:
 			return l.now + proposalInterval
@@ -88,12 +91,13 @@ func (l *leader) propose() (wakeAt time.Duration) {
 
 // encodeProposals runs beside the event loop.
 func (l *leader) encodeProposals() {
+	var encoder entryEncoder
 	for {
 		select {
 		case <-l.ctx.Done():
 			return
-		case entry := <-l.proposals.encodeQueue:
-			data, err := entry.MarshalVT()
+		case proposed := <-l.proposals.encodeQueue:
+			data, err := encoder.encode(proposed)
 			if err != nil {
 				l.node.stop(err)
 				return
@@ -103,27 +107,12 @@ func (l *leader) encodeProposals() {
 	}
 }
 
-// handleCommit does the work that waited for the oldest proposal.
-func (l *leader) handleCommit(index uint64) {
-	p := &l.proposals
+// takeOldest removes and returns the proposal that has committed at index.
+func (p *proposals) takeOldest(index uint64) *proposal {
 	committed := p.uncommitted[0]
 	p.committedIndex = index
 	p.uncommitted[0], p.uncommitted, p.proposedCount = nil, p.uncommitted[1:], p.proposedCount-1
-	prefetchRequests(committed.accepted)
-	for _, r := range committed.accepted {
-		r.state = stateAccepted
-		l.streamStatus[r.stream].Accepted++
-		l.timeline.RecordAccept(r.stream)
-		l.answerWaiters(r)
-	}
-	l.handoff.released = append(l.handoff.released, committed.released...)
-	prefetchRequests(committed.completed)
-	for _, r := range committed.completed {
-		l.finish(r, index)
-	}
-	for _, callback := range committed.onCommit {
-		callback()
-	}
+	return committed
 }
 
 // awaitCommit returns the open entry. callback runs on the event loop once that

@@ -26,7 +26,7 @@ func (l *leader) answerWaiter(caller waiter, r *request) (keepsWaiting bool) {
 		l.replyConflict(caller)
 		return false
 	}
-	reply := &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: r.id, DeadlineUs: r.deadline.Microseconds()}
+	reply := &wire.Reply{Status: pb.Status_STATUS_ACCEPTED, Term: r.id.Term, Sequence: r.id.Sequence, DeadlineUs: r.deadline.Microseconds()}
 	if r.state == stateFinished {
 		reply.Status, reply.Outcome = pb.Status_STATUS_FINISHED, r.outcome
 	}
@@ -40,9 +40,9 @@ func (l *leader) replyStored(caller waiter, submission *wire.Submission, record 
 		return
 	}
 	caller.isDuplicate = true
-	l.reply(caller, &pb.Reply{
+	l.reply(caller, wire.PackReply(&pb.Reply{
 		Status: pb.Status_STATUS_FINISHED, RequestId: record.ID, Outcome: record.Outcome, DeadlineUs: record.Deadline.Microseconds(),
-	})
+	}))
 }
 
 func (l *leader) replyConflict(caller waiter) {
@@ -50,17 +50,17 @@ func (l *leader) replyConflict(caller waiter) {
 }
 
 func (l *leader) replyError(caller waiter, status pb.Status, code, message string) {
-	l.reply(caller, &pb.Reply{Status: status, Error: &pb.Error{Code: code, Message: message}})
+	l.reply(caller, &wire.Reply{Status: status, Error: &pb.Error{Code: code, Message: message}})
 }
 
-func (l *leader) reply(caller waiter, reply *pb.Reply) {
+func (l *leader) reply(caller waiter, reply *wire.Reply) {
 	gateway := caller.gateway
 	if len(gateway.replies) == 0 {
 		l.repliedGateways = append(l.repliedGateways, gateway)
 	}
 	reply.Tag, reply.Duplicate = caller.tag, caller.isDuplicate
 	gateway.replies = append(gateway.replies, reply)
-	gateway.replyBytes += len(reply.Outcome.GetResult()) + len(reply.Outcome.GetError().GetMessage()) + recordOverheadBytes
+	gateway.replyBytes += len(reply.Outcome) + recordOverheadBytes
 	if gateway.replyBytes >= maxReplyBytes {
 		l.flushReplies(gateway)
 	}
@@ -75,7 +75,7 @@ func (l *leader) sendReplies() {
 
 func (l *leader) flushReplies(g *gatewaySession) {
 	if len(g.replies) > 0 {
-		l.send(g.peer, &wire.ToGateway{Replies: g.replies})
+		g.peer.send(&wire.ToGateway{Replies: g.replies})
 		g.replies, g.replyBytes = nil, 0
 	}
 }

@@ -3,6 +3,7 @@ package cell
 import (
 	"math"
 	"time"
+	"unique"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/admission"
@@ -31,65 +32,67 @@ type request struct {
 // progress belongs to the dispatcher's loop once the request is added.
 type progress struct {
 	scheduled scheduler.Request
-	// These four do not change, so the leader's loop may read them too.
-	id           *pb.RequestID
-	content      *pb.Request
+	// accept is the encoded wire.Accept. It and payloadBytes do not change, so any
+	// goroutine may read them.
+	accept       []byte
 	payloadBytes int
-	// dueAt is the deadline on the node's clock.
-	dueAt time.Duration
 
 	// stage is the next or current stage, and input the previous one's output.
-	stage  int
-	input  []byte
-	ticket admission.Ticket
+	stage int
+	input []byte
+	// timings is a packed list with an element per finished stage.
+	timings []uint32
+	// effects holds the transactional effects by stage. Those before
+	// checkpointStage have gone to a progressRecord.
+	effects [][]byte
+	// checkpointStage is the stage that a new leader would resume at.
+	checkpointStage int
+	// effectBytes counts the effects that no progressRecord has taken.
+	effectBytes int
+	// hasEnded is set once the outcome is on its way to the log.
+	hasEnded bool
+	ticket   admission.Ticket
 	// retry holds an earlier term's attempt counts until their stage is reached.
 	retry *wire.Retry
 	// lastError is the most recent retryable error of the current stage.
 	lastError *pb.Error
 }
 
+// countBytes returns what the request takes of the byte budget.
+func (p *progress) countBytes() int64 { return int64(p.payloadBytes + len(p.input) + p.effectBytes) }
+
 // record belongs to the leader's loop.
 type record struct {
-	// timings has an element per reported stage. Up to its capacity it already
-	// points into timingStorage.
-	timings       []*pb.StageTiming
-	timingStorage []pb.StageTiming
-	// output is the last reported stage's.
-	output []byte
-	// effects holds the transactional effects that no log record carries yet.
-	effects     []*wire.StageEffect
-	effectBytes int
-	// checkpointStage is the stage that a new leader would resume at.
-	checkpointStage int
-
-	accept   *wire.Accept
-	digest   slot.Digest
-	stream   int
-	deadline time.Duration
-	state    requestState
-	// outcome is set when the completion is proposed.
-	outcome *pb.Outcome
+	// id does not change, so any goroutine may read it.
+	id     pb.RequestID
+	digest slot.Digest
+	stream int
+	// dueAt is the end of deadline on the node's clock.
+	deadline, dueAt time.Duration
+	state           requestState
+	// outcome is the encoded wire.PackedOutcome, from stateFinished on.
+	outcome []byte
 
 	waiters       []waiter
 	waiterStorage [1]waiter
 }
 
-func newRequest(accept *wire.Accept, stageCount int) *request {
+// newRequest keeps no reference to accept, of which encoded is the encoding.
+func newRequest(accept *wire.Accept, encoded []byte, stageCount int) *request {
 	r, content := &request{}, accept.Request
-	r.scheduled.Owner, r.scheduled.SizeBytes, r.scheduled.Type = r, content.SizeBytes, content.Type
-	r.id, r.content, r.payloadBytes = accept.Id, content, len(content.Payload)
-	r.accept, r.digest, r.deadline = accept, slot.Hash(content.Stream, content.Key), toDuration(accept.DeadlineUs)
-	r.timings, r.timingStorage = make([]*pb.StageTiming, stageCount), make([]pb.StageTiming, stageCount)
-	for stage := range r.timings {
-		r.timings[stage] = &r.timingStorage[stage]
-	}
-	r.timings, r.waiters = r.timings[:0], r.waiterStorage[:0]
+	r.scheduled.Owner, r.scheduled.SizeBytes = r, content.SizeBytes
+	r.scheduled.Type = unique.Make(content.Type).Value() // the shared copy stays in the CPU cache
+	r.accept, r.payloadBytes = encoded, len(content.Payload)
+	r.timings, r.effects = wire.NewTimings(stageCount), make([][]byte, stageCount)
+	r.id.Cell, r.id.Term, r.id.Sequence = accept.Id.Cell, accept.Id.Term, accept.Id.Sequence
+	r.digest, r.deadline = slot.Hash(content.Stream, content.Key), toDuration(accept.DeadlineUs)
+	r.waiters = r.waiterStorage[:0]
 	return r
 }
 
-func prefetchRequests(requests []*request) {
+func prefetchRecords(requests []*request) {
 	for _, r := range requests {
-		prefetch.Object(r)
+		prefetch.Object(&r.record)
 	}
 }
 

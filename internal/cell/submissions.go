@@ -7,6 +7,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ledger"
 	"example.com/vireo/internal/prefetch"
+	"example.com/vireo/internal/slot"
 	"example.com/vireo/internal/wire"
 )
 
@@ -19,6 +20,7 @@ type submissionBatch struct {
 	receivedAt  time.Duration
 	submissions []*wire.Submission
 	// candidates holds, by submission, the request to track if the key is new.
+	// It is nil where the mode accepts nothing.
 	candidates []*request
 	// records holds, by submission, what a store at storedIndex or later held.
 	records     []*ledger.Record
@@ -39,17 +41,30 @@ type waiter struct {
 func (l *leader) receiveSubmissions(batch *submissionBatch) {
 	batch.candidates = make([]*request, len(batch.submissions))
 	stageCount := len(l.publishedChain.Load().Stages)
+	accept := &wire.Accept{Id: &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term}}
 	for index, submission := range batch.submissions {
 		if submission.Request == nil {
 			submission.Request = &pb.Request{} // answered as an unknown stream
 		}
-		accept := &wire.Accept{
-			Id:      &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term},
-			Request: submission.Request, DeadlineUs: submission.DeadlineUs,
+		if submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT {
+			accept.Id.Sequence, accept.Request, accept.DeadlineUs = l.lastSequence.Add(1), submission.Request, submission.DeadlineUs
+			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
+			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), stageCount)
 		}
-		batch.candidates[index] = newRequest(accept, stageCount)
 	}
 	l.lookUpKeys(batch, 0)
+}
+
+func (b *submissionBatch) getDueTime(submission *wire.Submission) time.Duration {
+	return b.receivedAt + toDuration(submission.RemainingUs)
+}
+
+// getDigest returns the digest of the key of the submission at index.
+func (b *submissionBatch) getDigest(index int) slot.Digest {
+	if candidate := b.candidates[index]; candidate != nil {
+		return candidate.digest
+	}
+	return slot.Hash(b.submissions[index].Request.Stream, b.submissions[index].Request.Key)
 }
 
 // lookUpKeys reads the store once it has reached floor, and posts the batch.
@@ -86,7 +101,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		candidate := batch.candidates[index]
 		caller := waiter{gateway: batch.gateway, tag: submission.Tag, waitForOutcome: submission.WaitForOutcome}
 		stream, isKnown := l.streamIndexes[submission.Request.Stream]
-		switch original := l.index.byDigest[candidate.digest]; {
+		switch original := l.index.byDigest[batch.getDigest(index)]; {
 		case !isKnown:
 			l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", submission.Request.Stream))
 		case original != nil:
@@ -95,7 +110,8 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.replyStored(caller, submission, batch.records[index])
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
 			candidate.waiters = append(candidate.waiters, caller)
-			l.accept(candidate, stream, submission, batch.receivedAt)
+			candidate.assignStream(stream, batch.getDueTime(submission), toDuration(submission.TransitUs))
+			l.accept(candidate)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET:
 			absentTags = append(absentTags, submission.Tag)
 		default:
@@ -108,16 +124,28 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 }
 
 func (b *submissionBatch) prefetch() {
-	prefetchRequests(b.candidates)
 	for index, submission := range b.submissions {
 		prefetch.Object(submission)
-		prefetch.Object(b.candidates[index].content)
+		if candidate := b.candidates[index]; candidate != nil {
+			prefetch.Object(&candidate.record)
+			prefetch.Object(&candidate.accept)
+		}
+	}
+	for _, submission := range b.submissions {
+		prefetch.Object(&submission.Request.Stream)
+	}
+	for _, submission := range b.submissions {
+		prefetch.String(submission.Request.Stream)
 	}
 }
 
 func (l *leader) attachDuplicate(caller waiter, submission *wire.Submission, original *request) {
-	caller.isDuplicate = true
-	caller.hasConflict = hasConflict(submission, ledger.HashContent(original.content))
+	accept, err := new(wire.AcceptDecoder).Decode(original.accept)
+	if err != nil {
+		l.node.stop(fmt.Errorf("decode the accept of request %s: %w", original.id.Format(), err))
+		return
+	}
+	caller.isDuplicate, caller.hasConflict = true, hasConflict(submission, ledger.HashContent(accept.Request))
 	if len(original.waiters) >= maxWaiters {
 		l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeOverloaded, fmt.Sprintf("%d calls already wait on this key", maxWaiters))
 	} else if original.state == stateAccepting || l.answerWaiter(caller, original) {

@@ -10,7 +10,6 @@ import (
 	"example.com/vireo/internal/ledger"
 	"example.com/vireo/internal/prefetch"
 	"example.com/vireo/internal/slot"
-	"example.com/vireo/internal/wire"
 )
 
 // A cell serves nothing while its new leader rebuilds the unfinished requests, so
@@ -31,15 +30,15 @@ func (l *leader) recoverRequests(unfinished ledger.UnfinishedList, isClockKnown 
 			for start := rebuilder * rebuildChunkSize; start < len(unfinished); start += rebuilderCount * rebuildChunkSize {
 				chunk := unfinished[start:min(start+rebuildChunkSize, len(unfinished))]
 				for _, logged := range chunk {
-					prefetch.Bytes(logged.Accept)
-					prefetch.Bytes(logged.Checkpoint)
+					prefetch.Slice(logged.Accept)
+					prefetch.Slice(logged.Checkpoint)
 				}
 				for index := range chunk {
 					logged, err := chunk.Decode(index)
 					if err != nil {
 						return err
 					}
-					requests[start+index] = l.rebuildRequest(logged, isClockKnown)
+					requests[start+index] = l.rebuildRequest(logged, chunk[index].Accept, isClockKnown)
 				}
 			}
 			return nil
@@ -51,14 +50,15 @@ func (l *leader) recoverRequests(unfinished ledger.UnfinishedList, isClockKnown 
 	}
 
 	for chunk := range slices.Chunk(requests, rebuildChunkSize) {
-		prefetchRequests(chunk)
+		prefetchRecords(chunk)
 		for _, r := range chunk {
-			l.track(r, r.stream, r.dueAt, 0)
+			l.track(r)
 		}
 	}
 	for index, logged := range unfinished {
 		if logged.HasIntent {
-			l.complete(requests[index], nil, &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
+			// The dispatcher has not started, so this goroutine may use it.
+			l.dispatcher.complete(requests[index], &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
 				"the leader changed while at_most_once stage %q may have been running", l.chain.Stages[logged.IntentStage].Name)})
 		} else {
 			l.handoff.released = append(l.handoff.released, requests[index])
@@ -68,16 +68,17 @@ func (l *leader) recoverRequests(unfinished ledger.UnfinishedList, isClockKnown 
 }
 
 // rebuildRequest does not modify the leader.
-func (l *leader) rebuildRequest(logged ledger.Unfinished, isClockKnown bool) *request {
-	r := newRequest(logged.Accept, len(l.chain.Stages))
-	r.state, r.retry, r.stream = stateAccepted, logged.Retry, l.streamIndexes[r.content.Stream]
+func (l *leader) rebuildRequest(logged ledger.Unfinished, encodedAccept []byte, isClockKnown bool) *request {
+	r := newRequest(logged.Accept, encodedAccept, len(l.chain.Stages))
+	r.state, r.retry = stateAccepted, logged.Retry
 	if checkpoint := logged.Checkpoint; checkpoint != nil {
 		r.stage, r.checkpointStage = int(checkpoint.Stage), int(checkpoint.Stage)
-		r.input, r.output = checkpoint.Input, checkpoint.Input
-		r.timings = r.timings[:wire.UnpackTimings(r.timingStorage, checkpoint.Timings)]
+		r.input, r.timings = checkpoint.Input, append(r.timings, checkpoint.Timings...)
 	}
-	if r.dueAt = toDuration(logged.Accept.DueClockUs) - l.clockOffset; !isClockKnown {
-		r.dueAt = min(r.dueAt, l.now-1)
+	dueAt := toDuration(logged.Accept.DueClockUs) - l.clockOffset
+	if !isClockKnown {
+		dueAt = min(dueAt, l.now-1)
 	}
+	r.assignStream(l.streamIndexes[logged.Accept.Request.Stream], dueAt, 0)
 	return r
 }

@@ -80,9 +80,11 @@ func (n *Node) describeGateways() map[string]string {
 	return states
 }
 
-func (l *leader) recordCompletion(r *request) {
+func (l *leader) recordCompletion(completion *progressRecord) {
+	r := completion.request
 	l.timeline.RecordCompletion(timeline.Completion{
-		Stream: r.stream, SizeBytes: r.scheduled.SizeBytes, Latency: l.now - r.dueAt + r.deadline, Deadline: r.deadline, Outcome: r.outcome,
+		Stream: r.stream, SizeBytes: r.scheduled.SizeBytes, Latency: l.now - r.dueAt + r.deadline, Deadline: r.deadline,
+		Timings: l.timings[:wire.UnpackTimings(l.timings, completion.timings)], HasFailed: completion.failure != nil,
 	})
 }
 

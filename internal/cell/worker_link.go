@@ -116,6 +116,6 @@ func (d *dispatcher) drainWorker(s *workerSession) {
 func (d *dispatcher) confirmDrain(s *workerSession) {
 	if s.isDraining && !slices.ContainsFunc(s.batches, func(b *batch) bool { return b.state == batchAwaitingIntent }) {
 		s.isDraining = false
-		d.send(s.peer, &wire.ToWorker{Drained: true})
+		s.peer.send(&wire.ToWorker{Drained: true})
 	}
 }

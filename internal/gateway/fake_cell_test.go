@@ -192,7 +192,7 @@ func (c *fakeCell) handleMessageLocked(link *transport.Link, message *wire.FromG
 		if !c.dropsSubmissions {
 			c.handleSubmissionLocked(submission, func(reply *pb.Reply) {
 				if reply.Tag = submission.Tag; !c.dropsReplies {
-					_ = link.Send(&wire.ToGateway{Replies: []*pb.Reply{reply}})
+					_ = link.Send(&wire.ToGateway{Replies: []*wire.Reply{wire.PackReply(reply)}})
 				}
 			})
 		}

@@ -106,6 +106,10 @@ func (r *route) serveLink(address string, link *transport.Link, members *transpo
 }
 
 func (r *route) handleMessage(address string, link *transport.Link, message *wire.ToGateway, members *transport.PeerSet) error {
+	replies, err := wire.UnpackReplies(r.cell, message.Replies)
+	if err != nil {
+		return err
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.gateway.getTime()
@@ -129,7 +133,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	if message.Grant != nil {
 		r.installGrantLocked(message.Grant, now)
 	}
-	r.handleRepliesLocked(message.Replies, now)
+	r.handleRepliesLocked(replies, now)
 	if isCurrent && !leadership.Leading {
 		if r.isHandingOver = leadership.HandedOver; !r.isHandingOver {
 			r.dropLeaderLocked()

@@ -58,9 +58,9 @@ func runBatchShapes(b *testing.B, handler stage.Handler) {
 	for _, shape := range []struct{ itemCount, sizeBytes int }{{1, 256}, {64, 256}, {64, 4 << 10}, {16, 256 << 10}} {
 		data := make([]byte, shape.sizeBytes)
 		_, _ = rand.Read(data)
-		batch := &wire.Batch{Term: 1, TimeoutUs: time.Minute.Microseconds()}
+		batch := wire.NewBatch(1, 0, time.Minute, shape.itemCount)
 		for range shape.itemCount {
-			batch.Items = append(batch.Items, &wire.Item{Request: &pb.Request{Stream: "team", Key: rand.Text(), Payload: data}, Input: data})
+			batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Stream: "team", Key: rand.Text(), Payload: data}}), data, 0, 1)
 		}
 		b.Run(fmt.Sprintf("%dx%dB", shape.itemCount, shape.sizeBytes), func(b *testing.B) {
 			for b.Loop() {
@@ -69,8 +69,8 @@ func runBatchShapes(b *testing.B, handler stage.Handler) {
 				if err := errors.Join(link.Write(&wire.ToWorker{Batch: batch}), link.Receive(&message)); err != nil {
 					b.Fatal(err)
 				}
-				if result := message.Result.Items[0]; len(result.Output) != len(data) {
-					b.Fatal(result.Error)
+				if failure := message.Result.GetItemError(0); failure != nil {
+					b.Fatal(failure)
 				}
 			}
 		})

@@ -8,7 +8,11 @@ package prefetch
 
 import "unsafe"
 
-const cacheLineBytes = 64
+const (
+	cacheLineBytes = 64
+	// The hardware prefetches the rest of a longer sequential read.
+	maxSliceBytes = 512
+)
 
 // Object loads every cache line of *object. The result has no meaning: it only
 // keeps the compiler from removing the loads.
@@ -16,9 +20,10 @@ func Object[T any](object *T) byte {
 	return loadLines(unsafe.Pointer(object), unsafe.Sizeof(*object)) //nolint:gosec // reads within the object
 }
 
-// Bytes is Object for the elements of data, up to the first 512.
-func Bytes(data []byte) byte {
-	return loadLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(min(len(data), 512))) //nolint:gosec // reads within the slice
+// Slice is Object for the elements of values, up to their first maxSliceBytes.
+func Slice[T any](values []T) byte {
+	size := min(uintptr(len(values))*unsafe.Sizeof(*new(T)), maxSliceBytes)
+	return loadLines(unsafe.Pointer(unsafe.SliceData(values)), size) //nolint:gosec // reads within the slice
 }
 
 // String is Object for the bytes of text.
@@ -33,6 +38,9 @@ func String(text string) byte {
 func loadLines(start unsafe.Pointer, size uintptr) (sum byte) {
 	for offset := uintptr(0); offset < size; offset += cacheLineBytes {
 		sum += *(*byte)(unsafe.Add(start, offset))
+	}
+	if size > 0 {
+		sum += *(*byte)(unsafe.Add(start, size-1)) // an unaligned object reaches one line further
 	}
 	return sum
 }

@@ -56,27 +56,28 @@ func startSDKProgram(ctx context.Context, options Options, description config.St
 func (target *sdkTarget) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
 	defer context.AfterFunc(ctx, func() { _ = target.link.Close() })()
 	deadline, _ := ctx.Deadline()
-	batch := &wire.Batch{Term: 1, Id: target.lastSequence + 1, TimeoutUs: time.Until(deadline).Microseconds()}
+	timeout := time.Until(deadline)
+	batch := wire.NewBatch(1, target.lastSequence+1, timeout, len(items))
 	for _, item := range items {
 		target.lastSequence++
-		batch.Items = append(batch.Items, &wire.Item{
+		batch.AddItem(wire.EncodeAccept(&wire.Accept{
 			Id:      &pb.RequestID{Term: 1, Sequence: target.lastSequence},
 			Request: &pb.Request{Stream: item.Stream, Key: item.Key, Payload: item.Payload, SizeBytes: item.SizeBytes, Type: item.Type},
-			Input:   item.Input, BudgetUs: batch.TimeoutUs, Attempt: 1,
-		})
+		}), item.Input, timeout, 1)
 	}
 	var message wire.FromWorker
 	if err := errors.Join(target.link.Write(&wire.ToWorker{Batch: batch}), target.link.Receive(&message)); err != nil {
 		return nil, err
 	}
-	if len(message.Result.GetItems()) != len(items) {
+	if !message.Result.HasItemCount(len(items)) {
 		return nil, stage.ErrUnavailable
 	}
 	results := make([]stage.Result, len(items))
-	for index, item := range message.Result.Items {
-		results[index] = stage.Result{Output: item.Output, Final: item.Final}
-		if item.Error != nil {
-			results[index].Err = errors.New(item.Error.Message)
+	for index, status := range message.Result.Statuses {
+		if failure := message.Result.GetItemError(index); failure != nil {
+			results[index].Err = errors.New(failure.Message)
+		} else {
+			results[index] = stage.Result{Output: message.Result.Outputs[index], Final: status == wire.ItemStatus_ITEM_STATUS_FINAL}
 		}
 	}
 	return results, nil

@@ -26,7 +26,8 @@ type Completion struct {
 	Stream            int
 	SizeBytes         int64
 	Latency, Deadline time.Duration
-	Outcome           *pb.Outcome
+	Timings           []pb.StageTiming
+	HasFailed         bool
 }
 
 // Recorder collects one interval at a time. Its zero value is ready for use. It
@@ -51,11 +52,12 @@ func (r *Recorder) RecordAccept(stream int) { r.getStream(stream).Accepted++ }
 
 // RecordCompletion counts a request whose outcome has committed.
 func (r *Recorder) RecordCompletion(completion Completion) {
-	stream, timings := r.getStream(completion.Stream), completion.Outcome.Stages
-	for _, timing := range timings {
+	stream, timings := r.getStream(completion.Stream), completion.Timings
+	for stage := range timings {
+		timing := &timings[stage]
 		stream.WorkUs += uint64(timing.RunUs / max(timing.BatchSize, 1))
 	}
-	if completion.Outcome.Error != nil {
+	if completion.HasFailed {
 		stream.Failed++
 		return
 	}
@@ -72,7 +74,8 @@ func (r *Recorder) RecordCompletion(completion Completion) {
 	sums.SizeBytes += uint64(completion.SizeBytes)
 	sums.LatencyUs += uint64(latency.Microseconds())
 	sums.QueueUs, sums.RunUs = grow(sums.QueueUs, len(timings)), grow(sums.RunUs, len(timings))
-	for stage, timing := range timings {
+	for stage := range timings {
+		timing := &timings[stage]
 		sums.QueueUs[stage] += uint64(timing.QueueUs)
 		sums.RunUs[stage] += uint64(timing.RunUs)
 		sums.Retries += uint64(max(timing.Attempts, 1) - 1)

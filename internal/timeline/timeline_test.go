@@ -58,10 +58,10 @@ func recordIncident(disturb func(*cellState)) (intervals []*pb.Interval) {
 			recorder.RecordCompletion(Completion{
 				Stream: stream, SizeBytes: 1000, Deadline: time.Duration(newTestChain().Streams[stream].DeadlineUs) * time.Microsecond,
 				Latency: 10*time.Millisecond + state.extractQueue + state.extractRun + state.outsideStages,
-				Outcome: &pb.Outcome{Stages: []*pb.StageTiming{
+				Timings: []pb.StageTiming{
 					{RunUs: 10_000, BatchSize: 1, Attempts: 1},
 					{QueueUs: uint32(state.extractQueue.Microseconds()), RunUs: uint32(state.extractRun.Microseconds()), BatchSize: 1, Attempts: 1},
-				}},
+				},
 			})
 			extract.Batches, extract.Items = extract.Batches+1, extract.Items+1
 			extract.BusyUs, extract.RunUs = extract.BusyUs+state.extractRun.Microseconds(), extract.RunUs+state.extractRun.Microseconds()

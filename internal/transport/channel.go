@@ -15,7 +15,7 @@ import (
 )
 
 // WireVersion changes whenever nodes of two releases cannot talk to each other.
-const WireVersion = 1
+const WireVersion = 2
 
 const (
 	handshakeTimeout = 5 * time.Second

@@ -45,7 +45,7 @@ func (dialer Dialer) Dial(ctx context.Context, address string, channel Channel) 
 	if err != nil {
 		return nil, err
 	}
-	secure := tls.Client(connection, &tls.Config{
+	secure := tls.Client(&corkedConnection{Conn: connection}, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{dialer.Credentials.Certificate},
 		RootCAs:                     dialer.Credentials.Roots,

@@ -25,9 +25,9 @@ const (
 
 	maxQueuedMessages = 1 << 16
 	maxQueuedBytes    = 4 * MaxFrameBytes
-	// writeChunkBytes is how much is coalesced into one write. It also bounds
-	// the buffer that an idle link retains.
+	// writeChunkBytes is how much is coalesced into one write.
 	writeChunkBytes = 256 << 10
+	tlsRecordBytes  = 16 << 10
 
 	tickInterval = time.Second
 	// Ticks are counted, not time, so that a process that resumes from a pause
@@ -63,8 +63,10 @@ type queuedMessage struct {
 // call Receive, which also consumes the keepalives.
 type Link struct {
 	connection net.Conn
-	wake       chan struct{}
-	closed     chan struct{}
+	// socket lies beneath connection's TLS, or is nil without TLS.
+	socket *corkedConnection
+	wake   chan struct{}
+	closed chan struct{}
 
 	mutex       sync.Mutex
 	queue       []queuedMessage
@@ -72,10 +74,9 @@ type Link struct {
 	err         error
 	timer       *time.Timer
 
-	// writeMutex is taken before mutex. Its holder owns spareQueue and buffer.
+	// writeMutex is taken before mutex. Its holder owns spareQueue.
 	writeMutex sync.Mutex
 	spareQueue []queuedMessage
-	buffer     []byte
 
 	header           [headerBytes]byte
 	reading, writing stallDetector
@@ -86,6 +87,9 @@ type Link struct {
 // NewLink takes ownership of connection.
 func NewLink(connection net.Conn) *Link {
 	link := &Link{connection: connection, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	if secure, isTLS := connection.(*tls.Conn); isTLS {
+		link.socket, _ = secure.NetConn().(*corkedConnection)
+	}
 	link.mutex.Lock()
 	link.timer = time.AfterFunc(tickInterval, link.checkLiveness)
 	link.mutex.Unlock()
@@ -171,13 +175,13 @@ func (link *Link) fail(cause error) error {
 	link.mutex.Unlock()
 	if isFirst {
 		close(link.closed)
-		connection := link.connection
 		// TLS's close_notify can block on a full socket, and length-prefixed
 		// frames do not need it to detect truncation.
-		if secure, isTLS := connection.(*tls.Conn); isTLS {
-			connection = secure.NetConn()
+		if link.socket != nil {
+			_ = link.socket.Close()
+		} else {
+			_ = link.connection.Close()
 		}
-		_ = connection.Close()
 	}
 	return cause
 }
@@ -232,26 +236,25 @@ func (link *Link) writeQueue() error {
 		return err
 	}
 
+	buffer := takeBuffer()
+	defer releaseBuffer(buffer)
 	if len(messages) > 0 {
 		link.hasWritten.Store(true)
 	} else if link.needsKeepalive.Swap(false) {
-		link.buffer = binary.BigEndian.AppendUint32(link.buffer, keepaliveHeader)
+		*buffer = binary.BigEndian.AppendUint32(*buffer, keepaliveHeader)
 	}
 	for _, queued := range messages {
-		if link.buffer, err = appendFrame(link.buffer, queued); err != nil {
+		if *buffer, err = appendFrame(*buffer, queued); err != nil {
 			return link.fail(err)
 		}
-		if len(link.buffer) >= writeChunkBytes {
-			if err := link.writeBuffer(); err != nil {
+		if len(*buffer) >= writeChunkBytes {
+			if err := link.writeBuffer(*buffer); err != nil {
 				return err
 			}
+			*buffer = (*buffer)[:0]
 		}
 	}
-	err = link.writeBuffer()
-	if cap(link.buffer) > 2*writeChunkBytes {
-		link.buffer = nil
-	}
-	return err
+	return link.writeBuffer(*buffer)
 }
 
 func appendFrame(buffer []byte, queued queuedMessage) ([]byte, error) {
@@ -264,18 +267,27 @@ func appendFrame(buffer []byte, queued queuedMessage) ([]byte, error) {
 	return buffer[:end], nil
 }
 
-func (link *Link) writeBuffer() error {
+func (link *Link) writeBuffer(buffer []byte) error {
 	// Writing in chunks keeps a large frame on a slow network from looking stalled.
-	for chunk := range slices.Chunk(link.buffer, writeChunkBytes) {
+	for chunk := range slices.Chunk(buffer, writeChunkBytes) {
 		link.writing.beginCall()
-		_, err := link.connection.Write(chunk)
+		err := link.writeChunk(chunk)
 		link.writing.endCall()
 		if err != nil {
 			return link.fail(err)
 		}
 	}
-	link.buffer = link.buffer[:0]
 	return nil
+}
+
+func (link *Link) writeChunk(chunk []byte) error {
+	if len(chunk) <= tlsRecordBytes || link.socket == nil {
+		_, err := link.connection.Write(chunk)
+		return err
+	}
+	link.socket.cork()
+	_, err := link.connection.Write(chunk)
+	return errors.Join(err, link.socket.uncork())
 }
 
 func (link *Link) readFull(buffer []byte) error {

@@ -112,7 +112,7 @@ func (mux *Mux) acceptConnections(ctx context.Context) {
 func (mux *Mux) routeConnection(ctx context.Context, connection net.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	secure := tls.Server(connection, mux.tlsConfig)
+	secure := tls.Server(&corkedConnection{Conn: connection}, mux.tlsConfig)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return err
 	}

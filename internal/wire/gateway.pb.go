@@ -376,9 +376,9 @@ type ToGateway struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Leadership *Leadership            `protobuf:"bytes,1,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// Sent with leadership.leading and after each change.
-	Chain   *vireov1.Chain   `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
-	Replies []*vireov1.Reply `protobuf:"bytes,3,rep,name=replies,proto3" json:"replies,omitempty"`
-	Grant   *Grant           `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`
+	Chain   *vireov1.Chain `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Replies []*Reply       `protobuf:"bytes,3,rep,name=replies,proto3" json:"replies,omitempty"`
+	Grant   *Grant         `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`
 	// The hello is invalid, for this reason.
 	Rejection     string `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -429,7 +429,7 @@ func (x *ToGateway) GetChain() *vireov1.Chain {
 	return nil
 }
 
-func (x *ToGateway) GetReplies() []*vireov1.Reply {
+func (x *ToGateway) GetReplies() []*Reply {
 	if x != nil {
 		return x.Replies
 	}
@@ -448,6 +448,109 @@ func (x *ToGateway) GetRejection() string {
 		return x.Rejection
 	}
 	return ""
+}
+
+// Reply is the part of a vireo.v1.Reply that the leader determines.
+type Reply struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tag    uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Status vireov1.Status         `protobuf:"varint,2,opt,name=status,proto3,enum=vireo.v1.Status" json:"status,omitempty"`
+	// The request's ID in this cell; term is 0 if there is none.
+	Term     uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// An encoded PackedOutcome, with STATUS_FINISHED.
+	Outcome       []byte         `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Error         *vireov1.Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	DeadlineUs    int64          `protobuf:"varint,7,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	Duplicate     bool           `protobuf:"varint,8,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reply) Reset() {
+	*x = Reply{}
+	mi := &file_internal_wire_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reply) ProtoMessage() {}
+
+func (x *Reply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reply.ProtoReflect.Descriptor instead.
+func (*Reply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Reply) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *Reply) GetStatus() vireov1.Status {
+	if x != nil {
+		return x.Status
+	}
+	return vireov1.Status(0)
+}
+
+func (x *Reply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Reply) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Reply) GetOutcome() []byte {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *Reply) GetError() *vireov1.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *Reply) GetDeadlineUs() int64 {
+	if x != nil {
+		return x.DeadlineUs
+	}
+	return 0
+}
+
+func (x *Reply) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
 }
 
 var File_internal_wire_gateway_proto protoreflect.FileDescriptor
@@ -480,15 +583,25 @@ const file_internal_wire_gateway_proto_rawDesc = "" +
 	"deadlineUs\x12!\n" +
 	"\fremaining_us\x18\x06 \x01(\x12R\vremainingUs\x12\x1d\n" +
 	"\n" +
-	"transit_us\x18\a \x01(\x03R\ttransitUs\"\xdc\x01\n" +
+	"transit_us\x18\a \x01(\x03R\ttransitUs\"\xde\x01\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
 	"leadership\x12%\n" +
-	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12)\n" +
-	"\areplies\x18\x03 \x03(\v2\x0f.vireo.v1.ReplyR\areplies\x12'\n" +
+	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12+\n" +
+	"\areplies\x18\x03 \x03(\v2\x11.vireo.wire.ReplyR\areplies\x12'\n" +
 	"\x05grant\x18\x04 \x01(\v2\x11.vireo.wire.GrantR\x05grant\x12\x1c\n" +
-	"\trejection\x18\x05 \x01(\tR\trejection*h\n" +
+	"\trejection\x18\x05 \x01(\tR\trejection\"\xf3\x01\n" +
+	"\x05Reply\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x18\n" +
+	"\aoutcome\x18\x05 \x01(\fR\aoutcome\x12%\n" +
+	"\x05error\x18\x06 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12\x1f\n" +
+	"\vdeadline_us\x18\a \x01(\x03R\n" +
+	"deadlineUs\x12\x1c\n" +
+	"\tduplicate\x18\b \x01(\bR\tduplicate*h\n" +
 	"\x0eSubmissionMode\x12\x1a\n" +
 	"\x16SUBMISSION_MODE_ACCEPT\x10\x00\x12!\n" +
 	"\x1dSUBMISSION_MODE_RESEND_LOOKUP\x10\x01\x12\x17\n" +
@@ -507,7 +620,7 @@ func file_internal_wire_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_gateway_proto_goTypes = []any{
 	(SubmissionMode)(0),            // 0: vireo.wire.SubmissionMode
 	(*FromGateway)(nil),            // 1: vireo.wire.FromGateway
@@ -515,31 +628,35 @@ var file_internal_wire_gateway_proto_goTypes = []any{
 	(*GatewayHello)(nil),           // 3: vireo.wire.GatewayHello
 	(*Submission)(nil),             // 4: vireo.wire.Submission
 	(*ToGateway)(nil),              // 5: vireo.wire.ToGateway
-	(*Demand)(nil),                 // 6: vireo.wire.Demand
-	(*vireov1.StreamInterval)(nil), // 7: vireo.v1.StreamInterval
-	(*vireov1.Request)(nil),        // 8: vireo.v1.Request
-	(*Leadership)(nil),             // 9: vireo.wire.Leadership
-	(*vireov1.Chain)(nil),          // 10: vireo.v1.Chain
-	(*vireov1.Reply)(nil),          // 11: vireo.v1.Reply
+	(*Reply)(nil),                  // 6: vireo.wire.Reply
+	(*Demand)(nil),                 // 7: vireo.wire.Demand
+	(*vireov1.StreamInterval)(nil), // 8: vireo.v1.StreamInterval
+	(*vireov1.Request)(nil),        // 9: vireo.v1.Request
+	(*Leadership)(nil),             // 10: vireo.wire.Leadership
+	(*vireov1.Chain)(nil),          // 11: vireo.v1.Chain
 	(*Grant)(nil),                  // 12: vireo.wire.Grant
+	(vireov1.Status)(0),            // 13: vireo.v1.Status
+	(*vireov1.Error)(nil),          // 14: vireo.v1.Error
 }
 var file_internal_wire_gateway_proto_depIdxs = []int32{
 	3,  // 0: vireo.wire.FromGateway.hello:type_name -> vireo.wire.GatewayHello
 	4,  // 1: vireo.wire.FromGateway.submissions:type_name -> vireo.wire.Submission
-	6,  // 2: vireo.wire.FromGateway.demand:type_name -> vireo.wire.Demand
+	7,  // 2: vireo.wire.FromGateway.demand:type_name -> vireo.wire.Demand
 	2,  // 3: vireo.wire.FromGateway.refusals:type_name -> vireo.wire.RefusalReport
-	7,  // 4: vireo.wire.RefusalReport.streams:type_name -> vireo.v1.StreamInterval
-	8,  // 5: vireo.wire.Submission.request:type_name -> vireo.v1.Request
+	8,  // 4: vireo.wire.RefusalReport.streams:type_name -> vireo.v1.StreamInterval
+	9,  // 5: vireo.wire.Submission.request:type_name -> vireo.v1.Request
 	0,  // 6: vireo.wire.Submission.mode:type_name -> vireo.wire.SubmissionMode
-	9,  // 7: vireo.wire.ToGateway.leadership:type_name -> vireo.wire.Leadership
-	10, // 8: vireo.wire.ToGateway.chain:type_name -> vireo.v1.Chain
-	11, // 9: vireo.wire.ToGateway.replies:type_name -> vireo.v1.Reply
+	10, // 7: vireo.wire.ToGateway.leadership:type_name -> vireo.wire.Leadership
+	11, // 8: vireo.wire.ToGateway.chain:type_name -> vireo.v1.Chain
+	6,  // 9: vireo.wire.ToGateway.replies:type_name -> vireo.wire.Reply
 	12, // 10: vireo.wire.ToGateway.grant:type_name -> vireo.wire.Grant
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 11: vireo.wire.Reply.status:type_name -> vireo.v1.Status
+	14, // 12: vireo.wire.Reply.error:type_name -> vireo.v1.Error
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_gateway_proto_init() }
@@ -555,7 +672,7 @@ func file_internal_wire_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_gateway_proto_rawDesc), len(file_internal_wire_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,13 +5,21 @@ import pb "example.com/vireo/api/vireov1"
 // timingFieldCount is the number of fields of pb.StageTiming.
 const timingFieldCount = 5
 
-// PackTimings lists the fields of each timing in the order of their numbers.
-// Every log node decodes every timing, and a packed list takes one allocation
-// where nested messages take about ten.
+// AppendTiming appends the fields of timing in the order of their numbers. Every
+// log node decodes every timing, and a packed list takes one allocation where
+// nested messages take about ten.
+func AppendTiming(packed []uint32, timing *pb.StageTiming) []uint32 {
+	return append(packed, timing.BudgetUs, timing.QueueUs, timing.RunUs, timing.BatchSize, timing.Attempts)
+}
+
+// NewTimings returns an empty packed list with room for stageCount timings.
+func NewTimings(stageCount int) []uint32 { return make([]uint32, 0, timingFieldCount*stageCount) }
+
+// PackTimings returns the packed list of timings.
 func PackTimings(timings []*pb.StageTiming) []uint32 {
-	packed := make([]uint32, 0, timingFieldCount*len(timings))
+	packed := NewTimings(len(timings))
 	for _, timing := range timings {
-		packed = append(packed, timing.BudgetUs, timing.QueueUs, timing.RunUs, timing.BatchSize, timing.Attempts)
+		packed = AppendTiming(packed, timing)
 	}
 	return packed
 }
@@ -32,12 +40,17 @@ func PackOutcome(outcome *pb.Outcome) *PackedOutcome {
 	return &PackedOutcome{Result: outcome.Result, Error: outcome.Error, CompletedLate: outcome.CompletedLate, Timings: PackTimings(outcome.Stages)}
 }
 
+// Encode returns the form of the outcome that a Reply carries.
+func (p *PackedOutcome) Encode() []byte { return encodeMessage(p) }
+
 // Unpack reverses PackOutcome.
 func (p *PackedOutcome) Unpack() *pb.Outcome {
-	outcome := &pb.Outcome{Result: p.GetResult(), Error: p.GetError(), CompletedLate: p.GetCompletedLate()}
 	timings := make([]pb.StageTiming, len(p.GetTimings())/timingFieldCount)
+	outcome := &pb.Outcome{
+		Result: p.GetResult(), Error: p.GetError(), CompletedLate: p.GetCompletedLate(), Stages: make([]*pb.StageTiming, len(timings)),
+	}
 	for index := range UnpackTimings(timings, p.GetTimings()) {
-		outcome.Stages = append(outcome.Stages, &timings[index])
+		outcome.Stages[index] = &timings[index]
 	}
 	return outcome
 }

@@ -9,7 +9,6 @@
 package wire
 
 import (
-	vireov1 "example.com/vireo/api/vireov1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -23,6 +22,64 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+type ItemStatus int32
+
+const (
+	ItemStatus_ITEM_STATUS_SUCCEEDED ItemStatus = 0
+	// The item succeeded, and its output is the request's result.
+	ItemStatus_ITEM_STATUS_FINAL     ItemStatus = 1
+	ItemStatus_ITEM_STATUS_FAILED    ItemStatus = 2
+	ItemStatus_ITEM_STATUS_RETRYABLE ItemStatus = 3
+	// The handler panicked or its service did not answer, so the attempt counts as
+	// lost and may have had its effect.
+	ItemStatus_ITEM_STATUS_IN_DOUBT ItemStatus = 4
+)
+
+// Enum value maps for ItemStatus.
+var (
+	ItemStatus_name = map[int32]string{
+		0: "ITEM_STATUS_SUCCEEDED",
+		1: "ITEM_STATUS_FINAL",
+		2: "ITEM_STATUS_FAILED",
+		3: "ITEM_STATUS_RETRYABLE",
+		4: "ITEM_STATUS_IN_DOUBT",
+	}
+	ItemStatus_value = map[string]int32{
+		"ITEM_STATUS_SUCCEEDED": 0,
+		"ITEM_STATUS_FINAL":     1,
+		"ITEM_STATUS_FAILED":    2,
+		"ITEM_STATUS_RETRYABLE": 3,
+		"ITEM_STATUS_IN_DOUBT":  4,
+	}
+)
+
+func (x ItemStatus) Enum() *ItemStatus {
+	p := new(ItemStatus)
+	*p = x
+	return p
+}
+
+func (x ItemStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ItemStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_worker_proto_enumTypes[0].Descriptor()
+}
+
+func (ItemStatus) Type() protoreflect.EnumType {
+	return &file_internal_wire_worker_proto_enumTypes[0]
+}
+
+func (x ItemStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ItemStatus.Descriptor instead.
+func (ItemStatus) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_worker_proto_rawDescGZIP(), []int{0}
+}
 
 // FromWorker has exactly one field set. The first message is hello.
 type FromWorker struct {
@@ -273,14 +330,21 @@ func (x *ToWorker) GetRejection() string {
 	return ""
 }
 
-// Batch is run in arrival order, and only if term is the highest term seen.
+// Batch is run in arrival order, and only if term is the highest term seen. Its
+// repeated fields have one element per item: columns need no allocation per item.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// Unique within the term; never 0.
-	Id            uint64  `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	TimeoutUs     int64   `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
-	Items         []*Item `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
+	Id        uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	TimeoutUs int64  `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
+	// Each request's encoded Accept, as it was logged.
+	Accepts [][]byte `protobuf:"bytes,4,rep,name=accepts,proto3" json:"accepts,omitempty"`
+	// The previous stage's output; empty at the first stage.
+	Inputs [][]byte `protobuf:"bytes,5,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	// The time left in the stage budget at dispatch; negative if overdue.
+	BudgetsUs     []int64  `protobuf:"zigzag64,6,rep,packed,name=budgets_us,json=budgetsUs,proto3" json:"budgets_us,omitempty"`
+	Attempts      []uint32 `protobuf:"varint,7,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,91 +400,35 @@ func (x *Batch) GetTimeoutUs() int64 {
 	return 0
 }
 
-func (x *Batch) GetItems() []*Item {
+func (x *Batch) GetAccepts() [][]byte {
 	if x != nil {
-		return x.Items
+		return x.Accepts
 	}
 	return nil
 }
 
-type Item struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Request *vireov1.Request       `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	// The previous stage's output; empty at the first stage.
-	Input []byte `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
-	// The time left in the stage budget at dispatch; negative if overdue.
-	BudgetUs      int64  `protobuf:"zigzag64,4,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
-	Attempt       uint32 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Item) Reset() {
-	*x = Item{}
-	mi := &file_internal_wire_worker_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Item) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Item) ProtoMessage() {}
-
-func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_worker_proto_msgTypes[4]
+func (x *Batch) GetInputs() [][]byte {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Item.ProtoReflect.Descriptor instead.
-func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_wire_worker_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Item) GetId() *vireov1.RequestID {
-	if x != nil {
-		return x.Id
+		return x.Inputs
 	}
 	return nil
 }
 
-func (x *Item) GetRequest() *vireov1.Request {
+func (x *Batch) GetBudgetsUs() []int64 {
 	if x != nil {
-		return x.Request
+		return x.BudgetsUs
 	}
 	return nil
 }
 
-func (x *Item) GetInput() []byte {
+func (x *Batch) GetAttempts() []uint32 {
 	if x != nil {
-		return x.Input
+		return x.Attempts
 	}
 	return nil
 }
 
-func (x *Item) GetBudgetUs() int64 {
-	if x != nil {
-		return x.BudgetUs
-	}
-	return 0
-}
-
-func (x *Item) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
-}
-
+// The repeated fields of BatchResult have one element per item, in the batch's order.
 type BatchResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -428,16 +436,19 @@ type BatchResult struct {
 	// The time spent in the handler.
 	RunUs int64 `protobuf:"varint,3,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	// The time from the batch's arrival to its start.
-	WaitUs int64 `protobuf:"varint,4,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
-	// One per item, in the batch's order.
-	Items         []*ItemResult `protobuf:"bytes,5,rep,name=items,proto3" json:"items,omitempty"`
+	WaitUs   int64        `protobuf:"varint,4,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
+	Statuses []ItemStatus `protobuf:"varint,5,rep,packed,name=statuses,proto3,enum=vireo.wire.ItemStatus" json:"statuses,omitempty"`
+	// The output, or the error message of an item that did not succeed.
+	Outputs [][]byte `protobuf:"bytes,6,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	// The effect of a transactional stage; empty means none.
+	Effects       [][]byte `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_wire_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +460,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_wire_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +473,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_worker_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BatchResult) GetTerm() uint64 {
@@ -493,99 +504,25 @@ func (x *BatchResult) GetWaitUs() int64 {
 	return 0
 }
 
-func (x *BatchResult) GetItems() []*ItemResult {
+func (x *BatchResult) GetStatuses() []ItemStatus {
 	if x != nil {
-		return x.Items
+		return x.Statuses
 	}
 	return nil
 }
 
-type ItemResult struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Output []byte                 `protobuf:"bytes,1,opt,name=output,proto3" json:"output,omitempty"`
-	// The effect of a transactional stage; empty means none.
-	Effect []byte `protobuf:"bytes,2,opt,name=effect,proto3" json:"effect,omitempty"`
-	// The output is the request's result; later stages are skipped.
-	Final     bool           `protobuf:"varint,3,opt,name=final,proto3" json:"final,omitempty"`
-	Error     *vireov1.Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	Retryable bool           `protobuf:"varint,5,opt,name=retryable,proto3" json:"retryable,omitempty"`
-	// The handler panicked or its service did not answer, so the attempt counts as
-	// lost and may have had its effect. Error is set and retryable is not.
-	InDoubt       bool `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ItemResult) Reset() {
-	*x = ItemResult{}
-	mi := &file_internal_wire_worker_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ItemResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ItemResult) ProtoMessage() {}
-
-func (x *ItemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_worker_proto_msgTypes[6]
+func (x *BatchResult) GetOutputs() [][]byte {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ItemResult.ProtoReflect.Descriptor instead.
-func (*ItemResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_worker_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *ItemResult) GetOutput() []byte {
-	if x != nil {
-		return x.Output
+		return x.Outputs
 	}
 	return nil
 }
 
-func (x *ItemResult) GetEffect() []byte {
+func (x *BatchResult) GetEffects() [][]byte {
 	if x != nil {
-		return x.Effect
+		return x.Effects
 	}
 	return nil
-}
-
-func (x *ItemResult) GetFinal() bool {
-	if x != nil {
-		return x.Final
-	}
-	return false
-}
-
-func (x *ItemResult) GetError() *vireov1.Error {
-	if x != nil {
-		return x.Error
-	}
-	return nil
-}
-
-func (x *ItemResult) GetRetryable() bool {
-	if x != nil {
-		return x.Retryable
-	}
-	return false
-}
-
-func (x *ItemResult) GetInDoubt() bool {
-	if x != nil {
-		return x.InDoubt
-	}
-	return false
 }
 
 var File_internal_wire_worker_proto protoreflect.FileDescriptor
@@ -593,7 +530,7 @@ var File_internal_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a\x1einternal/wire/leadership.proto\"\xc6\x01\n" +
+	"vireo.wire\x1a\x1einternal/wire/leadership.proto\"\xc6\x01\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x1d\n" +
@@ -616,33 +553,32 @@ const file_internal_wire_worker_proto_rawDesc = "" +
 	"\x05batch\x18\x02 \x01(\v2\x11.vireo.wire.BatchR\x05batch\x12!\n" +
 	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x18\n" +
 	"\adrained\x18\x04 \x01(\bR\adrained\x12\x1c\n" +
-	"\trejection\x18\x05 \x01(\tR\trejection\"r\n" +
+	"\trejection\x18\x05 \x01(\tR\trejection\"\xb7\x01\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
-	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\x12&\n" +
-	"\x05items\x18\x04 \x03(\v2\x10.vireo.wire.ItemR\x05items\"\xa5\x01\n" +
-	"\x04Item\x12#\n" +
-	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
-	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x14\n" +
-	"\x05input\x18\x03 \x01(\fR\x05input\x12\x1b\n" +
-	"\tbudget_us\x18\x04 \x01(\x12R\bbudgetUs\x12\x18\n" +
-	"\aattempt\x18\x05 \x01(\rR\aattempt\"\x8f\x01\n" +
+	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\x12\x18\n" +
+	"\aaccepts\x18\x04 \x03(\fR\aaccepts\x12\x16\n" +
+	"\x06inputs\x18\x05 \x03(\fR\x06inputs\x12\x1d\n" +
+	"\n" +
+	"budgets_us\x18\x06 \x03(\x12R\tbudgetsUs\x12\x1a\n" +
+	"\battempts\x18\a \x03(\rR\battempts\"\xc9\x01\n" +
 	"\vBatchResult\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06run_us\x18\x03 \x01(\x03R\x05runUs\x12\x17\n" +
-	"\await_us\x18\x04 \x01(\x03R\x06waitUs\x12,\n" +
-	"\x05items\x18\x05 \x03(\v2\x16.vireo.wire.ItemResultR\x05items\"\xb2\x01\n" +
+	"\await_us\x18\x04 \x01(\x03R\x06waitUs\x122\n" +
+	"\bstatuses\x18\x05 \x03(\x0e2\x16.vireo.wire.ItemStatusR\bstatuses\x12\x18\n" +
+	"\aoutputs\x18\x06 \x03(\fR\aoutputs\x12\x18\n" +
+	"\aeffects\x18\a \x03(\fR\aeffects*\x8b\x01\n" +
 	"\n" +
-	"ItemResult\x12\x16\n" +
-	"\x06output\x18\x01 \x01(\fR\x06output\x12\x16\n" +
-	"\x06effect\x18\x02 \x01(\fR\x06effect\x12\x14\n" +
-	"\x05final\x18\x03 \x01(\bR\x05final\x12%\n" +
-	"\x05error\x18\x04 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12\x1c\n" +
-	"\tretryable\x18\x05 \x01(\bR\tretryable\x12\x19\n" +
-	"\bin_doubt\x18\x06 \x01(\bR\ainDoubtB!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
+	"ItemStatus\x12\x19\n" +
+	"\x15ITEM_STATUS_SUCCEEDED\x10\x00\x12\x15\n" +
+	"\x11ITEM_STATUS_FINAL\x10\x01\x12\x16\n" +
+	"\x12ITEM_STATUS_FAILED\x10\x02\x12\x19\n" +
+	"\x15ITEM_STATUS_RETRYABLE\x10\x03\x12\x18\n" +
+	"\x14ITEM_STATUS_IN_DOUBT\x10\x04B!Z\x1fexample.com/vireo/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_worker_proto_rawDescOnce sync.Once
@@ -656,35 +592,28 @@ func file_internal_wire_worker_proto_rawDescGZIP() []byte {
 	return file_internal_wire_worker_proto_rawDescData
 }
 
-var file_internal_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_worker_proto_goTypes = []any{
-	(*FromWorker)(nil),        // 0: vireo.wire.FromWorker
-	(*WorkerHello)(nil),       // 1: vireo.wire.WorkerHello
-	(*ToWorker)(nil),          // 2: vireo.wire.ToWorker
-	(*Batch)(nil),             // 3: vireo.wire.Batch
-	(*Item)(nil),              // 4: vireo.wire.Item
-	(*BatchResult)(nil),       // 5: vireo.wire.BatchResult
-	(*ItemResult)(nil),        // 6: vireo.wire.ItemResult
-	(*Leadership)(nil),        // 7: vireo.wire.Leadership
-	(*vireov1.RequestID)(nil), // 8: vireo.v1.RequestID
-	(*vireov1.Request)(nil),   // 9: vireo.v1.Request
-	(*vireov1.Error)(nil),     // 10: vireo.v1.Error
+	(ItemStatus)(0),     // 0: vireo.wire.ItemStatus
+	(*FromWorker)(nil),  // 1: vireo.wire.FromWorker
+	(*WorkerHello)(nil), // 2: vireo.wire.WorkerHello
+	(*ToWorker)(nil),    // 3: vireo.wire.ToWorker
+	(*Batch)(nil),       // 4: vireo.wire.Batch
+	(*BatchResult)(nil), // 5: vireo.wire.BatchResult
+	(*Leadership)(nil),  // 6: vireo.wire.Leadership
 }
 var file_internal_wire_worker_proto_depIdxs = []int32{
-	1,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
-	5,  // 1: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
-	7,  // 2: vireo.wire.ToWorker.leadership:type_name -> vireo.wire.Leadership
-	3,  // 3: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
-	4,  // 4: vireo.wire.Batch.items:type_name -> vireo.wire.Item
-	8,  // 5: vireo.wire.Item.id:type_name -> vireo.v1.RequestID
-	9,  // 6: vireo.wire.Item.request:type_name -> vireo.v1.Request
-	6,  // 7: vireo.wire.BatchResult.items:type_name -> vireo.wire.ItemResult
-	10, // 8: vireo.wire.ItemResult.error:type_name -> vireo.v1.Error
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2, // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
+	5, // 1: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
+	6, // 2: vireo.wire.ToWorker.leadership:type_name -> vireo.wire.Leadership
+	4, // 3: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
+	0, // 4: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_worker_proto_init() }
@@ -698,13 +627,14 @@ func file_internal_wire_worker_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_worker_proto_rawDesc), len(file_internal_wire_worker_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_worker_proto_goTypes,
 		DependencyIndexes: file_internal_wire_worker_proto_depIdxs,
+		EnumInfos:         file_internal_wire_worker_proto_enumTypes,
 		MessageInfos:      file_internal_wire_worker_proto_msgTypes,
 	}.Build()
 	File_internal_wire_worker_proto = out.File

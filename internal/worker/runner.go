@@ -47,10 +47,10 @@ func (s *session) runBatch(ctx context.Context, batch *queuedBatch) {
 	batchContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	stopWatchdog := context.AfterFunc(batchContext, func() {
-		s.stop(fmt.Errorf("%w: %d items ran longer than %s", ErrBatchTimeout, len(batch.Items), timeout))
+		s.stop(fmt.Errorf("%w: %d items ran longer than %s", ErrBatchTimeout, len(batch.Accepts), timeout))
 	})
 	startTime := time.Now()
-	items, err := s.Executor.ExecuteBatch(batchContext, batch.Batch, batch.arrivalTime)
+	result, err := s.Executor.ExecuteBatch(batchContext, batch.Batch, batch.arrivalTime)
 	runTime := time.Since(startTime)
 	if !stopWatchdog() {
 		<-ctx.Done()
@@ -63,17 +63,15 @@ func (s *session) runBatch(ctx context.Context, batch *queuedBatch) {
 
 	// An attempt in doubt suggests that the executor has died. Checking before
 	// the result is sent keeps the leader from retrying on this worker.
-	isInDoubt := func(item *wire.ItemResult) bool { return item.InDoubt }
-	if slices.ContainsFunc(items, isInDoubt) {
+	if slices.Contains(result.Statuses, wire.ItemStatus_ITEM_STATUS_IN_DOUBT) {
 		runTime = 0 // not a sample of the stage's cost
 		if err := checkReadiness(ctx, s.Executor); err != nil {
 			s.markUnavailable(err, nil)
 		}
 	}
-	message := &wire.FromWorker{Result: &wire.BatchResult{
-		Term: batch.Term, Id: batch.Id, Items: items,
-		RunUs: runTime.Microseconds(), WaitUs: startTime.Sub(batch.arrivalTime).Microseconds(),
-	}}
+	result.Term, result.Id = batch.Term, batch.Id
+	result.RunUs, result.WaitUs = runTime.Microseconds(), startTime.Sub(batch.arrivalTime).Microseconds()
+	message := &wire.FromWorker{Result: result}
 	if s.AsyncResults {
 		_ = batch.link.Send(message)
 	} else {

@@ -34,9 +34,9 @@ var (
 
 // Executor runs batches.
 type Executor interface {
-	// ExecuteBatch returns one result per item, or an error if it provably
-	// started none of them. The items' budgets count from arrivalTime.
-	ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalTime time.Time) ([]*wire.ItemResult, error)
+	// ExecuteBatch returns the columns of the result, or an error if it provably
+	// started no item. The items' budgets count from arrivalTime.
+	ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalTime time.Time) (*wire.BatchResult, error)
 	// CheckReadiness returns nil if the executor can take a batch. It is never
 	// called during ExecuteBatch.
 	CheckReadiness(ctx context.Context) error

@@ -1,0 +1,74 @@
+package wire
+
+import (
+	"fmt"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// EncodeAccept returns the form of accept that is logged and sent to workers.
+func EncodeAccept(accept *Accept) []byte { return encodeMessage(accept) }
+
+func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("wire: the encoder of %T has no failure mode, but returned %v", message, err))
+	}
+	return encoded
+}
+
+// NewBatch returns a batch without items, with room for itemCount.
+func NewBatch(term, id uint64, timeout time.Duration, itemCount int) *Batch {
+	columns := make([][]byte, 2*itemCount)
+	return &Batch{
+		Term: term, Id: id, TimeoutUs: timeout.Microseconds(),
+		Accepts: columns[:0:itemCount], Inputs: columns[itemCount:itemCount],
+		BudgetsUs: make([]int64, 0, itemCount), Attempts: make([]uint32, 0, itemCount),
+	}
+}
+
+// AddItem appends an item. accept comes from EncodeAccept.
+func (b *Batch) AddItem(accept, input []byte, budget time.Duration, attempt int) {
+	b.Accepts, b.Inputs = append(b.Accepts, accept), append(b.Inputs, input)
+	b.BudgetsUs, b.Attempts = append(b.BudgetsUs, budget.Microseconds()), append(b.Attempts, uint32(attempt))
+}
+
+// HasEqualColumns reports whether every column has an element per item.
+func (b *Batch) HasEqualColumns() bool {
+	itemCount := len(b.Accepts)
+	return len(b.Inputs) == itemCount && len(b.BudgetsUs) == itemCount && len(b.Attempts) == itemCount
+}
+
+// AcceptDecoder decodes one Accept after another without allocating.
+type AcceptDecoder struct {
+	accept  Accept
+	id      pb.RequestID
+	request pb.Request
+}
+
+// Decode returns an Accept whose Id and Request are not nil. It aliases encoded,
+// and the next call overwrites it.
+func (d *AcceptDecoder) Decode(encoded []byte) (*Accept, error) {
+	*d = AcceptDecoder{accept: Accept{Id: &d.id, Request: &d.request}}
+	return &d.accept, d.accept.UnmarshalVTUnsafe(encoded)
+}
+
+// NewBatchResult returns a result of itemCount items that succeeded without output.
+func NewBatchResult(itemCount int) *BatchResult {
+	columns := make([][]byte, 2*itemCount)
+	return &BatchResult{Statuses: make([]ItemStatus, itemCount), Outputs: columns[:itemCount:itemCount], Effects: columns[itemCount:]}
+}
+
+// HasItemCount reports whether every column has itemCount elements.
+func (r *BatchResult) HasItemCount(itemCount int) bool {
+	return len(r.GetStatuses()) == itemCount && len(r.GetOutputs()) == itemCount && len(r.GetEffects()) == itemCount
+}
+
+// GetItemError returns nil if the item at index succeeded.
+func (r *BatchResult) GetItemError(index int) *pb.Error {
+	if status := r.Statuses[index]; status == ItemStatus_ITEM_STATUS_SUCCEEDED || status == ItemStatus_ITEM_STATUS_FINAL {
+		return nil
+	}
+	return &pb.Error{Code: pb.CodeStageError, Message: string(r.Outputs[index])}
+}
