@@ -5,7 +5,8 @@
 // it. The writer goroutine decodes it, updates the in-memory state, and writes
 // outcomes to a recordstore.Store and effects to Pebble. The persister goroutine
 // makes a copy of that state durable every few seconds and deletes what has
-// expired. The merger goroutine maintains the record store's index.
+// expired. The merger goroutine maintains the record store's index, and the
+// scrubber goroutine verifies its files.
 //
 // Invariants:
 //

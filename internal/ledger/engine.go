@@ -113,6 +113,7 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 		e.goroutines.Go(e.runWriter)
 		e.goroutines.Go(e.runPersister)
 		e.goroutines.Go(func() { e.runMerger(ctx) })
+		e.goroutines.Go(func() { e.runScrubber(ctx) })
 		e.goroutines.Go(func() { e.runDiskTicker(ctx) })
 	}
 	return e, head, nil

@@ -31,6 +31,9 @@ type Options struct {
 	// durable sooner. An entry counts as its data plus 64 bytes. Zero selects
 	// 512 MiB.
 	PersistBytes int64
+	// ScrubInterval is the pause between two passes over the stored outcomes in
+	// search of damage. Zero selects an hour.
+	ScrubInterval time.Duration
 }
 
 func (o Options) withDefaults() Options {
@@ -45,5 +48,6 @@ func (o Options) withDefaults() Options {
 	}
 	o.PersistInterval = cmp.Or(o.PersistInterval, 5*time.Second)
 	o.PersistBytes = cmp.Or(o.PersistBytes, 512<<20)
+	o.ScrubInterval = cmp.Or(o.ScrubInterval, time.Hour)
 	return o
 }

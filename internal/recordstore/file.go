@@ -21,6 +21,8 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+var errChecksum = errors.New("the file is corrupt: a checksum does not match")
+
 // directory names and accesses the store's files.
 type directory struct {
 	fs   vfs.FS
@@ -74,7 +76,7 @@ func appendChecksum(buffer []byte, start int) []byte {
 func verifyChecksum(buffer []byte) ([]byte, error) {
 	end := len(buffer) - checksumBytes
 	if end < 0 || crc32.Checksum(buffer[:end], castagnoli) != binary.LittleEndian.Uint32(buffer[end:]) {
-		return nil, errors.New("the file is corrupt: a checksum does not match")
+		return nil, errChecksum
 	}
 	return buffer[:end], nil
 }
