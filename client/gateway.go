@@ -31,6 +31,7 @@ const (
 // gateway keeps one session open to one address.
 type gateway struct {
 	target      string
+	usesTLS     bool
 	dialOptions []grpc.DialOption
 	// session is nil unless the gateway has answered on an open stream.
 	session     atomic.Pointer[session]
@@ -46,7 +47,7 @@ func newGateway(address string, config Config) (*gateway, error) {
 	if usesTLS {
 		transportCredentials = credentials.NewTLS(config.TLS)
 	}
-	return &gateway{target: target, dialOptions: []grpc.DialOption{
+	return &gateway{target: target, usesTLS: usesTLS, dialOptions: []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithPerRPCCredentials(bearerToken(config.Token)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
@@ -112,6 +113,10 @@ func (g *gateway) runSession(ctx context.Context, client *Client) error {
 
 func (g *gateway) describeFailure(err error) *Error {
 	cause := &Error{pb.CodeUnavailable, fmt.Sprintf("gateway %s: %s", g.target, status.Convert(err).Message())}
+	// A TLS gateway answers plaintext in HTTP/1.0, which gRPC reads as a broken preface.
+	if !g.usesTLS && strings.Contains(cause.Message, "server preface") {
+		cause.Message += "; if the gateway serves TLS, its address must start with https://"
+	}
 	if status.Code(err) == codes.Unauthenticated {
 		cause.Code = pb.CodeUnauthenticated
 	}

@@ -141,7 +141,13 @@ func (c *call) describeRefusal(code string) string {
 		return "the stream is paused"
 	case pb.CodeStorageFull:
 		return "the log nodes' disks are nearly full"
+	}
+	switch {
+	case c.route.gateway.isClosing():
+		return "the gateway is stopping"
+	case !c.route.isLive.Load():
+		return "the cell has no live leader"
 	default:
-		return "the gateway is stopping, or the cell has no live leader, or a stage has no worker"
+		return "the cell's leader grants no credit: a stage has no worker, or the leader has only just started"
 	}
 }

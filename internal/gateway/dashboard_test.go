@@ -101,6 +101,6 @@ func TestDashboardInABrowser(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "dashboard.png"), screenshot, 0o600))
 
 	cluster.cell.electLeader(-1)
-	expectText("#message", "no link to a leader of cell 0")
+	expectText("#message", "cell 0: ") // the cause differs if a read was under way
 	require.NoError(t, chromedp.Do(browser, chromedp.Click(chromedp.CSS("#sign-out")), chromedp.WaitNotVisible(chromedp.CSS("#overview"))))
 }

@@ -115,7 +115,9 @@ func TestRefusalsNeverReachTheLeader(t *testing.T) {
 	g.post("", "k", "x").expect(t, 429, "refused")
 	cluster.cell.electLeader(-1)
 	g.waitForState(pb.GatewayState_GATEWAY_STATE_NO_LEADER)
-	g.post("", "k", "x").expect(t, 503, "refused")
+	if answer := g.post("", "k", "x").expect(t, 503, "refused"); answer.Error.Message != "the cell has no live leader" {
+		t.Errorf("without a leader, got %s", answer.body)
+	}
 	g.send(http.MethodGet, "/readyz", "", "", nil).expect(t, 503, "")
 	g.send(http.MethodGet, "/healthz", "", "", nil).expect(t, 200, "")
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -16,6 +18,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/testwait"
 )
 
 func TestWrongTokenIsRejectedAtDial(t *testing.T) {
@@ -84,6 +87,13 @@ func TestTLSServesBothProtocolsAndRejectsPlaintext(t *testing.T) {
 	if answer := g.post("", "k", "x"); answer.statusCode != http.StatusBadRequest || !strings.Contains(answer.body, "https://") {
 		t.Errorf("plaintext got %d %s", answer.statusCode, answer.body)
 	}
+
+	testwait.Until(t, "the SDK names the scheme", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := client.Dial(ctx, client.Config{Addresses: []string{g.url}, Token: teamToken})
+		return err != nil && strings.Contains(err.Error(), "https://")
+	})
 
 	trust := &tls.Config{RootCAs: x509.NewCertPool()}
 	trust.RootCAs.AppendCertsFromPEM(cluster.authority.EncodeCertificate())
