@@ -90,6 +90,48 @@ func TestDeadlineThatPassesDuringAFailoverIsLate(t *testing.T) {
 	})
 }
 
+func TestDeadlineThatPassesWhileTheCellIsDownStaysPassedAfterAFailover(t *testing.T) {
+	t.Parallel()
+	name := keyName{streamBulk, "gated"}
+	h, g := startGatedCluster(t, []string{modeNone, modeNone}, name, document{}.encode(), 1)
+	require.NoError(t, killEveryLogNode(h, nil, func() { time.Sleep(bulkDeadline) }))
+	// This commits an entry, from which the followers learn the new leader's clock.
+	_, err := h.dialSDK(h.cluster.AdminToken).Feed(0).GetStatus(h.newTimeoutContext())
+	require.NoError(t, err)
+	require.NoError(t, drainNode(h, h.findLeader(0), func() {}))
+	g.release()
+	if outcome := h.readOutcome(name); outcome.Status != "succeeded" || !outcome.CompletedLate {
+		t.Errorf("got %+v, expected a success that completed late", outcome.response)
+	}
+}
+
+func TestRequestThatWaitedForAPausedLeaderCompletesLate(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, setup{modes: []string{modeNone}, cellCount: 1, replicasPerCell: 1, stageTimeout: time.Minute})
+	// The followers pause too, so that the same leader reads the request afterwards.
+	nodes := h.cluster.Nodes(localcluster.RoleLog)
+	var last attempt
+	h.waitUntil("a gateway admits a request during the pause", func() bool {
+		h.submitUntilAccepted(keyName{streamBulk, h.newTraceparent()}, document{}.encode(), "")
+		for _, node := range nodes {
+			require.NoError(t, node.Pause())
+		}
+		var submitter sync.WaitGroup
+		submitter.Go(func() {
+			last = h.sendHTTP(attempt{keyName: keyName{streamUrgent, h.newTraceparent()}, payload: document{}.encode()}, "")
+		})
+		time.Sleep(10 * urgentDeadline)
+		for _, node := range nodes {
+			require.NoError(t, node.Resume())
+		}
+		submitter.Wait()
+		return last.isOutcome()
+	})
+	if !last.CompletedLate {
+		t.Errorf("got %+v, expected an outcome that completed late", last.response)
+	}
+}
+
 func TestAtMostOnceStageIsNotRepeatedAfterALeaderCrash(t *testing.T) {
 	t.Parallel()
 	name, modes := keyName{streamBulk, "gated"}, []string{modeTransactional, modeAtMostOnce}

@@ -48,11 +48,14 @@ func (n *Node) serveGateway(link *transport.Link) error {
 		})
 	}
 	session := &gatewaySession{}
+	var gatewayClock clockAnchor
 	for {
 		message := &wire.FromGateway{}
 		if err := link.Receive(message); err != nil {
 			return err
 		}
+		receivedAt := n.getTime()
+		delay := gatewayClock.measureDelay(receivedAt, toDuration(message.ClockUs))
 		l := n.leader.Load()
 		if l == nil || l.term != message.Term {
 			continue
@@ -67,7 +70,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			l.post(func() { l.recordRefusals(message.Refusals) })
 		}
 		if len(message.Submissions) > 0 {
-			lookups <- &submissionBatch{gateway: session, receivedAt: n.getTime(), submissions: message.Submissions}
+			lookups <- &submissionBatch{gateway: session, sentAt: receivedAt - delay, delay: delay, submissions: message.Submissions}
 		}
 	}
 }

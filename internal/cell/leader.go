@@ -82,11 +82,15 @@ func newLeader(node *Node, term uint64) (*leader, error) {
 	l.ctx, l.cancel = context.WithCancel(node.running)
 	clock, isClockKnown := node.anchor.estimate(l.now)
 	l.clockOffset = max(clock, node.ledger.Clock()) - l.now
+	clockLostTerm := node.ledger.ClockLostTerm()
+	if !isClockKnown {
+		clockLostTerm, l.proposals.open(l.now, 0).entry.ClockLost = term, true
+	}
 	// Unfinished also waits until the store holds every earlier term's outcomes.
 	unfinished, err := node.ledger.Unfinished()
 	storedAt := node.getTime()
 	if err == nil {
-		err = l.recoverRequests(unfinished, isClockKnown)
+		err = l.recoverRequests(unfinished, clockLostTerm)
 	}
 	if err != nil {
 		l.cancel()

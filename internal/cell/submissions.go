@@ -16,9 +16,10 @@ const maxWaiters = 1024
 
 // submissionBatch is one gateway message on its way to the event loop.
 type submissionBatch struct {
-	gateway     *gatewaySession
-	receivedAt  time.Duration
-	submissions []*wire.Submission
+	gateway *gatewaySession
+	// sentAt is delay before the message was read.
+	sentAt, delay time.Duration
+	submissions   []*wire.Submission
 	// candidates holds, by submission, the request to track if the key is new.
 	// It is nil where the mode accepts nothing.
 	candidates []*request
@@ -56,7 +57,13 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 }
 
 func (b *submissionBatch) getDueTime(submission *wire.Submission) time.Duration {
-	return b.receivedAt + toDuration(submission.RemainingUs)
+	return b.sentAt + toDuration(submission.RemainingUs)
+}
+
+// getTransit omits the part of the way here that sentAt already accounts for.
+func (b *submissionBatch) getTransit(submission *wire.Submission) time.Duration {
+	transit := toDuration(submission.TransitUs)
+	return transit - min(b.delay, transit/2)
 }
 
 // getDigest returns the digest of the key of the submission at index.
@@ -110,7 +117,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.replyStored(caller, submission, batch.records[index])
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
 			candidate.waiters = append(candidate.waiters, caller)
-			candidate.assignStream(stream, batch.getDueTime(submission), toDuration(submission.TransitUs))
+			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
 			l.accept(candidate)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET:
 			absentTags = append(absentTags, submission.Tag)

@@ -20,9 +20,9 @@ const (
 )
 
 // recoverRequests resumes the requests of earlier terms at their checkpoints.
-// Without a known clock the outage may have been of any length, so every
-// deadline counts as passed.
-func (l *leader) recoverRequests(unfinished ledger.UnfinishedList, isClockKnown bool) error {
+// The outage before clockLostTerm may have been of any length, so every deadline
+// from before it counts as passed.
+func (l *leader) recoverRequests(unfinished ledger.UnfinishedList, clockLostTerm uint64) error {
 	requests := make([]*request, len(unfinished))
 	var rebuilders errgroup.Group
 	for rebuilder := range rebuilderCount {
@@ -38,7 +38,7 @@ func (l *leader) recoverRequests(unfinished ledger.UnfinishedList, isClockKnown 
 					if err != nil {
 						return err
 					}
-					requests[start+index] = l.rebuildRequest(logged, chunk[index].Accept, isClockKnown)
+					requests[start+index] = l.rebuildRequest(logged, chunk[index].Accept, clockLostTerm)
 				}
 			}
 			return nil
@@ -68,7 +68,7 @@ func (l *leader) recoverRequests(unfinished ledger.UnfinishedList, isClockKnown 
 }
 
 // rebuildRequest does not modify the leader.
-func (l *leader) rebuildRequest(logged ledger.Unfinished, encodedAccept []byte, isClockKnown bool) *request {
+func (l *leader) rebuildRequest(logged ledger.Unfinished, encodedAccept []byte, clockLostTerm uint64) *request {
 	r := newRequest(logged.Accept, encodedAccept, len(l.chain.Stages))
 	r.state, r.retry = stateAccepted, logged.Retry
 	if checkpoint := logged.Checkpoint; checkpoint != nil {
@@ -76,7 +76,7 @@ func (l *leader) rebuildRequest(logged ledger.Unfinished, encodedAccept []byte, 
 		r.input, r.timings = checkpoint.Input, append(r.timings, checkpoint.Timings...)
 	}
 	dueAt := toDuration(logged.Accept.DueClockUs) - l.clockOffset
-	if !isClockKnown {
+	if logged.Accept.Id.Term < clockLostTerm {
 		dueAt = min(dueAt, l.now-1)
 	}
 	r.assignStream(l.streamIndexes[logged.Accept.Request.Stream], dueAt, 0)

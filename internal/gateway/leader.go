@@ -68,11 +68,11 @@ func (r *route) handleTick() {
 	}
 	r.expireCallsLocked(now)
 	r.sendLookupsLocked(now)
-	r.flushLocked()
+	r.flushLocked(now)
 }
 
 func (r *route) sendDemandLocked(now time.Duration) {
-	message := &wire.FromGateway{Term: r.term, Demand: r.gate.NextDemand(now)}
+	message := &wire.FromGateway{Term: r.term, ClockUs: now.Microseconds(), Demand: r.gate.NextDemand(now)}
 	if r.isLive.Load() {
 		message.Refusals = r.refusals.takeReports(now)
 	}
@@ -140,7 +140,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 		}
 	}
 	r.sendLookupsLocked(now)
-	r.flushLocked()
+	r.flushLocked(now)
 	return nil
 }
 

@@ -87,7 +87,7 @@ func (r *route) startCalls(calls ...*call) {
 		}
 	}
 	r.sendLookupsLocked(now)
-	r.flushLocked()
+	r.flushLocked(now)
 }
 
 func (r *route) startLocked(c *call, now time.Duration) {
@@ -194,15 +194,15 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	c.isResent, c.isSent = c.isSent, true
 	r.outgoing = append(r.outgoing, submission)
 	if r.outgoingBytes += submissionOverheadSize + len(submission.Request.Payload); r.outgoingBytes >= maxFrameBytes {
-		r.flushLocked()
+		r.flushLocked(now)
 	}
 }
 
 // flushLocked ignores a failure to send: it closes the link, and the calls are
 // resent to the next leader.
-func (r *route) flushLocked() {
+func (r *route) flushLocked(now time.Duration) {
 	if len(r.outgoing) > 0 {
-		_ = r.leader.link.Send(&wire.FromGateway{Term: r.term, Submissions: slices.Clone(r.outgoing)})
+		_ = r.leader.link.Send(&wire.FromGateway{Term: r.term, ClockUs: now.Microseconds(), Submissions: slices.Clone(r.outgoing)})
 		clear(r.outgoing)
 		r.outgoing, r.outgoingBytes = r.outgoing[:0], 0
 	}
@@ -217,7 +217,7 @@ func (r *route) resendCallsLocked(now time.Duration) {
 			r.sendLocked(c, now)
 		}
 	}
-	r.flushLocked()
+	r.flushLocked(now)
 }
 
 func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {

@@ -8,9 +8,10 @@ import (
 
 // The numbers of the fields of wire.LogEntry that a position depends on.
 const (
-	clockField = 1
-	chainField = 2
-	modelField = 8
+	clockField     = 1
+	chainField     = 2
+	modelField     = 8
+	clockLostField = 11
 )
 
 // decodeHeader decodes the clock, the chain and the model of an entry. Skipping
@@ -23,7 +24,7 @@ func decodeHeader(data []byte) (*wire.LogEntry, error) {
 		if length < 0 {
 			return nil, protowire.ParseError(length)
 		}
-		if number == clockField || number == chainField || number == modelField {
+		if number == clockField || number == chainField || number == modelField || number == clockLostField {
 			// The copying decoder, because a chain would keep its whole entry in memory.
 			if err := header.UnmarshalVT(data[:length]); err != nil {
 				return nil, err

@@ -19,9 +19,9 @@ var ErrClosed = errors.New("the ledger is closed")
 
 // Ledger implements raftlog.StateMachine.
 //
-// Apply, SetLeading, Restore, Unfinished, Clock, Model, Flush, HashState and Close
-// must be called by one goroutine at a time. The other methods are safe for
-// concurrent use.
+// Apply, SetLeading, Restore, Unfinished, Clock, ClockLostTerm, Model, Flush,
+// HashState and Close must be called by one goroutine at a time. The other methods
+// are safe for concurrent use.
 type Ledger struct {
 	directory string
 	options   Options
@@ -47,6 +47,8 @@ type position struct {
 	clockUS int64
 	chain   *pb.Chain
 	model   []byte
+	// clockLostTerm is the term of the last entry with ClockLost.
+	clockLostTerm uint64
 }
 
 func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
@@ -54,6 +56,9 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	p.clockUS = max(p.clockUS, entry.ClockUs)
 	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1 {
 		p.chain = entry.Chain
+	}
+	if entry.ClockLost {
+		p.clockLostTerm = term
 	}
 	if len(entry.Model) > 0 {
 		p.model = entry.Model
@@ -162,6 +167,11 @@ func (l *Ledger) Flush() error {
 // Clock returns the log clock of the last applied entry.
 func (l *Ledger) Clock() time.Duration {
 	return toDuration(l.head.clockUS)
+}
+
+// ClockLostTerm returns the last term that began after an outage of unknown length, or 0.
+func (l *Ledger) ClockLostTerm() uint64 {
+	return l.head.clockLostTerm
 }
 
 // Model returns the last logged cost model, or nil.

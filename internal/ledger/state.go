@@ -53,7 +53,7 @@ type state struct {
 
 func newState(saved *wire.LedgerState) (*state, error) {
 	s := &state{
-		position:   position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model},
+		position:   position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model, clockLostTerm: saved.ClockLostTerm},
 		unfinished: requestTable{},
 		feed: feedState{
 			start: saved.FeedStart, end: saved.FeedEnd, expired: saved.FeedExpired,
@@ -80,7 +80,7 @@ func (s *state) capture() *wire.LedgerState {
 	return &wire.LedgerState{
 		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.listRequests(),
 		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
-		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks,
+		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
 	}
 }
 

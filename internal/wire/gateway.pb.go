@@ -85,10 +85,13 @@ type FromGateway struct {
 	// The term that the other fields are addressed to. A node that does not lead
 	// this term drops the message: the gateway learns of the change from
 	// Leadership and treats its open submissions as in doubt.
-	Term          uint64           `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Submissions   []*Submission    `protobuf:"bytes,3,rep,name=submissions,proto3" json:"submissions,omitempty"`
-	Demand        *Demand          `protobuf:"bytes,4,opt,name=demand,proto3" json:"demand,omitempty"`
-	Refusals      []*RefusalReport `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Term        uint64           `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Submissions []*Submission    `protobuf:"bytes,3,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	Demand      *Demand          `protobuf:"bytes,4,opt,name=demand,proto3" json:"demand,omitempty"`
+	Refusals    []*RefusalReport `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// The gateway's monotonic clock when it built this message. Its differences
+	// between messages show how long one has waited, in a link or for a paused node.
+	ClockUs       int64 `protobuf:"varint,6,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +159,13 @@ func (x *FromGateway) GetRefusals() []*RefusalReport {
 		return x.Refusals
 	}
 	return nil
+}
+
+func (x *FromGateway) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
 }
 
 // RefusalReport counts a gateway's refusals, for the timeline.
@@ -558,13 +568,14 @@ var File_internal_wire_gateway_proto protoreflect.FileDescriptor
 const file_internal_wire_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x1binternal/wire/gateway.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1aapi/vireov1/timeline.proto\x1a\x1dinternal/wire/admission.proto\x1a\x1einternal/wire/leadership.proto\"\xee\x01\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1aapi/vireov1/timeline.proto\x1a\x1dinternal/wire/admission.proto\x1a\x1einternal/wire/leadership.proto\"\x89\x02\n" +
 	"\vFromGateway\x12.\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.vireo.wire.GatewayHelloR\x05hello\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x128\n" +
 	"\vsubmissions\x18\x03 \x03(\v2\x16.vireo.wire.SubmissionR\vsubmissions\x12*\n" +
 	"\x06demand\x18\x04 \x01(\v2\x12.vireo.wire.DemandR\x06demand\x125\n" +
-	"\brefusals\x18\x05 \x03(\v2\x19.vireo.wire.RefusalReportR\brefusals\"Z\n" +
+	"\brefusals\x18\x05 \x03(\v2\x19.vireo.wire.RefusalReportR\brefusals\x12\x19\n" +
+	"\bclock_us\x18\x06 \x01(\x03R\aclockUs\"Z\n" +
 	"\rRefusalReport\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\"U\n" +

@@ -92,9 +92,12 @@ type LogEntry struct {
 	Retries     []*Retry       `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
 	Completions []*Completion  `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
 	// The scheduler's encoded cost model, which a new leader starts from.
-	Model         []byte           `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
-	SinkChanges   []*SinkChange    `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
-	History       []*HistoryRecord `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
+	Model       []byte           `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	SinkChanges []*SinkChange    `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
+	History     []*HistoryRecord `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
+	// Set in the first entry of a leader that could not tell how much time had passed
+	// since the last one. Every deadline of an earlier term then counts as passed.
+	ClockLost     bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +200,13 @@ func (x *LogEntry) GetHistory() []*HistoryRecord {
 		return x.History
 	}
 	return nil
+}
+
+func (x *LogEntry) GetClockLost() bool {
+	if x != nil {
+		return x.ClockLost
+	}
+	return false
 }
 
 // HistoryRecord is diagnostic data about one second, opaque to the ledger.
@@ -795,7 +805,7 @@ var File_internal_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xcf\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xee\x03\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -807,7 +817,9 @@ const file_internal_wire_ledger_proto_rawDesc = "" +
 	"\x05model\x18\b \x01(\fR\x05model\x129\n" +
 	"\fsink_changes\x18\t \x03(\v2\x16.vireo.wire.SinkChangeR\vsinkChanges\x123\n" +
 	"\ahistory\x18\n" +
-	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\"D\n" +
+	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
+	"\n" +
+	"clock_lost\x18\v \x01(\bR\tclockLost\"D\n" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +

@@ -42,7 +42,9 @@ type LedgerState struct {
 	FeedExpiries []*FeedExpiry   `protobuf:"bytes,10,rep,name=feed_expiries,json=feedExpiries,proto3" json:"feed_expiries,omitempty"`
 	Sinks        []*vireov1.Sink `protobuf:"bytes,11,rep,name=sinks,proto3" json:"sinks,omitempty"`
 	// The term of the entry at index.
-	Term          uint64 `protobuf:"varint,12,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,12,opt,name=term,proto3" json:"term,omitempty"`
+	// The term of the last entry with clock_lost, or 0.
+	ClockLostTerm uint64 `protobuf:"varint,20,opt,name=clock_lost_term,json=clockLostTerm,proto3" json:"clock_lost_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *LedgerState) GetSinks() []*vireov1.Sink {
 func (x *LedgerState) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *LedgerState) GetClockLostTerm() uint64 {
+	if x != nil {
+		return x.ClockLostTerm
 	}
 	return 0
 }
@@ -697,6 +706,7 @@ type RawEntry struct {
 	Model         []byte                 `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
 	SinkChanges   []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
 	History       []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
+	ClockLost     bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +809,13 @@ func (x *RawEntry) GetHistory() []*HistoryRecord {
 		return x.History
 	}
 	return nil
+}
+
+func (x *RawEntry) GetClockLost() bool {
+	if x != nil {
+		return x.ClockLost
+	}
+	return false
 }
 
 type RawCheckpoint struct {
@@ -942,7 +959,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\x19internal/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1ainternal/wire/ledger.proto\"\xc4\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1ainternal/wire/ledger.proto\"\xec\x03\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -959,7 +976,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\rfeed_expiries\x18\n" +
 	" \x03(\v2\x16.vireo.wire.FeedExpiryR\ffeedExpiries\x12$\n" +
 	"\x05sinks\x18\v \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12\x12\n" +
-	"\x04term\x18\f \x01(\x04R\x04term\"\xca\x01\n" +
+	"\x04term\x18\f \x01(\x04R\x04term\x12&\n" +
+	"\x0fclock_lost_term\x18\x14 \x01(\x04R\rclockLostTerm\"\xca\x01\n" +
 	"\x11UnfinishedRequest\x12\x16\n" +
 	"\x06accept\x18\x01 \x01(\fR\x06accept\x12#\n" +
 	"\n" +
@@ -1004,7 +1022,7 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"deadlineUs\x12\x18\n" +
 	"\aoutcome\x18\x06 \x01(\fR\aoutcome\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xfa\x02\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\x99\x03\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1016,7 +1034,9 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x05model\x18\b \x01(\fR\x05model\x129\n" +
 	"\fsink_changes\x18\t \x03(\v2\x16.vireo.wire.SinkChangeR\vsinkChanges\x123\n" +
 	"\ahistory\x18\n" +
-	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\"\x94\x01\n" +
+	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
+	"\n" +
+	"clock_lost\x18\v \x01(\bR\tclockLost\"\x94\x01\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
