@@ -23,6 +23,10 @@ function isBelowTarget(counts) {
   return counts.on_time < ON_TIME_TARGET * countAnswers(counts);
 }
 
+function isShortOfReplicas(stage) {
+  return stage.workers < 1 || stage.desired_replicas > 1.1 * stage.workers;
+}
+
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;
@@ -70,7 +74,7 @@ function renderTotals(view) {
     [`Late, ${period}`, formatNumber(totals.late)],
     [`Refused, ${period}`, formatNumber(totals.refused)],
     [`Streams below ${formatPercent(ON_TIME_TARGET)}`, `${missingCount} of ${view.streams.length}`, missingCount > 0],
-    ["Workers / desired", `${sumStages("workers")} / ${sumStages("desired_replicas")}`],
+    ["Workers / desired", `${sumStages("workers")} / ${sumStages("desired_replicas")}`, view.stages.some(isShortOfReplicas)],
   ];
   getElement("totals").replaceChildren(...tiles.map(([label, value, isBad]) =>
     createElement("div", "card", createElement("small", "", label), createElement("strong", isBad ? "bad" : "", value))));
@@ -103,7 +107,7 @@ function renderStages(view) {
     const budgetMs = Math.max(stage.budget_ms, 1e-3);
     return [
       createCell(stage.name, "text"),
-      createCell(formatNumber(stage.workers), stage.workers < 1 || stage.desired_replicas > 1.1 * stage.workers ? "bad" : ""),
+      createCell(formatNumber(stage.workers), isShortOfReplicas(stage) ? "bad" : ""),
       createCell(formatNumber(stage.desired_replicas)),
       createCell(formatPercent(stage.utilization)),
       createCell(formatNumber(stage.batch_size, 1)),
