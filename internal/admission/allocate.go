@@ -15,45 +15,24 @@ const (
 	// horizonRatio is the spacing of the horizons at which feasibility is tested.
 	horizonRatio = 1.25
 
-	// yieldSetups gives plan.yieldTime as a multiple of the chain's setup time,
-	// which is the scale of a batch's length.
-	yieldSetups = 6.0
+	// clearExcess is the share of the capacity from which an excess ends all optimism.
+	clearExcess = 0.1
 
 	bisectionSteps = 24
 )
 
 // A tier is a class of traffic. Each is served only after the ones before it.
-type tier struct {
-	// bufferShare is the part of each horizon's buffer that the tier may fill.
-	// A flood gains nothing from a long queue, so it leaves room for others' bursts.
-	bufferShare float64
-	getRate     func(*streamTraffic) float64
-}
+type tier int
 
 const (
-	tierProtected = iota
+	// tierProtected is the traffic inside the reserved rates.
+	tierProtected tier = iota
+	// tierBurst is the surplus of the streams that have a burst allowance left.
 	tierBurst
+	// tierFlood is all other surplus.
 	tierFlood
 	tierCount
 )
-
-const (
-	burstBufferShare = 0.8
-	floodBufferShare = 0.05
-)
-
-func getTiers() [tierCount]tier {
-	return [tierCount]tier{
-		tierProtected: {bufferShare: 1, getRate: func(s *streamTraffic) float64 { return min(s.rate, s.protectedRate) }},
-		tierBurst: {bufferShare: burstBufferShare, getRate: func(s *streamTraffic) float64 {
-			if s.hasBurstAllowance() {
-				return s.rate
-			}
-			return 0
-		}},
-		tierFlood: {bufferShare: floodBufferShare, getRate: func(s *streamTraffic) float64 { return s.rate }},
-	}
-}
 
 // plan is the input of one allocation.
 type plan struct {
@@ -64,10 +43,12 @@ type plan struct {
 	byteCapacity float64
 	// yieldTime is how many seconds half of the less urgent work takes to make way.
 	yieldTime float64
-	// restraints are those of latenessFeedback.
+	// restraints start as those of latenessFeedback. allocate raises the ones of tiers that do not fit.
 	restraints [tierCount]float64
 	horizons   []float64 // seconds, ascending
 	backlog    []float64 // waiting work that must start within each horizon
+	// shedWork waits behind all work that can still be on time.
+	shedWork float64
 }
 
 // allocation is what one stream may send.
@@ -96,89 +77,42 @@ func listHorizons(streams []streamTraffic) []float64 {
 // start have to fit the capacity. It also reports the tiers that did not fit.
 func (p *plan) allocate() (allocations []allocation, isLimited [tierCount]bool) {
 	rates := make([]float64, len(p.streams))
-	buffers := p.computeBuffers()
-	costs := make([]float64, len(p.streams))
-	var ratesBeforeFloods []float64
-	for tierIndex, tier := range getTiers() {
-		if tierIndex == tierFlood {
-			ratesBeforeFloods = slices.Clone(rates)
-		}
+	limits, byteCosts := p.listWorkLimits(), p.listCosts(func(stream *streamTraffic) float64 { return stream.bytes })
+	for current := range tierCount {
 		increases := make([]float64, len(rates))
 		for index := range p.streams {
-			stream := &p.streams[index]
-			increases[index] = max(min(tier.getRate(stream), stream.maxRate)-rates[index], 0)
+			increases[index] = max(min(p.streams[index].getRate(current), p.streams[index].maxRate)-rates[index], 0)
 		}
+		constraints := p.listConstraints(current, limits, rates)
+		p.restraints[current] = max(p.restraints[current], p.deriveRestraint(constraints, increases))
 		granted := slices.Clone(increases)
-		for index, horizon := range p.horizons {
-			p.fillWorkCosts(costs, horizon)
-			p.shareRoom(p.computeLimit(tierIndex, buffers[index], horizon)-p.backlog[index]-floats.Dot(rates, costs), costs, increases, granted)
+		for _, bound := range constraints {
+			p.shareRoom(bound.getRoom(p.restraints[current]), bound.costs, increases, granted)
 		}
-		isLimited[tierIndex] = floats.Sum(granted) < 0.99*floats.Sum(increases)
-		for index := range p.streams {
-			costs[index] = p.streams[index].bytes
-		}
-		p.shareRoom(p.byteCapacity-floats.Dot(rates, costs), costs, increases, granted)
-		for index := range rates {
-			rates[index] += granted[index]
-		}
+		isLimited[current] = floats.Sum(granted) < 0.99*floats.Sum(increases)
+		p.shareRoom(p.byteCapacity-floats.Dot(rates, byteCosts), byteCosts, increases, granted)
+		floats.Add(rates, granted)
 	}
-	return p.buildAllocations(rates, ratesBeforeFloods, buffers), isLimited
+	return p.buildAllocations(rates, limits), isLimited
 }
 
-// computeLimit returns the most work, waiting or arriving within planPeriod,
-// that a tier accepts for a horizon with the given buffer.
-func (p *plan) computeLimit(tierIndex int, buffer, horizon float64) float64 {
-	restraint := p.restraints[tierIndex]
-	limit := (1-maxRateCut*restraint)*p.capacity*planPeriod + (1-restraint)*getTiers()[tierIndex].bufferShare*buffer
-	if tierIndex != tierProtected {
-		limit -= p.sumBlockingWork(horizon)
+// deriveRestraint returns minRestraint if increases fit the optimistic room, and
+// 0 if they clearly do not. Requests are then refused in any case, so it is
+// better to refuse a few more than to wait for late outcomes.
+func (p *plan) deriveRestraint(constraints []constraint, increases []float64) float64 {
+	var excess float64
+	for _, bound := range constraints {
+		excess = max(excess, floats.Dot(increases, bound.costs)-max(bound.optimisticRoom, 0))
 	}
-	return limit
+	return minRestraint * max(1-excess/(clearExcess*p.capacity*planPeriod), 0)
 }
 
-// sumBlockingWork returns the protected work of planPeriod that is not due within
-// horizon but still takes capacity: batches are not preempted, so less urgent
-// work makes way only gradually.
-func (p *plan) sumBlockingWork(horizon float64) float64 {
-	var work float64
+func (p *plan) listCosts(getCost func(*streamTraffic) float64) []float64 {
+	costs := make([]float64, len(p.streams))
 	for index := range p.streams {
-		stream := &p.streams[index]
-		work += min(stream.rate, stream.protectedRate) * stream.work * min(max(stream.slack+planPeriod-horizon, 0), planPeriod)
+		costs[index] = getCost(&p.streams[index])
 	}
-	return work * p.yieldTime / max(p.yieldTime+horizon-planPeriod, minimumWork)
-}
-
-// computeBuffers returns, for each horizon, the work that may be waiting at the
-// end of planPeriod: the capacity from then on, less the protected arrivals.
-func (p *plan) computeBuffers() []float64 {
-	var protectedWork float64
-	for index := range p.streams {
-		stream := &p.streams[index]
-		protectedWork += min(stream.rate, stream.protectedRate) * stream.work
-	}
-	// Reservations beyond the fleet's capacity will be refused, not run.
-	scale := min(1, p.capacity/max(protectedWork, minimumWork))
-	buffers := make([]float64, len(p.horizons))
-	for index, horizon := range p.horizons {
-		buffers[index] = p.capacity * (horizon - planPeriod)
-	}
-	for index := range p.streams {
-		stream := &p.streams[index]
-		workRate := scale * min(stream.rate, stream.protectedRate) * stream.work
-		for horizonIndex, horizon := range p.horizons {
-			buffers[horizonIndex] -= workRate * max(horizon-stream.slack-planPeriod, 0)
-		}
-	}
-	return buffers
-}
-
-// fillWorkCosts sets costs to the work that one request per second, kept up for
-// planPeriod, makes due within horizon.
-func (p *plan) fillWorkCosts(costs []float64, horizon float64) {
-	for index := range p.streams {
-		stream := &p.streams[index]
-		costs[index] = stream.work * min(max(horizon-stream.slack, 0), planPeriod)
-	}
+	return costs
 }
 
 // shareRoom lowers granted so that its cost fits room. It divides room among
@@ -213,25 +147,17 @@ func (p *plan) shareRoom(room float64, costs, increases, granted []float64) {
 	}
 }
 
-// buildAllocations lets a burst borrow what floods were given, which the next plan takes from them.
-func (p *plan) buildAllocations(rates, ratesBeforeFloods, buffers []float64) []allocation {
+// buildAllocations adds the room that a stream without a burst allowance may borrow.
+func (p *plan) buildAllocations(rates []float64, limits []workLimit) []allocation {
 	allocations := make([]allocation, len(rates))
 	for index, rate := range rates {
 		allocations[index] = allocation{rate: rate, limited: rate < 0.99*p.streams[index].rate, room: math.Inf(1)}
 	}
-	costs := make([]float64, len(rates))
-	for horizonIndex, horizon := range p.horizons {
-		p.fillWorkCosts(costs, horizon)
-		used := p.backlog[horizonIndex] + floats.Dot(ratesBeforeFloods, costs)
-		burstRoom := p.computeLimit(tierBurst, buffers[horizonIndex], horizon) - used
-		floodRoom := p.computeLimit(tierFlood, buffers[horizonIndex], horizon) - p.backlog[horizonIndex] - floats.Dot(rates, costs)
-		for index, cost := range costs {
-			room := floodRoom
-			if p.streams[index].hasBurstAllowance() {
-				room = burstRoom
-			}
+	for _, limit := range limits {
+		room := max(p.buildConstraint(tierFlood, limit, rates).plannedRoom, 0)
+		for index, cost := range limit.costs {
 			if cost > 0 {
-				allocations[index].room = min(allocations[index].room, max(room, 0))
+				allocations[index].room = min(allocations[index].room, room)
 			}
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // newTraffic returns a stream whose requests each take 1 ms of work.
@@ -62,12 +64,12 @@ func TestAllocationFillsTheFleetWithoutLateness(t *testing.T) {
 	}{
 		"traffic that fits is not limited, even without a reservation": {
 			[]streamTraffic{newTraffic(0.2, 300, 300, 0), newTraffic(2, 0, 600, 0)}, math.Inf(1), []float64{300, 600}},
-		"a tight flood gets only what the others leave": {
-			[]streamTraffic{newTraffic(0.2, 100, 5000, burstAllowance), newTraffic(2, 600, 600, 0)}, math.Inf(1), []float64{400, 600}},
+		"a tight flood gets what the others and their margin leave": {
+			[]streamTraffic{newTraffic(0.2, 100, 5000, 1), newTraffic(2, 600, 600, 0)}, math.Inf(1), []float64{295, 600}},
 		"a burst goes before a flood": {
-			[]streamTraffic{newTraffic(1, 100, 5000, burstAllowance), newTraffic(1, 200, 700, 0)}, math.Inf(1), []float64{300, 700}},
+			[]streamTraffic{newTraffic(1, 100, 5000, 1), newTraffic(1, 200, 700, 0)}, math.Inf(1), []float64{180, 700}},
 		"floods share in proportion to their reservations": {
-			[]streamTraffic{newTraffic(1, 100, 5000, burstAllowance), newTraffic(1, 300, 5000, burstAllowance)}, math.Inf(1), []float64{250, 750}},
+			[]streamTraffic{newTraffic(1, 100, 5000, 1), newTraffic(1, 300, 5000, 1)}, math.Inf(1), []float64{235, 705}},
 		"reservations beyond the fleet are cut in proportion": {
 			[]streamTraffic{newTraffic(1, 1000, 1000, 0), newTraffic(1, 3000, 3000, 0)}, math.Inf(1), []float64{250, 750}},
 		"max_rate holds in an idle fleet": {[]streamTraffic{capped}, math.Inf(1), []float64{200}},
@@ -103,46 +105,62 @@ func TestCostlierDocumentsShrinkTheProtectedRate(t *testing.T) {
 	}
 }
 
-func TestPlatformLimitReactsToAStandingDelayOnly(t *testing.T) {
-	limit := newPlatformLimit()
-	now := time.Duration(0)
-	observeSecond := func(getDelay func(step int) time.Duration) {
-		for step := range 50 {
-			now += DemandInterval
-			limit.finishedBytes += 2 << 20
-			limit.observe(now, getDelay(step))
-		}
-	}
-	observeSecond(func(step int) time.Duration { return time.Duration(30+200*(step%2)) * time.Millisecond })
-	if limit.byteCapacity < initialByteCapacity {
-		t.Fatalf("byteCapacity = %.0f after a slow disk with pauses, expected no decrease", limit.byteCapacity)
-	}
-	observeSecond(func(int) time.Duration { return 80 * time.Millisecond })
-	if limit.byteCapacity > 100<<20 {
-		t.Fatalf("byteCapacity = %.0f after a standing delay at 100 MiB/s, expected less than that", limit.byteCapacity)
-	}
-}
-
 func TestRestraintAppliesOnlyToTheTierThatIsRefused(t *testing.T) {
-	var feedback latenessFeedback
-	observeSecond := func(lateness time.Duration, isLimited [tierCount]bool) {
+	feedback := newLatenessFeedback()
+	observeLateSecond := func(isLimited [tierCount]bool) {
 		for range 50 {
-			feedback.observeOutcome(lateness)
+			feedback.observeOutcome(time.Millisecond)
 			feedback.update(DemandInterval.Seconds(), isLimited)
 		}
 	}
-	observeSecond(time.Millisecond, [tierCount]bool{tierFlood: true})
-	if expected := [tierCount]float64{tierFlood: 1}; feedback.restraints != expected {
-		t.Fatalf("restraints = %v after late outcomes in a flood, expected %v", feedback.restraints, expected)
+	observeLateSecond([tierCount]bool{tierFlood: true})
+	require.Equal(t, [tierCount]float64{minRestraint, minRestraint, maxRestraint}, feedback.restraints)
+	for range 3 {
+		observeLateSecond([tierCount]bool{})
 	}
-	observeSecond(time.Millisecond, [tierCount]bool{})
-	if restraint := feedback.restraints[tierFlood]; restraint > 0.01 {
-		t.Fatalf("restraint = %v a second after the flood, expected 0", restraint)
+	require.Equal(t, newLatenessFeedback().restraints, feedback.restraints, "restraints after the flood")
+}
+
+// allocateOnce plans for a fleet that serves 1,000 requests/s and has no late outcome.
+func allocateOnce(shedWork float64, streams ...streamTraffic) []allocation {
+	horizons := listHorizons(streams)
+	next := plan{
+		streams: streams, capacity: 1, byteCapacity: math.Inf(1), restraints: newLatenessFeedback().restraints,
+		horizons: horizons, backlog: make([]float64, len(horizons)), shedWork: shedWork,
+	}
+	allocations, _ := next.allocate()
+	return allocations
+}
+
+func TestOptimismEndsWhenRequestsMustBeRefusedAnyway(t *testing.T) {
+	marginal, hopeless := newTraffic(0.2, 800, 1400, 0), newTraffic(0.2, 800, 2400, 0)
+	marginal.slack, hopeless.slack = 0.02, 0.02
+	require.False(t, allocateOnce(0, marginal)[0].limited)
+	require.Less(t, allocateOnce(0, hopeless)[0].rate, 1200.0)
+}
+
+func TestShedWorkDisplacesFloodsButNotBursts(t *testing.T) {
+	burst, flood := newTraffic(1, 500, 700, 0), newTraffic(1, 50, 200, 1)
+	require.False(t, allocateOnce(0, burst, flood)[1].limited)
+	allocations := allocateOnce(2, burst, flood)
+	require.False(t, allocations[0].limited)
+	require.InDelta(t, flood.protectedRate, allocations[1].rate, 1)
+}
+
+func TestTenfoldRateIsAFloodFromItsFirstDemand(t *testing.T) {
+	for rate, expected := range map[float64]bool{7000: true, 20000: false} {
+		stream := newTraffic(1, 2000, 2000, 0)
+		stream.pending.requests = rate * DemandInterval.Seconds()
+		stream.updateRate(DemandInterval.Seconds())
+		require.Equal(t, expected, stream.hasBurstAllowance(), "burst allowance at %v requests/s", rate)
 	}
 }
 
-func TestTenfoldRateIsAFloodFromItsStart(t *testing.T) {
-	if burst, flood := newTraffic(1, 1000, 3500, 0), newTraffic(1, 1000, 10000, 0); !burst.hasBurstAllowance() || flood.hasBurstAllowance() {
-		t.Error("expected a burst allowance at 3.5 times the reserved rate, and none at 10 times")
+func TestStreamAtItsReservedRateRegainsItsBurstAllowance(t *testing.T) {
+	stream := newTraffic(1, 1000, 1000, 1)
+	for range 10 {
+		stream.pending.requests = 1000
+		stream.updateRate(1)
 	}
+	require.True(t, stream.hasBurstAllowance())
 }

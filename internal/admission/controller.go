@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -24,6 +22,11 @@ const (
 	// coldBatchesPerWorker bounds the unfinished requests while nothing is known
 	// about costs, in full batches per worker.
 	coldBatchesPerWorker = 2
+
+	// A gateway, or the leader itself, has stalled if no Demand came for stallThreshold.
+	stallThreshold = 2 * DemandInterval
+	// maxSampleTime bounds one sample of the offered rates, however often stalls recur.
+	maxSampleTime = 2 * grantLifetime
 )
 
 // State is the leader's state at the time of a grant.
@@ -49,10 +52,15 @@ type Controller struct {
 	payloads        payloadWindow
 	stageWork       []float64 // offered item work by stage; decays with costMemory
 
-	plannedAt time.Duration // negative before the first plan
-	model     predictor.Snapshot
-	workers   []float64 // by stage
-	capacity  float64   // work per second; 0 while the model is cold
+	// startedAt is the time of the first Track, and plannedAt that of the last plan. Both start negative.
+	startedAt, plannedAt time.Duration
+	// The rates were last sampled at sampledAt. A sample that contains a stall
+	// lasts until catchUpEndsAt, so that the delayed requests do not look like a surge.
+	sampledAt, catchUpEndsAt time.Duration
+
+	model    predictor.Snapshot
+	workers  []workerCount // by stage
+	capacity float64       // work per second; 0 while the model is cold
 	// setupFactors holds each stage's total work over its item work.
 	setupFactors []float64
 	allocations  []allocation
@@ -74,7 +82,9 @@ func NewController(chain *pb.Chain, cellCount int) *Controller {
 		payloads:     payloadWindow{limit: initialWindowBytes},
 		stageWork:    make([]float64, len(chain.Stages)),
 		setupFactors: make([]float64, len(chain.Stages)),
-		workers:      make([]float64, len(chain.Stages)),
+		workers:      make([]workerCount, len(chain.Stages)),
+		lateness:     newLatenessFeedback(),
+		startedAt:    -1,
 		plannedAt:    -1,
 	}
 	controller.UpdateChain(chain)
@@ -97,6 +107,8 @@ type Ticket struct {
 	dueAt   time.Duration
 	bytes   int
 	payload *windowTicket
+	// isInherited marks a request that an earlier leader admitted, or one that queued behind those.
+	isInherited bool
 }
 
 // Track counts an accepted request until its Ticket is released. Its outcome
@@ -105,12 +117,20 @@ func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, p
 	traffic := &c.streams[stream]
 	c.backlog.add(now, dueAt-time.Duration((traffic.deadline-traffic.slack)*float64(time.Second)), traffic.work)
 	c.unfinishedCount++
-	return Ticket{dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes, payload: c.payloads.add(now, dueAt, payloadBytes)}
+	if c.startedAt < 0 {
+		c.startedAt = now
+	}
+	return Ticket{
+		dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes, payload: c.payloads.add(now, dueAt, payloadBytes),
+		isInherited: now-c.startedAt < grantLifetime,
+	}
 }
 
 // Release reports that a request has finished.
 func (c *Controller) Release(now time.Duration, ticket Ticket) {
-	c.lateness.observeOutcome(now - ticket.dueAt)
+	if !ticket.isInherited {
+		c.lateness.observeOutcome(now - ticket.dueAt)
+	}
 	c.unfinishedCount--
 	c.payloads.remove(now, ticket.payload)
 	c.platform.finishedBytes += float64(ticket.bytes)
@@ -135,7 +155,7 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 	switch {
 	case state.StorageFull:
 		grant.RefusalCode = pb.CodeStorageFull
-	case slices.Contains(c.workers, 0):
+	case slices.ContainsFunc(c.workers, func(workers workerCount) bool { return workers.count == 0 }):
 		grant.RefusalCode = pb.CodeUnavailable
 	default:
 		freeBytes := float64(byteBudget - state.UnfinishedBytes - int64(c.unfinishedCount)*requestOverheadBytes)
@@ -153,11 +173,14 @@ func (c *Controller) recordDemand(now time.Duration, gatewayID int, demand *wire
 	index := slices.IndexFunc(c.gateways, func(gateway *gatewayTraffic) bool { return gateway.id == gatewayID })
 	if index < 0 {
 		index = len(c.gateways)
-		c.gateways = append(c.gateways, &gatewayTraffic{id: gatewayID, modelSentAt: now - modelInterval})
+		c.gateways = append(c.gateways, &gatewayTraffic{id: gatewayID, seenAt: now, modelSentAt: now - modelInterval})
 	}
 	gateway := c.gateways[index]
 	gateway.requests = append(gateway.requests, make([]float64, len(c.streams)-len(gateway.requests))...)
 	floats.Scale(1-getSmoothingWeight((now-gateway.seenAt).Seconds(), rateMemory), gateway.requests)
+	if silence := now - gateway.seenAt; silence > stallThreshold {
+		c.catchUpEndsAt = max(c.catchUpEndsAt, now+silence/2)
+	}
 	gateway.seenAt = now
 	for _, offered := range demand.Streams {
 		if int(offered.Stream) < len(c.streams) {
@@ -172,26 +195,27 @@ func (c *Controller) recordDemand(now time.Duration, gatewayID int, demand *wire
 }
 
 func (c *Controller) updatePlan(now time.Duration, core *scheduler.Scheduler) {
-	elapsed := DemandInterval.Seconds()
-	if c.plannedAt >= 0 {
-		elapsed = max(now-c.plannedAt, time.Millisecond).Seconds()
+	if c.plannedAt < 0 {
+		c.plannedAt, c.sampledAt = now-DemandInterval, now-DemandInterval
 	}
+	elapsed := max(now-c.plannedAt, time.Millisecond).Seconds()
 	c.plannedAt = now
 	wasWarm := c.model.IsWarm()
 	c.model = core.CostModel()
 	loads := core.Load(now).Stages
 	for stage, load := range loads {
-		c.workers[stage] = float64(load.Workers)
+		c.workers[stage].observe(now, load.Workers)
 	}
-	for index := range c.streams {
-		if !wasWarm {
+	if !wasWarm {
+		for index := range c.streams {
 			c.streams[index].smoothed = offeredTotals{} // cold gates report no real costs
 		}
-		c.streams[index].updateRate(elapsed)
 	}
+	c.sampleRates(now)
 	floats.Scale(1-getSmoothingWeight(elapsed, costMemory), c.stageWork)
 	c.updateCosts(elapsed)
-	c.backlog.setTotal(now, c.sumQueuedWork(loads))
+	queuedWork, shedWork := c.sumQueuedWork(loads)
+	c.backlog.setTotal(now, queuedWork)
 	if c.capacity == 0 {
 		c.allocations = c.allocateCold()
 		return
@@ -199,73 +223,31 @@ func (c *Controller) updatePlan(now time.Duration, core *scheduler.Scheduler) {
 	horizons := listHorizons(c.streams)
 	setupTime, _ := c.getBatching()
 	next := plan{
-		yieldTime: yieldSetups * setupTime,
-		streams:   c.streams, capacity: c.capacity, byteCapacity: c.platform.byteCapacity,
+		yieldTime: yieldSetups * setupTime, shedWork: shedWork,
+		streams: c.streams, capacity: c.capacity, byteCapacity: c.platform.byteCapacity,
 		restraints: c.lateness.restraints, horizons: horizons, backlog: c.backlog.sumWorkDue(now, horizons),
 	}
 	allocations, isLimited := next.allocate()
-	c.allocations = allocations
+	c.allocations, c.lateness.restraints = allocations, next.restraints
 	c.lateness.update(elapsed, isLimited)
 }
 
-// updateCosts derives each stream's cost per request, and the capacity: the
-// whole-chain work per second at which the first stage is saturated.
-func (c *Controller) updateCosts(elapsed float64) {
-	meanItemWork := getMeanItemWork(c.streams)
-	setupTime, maxBatch := c.getBatching()
-	var itemWorkRate, batchRate float64
+func (c *Controller) sampleRates(now time.Duration) {
+	elapsed := max(now-c.sampledAt, time.Millisecond)
+	if now < c.catchUpEndsAt && elapsed < maxSampleTime {
+		return
+	}
+	c.sampledAt = now
 	for index := range c.streams {
-		stream := &c.streams[index]
-		stream.updateCost(meanItemWork, setupTime, maxBatch)
-		itemWorkRate += stream.rate * stream.itemWork
-		batchRate += stream.rate / stream.batchSize
+		c.streams[index].updateRate(elapsed.Seconds())
 	}
-	offeredWork := floats.Sum(c.stageWork)
-	if !c.model.IsWarm() || offeredWork < minimumWork || itemWorkRate < minimumWork {
-		return // an idle cell keeps its last capacity
-	}
-	var utilization float64
-	for stage, work := range c.stageWork {
-		stageRate := itemWorkRate*work/offeredWork + batchRate*c.model.SetupCost(stage).Seconds()
-		c.setupFactors[stage] = stageRate / max(itemWorkRate*work/offeredWork, minimumWork)
-		utilization = max(utilization, stageRate/max(c.workers[stage], 1))
-	}
-	c.capacity = (itemWorkRate + batchRate*setupTime) / utilization
-	for index := range c.streams {
-		c.streams[index].updateProtectedRate(elapsed, meanItemWork)
-	}
-}
-
-// sumQueuedWork returns the whole-chain work that would take as long to serve
-// as the queues of all stages, one after the other.
-func (c *Controller) sumQueuedWork(loads []scheduler.StageLoad) float64 {
-	var waitTime float64
-	for stage, load := range loads {
-		waitTime += load.QueuedWork.Seconds() * c.setupFactors[stage] / max(c.workers[stage], 1)
-	}
-	return waitTime * c.capacity
-}
-
-// getBatching returns the chain's setup time in seconds, and the batch size at
-// which that setup costs as much per request as it does with full batches.
-func (c *Controller) getBatching() (setupTime, maxBatch float64) {
-	if !c.model.IsWarm() {
-		return 0, 1
-	}
-	var setupPerItem float64
-	for index, stage := range c.chain.Stages {
-		setup := max(c.model.SetupCost(index).Seconds(), minimumWork)
-		setupTime += setup
-		setupPerItem += setup / float64(stage.MaxBatch)
-	}
-	return setupTime, setupTime / setupPerItem
 }
 
 // allocateCold bounds the request count, since work cannot be predicted yet.
 func (c *Controller) allocateCold() []allocation {
 	var requestLimit float64
 	for index, stage := range c.chain.Stages {
-		requestLimit += coldBatchesPerWorker * c.workers[index] * float64(stage.MaxBatch)
+		requestLimit += coldBatchesPerWorker * c.workers[index].count * float64(stage.MaxBatch)
 	}
 	allocations := make([]allocation, len(c.streams))
 	for index := range allocations {
@@ -273,30 +255,4 @@ func (c *Controller) allocateCold() []allocation {
 		allocations[index] = allocation{limited: room == 0, room: room}
 	}
 	return allocations
-}
-
-// CheckReservations returns an error if next raises the reserved work above
-// what the present fleet can serve. It accepts any chain while the model is cold.
-func (c *Controller) CheckReservations(next *pb.Chain) error {
-	if c.capacity == 0 {
-		return nil
-	}
-	meanItemWork := getMeanItemWork(c.streams)
-	setupTime, maxBatch := c.getBatching()
-	var currentWork, nextWork float64
-	for index, stream := range next.Streams {
-		var traffic streamTraffic
-		if index < len(c.streams) {
-			traffic = c.streams[index]
-			currentWork += traffic.reservedRate * traffic.work
-		}
-		traffic.configure(stream, c.cellCount)
-		traffic.updateCost(meanItemWork, setupTime, maxBatch)
-		nextWork += traffic.reservedRate * traffic.work
-	}
-	if nextWork > c.capacity && nextWork > currentWork*(1+1e-9) {
-		return fmt.Errorf("the reserved rates need %.0f%% of the fleet's capacity; add workers or lower reserved_rate",
-			math.Ceil(100*nextWork/c.capacity))
-	}
-	return nil
 }

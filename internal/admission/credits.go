@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A stream whose demand fits gets headroom times its offered rate, so that a
-	// small rise is not refused before the next Demand reports it. A larger one borrows.
+	// A stream without a burst allowance whose demand fits gets headroom times its offered
+	// rate, so that a small rise is not refused before the next Demand reports it. A larger one borrows.
 	headroom = 1.3
 
 	// Bucket depths, in seconds of the granted rate.
@@ -26,18 +26,21 @@ func (c *Controller) buildCredits(gateway *gatewayTraffic) []*wire.StreamCredit 
 		stream, allocated, credit := &c.streams[index], c.allocations[index], &storage[index]
 		credits[index] = credit
 		share := c.getGatewayShare(gateway, index)
-		rate, depth := allocated.rate*share, limitedDepth
+		rate, depth := allocated.rate, allocated.rate*limitedDepth
 		switch {
 		case allocated.limited:
-		case math.IsInf(stream.maxRate, 1):
-			rate, depth = max(headroom*allocated.rate, stream.protectedRate)*share, openDepth
+		case !math.IsInf(stream.maxRate, 1): // a capped stream cannot borrow, so its bucket enforces the cap
+			rate, depth = stream.maxRate, stream.maxRate*openDepth
+		case stream.hasBurstAllowance():
+			rate, depth = maxBurstFactor*stream.protectedRate, peakDepth*max(rate, stream.protectedRate)+randomSurplus/2
+		default:
+			rate = max(headroom*rate, stream.protectedRate)
+			depth = rate * openDepth
 			credit.BorrowLimit = float32(allocated.room * stream.itemWork / stream.work / float64(len(c.gateways)))
-		default: // a capped stream cannot borrow, so its bucket enforces the cap
-			rate, depth = stream.maxRate*share, openDepth
 		}
-		credit.Rate = float32(rate * stream.itemWork)
-		credit.Depth = float32((rate*depth + minimumDepthRequests) * stream.itemWork)
-		credit.Capped = rate >= 0.99*stream.maxRate*share
+		credit.Rate = float32(rate * share * stream.itemWork)
+		credit.Depth = float32((depth*share + minimumDepthRequests) * stream.itemWork)
+		credit.Capped = rate >= 0.99*stream.maxRate
 	}
 	return credits
 }

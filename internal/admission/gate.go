@@ -53,6 +53,10 @@ type Gate struct {
 	roundTrips  [roundTripCount]time.Duration // by sequence, modulo the length
 	roundTrip   time.Duration
 	installedAt time.Duration // of the current grant
+
+	// The gateway last ran at activeAt. Until catchUpEndsAt it reads the requests
+	// that arrived during a stall of stallTime, so the buckets keep what accrued in it.
+	activeAt, stallTime, catchUpEndsAt time.Duration
 }
 
 // usage holds totals that only grow; a grant limits their growth since its Demand.
@@ -85,9 +89,12 @@ type gateStream struct {
 // NewGate returns a Gate that refuses everything until Reset and Install.
 func NewGate() *Gate { return &Gate{} }
 
-// Reset drops all credit, because it is bound to the term that has ended.
+// Reset drops all credit, because it is bound to the term that has ended, and the
+// traffic since the last Demand, which the next leader would take for a surge.
 func (g *Gate) Reset(chain *pb.Chain) {
 	g.grant = nil
+	clear(g.streams)
+	clear(g.stageWork)
 	g.marks = [demandHistory]demandMark{}
 	g.UpdateChain(chain)
 }
@@ -105,6 +112,7 @@ func (g *Gate) UpdateChain(chain *pb.Chain) {
 
 // NextDemand reports the traffic offered since its previous call.
 func (g *Gate) NextDemand(now time.Duration) *wire.Demand {
+	g.observeActivity(now)
 	g.sequence++
 	g.marks[g.sequence%demandHistory] = demandMark{sequence: g.sequence, createdAt: now, usage: g.usage}
 	demand := &wire.Demand{Sequence: g.sequence, StageWork: slices.Clone(g.stageWork), OverloadedRequests: g.overloadedRequests}
@@ -121,6 +129,15 @@ func (g *Gate) NextDemand(now time.Duration) *wire.Demand {
 		stream.offeredRequests, stream.offeredWork, stream.offeredBytes = 0, 0, 0
 	}
 	return demand
+}
+
+func (g *Gate) observeActivity(now time.Duration) {
+	if gap := now - g.activeAt; gap > DemandInterval*5/4 && gap < grantLifetime {
+		g.stallTime, g.catchUpEndsAt = gap, now+gap
+	} else if now >= g.catchUpEndsAt {
+		g.stallTime = 0
+	}
+	g.activeAt = now
 }
 
 // Install replaces the current grant. It ignores a grant whose Demand belongs
@@ -207,7 +224,8 @@ func (g *Gate) charge(now time.Duration, request Request, stream *gateStream, cr
 	stream.offeredWork += work
 	stream.offeredBytes += uint64(request.PayloadBytes)
 
-	stream.refill(now, credit)
+	g.observeActivity(now)
+	stream.refill(now, credit, g.stallTime)
 	switch {
 	case g.usage.bytes-g.grantBase.usage.bytes >= g.grant.Bytes,
 		request.PayloadBytes >= largePayloadBytes && g.usage.largePayloadBytes-g.grantBase.usage.largePayloadBytes >= g.grant.LargePayloadBytes:
@@ -224,8 +242,9 @@ func (g *Gate) charge(now time.Duration, request Request, stream *gateStream, cr
 	return ""
 }
 
-func (s *gateStream) refill(now time.Duration, credit *wire.StreamCredit) {
-	s.balance = min(s.balance+float64(credit.Rate)*max(now-s.refilledAt, 0).Seconds(), float64(credit.Depth))
+func (s *gateStream) refill(now time.Duration, credit *wire.StreamCredit, stallTime time.Duration) {
+	depth := float64(credit.Depth) + float64(credit.Rate)*stallTime.Seconds()
+	s.balance = min(s.balance+float64(credit.Rate)*max(now-s.refilledAt, 0).Seconds(), depth)
 	s.refilledAt = max(now, s.refilledAt)
 }
 

@@ -3,6 +3,10 @@ package admission
 import "time"
 
 const (
+	// A restraint of 0 trusts the plan. Below it the plan is taken to be
+	// pessimistic, and above it optimistic.
+	minRestraint, maxRestraint = -1.0, 1.0
+
 	// lateShareTarget is the share of accepted requests that may be late while
 	// others are refused. Misses concentrate in the tightest streams, so it is
 	// well below the 1% that each stream is allowed.
@@ -14,8 +18,6 @@ const (
 	maxLateExcess = 12.0
 	// restraintRelease is the decrease per second while nothing is refused.
 	restraintRelease = 1.0
-	// maxRateCut is the share of the capacity that full restraint leaves unused.
-	maxRateCut = 0.4
 	// staleLateness excludes requests that missed their deadline long ago, and so say nothing about the present.
 	staleLateness = 250 * time.Millisecond
 )
@@ -26,9 +28,13 @@ const (
 // It acts on a tier only while that tier is already being refused. Otherwise a refusal
 // would merely replace a small chance of a miss by a certain one.
 type latenessFeedback struct {
-	// restraints run from 0 to 1, by tier.
+	// restraints run from minRestraint to maxRestraint, by tier.
 	restraints               [tierCount]float64
 	finishedCount, lateCount float64
+}
+
+func newLatenessFeedback() latenessFeedback {
+	return latenessFeedback{restraints: [tierCount]float64{minRestraint, minRestraint, minRestraint}}
 }
 
 func (f *latenessFeedback) observeOutcome(lateness time.Duration) {
@@ -43,16 +49,12 @@ func (f *latenessFeedback) observeOutcome(lateness time.Duration) {
 // update folds in the outcomes of the last elapsed seconds.
 func (f *latenessFeedback) update(elapsed float64, isLimited [tierCount]bool) {
 	excess := f.lateCount/max(f.finishedCount, 1)/lateShareTarget - 1
-	if isLimited[tierFlood] && f.restraints[tierFlood] < 1 && f.restraints[tierFlood] > f.restraints[tierBurst] {
-		isLimited[tierBurst] = false // the flood yields first
-	}
-	for tier := range f.restraints {
+	for index := range f.restraints {
 		change := -restraintRelease
-		// Only a flood is probed slowly. The other tiers are released as soon as requests are on time again.
-		if isLimited[tier] && (excess > 0 || tier == tierFlood) {
+		if isLimited[index] {
 			change = restraintGain * min(excess, maxLateExcess)
 		}
-		f.restraints[tier] = min(max(f.restraints[tier]+change*elapsed, 0), 1)
+		f.restraints[index] = min(max(f.restraints[index]+change*elapsed, minRestraint), maxRestraint)
 	}
 	kept := 1 - getSmoothingWeight(elapsed, rateMemory)
 	f.finishedCount, f.lateCount = kept*f.finishedCount, kept*f.lateCount

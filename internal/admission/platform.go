@@ -22,6 +22,8 @@ const (
 	drainShare        = 0.9
 	throughputWindows = 5
 	capacityGrowth    = 1.04
+	// A delay that drainWindows at the lower rate have not reduced is no queue.
+	drainWindows = 5
 	// baseDelayGrowth lets the minimum follow a lasting change, per window.
 	baseDelayGrowth = 100 * time.Microsecond
 )
@@ -37,6 +39,11 @@ type platformLimit struct {
 	// finishedBytes counts the requests that finished in this window.
 	finishedBytes float64
 	throughputs   [throughputWindows]float64 // newest first
+	windowCount   int
+
+	// The capacity was last cut windowsSinceCut ago, at a delay of cutDelay, which is 0 without a standing delay.
+	cutDelay        time.Duration
+	windowsSinceCut int
 }
 
 func newPlatformLimit() platformLimit {
@@ -53,9 +60,14 @@ func (p *platformLimit) observe(now, delay time.Duration) {
 	p.throughputs[0] = p.finishedBytes / elapsed.Seconds()
 	throughput := slices.Max(p.throughputs[:])
 	p.baseDelay = min(p.baseDelay+baseDelayGrowth, p.windowDelay)
+	p.windowCount++
+	if p.windowDelay <= p.baseDelay+standingDelayLimit {
+		p.cutDelay = 0
+	}
 	switch {
+	case p.windowCount <= throughputWindows: // a new leader's throughput says nothing about its limit
 	case p.windowDelay > p.baseDelay+standingDelayLimit:
-		p.byteCapacity = max(min(p.byteCapacity, throughput*drainShare), minimumByteCapacity)
+		p.drainQueue(throughput)
 	case p.byteCapacity < max(initialByteCapacity, 2*throughput):
 		p.byteCapacity *= capacityGrowth
 		if p.windowDelay < p.baseDelay+standingDelayLimit/4 {
@@ -63,4 +75,20 @@ func (p *platformLimit) observe(now, delay time.Duration) {
 		}
 	}
 	p.windowStart, p.windowDelay, p.finishedBytes = now, math.MaxInt64, 0
+}
+
+// drainQueue cuts the capacity again only while the delay keeps rising. The
+// throughput follows the capacity, so a cut in every window would feed on itself.
+func (p *platformLimit) drainQueue(throughput float64) {
+	p.windowsSinceCut++
+	switch {
+	case p.windowDelay > p.cutDelay+standingDelayLimit:
+		p.byteCapacity = max(min(p.byteCapacity, throughput*drainShare), minimumByteCapacity)
+		p.cutDelay, p.windowsSinceCut = p.windowDelay, 0
+	case p.windowsSinceCut < drainWindows:
+	case p.windowDelay < p.cutDelay-standingDelayLimit:
+		p.cutDelay, p.windowsSinceCut = p.windowDelay, 0
+	default:
+		p.baseDelay = p.windowDelay
+	}
 }

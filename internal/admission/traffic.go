@@ -17,12 +17,21 @@ const (
 
 const (
 	// burstAllowance is how many seconds of its reserved rate a stream may send
-	// above that rate before the surplus counts as a flood.
+	// above that rate before the surplus counts as a flood. It refills below
+	// refillFactor times that rate: at a factor of 1, a stream whose mean is its
+	// reserved rate would use it up by chance, and never recover from a flood.
 	burstAllowance = 5.0
+	refillFactor   = 1.05
 
-	// maxBurstFactor is the multiple of its reserved rate from which a stream
-	// counts as a flood at once, so that its start does not displace real bursts.
+	// A stream counts as a flood at once when it exceeds maxBurstFactor times its
+	// reserved rate by more than peakDepth seconds of that rate.
 	maxBurstFactor = 4.5
+	peakDepth      = 0.05
+
+	// randomSurplus is the requests that a slow stream may exceed either bound by.
+	randomSurplus = 32
+	// minCostSamples is how many requests a stream's mean cost covers at least.
+	minCostSamples = 64
 
 	// costTolerance is how far a stream's relative cost per request may rise
 	// above its long-term mean before its reserved rate shrinks in proportion.
@@ -54,9 +63,10 @@ type streamTraffic struct {
 	slack float64
 	bytes float64 // per request, with requestOverheadBytes
 
-	// burstUsed is in [0, burstAllowance]. It grows with offered rather than
-	// admitted traffic, so that a flood cannot stretch its allowance.
-	burstUsed float64
+	// burstUsed and peakUsed are the shares used of the burst allowance and of
+	// peakDepth. They grow with offered rather than admitted traffic, so that a
+	// flood cannot stretch its allowance.
+	burstUsed, peakUsed float64
 
 	// The stream's item work relative to all streams': its long-term mean, and
 	// how long that has been observed. Drift of the whole model cancels out.
@@ -88,9 +98,18 @@ func (s *streamTraffic) updateRate(elapsed float64) {
 	rate := s.pending.requests / elapsed
 	s.rate += (rate - s.rate) * getSmoothingWeight(elapsed, rateMemory)
 	if s.protectedRate > 0 {
-		s.burstUsed = min(max(s.burstUsed+(rate/s.protectedRate-1)*elapsed, 0), burstAllowance)
+		fill := func(used, factor, depth float64) float64 {
+			return min(max(used+(rate-factor*s.protectedRate)*elapsed/(depth*s.protectedRate+randomSurplus), 0), 1)
+		}
+		s.burstUsed, s.peakUsed = fill(s.burstUsed, refillFactor, burstAllowance), fill(s.peakUsed, maxBurstFactor, peakDepth)
 	}
-	kept := 1 - getSmoothingWeight(elapsed, costMemory)
+	if s.peakUsed == 1 {
+		s.rate = max(s.rate, rate) // this is no noise, and the average would lag
+	}
+	kept := 1.0
+	if s.smoothed.requests >= minCostSamples {
+		kept -= getSmoothingWeight(elapsed, costMemory)
+	}
 	if s.pending.requests > 0 {
 		s.smoothed = offeredTotals{
 			requests: s.smoothed.requests*kept + s.pending.requests,
@@ -101,11 +120,17 @@ func (s *streamTraffic) updateRate(elapsed float64) {
 	s.pending = offeredTotals{}
 }
 
-// hasBurstAllowance leaves a gap below the limit of burstUsed, so that a stream
-// that hovers around its reserved rate after a flood does not flap.
+// hasBurstAllowance leaves a gap below each limit, so that a stream near one does not flap.
 func (s *streamTraffic) hasBurstAllowance() bool {
-	return s.protectedRate > 0 && s.burstUsed < 0.95*burstAllowance &&
-		s.rate < maxBurstFactor*s.protectedRate+minimumDepthRequests/rateMemory
+	return s.protectedRate > 0 && s.burstUsed < 0.95 && s.peakUsed < 0.95
+}
+
+// getRate returns the offered rate that belongs to last or to a tier before it.
+func (s *streamTraffic) getRate(last tier) float64 {
+	if last == tierFlood || (last == tierBurst && s.hasBurstAllowance()) {
+		return s.rate
+	}
+	return min(s.rate, s.protectedRate)
 }
 
 // updateCost derives the cost per request. A stream that has sent nothing is

@@ -128,3 +128,13 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 		return true
 	})
 }
+
+// sumShedWork returns the cost of the requests in the late lanes of the stage.
+func (s *stage) sumShedWork() (sum time.Duration) {
+	for _, pool := range s.pools {
+		if queue, hasLateLane := pool.queue.(*deadlineQueue); hasLateLane {
+			sum += queue.late.work
+		}
+	}
+	return sum
+}

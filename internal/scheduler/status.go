@@ -31,6 +31,8 @@ type StageLoad struct {
 	QueuedWork time.Duration
 	// LateWork is the part of QueuedWork that is past its stage budget.
 	LateWork time.Duration
+	// ShedWork is the part of LateWork that the policy runs only after requests that can be on time.
+	ShedWork time.Duration
 }
 
 type stageCounters struct {
@@ -71,7 +73,7 @@ func (s *Scheduler) Load(now time.Duration) Load {
 		workerCount := stage.usableWorkers
 		load.Stages[index] = StageLoad{
 			Workers: workerCount, Utilization: stage.counters.sampleUtilization(now, workerCount),
-			Queued: stage.queuedCount, QueuedWork: stage.queuedWork, LateWork: stage.sumLateWork(now),
+			Queued: stage.queuedCount, QueuedWork: stage.queuedWork, LateWork: stage.sumLateWork(now), ShedWork: stage.sumShedWork(),
 		}
 	}
 	return load

@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/report"
 	"example.com/vireo/internal/workload"
@@ -21,25 +18,28 @@ func findPeakQueue(result *report.Report, stage, from, to int) (peak int) {
 	return peak
 }
 
-// The flood starts in the warm-up: its first second does cost deadlines, as
-// docs/guarantees.md says. Streams are summed by deadline, because a few seconds
-// of a small one are too few requests.
-func TestSustainedFloodOfOneStreamLeavesTheOthersOnTime(t *testing.T) {
+func TestFloodOfOneStreamLeavesTheOthersOnTimeFromItsStart(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	const flooded = "team-02"
-	w := loadWorkload(t, "overload")
-	w.WarmupSeconds, w.DurationSeconds = 4, 8
-	w.Events = nil
-	err := w.ScaleRate(slices.IndexFunc(w.Streams, func(s workload.Stream) bool { return s.Name == flooded }), func(at time.Duration) float64 {
-		if at < w.Warmup()-time.Second {
-			return 1
-		}
-		return 10
+	t.Run("overload", func(t *testing.T) {
+		t.Parallel()
+		w := loadWorkload(t, "overload")
+		w.WarmupSeconds, w.DurationSeconds = 4, 8
+		expectIsolatedFlood(t, Config{Workload: w, Fleet: workload.Fleet{{{35, 46, 62, 47, 44, 36}}}, Platform: NewLocalPlatform()}, 0, 10)
 	})
-	require.NoError(t, err)
+	t.Run("demo", func(t *testing.T) {
+		t.Parallel()
+		expectIsolatedFlood(t, newDemoConfig(t), 1, 20)
+	})
+}
+
+// expectIsolatedFlood multiplies the rate of team-02 by factor from startSeconds on. The
+// other streams are summed by deadline, because a few seconds of a small one are too few requests.
+func expectIsolatedFlood(t *testing.T, config Config, startSeconds, factor float64) {
+	const flooded = "team-02"
+	config.Workload.Events = []workload.Event{{Kind: workload.EventRate, Target: flooded, Window: workload.Window{AtSeconds: startSeconds}, Factor: factor}}
 	countsByDeadline := map[float64]report.Counts{}
-	for _, stream := range runAndCheck(t, Config{Workload: w, Fleet: workload.Fleet{{{35, 46, 62, 47, 44, 36}}}, Platform: NewLocalPlatform()}).Streams {
+	for _, stream := range runAndCheck(t, config).Streams {
 		if stream.Name != flooded {
 			stream.Add(countsByDeadline[stream.DeadlineMs])
 			countsByDeadline[stream.DeadlineMs] = stream.Counts

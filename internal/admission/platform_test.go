@@ -1,0 +1,72 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// platformModel is a log that commits throughput bytes per second after latency.
+type platformModel struct {
+	limit               platformLimit
+	now, latency        time.Duration
+	throughput, backlog float64
+}
+
+// offerBytes returns the lowest byte capacity during the given time.
+func (m *platformModel) offerBytes(rate float64, duration time.Duration) (minCapacity float64) {
+	minCapacity = m.limit.byteCapacity
+	for end := m.now + duration; m.now < end; m.now += DemandInterval {
+		m.backlog += min(rate, m.limit.byteCapacity) * DemandInterval.Seconds()
+		committed := min(m.backlog, m.throughput*DemandInterval.Seconds())
+		m.backlog -= committed
+		m.limit.finishedBytes += committed
+		m.limit.observe(m.now, m.latency+m.getQueueDelay())
+		minCapacity = min(minCapacity, m.limit.byteCapacity)
+	}
+	return minCapacity
+}
+
+func (m *platformModel) getQueueDelay() time.Duration {
+	return time.Duration(m.backlog / m.throughput * float64(time.Second))
+}
+
+func newPlatformModel() *platformModel {
+	m := &platformModel{limit: newPlatformLimit(), latency: 3 * time.Millisecond, throughput: 200e6}
+	m.offerBytes(100e6, time.Second)
+	return m
+}
+
+func TestSaturatedLogKeepsAShortQueue(t *testing.T) {
+	m := newPlatformModel()
+	m.offerBytes(300e6, 3*time.Second)
+	for range 200 {
+		require.Greater(t, m.offerBytes(300e6, platformWindow), 0.75*m.throughput)
+		require.Less(t, m.getQueueDelay(), 100*time.Millisecond)
+	}
+}
+
+func TestHigherLatencyWithoutAQueueCostsOneCut(t *testing.T) {
+	m := newPlatformModel()
+	m.latency = 80 * time.Millisecond
+	require.Greater(t, m.offerBytes(100e6, time.Second), 85e6)
+	require.Greater(t, m.offerBytes(100e6, 5*time.Second), 100e6)
+}
+
+func TestPausesOfTheLogDoNotLowerTheCapacity(t *testing.T) {
+	m := newPlatformModel()
+	for range 10 {
+		m.latency = 200 * time.Millisecond
+		m.offerBytes(100e6, 4*DemandInterval)
+		m.latency = 3 * time.Millisecond
+		require.GreaterOrEqual(t, m.offerBytes(100e6, DemandInterval), float64(initialByteCapacity))
+	}
+}
+
+func TestNewLeaderIsNotLimitedByItsFirstWindows(t *testing.T) {
+	m := &platformModel{limit: newPlatformLimit(), throughput: 200e6}
+	m.offerBytes(0, DemandInterval)
+	m.limit.baseDelay, m.latency = 0, 60*time.Millisecond
+	require.GreaterOrEqual(t, m.offerBytes(1e6, 3*platformWindow), float64(initialByteCapacity))
+}
