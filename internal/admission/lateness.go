@@ -18,6 +18,9 @@ const (
 	maxLateExcess = 12.0
 	// restraintRelease is the decrease per second while nothing is refused.
 	restraintRelease = 1.0
+	// floodStartRestraint applies when a flood first exceeds the plan. Lateness
+	// shows only a deadline later, so the limit is approached from below.
+	floodStartRestraint = 0.5
 	// staleLateness excludes requests that missed their deadline long ago, and so say nothing about the present.
 	staleLateness = 250 * time.Millisecond
 )
@@ -31,6 +34,7 @@ type latenessFeedback struct {
 	// restraints run from minRestraint to maxRestraint, by tier.
 	restraints               [tierCount]float64
 	finishedCount, lateCount float64
+	wasFloodLimited          bool
 }
 
 func newLatenessFeedback() latenessFeedback {
@@ -49,6 +53,10 @@ func (f *latenessFeedback) observeOutcome(lateness time.Duration) {
 // update folds in the outcomes of the last elapsed seconds.
 func (f *latenessFeedback) update(elapsed float64, isLimited [tierCount]bool) {
 	excess := f.lateCount/max(f.finishedCount, 1)/lateShareTarget - 1
+	if isLimited[tierFlood] && !f.wasFloodLimited && f.restraints[tierFlood] >= 0 {
+		f.restraints[tierFlood] = max(f.restraints[tierFlood], floodStartRestraint)
+	}
+	f.wasFloodLimited = isLimited[tierFlood] && f.restraints[tierFlood] >= 0
 	for index := range f.restraints {
 		change := -restraintRelease
 		if isLimited[index] {
