@@ -64,6 +64,8 @@ type Answer struct {
 	Result    []byte
 	// Error is the cause of a failure, a refusal, an unknown or an error.
 	Error *Error
+	// Deadline is set on an outcome: the deadline that the request was accepted with.
+	Deadline time.Duration
 	// Late is set on an outcome unless this process received it inside the
 	// deadline, by its own monotonic clock.
 	Late bool

@@ -99,8 +99,8 @@ func (c *call) recordAccepted(reply *pb.Reply) {
 func (c *call) finishWithOutcome(reply *pb.Reply) {
 	answer := c.completeAnswer(convertOutcome(reply.Outcome))
 	answer.Duplicate = reply.Duplicate
-	deadline := time.Duration(reply.DeadlineUs) * time.Microsecond
-	answer.Late = answer.CompletedLate || !c.isTimed || answer.Elapsed > deadline
+	answer.Deadline = time.Duration(reply.DeadlineUs) * time.Microsecond
+	answer.Late = answer.CompletedLate || !c.isTimed || answer.Elapsed > answer.Deadline
 	c.handler.HandleAnswer(answer)
 }
 

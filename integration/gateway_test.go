@@ -90,7 +90,7 @@ func TestRequestThatWaitedInAPausedGatewayIsLate(t *testing.T) {
 		_, err := sdk.Submit(t.Context(), client.Request{Stream: "previews", Key: "k", Deadline: deadline})
 		return err == nil
 	})
-	gateway := cluster.Nodes(localcluster.RoleGateway)[0]
+	gateway := cluster.ListNodes(localcluster.RoleGateway)[0]
 	require.NoError(t, gateway.Pause())
 	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", gateway.Address)
 	require.NoError(t, err)

@@ -113,7 +113,7 @@ func (call *callFlags) run(command *cobra.Command, send func(*client.Client, con
 }
 
 func convertAnswer(stream string, answer client.Answer, stageNames []string) *answerjson.Document {
-	reply := &pb.Reply{RequestId: answer.RequestID}
+	reply := &pb.Reply{RequestId: answer.RequestID, DeadlineUs: answer.Deadline.Microseconds(), Duplicate: answer.Duplicate}
 	if answer.Error != nil {
 		reply.Error = &pb.Error{Code: answer.Error.Code, Message: answer.Error.Message}
 	}
