@@ -52,7 +52,9 @@ func TestCommandLineAndTimelineSurviveAFailover(t *testing.T) {
 		})
 		return output
 	}
-	waitForOutput(`"name": "decode"`, "submit", "--stream", "previews", "--key", "k", "--data", "document", "--deadline", "1m")
+	submit := []string{"submit", "--stream", "previews", "--key", "k", "--data", "document", "--deadline", "1m"}
+	require.Contains(t, waitForOutput(`"name": "decode"`, submit...), `"deadline_ms": 60000`)
+	waitForOutput(`"duplicate": true`, submit...)
 	for expected, arguments := range map[string][]string{
 		"conflict":            {"submit", "--stream", "previews", "--key", "k", "--data", "other", "--resend"},
 		"not_found":           {"get", "--stream", "previews", "--key", "absent"},
@@ -120,7 +122,7 @@ func TestAlertRulesAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 	_, err = pb.NewFeedClient(admin.Conn()).RegisterSink(t.Context(), &pb.RegisterSinkRequest{Name: "archive"})
 	require.NoError(t, err)
 	var exported []byte
-	for _, node := range cluster.Nodes(localcluster.RoleLog, localcluster.RoleGateway) {
+	for _, node := range cluster.ListNodes(localcluster.RoleLog, localcluster.RoleGateway) {
 		response, err := http.Get("http://:" + string(cluster.ServiceToken) + "@" + node.MetricsAddress + "/metrics")
 		require.NoError(t, err)
 		body, err := io.ReadAll(response.Body)

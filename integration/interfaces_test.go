@@ -84,7 +84,7 @@ func startInterfaceLoad(b *testing.B, payloadBytes, streamCount int) *interfaceL
 	require.NoError(b, err)
 	cluster := clustertest.Start(b, clustertest.NewSimulationOptions(b, encoded, replicasPerStage))
 	load := &interfaceLoad{
-		cluster: cluster, sdk: dialCluster(b, cluster), urls: cluster.GatewayAddresses(), streamCount: streamCount, payloadBytes: payloadBytes,
+		cluster: cluster, sdk: dialCluster(b, cluster), urls: cluster.ListGatewayURLs(), streamCount: streamCount, payloadBytes: payloadBytes,
 		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}},
 	}
 	b.Cleanup(load.http.CloseIdleConnections)

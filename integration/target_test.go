@@ -62,7 +62,7 @@ func TestWholeClusterRestartUnderLoad(t *testing.T) {
 	t.Parallel()
 	w := loadWorkload(t, 4)
 	cluster := startCluster(t, w, 1)
-	nodes := cluster.Nodes(localcluster.RoleLog, localcluster.RoleGateway, localcluster.RoleWorker)
+	nodes := cluster.ListNodes(localcluster.RoleLog, localcluster.RoleGateway, localcluster.RoleWorker)
 	paths := runShards(t, cluster, w, 1, func() error {
 		var err error
 		// Pausing first makes the crashes simultaneous.

@@ -49,7 +49,7 @@ func runDemo(ctx context.Context, files *reportFiles, output, progress io.Writer
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(progress, "%d teams send %.0f requests/s through one shared chain of %d stages.\n", len(w.Streams), w.TotalRate(), len(w.Stages))
+	fmt.Fprintf(progress, "%d teams send %.0f requests/s through one shared chain of %d stages.\n", len(w.Streams), w.ComputeTotalRate(), len(w.Stages))
 	result, err := bench.RunLocal(ctx, bench.Options{Workload: w, Progress: progress}, bench.Local{Policy: pb.DefaultPolicy, Fleet: fleet})
 	if err != nil {
 		return err

@@ -131,7 +131,7 @@ The tokens are in %s. In another terminal:
 
   export VIREO_CLUSTER=%s
   vireo status
-`, cluster.URL, len(cluster.Nodes(localcluster.RoleLog)), len(cluster.Nodes(localcluster.RoleWorker)),
+`, cluster.URL, len(cluster.ListNodes(localcluster.RoleLog)), len(cluster.ListNodes(localcluster.RoleWorker)),
 		filepath.Join(options.DataDirectory, localcluster.ManifestFileName), quoteForShell(filepath.Dir(string(cluster.Layout))))
 	<-ctx.Done()
 	return nil

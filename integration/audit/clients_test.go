@@ -20,7 +20,7 @@ func (h *harness) newTraceparent() string {
 
 // sendHTTP makes and records one attempt, on a random gateway. query may be "".
 func (h *harness) sendHTTP(a attempt, query string) attempt {
-	gateways := h.cluster.GatewayAddresses()
+	gateways := h.cluster.ListGatewayURLs()
 	method, address := http.MethodPost, gateways[rand.N(len(gateways))]+"/v1/streams/"+a.stream+"/requests"
 	if a.isGet {
 		method, address = http.MethodGet, address+"/"+url.PathEscape(a.key)

@@ -29,7 +29,7 @@ func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*har
 }
 
 func killEveryLogNode(h *harness, _ *localcluster.Node, hold func()) error {
-	return killNodes(h, h.cluster.Nodes(localcluster.RoleLog), hold)
+	return killNodes(h, h.cluster.ListNodes(localcluster.RoleLog), hold)
 }
 
 // gate blocks one execution of one key at stage 1 until it is released.
@@ -109,7 +109,7 @@ func TestRequestThatWaitedForAPausedLeaderCompletesLate(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, setup{modes: []string{modeNone}, cellCount: 1, replicasPerCell: 1, stageTimeout: time.Minute})
 	// The followers pause too, so that the same leader reads the request afterwards.
-	nodes := h.cluster.Nodes(localcluster.RoleLog)
+	nodes := h.cluster.ListNodes(localcluster.RoleLog)
 	var last attempt
 	h.waitUntil("a gateway admits a request during the pause", func() bool {
 		h.submitUntilAccepted(keyName{streamBulk, h.newTraceparent()}, document{}.encode(), "")
@@ -152,7 +152,7 @@ func TestPausedWorkerAddsNoSecondEffectOrResult(t *testing.T) {
 	t.Parallel()
 	name, modes := keyName{streamBulk, "gated"}, []string{modeNone, modeTransactional}
 	h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
-	workers := h.cluster.Nodes(localcluster.RoleWorker)
+	workers := h.cluster.ListNodes(localcluster.RoleWorker)
 	paused := workers[slices.IndexFunc(workers, func(node *localcluster.Node) bool { return node.Stage == formatStageName(1) })]
 	require.NoError(t, paused.Pause())
 	g.release()
@@ -180,7 +180,7 @@ func TestLeaderWithoutAMajorityNeitherAcceptsNorDeniesAKey(t *testing.T) {
 		round++
 		require.NoError(t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
 		leader := h.findLeader(0)
-		for _, node := range h.cluster.Nodes(localcluster.RoleLog) {
+		for _, node := range h.cluster.ListNodes(localcluster.RoleLog) {
 			if node != leader {
 				require.NoError(t, node.Pause())
 				defer func() { require.NoError(t, node.Resume()) }()

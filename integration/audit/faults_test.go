@@ -61,7 +61,7 @@ func rollBackNode(_ *harness, node *localcluster.Node, hold func()) error {
 }
 
 func killEveryNode(h *harness, _ *localcluster.Node, hold func()) error {
-	return killNodes(h, h.cluster.Nodes(), hold)
+	return killNodes(h, h.cluster.ListNodes(), hold)
 }
 
 func killNodes(h *harness, nodes []*localcluster.Node, hold func()) error {
@@ -106,7 +106,7 @@ func (h *harness) injectFaults(random *rand.Rand, cellCount int) {
 		start(faults[index], h.findLeader(random.IntN(cellCount)))
 		if index < singleNodeCount {
 			for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleWorker} {
-				start(drawElement(random, listProcessFaults()...), drawElement(random, h.cluster.Nodes(role)...))
+				start(drawElement(random, listProcessFaults()...), drawElement(random, h.cluster.ListNodes(role)...))
 			}
 		}
 		overlapping.Wait()

@@ -94,7 +94,7 @@ func (o *operator) submit(key string) {
 func (o *operator) findLogNodes() (leader *localcluster.Node, followers []*localcluster.Node) {
 	leader, err := o.FindLeader(o.t.Context(), 0)
 	require.NoError(o.t, err)
-	return leader, slices.DeleteFunc(o.Nodes(localcluster.RoleLog), func(node *localcluster.Node) bool { return node == leader })
+	return leader, slices.DeleteFunc(o.ListNodes(localcluster.RoleLog), func(node *localcluster.Node) bool { return node == leader })
 }
 
 // startReplacement starts a log node as an operator would on a new machine.
@@ -156,7 +156,7 @@ func TestSafeToStopFollowsTheQuorum(t *testing.T) {
 	}
 	waitUntilSafe(leader.Name)
 	o.expectOutput(1, "no log node or connected gateway", "status", "--safe-to-stop", "log-typo")
-	o.expectOutput(0, "is safe to stop", "status", "--safe-to-stop", o.Nodes(localcluster.RoleGateway)[0].Name)
+	o.expectOutput(0, "is safe to stop", "status", "--safe-to-stop", o.ListNodes(localcluster.RoleGateway)[0].Name)
 
 	require.NoError(t, followers[0].Kill())
 	o.expectOutput(1, "down or catching up: "+followers[0].Name, "status", "--safe-to-stop", leader.Name)

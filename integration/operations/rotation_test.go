@@ -59,14 +59,14 @@ func TestCertificatesRotateOneNodeAtATime(t *testing.T) {
 			bundle := slices.Concat(step.own.nodes[role], step.trusted.authority)
 			require.NoError(t, os.WriteFile(filepath.Join(cluster.Layout.GetRoleDirectory(role), "node.pem"), bundle, 0o600))
 		}
-		for _, node := range cluster.Nodes(localcluster.RoleLog, localcluster.RoleGateway, localcluster.RoleWorker) {
+		for _, node := range cluster.ListNodes(localcluster.RoleLog, localcluster.RoleGateway, localcluster.RoleWorker) {
 			require.NoError(t, cluster.RestartGracefully(ctx, node))
 			d.requireResult(d.submit(cluster.Token, "alpha", fmt.Sprint(pass, node.Name), "x"), "X")
 		}
 	}
 
 	retired.Roots.AppendCertsFromPEM(renewed.authority)
-	if _, err := (transport.Dialer{Credentials: retired}).Dial(ctx, cluster.Nodes(localcluster.RoleLog)[0].Address, transport.ChannelWorker); err == nil {
+	if _, err := (transport.Dialer{Credentials: retired}).Dial(ctx, cluster.ListNodes(localcluster.RoleLog)[0].Address, transport.ChannelWorker); err == nil {
 		t.Error("a log node still accepts the old certificate")
 	}
 }

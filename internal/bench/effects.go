@@ -80,7 +80,7 @@ func (g *generator) importFeed(ctx context.Context, feed client.Feed, offset uin
 		}
 		offset++
 		if strings.HasPrefix(effect.Key, g.keyPrefix) {
-			g.history.RecordEffect(decodeEffect(history.Source_SOURCE_FEED, effect.RequestId, g.workload.StageIndex(effect.Stage), effect.Data))
+			g.history.RecordEffect(decodeEffect(history.Source_SOURCE_FEED, effect.RequestId, g.workload.FindStage(effect.Stage), effect.Data))
 		}
 	}
 	return nil

@@ -55,7 +55,7 @@ func (f *faultInjector) copyDataDirectories(ctx context.Context) {
 	if !sleepUntil(ctx, f.run.getMeasurementStart().Add(-min(copyLeadTime, f.run.workload.Warmup()/2))) {
 		return
 	}
-	for _, node := range f.cluster.Nodes(localcluster.RoleLog) {
+	for _, node := range f.cluster.ListNodes(localcluster.RoleLog) {
 		if err := node.CopyData(); err != nil {
 			f.run.measurements.addWarning("The data of %s could not be copied for a rollback: %v.", node.Name, err)
 		}
@@ -221,7 +221,7 @@ func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Faul
 			return node.Role == localcluster.RoleWorker && (stage == workload.AnyTarget || stage == node.Stage)
 		})
 	case workload.TargetGateway:
-		return f.cluster.Nodes(localcluster.RoleGateway)
+		return f.cluster.ListNodes(localcluster.RoleGateway)
 	}
 	var leaders []*localcluster.Node
 	for cell := range f.run.admin.CountCells() {
@@ -237,5 +237,5 @@ func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Faul
 }
 
 func (f *faultInjector) listNodes(isSelected func(*localcluster.Node) bool) []*localcluster.Node {
-	return slices.DeleteFunc(f.cluster.Nodes(), func(node *localcluster.Node) bool { return !isSelected(node) })
+	return slices.DeleteFunc(f.cluster.ListNodes(), func(node *localcluster.Node) bool { return !isSelected(node) })
 }

@@ -77,7 +77,7 @@ type counters struct {
 // the same sender count, which the division of arrivals relies on.
 func dialClients(ctx context.Context, config client.Config, w *workload.Workload, shard Shard) ([]*client.Client, error) {
 	var clients []*client.Client
-	for range max(1, int(math.Round(w.TotalRate()/float64(shard.Count)/senderRate))) {
+	for range max(1, int(math.Round(w.ComputeTotalRate()/float64(shard.Count)/senderRate))) {
 		connected, err := dialClient(ctx, config)
 		if err != nil {
 			closeClients(clients)
@@ -152,7 +152,7 @@ func (g *generator) submit(c *client.Client, arrival workload.Arrival, lag time.
 		LagUs:       lag.Microseconds(),
 	}
 	if stream.Poison != nil {
-		if stage := g.workload.StageIndex(stream.Poison.Stage); g.workload.FindPoison(arrival.ID, stage) != workload.PoisonNone {
+		if stage := g.workload.FindStage(stream.Poison.Stage); g.workload.FindPoison(arrival.ID, stage) != workload.PoisonNone {
 			record.PoisonStage = new(uint32(stage))
 		}
 	}

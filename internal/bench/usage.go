@@ -79,7 +79,7 @@ func (r *loadRun) collectProfiles(ctx context.Context, cluster *localcluster.Clu
 		return err
 	})
 	isStageProfiled := map[string]bool{}
-	for _, node := range cluster.Nodes() {
+	for _, node := range cluster.ListNodes() {
 		if node.MetricsAddress == "" || node.Role == localcluster.RoleWorker && isStageProfiled[node.Stage] {
 			continue
 		}

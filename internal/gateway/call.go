@@ -73,7 +73,7 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 		startedAt: receivedAt - fromMicroseconds(message.ElapsedUs),
 	}
 	if len(g.routes) > 1 {
-		c.route = g.routes[slot.CellOf(slot.Of(request.Stream, request.Key), len(g.routes))]
+		c.route = g.routes[slot.Hash(request.Stream, request.Key).FindCell(len(g.routes))]
 	}
 	if message.DeadlineUs != 0 {
 		c.deadline = fromMicroseconds(message.DeadlineUs)

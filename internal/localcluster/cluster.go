@@ -117,9 +117,9 @@ func (cluster *Cluster) getPath(elements ...string) string {
 	return filepath.Join(append([]string{cluster.options.DataDirectory}, elements...)...)
 }
 
-// Nodes returns the processes that have one of roles, or all without roles, in
+// ListNodes returns the processes that have one of roles, or all without roles, in
 // the order of their creation.
-func (cluster *Cluster) Nodes(roles ...Role) []*Node {
+func (cluster *Cluster) ListNodes(roles ...Role) []*Node {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(cluster.nodes), func(node *Node) bool {
@@ -127,10 +127,10 @@ func (cluster *Cluster) Nodes(roles ...Role) []*Node {
 	})
 }
 
-// GatewayAddresses returns the URL of each gateway.
-func (cluster *Cluster) GatewayAddresses() []string {
+// ListGatewayURLs returns the URL of each gateway.
+func (cluster *Cluster) ListGatewayURLs() []string {
 	var urls []string
-	for _, node := range cluster.Nodes(RoleGateway) {
+	for _, node := range cluster.ListNodes(RoleGateway) {
 		urls = append(urls, formatGatewayURL(node.Address))
 	}
 	return urls
@@ -140,7 +140,7 @@ func (cluster *Cluster) GatewayAddresses() []string {
 func (cluster *Cluster) Stop() {
 	cluster.stopOnce.Do(func() {
 		cluster.closeClients()
-		for _, node := range cluster.Nodes() {
+		for _, node := range cluster.ListNodes() {
 			node.disableRestart()
 			node.Heal()
 			_ = node.Resume() // a node that stays paused is killed below
@@ -148,7 +148,7 @@ func (cluster *Cluster) Stop() {
 		for _, role := range []Role{RoleGateway, RoleWorker, RoleLog, RoleService} {
 			ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 			var stopping sync.WaitGroup
-			for _, node := range cluster.Nodes(role) {
+			for _, node := range cluster.ListNodes(role) {
 				// A node that does not drain in time is killed, which loses no data.
 				stopping.Go(func() { _ = node.Terminate(ctx) })
 			}
@@ -170,13 +170,13 @@ func (cluster *Cluster) closeClients() {
 // releaseResources also undoes a Start that failed at any step.
 func (cluster *Cluster) releaseResources() {
 	cluster.closeClients()
-	for _, node := range cluster.Nodes() {
+	for _, node := range cluster.ListNodes() {
 		node.disableRestart()
 	}
 	if cluster.group != nil {
 		cluster.group.killAll()
 	}
-	for _, node := range cluster.Nodes() {
+	for _, node := range cluster.ListNodes() {
 		_ = node.Kill() // waits until the process has been reaped
 	}
 	if cluster.relay != nil {

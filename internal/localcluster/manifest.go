@@ -44,10 +44,10 @@ type ManifestNode struct {
 
 func (cluster *Cluster) buildManifest() Manifest {
 	manifest := Manifest{
-		URL: cluster.URL, GatewayURLs: cluster.GatewayAddresses(), Token: cluster.Token, AdminToken: cluster.AdminToken,
+		URL: cluster.URL, GatewayURLs: cluster.ListGatewayURLs(), Token: cluster.Token, AdminToken: cluster.AdminToken,
 		ServiceToken: cluster.ServiceToken, AuthorityFile: cluster.Layout.GetAuthorityPath(), Services: []ManifestNode{},
 	}
-	for _, node := range cluster.Nodes() {
+	for _, node := range cluster.ListNodes() {
 		list := &manifest.Nodes
 		if node.Role == RoleService {
 			list = &manifest.Services

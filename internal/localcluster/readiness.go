@@ -27,7 +27,7 @@ const (
 // NewClientConfig returns the SDK configuration that reaches every gateway with token.
 func (cluster *Cluster) NewClientConfig(token string) client.Config {
 	return client.Config{
-		Addresses: cluster.GatewayAddresses(),
+		Addresses: cluster.ListGatewayURLs(),
 		Token:     token,
 		// The certificate always has localhost, but may predate Options.ListenAddress.
 		TLS: &tls.Config{RootCAs: cluster.roots, ServerName: "localhost", MinVersion: tls.VersionTLS13},
@@ -104,7 +104,7 @@ func (cluster *Cluster) WaitUntilServing(ctx context.Context) error {
 }
 
 func (cluster *Cluster) listExpectedNodes(role Role) []*Node {
-	return slices.DeleteFunc(cluster.Nodes(role), func(node *Node) bool {
+	return slices.DeleteFunc(cluster.ListNodes(role), func(node *Node) bool {
 		node.mutex.Lock()
 		defer node.mutex.Unlock()
 		return !node.isSupervised
@@ -177,7 +177,7 @@ func (cluster *Cluster) FindLeader(ctx context.Context, cell int) (leader *Node,
 		if err != nil {
 			return err
 		}
-		for _, node := range cluster.Nodes(RoleLog) {
+		for _, node := range cluster.ListNodes(RoleLog) {
 			if node.Name == status.GetLeader() {
 				leader = node
 				return nil

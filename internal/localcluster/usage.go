@@ -22,7 +22,7 @@ func (cluster *Cluster) MeasureUsage() map[Role]Usage {
 		usageByRole[role] = Usage{CPU: cpu}
 	}
 	cluster.mutex.Unlock()
-	for _, node := range cluster.Nodes() {
+	for _, node := range cluster.ListNodes() {
 		total, usage := usageByRole[node.Role], node.MeasureUsage()
 		usageByRole[node.Role] = Usage{CPU: total.CPU + usage.CPU, ResidentBytes: total.ResidentBytes + usage.ResidentBytes}
 	}

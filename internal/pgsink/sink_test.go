@@ -84,7 +84,7 @@ func (s *system) submitRequest() {
 }
 
 func (s *system) newCommand(arguments ...string) *exec.Cmd {
-	arguments = append(arguments, "--url", strings.Join(s.cluster.GatewayAddresses(), ","), "--token", s.cluster.AdminToken)
+	arguments = append(arguments, "--url", strings.Join(s.cluster.ListGatewayURLs(), ","), "--token", s.cluster.AdminToken)
 	return exec.CommandContext(s.t.Context(), clustertest.BuildBinary(s.t), append([]string{"sink"}, arguments...)...)
 }
 

@@ -47,8 +47,8 @@ func (p *poolModel) addStream(index int) {
 	model := streamModel{Stream: &p.workload.Streams[index]}
 	for i := range p.workload.Stages {
 		cost := &p.workload.Stages[i].Cost
-		model.itemMs = append(model.itemMs, max(cost.MeanItemMs(model.Stream), minItemMs))
-		model.typeFactors = append(model.typeFactors, cost.MeanTypeFactor(model.Stream))
+		model.itemMs = append(model.itemMs, max(cost.ComputeMeanItemMs(model.Stream), minItemMs))
+		model.typeFactors = append(model.typeFactors, cost.ComputeMeanTypeFactor(model.Stream))
 	}
 	p.streams = append(p.streams, model)
 }
@@ -104,7 +104,7 @@ func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
 				}
 			}
 			costMs := setupMs + stream.itemMs[i] + paddingMs
-			demand[i] += rateFactor * stream.MeanRate() * costMs / 1000
+			demand[i] += rateFactor * stream.ComputeMeanRate() * costMs / 1000
 		}
 	}
 	for i, load := range demand {
@@ -136,8 +136,8 @@ func (s *streamModel) estimatePaddingMs(cost *workload.Cost, stage int, batchSiz
 		return 0
 	}
 	// Blom's approximation of the expected largest of batchSize samples.
-	largest := s.SizeKiB.QuantileSizeTerm(cost.SizeExponent, (batchSize-0.375)/(batchSize+0.25))
-	return cost.SizeMs * cost.Padding * s.typeFactors[stage] * max(largest-s.SizeKiB.MeanSizeTerm(cost.SizeExponent), 0)
+	largest := s.SizeKiB.ComputeSizeTermQuantile(cost.SizeExponent, (batchSize-0.375)/(batchSize+0.25))
+	return cost.SizeMs * cost.Padding * s.typeFactors[stage] * max(largest-s.SizeKiB.ComputeMeanSizeTerm(cost.SizeExponent), 0)
 }
 
 // estimatePeakFactor returns the pool's peak work over its mean work. Bursts
@@ -145,14 +145,14 @@ func (s *streamModel) estimatePaddingMs(cost *workload.Cost, stage int, batchSiz
 func (p *poolModel) estimatePeakFactor() float64 {
 	var mean, seriesPeak, burstVariance, burstLimit float64
 	for _, stream := range p.streams {
-		work := stream.MeanRate() * floats.Sum(stream.itemMs)
+		work := stream.ComputeMeanRate() * floats.Sum(stream.itemMs)
 		mean += work
 		if series := stream.RateSeries; series != nil && work > 0 {
 			work *= slices.Max(series.Factors) / stat.Mean(series.Factors, nil)
 		}
 		seriesPeak += work
 		if burst := stream.Burst; burst != nil {
-			above, below := work*(burst.Factor*burst.BaseFactor()-1), work*(1-burst.BaseFactor())
+			above, below := work*(burst.Factor*burst.ComputeBaseFactor()-1), work*(1-burst.ComputeBaseFactor())
 			burstVariance += above * below
 			burstLimit += max(above, -below)
 		}

@@ -76,8 +76,11 @@ func (p *Plan) listFindings() []string {
 		}
 		lines = append(lines, fmt.Sprintf("%s needs %.0f%% of the replicas of %s.", p.Policy, 100*float64(p.Replicas)/float64(baseline.Replicas), baseline.Policy))
 	}
-	if p.Drift > 0 || p.Spare > 0 {
-		lines = append(lines, fmt.Sprintf("The counts allow for stages that are %.4g%% slower, and include %.4g%% spare replicas.", 100*p.Drift, 100*p.Spare))
+	if p.Drift > 0 {
+		lines = append(lines, fmt.Sprintf("The counts allow for stages that are %.4g%% slower.", 100*p.Drift))
+	}
+	if p.Spare > 0 {
+		lines = append(lines, fmt.Sprintf("The counts include %.4g%% spare replicas.", 100*p.Spare))
 	}
 	return append(lines,
 		fmt.Sprintf("Platform: about %.1f cores for log nodes and %.1f for gateways; %.1f GB of disk per log node for %g h of outcomes at this rate.",

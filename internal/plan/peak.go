@@ -33,7 +33,7 @@ func selectPeak(w *workload.Workload, requestCount float64) *workload.Workload {
 			longestBurst = max(longestBurst, stream.Burst.OnSeconds+stream.Burst.OffSeconds)
 		}
 	}
-	duration := max(min(requestCount/w.TotalRate(), maxRunSeconds), minRunDeadlines*longestDeadline, longestBurst)
+	duration := max(min(requestCount/w.ComputeTotalRate(), maxRunSeconds), minRunDeadlines*longestDeadline, longestBurst)
 	if duration >= w.DurationSeconds {
 		return peak
 	}
@@ -89,7 +89,7 @@ func findBusiestStart(w *workload.Workload, duration float64) float64 {
 		stream := &w.Streams[i]
 		itemMs := minItemMs
 		for j := range w.Stages {
-			itemMs += w.Stages[j].Cost.MeanItemMs(stream)
+			itemMs += w.Stages[j].Cost.ComputeMeanItemMs(stream)
 		}
 		for candidate := range works {
 			start := w.WarmupSeconds + float64(candidate)*stride

@@ -131,7 +131,7 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		return nil, err
 	}
 	plan := &Plan{
-		Workload: w.Name, Cells: options.CellCount, LowerBound: w.LowerBound(), Drift: options.Drift, Spare: options.Spare,
+		Workload: w.Name, Cells: options.CellCount, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
 		Sizing: sizings[0], Baselines: sizings[1:], Resources: estimateResources(w),
 	}
 	for _, stage := range w.Stages {

@@ -48,8 +48,8 @@ func TestSplitKeepsEachStageAboveItsLowerBound(t *testing.T) {
 	fleet, err := Split(w, "deadline", 580, 1)
 	require.NoError(t, err)
 	for stage, count := range fleet.CountPerStage() {
-		if float64(count) < w.StageLowerBound(stage) {
-			t.Errorf("stage %d has %d replicas, below its lower bound of %.1f", stage, count, w.StageLowerBound(stage))
+		if float64(count) < w.ComputeStageLowerBound(stage) {
+			t.Errorf("stage %d has %d replicas, below its lower bound of %.1f", stage, count, w.ComputeStageLowerBound(stage))
 		}
 	}
 }

@@ -46,7 +46,7 @@ func compareWithSlack(t *testing.T, w *workload.Workload) {
 		t.Fatalf("deadline: %v; slack: %v", deadlineErr, slackErr)
 	}
 	t.Logf("%s: %d stages, %d streams, lower bound %d: deadline %d, %s %d, ratio %.3f", w.Name, len(w.Stages), len(w.Streams),
-		w.LowerBound(), deadline[0].Replicas, slack[0].Policy, slack[0].Replicas, float64(deadline[0].Replicas)/float64(slack[0].Replicas))
+		w.ComputeLowerBound(), deadline[0].Replicas, slack[0].Policy, slack[0].Replicas, float64(deadline[0].Replicas)/float64(slack[0].Replicas))
 	// Each search is only as exact as its tolerance.
 	if float64(deadline[0].Replicas) > float64(slack[0].Replicas)*(1+search.Tolerance) {
 		t.Error("deadline needs more replicas than slack")

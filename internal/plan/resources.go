@@ -22,7 +22,7 @@ type Resources struct {
 }
 
 func estimateResources(w *workload.Workload) Resources {
-	rate := w.TotalRate()
+	rate := w.ComputeTotalRate()
 	return Resources{
 		LogCores:       rate * logMicrosPerRequest / 1e6,
 		GatewayCores:   rate * gatewayMicrosPerRequest / 1e6,

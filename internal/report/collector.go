@@ -137,7 +137,7 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 		DurationSeconds:  c.workload.DurationSeconds,
 		Cells:            len(fleet),
 		ReplicasPerStage: fleet.CountPerStage(),
-		LowerBound:       c.workload.LowerBound(),
+		LowerBound:       c.workload.ComputeLowerBound(),
 		RefusalMs:        c.refusals.Summarize(),
 		Violations:       []Violation{},
 	}

@@ -54,7 +54,7 @@ func replaceWorkers(ctx context.Context, operator *operator) error {
 }
 
 func restartNodes(ctx context.Context, operator *operator) error {
-	nodes := operator.cluster.Nodes(localcluster.RoleLog, localcluster.RoleGateway)
+	nodes := operator.cluster.ListNodes(localcluster.RoleLog, localcluster.RoleGateway)
 	for index, node := range nodes {
 		offset := scheduleStep(operator.workload, index, len(nodes))
 		if err := operator.waitUntil(ctx, offset); err != nil {

@@ -176,5 +176,5 @@ func scheduleStep(simulated *workload.Workload, index, stepCount int) time.Durat
 }
 
 func (operator *operator) listWorkers(isSelected func(*localcluster.Node) bool) []*localcluster.Node {
-	return slices.DeleteFunc(operator.cluster.Nodes(localcluster.RoleWorker), func(node *localcluster.Node) bool { return !isSelected(node) })
+	return slices.DeleteFunc(operator.cluster.ListNodes(localcluster.RoleWorker), func(node *localcluster.Node) bool { return !isSelected(node) })
 }

@@ -53,7 +53,7 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 }
 
 func TestCheckFailsOnEachKindOfCost(t *testing.T) {
-	for expected, spoil := range map[string]func(*Result){
+	for expected, addCost := range map[string]func(*Result){
 		"":                  func(*Result) {},
 		"were violated":     func(result *Result) { result.Violations = []report.Violation{{}} },
 		"exited":            func(result *Result) { result.UnexpectedExits = []bench.Exit{{}} },
@@ -61,7 +61,7 @@ func TestCheckFailsOnEachKindOfCost(t *testing.T) {
 		"did not hold":      func(result *Result) { result.Holds = false },
 	} {
 		result := &Result{DuringChange: report.Counts{Offered: 1000, OnTime: 990}, Report: &bench.Report{Report: &report.Report{Holds: true}}}
-		spoil(result)
+		addCost(result)
 		if err := result.Check(); (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
 			t.Errorf("Check = %v, expected %q", err, expected)
 		}

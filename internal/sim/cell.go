@@ -55,7 +55,7 @@ func newCell(config *Config, index int) *cell {
 		commitDelay: delay{platform.Commit, platform.Jitter, random},
 	}
 	for i := range w.Streams {
-		allowedMisses := (1 - report.RequiredOnTime) * w.Streams[i].MeanRate() * w.DurationSeconds / float64(len(config.Fleet))
+		allowedMisses := (1 - report.RequiredOnTime) * w.Streams[i].ComputeMeanRate() * w.DurationSeconds / float64(len(config.Fleet))
 		c.missesUntilStop = append(c.missesUntilStop, config.StopAtMissRatio*max(allowedMisses, minStopMisses))
 	}
 	for id := range gatewayCount {

@@ -36,7 +36,7 @@ func (c *cell) scheduleFaults() {
 // drawWorkers draws a fault's targets from the whole fleet, and returns those of this cell.
 func (c *cell) drawWorkers(faultIndex int, stageName string) []*worker {
 	candidates := slices.DeleteFunc(c.config.Fleet.ListPlacements(), func(placement workload.Placement) bool {
-		return stageName != workload.AnyTarget && placement.Stage != c.workload.StageIndex(stageName)
+		return stageName != workload.AnyTarget && placement.Stage != c.workload.FindStage(stageName)
 	})
 	var targets []*worker
 	for _, drawn := range c.workload.DrawFaultTargets(faultIndex, len(candidates)) {

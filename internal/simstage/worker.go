@@ -40,7 +40,7 @@ func RunWorker(ctx context.Context, replica stage.Options, options WorkerOptions
 }
 
 func newHandler(stageName, workerName string, options WorkerOptions) (*handler, error) {
-	stageIndex := options.Workload.StageIndex(stageName)
+	stageIndex := options.Workload.FindStage(stageName)
 	if stageIndex < 0 {
 		return nil, fmt.Errorf("stage %q is not in workload %q", stageName, options.Workload.Name)
 	}

@@ -33,12 +33,7 @@ func (d Digest) Slot() uint16 {
 	return binary.BigEndian.Uint16(d[:])
 }
 
-// Of returns the slot of stream and key.
-func Of(stream, key string) uint16 {
-	return Hash(stream, key).Slot()
-}
-
-// CellOf returns the index, in [0, cellCount), of the cell that owns slot.
-func CellOf(slot uint16, cellCount int) int {
-	return int(slot) * cellCount / Count
+// FindCell returns the index, in [0, cellCount), of the cell that owns the digest's slot.
+func (d Digest) FindCell(cellCount int) int {
+	return int(d.Slot()) * cellCount / Count
 }

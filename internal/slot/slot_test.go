@@ -26,7 +26,7 @@ func TestSequentialKeysSpreadEvenlyOverCells(t *testing.T) {
 	for _, cellCount := range []int{1, 2, 3, 7} {
 		keyCounts := make([]int, cellCount)
 		for i := range keyCount {
-			keyCounts[CellOf(Of("team", strconv.Itoa(i)), cellCount)]++
+			keyCounts[Hash("team", strconv.Itoa(i)).FindCell(cellCount)]++
 		}
 		for cell, count := range keyCounts {
 			if share := float64(count*cellCount) / keyCount; share < 0.95 || share > 1.05 {

@@ -37,7 +37,7 @@ func (s *session) waitForBatch() (queuedBatch, bool) {
 		case leader != nil && !leader.hasJoined:
 			leader.hasJoined = true
 			_ = leader.link.Send(&wire.FromWorker{ReadyTerm: leader.term})
-			s.Logger.Debug("joined the leader", "term", leader.term)
+			s.Logger.Info("joined the leader", "term", leader.term)
 		}
 	}
 }

@@ -17,14 +17,14 @@ type Arrival struct {
 	// At is the scheduled send time.
 	At     time.Duration
 	Stream int
-	// ID is unique in the run and encodes the stream; see StreamOf.
+	// ID is unique in the run and encodes the stream; see GetStreamIndex.
 	ID        uint64
 	SizeBytes int64
 	Type      string
 }
 
-// StreamOf returns the index of the stream that a document ID belongs to.
-func StreamOf(documentID uint64) int { return int(documentID >> sequenceBits) }
+// GetStreamIndex returns the index of the stream that a document ID belongs to.
+func GetStreamIndex(documentID uint64) int { return int(documentID >> sequenceBits) }
 
 func getSequence(documentID uint64) int { return int(documentID & (1<<sequenceBits - 1)) }
 
@@ -132,7 +132,7 @@ func (s *source) evaluateRate(at time.Duration) (rate float64, until time.Durati
 	if burst := s.stream.Burst; burst != nil {
 		on := fromSeconds(burst.OnSeconds)
 		period := on + fromSeconds(burst.OffSeconds)
-		rate *= burst.BaseFactor()
+		rate *= burst.ComputeBaseFactor()
 		if position := (at + s.burstPhase) % period; position < on {
 			rate *= burst.Factor
 			until = min(until, at+on-position)
@@ -148,15 +148,15 @@ func (s *source) evaluateRate(at time.Duration) (rate float64, until time.Durati
 	return rate, until
 }
 
-// BaseFactor returns the rate between bursts as a multiple of the mean rate.
-func (b *Burst) BaseFactor() float64 {
+// ComputeBaseFactor returns the rate between bursts as a multiple of the mean rate.
+func (b *Burst) ComputeBaseFactor() float64 {
 	return (b.OnSeconds + b.OffSeconds) / (b.Factor*b.OnSeconds + b.OffSeconds)
 }
 
 func (s *source) describe(seed uint64, at time.Duration, id uint64) Arrival {
 	if s.stream.Recorded != nil {
 		recorded := s.stream.Recorded[getSequence(id)]
-		return Arrival{At: at, Stream: StreamOf(id), ID: id, SizeBytes: recorded.SizeBytes, Type: recorded.Type}
+		return Arrival{At: at, Stream: GetStreamIndex(id), ID: id, SizeBytes: recorded.SizeBytes, Type: recorded.Type}
 	}
 	size := s.stream.SizeKiB
 	sizeFactor, _ := s.sizeEvents.evaluate(at)
@@ -167,7 +167,7 @@ func (s *source) describe(seed uint64, at time.Duration, id uint64) Arrival {
 			break
 		}
 	}
-	return Arrival{At: at, Stream: StreamOf(id), ID: id, SizeBytes: max(1, int64(sizeKiB*1024+0.5)), Type: s.typeNames[typeIndex]}
+	return Arrival{At: at, Stream: GetStreamIndex(id), ID: id, SizeBytes: max(1, int64(sizeKiB*1024+0.5)), Type: s.typeNames[typeIndex]}
 }
 
 type sourceHeap []*source

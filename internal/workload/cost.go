@@ -30,7 +30,7 @@ func (w *Workload) NewDocument(id uint64, sizeBytes int64, documentType string) 
 // FindPoison returns what a document does to a stage. An ID that belongs to no
 // stream is never poison.
 func (w *Workload) FindPoison(documentID uint64, stage int) PoisonMode {
-	stream := StreamOf(documentID)
+	stream := GetStreamIndex(documentID)
 	if stream >= len(w.Streams) {
 		return PoisonNone
 	}

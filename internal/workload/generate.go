@@ -89,7 +89,7 @@ func (w *Workload) estimateSlowRequestMs(stream *Stream) float64 {
 	totalMs := 0.0
 	for i := range w.Stages {
 		cost := &w.Stages[i].Cost
-		itemMs := (cost.ItemMs + cost.SizeMs*stream.SizeKiB.QuantileSizeTerm(cost.SizeExponent, 0.997)) * cost.MeanTypeFactor(stream)
+		itemMs := (cost.ItemMs + cost.SizeMs*stream.SizeKiB.ComputeSizeTermQuantile(cost.SizeExponent, 0.997)) * cost.ComputeMeanTypeFactor(stream)
 		totalMs += platformMsPerStage + cost.SetupMs + itemMs*math.Exp(1.5*math.Hypot(w.Noise.RequestSigma, cost.ItemSigma))
 	}
 	return max(totalMs, platformMs+w.Noise.StallMs)
@@ -100,13 +100,13 @@ func (w *Workload) estimateSlowRequestMs(stream *Stream) float64 {
 func (w *Workload) scaleRates(bottleneckReplicas float64) {
 	busiest, longestDeadline := 0.0, 0.0
 	for stage := range w.Stages {
-		busiest = max(busiest, w.StageLowerBound(stage))
+		busiest = max(busiest, w.ComputeStageLowerBound(stage))
 	}
-	factor := min(bottleneckReplicas/busiest, maxGeneratedRate/w.TotalRate())
+	factor := min(bottleneckReplicas/busiest, maxGeneratedRate/w.ComputeTotalRate())
 	for i := range w.Streams {
 		w.Streams[i].Rate *= factor
 		longestDeadline = max(longestDeadline, w.Streams[i].Deadline().Seconds())
 	}
-	w.WarmupSeconds = math.Ceil(max(5, longestDeadline, generatedRequestCount/8/w.TotalRate()))
-	w.DurationSeconds = math.Ceil(max(15, 5*longestDeadline, generatedRequestCount/w.TotalRate()))
+	w.WarmupSeconds = math.Ceil(max(5, longestDeadline, generatedRequestCount/8/w.ComputeTotalRate()))
+	w.DurationSeconds = math.Ceil(max(15, 5*longestDeadline, generatedRequestCount/w.ComputeTotalRate()))
 }

@@ -12,7 +12,7 @@ func TestScaleTimeKeepsTheOfferedWork(t *testing.T) {
 	require.NoError(t, err)
 	scaled := original.ScaleTime(3)
 	for stage := range original.Stages {
-		if actual, expected := scaled.StageLowerBound(stage), original.StageLowerBound(stage); math.Abs(actual-expected) > 1e-9 {
+		if actual, expected := scaled.ComputeStageLowerBound(stage), original.ComputeStageLowerBound(stage); math.Abs(actual-expected) > 1e-9 {
 			t.Errorf("stage %d needs %g replicas, expected %g", stage, actual, expected)
 		}
 	}

@@ -46,12 +46,12 @@ func (w *Workload) Validate() error {
 	v.require(len(w.Streams) > 0, "streams must list at least one stream")
 	for i := range w.Stages {
 		v.prefix = fmt.Sprintf("stages[%d] (%q): ", i, w.Stages[i].Name)
-		v.checkName(w.Stages[i].Name, w.StageIndex(w.Stages[i].Name) == i)
+		v.checkName(w.Stages[i].Name, w.FindStage(w.Stages[i].Name) == i)
 		v.checkStage(&w.Stages[i])
 	}
 	for i := range w.Streams {
 		v.prefix = fmt.Sprintf("streams[%d] (%q): ", i, w.Streams[i].Name)
-		v.checkName(w.Streams[i].Name, w.StreamIndex(w.Streams[i].Name) == i)
+		v.checkName(w.Streams[i].Name, w.FindStream(w.Streams[i].Name) == i)
 		v.checkStream(&w.Streams[i])
 		v.checkModulation(&w.Streams[i])
 	}
@@ -113,7 +113,7 @@ func (v *validator) checkStream(stream *Stream) {
 	v.require(math.Abs(sum-1) <= typeSumTolerance, "the probabilities in types must sum to 1, got %.6g", sum)
 	if poison := stream.Poison; poison != nil {
 		v.checkRange("poison.probability", poison.Probability, 0, 1)
-		v.require(v.workload.StageIndex(poison.Stage) >= 0, "poison.stage %q is not a stage", poison.Stage)
+		v.require(v.workload.FindStage(poison.Stage) >= 0, "poison.stage %q is not a stage", poison.Stage)
 		v.require(slices.Contains([]PoisonMode{PoisonError, PoisonCrash, PoisonHang}, poison.Mode),
 			"poison.mode must be error, crash or hang, got %q", poison.Mode)
 	}
@@ -144,9 +144,9 @@ func (v *validator) checkEvent(event *Event) {
 	v.checkRange("factor", event.Factor, 0, maxFactor)
 	switch event.Kind {
 	case EventRate, EventSize:
-		v.require(event.Target == AnyTarget || v.workload.StreamIndex(event.Target) >= 0, "target %q is not a stream", event.Target)
+		v.require(event.Target == AnyTarget || v.workload.FindStream(event.Target) >= 0, "target %q is not a stream", event.Target)
 	case EventCost:
-		v.require(event.Target == AnyTarget || v.workload.StageIndex(event.Target) >= 0, "target %q is not a stage", event.Target)
+		v.require(event.Target == AnyTarget || v.workload.FindStage(event.Target) >= 0, "target %q is not a stage", event.Target)
 	default:
 		v.require(false, "kind must be rate, size or cost, got %q", event.Kind)
 	}
@@ -158,7 +158,7 @@ func (v *validator) checkFault(fault *Fault) {
 	v.require(fault.Count >= 0, "count must not be negative, got %d", fault.Count)
 	role, stage := fault.SplitTarget()
 	if role == TargetWorker {
-		v.require(stage == AnyTarget || v.workload.StageIndex(stage) >= 0, "target %q must be worker:* or name a stage, as worker:STAGE", fault.Target)
+		v.require(stage == AnyTarget || v.workload.FindStage(stage) >= 0, "target %q must be worker:* or name a stage, as worker:STAGE", fault.Target)
 	} else {
 		v.require(slices.Contains([]string{TargetLeader, TargetFollower, TargetGateway}, fault.Target),
 			"target must be worker:STAGE, worker:*, leader, follower or gateway, got %q", fault.Target)

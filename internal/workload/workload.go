@@ -144,13 +144,13 @@ func (w *Workload) Duration() time.Duration { return fromSeconds(w.DurationSecon
 // End returns the instant at which traffic stops.
 func (w *Workload) End() time.Duration { return w.Warmup() + w.Duration() }
 
-// StageIndex returns the index of the named stage, or -1.
-func (w *Workload) StageIndex(name string) int {
+// FindStage returns the index of the named stage, or -1.
+func (w *Workload) FindStage(name string) int {
 	return slices.IndexFunc(w.Stages, func(s Stage) bool { return s.Name == name })
 }
 
-// StreamIndex returns the index of the named stream, or -1.
-func (w *Workload) StreamIndex(name string) int {
+// FindStream returns the index of the named stream, or -1.
+func (w *Workload) FindStream(name string) int {
 	return slices.IndexFunc(w.Streams, func(s Stream) bool { return s.Name == name })
 }
 

@@ -53,8 +53,8 @@ func TestBuiltinWorkloadsAreValid(t *testing.T) {
 func TestReferenceLowerBound(t *testing.T) {
 	w, err := LoadBuiltin("reference")
 	require.NoError(t, err)
-	if bound := w.LowerBound(); bound != 490 {
-		t.Errorf("LowerBound() = %d, expected 490", bound)
+	if bound := w.ComputeLowerBound(); bound != 490 {
+		t.Errorf("ComputeLowerBound() = %d, expected 490", bound)
 	}
 }
 
@@ -143,7 +143,7 @@ func TestSampledCostMatchesItsExpectation(t *testing.T) {
 	for _, arrival := range arrivals {
 		total += replica.DrawBatchCost(0, []Document{w.NewDocument(arrival.ID, arrival.SizeBytes, arrival.Type)}).Items
 	}
-	assertClose(t, "mean item ms", 1000*total.Seconds()/float64(len(arrivals)), w.Stages[0].Cost.MeanItemMs(&w.Streams[0]), 0.02)
+	assertClose(t, "mean item ms", 1000*total.Seconds()/float64(len(arrivals)), w.Stages[0].Cost.ComputeMeanItemMs(&w.Streams[0]), 0.02)
 }
 
 func TestPoisonHasItsProbability(t *testing.T) {

@@ -82,7 +82,7 @@ func Start(tb testing.TB, options localcluster.Options) *localcluster.Cluster {
 	require.NoError(tb, err)
 	tb.Cleanup(func() {
 		cluster.Stop()
-		for _, node := range cluster.Nodes() {
+		for _, node := range cluster.ListNodes() {
 			output, _ := os.ReadFile(node.GetLogPath())
 			if _, report, found := strings.Cut(string(output), "WARNING: DATA RACE"); found {
 				tb.Errorf("data race in %s:%s", node.Name, report)
