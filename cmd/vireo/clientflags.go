@@ -77,8 +77,11 @@ func (connection *clientFlags) buildConfig() (client.Config, error) {
 	config := client.Config{Token: strings.TrimSpace(token), Addresses: strings.FieldsFunc(
 		cmp.Or(connection.urls, urlVariable, strings.Join(manifest.GatewayURLs, ","), manifest.URL),
 		func(character rune) bool { return character == ',' || character == ' ' })}
-	if len(config.Addresses) == 0 || config.Token == "" {
-		return config, errors.New("pass --cluster with the data directory of \"vireo up\", or --url and --token (or set VIREO_CLUSTER, or VIREO_URL and VIREO_TOKEN)")
+	switch {
+	case len(config.Addresses) == 0:
+		return config, errors.New("no cluster is selected: pass --cluster with the data directory of \"vireo up\", or --url (or set VIREO_CLUSTER or VIREO_URL)")
+	case config.Token == "":
+		return config, errors.New("no token is set: pass --token or --cluster (or set VIREO_TOKEN, or VIREO_ADMIN_TOKEN for an admin command)")
 	}
 	if path := cmp.Or(connection.authorityPath, authorityVariable, manifest.AuthorityFile); path != "" {
 		certificates, err := os.ReadFile(path)

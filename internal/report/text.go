@@ -27,6 +27,9 @@ func (r *Report) WriteText(output io.Writer) error {
 }
 
 func (r *Report) formatTitle() string {
+	if r.Replicas == 0 { // the cluster's status was not readable
+		return fmt.Sprintf("Workload %s, seed %d, on an unknown fleet (lower bound %d) for %g s", r.Workload, r.Seed, r.LowerBound, r.DurationSeconds)
+	}
 	return fmt.Sprintf("Workload %s, seed %d, policy %s: %d replicas (lower bound %d) for %g s",
 		r.Workload, r.Seed, r.Policy, r.Replicas, r.LowerBound, r.DurationSeconds)
 }
