@@ -18,6 +18,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/grpccodec"
+	"example.com/vireo/internal/pki"
 )
 
 const (
@@ -71,7 +72,7 @@ func parseAddress(address string) (target string, usesTLS bool, err error) {
 	case "https":
 		usesTLS = true
 	case "":
-		usesTLS = host != "localhost" && !net.ParseIP(host).IsLoopback()
+		usesTLS = !pki.IsLoopbackHost(host)
 	default:
 		return "", false, fmt.Errorf("gateway address %q: scheme %q is neither http nor https", address, parsed.Scheme)
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/config"
 )
 
 // catalog indexes one version of the chain. It is immutable.
@@ -53,7 +54,7 @@ func (s *catalogStore) install(chain *pb.Chain) {
 		next.stageNames = append(next.stageNames, stage.Name)
 	}
 	for index, stream := range chain.Streams {
-		next.streams[stream.Name] = &streamEntry{Stream: stream, index: index, metrics: s.metrics.forStream(stream.Name)}
+		next.streams[stream.Name] = &streamEntry{Stream: stream, index: index, metrics: s.metrics.newStreamMetrics(stream.Name)}
 	}
 	for _, token := range chain.Tokens {
 		next.tokens[string(token.Sha256)] = token
@@ -116,7 +117,7 @@ func (s *catalogStore) watchToken(ctx context.Context, token *pb.Token) error {
 // findStream checks the permission first, so that a token learns nothing about
 // the streams of other teams.
 func (c *catalog) findStream(token *pb.Token, name string) (*streamEntry, *pb.Error) {
-	if !slices.Contains(token.Streams, "*") && !slices.Contains(token.Streams, name) {
+	if !slices.Contains(token.Streams, config.AllStreams) && !slices.Contains(token.Streams, name) {
 		return nil, &pb.Error{Code: pb.CodeForbidden, Message: fmt.Sprintf("token %q may not use stream %q", token.Name, name)}
 	}
 	if stream := c.streams[name]; stream != nil {

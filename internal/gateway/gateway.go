@@ -11,6 +11,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -97,10 +98,10 @@ type Gateway struct {
 
 // New returns a gateway that does nothing until Serve.
 func New(options Options) *Gateway {
-	setDefault(&options.CommitTimeout, DefaultCommitTimeout)
-	setDefault(&options.LateMargin, DefaultLateMargin)
-	setDefault(&options.DrainDelay, DefaultDrainDelay)
-	setDefault(&options.DrainTimeout, DefaultDrainTimeout)
+	options.CommitTimeout = cmp.Or(options.CommitTimeout, DefaultCommitTimeout)
+	options.LateMargin = cmp.Or(options.LateMargin, DefaultLateMargin)
+	options.DrainDelay = cmp.Or(options.DrainDelay, DefaultDrainDelay)
+	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
 	g := &Gateway{options: options, startedAt: time.Now(), closing: make(chan struct{}), expired: make(chan struct{})}
 	g.metrics = newMetrics()
 	g.catalogs = &catalogStore{metrics: g.metrics}
@@ -109,12 +110,6 @@ func New(options Options) *Gateway {
 	}
 	g.metrics.register(options.Registerer, g)
 	return g
-}
-
-func setDefault(value *time.Duration, defaultValue time.Duration) {
-	if *value == 0 {
-		*value = defaultValue
-	}
 }
 
 // IsLoopback reports whether only this machine can connect to listener.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -93,9 +94,9 @@ func (c *testCluster) startUnreadyGateway(options Options) *testGateway {
 	}
 	options.Dialer = transport.Dialer{Credentials: credentials}
 	options.Logger, options.Registerer = slog.New(slog.DiscardHandler), g.registry
-	setDefault(&options.CommitTimeout, testTimeout)
-	setDefault(&options.DrainDelay, time.Millisecond)
-	setDefault(&options.DrainTimeout, 100*time.Millisecond)
+	options.CommitTimeout = cmp.Or(options.CommitTimeout, testTimeout)
+	options.DrainDelay = cmp.Or(options.DrainDelay, time.Millisecond)
+	options.DrainTimeout = cmp.Or(options.DrainTimeout, 100*time.Millisecond)
 	g.Gateway = New(options)
 	var ctx context.Context
 	ctx, g.drain = context.WithCancel(context.WithoutCancel(c.t.Context()))

@@ -51,7 +51,7 @@ func (m *metrics) register(registerer prometheus.Registerer, g *Gateway) {
 	}
 }
 
-func (m *metrics) forStream(stream string) *streamMetrics {
+func (m *metrics) newStreamMetrics(stream string) *streamMetrics {
 	getCounter := func(answer string) prometheus.Counter { return m.answers.WithLabelValues(stream, answer) }
 	counters := &streamMetrics{
 		onTime: getCounter("on_time"), late: getCounter("late"), failed: getCounter("failed"), accepted: getCounter("accepted"),

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/secret"
 	"example.com/vireo/stage"
 )
@@ -88,7 +89,7 @@ func validateURL(address string, allowPlaintext bool) error {
 		return fmt.Errorf("%q is not an http or https URL", address)
 	}
 	host := parsed.Hostname()
-	if parsed.Scheme == "http" && !allowPlaintext && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+	if parsed.Scheme == "http" && !allowPlaintext && !pki.IsLoopbackHost(host) {
 		return fmt.Errorf("payloads would reach %s unencrypted; use https, or pass --allow-plaintext", host)
 	}
 	return nil

@@ -145,10 +145,10 @@ func parsePort(address string) int { return int(netip.MustParseAddrPort(address)
 // formatGatewayURL mirrors the gateway's rule: only loopback is served without TLS.
 func formatGatewayURL(listenAddress string) string {
 	host, port, _ := net.SplitHostPort(listenAddress)
-	switch address := net.ParseIP(host); {
-	case host == "localhost" || address.IsLoopback():
+	switch {
+	case pki.IsLoopbackHost(host):
 		return "http://" + listenAddress
-	case host == "" || address.IsUnspecified():
+	case host == "" || net.ParseIP(host).IsUnspecified():
 		return "https://" + net.JoinHostPort("127.0.0.1", port)
 	default:
 		return "https://" + listenAddress

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/pki"
 )
 
 // transactionTimeout ends a transaction on a connection that has gone silent.
@@ -96,7 +96,7 @@ func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
 	if slices.ContainsFunc(attempts, func(attempt *pgconn.FallbackConfig) bool { return attempt.TLSConfig != nil }) {
 		attempts = slices.DeleteFunc(attempts, func(attempt *pgconn.FallbackConfig) bool {
 			network, _ := pgconn.NetworkAddress(attempt.Host, attempt.Port)
-			return attempt.TLSConfig == nil && network == "tcp" && attempt.Host != "localhost" && !net.ParseIP(attempt.Host).IsLoopback()
+			return attempt.TLSConfig == nil && network == "tcp" && !pki.IsLoopbackHost(attempt.Host)
 		})
 	}
 	first.Host, first.Port, first.TLSConfig, first.Fallbacks = attempts[0].Host, attempts[0].Port, attempts[0].TLSConfig, attempts[1:]
