@@ -107,9 +107,9 @@ type analysis struct {
 	collector *report.Collector
 	result    *Report
 
-	policy             string
-	terms              map[uint32]uint64
-	lags, acceptDelays report.Latencies
+	policy                        string
+	terms                         map[uint32]uint64
+	lags, acceptDelays, overheads report.Latencies
 }
 
 // analyzeHistories expects readers[0] to be a shard's history.
@@ -177,6 +177,8 @@ func (a *analysis) recordRequest(request checker.Request) {
 	})
 	a.lags.Add(time.Duration(request.LagUs) * time.Microsecond)
 	switch request.Verdict {
+	case checker.OnTime, checker.Late:
+		a.overheads.Add(request.Latency - request.StageTime)
 	case checker.Refused:
 		a.result.RefusalCodes[request.Code]++
 	case checker.Failed:
@@ -203,7 +205,7 @@ func (a *analysis) buildReport(verdict *checker.Result) *Report {
 	}
 	r.Checked, r.Usage, r.UnexpectedExits, r.Warnings = verdict.Evidence, measured.Usage, measured.Exits, measured.Warnings
 	r.ServiceTimeRatio = measured.ServiceTimeRatio
-	r.AcceptMs = a.acceptDelays.Summarize()
+	r.AcceptMs, r.OverheadMs = a.acceptDelays.Summarize(), a.overheads.Summarize()
 	r.Generator = Generator{LagMs: a.lags.Summarize(), Cores: measured.GeneratorCPU.Seconds() / r.DurationSeconds}
 	if measured.Usage != nil {
 		perRequest := func(role string) float64 {

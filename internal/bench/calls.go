@@ -42,6 +42,9 @@ func (c *call) recordAnswer(answer client.Answer) time.Duration {
 		reply.ResultHeader = answer.Result[:min(len(answer.Result), headerBytes)]
 		reply.ResultDigest = xxhash.Sum64(answer.Result)
 		reply.StagesReached = uint32(len(answer.Stages))
+		for _, timing := range answer.Stages {
+			reply.StageTimeUs += int64(timing.QueueUs) + int64(timing.RunUs)
+		}
 		reply.CompletedLate, reply.Late = answer.CompletedLate, answer.Late
 		if c.kind != history.CallKind_CALL_KIND_DUPLICATE {
 			reply.HandoverUs = reply.ReceivedUs - c.arrival.At.Microseconds() - answer.Elapsed.Microseconds()

@@ -28,7 +28,9 @@ type Report struct {
 	// RunID starts every key of the run: "RUN_ID-SHARD-DOCUMENT_ID".
 	RunID string `json:"run_id"`
 	// AcceptMs is the time from the scheduled send to the accept.
-	AcceptMs        report.Quantiles     `json:"accept_ms"`
+	AcceptMs report.Quantiles `json:"accept_ms"`
+	// OverheadMs is the latency of a result less its time in queues and handlers.
+	OverheadMs      report.Quantiles     `json:"overhead_ms"`
 	WorstSecond     Window               `json:"worst_second"`
 	RefusalCodes    map[string]int       `json:"refusal_codes"`
 	FailureCodes    map[string]int       `json:"failure_codes"`
@@ -200,6 +202,7 @@ func (r *Report) listFindings() []string {
 	lag, checked := r.Generator.LagMs, r.Checked
 	lines := []string{
 		fmt.Sprintf("Load generator: %.2f cores; lag p50 %.2f ms, p99 %.2f ms, max %.1f ms.", r.Generator.Cores, lag.P50, lag.P99, lag.Max),
+		fmt.Sprintf("Time outside queues and handlers: p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms.", r.OverheadMs.P50, r.OverheadMs.P99, r.OverheadMs.P999),
 		fmt.Sprintf("Accept latency: p50 %.1f ms, p99 %.1f ms. Elections: %d. Worst second: %s on time, at %.1f s.",
 			r.AcceptMs.P50, r.AcceptMs.P99, len(r.Elections), report.FormatShare(r.WorstSecond.OnTime), r.WorstSecond.Seconds),
 	}

@@ -28,6 +28,8 @@ type Request struct {
 	Latency time.Duration
 	// AcceptLatency runs to the first answer that proved an accept.
 	AcceptLatency time.Duration
+	// StageTime is the part of Latency that the outcome attributes to queues and handlers.
+	StageTime time.Duration
 	// Code is the cause of a refusal or a failure.
 	Code string
 	// ID is nil unless the request was accepted.
@@ -180,6 +182,7 @@ func (c *requestCheck) getVerdict() Request {
 	request.Verdict, request.AcceptLatency, request.ID = Failed, getLatency(c.accept), c.accept.RequestId
 	if c.outcome != nil {
 		request.Latency, request.Code = getLatency(c.outcome), c.outcome.Code
+		request.StageTime = toDuration(c.outcome.StageTimeUs)
 	}
 	if c.hasRightResult {
 		request.Verdict = Late

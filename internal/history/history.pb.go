@@ -519,7 +519,9 @@ type Reply struct {
 	CompletedLate bool   `protobuf:"varint,11,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
 	Late          bool   `protobuf:"varint,12,opt,name=late,proto3" json:"late,omitempty"`
 	// How long before received_us the SDK read its clock to decide late.
-	HandoverUs    int64 `protobuf:"varint,13,opt,name=handover_us,json=handoverUs,proto3" json:"handover_us,omitempty"`
+	HandoverUs int64 `protobuf:"varint,13,opt,name=handover_us,json=handoverUs,proto3" json:"handover_us,omitempty"`
+	// The sum of the queue and run times in Outcome.stages.
+	StageTimeUs   int64 `protobuf:"varint,14,opt,name=stage_time_us,json=stageTimeUs,proto3" json:"stage_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +643,13 @@ func (x *Reply) GetLate() bool {
 func (x *Reply) GetHandoverUs() int64 {
 	if x != nil {
 		return x.HandoverUs
+	}
+	return 0
+}
+
+func (x *Reply) GetStageTimeUs() int64 {
+	if x != nil {
+		return x.StageTimeUs
 	}
 	return 0
 }
@@ -769,7 +778,7 @@ const file_internal_history_history_proto_rawDesc = "" +
 	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x12&\n" +
 	"\fpoison_stage\x18\x06 \x01(\rH\x00R\vpoisonStage\x88\x01\x01\x12\x15\n" +
 	"\x06lag_us\x18\a \x01(\x03R\x05lagUsB\x0f\n" +
-	"\r_poison_stage\"\xd4\x03\n" +
+	"\r_poison_stage\"\xf8\x03\n" +
 	"\x05Reply\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
 	"documentId\x12+\n" +
@@ -789,7 +798,8 @@ const file_internal_history_history_proto_rawDesc = "" +
 	"\x0ecompleted_late\x18\v \x01(\bR\rcompletedLate\x12\x12\n" +
 	"\x04late\x18\f \x01(\bR\x04late\x12\x1f\n" +
 	"\vhandover_us\x18\r \x01(\x03R\n" +
-	"handoverUs\"\xd8\x01\n" +
+	"handoverUs\x12\"\n" +
+	"\rstage_time_us\x18\x0e \x01(\x03R\vstageTimeUs\"\xd8\x01\n" +
 	"\x06Effect\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
 	"documentId\x12-\n" +

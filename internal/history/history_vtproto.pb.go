@@ -407,6 +407,11 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StageTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StageTimeUs))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.HandoverUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverUs))
 		i--
@@ -794,6 +799,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.HandoverUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandoverUs))
+	}
+	if m.StageTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StageTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1977,6 +1985,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HandoverUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StageTimeUs", wireType)
+			}
+			m.StageTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StageTimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3341,6 +3368,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HandoverUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StageTimeUs", wireType)
+			}
+			m.StageTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StageTimeUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
