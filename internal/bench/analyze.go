@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/checker"
 	"example.com/vireo/internal/history"
 	"example.com/vireo/internal/report"
@@ -152,7 +153,7 @@ func (a *analysis) recordStatus(sample *history.StatusSample) {
 	} else if isKnown && status.GetTerm() < term {
 		return // A deposed leader answered.
 	}
-	a.terms[cell], a.policy = status.GetTerm(), status.GetPolicy()
+	a.terms[cell], a.policy = status.GetTerm(), cmp.Or(status.GetPolicy(), pb.DefaultPolicy)
 	a.collector.RecordStatus(at, int(cell), status.GetStages())
 }
 
