@@ -36,7 +36,7 @@ func followDesiredReplicas(ctx context.Context, operator *operator) error {
 		}
 		cells, err := control.ReadCells(ctx, operator.cluster.Admin, len(operator.fleet))
 		if err != nil {
-			return err
+			continue // as after a failed scrape, the fleet keeps its size
 		}
 		var desired [][]int
 		total := 0

@@ -98,13 +98,22 @@ func (scenario Scenario) Run(ctx context.Context, options bench.Options, local b
 		return nil, errors.New("the procedure changed nothing")
 	}
 	result := &Result{Scenario: scenario.Name, Steps: operator.steps, Report: runReport}
+	result.DuringChange = result.countDuringChange(runReport.Timeline)
+	return result, nil
+}
+
+func (result *Result) countDuringChange(timeline []report.TimelineEntry) (counts report.Counts) {
 	start, end := result.Steps[0].StartSeconds, result.Steps[len(result.Steps)-1].EndSeconds+settleTime.Seconds()
-	for _, entry := range runReport.Timeline {
-		if entry.Seconds+report.TimelineStep.Seconds() > start && entry.Seconds < end {
-			result.DuringChange.Add(entry.Counts)
+	for _, entry := range timeline {
+		if overlaps(entry, start, end) {
+			counts.Add(entry.Counts)
 		}
 	}
-	return result, nil
+	return counts
+}
+
+func overlaps(entry report.TimelineEntry, startSeconds, endSeconds float64) bool {
+	return entry.Seconds+report.TimelineStep.Seconds() > startSeconds && entry.Seconds < endSeconds
 }
 
 // Check returns nil if the change was harmless, and otherwise what it cost.

@@ -1,11 +1,14 @@
 package scenario
 
 import (
+	"context"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench"
 	"example.com/vireo/internal/localcluster/clustertest"
 	"example.com/vireo/internal/report"
@@ -27,6 +30,8 @@ const testWorkload = `{
   ]
 }`
 
+// The safety checks cover every request. Only the cost of a change leaves out the
+// requests that met an unplanned fault, which must be refused or may fail.
 func TestPlannedChangesCostNoRequest(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a cluster for several seconds")
@@ -40,14 +45,30 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 			if scenario.Name == "restart-nodes" {
 				run.DurationSeconds = 15 // five restarts in sequence
 			}
+			var stalls []disturbance
+			operate := scenario.operate
+			scenario.operate = func(ctx context.Context, operator *operator) error {
+				var tasks errgroup.Group
+				tasks.Go(func() error { return operate(ctx, operator) })
+				stalls = watchStalls(ctx, operator.measurementStart)
+				return tasks.Wait()
+			}
 			result, err := scenario.Run(t.Context(), bench.Options{Workload: run}, bench.Local{Fleet: workload.Fleet{{{2, 3}}}, Binary: clustertest.BuildBinary(t)})
 			require.NoError(t, err)
-			during := result.DuringChange
-			if len(result.Violations) > 0 || len(result.UnexpectedExits) > 0 || result.Failed+result.Unknown > 0 || during.Offered == 0 || during.OnTimeShare() < report.RequiredOnTime {
-				var text strings.Builder
-				_ = result.WriteText(&text)
-				t.Error(text.String())
+			disturbances := append(stalls, listUnplannedElections(result)...)
+			t.Logf("unplanned faults: %.1f", disturbances)
+			require.NoError(t, result.WriteText(t.Output()))
+
+			require.Empty(t, result.Violations)
+			require.Empty(t, result.UnexpectedExits)
+			require.Zero(t, result.Unknown)
+			require.EqualValues(t, result.Failed, result.FailureCodes[pb.CodeEffectUnknown], "no other failure is possible")
+			require.Positive(t, result.DuringChange.OnTime)
+			undisturbed := omitDisturbances(result.Timeline, disturbances)
+			for _, entry := range undisturbed {
+				require.Zero(t, entry.Failed, "failures at %.1f s", entry.Seconds)
 			}
+			require.GreaterOrEqual(t, result.countDuringChange(undisturbed).OnTimeShare(), report.RequiredOnTime)
 		})
 	}
 }
