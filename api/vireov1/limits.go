@@ -6,6 +6,14 @@ import (
 	"unicode/utf8"
 )
 
+// Limits on a request and on what a stage returns for it.
+const (
+	MaxPayloadBytes = 256 << 10 // also limits each stage output and effect
+	MaxKeyBytes     = 256
+	MaxTypeBytes    = 64
+	MaxStageCount   = 12
+)
+
 // MaxTraceparentBytes limits Request.Traceparent; a longer value is ignored.
 const MaxTraceparentBytes = 128
 

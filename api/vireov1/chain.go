@@ -1,0 +1,9 @@
+package vireov1
+
+// DefaultPolicy is the scheduling policy that an empty Chain.Policy selects.
+const DefaultPolicy = "deadline"
+
+// IsExternal reports whether the stage writes to a system outside the cluster.
+func (mode EffectMode) IsExternal() bool {
+	return mode == EffectMode_EFFECT_MODE_IDEMPOTENT || mode == EffectMode_EFFECT_MODE_AT_MOST_ONCE
+}

@@ -1,0 +1,13 @@
+package vireov1
+
+import "fmt"
+
+// Format returns the ID as users see it: "CELL-TERM-SEQUENCE".
+func (id *RequestID) Format() string {
+	return fmt.Sprintf("%d-%d-%d", id.GetCell(), id.GetTerm(), id.GetSequence())
+}
+
+// IsSame reports whether id and other name one request.
+func (id *RequestID) IsSame(other *RequestID) bool {
+	return id.GetSequence() == other.GetSequence() && id.GetTerm() == other.GetTerm() && id.GetCell() == other.GetCell()
+}
