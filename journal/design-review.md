@@ -1,0 +1,50 @@
+# The design review
+
+The code and the documents were model-reviewed after the first release (52fbae6), by a model that had written neither.
+
+## Method
+
+- Read in full: the commands, the leader, the local cluster, the checker, reports, workloads and the smaller packages.
+  Read in part: the gateway, the scheduler, admission, the load generator and the audit. The Raft log, the ledger, the
+  predictor, the simulator and the Python package were only searched by tools.
+- `deadcode -test ./...`, a duplicate finder, and scripts that list functions without a verb, names that only tests use, and
+  names in comments that no longer exist.
+- Followed the README, the tutorial and the operations guide in a fresh clone, and made about 60 mistakes that a user would make.
+
+`deadcode` found nothing, and the duplicate finder almost nothing outside generated code. Every real duplicate was under six
+lines, or the same rule in other words, so only reading found it. The wrong results were found by using the commands.
+
+## Findings
+
+| finding | change |
+| --- | --- |
+| `VIREO_URL` overrode `--cluster`, so `config apply --cluster DIR` could change another cluster | the flag wins |
+| `submit` and `get` always printed `"duplicate": false` | fixed |
+| A stage's `command` in `cluster.json` needed the right working directory | the command includes it |
+| 13 copies of an error check under three names, and 7 polling loops, in tests | `require.NoError` and `internal/testwait`: 183 lines fewer |
+| Three packages for the operator's calls | `internal/control` |
+| The rule for which host needs no TLS was written four times, the comparison of two chains and the effect modes twice | once each |
+| Required flags were declared in three ways, and a missing argument gave `accepts 3 arg(s), received 1` | one way, and the usage line |
+| The leader's rules were tested only by whole clusters under random faults | eight tests through its links, which take 0.5 s and cover 66% of the package. Seven deliberate faults were each caught |
+| The documents cite tests, packages and headings by name, unchecked | `internal/lint` checks them |
+
+Kept on purpose: the checker repeats the simulated stages' format and the comparison of request IDs, because it must share
+no logic with the system. Packages of under 100 lines, such as `slot` and `grpccodec`, each have several importers that
+should not import one another.
+
+## The test of planned changes
+
+It required 99% on time during each change. On two busy cores it failed one run of ten, in which an election that no step
+had asked for refused six requests and failed one. With the whole process tree stopped for 400 ms every 2 to 4 s, all five
+scenarios failed. Those refusals are correct: a gateway's credit lasts 200 ms.
+
+| option | verdict |
+| --- | --- |
+| Skip the check after any stall | tried before, and removed: one stall hid the whole run |
+| Repeat a disturbed run | rejected: it would hide a fault that occurs only sometimes |
+| Move the 99% to `vireo bench scenario` alone | rejected: no test would notice a broken handover |
+| Leave out only the seconds around a measured stall or an unplanned election | chosen |
+
+The safety checks still cover every request. The test still fails when the handover is removed, or when workers are killed
+instead of drained. With 1 s allowed for recovery it passed five runs of six under the 400 ms stalls; it now allows 2 s.
+Its blind spot is a change that itself causes an election without stopping the leader.
