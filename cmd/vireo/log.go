@@ -8,9 +8,9 @@ import (
 	"example.com/vireo/internal/pki"
 )
 
-// A leader at full load keeps about 8 cores busy, with a heap of up to 3 GiB.
+// A leader at full load keeps about 6 cores busy, with a heap of up to 3 GiB.
 const (
-	logNodeThreads   = 12
+	logNodeThreads   = 8
 	logNodeHeapBytes = 3 << 30
 )
 

@@ -31,7 +31,6 @@ func RunWorker(ctx context.Context, replica stage.Options, options WorkerOptions
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	go h.subscription.run(background)
-	replica.AsyncResults = !options.BurnsCPU
 	if err := stage.Run(ctx, replica, h); err != nil {
 		return err // the handler may still be running
 	}
