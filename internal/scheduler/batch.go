@@ -26,6 +26,8 @@ type Batch struct {
 	expectedAt time.Duration
 	escalation escalation
 	hedgeAt    time.Duration
+	// The batch does not escalate before excusedUntil, which is 0 unless the caller has stalled.
+	excusedUntil time.Duration
 	// isReleased means that the batch no longer counts as a live attempt.
 	isReleased             bool
 	isRevoked, hasSuspects bool

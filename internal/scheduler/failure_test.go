@@ -330,3 +330,19 @@ func injectRandomFault(c *testCell, random *rand.Rand) {
 		worker.isSilent, worker.isBroken, worker.slowdown = false, false, 1
 	}
 }
+
+func TestStallOfTheCallerHedgesOnlyTheWorkerThatStaysSilent(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(8))
+	c.offer(2000, 200*ms, 60*ms)
+	silent := c.findBusyWorker(1)
+	silent.isSilent = true
+	c.now += 100 * ms
+	c.schedule() // the results of the stall are still unread
+	if workers := c.scheduler.Load(c.now).Stages[0].Workers; workers != 8 {
+		t.Fatalf("%d workers are usable after the stall, expected 8", workers)
+	}
+	c.advance(2 * maxStallAllowance)
+	if workers := c.scheduler.Load(c.now).Stages[0].Workers; workers != 7 {
+		t.Errorf("%d workers are usable once the results are read, expected 7", workers)
+	}
+}

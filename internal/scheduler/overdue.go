@@ -1,6 +1,9 @@
 package scheduler
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A worker that is paused, cut off or stuck keeps its connection for seconds,
 // so the only early sign is a batch without a result. Such a worker gets no
@@ -27,6 +30,8 @@ const (
 	maxLastWorkerHedge = 250 * time.Millisecond
 	// maxLiveAttempts bounds the workers that one request can occupy while it runs alone.
 	maxLiveAttempts = 3
+	// maxStallAllowance bounds the time that the caller gets to catch up after a stall.
+	maxStallAllowance = 50 * time.Millisecond
 	// timeoutGrace lets a worker's own timeout come first.
 	timeoutGrace = 500 * time.Millisecond
 
@@ -44,13 +49,30 @@ func nextEscalationAt(batch *Batch) time.Duration {
 	switch batch.escalation {
 	case escalationNone:
 		delay := overdueDeviations*(batch.deviation+stage.dispatchLatency.deviation()) + minOverdueDelay
-		return min(batch.expectedAt+delay, abandonAt)
+		return max(min(batch.expectedAt+delay, abandonAt), batch.excusedUntil)
 	case escalationRevoked:
-		return min(batch.hedgeAt, abandonAt)
+		return max(min(batch.hedgeAt, abandonAt), batch.excusedUntil)
 	case escalationHedged:
 		return abandonAt
 	default:
 		return Never
+	}
+}
+
+// allowForStall postpones the escalation of every running batch if Schedule comes
+// late. The caller has stalled, so results may wait unread, and hedging them all
+// would add to the backlog. Each batch is excused once, so that a caller that is
+// always late still finds a silent worker.
+func (s *Scheduler) allowForStall(now time.Duration) {
+	stallTime := now - s.timers.earliest()
+	if stallTime <= minOverdueDelay {
+		return
+	}
+	for _, worker := range slices.Clone(s.timers) {
+		if len(worker.batches) > 0 && worker.batches[0].excusedUntil == 0 {
+			worker.batches[0].excusedUntil = now + min(stallTime, maxStallAllowance)
+			s.updateWorker(now, worker)
+		}
 	}
 }
 

@@ -148,6 +148,7 @@ func (s *Scheduler) EncodeModel() []byte {
 // after each group of events and at Decisions.WakeAt.
 func (s *Scheduler) Schedule(now time.Duration) *Decisions {
 	s.buffers.recycle()
+	s.allowForStall(now)
 	s.expireWorkerTimers(now)
 	wakeAt := s.closeDemandInterval(now)
 	for _, stage := range s.stages {
