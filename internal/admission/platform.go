@@ -22,8 +22,9 @@ const (
 	drainShare        = 0.9
 	throughputWindows = 5
 	capacityGrowth    = 1.04
-	// A delay that drainWindows at the lower rate have not reduced is no queue.
-	drainWindows = 5
+	// A cut has drainWindows to reduce the delay. One that survives maxFutileCuts is no queue.
+	drainWindows  = 3
+	maxFutileCuts = 3
 	// baseDelayGrowth lets the minimum follow a lasting change, per window.
 	baseDelayGrowth = 100 * time.Microsecond
 )
@@ -44,6 +45,7 @@ type platformLimit struct {
 	// The capacity was last cut windowsSinceCut ago, at a delay of cutDelay, which is 0 without a standing delay.
 	cutDelay        time.Duration
 	windowsSinceCut int
+	futileCutCount  int
 }
 
 func newPlatformLimit() platformLimit {
@@ -62,7 +64,7 @@ func (p *platformLimit) observe(now, delay time.Duration) {
 	p.baseDelay = min(p.baseDelay+baseDelayGrowth, p.windowDelay)
 	p.windowCount++
 	if p.windowDelay <= p.baseDelay+standingDelayLimit {
-		p.cutDelay = 0
+		p.cutDelay, p.futileCutCount = 0, 0
 	}
 	switch {
 	case p.windowCount <= throughputWindows: // a new leader's throughput says nothing about its limit
@@ -77,18 +79,21 @@ func (p *platformLimit) observe(now, delay time.Duration) {
 	p.windowStart, p.windowDelay, p.finishedBytes = now, math.MaxInt64, 0
 }
 
-// drainQueue cuts the capacity again only while the delay keeps rising. The
-// throughput follows the capacity, so a cut in every window would feed on itself.
+// drainQueue cuts the capacity until the delay falls. The throughput follows the
+// capacity, so a cut in every window would feed on itself.
 func (p *platformLimit) drainQueue(throughput float64) {
 	p.windowsSinceCut++
 	switch {
 	case p.windowDelay > p.cutDelay+standingDelayLimit:
-		p.byteCapacity = max(min(p.byteCapacity, throughput*drainShare), minimumByteCapacity)
-		p.cutDelay, p.windowsSinceCut = p.windowDelay, 0
+		p.byteCapacity = min(p.byteCapacity, throughput*drainShare)
 	case p.windowsSinceCut < drainWindows:
+		return
 	case p.windowDelay < p.cutDelay-standingDelayLimit:
-		p.cutDelay, p.windowsSinceCut = p.windowDelay, 0
+	case p.futileCutCount < maxFutileCuts:
+		p.byteCapacity *= drainShare
+		p.futileCutCount++
 	default:
 		p.baseDelay = p.windowDelay
 	}
+	p.byteCapacity, p.cutDelay, p.windowsSinceCut = max(p.byteCapacity, minimumByteCapacity), p.windowDelay, 0
 }

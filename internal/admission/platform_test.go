@@ -47,10 +47,10 @@ func TestSaturatedLogKeepsAShortQueue(t *testing.T) {
 	}
 }
 
-func TestHigherLatencyWithoutAQueueCostsOneCut(t *testing.T) {
+func TestHigherLatencyWithoutAQueueLowersTheCapacityOnlyBriefly(t *testing.T) {
 	m := newPlatformModel()
 	m.latency = 80 * time.Millisecond
-	require.Greater(t, m.offerBytes(100e6, time.Second), 85e6)
+	require.Greater(t, m.offerBytes(100e6, 2*time.Second), 60e6)
 	require.Greater(t, m.offerBytes(100e6, 5*time.Second), 100e6)
 }
 
