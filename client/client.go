@@ -181,7 +181,8 @@ func (c *Client) dispatch(call *call) {
 			c.handleUndeliverable(call, c.describeOutage())
 			return
 		}
-		if session.queue.GetByteCount() > maxQueuedBytes {
+		// A call in doubt cannot be refused, and new calls would keep it out of a full queue for ever.
+		if !call.isInDoubt && session.queue.GetByteCount() > maxQueuedBytes {
 			c.handleUndeliverable(call, &Error{pb.CodeOverloaded, "the client's send queue is full"})
 			return
 		}
