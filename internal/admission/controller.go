@@ -79,7 +79,7 @@ func NewController(chain *pb.Chain, cellCount int) *Controller {
 	controller := &Controller{
 		cellCount:    max(cellCount, 1),
 		platform:     newPlatformLimit(),
-		payloads:     payloadWindow{limit: initialWindowBytes},
+		payloads:     newPayloadWindow(),
 		stageWork:    make([]float64, len(chain.Stages)),
 		setupFactors: make([]float64, len(chain.Stages)),
 		workers:      make([]workerCount, len(chain.Stages)),
@@ -117,22 +117,23 @@ func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, p
 	traffic := &c.streams[stream]
 	c.backlog.add(now, dueAt-time.Duration((traffic.deadline-traffic.slack)*float64(time.Second)), traffic.work)
 	c.unfinishedCount++
+	deadline := max(dueAt-now, time.Duration(traffic.deadline*float64(time.Second)))
 	if c.startedAt < 0 {
 		c.startedAt = now
 	}
 	return Ticket{
-		dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes, payload: c.payloads.add(now, dueAt, payloadBytes),
+		dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes, payload: c.payloads.add(now, deadline, payloadBytes),
 		isInherited: now-c.startedAt < grantLifetime,
 	}
 }
 
-// Release reports that a request has finished.
-func (c *Controller) Release(now time.Duration, ticket Ticket) {
+// Release reports that a request has finished, after stageTime in the queues and batches of stages.
+func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	if !ticket.isInherited {
 		c.lateness.observeOutcome(now - ticket.dueAt)
 	}
 	c.unfinishedCount--
-	c.payloads.remove(now, ticket.payload)
+	c.payloads.remove(now, stageTime, ticket.payload)
 	c.platform.finishedBytes += float64(ticket.bytes)
 }
 

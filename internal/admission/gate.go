@@ -29,6 +29,8 @@ type Request struct {
 	PayloadBytes int
 	// Remaining is the time left until the request's deadline.
 	Remaining time.Duration
+	// IsResend means that an earlier attempt is in doubt.
+	IsResend bool
 }
 
 // Gate admits or refuses requests for one gateway and cell. It is not safe for
@@ -228,7 +230,7 @@ func (g *Gate) charge(now time.Duration, request Request, stream *gateStream, cr
 	stream.refill(now, credit, g.stallTime)
 	switch {
 	case g.usage.bytes-g.grantBase.usage.bytes >= g.grant.Bytes,
-		request.PayloadBytes >= largePayloadBytes && g.usage.largePayloadBytes-g.grantBase.usage.largePayloadBytes >= g.grant.LargePayloadBytes:
+		!g.hasWindowRoom(request):
 		return pb.CodeOverloaded
 	case stream.balance > 0:
 		stream.balance -= work
@@ -240,6 +242,14 @@ func (g *Gate) charge(now time.Duration, request Request, stream *gateStream, cr
 		return pb.CodeOverloaded
 	}
 	return ""
+}
+
+func (g *Gate) hasWindowRoom(request Request) bool {
+	room := g.grant.LargePayloadBytes - (g.usage.largePayloadBytes - g.grantBase.usage.largePayloadBytes)
+	if request.IsResend {
+		room += resendOverdraftBytes
+	}
+	return request.PayloadBytes < largePayloadBytes || room > 0
 }
 
 func (s *gateStream) refill(now time.Duration, credit *wire.StreamCredit, stallTime time.Duration) {

@@ -158,3 +158,33 @@ func TestOneStallDoesNotRaiseTheRoundTrip(t *testing.T) {
 		t.Errorf("after one stall the round trip is %v, expected it unchanged", roundTrip)
 	}
 }
+
+func countAdmitted(gate *Gate, now time.Duration, request Request) (count int) {
+	for gate.Admit(now, request) == "" {
+		count++
+	}
+	return count
+}
+
+func TestBucketKeepsWhatAccruedDuringAStallOfTheGateway(t *testing.T) {
+	// A request costs 10 ms, so the bucket holds 10 and gains 100 in 100 ms.
+	credit, request := &wire.StreamCredit{Rate: 10, Depth: 0.1}, Request{SizeBytes: 1000, Remaining: time.Second}
+	idle, stalled := newTestGate(), newTestGate()
+	for _, gate := range []*Gate{idle, stalled} {
+		installCredit(gate, time.Second, credit, encodeModel(t))
+		countAdmitted(gate, time.Second, request)
+	}
+	for elapsed := DemandInterval; elapsed <= 100*time.Millisecond; elapsed += DemandInterval {
+		idle.NextDemand(time.Second + elapsed)
+	}
+	require.InDelta(t, 10, countAdmitted(idle, 1100*time.Millisecond, request), 2)
+	require.InDelta(t, 100, countAdmitted(stalled, 1100*time.Millisecond, request), 5)
+}
+
+func TestResendOverdrawsAFullPayloadWindow(t *testing.T) {
+	gate, request := newTestGate(), Request{PayloadBytes: 256 << 10, Remaining: time.Second}
+	gate.Install(0, &wire.Grant{Sequence: gate.NextDemand(0).Sequence, Bytes: 1 << 30, Streams: []*wire.StreamCredit{{BorrowLimit: 1}}})
+	expectVerdict(t, gate, 0, request, pb.CodeOverloaded)
+	request.IsResend = true
+	require.Equal(t, resendOverdraftBytes/request.PayloadBytes, countAdmitted(gate, 0, request))
+}

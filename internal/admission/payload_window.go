@@ -1,75 +1,79 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// largePayloadBytes is the size from which moving a payload between processes
 	// costs more than the rest of its request.
 	largePayloadBytes = 16 << 10
 
-	initialWindowBytes = 24 << 20
+	initialWindowBytes = 12 << 20
 	minimumWindowBytes = 2 << 20
-	maximumWindowBytes = 192 << 20
+	maximumWindowBytes = 512 << 20
+	// resendOverdraftBytes is what a gateway may admit beyond the window for resends.
+	// They cannot be refused, so keeping them out would only make them late.
+	resendOverdraftBytes = 8 << 20
 
-	// The window is sized for requests to use targetDeadlineUse of their time. It
-	// shrinks when more than maxLateShare of the bytes are late, and probes upward
-	// by windowGrowth per platformWindow while none used more than maxProbeUse.
-	targetDeadlineUse = 0.3
-	maxLateShare      = 0.1
-	maxProbeUse       = 0.5
-	windowGrowth      = 1.01
-	maxWindowGrowth   = 1.1
+	// The window is sized for requests to spend targetQueueShare of their time in
+	// the platform's queues. It grows by at most maxWindowGrowth per platformWindow.
+	targetQueueShare = 0.15
+	maxWindowGrowth  = 1.2
 )
 
 // payloadWindow limits the bytes of unfinished large payloads. Their cost is in
 // the links to workers and followers, where neither the stage cost model nor the
-// commit delay sees it. By Little's law a request's latency is proportional to
-// the bytes that were unfinished when it arrived, so each outcome tells which
-// window would have been on time, however long ago it was admitted.
+// commit delay sees it. By Little's law a request's wait in those links is
+// proportional to the bytes that were unfinished when it arrived, so each outcome
+// tells which window would have met the target, however long ago it was admitted.
 type payloadWindow struct {
 	limit           float64
 	unfinishedBytes float64
+	// baseDelay is the least recent time outside the stages, which is no queue.
+	baseDelay time.Duration
 
 	periodStart time.Duration
 	outcomes    windowOutcomes // since periodStart
+	// lastEstimate is the window that the previous period's outcomes called for.
+	lastEstimate float64
 }
 
 // windowOutcomes holds sums over finished requests, weighted by their bytes.
 type windowOutcomes struct {
-	bytes, lateBytes, bytesAhead, deadlineUse float64
-	maxDeadlineUse                            float64
+	bytes, bytesAhead, queueShare float64
+}
+
+func newPayloadWindow() payloadWindow {
+	return payloadWindow{limit: initialWindowBytes, baseDelay: math.MaxInt64 / 2}
 }
 
 // windowTicket is nil for a small payload.
 type windowTicket struct {
 	bytes, bytesAhead float64
-	addedAt, dueAt    time.Duration
+	addedAt, deadline time.Duration
 }
 
-func (w *payloadWindow) add(now, dueAt time.Duration, payloadBytes int) *windowTicket {
+func (w *payloadWindow) add(now, deadline time.Duration, payloadBytes int) *windowTicket {
 	if payloadBytes < largePayloadBytes {
 		return nil
 	}
 	w.unfinishedBytes += float64(payloadBytes)
-	return &windowTicket{bytes: float64(payloadBytes), bytesAhead: w.unfinishedBytes, addedAt: now, dueAt: dueAt}
+	return &windowTicket{bytes: float64(payloadBytes), bytesAhead: w.unfinishedBytes, addedAt: now, deadline: deadline}
 }
 
-func (w *payloadWindow) remove(now time.Duration, ticket *windowTicket) {
+// remove takes the time that the request spent in the queues and batches of stages.
+func (w *payloadWindow) remove(now, stageTime time.Duration, ticket *windowTicket) {
 	if ticket == nil {
 		return
 	}
 	w.unfinishedBytes -= ticket.bytes
-	if ticket.dueAt <= ticket.addedAt {
-		return // late on arrival, as after a failover, which says nothing about the window
-	}
-	deadlineUse := float64(now-ticket.addedAt) / float64(ticket.dueAt-ticket.addedAt)
+	delay := max(now-ticket.addedAt-stageTime, 0)
+	w.baseDelay = min(w.baseDelay, delay)
 	w.outcomes.bytes += ticket.bytes
 	w.outcomes.bytesAhead += ticket.bytes * ticket.bytesAhead
-	w.outcomes.deadlineUse += ticket.bytes * deadlineUse
-	w.outcomes.maxDeadlineUse = max(w.outcomes.maxDeadlineUse, deadlineUse)
-	if deadlineUse > 1 {
-		w.outcomes.lateBytes += ticket.bytes
-	}
+	w.outcomes.queueShare += ticket.bytes * float64(delay-w.baseDelay) / float64(max(ticket.deadline, 1))
 }
 
 // updateRoom adjusts the limit and returns the bytes that may be admitted now.
@@ -82,18 +86,19 @@ func (w *payloadWindow) updateRoom(now time.Duration) float64 {
 }
 
 func (w *payloadWindow) adjustLimit(outcomes windowOutcomes) {
-	if outcomes.deadlineUse == 0 {
+	w.baseDelay += baseDelayGrowth
+	if outcomes.bytes == 0 {
 		if w.unfinishedBytes == 0 && w.limit < initialWindowBytes {
-			w.limit *= windowGrowth * windowGrowth // an idle cell forgets an old stall
+			w.limit *= maxWindowGrowth // an idle cell forgets an old stall
 		}
 		return
 	}
-	onTargetBytes := outcomes.bytesAhead / outcomes.deadlineUse * targetDeadlineUse
-	switch {
-	case outcomes.lateBytes > maxLateShare*outcomes.bytes:
-		w.limit = max(min(w.limit, onTargetBytes), minimumWindowBytes)
-	case outcomes.maxDeadlineUse < maxProbeUse && outcomes.bytesAhead/outcomes.bytes > w.limit/4:
-		// One fast period proves little, so the limit approaches its estimate slowly.
-		w.limit = min(max(w.limit*windowGrowth, min(onTargetBytes, w.limit*maxWindowGrowth)), maximumWindowBytes)
+	estimate := targetQueueShare * outcomes.bytesAhead / max(outcomes.queueShare, math.SmallestNonzeroFloat32)
+	// One period proves little: it may contain a stall, or only the start of a flood.
+	if larger := max(estimate, w.lastEstimate); larger < w.limit {
+		w.limit = max(larger, minimumWindowBytes)
+	} else if smaller := min(estimate, w.lastEstimate); smaller > w.limit && outcomes.bytesAhead/outcomes.bytes > w.limit/4 {
+		w.limit = min(smaller, w.limit*maxWindowGrowth, maximumWindowBytes)
 	}
+	w.lastEstimate = estimate
 }

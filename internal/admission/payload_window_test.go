@@ -8,19 +8,19 @@ import (
 // floodWindow offers unlimited 256 KiB payloads to a link that carries
 // getRate(now) of them a second, and counts the outcomes of the last 20 of 30 s.
 func floodWindow(deadline time.Duration, getRate func(now time.Duration) float64) (onTimeCount, lateCount int) {
-	window := payloadWindow{limit: initialWindowBytes}
+	window := newPayloadWindow()
 	var queue []*windowTicket
 	var credit float64
 	for now := time.Duration(0); now < 30*time.Second; now += DemandInterval {
 		for room := window.updateRoom(now); room > 0; room -= 256 << 10 {
-			queue = append(queue, window.add(now, now+deadline, 256<<10))
+			queue = append(queue, window.add(now, deadline, 256<<10))
 		}
 		finishedAt := now + DemandInterval
 		for credit += getRate(now) * DemandInterval.Seconds(); credit >= 1 && len(queue) > 0; credit, queue = credit-1, queue[1:] {
-			window.remove(finishedAt, queue[0])
+			window.remove(finishedAt, 0, queue[0])
 			switch {
 			case now < 10*time.Second:
-			case finishedAt > queue[0].dueAt:
+			case finishedAt > queue[0].addedAt+deadline:
 				lateCount++
 			default:
 				onTimeCount++
@@ -55,10 +55,28 @@ func TestLargePayloadsFillThePlatformWithoutLateness(t *testing.T) {
 }
 
 func TestSmallPayloadsAreOutsideTheWindow(t *testing.T) {
-	window := payloadWindow{limit: initialWindowBytes}
-	window.remove(time.Hour, window.add(0, time.Second, largePayloadBytes-1))
+	window := newPayloadWindow()
+	window.remove(time.Hour, 0, window.add(0, time.Second, largePayloadBytes-1))
 	window.add(0, time.Second, largePayloadBytes-1)
 	if room := window.updateRoom(time.Hour); room != initialWindowBytes {
 		t.Errorf("the room is %v, expected %d", room, initialWindowBytes)
+	}
+}
+
+func TestTimeInStagesDoesNotShrinkTheWindow(t *testing.T) {
+	const stageTime, requestsPerInterval = 900 * time.Millisecond, 20
+	window := newPayloadWindow()
+	var queue []*windowTicket
+	for now := time.Duration(0); now < 20*time.Second; now += DemandInterval {
+		for ; len(queue) > 0 && now-queue[0].addedAt > stageTime; queue = queue[1:] {
+			window.remove(now, stageTime, queue[0])
+		}
+		room := window.updateRoom(now)
+		if now > 10*time.Second && room < requestsPerInterval*64<<10 {
+			t.Fatalf("at %v the room is %v bytes, expected enough for %d requests", now, room, requestsPerInterval)
+		}
+		for range min(requestsPerInterval, int(room)>>16) {
+			queue = append(queue, window.add(now, time.Second, 64<<10))
+		}
 	}
 }

@@ -160,6 +160,7 @@ func (d *dispatcher) completeBatch(scheduled *scheduler.Batch, result *wire.Batc
 		default:
 			timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(item.Budget), toMicroseconds(item.QueueTime), uint32(item.Attempt)
 			r.timings = wire.AppendTiming(r.timings, &timing)
+			r.stageTime += item.QueueTime + runTime
 			d.advance(r, result, index)
 		}
 	}

@@ -109,7 +109,7 @@ func (d *dispatcher) receiveHandoff(requests handoff) {
 	prefetchProgress(requests.finished)
 	for _, r := range requests.finished {
 		d.scheduler.Finish(d.now, &r.scheduled)
-		d.admission.Release(d.now, r.ticket)
+		d.admission.Release(d.now, r.stageTime, r.ticket)
 		d.unfinishedBytes -= r.countBytes()
 		r.input = nil // it keeps a whole batch result in memory
 	}

@@ -42,6 +42,8 @@ type progress struct {
 	input []byte
 	// timings is a packed list with an element per finished stage.
 	timings []uint32
+	// stageTime is the queue and run time of the stages finished in this term.
+	stageTime time.Duration
 	// effects holds the transactional effects by stage. Those before
 	// checkpointStage have gone to a progressRecord.
 	effects [][]byte

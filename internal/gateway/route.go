@@ -1,8 +1,8 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -129,7 +129,7 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 	}
 	refusalCode = r.gate.Admit(now, admission.Request{
 		Stream: c.stream.index, SizeBytes: c.request.SizeBytes, Type: c.request.Type,
-		PayloadBytes: len(c.request.Payload), Remaining: remaining,
+		PayloadBytes: len(c.request.Payload), Remaining: remaining, IsResend: c.isResend,
 	})
 	c.isAdmitted = refusalCode == ""
 	return refusalCode
@@ -211,11 +211,25 @@ func (r *route) flushLocked(now time.Duration) {
 // resendCallsLocked gives a new leader the calls that were sent to an earlier
 // one. An in-doubt submission keeps its admission: it cannot be refused, and
 // the credit of one grant bounds how many there are.
+//
+// The leader needs tens of milliseconds for all of them, so the most urgent go
+// first, and those that are already late go last.
 func (r *route) resendCallsLocked(now time.Duration) {
-	for _, tag := range slices.Sorted(maps.Keys(r.open)) {
-		if c := r.open[tag]; c.isSent {
-			r.sendLocked(c, now)
+	type resend struct {
+		timeLeft time.Duration
+		call     *call
+	}
+	resends := make([]resend, 0, len(r.open))
+	for _, c := range r.open {
+		if timeLeft := c.startedAt + c.deadline - now; c.isSent && timeLeft > 0 {
+			resends = append(resends, resend{timeLeft, c})
+		} else if c.isSent {
+			resends = append(resends, resend{maxDeadline, c})
 		}
+	}
+	slices.SortFunc(resends, func(a, b resend) int { return cmp.Compare(a.timeLeft, b.timeLeft) })
+	for _, next := range resends {
+		r.sendLocked(next.call, now)
 	}
 	r.flushLocked(now)
 }

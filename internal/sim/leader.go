@@ -230,7 +230,7 @@ func (l *leader) commitEntry() {
 func (l *leader) finish(r *request, deliveredAt time.Duration) {
 	c := l.cell
 	l.scheduler.Finish(c.getNodeTime(), &r.scheduled)
-	l.admission.Release(c.getNodeTime(), r.ticket)
+	l.admission.Release(c.getNodeTime(), c.now-r.arrival.At, r.ticket) // links have no bandwidth here, so all time is in stages
 	l.unfinishedBytes -= int64(l.countRequestBytes())
 	verdict := report.OnTime
 	switch {
