@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	// coldBatchesPerWorker bounds the unfinished requests while nothing is known
 	// about costs, in full batches per worker.
 	coldBatchesPerWorker = 2
+
+	// takeoverTime is how long a new leader's workers take to finish their batches and join.
+	takeoverTime = 200 * time.Millisecond
 
 	// A gateway, or the leader itself, has stalled if no Demand came for stallThreshold.
 	stallThreshold = 2 * DemandInterval
@@ -52,7 +56,7 @@ type Controller struct {
 	payloads        payloadWindow
 	stageWork       []float64 // offered item work by stage; decays with costMemory
 
-	// startedAt is the time of the first Track, and plannedAt that of the last plan. Both start negative.
+	// startedAt is the time of the first call, and plannedAt that of the last plan. Both start negative.
 	startedAt, plannedAt time.Duration
 	// The rates were last sampled at sampledAt. A sample that contains a stall
 	// lasts until catchUpEndsAt, so that the delayed requests do not look like a surge.
@@ -118,13 +122,18 @@ func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, p
 	c.backlog.add(now, dueAt-time.Duration((traffic.deadline-traffic.slack)*float64(time.Second)), traffic.work)
 	c.unfinishedCount++
 	deadline := max(dueAt-now, time.Duration(traffic.deadline*float64(time.Second)))
+	return Ticket{
+		dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes, payload: c.payloads.add(now, deadline, payloadBytes),
+		isInherited: c.isTakingOver(now),
+	}
+}
+
+// isTakingOver reports whether now is within takeoverTime of its first call.
+func (c *Controller) isTakingOver(now time.Duration) bool {
 	if c.startedAt < 0 {
 		c.startedAt = now
 	}
-	return Ticket{
-		dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes, payload: c.payloads.add(now, deadline, payloadBytes),
-		isInherited: now-c.startedAt < grantLifetime,
-	}
+	return now-c.startedAt < takeoverTime
 }
 
 // Release reports that a request has finished, after stageTime in the queues and batches of stages.
@@ -229,7 +238,14 @@ func (c *Controller) updatePlan(now time.Duration, core *scheduler.Scheduler) {
 		restraints: c.lateness.restraints, horizons: horizons, backlog: c.backlog.sumWorkDue(now, horizons),
 	}
 	allocations, isLimited := next.allocate()
-	c.allocations, c.lateness.restraints = allocations, next.restraints
+	c.allocations = allocations
+	if c.isTakingOver(now) { // the capacity is too low yet, which must cost floods only
+		for index := range c.streams {
+			allocations[index].limited = allocations[index].limited && !c.streams[index].hasBurstAllowance()
+		}
+		return
+	}
+	c.lateness.restraints = next.restraints
 	c.lateness.update(elapsed, isLimited)
 }
 
@@ -253,6 +269,9 @@ func (c *Controller) allocateCold() []allocation {
 	allocations := make([]allocation, len(c.streams))
 	for index := range allocations {
 		room := max(requestLimit-float64(c.unfinishedCount), 0) * c.streams[index].work
+		if room > 0 && c.model.IsWarm() {
+			room = math.MaxFloat32 // a new leader has the model, but no Demand yet that converts requests to work
+		}
 		allocations[index] = allocation{limited: room == 0, room: room}
 	}
 	return allocations

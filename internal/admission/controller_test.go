@@ -34,3 +34,30 @@ func TestCellStateDecidesWhetherAGrantAdmits(t *testing.T) {
 		})
 	}
 }
+
+// admitFromNewLeader offers 1,000 requests/s to a leader that has
+// inherited the cost model and has one worker, which serves about 60 requests/s.
+func admitFromNewLeader(t *testing.T, duration time.Duration) (refusalCount int) {
+	chain := newTestChain()
+	chain.Streams[0].ReservedRate = 1000
+	chain.Streams[0].DeadlineUs = 200_000
+	core, err := scheduler.New(scheduler.Config{Chain: chain, Model: encodeModel(t)})
+	require.NoError(t, err)
+	core.AddWorker(0, scheduler.WorkerOptions{})
+	gate, controller := NewGate(), NewController(chain, 1)
+	gate.Reset(chain)
+	for now := time.Second; now < time.Second+duration; now += DemandInterval {
+		gate.Install(now, controller.Grant(now, 1, gate.NextDemand(now), State{Scheduler: core}))
+		for range 20 {
+			if gate.Admit(now, Request{SizeBytes: 1000, Remaining: time.Second}) != "" {
+				refusalCount++
+			}
+		}
+	}
+	return refusalCount
+}
+
+func TestNewLeaderAdmitsReservedTrafficWhileItsWorkersJoin(t *testing.T) {
+	require.Zero(t, admitFromNewLeader(t, takeoverTime))
+	require.Greater(t, admitFromNewLeader(t, 2*takeoverTime), 100, "refusals once no more workers have joined")
+}

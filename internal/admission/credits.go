@@ -27,16 +27,21 @@ func (c *Controller) buildCredits(gateway *gatewayTraffic) []*wire.StreamCredit 
 		credits[index] = credit
 		share := c.getGatewayShare(gateway, index)
 		rate, depth := allocated.rate, allocated.rate*limitedDepth
+		borrowLimit := float32(allocated.room * stream.itemWork / stream.work / float64(len(c.gateways)))
 		switch {
 		case allocated.limited:
 		case !math.IsInf(stream.maxRate, 1): // a capped stream cannot borrow, so its bucket enforces the cap
 			rate, depth = stream.maxRate, stream.maxRate*openDepth
 		case stream.hasBurstAllowance():
 			rate, depth = maxBurstFactor*stream.protectedRate, peakDepth*max(rate, stream.protectedRate)+randomSurplus/2
+			share = max(share, 1/float64(len(c.gateways))) // clients move to a new gateway before its Demands show it
+			if c.capacity == 0 {                           // the cost of the stream's requests is not known yet
+				credit.BorrowLimit = borrowLimit
+			}
 		default:
 			rate = max(headroom*rate, stream.protectedRate)
 			depth = rate * openDepth
-			credit.BorrowLimit = float32(allocated.room * stream.itemWork / stream.work / float64(len(c.gateways)))
+			credit.BorrowLimit = borrowLimit
 		}
 		credit.Rate = float32(rate * share * stream.itemWork)
 		credit.Depth = float32((depth*share + minimumDepthRequests) * stream.itemWork)
