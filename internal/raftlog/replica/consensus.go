@@ -165,7 +165,7 @@ func (r *Replica) deliverMessage(message *raftpb.Message) {
 	if message.GetTo() == r.id {
 		// Step fails only if this node has been removed meanwhile.
 		_ = r.raft.Step(message)
-	} else if member := findMemberByID(r.membership, message.GetTo()); member != nil {
+	} else if member := findMemberByID(r.membership, message.GetTo()); member != nil && !r.throttleEmptyAppend(message) {
 		converted := convertMessageFromRaft(message)
 		converted.Applied, converted.Stored = r.applier.appliedIndex, r.applier.storedIndex
 		r.environment.Send(member.Name, &logpb.Envelope{Raft: converted})

@@ -42,6 +42,8 @@ type followerState struct {
 	isReceivingSnapshot       bool
 	// snapshotTick is the earliest start of the next transfer.
 	snapshotTick int64
+	// emptyAppendTick is the earliest time of the next MsgApp without entries.
+	emptyAppendTick int64
 }
 
 func (r *Replica) beginLeadership() {
@@ -116,6 +118,26 @@ func (r *Replica) observeFollower(message *logpb.RaftMessage) {
 	}
 	follower.contactTick = r.ticks
 	follower.appliedIndex, follower.storedIndex = max(follower.appliedIndex, message.Applied), max(follower.storedIndex, message.Stored)
+}
+
+// throttleEmptyAppend reports whether message is to be dropped. Raft announces each
+// commit with an empty MsgApp, which doubles the messages under load, although the
+// next entry or heartbeat carries the commit index too. One for each heartbeat
+// passes, since it also detects a lost MsgApp, and so does the one that announces
+// a new term's first entry or a membership.
+func (r *Replica) throttleEmptyAppend(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgApp || len(message.Entries) > 0 || !r.canChangeMembership() {
+		return false
+	}
+	follower := r.leadership.followers[message.GetTo()]
+	if follower == nil {
+		return false
+	}
+	if r.ticks < follower.emptyAppendTick {
+		return true
+	}
+	follower.emptyAppendTick = r.ticks + heartbeatTicks
+	return false
 }
 
 func (r *Replica) isActive(id uint64) bool {
