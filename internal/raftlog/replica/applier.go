@@ -12,6 +12,9 @@ type applierState struct {
 	// that has reached the older one counts as caught up.
 	commitSamples [2]uint64
 	isRunning     bool
+	// nextTick is when a node that does not lead applies entries again. No reply
+	// waits for it, so once it has caught up it applies one batch per tick.
+	nextTick int64
 	// notices are in log order.
 	notices []leadershipNotice
 	// restore is the snapshot that is waiting or being installed, if any.
@@ -59,10 +62,14 @@ func (r *Replica) selectApplyTask() Task {
 		a.restore.isObsolete = a.restore.position.Index <= a.appliedIndex
 		return a.restore
 	}
-	if lastIndex <= a.appliedIndex {
+	if lastIndex <= a.appliedIndex || r.leadership == nil && len(a.notices) == 0 && r.ticks < a.nextTick {
 		return nil
 	}
-	return r.buildApplyTask(a.appliedIndex+1, lastIndex)
+	task := r.buildApplyTask(a.appliedIndex+1, lastIndex)
+	if uint64(len(task.entries)) == lastIndex-a.appliedIndex {
+		a.nextTick = r.ticks + 1
+	}
+	return task
 }
 
 // findMembershipEntry returns the first membership change from index on that is
