@@ -85,8 +85,8 @@ func (r *Replica) findMembershipEntry(index uint64) uint64 {
 
 func (r *Replica) buildApplyTask(firstIndex, lastIndex uint64) *applyTask {
 	task := &applyTask{firstIndex: firstIndex, maxBytes: r.config.Limits.ReadBytes}
-	if tailIndex := r.log.getTailIndex(); firstIndex < tailIndex {
-		task.lastIndex = min(lastIndex, tailIndex-1)
+	if firstIndex < r.log.getTailIndex() {
+		task.lastIndex = min(lastIndex, r.getLastReadableIndex())
 		return task
 	}
 	totalBytes := 0

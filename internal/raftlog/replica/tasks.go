@@ -54,8 +54,15 @@ func (r *Replica) startRead() {
 	r.log.missedIndex = 0
 	if index > r.log.terms.GetBaseIndex() && r.log.findEntry(index) == nil {
 		r.isReading = true
-		r.environment.StartTask(&readTask{firstIndex: index, lastIndex: r.log.getTailIndex() - 1, maxBytes: r.config.Limits.ReadBytes})
+		r.environment.StartTask(&readTask{firstIndex: index, lastIndex: r.getLastReadableIndex(), maxBytes: r.config.Limits.ReadBytes})
 	}
+}
+
+// getLastReadableIndex bounds a read from disk. The read reaches into the tail,
+// because under load the tail's start moves on meanwhile: a reader that stopped
+// there would need the disk again, and stay TailBytes behind for ever.
+func (r *Replica) getLastReadableIndex() uint64 {
+	return max(r.log.getTailIndex()-1, r.writer.durable.Commit)
 }
 
 func (t *readTask) GetLane() Lane { return LaneRead }
