@@ -5,8 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math"
-	"strconv"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -19,10 +17,6 @@ import (
 
 // snapshotBytesPerSecond leaves most of a disk and a 10 Gbit/s link to the log.
 const snapshotBytesPerSecond = 256 << 20
-
-// lastRoundsPerLog is how many times the last round of a transfer fits into
-// Limits.MaxLogBytes, so that the log still reaches back to it when it has arrived.
-const lastRoundsPerLog = 32
 
 type snapshotTransfer struct {
 	member                Member
@@ -60,9 +54,6 @@ func (n *Node) startSnapshotLocked(member Member, id uint64) {
 	})
 }
 
-// sendSnapshot sends snapshots in rounds, each with only the files that the one
-// before it lacked, until little is new. Sending a large state takes longer than
-// the log lasts, so the member could never catch up from the first one.
 func (n *Node) sendSnapshot(ctx context.Context, transfer *snapshotTransfer, root string) (installedIndex uint64, err error) {
 	filesystem := n.options.FS
 	if err := filesystem.MkdirAll(root, 0o700); err != nil {
@@ -75,39 +66,31 @@ func (n *Node) sendSnapshot(ctx context.Context, transfer *snapshotTransfer, roo
 	link := transport.NewLink(connection)
 	defer link.Close()
 	defer context.AfterFunc(ctx, func() { _ = link.Close() })()
-	for round, previousBytes := 1, int64(math.MaxInt64); ; round++ {
-		directory, previous := filesystem.PathJoin(root, strconv.Itoa(round)), filesystem.PathJoin(root, strconv.Itoa(round-1))
-		header, err := n.takeSnapshot(transfer.id, directory)
+	source := snapshot.Source{
+		FS: filesystem, Root: root, MaxLogBytes: n.options.Limits.MaxLogBytes,
+		TakeSnapshot: n.options.StateMachine.Snapshot, IsSameFile: snapshot.IsHardLink,
+	}
+	for {
+		round, err := source.PrepareRound()
 		if err != nil {
 			return 0, err
 		}
-		snapshot.MarkKeptFiles(filesystem, directory, previous, header.Files)
-		byteCount := snapshot.CountSentBytes(header.Files)
-		header.HasSuccessor, previousBytes = byteCount > n.options.Limits.MaxLogBytes/lastRoundsPerLog && byteCount < previousBytes, byteCount
-		transfer.totalBytes.Add(byteCount)
-		n.options.Logger.Info("sending a snapshot", "member", transfer.member.Name, "index", header.Position.Index, "round", round, "bytes", byteCount)
-		if err := errors.Join(filesystem.RemoveAll(previous), n.streamSnapshot(ctx, link, transfer, header, directory)); err != nil {
+		var header *logpb.SnapshotHeader
+		if n.withReplica(func(r *replica.Replica) { header, err = r.BeginSnapshotRound(transfer.id, round) }); err != nil {
 			return 0, err
 		}
-		if !header.HasSuccessor {
+		transfer.totalBytes.Add(round.SentBytes)
+		n.options.Logger.Info("sending a snapshot", "member", transfer.member.Name, "index", round.Index, "round", round.Number, "bytes", round.SentBytes)
+		if err := n.streamSnapshot(ctx, link, transfer, header, round.Directory); err != nil {
+			return 0, err
+		}
+		if !round.HasSuccessor {
 			if err := receiveSnapshotReply(link); err != nil {
 				return 0, err
 			}
-			return header.Position.Index, nil
+			return round.Index, nil
 		}
 	}
-}
-
-func (n *Node) takeSnapshot(id uint64, directory string) (header *logpb.SnapshotHeader, err error) {
-	index, err := n.options.StateMachine.Snapshot(directory)
-	if err != nil {
-		return nil, err
-	}
-	if n.withReplica(func(r *replica.Replica) { header, err = r.DescribeSnapshot(id, index) }); err != nil {
-		return nil, err
-	}
-	header.Files, err = snapshot.ListFiles(n.options.FS, directory)
-	return header, err
 }
 
 func (n *Node) streamSnapshot(ctx context.Context, link *transport.Link, transfer *snapshotTransfer, header *logpb.SnapshotHeader, directory string) error {

@@ -42,6 +42,9 @@ type followerState struct {
 	isReceivingSnapshot       bool
 	// snapshotTick is the earliest start of the next transfer.
 	snapshotTick int64
+	// pinnedIndex is 0 except from a snapshot's last round until the follower has
+	// caught up. It needs the entries after this one.
+	pinnedIndex uint64
 	// emptyAppendTick is the earliest time of the next MsgApp without entries.
 	emptyAppendTick int64
 }

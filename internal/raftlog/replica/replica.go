@@ -55,7 +55,8 @@ type Limits struct {
 	// SegmentBytes is the size of a file of the log.
 	SegmentBytes int64
 	// MinLogBytes of applied entries stay on disk; a leader keeps up to
-	// MaxLogBytes for a member that is behind.
+	// MaxLogBytes for a member that is behind, and more for one that is catching
+	// up from a snapshot.
 	MinLogBytes, MaxLogBytes int64
 	// ExpiryPeriod keeps payloads from staying on a quiet cell's disks. Entries
 	// that no member needs are deleted within three periods, despite MinLogBytes.

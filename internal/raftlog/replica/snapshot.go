@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -9,10 +10,15 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"example.com/vireo/internal/raftlog/logpb"
+	"example.com/vireo/internal/raftlog/snapshot"
 )
 
-// snapshotRetryTicks is the pause between two transfers to one follower.
-const snapshotRetryTicks = 100
+const (
+	// snapshotRetryTicks is the pause between two transfers to one follower.
+	snapshotRetryTicks = 100
+	// pinTimeoutTicks of a follower's silence end its pin on the log.
+	pinTimeoutTicks = 500
+)
 
 // startSnapshots sends a snapshot to each live follower whose next entry has
 // been compacted.
@@ -28,13 +34,41 @@ func (r *Replica) startSnapshots() {
 	})
 }
 
-// DescribeSnapshot returns the header, without files, for sending the state as
-// of index to the node with the given ID.
-func (r *Replica) DescribeSnapshot(id, index uint64) (*logpb.SnapshotHeader, error) {
-	if terms := &r.log.terms; index < terms.GetBaseIndex() || index > terms.GetLastIndex() {
-		return nil, fmt.Errorf("snapshot index %d is outside the log, (%d, %d]", index, terms.GetBaseIndex(), terms.GetLastIndex())
+// BeginSnapshotRound returns the header for sending round to the node with the
+// given ID. The last round pins the log after it.
+func (r *Replica) BeginSnapshotRound(id uint64, round snapshot.Round) (*logpb.SnapshotHeader, error) {
+	terms := &r.log.terms
+	if round.Index < terms.GetBaseIndex() || round.Index > terms.GetLastIndex() {
+		return nil, fmt.Errorf("snapshot index %d is outside the log, (%d, %d]", round.Index, terms.GetBaseIndex(), terms.GetLastIndex())
 	}
-	return &logpb.SnapshotHeader{ClusterId: r.config.ClusterID, To: id, Position: r.log.terms.GetPosition(index), Term: r.term, Membership: r.membership}, nil
+	if r.leadership != nil && r.leadership.followers[id] != nil && !round.HasSuccessor {
+		r.leadership.followers[id].pinnedIndex = round.Index
+	}
+	return &logpb.SnapshotHeader{
+		ClusterId: r.config.ClusterID, To: id, Position: terms.GetPosition(round.Index), Term: r.term, Membership: r.membership,
+		Files: round.Files, HasSuccessor: round.HasSuccessor,
+	}, nil
+}
+
+// updateLogPins returns the index after which entries stay despite MaxLogBytes, or
+// 0. If a member lost the entries after its snapshot before it had fetched them, it
+// would need another snapshot, and the same could happen to that one.
+func (r *Replica) updateLogPins() (pinnedIndex uint64) {
+	if r.leadership == nil {
+		return 0
+	}
+	for id, follower := range r.leadership.followers {
+		if follower.pinnedIndex == 0 {
+			continue
+		}
+		if r.isCaughtUp(id) || r.ticks-follower.contactTick > pinTimeoutTicks {
+			follower.pinnedIndex = 0
+			continue
+		}
+		follower.pinnedIndex = max(follower.pinnedIndex, r.findMatch(id))
+		pinnedIndex = min(cmp.Or(pinnedIndex, follower.pinnedIndex), follower.pinnedIndex)
+	}
+	return pinnedIndex
 }
 
 // FinishSnapshot ends a transfer that SendSnapshot began. installedIndex is the
@@ -45,7 +79,7 @@ func (r *Replica) FinishSnapshot(id, installedIndex uint64) {
 	}
 	follower := r.leadership.followers[id]
 	follower.isReceivingSnapshot, follower.snapshotTick = false, r.ticks+snapshotRetryTicks
-	if installedIndex > 0 {
+	if follower.pinnedIndex = installedIndex; installedIndex > 0 {
 		// The index is committed, so this acknowledgement cannot commit anything.
 		r.deliverMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &id, To: new(r.id), Term: new(r.term), Index: &installedIndex})
 		r.advance()

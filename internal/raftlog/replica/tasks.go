@@ -111,7 +111,7 @@ func (r *Replica) startCompaction() {
 	}
 	c.isRunning = true
 	r.environment.StartTask(&compactTask{startsPeriod: startsPeriod, retention: wal.Retention{
-		DurableIndex: r.writer.durable.Commit, NeededIndex: neededIndex, ExpiredIndex: c.expiredIndex,
+		DurableIndex: r.writer.durable.Commit, NeededIndex: neededIndex, PinnedIndex: r.updateLogPins(), ExpiredIndex: c.expiredIndex,
 		MinBytes: limits.MinLogBytes, MaxBytes: limits.MaxLogBytes,
 	}})
 }

@@ -11,12 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"google.golang.org/protobuf/proto"
 
 	"example.com/vireo/internal/ledger"
 	"example.com/vireo/internal/raftlog/logpb"
 	"example.com/vireo/internal/raftlog/replica"
-	"example.com/vireo/internal/raftlog/snapshot"
 	"example.com/vireo/internal/raftlog/wal"
 )
 
@@ -60,6 +58,8 @@ type process struct {
 	stuckStoredIndex uint64
 	// onExit holds what a closed connection would tell other nodes.
 	onExit []func()
+	// incoming is the snapshot transfer that this process is receiving, if any.
+	incoming *transfer
 	// diskBeforeLastWrite is what a crash leaves under defects.acknowledgesBeforeSync.
 	diskBeforeLastWrite *vfs.MemFS
 
@@ -204,64 +204,6 @@ func (p *process) StartTask(task replica.Task) {
 		m.isDamaged = m.isDamaged && !repairsDisk
 		p.schedule(w.drawDelay(w.maxDiskDelay/4), func() { p.replica.FinishTask(task) })
 	})
-}
-
-func (p *process) SendSnapshot(member replica.Member, id uint64) {
-	w := p.world
-	p.schedule(w.drawDelay(w.maxDiskDelay), func() {
-		isFinished := false
-		finish := func(index uint64) {
-			if !isFinished {
-				isFinished = true
-				p.schedule(w.drawDelay(w.maxNetworkDelay), func() { p.replica.FinishSnapshot(id, index) })
-			}
-		}
-		header, chunks := p.readSnapshot(id)
-		target := w.findMachine(member.Name)
-		receiver := target.process
-		if header == nil || receiver == nil || w.cutLinks[[2]*machine{p.machine, target}] || w.hasFault(0.1) {
-			finish(0)
-			return
-		}
-		receiver.onExit = append(receiver.onExit, func() { finish(0) })
-		receiver.schedule(w.drawDelay(300*time.Millisecond), func() { receiver.installSnapshot(header, chunks, finish) })
-	})
-}
-
-// readSnapshot returns a nil header if the log has moved past the snapshot.
-func (p *process) readSnapshot(id uint64) (header *logpb.SnapshotHeader, chunks []*logpb.SnapshotChunk) {
-	const directory = "/data/outgoing"
-	w, disk := p.world, p.machine.disk
-	w.check(disk.RemoveAll(directory))
-	index, err := p.Snapshot(directory)
-	w.check(err)
-	if header, err = p.replica.DescribeSnapshot(id, index); err != nil {
-		return nil, nil
-	}
-	header.Files, err = snapshot.ListFiles(disk, directory)
-	w.check(err)
-	w.check(snapshot.ReadChunks(disk, directory, header.Files, func(chunk *logpb.SnapshotChunk) error {
-		chunks = append(chunks, proto.CloneOf(chunk))
-		return nil
-	}))
-	return header, chunks
-}
-
-func (p *process) installSnapshot(header *logpb.SnapshotHeader, chunks []*logpb.SnapshotChunk, finish func(uint64)) {
-	const directory = "/data/incoming"
-	w, disk := p.world, p.machine.disk
-	if p.replica.CheckSnapshot(header) != nil {
-		finish(0)
-		return
-	}
-	w.check(disk.RemoveAll(directory))
-	w.check(snapshot.WriteChunks(disk, directory, header.Files, func() (*logpb.SnapshotChunk, error) {
-		chunk := chunks[0]
-		chunks = chunks[1:]
-		return chunk, nil
-	}))
-	w.check(p.replica.InstallSnapshot(header, directory, func() { finish(header.Position.Index) }))
-	p.checkTerm(header.Term)
 }
 
 // countingHandler counts the replica's log messages, which name its rare paths.

@@ -17,7 +17,7 @@ import (
 func newRealisticWorld(seed uint64, memberCount int) *world {
 	w := newWorld(seed, defects{})
 	w.isHealed, w.maxNetworkDelay, w.maxDiskDelay, w.persistBytes = true, 6500*time.Microsecond, 5*time.Millisecond, 1<<20
-	w.memberCount = memberCount
+	w.memberCount, w.maxRoundDelay = memberCount, 300*time.Millisecond
 	return w
 }
 
@@ -177,6 +177,20 @@ func TestSnapshotCausesNoElection(t *testing.T) {
 		}
 	})
 	require.NoError(t, err)
+}
+
+func TestSnapshotThatOutlastsTheLogIsInstalledOnce(t *testing.T) {
+	w := newRealisticWorld(1, 3)
+	// The client fills MaxLogBytes in about 3 s.
+	w.persistBytes, w.maxRoundDelay = 2<<10, 16*time.Second
+	w.limits.SegmentBytes, w.limits.MinLogBytes, w.limits.MaxLogBytes = 8<<10, 1, 256<<10
+	require.NoError(t, w.run(func(w *world) {
+		w.runUntil(10 * time.Second)
+		w.wipe(w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.process.leadingTerm == 0 })])
+		w.converge()
+	}))
+	require.Equal(t, 1, w.counters["restored a snapshot"])
+	require.Positive(t, w.counters["kept a file of an earlier round"])
 }
 
 func TestNodeWithStorageBacklogPassesLeadershipOn(t *testing.T) {

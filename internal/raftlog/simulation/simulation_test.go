@@ -58,7 +58,7 @@ func TestRandomFaults(t *testing.T) {
 		t.Logf("%9d %s", totals[name], name)
 	}
 	for _, path := range []string{
-		"restored a snapshot", "read from disk", "crash inside a task", "rejoining as a learner",
+		"restored a snapshot", "kept a file of an earlier round", "read from disk", "crash inside a task", "rejoining as a learner",
 		"restarting with all members", "fault: wipe", "fault: rollback", "fault: decommission",
 	} {
 		if totals[path] == 0 && getSeedCount() >= 20 {

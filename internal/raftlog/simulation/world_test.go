@@ -32,11 +32,13 @@ type defects struct {
 
 // settings are drawn once per seed, so that runs stress different code.
 type settings struct {
-	memberCount          int
-	limits               replica.Limits
-	persistBytes         int64
-	maxNetworkDelay      time.Duration
-	maxDiskDelay         time.Duration
+	memberCount     int
+	limits          replica.Limits
+	persistBytes    int64
+	maxNetworkDelay time.Duration
+	maxDiskDelay    time.Duration
+	// A round of a snapshot transfer takes between half and all of this.
+	maxRoundDelay        time.Duration
 	dropRate, replayRate float64
 	meanFaultGap         time.Duration
 }
@@ -52,6 +54,7 @@ func drawSettings(random *rand.Rand) settings {
 		persistBytes:    pickOne[int64](random, 2<<10, 8<<10),
 		maxNetworkDelay: pickOne[time.Duration](random, 1, 7, 25) * time.Millisecond,
 		maxDiskDelay:    pickOne[time.Duration](random, 1, 5, 40) * time.Millisecond,
+		maxRoundDelay:   pickOne[time.Duration](random, 20, 300, 300, 3000) * time.Millisecond,
 		dropRate:        pickOne(random, 0, 0.01, 0.1),
 		replayRate:      pickOne(random, 0, 0.01, 0.05),
 		meanFaultGap:    pickOne[time.Duration](random, 100, 400, 1500) * time.Millisecond,

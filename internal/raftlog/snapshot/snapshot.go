@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"path"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,30 +52,6 @@ func ListFiles(filesystem vfs.FS, directory string) ([]*logpb.SnapshotFile, erro
 		files = append(files, children...)
 	}
 	return files, nil
-}
-
-// MarkKeptFiles marks the files of directory that are hard links to the files of
-// the same name in previousDirectory.
-func MarkKeptFiles(filesystem vfs.FS, directory, previousDirectory string, files []*logpb.SnapshotFile) {
-	for _, file := range files {
-		current, currentError := filesystem.Stat(filesystem.PathJoin(directory, file.Path))
-		previous, previousError := filesystem.Stat(filesystem.PathJoin(previousDirectory, file.Path))
-		if currentError == nil && previousError == nil {
-			a, hasInode := current.Sys().(*syscall.Stat_t)
-			b, _ := previous.Sys().(*syscall.Stat_t)
-			file.IsKept = hasInode && a.Dev == b.Dev && a.Ino == b.Ino
-		}
-	}
-}
-
-// CountSentBytes returns the size of the files that are not kept.
-func CountSentBytes(files []*logpb.SnapshotFile) (byteCount int64) {
-	for _, file := range files {
-		if !file.IsKept {
-			byteCount += file.SizeBytes
-		}
-	}
-	return byteCount
 }
 
 // ReadChunks passes the content of the files that are not kept to send, which must

@@ -99,35 +99,45 @@ func FuzzWriteChunksStaysInsideDirectory(f *testing.F) {
 
 func TestLaterRoundSendsOnlyNewFiles(t *testing.T) {
 	root := t.TempDir()
-	first, second, target := filepath.Join(root, "1"), filepath.Join(root, "2"), filepath.Join(root, "copy")
-	require.NoError(t, os.CopyFS(first, fstest.MapFS{"linked": {Data: []byte("linked")}, "replaced": {Data: []byte("old")}, "removed": {Data: []byte("x")}}))
-	require.NoError(t, os.CopyFS(second, fstest.MapFS{"replaced": {Data: []byte("new")}, "added": {Data: []byte("added")}}))
-	require.NoError(t, os.Link(filepath.Join(first, "linked"), filepath.Join(second, "linked")))
-	sendRound := func(directory, previous, target string) (sent string, err error) {
-		files, err := ListFiles(vfs.Default, directory)
-		require.NoError(t, err)
-		MarkKeptFiles(vfs.Default, directory, previous, files)
+	linked, target := filepath.Join(root, "linked"), filepath.Join(root, "copy")
+	require.NoError(t, os.WriteFile(linked, []byte("linked"), 0o600))
+	versions := []fstest.MapFS{
+		{"replaced": {Data: []byte("old")}, "removed": {Data: []byte("x")}},
+		{"replaced": {Data: []byte("new")}, "added": {Data: []byte("added")}},
+	}
+	source := Source{FS: vfs.Default, Root: root, MaxLogBytes: 9 * lastRoundsPerLog, IsSameFile: IsHardLink}
+	source.TakeSnapshot = func(directory string) (uint64, error) {
+		version := versions[0]
+		versions = versions[1:]
+		return 1, errors.Join(os.CopyFS(directory, version), os.Link(linked, filepath.Join(directory, "linked")))
+	}
+	sendRound := func(round Round, target string) (sent string, err error) {
 		var chunks []*logpb.SnapshotChunk
-		require.NoError(t, ReadChunks(vfs.Default, directory, files, func(chunk *logpb.SnapshotChunk) error {
+		require.NoError(t, ReadChunks(vfs.Default, round.Directory, round.Files, func(chunk *logpb.SnapshotChunk) error {
 			chunks, sent = append(chunks, proto.CloneOf(chunk)), sent+string(chunk.Data)
 			return nil
 		}))
-		return sent, WriteChunks(vfs.Default, target, files, func() (chunk *logpb.SnapshotChunk, _ error) {
+		return sent, WriteChunks(vfs.Default, target, round.Files, func() (chunk *logpb.SnapshotChunk, _ error) {
 			chunk, chunks = chunks[0], chunks[1:]
 			return chunk, nil
 		})
 	}
-	_, err := sendRound(first, filepath.Join(root, "0"), target)
-	require.NoError(t, err)
-	if sent, err := sendRound(second, first, target); sent != "addednew" || err != nil {
-		t.Fatalf("the second round sent %q, with error %v", sent, err)
+	var round Round
+	for index, expected := range []string{"linkedxold", "addednew"} {
+		var err error
+		round, err = source.PrepareRound()
+		require.NoError(t, err)
+		require.Equal(t, index == 0, round.HasSuccessor)
+		sent, err := sendRound(round, target)
+		require.NoError(t, err)
+		require.Equal(t, expected, sent)
 	}
 	for name, expected := range map[string]string{"linked": "linked", "replaced": "new", "added": "added", "removed": ""} {
 		if content, _ := os.ReadFile(filepath.Join(target, name)); string(content) != expected {
 			t.Errorf("file %s holds %q, expected %q", name, content, expected)
 		}
 	}
-	if _, err := sendRound(second, first, filepath.Join(root, "empty")); err == nil {
+	if _, err := sendRound(round, filepath.Join(root, "empty")); err == nil {
 		t.Fatal("a receiver without the kept file accepted the round")
 	}
 }

@@ -1,6 +1,6 @@
 package wal
 
-import "slices"
+import "math"
 
 // maxSpareCount covers the segments that one flush of the state machine frees.
 const maxSpareCount = 8
@@ -18,6 +18,8 @@ type Retention struct {
 	// quarter of the space that is available to it.
 	NeededIndex uint64
 	MaxBytes    int64
+	// If PinnedIndex is not 0, MaxBytes does not apply to the entries after it.
+	PinnedIndex uint64
 }
 
 // Compact removes old segments. It returns the index up to which entries can no
@@ -65,7 +67,9 @@ func (l *Log) detachOldestSegment(retention Retention, availableBytes int64) (ol
 		remainingBytes += later.validBytes
 	}
 	keepBytes := retention.MinBytes
-	if oldest.maxIndex > retention.NeededIndex {
+	if retention.PinnedIndex != 0 && oldest.maxIndex > retention.PinnedIndex {
+		keepBytes = math.MaxInt64
+	} else if oldest.maxIndex > retention.NeededIndex {
 		keepBytes = retention.MaxBytes
 	} else if oldest.maxIndex <= retention.ExpiredIndex {
 		keepBytes = 0
@@ -74,7 +78,9 @@ func (l *Log) detachOldestSegment(retention Retention, availableBytes int64) (ol
 		return oldest, l.compactedIndex, false
 	}
 	l.segments = l.segments[1:]
-	l.frames = slices.DeleteFunc(l.frames, func(location frameLocation) bool { return location.sequence == oldest.sequence })
+	for len(l.frames) > 0 && l.frames[0].sequence == oldest.sequence {
+		l.frames = l.frames[1:]
+	}
 	l.compactedIndex = max(l.compactedIndex, oldest.maxIndex)
 	return oldest, l.compactedIndex, true
 }
