@@ -17,6 +17,9 @@ const (
 	faultDuration = 20 * time.Second
 	// convergenceTimeout is the virtual time allowed after the last fault.
 	convergenceTimeout = 60 * time.Second
+	// maxEventsPerSecond ends a run in which messages multiply, as they do between
+	// a leader and a follower that has lost acknowledged entries.
+	maxEventsPerSecond = 50_000
 )
 
 // defects break the protocol on purpose, to show that the checkers notice.
@@ -86,12 +89,12 @@ func (q *eventQueue) Pop() any {
 // world is one run.
 type world struct {
 	settings
-	defects    defects
-	random     *rand.Rand
-	logHandler slog.Handler
-	now        time.Duration
-	events     eventQueue
-	eventCount int
+	defects                      defects
+	random                       *rand.Rand
+	logHandler                   slog.Handler
+	now                          time.Duration
+	events                       eventQueue
+	eventCount, eventsThisSecond int
 
 	machines []*machine
 	// cutLinks holds the (sender, receiver) pairs whose messages are lost.
@@ -133,10 +136,20 @@ func (w *world) hasFault(probability float64) bool {
 func (w *world) runUntil(end time.Duration) {
 	for len(w.events) > 0 && w.events[0].at <= end {
 		next := heap.Pop(&w.events).(event)
-		w.now = next.at
+		w.setTime(next.at)
+		if w.eventsThisSecond++; w.eventsThisSecond > maxEventsPerSecond {
+			w.fail("message storm: over %d events in one second", maxEventsPerSecond)
+		}
 		next.run()
 	}
-	w.now = end
+	w.setTime(end)
+}
+
+func (w *world) setTime(now time.Duration) {
+	if now/time.Second != w.now/time.Second {
+		w.eventsThisSecond = 0
+	}
+	w.now = now
 }
 
 func newWorld(seed uint64, broken defects) *world {
