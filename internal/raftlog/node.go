@@ -3,7 +3,8 @@
 //
 // A mutex guards the core, and whichever goroutine has an input runs it, so a
 // commit involves no event-loop hop. Nothing blocks under that mutex: each lane
-// of disk work has a goroutine of its own, and sends are queued.
+// of disk work has a goroutine of its own, and messages are written, without
+// blocking, once the mutex is released.
 package raftlog
 
 import (
@@ -14,12 +15,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/vireo/internal/coalesce"
 	"example.com/vireo/internal/raftlog/logpb"
 	"example.com/vireo/internal/raftlog/replica"
 	"example.com/vireo/internal/raftlog/wal"
@@ -49,11 +50,10 @@ type Options struct {
 
 // Node is one member of a cell's Raft group. It is safe for concurrent use.
 type Node struct {
-	options   Options
-	storage   replica.Storage
-	peers     *peerLinks
-	proposals *coalesce.Queue[proposal]
-	lanes     [replica.LaneCount]chan replica.Task
+	options Options
+	storage replica.Storage
+	peers   *peerLinks
+	lanes   [replica.LaneCount]chan replica.Task
 	// lifetime ends when the node stops or fails.
 	lifetime   context.Context //nolint:containedctx // methods outside Run must see the node stop
 	stop       context.CancelCauseFunc
@@ -63,6 +63,8 @@ type Node struct {
 
 	mutex   sync.Mutex
 	replica *replica.Replica
+	// unflushedLinks have messages from the present holder of mutex.
+	unflushedLinks []*transport.Link
 	// transfers holds the outgoing snapshots by the receiver's name.
 	transfers map[string]*snapshotTransfer
 }
@@ -82,7 +84,6 @@ func Open(options Options) (*Node, error) {
 	n := &Node{
 		options:   options,
 		storage:   replica.Storage{Log: log, StateMachine: options.StateMachine, Observer: options.Observer},
-		proposals: coalesce.NewQueue[proposal](0),
 		transfers: map[string]*snapshotTransfer{},
 	}
 	n.peers = newPeerLinks(n)
@@ -123,7 +124,6 @@ func (n *Node) Run(ctx context.Context) error {
 		n.goroutines.Go(func() { n.runLane(tasks) })
 	}
 	n.goroutines.Go(n.runTicker)
-	n.goroutines.Go(n.runProposer)
 	n.goroutines.Go(func() { n.acceptLinks(transport.ChannelSnapshot, n.receiveSnapshot) })
 	n.peers.start()
 	n.goroutines.Wait()
@@ -155,11 +155,17 @@ func (o *pairedObserver) endTerm() {
 	}
 }
 
-// withReplica runs use under the mutex.
+// withReplica runs use under the mutex, and then writes the messages that it caused.
 func (n *Node) withReplica(use func(*replica.Replica)) {
+	var storage [8]*transport.Link
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	use(n.replica)
+	links := append(storage[:0], n.unflushedLinks...)
+	n.unflushedLinks = slices.Delete(n.unflushedLinks, 0, len(links))
+	n.mutex.Unlock()
+	for _, link := range links {
+		link.TryFlush()
+	}
 }
 
 func (n *Node) runLane(tasks <-chan replica.Task) {
@@ -218,7 +224,15 @@ func (n *Node) acceptLinks(channel transport.Channel, serve func(*transport.Link
 // environment connects the replica to its node. It is called under the mutex.
 type environment struct{ node *Node }
 
-func (e environment) Send(name string, envelope *logpb.Envelope) { e.node.peers.send(name, envelope) }
-func (e environment) StartTask(task replica.Task)                { e.node.lanes[task.GetLane()] <- task }
-func (e environment) SendSnapshot(member Member, id uint64)      { e.node.startSnapshotLocked(member, id) }
-func (e environment) Fail(err error)                             { e.node.stop(err) }
+// Send drops envelope if there is no link. Raft and the recovery protocol repeat
+// whatever matters.
+func (e environment) Send(name string, envelope *logpb.Envelope) {
+	n := e.node
+	if link := n.peers.findLink(name, envelope); link != nil && link.Queue(envelope) == nil && !slices.Contains(n.unflushedLinks, link) {
+		n.unflushedLinks = append(n.unflushedLinks, link)
+	}
+}
+
+func (e environment) StartTask(task replica.Task)           { e.node.lanes[task.GetLane()] <- task }
+func (e environment) SendSnapshot(member Member, id uint64) { e.node.startSnapshotLocked(member, id) }
+func (e environment) Fail(err error)                        { e.node.stop(err) }

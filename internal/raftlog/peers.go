@@ -63,14 +63,14 @@ func (p *peerLinks) setContacts(contacts []Member) {
 	}
 }
 
-// send drops envelope if there is no link. Raft and the recovery protocol repeat
-// whatever matters.
-func (p *peerLinks) send(name string, envelope *logpb.Envelope) {
+// findLink returns the link for envelope, or nil.
+func (p *peerLinks) findLink(name string, envelope *logpb.Envelope) *transport.Link {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if links := p.links[route{name, replica.IsBulk(envelope)}]; len(links) > 0 {
-		_ = links[len(links)-1].Send(envelope)
+		return links[len(links)-1]
 	}
+	return nil
 }
 
 func (p *peerLinks) sendHello(link *transport.Link, isBulk bool) error {

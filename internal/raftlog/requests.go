@@ -11,46 +11,18 @@ import (
 // MaxEntryBytes limits a proposal, so that a message with it fits a link's frame.
 const MaxEntryBytes = 48 << 20
 
-const (
-	// proposalBatchBytes bounds the time for which proposals hold the mutex.
-	proposalBatchBytes   = 4 << 20
-	transferPollInterval = 2 * time.Millisecond
-)
+const transferPollInterval = 2 * time.Millisecond
 
-type proposal struct {
-	term uint64
-	data []byte
-}
-
-// Propose appends data, which the caller must not modify afterwards, to the log.
-// It never blocks. The proposals of one term commit in order without gaps: one
-// is dropped only if that leadership is ending, and then all later ones are, and
-// EndLeading follows. A leader with 512 MiB of uncommitted entries resigns.
+// Propose appends a copy of data to the log and sends it, on the caller's goroutine.
+// It waits for neither the disk nor the network. The proposals of one term commit in order
+// without gaps: one is dropped only if that leadership is ending, and then all later
+// ones are, and EndLeading follows. A leader with 512 MiB of uncommitted entries resigns.
 func (n *Node) Propose(term uint64, data []byte) {
 	if len(data) > MaxEntryBytes {
 		panic(fmt.Sprintf("proposal has %d bytes, MaxEntryBytes is %d", len(data), MaxEntryBytes))
 	}
 	if n.lifetime.Err() == nil {
-		n.proposals.Push(proposal{term, data}, len(data))
-	}
-}
-
-// runProposer keeps Raft's work, and the wait for the mutex, off the caller of
-// Propose, which is the scheduler's only thread.
-func (n *Node) runProposer() {
-	for {
-		proposals, err := n.proposals.Take(n.lifetime, proposalBatchBytes)
-		if err != nil {
-			return
-		}
-		for len(proposals) > 0 {
-			term := proposals[0].term
-			var payloads [][]byte
-			for ; len(proposals) > 0 && proposals[0].term == term; proposals = proposals[1:] {
-				payloads = append(payloads, proposals[0].data)
-			}
-			n.withReplica(func(r *replica.Replica) { r.Propose(term, payloads) })
-		}
+		n.withReplica(func(r *replica.Replica) { r.Propose(term, data) })
 	}
 }
 
@@ -69,8 +41,7 @@ func (n *Node) ReadBarrier(ctx context.Context, term uint64) error {
 	}
 }
 
-// TransferLeadership returns once another node leads. Proposals that were queued
-// but not yet in the log are dropped.
+// TransferLeadership returns once another node leads. Later proposals are dropped.
 func (n *Node) TransferLeadership(ctx context.Context) error {
 	ticker := time.NewTicker(transferPollInterval)
 	defer ticker.Stop()

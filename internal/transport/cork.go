@@ -2,7 +2,9 @@ package transport
 
 import (
 	"net"
+	"slices"
 	"sync"
+	"syscall"
 )
 
 // buffers holds write buffers. They are shared between links because a buffer that
@@ -38,7 +40,7 @@ func (c *corkedConnection) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// cork holds all writes back until uncork.
+// cork holds all writes back until uncork or tryUncork.
 func (c *corkedConnection) cork() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -52,4 +54,31 @@ func (c *corkedConnection) uncork() error {
 	releaseBuffer(c.pending)
 	c.pending = nil
 	return err
+}
+
+// tryUncork writes what the kernel takes at once. Unless that is everything, the
+// connection stays corked, and uncork writes the rest or reports the error.
+func (c *corkedConnection) tryUncork(descriptor syscall.RawConn) (isComplete bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var count int
+	_ = descriptor.Write(func(fd uintptr) (isDone bool) {
+		count, _ = syscall.Write(int(fd), *c.pending)
+		return true
+	})
+	if count < len(*c.pending) {
+		*c.pending = slices.Delete(*c.pending, 0, max(count, 0))
+		return false
+	}
+	releaseBuffer(c.pending)
+	c.pending = nil
+	return true
+}
+
+// getDescriptor returns nil if the connection is not a socket, as through a proxy.
+func (c *corkedConnection) getDescriptor() (descriptor syscall.RawConn) {
+	if socket, isSocket := c.Conn.(syscall.Conn); isSocket {
+		descriptor, _ = socket.SyscallConn() // it is nil after an error
+	}
+	return descriptor
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -65,8 +66,10 @@ type Link struct {
 	connection net.Conn
 	// socket lies beneath connection's TLS, or is nil without TLS.
 	socket *corkedConnection
-	wake   chan struct{}
-	closed chan struct{}
+	// descriptor is nil if socket cannot be written without blocking.
+	descriptor syscall.RawConn
+	wake       chan struct{}
+	closed     chan struct{}
 
 	mutex       sync.Mutex
 	queue       []queuedMessage
@@ -74,9 +77,11 @@ type Link struct {
 	err         error
 	timer       *time.Timer
 
-	// writeMutex is taken before mutex. Its holder owns spareQueue.
+	// writeMutex is taken before mutex. Its holder owns the next two fields.
 	writeMutex sync.Mutex
 	spareQueue []queuedMessage
+	// hasRemainder means that socket holds bytes that TryFlush could not write.
+	hasRemainder bool
 
 	header           [headerBytes]byte
 	reading, writing stallDetector
@@ -89,6 +94,9 @@ func NewLink(connection net.Conn) *Link {
 	link := &Link{connection: connection, wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	if secure, isTLS := connection.(*tls.Conn); isTLS {
 		link.socket, _ = secure.NetConn().(*corkedConnection)
+	}
+	if link.socket != nil {
+		link.descriptor = link.socket.getDescriptor()
 	}
 	link.mutex.Lock()
 	link.timer = time.AfterFunc(tickInterval, link.checkLiveness)
@@ -114,6 +122,34 @@ func (link *Link) Write(message Message) error {
 		return err
 	}
 	return link.writeQueue()
+}
+
+// Queue is Send for a caller that calls TryFlush next.
+func (link *Link) Queue(message Message) error { return link.enqueueMessage(message) }
+
+// TryFlush writes the queued messages on the caller's goroutine, which spares them
+// the wait for a thread to wake. It never blocks: it leaves a long queue, and what
+// the kernel does not take at once, to the link's goroutine.
+func (link *Link) TryFlush() {
+	if link.descriptor == nil || !link.writeMutex.TryLock() {
+		link.wakeWriter()
+		return
+	}
+	defer link.writeMutex.Unlock()
+	if link.hasRemainder {
+		link.wakeWriter()
+		return
+	}
+	messages, err := link.takeQueue(writeChunkBytes)
+	defer clear(messages)
+	if len(messages) == 0 || err != nil {
+		return
+	}
+	link.socket.cork()
+	if link.writeMessages(messages, link.writeCorked) == nil && !link.socket.tryUncork(link.descriptor) {
+		link.hasRemainder = true
+		link.wakeWriter()
+	}
 }
 
 // Flush waits until the messages queued so far have reached the kernel.
@@ -222,20 +258,41 @@ func (link *Link) runWriter() {
 	}
 }
 
+// takeQueue needs writeMutex. It leaves a queue of over maxBytes to the link's goroutine.
+func (link *Link) takeQueue(maxBytes int) ([]queuedMessage, error) {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	if link.queuedBytes > maxBytes {
+		link.wakeWriter()
+		return nil, link.err
+	}
+	messages := link.queue
+	link.queue, link.queuedBytes, link.spareQueue = link.spareQueue, 0, messages[:0]
+	return messages, link.err
+}
+
 // writeQueue encodes and writes every queued message.
 func (link *Link) writeQueue() error {
 	link.writeMutex.Lock()
 	defer link.writeMutex.Unlock()
-	link.mutex.Lock()
-	messages, err := link.queue, link.err
-	link.queue, link.queuedBytes = link.spareQueue, 0
-	link.mutex.Unlock()
-	link.spareQueue = messages[:0]
+	messages, err := link.takeQueue(maxQueuedBytes)
 	defer clear(messages)
 	if err != nil {
 		return err
 	}
+	if link.hasRemainder {
+		link.hasRemainder = false
+		link.writing.beginCall()
+		err := link.socket.uncork()
+		link.writing.endCall()
+		if err != nil {
+			return link.fail(err)
+		}
+	}
+	return link.writeMessages(messages, link.writeBuffer)
+}
 
+func (link *Link) writeMessages(messages []queuedMessage, write func([]byte) error) (err error) {
 	buffer := takeBuffer()
 	defer releaseBuffer(buffer)
 	if len(messages) > 0 {
@@ -248,13 +305,13 @@ func (link *Link) writeQueue() error {
 			return link.fail(err)
 		}
 		if len(*buffer) >= writeChunkBytes {
-			if err := link.writeBuffer(*buffer); err != nil {
+			if err := write(*buffer); err != nil {
 				return err
 			}
 			*buffer = (*buffer)[:0]
 		}
 	}
-	return link.writeBuffer(*buffer)
+	return write(*buffer)
 }
 
 func appendFrame(buffer []byte, queued queuedMessage) ([]byte, error) {
@@ -265,6 +322,14 @@ func appendFrame(buffer []byte, queued queuedMessage) ([]byte, error) {
 		return nil, fmt.Errorf("encode %T: %w", queued.message, err)
 	}
 	return buffer[:end], nil
+}
+
+// writeCorked only encrypts buffer, since the socket is corked.
+func (link *Link) writeCorked(buffer []byte) error {
+	if _, err := link.connection.Write(buffer); err != nil {
+		return link.fail(err)
+	}
+	return nil
 }
 
 func (link *Link) writeBuffer(buffer []byte) error {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
 	"example.com/vireo/internal/pki"
@@ -161,5 +163,27 @@ func TestPeerSetReconnectsAndFollowsAddresses(t *testing.T) {
 	defer mustSucceed(second.Listener(ChannelWorker).Accept()).Close()
 	if err := reconnected.Receive(new(rawMessage)); err == nil || errors.Is(err, ErrPeerSilent) {
 		t.Errorf("link to the removed address: Receive = %v, expected the peer to close it", err)
+	}
+}
+
+func TestTryFlushNeverBlocksAndKeepsOrder(t *testing.T) {
+	authority := mustSucceed(pki.NewAuthority())
+	mux := startMux(t, authority, "127.0.0.1:0")
+	dialer := Dialer{Credentials: mustSucceed(authority.Issue(pki.RoleLog))}
+	sender := NewLink(mustSucceed(dialer.Dial(t.Context(), mux.Addr().String(), ChannelRaft)))
+	defer sender.Close()
+	receiver := NewLink(mustSucceed(mux.Listener(ChannelRaft).Accept()))
+	defer receiver.Close()
+	// The receiver reads nothing until all 40 MB, more than the socket holds, are queued.
+	const messageCount = 800
+	buildMessage := func(index int) rawMessage { return bytes.Repeat([]byte{byte(index)}, 1+index*127) }
+	for index := range messageCount {
+		require.NoError(t, sender.Queue(buildMessage(index)))
+		sender.TryFlush()
+	}
+	for index := range messageCount {
+		var message rawMessage
+		require.NoError(t, receiver.Receive(&message))
+		require.True(t, bytes.Equal(buildMessage(index), message), "message %d", index)
 	}
 }

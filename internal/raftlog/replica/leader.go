@@ -92,17 +92,13 @@ func (r *Replica) isLeading(term uint64) bool {
 	return r.leadership != nil && r.leadership.term == term && r.leadership.isAnnounced
 }
 
-// Propose appends entries to the log. They are dropped only if the leadership
-// of term is ending, and then so are all later ones.
-func (r *Replica) Propose(term uint64, payloads [][]byte) {
+// Propose appends an entry with a copy of data to the log. It is dropped only if the
+// leadership of term is ending, and then so are all later ones.
+func (r *Replica) Propose(term uint64, data []byte) {
 	if !r.isLeading(term) || r.leadership.isEnding {
 		return
 	}
-	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.id)}
-	for _, data := range payloads {
-		message.Entries = append(message.Entries, &raftpb.Entry{Data: data})
-	}
-	if err := r.raft.Step(message); err != nil {
+	if err := r.raft.Propose(data); err != nil {
 		r.config.Logger.Warn("resigning, because too many bytes are uncommitted", "term", term, "limit_bytes", maxBacklogBytes)
 		r.restartRaft()
 	}

@@ -6,10 +6,11 @@ import (
 	"example.com/vireo/internal/raftlog/logpb"
 )
 
-// IsBulk reports whether envelope belongs to the ordered stream of entries,
-// behind which heartbeats and votes must not queue.
+// IsBulk reports whether envelope belongs to the ordered stream of entries and their
+// acknowledgements, behind which heartbeats and votes must not queue.
 func IsBulk(envelope *logpb.Envelope) bool {
-	return raftpb.MessageType(envelope.Raft.GetType()) == raftpb.MsgApp
+	messageType := raftpb.MessageType(envelope.Raft.GetType())
+	return messageType == raftpb.MsgApp || messageType == raftpb.MsgAppResp
 }
 
 func convertEntryToRaft(entry *logpb.Entry) *raftpb.Entry {

@@ -116,7 +116,7 @@ func (p *process) proposeRequest() {
 	}).MarshalVT()
 	w.check(err)
 	if !w.defects.dropsProposals || !w.hasFault(0.05) {
-		p.replica.Propose(p.leadingTerm, [][]byte{data})
+		p.replica.Propose(p.leadingTerm, data)
 	}
 }
 
