@@ -65,6 +65,9 @@ type Node struct {
 	replica *replica.Replica
 	// unflushedLinks have messages from the present holder of mutex.
 	unflushedLinks []*transport.Link
+	// While isApplyClaimed, an urgent task goes to claimedTask instead of its lane.
+	isApplyClaimed bool
+	claimedTask    replica.Task
 	// transfers holds the outgoing snapshots by the receiver's name.
 	transfers map[string]*snapshotTransfer
 }
@@ -168,16 +171,42 @@ func (n *Node) withReplica(use func(*replica.Replica)) {
 	}
 }
 
+// withReplicaAndApply is withReplica for an input that can commit entries. The caller
+// then applies them itself, since waking the apply lane could take longer. It does
+// so only once, so that a slow state machine cannot occupy it for good.
+func (n *Node) withReplicaAndApply(use func(*replica.Replica)) {
+	var task replica.Task
+	n.withReplica(func(r *replica.Replica) {
+		n.isApplyClaimed = true
+		use(r)
+		task, n.claimedTask, n.isApplyClaimed = n.claimedTask, nil, false
+	})
+	if task != nil && n.runTask(task) {
+		n.withReplica(func(r *replica.Replica) { r.FinishTask(task) })
+	}
+}
+
+// runTask stops the node if task fails.
+func (n *Node) runTask(task replica.Task) (hasSucceeded bool) {
+	if n.lifetime.Err() != nil {
+		return false
+	}
+	err := task.Run(n.storage)
+	if err != nil {
+		n.stop(err)
+	}
+	return err == nil
+}
+
 func (n *Node) runLane(tasks <-chan replica.Task) {
-	for n.lifetime.Err() == nil {
+	for {
 		select {
 		case <-n.lifetime.Done():
+			return
 		case task := <-tasks:
-			if err := task.Run(n.storage); err != nil {
-				n.stop(err)
-				return
+			if n.runTask(task) {
+				n.withReplicaAndApply(func(r *replica.Replica) { r.FinishTask(task) })
 			}
-			n.withReplica(func(r *replica.Replica) { r.FinishTask(task) })
 		}
 	}
 }
@@ -233,6 +262,13 @@ func (e environment) Send(name string, envelope *logpb.Envelope) {
 	}
 }
 
-func (e environment) StartTask(task replica.Task)           { e.node.lanes[task.GetLane()] <- task }
+func (e environment) StartTask(task replica.Task) {
+	if n := e.node; n.isApplyClaimed && replica.IsUrgent(task) {
+		n.claimedTask = task
+	} else {
+		n.lanes[task.GetLane()] <- task
+	}
+}
+
 func (e environment) SendSnapshot(member Member, id uint64) { e.node.startSnapshotLocked(member, id) }
 func (e environment) Fail(err error)                        { e.node.stop(err) }

@@ -108,12 +108,17 @@ func (p *peerLinks) serveLink(link *transport.Link, hello *logpb.Hello) error {
 	p.links[key] = append(p.links[key], link)
 	p.mutex.Unlock()
 	defer p.removeLink(key, link)
+	// Heartbeats must not wait for the state machine.
+	withReplica := p.node.withReplica
+	if key.isBulk {
+		withReplica = p.node.withReplicaAndApply
+	}
 	for {
 		envelope := &logpb.Envelope{}
 		if err := link.Receive(envelope); err != nil {
 			return err
 		}
-		p.node.withReplica(func(r *replica.Replica) { r.Receive(envelope) })
+		withReplica(func(r *replica.Replica) { r.Receive(envelope) })
 	}
 }
 

@@ -32,6 +32,14 @@ type applyTask struct {
 	entries               []Entry
 	firstIndex, lastIndex uint64
 	maxBytes              int
+	isUrgent              bool
+}
+
+// IsUrgent reports whether task applies a leader's entries from memory. Replies wait
+// for such a task, and it is short unless the state machine's queue is full.
+func IsUrgent(task Task) bool {
+	apply, isApply := task.(*applyTask)
+	return isApply && apply.isUrgent
 }
 
 func (r *Replica) startApply() {
@@ -67,7 +75,7 @@ func (r *Replica) selectApplyTask() Task {
 	}
 	task := r.buildApplyTask(a.appliedIndex+1, lastIndex)
 	if uint64(len(task.entries)) == lastIndex-a.appliedIndex {
-		a.nextTick = r.ticks + 1
+		a.nextTick, task.isUrgent = r.ticks+1, r.leadership != nil
 	}
 	return task
 }

@@ -20,8 +20,8 @@ type Entry struct {
 
 // StateMachine is the replicated state that the log drives.
 type StateMachine interface {
-	// Apply receives committed entries, in order and without gaps, on the apply
-	// goroutine. An error stops the node.
+	// Apply receives committed entries, in order and without gaps. Its calls never
+	// overlap, but come from several goroutines. An error stops the node.
 	Apply(entries []Entry) error
 	// StoredIndex returns the index up to which the work that Apply has queued is
 	// done. It may be called on any goroutine, and must not block.
@@ -35,12 +35,12 @@ type StateMachine interface {
 	// change. It may be called on any goroutine.
 	Snapshot(directory string) (index uint64, err error)
 	// Restore atomically and durably replaces the state by the snapshot in
-	// directory, whose files it may move. It is called on the apply goroutine.
+	// directory, whose files it may move. It never overlaps with Apply.
 	Restore(directory string) error
 }
 
 // Observer is told when this node gains and loses leadership. Its methods run
-// on the apply goroutine, in order with StateMachine.Apply.
+// one at a time, in order with StateMachine.Apply.
 type Observer interface {
 	// BeginLeading follows the application of the first entry of term.
 	BeginLeading(term uint64)
