@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -78,11 +79,30 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 }
 
+// inflateCandidateLog also withholds the commit index from the followers. One that
+// knows it refuses to replace committed entries, which hides most wrong elections.
 func inflateCandidateLog(envelope *logpb.Envelope) bool {
+	if envelope.Raft != nil {
+		envelope.Raft.Commit = 0
+	}
 	if kind := raftpb.MessageType(envelope.Raft.GetType()); kind == raftpb.MsgVote || kind == raftpb.MsgPreVote {
 		envelope.Raft.LogTerm = envelope.Raft.Term
 	}
 	return true
+}
+
+// Random faults take about 200 seeds to elect a stale follower with that effect.
+func TestCheckersCatchVotingForAnyLog(t *testing.T) {
+	w := newRealisticWorld(1, 3)
+	w.defects.tamper = inflateCandidateLog
+	require.ErrorContains(t, w.run(func(w *world) {
+		w.runUntil(time.Second)
+		leader := w.listLeaders()[0].machine
+		w.isolateFor(w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m != leader })], time.Second)
+		w.runUntil(w.now + time.Second)
+		w.isolateFor(leader, time.Second)
+		w.converge()
+	}), "disagreement")
 }
 
 func hideReportedLog(envelope *logpb.Envelope) bool {
@@ -105,7 +125,6 @@ func TestCheckersCatchBrokenProtocols(t *testing.T) {
 		expected string
 	}{
 		"acknowledging before the sync":    {defects{acknowledgesBeforeSync: true}, "disagreement"},
-		"voting for any log":               {defects{tamper: inflateCandidateLog}, "disagreement"},
 		"restarting from a fixed member":   {defects{tamper: hideReportedLog}, "disagreement"},
 		"rolling back a majority":          {defects{damagesMajority: true}, "disagreement"},
 		"reading without a quorum":         {defects{skipsBarrierQuorum: true}, "stale read"},
