@@ -31,9 +31,9 @@ const (
 	clusterID       = "commitbench"
 	memberCount     = 3
 	credentialsName = "node.pem"
-	// faultMember follows, because the first member wins a new cell's election.
-	faultMember = memberCount - 1
-	downtime    = time.Second
+	// leaderFileName is created in the directory of the node that leads.
+	leaderFileName = "LEADER"
+	downtime       = time.Second
 )
 
 type options struct {
@@ -96,13 +96,17 @@ func runCell(o options) (err error) {
 	}
 	if o.fault != "" {
 		time.Sleep(o.warmup + o.duration/2)
-		err = nodes[faultMember].Process.Kill()
-		_ = nodes[faultMember].Wait() // it reports the signal
-		if directory := filepath.Join(o.root, members[faultMember].Name); o.fault == "wipe" {
+		follower := slices.IndexFunc(members, func(member raftlog.Member) bool {
+			_, err := os.Stat(filepath.Join(o.root, member.Name, leaderFileName))
+			return err != nil
+		})
+		err = nodes[follower].Process.Kill()
+		_ = nodes[follower].Wait() // it reports the signal
+		if directory := filepath.Join(o.root, members[follower].Name); o.fault == "wipe" {
 			err = errors.Join(err, os.Rename(directory, directory+".old"))
 		}
 		time.Sleep(downtime)
-		err = errors.Join(err, startNode(faultMember, 0, o.duration/2-downtime))
+		err = errors.Join(err, startNode(follower, 0, o.duration/2-downtime))
 	}
 	for _, node := range nodes {
 		err = errors.Join(err, node.Wait())

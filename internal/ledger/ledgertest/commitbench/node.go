@@ -101,6 +101,9 @@ func (n *node) proposeEntries(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
+	if err := os.WriteFile(filepath.Join(n.root, n.name, leaderFileName), nil, 0o600); err != nil {
+		return err
+	}
 	traffic, startedAt := ledgertest.NewTraffic(n.ledger.Chain().Streams, 0, n.rate), time.Now()
 	for ctx.Err() == nil {
 		entry := traffic.NextEntry()
