@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/vireo/internal/pacedfs"
 	"example.com/vireo/internal/raftlog"
 )
 
@@ -44,7 +45,7 @@ func (o Options) withDefaults() Options {
 		o.OnCommit = func(raftlog.Entry, time.Duration) {}
 	}
 	if o.FS == nil {
-		o.FS = privateFS{vfs.Default}
+		o.FS = privateFS{pacedfs.New()}
 	}
 	o.PersistInterval = cmp.Or(o.PersistInterval, 5*time.Second)
 	o.PersistBytes = cmp.Or(o.PersistBytes, 512<<20)

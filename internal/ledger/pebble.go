@@ -5,6 +5,8 @@ import (
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/vireo/internal/pacedfs"
 )
 
 const (
@@ -28,6 +30,7 @@ func newPebbleOptions(options Options, fail func(error)) *pebble.Options {
 		MemTableStopWritesThreshold: maxMemTables,
 		// A write stall would stop the cell.
 		L0StopWritesThreshold:       1000,
+		BytesPerSync:                pacedfs.WriteStepBytes,
 		FlushSplitBytes:             2 * memTableBytes,
 		DisableAutomaticCompactions: options.Synchronous,
 		DisableTableStats:           options.Synchronous,

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,6 +21,8 @@ const maxBatchBytes = 768 << 10
 // so that a backlog of large payloads is not rewritten every few seconds.
 const stateBytesPerInterval = 128 << 20
 
+const maxPersistAdvance = 0.25
+
 // writer is the data of the writer goroutine.
 type writer struct {
 	state   *state
@@ -30,6 +33,9 @@ type writer struct {
 	// capturedClockUS and uncapturedBytes describe the last capture for the persister.
 	capturedClockUS int64
 	uncapturedBytes int64
+	// persistAdvance is the random share by which the next persist comes early.
+	// Members that persisted together would all be slow together, which no quorum hides.
+	persistAdvance float64
 }
 
 // runWriter pauses whenever it has emptied the queue, unless a caller waits for it.
@@ -69,6 +75,9 @@ func (e *engine) runTask(work task, isLast bool) {
 	}
 	if isPersistDue {
 		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
+		if !e.options.Synchronous {
+			w.persistAdvance = rand.Float64() * maxPersistAdvance
+		}
 		w.state.unfinished.detachOldRequests()
 		e.startPersist(persistRequest{state: w.state.capture(), generation: e.records.Seal(toDuration(w.state.clockUS)), done: work.flushed})
 	}
@@ -109,7 +118,7 @@ func (e *engine) isPersistDue() bool {
 	if w.uncapturedBytes == 0 || e.persistCount.Load() > 0 {
 		return false
 	}
-	scale := 1 + e.stateFileBytes.Load()/stateBytesPerInterval
-	return w.uncapturedBytes >= scale*e.options.PersistBytes ||
-		w.state.clockUS-w.capturedClockUS >= scale*e.options.PersistInterval.Microseconds()
+	scale := float64(1+e.stateFileBytes.Load()/stateBytesPerInterval) * (1 - w.persistAdvance)
+	return float64(w.uncapturedBytes) >= scale*float64(e.options.PersistBytes) ||
+		float64(w.state.clockUS-w.capturedClockUS) >= scale*float64(e.options.PersistInterval.Microseconds())
 }

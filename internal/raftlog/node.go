@@ -21,6 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/vireo/internal/pacedfs"
 	"example.com/vireo/internal/raftlog/logpb"
 	"example.com/vireo/internal/raftlog/replica"
 	"example.com/vireo/internal/raftlog/wal"
@@ -75,7 +76,7 @@ type Node struct {
 // Open verifies and locks the log. The caller must call Run, which closes it. An
 // empty directory gives a node that waits to be rebuilt by the other members.
 func Open(options Options) (*Node, error) {
-	options.FS = cmp.Or(options.FS, vfs.Default)
+	options.FS = cmp.Or[vfs.FS](options.FS, pacedfs.New())
 	options.Limits = cmp.Or(options.Limits, replica.Limits{
 		TailBytes: 64 << 20, ReadBytes: 8 << 20, SegmentBytes: defaultSegmentBytes,
 		MinLogBytes: 512 << 20, MaxLogBytes: 32 << 30, ExpiryPeriod: 20 * time.Minute,

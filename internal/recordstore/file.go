@@ -6,17 +6,17 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/vireo/internal/pacedfs"
 )
 
 const (
 	segmentPrefix = "records-"
 	runPrefix     = "index-"
 	checksumBytes = 4
-	// writebackBytes spreads disk writes evenly. One large fsync would delay those
-	// of the Raft log on the same disk.
-	writebackBytes = 1 << 20
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -43,7 +43,7 @@ func (d directory) createFile(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true}), nil
+	return pacedfs.NewWriter(file), nil
 }
 
 // readFile opens a file for one call of read. Most lookups read no file, so
@@ -54,6 +54,10 @@ func (d directory) readFile(name string, read func(vfs.File) error) error {
 		return err
 	}
 	if err := errors.Join(read(file), file.Close()); err != nil {
+		// A file shrinks once it is removed, which is no damage.
+		if _, statError := d.fs.Stat(d.getPath(name)); errors.Is(statError, fs.ErrNotExist) {
+			return statError
+		}
 		return fmt.Errorf("read %s: %w", d.getPath(name), err)
 	}
 	return nil

@@ -13,15 +13,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/vireo/internal/pacedfs"
 	"example.com/vireo/internal/raftlog/logpb"
 	"example.com/vireo/internal/raftlog/wal"
 )
 
 // ChunkBytes is the largest chunk.
 const ChunkBytes = 1 << 20
-
-// syncBytes limits dirty data, which would otherwise delay the log's own syncs.
-const syncBytes = 4 << 20
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -157,7 +155,7 @@ func writeFile(filesystem vfs.FS, filePath string, sizeBytes int64, receive func
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	var checksum uint32
-	for unsyncedBytes := 0; sizeBytes > 0; {
+	for output := pacedfs.NewWriter(file); sizeBytes > 0; {
 		chunk, err := receive()
 		if err != nil {
 			return err
@@ -168,16 +166,10 @@ func writeFile(filesystem vfs.FS, filePath string, sizeBytes int64, receive func
 		if checksum = crc32.Update(checksum, castagnoliTable, chunk.Data); checksum != chunk.Checksum {
 			return errors.New("checksum mismatch")
 		}
-		if _, err := file.Write(chunk.Data); err != nil {
+		if _, err := output.Write(chunk.Data); err != nil {
 			return err
 		}
 		sizeBytes -= int64(len(chunk.Data))
-		if unsyncedBytes += len(chunk.Data); unsyncedBytes >= syncBytes {
-			if err := file.SyncData(); err != nil {
-				return err
-			}
-			unsyncedBytes = 0
-		}
 	}
 	return file.Sync()
 }

@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sort"
 	"sync"
 
@@ -44,6 +45,9 @@ const (
 	spareSuffix   = ".spare"
 	// maxBufferBytes bounds the encoding buffer that is kept between writes.
 	maxBufferBytes = 64 << 20
+	// maxWriteBytes keeps the large frames of a node that is catching up from
+	// holding up the other users of its disk.
+	maxWriteBytes = 1 << 20
 )
 
 // Log is an open log. Append, Read and Compact or Seal may run concurrently with each
@@ -117,8 +121,11 @@ func (l *Log) writeFrame(frame *logpb.Frame, offset int64) (frameBytes int64, er
 	if cap(buffer) <= maxBufferBytes {
 		l.buffer = buffer
 	}
-	if _, err := l.file.WriteAt(buffer, offset); err != nil {
-		return 0, err
+	for step := range slices.Chunk(buffer, maxWriteBytes) {
+		if _, err := l.file.WriteAt(step, offset); err != nil {
+			return 0, err
+		}
+		offset += int64(len(step))
 	}
 	return int64(len(buffer)), l.file.SyncData()
 }
