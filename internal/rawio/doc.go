@@ -1,5 +1,5 @@
-// Package rawio provides a precise timer and socket I/O that cost a mostly idle
-// process a single thread wake-up.
+// Package rawio provides a precise timer, a CPU clock and socket I/O that cost a
+// mostly idle process a single thread wake-up.
 //
 // An ordinary system call tells the Go runtime that it may block, which wakes
 // the runtime's monitor thread, and time.Sleep rounds up to a millisecond. A

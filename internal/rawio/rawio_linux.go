@@ -53,6 +53,16 @@ func (timer *Timer) SleepUntil(deadline time.Time) error {
 // Close releases the timer's file descriptor.
 func (timer *Timer) Close() error { return timer.file.Close() }
 
+// ReadThreadCPUTime returns the CPU time that the calling thread has used.
+func ReadThreadCPUTime() (time.Duration, error) {
+	var used unix.Timespec
+	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0) //nolint:gosec // the system call takes a pointer
+	if errno != 0 {
+		return 0, os.NewSyscallError("clock_gettime", errno)
+	}
+	return time.Duration(used.Nano()), nil
+}
+
 type rawConnection struct {
 	net.Conn
 	raw syscall.RawConn

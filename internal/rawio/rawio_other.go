@@ -6,6 +6,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Timer sleeps with time.Sleep.
@@ -22,6 +24,13 @@ func (*Timer) SleepUntil(deadline time.Time) error {
 
 // Close does nothing.
 func (*Timer) Close() error { return nil }
+
+// ReadThreadCPUTime returns the CPU time that the calling thread has used.
+func ReadThreadCPUTime() (time.Duration, error) {
+	var used unix.Timespec
+	err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used)
+	return time.Duration(used.Nano()), err
+}
 
 // Dial is net.Dialer.DialContext.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {

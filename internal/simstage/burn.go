@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"example.com/vireo/internal/rawio"
 )
 
 // burnCPU spins until the calling goroutine has used duration of CPU time. Time
@@ -13,19 +13,13 @@ import (
 func burnCPU(duration time.Duration) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	start, err := readThreadCPUTime()
+	start, err := rawio.ReadThreadCPUTime()
 	for used := time.Duration(0); err == nil && used < duration; {
 		// CPU time never passes faster than real time, so this cannot overshoot.
 		for end := time.Now().Add(duration - used); time.Now().Before(end); {
 		}
-		used, err = readThreadCPUTime()
+		used, err = rawio.ReadThreadCPUTime()
 		used -= start
 	}
 	return err
-}
-
-func readThreadCPUTime() (time.Duration, error) {
-	var now unix.Timespec
-	err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now)
-	return time.Duration(now.Nano()), err
 }
