@@ -30,7 +30,7 @@ func newGatewayCommand() *cobra.Command {
 		Example: "  vireo gateway --cluster-dir /etc/vireo/gateway --name gateway-1 --listen :8443",
 		Args:    cobra.NoArgs,
 	}
-	node := addNodeFlags(command)
+	node, heap := addNodeFlags(command), addHeapFlag(command)
 	var options gateway.Options
 	flags := command.Flags()
 	address := flags.String("listen", "127.0.0.1:8080", "`address` to serve clients on")
@@ -49,6 +49,7 @@ func newGatewayCommand() *cobra.Command {
 		ctx := command.Context()
 		return node.runNode(ctx, pki.RoleGateway, func(environment nodeEnvironment) error {
 			goruntime.Tune(gatewayThreads, gatewayHeapBytes)
+			heap.reserve(ctx)
 			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", *address)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)

@@ -26,13 +26,14 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 		Example: "  vireo log --cluster-dir /etc/vireo/log --name log-0-1 --data-dir /var/lib/vireo",
 		Args:    cobra.NoArgs,
 	}
-	node := addNodeFlags(command)
+	node, heap := addNodeFlags(command), addHeapFlag(command)
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "`directory` for the log and the retained outcomes")
 	command.Flags().StringVar(&options.ListenAddress, "listen", "", "`address` to listen on (default: this node's address in the cluster directory)")
 	requireFlags(command, "data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return node.runNode(command.Context(), pki.RoleLog, func(environment nodeEnvironment) error {
 			goruntime.Tune(logNodeThreads, logNodeHeapBytes)
+			heap.reserve(command.Context())
 			options.Cluster, options.Name = environment.Node, environment.Name
 			options.Dialer, options.Logger = environment.Dialer, environment.Logger
 			logNode, err := cell.Open(options)

@@ -1,0 +1,78 @@
+package goruntime
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// adjustInterval is how long the heap's goal can be off after a collection.
+	adjustInterval = 50 * time.Millisecond
+	// minScannedBytes is the least heap to which the runtime applies its percentage.
+	minScannedBytes = 4 << 20
+	touchChunkBytes = 4 << 20
+)
+
+// ReserveHeap makes reservedBytes of heap resident, and until ctx ends collects
+// only when they are used up. A live heap for which GOGC allows more gets more.
+//
+// A growing heap stalls its process, by about 8 ms per huge page on a virtual
+// machine whose memory is backed on first use, and so does each collection. The
+// measurements are in journal/separate-machines.md.
+func ReserveHeap(ctx context.Context, reservedBytes int) {
+	minPercent := debug.SetGCPercent(-1)
+	touchHeap(reservedBytes)
+	if minPercent >= 0 {
+		debug.SetGCPercent(computeGCPercent(reservedBytes, minPercent))
+		go adjustGCPercent(ctx, reservedBytes, minPercent)
+	}
+}
+
+// touchHeap leaves garbage. The runtime keeps its pages for as long as the heap's
+// goal does not fall and collections are due to allocation.
+func touchHeap(sizeBytes int) {
+	chunks, pageBytes := make([][]byte, sizeBytes/touchChunkBytes), os.Getpagesize()
+	for index := range chunks {
+		chunks[index] = make([]byte, touchChunkBytes)
+		for offset := 0; offset < touchChunkBytes; offset += pageBytes {
+			chunks[index][offset] = 1
+		}
+	}
+	runtime.KeepAlive(chunks)
+}
+
+// adjustGCPercent follows the live heap. A memory limit would need no adjustment,
+// but near one the runtime keeps returning pages to the kernel.
+func adjustGCPercent(ctx context.Context, reservedBytes, minPercent int) {
+	defer debug.SetGCPercent(minPercent)
+	ticker := time.NewTicker(adjustInterval)
+	defer ticker.Stop()
+	for current := 0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		// Setting the percentage stops the world, even if it does not change.
+		if percent := computeGCPercent(reservedBytes, minPercent); percent != current {
+			debug.SetGCPercent(percent)
+			current = percent
+		}
+	}
+}
+
+// computeGCPercent returns the percentage that puts the heap's goal at goalBytes.
+func computeGCPercent(goalBytes, minPercent int) int {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
+	metrics.Read(samples)
+	scannedBytes := 0
+	for _, sample := range samples {
+		scannedBytes += int(sample.Value.Uint64())
+	}
+	liveBytes := int(samples[0].Value.Uint64())
+	return max(100*(goalBytes-liveBytes)/max(scannedBytes, minScannedBytes), minPercent)
+}
