@@ -133,7 +133,6 @@ func (e *engine) runDiskTicker(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			e.records.StartWriteback()
 			e.checkFreeSpace()
 		case <-ctx.Done():
 			return

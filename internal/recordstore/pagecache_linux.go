@@ -13,9 +13,8 @@ func evictFromPageCache(file vfs.File) error {
 	return nil
 }
 
-// startWriteback asks the kernel to write the file's dirty pages, without waiting.
-func startWriteback(file vfs.File) error {
+// startWriteback asks the kernel to write a range of the file, without waiting.
+func startWriteback(file vfs.File, offset, sizeBytes int64) {
 	// The fsync that follows reports any error.
-	_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
-	return nil
+	_ = unix.SyncFileRange(int(file.Fd()), offset, sizeBytes, unix.SYNC_FILE_RANGE_WRITE)
 }

@@ -8,4 +8,4 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 func evictFromPageCache(vfs.File) error { return nil }
 
 // startWriteback has an effect only on Linux.
-func startWriteback(vfs.File) error { return nil }
+func startWriteback(vfs.File, int64, int64) {}

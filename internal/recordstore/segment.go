@@ -24,6 +24,8 @@ const (
 	MaxValueBytes = 64 << 20
 	// maxSegmentBytes ends a segment. Its last record may take it past this.
 	maxSegmentBytes = 128 << 20
+	// writebackBytes is a multiple of the page size, so no page is written twice.
+	writebackBytes = 128 << 10
 	// firstReadBytes covers a typical record in one system call.
 	firstReadBytes = 1024
 )
@@ -49,6 +51,21 @@ type segment struct {
 	file      vfs.File
 	// closeAt ends a segment that fills slowly, so that it can expire.
 	closeAt time.Duration
+	// startedBytes is the length up to which the kernel was told to write.
+	startedBytes uint32
+}
+
+// write appends data, which length already counts. Small steps of writeback leave
+// little for Persist to sync, and hardly delay the Raft log's syncs on the same disk.
+func (s *segment) write(data []byte) error {
+	if _, err := s.file.Write(data); err != nil {
+		return err
+	}
+	if end := s.length / writebackBytes * writebackBytes; end > s.startedBytes {
+		startWriteback(s.file, int64(s.startedBytes), int64(end-s.startedBytes))
+		s.startedBytes = end
+	}
+	return nil
 }
 
 func appendRecord(buffer []byte, record Record) []byte {

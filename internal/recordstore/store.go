@@ -55,8 +55,6 @@ type class struct {
 	runs        []*run
 	// mergingRuns is the input of the merge in progress, which must not expire.
 	mergingRuns []*run
-	// dirtySegment was last written since StartWriteback, or is 0.
-	dirtySegment uint32
 	// firstSegment is the least number that a live segment can have.
 	firstSegment uint32
 
@@ -202,29 +200,11 @@ func (s *Store) Commit() error {
 	return nil
 }
 
-// StartWriteback starts writing the newest records to disk. Calling it several
-// times a second, from any goroutine, leaves little for Persist to sync at once,
-// which would delay the syncs of the Raft log on the same disk.
-func (s *Store) StartWriteback() {
-	var numbers []uint32
-	s.mutex.Lock()
-	for _, c := range s.classes {
-		if c.dirtySegment != 0 {
-			numbers, c.dirtySegment = append(numbers, c.dirtySegment), 0
-		}
-	}
-	s.mutex.Unlock()
-	for _, number := range numbers {
-		// The segment may have expired, and Persist reports every other error.
-		_ = s.directory.readFile(formatFileName(segmentPrefix, number), startWriteback)
-	}
-}
-
 func (s *Store) commitClass(c *class) error {
 	if len(c.buffer) == 0 {
 		return nil
 	}
-	if _, err := c.segments[len(c.segments)-1].file.Write(c.buffer); err != nil {
+	if err := c.segments[len(c.segments)-1].write(c.buffer); err != nil {
 		return err
 	}
 	c.newest = c.newest.reserve(len(c.pendingEntries))
@@ -232,7 +212,7 @@ func (s *Store) commitClass(c *class) error {
 		c.newest.prefetchSlot(entry.key)
 	}
 	s.mutex.Lock()
-	c.hashIndexes[len(c.hashIndexes)-1], c.dirtySegment = c.newest, c.segments[len(c.segments)-1].number
+	c.hashIndexes[len(c.hashIndexes)-1] = c.newest
 	for _, entry := range c.pendingEntries {
 		c.newest.add(entry)
 	}
