@@ -31,7 +31,7 @@ func Tune(maxThreads, heapBytes int) {
 	chunks := make([][]byte, heapBytes/heapChunkBytes)
 	for index := range chunks {
 		chunks[index] = make([]byte, heapChunkBytes)
-		adviseHugePages(chunks[index])
+		AdviseHugePages(chunks[index])
 	}
 	runtime.KeepAlive(chunks)
 	runtime.GC()

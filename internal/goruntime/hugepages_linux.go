@@ -2,5 +2,6 @@ package goruntime
 
 import "golang.org/x/sys/unix"
 
-// adviseHugePages ignores errors: a kernel without huge pages is only slower.
-func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+// AdviseHugePages asks for huge pages behind memory. It ignores errors: a kernel
+// without them is only slower.
+func AdviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }

@@ -2,4 +2,5 @@
 
 package goruntime
 
-func adviseHugePages([]byte) {}
+// AdviseHugePages has an effect only on Linux.
+func AdviseHugePages([]byte) {}

@@ -16,8 +16,8 @@ const (
 // a key choose its block, so adding sorted keys writes memory sequentially.
 type filter []byte
 
-func newFilter(keyCount uint64) filter {
-	return make(filter, (keyCount*filterBytesPerKey/filterBlockBytes+1)*filterBlockBytes)
+func measureFilter(keyCount uint64) (sizeBytes int) {
+	return int((keyCount*filterBytesPerKey/filterBlockBytes + 1) * filterBlockBytes)
 }
 
 func (f filter) getBlock(key uint64) *[filterBlockBytes]byte {

@@ -78,7 +78,9 @@ func (s *Store) writeMergedRun(ctx context.Context, inputs []*run, firstSegment 
 	if err != nil {
 		return nil, err
 	}
-	merged = &run{number: number, filter: newFilter(countEntries(inputs))}
+	if merged, err = newRun(number, countEntries(inputs)); err != nil {
+		return nil, err
+	}
 	var readers []*runReader
 	for _, r := range inputs {
 		file, openError := s.directory.fs.Open(s.directory.getPath(r.getFileName()))

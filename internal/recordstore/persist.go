@@ -108,8 +108,12 @@ func (s *Store) persistClass(sealed sealedClass) error {
 		if err != nil {
 			return err
 		}
-		runs = append(runs, &run{number: number, maxExpiry: maxExpiry, filter: newFilter(uint64(sealed.index.entryCount))})
-		if err := s.directory.writeRun(runs[0], slices.Values(sealed.index.sortEntries())); err != nil {
+		r, err := newRun(number, uint64(sealed.index.entryCount))
+		if err != nil {
+			return err
+		}
+		r.maxExpiry, runs = maxExpiry, append(runs, r)
+		if err := s.directory.writeRun(r, slices.Values(sealed.index.sortEntries())); err != nil {
 			return err
 		}
 	}

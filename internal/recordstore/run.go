@@ -4,14 +4,18 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"iter"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
+	"example.com/vireo/internal/goruntime"
 	"example.com/vireo/internal/slot"
 	"example.com/vireo/internal/wire"
 )
@@ -49,7 +53,28 @@ type run struct {
 	entryCount uint64
 	maxExpiry  time.Duration
 	firstKeys  []uint64
-	filter     filter
+	// filter comes from mapMemory, so it must not be used apart from its run.
+	filter filter
+}
+
+// newRun returns a run with an empty filter for up to keyCount keys.
+func newRun(number uint32, keyCount uint64) (r *run, err error) {
+	r = &run{number: number}
+	r.filter, err = r.mapMemory(measureFilter(keyCount))
+	return r, err
+}
+
+// mapMemory returns zeroed memory that is valid while r is reachable. Filters grow
+// with the retained records, and on the Go heap each of their bytes would let
+// GOGC percent of garbage accumulate beside it.
+func (r *run) mapMemory(sizeBytes int) ([]byte, error) {
+	memory, err := unix.Mmap(-1, 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, fmt.Errorf("allocate %d bytes for a filter: %w", sizeBytes, err)
+	}
+	goruntime.AdviseHugePages(memory)
+	runtime.AddCleanup(r, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
+	return memory, nil
 }
 
 func (r *run) getFileName() string {
@@ -65,8 +90,11 @@ func (d directory) loadRun(saved *wire.IndexRun) (*run, error) {
 	r.firstKeys = make([]uint64, (saved.EntryCount+entriesPerPage-1)/entriesPerPage)
 	return r, d.readFile(r.getFileName(), func(file vfs.File) error {
 		filterOffset := len(r.firstKeys) * keyBytes
-		footer, err := readVerified(file, make([]byte, filterOffset+int(saved.FilterBytes)+checksumBytes), int64(len(r.firstKeys))*pageBytes)
+		footer, err := r.mapMemory(filterOffset + int(saved.FilterBytes) + checksumBytes)
 		if err != nil {
+			return err
+		}
+		if footer, err = readVerified(file, footer, int64(len(r.firstKeys))*pageBytes); err != nil {
 			return err
 		}
 		r.filter = footer[filterOffset:]
@@ -112,6 +140,7 @@ func (d directory) writeRun(r *run, entries iter.Seq[indexEntry]) error {
 	for piece := range slices.Chunk(r.filter, sequentialBytes) {
 		_, _ = footer.Write(piece)
 	}
+	runtime.KeepAlive(r)
 	_, _ = output.Write(binary.LittleEndian.AppendUint32(nil, checksum.Sum32()))
 	return errors.Join(err, output.Flush(), file.Sync(), file.Close())
 }

@@ -215,7 +215,7 @@ func TestMergesKeepFewRunsAndRewriteLittle(t *testing.T) {
 
 func TestFilterPassesEveryKeyAndFewOthers(t *testing.T) {
 	const keyCount = 100_000
-	f := newFilter(keyCount)
+	f := make(filter, measureFilter(keyCount))
 	for number := range keyCount {
 		f.add(getKey(makeDigest(number)))
 	}
