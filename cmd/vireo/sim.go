@@ -56,6 +56,9 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) {
 	flags.Float64Var(&platform.Jitter, "jitter", platform.Jitter, "sigma of the log-normal factor on network and commit delays")
 	flags.DurationVar(&platform.BatchOverhead, "batch-overhead", platform.BatchOverhead, "a worker's own time per batch")
 	flags.DurationVar(&platform.Failover, "failover", platform.Failover, "time without a leader after one is lost")
+	flags.DurationVar(&platform.MaxPause, "max-pause", platform.MaxPause, "longest random pause of the leader's process; 0 for none")
+	flags.Float64Var(&platform.Congestion, "congestion", platform.Congestion, "share by which delays rise for 3s at a time, such as 1 for twice as long")
+	flags.DurationVar(&platform.InterferenceInterval, "interference-interval", platform.InterferenceInterval, "mean time between pauses, and between periods of congestion")
 }
 
 func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error {

@@ -47,13 +47,16 @@ type cell struct {
 
 func newCell(config *Config, index int) *cell {
 	w, platform := config.Workload, config.Platform
-	random := rand.New(rand.NewPCG(w.Seed, uint64(index)))
 	c := &cell{
-		clock:  clock{now: -startupTime},
+		clock:  clock{now: -startupTime, congestion: congestion{until: -startupTime}},
 		config: config, workload: w, index: index, chain: w.Chain(config.Policy), collector: report.NewCollector(w),
-		oneWayDelay: delay{platform.RoundTrip / 2, platform.Jitter, random},
-		commitDelay: delay{platform.Commit, platform.Jitter, random},
 	}
+	// With a generator each, two policies meet nearly the same slow commits and pauses.
+	seeds := rand.New(rand.NewPCG(w.Seed, uint64(index)))
+	newGenerator := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }
+	c.oneWayDelay = delay{platform.RoundTrip / 2, platform.Jitter, newGenerator(), &c.clock}
+	c.commitDelay = delay{platform.Commit, platform.Jitter, newGenerator(), &c.clock}
+	c.scheduleInterference(newGenerator())
 	for i := range w.Streams {
 		allowedMisses := (1 - report.RequiredOnTime) * w.Streams[i].ComputeMeanRate() * w.DurationSeconds / float64(len(config.Fleet))
 		c.missesUntilStop = append(c.missesUntilStop, config.StopAtMissRatio*max(allowedMisses, minStopMisses))
@@ -71,7 +74,7 @@ func newCell(config *Config, index int) *cell {
 
 // newLink returns one direction of a network connection.
 func (c *cell) newLink() link {
-	return link{clock: &c.clock, delay: c.oneWayDelay, blockedUntil: c.now}
+	return link{delay: c.oneWayDelay, blockedUntil: c.now}
 }
 
 // getNodeTime returns the monotonic clock of a node, which is never negative.

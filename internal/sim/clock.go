@@ -25,6 +25,7 @@ type clock struct {
 	now          time.Duration
 	events       []event
 	lastSequence uint64
+	congestion   congestion
 }
 
 // schedule runs action at the given instant, which must not be in the past.
@@ -77,18 +78,22 @@ type delay struct {
 	median time.Duration
 	sigma  float64
 	random *rand.Rand
+	clock  *clock
 }
 
 func (d delay) draw() time.Duration {
-	return time.Duration(float64(d.median) * math.Exp(d.sigma*d.random.NormFloat64()))
+	factor := math.Exp(d.sigma * d.random.NormFloat64())
+	if d.clock.now < d.clock.congestion.until {
+		factor *= d.clock.congestion.factor
+	}
+	return time.Duration(float64(d.median) * factor)
 }
 
 // link delivers messages in order, after a random delay. It keeps each delay
 // for twice the median: with a draw per message, a busy link would always be
 // waiting for its slowest recent one, and be far slower than its median.
 type link struct {
-	clock *clock
-	delay delay
+	delay
 	// blockedUntil is the earliest time of the next delivery.
 	blockedUntil      time.Duration
 	current, redrawAt time.Duration
@@ -96,7 +101,7 @@ type link struct {
 
 func (l *link) send(deliver func()) {
 	if l.clock.now >= l.redrawAt || l.current == 0 {
-		l.current, l.redrawAt = l.delay.draw(), l.clock.now+2*l.delay.median
+		l.current, l.redrawAt = l.draw(), l.clock.now+2*l.median
 	}
 	l.blockedUntil = max(l.blockedUntil, l.clock.now+l.current)
 	l.clock.schedule(l.blockedUntil, deliver)

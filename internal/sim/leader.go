@@ -5,6 +5,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/admission"
+	"example.com/vireo/internal/prefetch"
 	"example.com/vireo/internal/report"
 	"example.com/vireo/internal/scheduler"
 	"example.com/vireo/internal/wire"
@@ -29,6 +30,9 @@ type leader struct {
 	wakeAt          time.Duration
 	modelLoggedAt   time.Duration
 	unfinishedBytes int64
+	// deferred holds the events of a pause.
+	isPaused bool
+	deferred []func()
 }
 
 // logEntry holds the work that waits for one commit.
@@ -53,7 +57,7 @@ func (c *cell) electLeader() {
 	}
 	l := &leader{
 		cell: c, scheduler: core, admission: admission.NewController(c.chain, len(c.config.Fleet)),
-		log: link{clock: &c.clock, delay: c.commitDelay, blockedUntil: c.now}, wakeAt: scheduler.Never,
+		log: link{delay: c.commitDelay, blockedUntil: c.now}, wakeAt: scheduler.Never,
 	}
 	c.leader = l
 	for r := range c.requests.listLive {
@@ -75,12 +79,18 @@ func (c *cell) electLeader() {
 
 // receive handles a message from a link, unless the term ends first.
 func (l *leader) receive(from *link, handle func()) {
-	from.send(func() {
-		if l.cell.leader == l {
-			handle()
-			l.dispatch()
-		}
-	})
+	from.send(func() { l.handleEvent(handle) })
+}
+
+func (l *leader) handleEvent(handle func()) {
+	switch {
+	case l.cell.leader != l:
+	case l.isPaused:
+		l.deferred = append(l.deferred, handle)
+	default:
+		handle()
+		l.dispatch()
+	}
 }
 
 func (l *leader) dispatch() {
@@ -108,9 +118,8 @@ func (l *leader) dispatch() {
 
 // wake ignores a timer that an earlier one has replaced.
 func (l *leader) wake() {
-	if l.cell.leader == l && l.wakeAt <= l.cell.getNodeTime() {
-		l.wakeAt = scheduler.Never
-		l.dispatch()
+	if l.wakeAt <= l.cell.getNodeTime() {
+		l.handleEvent(func() { l.wakeAt = scheduler.Never })
 	}
 }
 
@@ -212,6 +221,12 @@ func (l *leader) getOpenEntry() *logEntry {
 func (l *leader) commitEntry() {
 	c, entry := l.cell, l.uncommitted[0]
 	l.uncommitted = l.uncommitted[1:]
+	for _, committed := range entry.checkpointed {
+		prefetch.Object(committed.request)
+	}
+	for _, r := range entry.completed {
+		prefetch.Object(r)
+	}
 	for _, committed := range entry.checkpointed {
 		committed.request.logged = loggedState{stage: committed.stage}
 		if l.getEffect(committed.stage) == pb.EffectMode_EFFECT_MODE_IDEMPOTENT {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/admission"
+	"example.com/vireo/internal/prefetch"
 	"example.com/vireo/internal/scheduler"
 	"example.com/vireo/internal/workload"
 )
@@ -11,12 +12,12 @@ import (
 // request is an admitted request without an outcome.
 type request struct {
 	scheduled scheduler.Request
-	arrival   workload.Arrival
 	document  workload.Document
+	stage     int
+	arrival   workload.Arrival
 	ticket    admission.Ticket
 	// transit is the gateway's estimate of the time that the network takes.
 	transit time.Duration
-	stage   int
 	// logged is the committed state, from which a new leader resumes.
 	logged   loggedState
 	isFailed bool
@@ -30,7 +31,17 @@ type loggedState struct {
 }
 
 func getRequest(scheduled *scheduler.Request) *request {
-	return scheduled.Owner.(*request) //nolint:forcetypeassert // leader.track sets every owner
+	return scheduled.Owner.(*request) //nolint:forcetypeassert // requestPool.allocate sets every owner
+}
+
+// prefetchRequests overlaps the cache misses on the requests of a batch.
+func prefetchRequests(batch *scheduler.Batch) {
+	for i := range batch.Items {
+		prefetch.Object(&batch.Items[i].Request.Owner)
+	}
+	for i := range batch.Items {
+		prefetch.Object(getRequest(batch.Items[i].Request))
+	}
 }
 
 // requestPool reuses requests, and lists the live ones for a new leader.
@@ -46,6 +57,7 @@ func (p *requestPool) allocate() *request {
 	r := p.free[len(p.free)-1]
 	p.free = p.free[:len(p.free)-1]
 	*r = request{isLive: true}
+	r.scheduled.Owner = r // a superseded item may still point to r
 	return r
 }
 

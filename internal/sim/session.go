@@ -119,6 +119,7 @@ func (s *session) sendToLeader(handle func()) {
 
 func (s *session) sendResult(t *task, runTime, waitTime time.Duration) {
 	s.sendToLeader(func() {
+		prefetchRequests(t.batch)
 		s.leader.scheduler.Complete(s.worker.cell.getNodeTime(), t.batch, runTime, waitTime)
 		for i := range t.batch.Items {
 			switch item := &t.batch.Items[i]; {

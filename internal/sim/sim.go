@@ -31,13 +31,20 @@ type Platform struct {
 	BatchOverhead time.Duration
 	// Failover is the time from the loss of a leader to the start of its successor.
 	Failover time.Duration
+	// MaxPause, if positive, is the longest pause of the leader's process. Pauses
+	// are log-uniform from a tenth of it.
+	MaxPause time.Duration
+	// Congestion, if positive, is the share by which network and commit delays rise for 3 s at a time.
+	Congestion float64
+	// InterferenceInterval is the mean time between pauses, and between periods of congestion.
+	InterferenceInterval time.Duration
 }
 
 // NewLocalPlatform returns the delays of a cluster on one machine.
 func NewLocalPlatform() Platform {
 	return Platform{
 		RoundTrip: time.Millisecond, Commit: 3 * time.Millisecond, Jitter: 0.7,
-		BatchOverhead: 300 * time.Microsecond, Failover: 400 * time.Millisecond,
+		BatchOverhead: 300 * time.Microsecond, Failover: 400 * time.Millisecond, InterferenceInterval: 15 * time.Second,
 	}
 }
 
@@ -45,6 +52,12 @@ func (p Platform) validate() error {
 	if min(p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover) < 0 || max(p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover) > time.Minute {
 		return fmt.Errorf("round trip %v, commit delay %v, batch overhead %v and failover %v must each be between 0 and 1m",
 			p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover)
+	}
+	if p.MaxPause < 0 || p.MaxPause > time.Minute || !(p.Congestion >= 0 && p.Congestion <= 100) {
+		return fmt.Errorf("max pause %v must be between 0 and 1m, and congestion %g between 0 and 100", p.MaxPause, p.Congestion)
+	}
+	if (p.MaxPause > 0 || p.Congestion > 0) && p.InterferenceInterval < 100*time.Millisecond {
+		return fmt.Errorf("interference interval must be at least 100ms, got %v", p.InterferenceInterval)
 	}
 	if !(p.Jitter >= 0 && p.Jitter <= 2) {
 		return fmt.Errorf("jitter must be between 0 and 2, got %g", p.Jitter)

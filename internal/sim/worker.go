@@ -56,6 +56,7 @@ func (w *worker) restart() {
 func (w *worker) newTask(batch *scheduler.Batch) *task {
 	t := &task{batch: batch, documents: slices.Grow(w.spareDocuments, len(batch.Items))}
 	w.spareDocuments = nil
+	prefetchRequests(batch)
 	for i := range batch.Items {
 		r := getRequest(batch.Items[i].Request)
 		t.documents = append(t.documents, r.document)
