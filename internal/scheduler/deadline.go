@@ -10,9 +10,10 @@ import (
 // ran alone everywhere. Slack is spent on sharing batches, because that divides
 // their setup cost:
 //
-//   - deadline_plan.go divides slack between the remaining stages.
-//   - deadline_margin.go decides how much of it stays unspent.
-//   - deadline_load.go shifts it to the stages that are short of workers.
+//   - deadline_delay.go measures the delays that slack must also cover.
+//   - deadline_load.go prices the time of each stage's workers in missed deadlines.
+//   - deadline_budget.go and deadline_plan.go divide slack at the least expected cost.
+//   - deadline_margin.go corrects the result for a class that still misses too often.
 //   - deadline_queue.go and deadline_candidate.go group requests with similar slack.
 //   - deadline_late.go moves requests that would only delay others out of the way.
 type deadlinePolicy struct {
@@ -37,12 +38,10 @@ type deadlineTuning struct {
 	// regroupGain times the padding of a batch must exceed its setup cost for
 	// the batch to be rebuilt from documents of similar size.
 	regroupGain float64
-	// priceGain converts a stage's spare capacity into a smaller share of slack.
+	// priceGain is the change of the logarithm of a price per unit of utilization.
 	priceGain float64
-	// maxSpareMargin is the share of slack that a fleet with spare capacity leaves unspent.
-	maxSpareMargin float64
-	// pressureGain is how far overload trades the safety of tight deadlines for throughput.
-	pressureGain float64
+	// drainGain scales the least item time of a batch while urgent requests queue.
+	drainGain float64
 	// marginGain is the change of a margin per second at twice the target miss rate.
 	marginGain float64
 	// reservedWorkers scales the number of workers that run only short batches.
@@ -56,14 +55,10 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		keptItemTime:    parameters.take("kept_item_time", 0.7),
 		dispatchGap:     scaleDuration(time.Millisecond, parameters.take("dispatch_gap_ms", 1)),
 		regroupGain:     parameters.take("regroup_gain", 2),
-		priceGain:       parameters.take("price_gain", 4),
-		maxSpareMargin:  parameters.take("spare_margin", 0.25),
-		pressureGain:    parameters.take("pressure_gain", 1),
-		marginGain:      parameters.take("margin_gain", 0.006),
+		priceGain:       parameters.take("price_gain", 10),
+		drainGain:       parameters.take("drain_gain", 1),
+		marginGain:      parameters.take("margin_gain", 0.012),
 		reservedWorkers: parameters.take("reserved_workers", 1),
-	}
-	for i := range p.classes {
-		p.classes[i].margin = initialMargin
 	}
 	return p
 }
@@ -78,8 +73,17 @@ func (p *deadlinePolicy) observeOutcome(now time.Duration, request *Request) {
 	if request.totalTime() < p.getNominalDeadline(request)/4*3 {
 		return // a failover or a pause took more of its time than any margin covers
 	}
+	p.recordDelay(request, now)
 	class := &p.classes[request.class]
 	if class.countOutcome(now, now > request.Deadline) {
-		class.adjustMargin(now, p.tuning.marginGain, p.load.computeHeadroom(), p.load.classify(now))
+		class.adjustMargin(now, p.tuning.marginGain, p.load.computeHeadroom(), p.load.isOverloaded(now))
+	}
+}
+
+// recordDelay ends, at endAt, the delay that followed the last batch of request.
+// It counts only for the tightest class: the others wait because they can afford to.
+func (p *deadlinePolicy) recordDelay(request *Request, endAt time.Duration) {
+	if request.plannedAt > 0 && int(request.class) == p.plan.urgentClass {
+		p.plan.stages[request.plannedStage].delays.add(endAt - request.plannedAt)
 	}
 }

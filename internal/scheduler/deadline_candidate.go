@@ -13,9 +13,10 @@ const (
 	anchorStep = 1.4
 	// waitWeight converts the slack that waiting has used up into score.
 	waitWeight = 4
-	// lastStageDeviations is kept free in a batch of the last stage, whose error
-	// no later stage can make up for.
-	lastStageDeviations = 1.5
+	// errorDeviations of a batch's run time must fit into the slack that it leaves.
+	errorDeviations = 2.5
+	// maxDrainItemTimeShare times the setup cost bounds candidate.drainItemTime.
+	maxDrainItemTimeShare = 2
 	// A request with less slack than lastChanceGaps worker gaps is never passed over.
 	lastChanceGaps = 4
 	// A document larger than the anchor pads the whole batch, a smaller one only itself.
@@ -37,13 +38,18 @@ type candidate struct {
 	now, workerGap time.Duration
 	// maxRunTime applies whatever the members allow.
 	maxRunTime time.Duration
-	// batchVariance and itemVariance are 0 except at the last stage.
+	// drainItemTime clears the queued urgent requests soonest. It takes at most half of a slack.
+	drainItemTime               time.Duration
 	batchVariance, itemVariance float64
 
 	anchor int
 	// Requests with up to groupItemTime are about as urgent as the anchor. Others
 	// only top the batch up, to topUpLimit, which ignores the anchor's keptItemTime.
 	groupItemTime, topUpLimit time.Duration
+	// leftSlack is what the anchor has left after its item time, and maxAllowance
+	// the part of that item time that an uncertain batch may give up.
+	leftSlack    float64
+	maxAllowance time.Duration
 	// indexes are the members' positions in the window, ascending.
 	indexes []int
 	shape   batchShape
@@ -68,16 +74,21 @@ func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *batc
 	c.queue, c.builder, c.anchor = queue, builder, -1
 	c.now, c.workerGap = now, queue.plan.urgentRunTime/time.Duration(max(stage.usableWorkers, 1))
 	c.maxRunTime = stage.timeout / timeoutDivisor
-	if stage.index == len(queue.policy.plan.stages)-1 {
-		c.batchVariance, c.itemVariance = stage.profile().Variances()
-	}
+	c.batchVariance, c.itemVariance = stage.profile().Variances()
+	// With urgent work w and a free worker every g, batches of item time x end
+	// the last of them after x + g*w/x, which is least at the square root of g*w.
+	urgentWork := queue.waiting.sumWindowCostBefore(builder.resultBase + queue.plan.urgentSlack)
+	drainItemTime := time.Duration(queue.policy.tuning.drainGain * math.Sqrt(float64(urgentWork)*float64(c.workerGap)))
+	c.drainItemTime = min(drainItemTime, maxDrainItemTimeShare*queue.plan.setup)
 }
 
 // clear removes all members and keeps the anchor.
 func (c *candidate) clear() {
 	plan, anchor := c.queue.plan, &c.queue.waiting.window[c.anchor]
-	c.groupItemTime = scaleDuration(c.allotItemTime(c.anchor), anchorStep)
-	c.topUpLimit = plan.setup + anchor.cost + max(plan.allotItemTime(anchor.key-c.builder.resultBase), plan.minItemTime)
+	slack, itemTime := anchor.key-c.builder.resultBase, c.allotItemTime(c.anchor)
+	c.groupItemTime = scaleDuration(itemTime, anchorStep)
+	c.topUpLimit = plan.setup + anchor.cost + max(plan.allotItemTime(slack), min(c.drainItemTime, slack/2))
+	c.leftSlack, c.maxAllowance = float64(max(slack-itemTime, 0)), itemTime-max(plan.minItemTime, min(c.drainItemTime, slack/2), anchor.request.keptItemTime)
 	c.indexes, c.shape = c.indexes[:0], c.builder.batchShape
 	c.runTime, c.limit, c.score, c.costSquares = 0, c.maxRunTime, 0, 0
 }
@@ -85,7 +96,8 @@ func (c *candidate) clear() {
 // allotItemTime returns the item time that the request at index allows now.
 func (c *candidate) allotItemTime(index int) time.Duration {
 	plan, entry := c.queue.plan, &c.queue.waiting.window[index]
-	return max(plan.allotItemTime(entry.key-c.builder.resultBase), plan.minItemTime, entry.request.keptItemTime)
+	slack := entry.key - c.builder.resultBase
+	return max(plan.allotItemTime(slack), min(c.drainItemTime, slack/2), entry.request.keptItemTime)
 }
 
 // findFirstAnchor returns 0, except that a straggler passes over the requests
@@ -135,11 +147,7 @@ func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
 	runTime := c.shape.predictWith(request)
 	ownLimit := min(plan.setup+request.cost+itemTime, c.maxRunTime)
 	costSquares := c.costSquares + float64(request.cost)*float64(request.cost)
-	var allowance time.Duration
-	if c.batchVariance > 0 && runTime > plan.setup+plan.minItemTime {
-		variance := c.batchVariance*float64(runTime)*float64(runTime) + c.itemVariance*costSquares
-		allowance = time.Duration(lastStageDeviations * math.Sqrt(variance))
-	}
+	allowance := c.computeAllowance(runTime, costSquares)
 	limit := min(c.limit, ownLimit)
 	if len(c.indexes) > 0 && (runTime+allowance > limit || (itemTime > c.groupItemTime && runTime+allowance > c.topUpLimit)) {
 		return false
@@ -154,10 +162,25 @@ func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
 	return true
 }
 
+func (c *candidate) computeVariance(runTime time.Duration, costSquares float64) float64 {
+	return c.batchVariance*float64(runTime)*float64(runTime) + c.itemVariance*costSquares
+}
+
+// computeAllowance returns the time to keep free in a batch that is less
+// predictable than an urgent one. Independent errors add in quadrature, so it is
+// near 0 while much slack is left, and matters at the end of the chain.
+func (c *candidate) computeAllowance(runTime time.Duration, costSquares float64) time.Duration {
+	excess := c.computeVariance(runTime, costSquares) - c.queue.plan.urgentVariance
+	if excess <= 0 {
+		return 0
+	}
+	return min(time.Duration(math.Sqrt(c.leftSlack*c.leftSlack+errorDeviations*errorDeviations*excess)-c.leftSlack), c.maxAllowance)
+}
+
 // isLastChance reports whether the anchor could not afford to be passed over,
 // which happens in small pools, where workers are seldom free.
 func (c *candidate) isLastChance() bool {
-	return c.queue.waiting.window[c.anchor].key-c.builder.resultBase < lastChanceGaps*c.workerGap
+	return c.queue.waiting.window[c.anchor].key-c.queue.plan.reserve-c.builder.resultBase < lastChanceGaps*c.workerGap
 }
 
 // toleratesStart reports whether the candidate may be queued behind the

@@ -84,6 +84,7 @@ func (q *deadlineQueue) demote(limit time.Duration, matches func(heapEntry) bool
 }
 
 func (l *lateLane) push(request *Request) {
+	request.plannedAt = 0
 	l.requests.push(request.Deadline, request, minWindowSize)
 	l.work += request.cost
 }
@@ -111,7 +112,7 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 		q.late.calmAt = now
 	}
 	if now-q.late.calmAt < shedDelay {
-		if q.policy.load.classify(now) != loadOverloaded {
+		if !q.policy.load.isOverloaded(now) {
 			return
 		}
 		excess = 0 // behind an overloaded stage, shed only what cannot afford its batch

@@ -6,65 +6,61 @@ import (
 )
 
 const (
-	// The time constants of exponential smoothing.
-	headroomMemory = 3 * time.Second
-	pressureMemory = time.Second
-	demandMemory   = 200 * time.Millisecond
-	priceMemory    = 500 * time.Millisecond
+	// The time constants of exponential smoothing. A price rises faster than it
+	// falls, because a burst can use up the slack of a tight deadline at once.
+	trafficMemory   = 3 * time.Second
+	demandMemory    = 200 * time.Millisecond
+	priceRiseMemory = 50 * time.Millisecond
+	priceFallMemory = time.Second
 	// queueingAllowance times the square root of a stage's demand is added to
 	// it, because small pools queue longer at the same utilization.
 	queueingAllowance = 0.3
-	// backlogHorizon converts queued work into demand.
-	backlogHorizon = 250 * time.Millisecond
+	// Demand above a stage's workers counts as the backlog that it leaves in burstHorizon.
+	burstHorizon = 100 * time.Millisecond
 
-	// A stage counts as saturated from saturatedUtilization, and the fleet as
-	// having spare capacity below spareUtilization.
-	saturatedUtilization = 0.98
-	spareUtilization     = 0.9
-	// Each point of utilization below saturation adds spareMarginSlope points of
-	// margin: smaller batches cost nothing while workers are idle.
-	spareMarginSlope = 3
-	// headroomRange is the utilization below saturation at which margins may rise freely.
-	headroomRange = 0.04
-	minLogPrice   = -0.7
+	// A price is the number of missed deadlines that the work of one request is
+	// worth. It is saturatedPrice at a stage that just keeps up.
+	minPrice, saturatedPrice, maxPrice = 0.003, 0.05, 3
+	// chainWeight is the part of a price that follows the whole chain. The first
+	// stage holds the backlog of a burst, and hides it from the others.
+	chainWeight = 0.5
+	// maxBatchRate, per second, saturates a leader. Near it smaller batches are
+	// not free, however many workers are idle.
+	maxBatchRate = 24_000
+
+	// Margins rise freely below saturatedUtilization - headroomRange.
+	saturatedUtilization, headroomRange = 0.98, 0.04
 	// A wait of less than backlogBatches urgent batches is no sign of a backlog.
 	backlogBatches = 4
-	// overloadMemory is how long such a sign determines the load level.
+	// overloadMemory is how long such a sign counts.
 	overloadMemory = time.Second
 )
 
-type loadLevel uint8
-
-const (
-	loadSpare loadLevel = iota
-	loadBusy
-	loadOverloaded
-)
-
-// chainLoad compares each stage's demand with its workers.
+// chainLoad compares each stage's demand with its workers, and prices their time.
 type chainLoad struct {
 	stages []stageLoad
-	// utilization is that of the busiest stage.
-	utilization float64
-	spareMargin float64
+	// workSum and slackSum decay alike. Their ratio is the work-weighted mean
+	// slack of new requests: the backlog that the traffic can absorb.
+	workSum, slackSum float64
+	// batchRate is per second. sampledBatches is the scheduler's last batch count.
+	batchRate      float64
+	sampledBatches uint64
 	// overloadedAt is when a request was last shed or had waited for half of its
 	// deadline.
 	overloadedAt time.Duration
-	// pressure, in [0, 1], is the recent share of time under overload.
-	pressure float64
 }
 
 type stageLoad struct {
 	// demand is in workers. sampledWork is the demand meter's last reading.
 	demand, sampledWork float64
-	utilization         float64
-	// meanUtilization spans bursts, and leaves out the backlog.
+	// utilization is at most 1. backlog is a share of the mean slack.
+	utilization, backlog float64
+	// meanUtilization spans bursts.
 	meanUtilization float64
 	// urgentBatchRate, per nanosecond, is the smoothed sum of the needs of the
 	// tightest class. urgentNeed is that sum since the last update.
 	urgentBatchRate, urgentNeed float64
-	// logPrice is at most 0. It scales the stage's share of slack: a stage with
-	// idle workers runs smaller batches, so that a saturated one can run larger ones.
+	// logPrice is relative to saturatedPrice.
 	logPrice float64
 }
 
@@ -72,31 +68,49 @@ func newChainLoad(stageCount int) chainLoad {
 	return chainLoad{stages: make([]stageLoad, stageCount), overloadedAt: -Never}
 }
 
-func (l *chainLoad) update(now, elapsed time.Duration, stages []*stage, tuning *deadlineTuning) {
-	l.utilization = 0
-	for index, stage := range stages {
+func (l *chainLoad) observeArrival(cost, slack time.Duration) {
+	l.workSum += float64(cost)
+	l.slackSum += float64(cost) * float64(max(slack, 0))
+}
+
+func (l *chainLoad) update(now, elapsed time.Duration, s *Scheduler, priceGain float64) {
+	meanSlack := max(l.slackSum/max(l.workSum, 1), float64(time.Millisecond))
+	l.workSum, l.slackSum = smooth(l.workSum, 0, elapsed, trafficMemory), smooth(l.slackSum, 0, elapsed, trafficMemory)
+	l.batchRate = smooth(l.batchRate, float64(s.lastBatchID-l.sampledBatches)/elapsed.Seconds(), elapsed, demandMemory)
+	l.sampledBatches = s.lastBatchID
+	var busiest, chainBacklog float64
+	for index, stage := range s.stages {
 		load := &l.stages[index]
-		rate := (stage.demand.totalWork - load.sampledWork) / float64(elapsed)
-		load.sampledWork = stage.demand.totalWork
-		load.demand = smooth(load.demand, rate, elapsed, demandMemory)
-		load.urgentBatchRate, load.urgentNeed = smooth(load.urgentBatchRate, load.urgentNeed/float64(elapsed), elapsed, demandMemory), 0
-		load.meanUtilization = smooth(load.meanUtilization, load.demand/float64(max(stage.usableWorkers, 1)), elapsed, headroomMemory)
-		demand := load.demand + float64(stage.queuedWork)/float64(backlogHorizon)
-		load.utilization = (demand + queueingAllowance*math.Sqrt(demand)) / float64(max(stage.usableWorkers, 1))
-		l.utilization = max(l.utilization, load.utilization)
+		load.measure(now, elapsed, stage, meanSlack)
+		busiest, chainBacklog = max(busiest, load.utilization), chainBacklog+load.backlog
 	}
-	pressure := 0.0
-	if l.classify(now) == loadOverloaded {
-		pressure = min(tuning.pressureGain, 1)
-	}
-	l.pressure = smooth(l.pressure, pressure, elapsed, pressureMemory)
-	l.spareMargin = clamp(spareMarginSlope*(saturatedUtilization-l.utilization), 0, tuning.maxSpareMargin)
 	for index := range l.stages {
 		load := &l.stages[index]
-		spare := min(l.utilization, saturatedUtilization) - load.utilization
-		load.logPrice = smooth(load.logPrice, clamp(-tuning.priceGain*spare, minLogPrice, 0), elapsed, priceMemory)
+		pressure := chainWeight*(busiest+chainBacklog) + (1-chainWeight)*(load.utilization+load.backlog)
+		load.adjustPrice(elapsed, priceGain*(max(pressure, min(l.batchRate/maxBatchRate, 1))-1))
 	}
 }
+
+func (l *stageLoad) measure(now, elapsed time.Duration, stage *stage, meanSlack float64) {
+	l.demand = smooth(l.demand, (stage.demand.totalWork-l.sampledWork)/float64(elapsed), elapsed, demandMemory)
+	l.sampledWork = stage.demand.totalWork
+	l.urgentBatchRate, l.urgentNeed = smooth(l.urgentBatchRate, l.urgentNeed/float64(elapsed), elapsed, demandMemory), 0
+	workerCount := float64(max(stage.usableWorkers, 1))
+	l.meanUtilization = smooth(l.meanUtilization, l.demand/workerCount, elapsed, trafficMemory)
+	utilization := (l.demand + queueingAllowance*math.Sqrt(l.demand)) / workerCount
+	drainTime := float64(stage.queuedWork-stage.sumLateWork(now))/workerCount + max(utilization-1, 0)*float64(burstHorizon)
+	l.utilization, l.backlog = min(utilization, 1), drainTime/meanSlack
+}
+
+func (l *stageLoad) adjustPrice(elapsed time.Duration, target float64) {
+	target, memory := clamp(target, math.Log(minPrice/saturatedPrice), math.Log(maxPrice/saturatedPrice)), priceFallMemory
+	if target > l.logPrice {
+		memory = priceRiseMemory
+	}
+	l.logPrice = smooth(l.logPrice, target, elapsed, memory)
+}
+
+func (l *stageLoad) getPrice() float64 { return saturatedPrice * math.Exp(l.logPrice) }
 
 // observeWait looks for signs of a backlog in the wait of a batch's anchor.
 func (l *chainLoad) observeWait(now time.Duration, anchor *Request, plan *stagePlan) {
@@ -106,8 +120,8 @@ func (l *chainLoad) observeWait(now time.Duration, anchor *Request, plan *stageP
 	}
 }
 
-// computeHeadroom returns 1 if the fleet could afford smaller batches on
-// average, 0 if it could not, and values in between near the limit.
+// computeHeadroom returns 1 if the fleet could afford smaller
+// batches on average, 0 if they could not, and values in between near the limit.
 func (l *chainLoad) computeHeadroom() float64 {
 	busiest := 0.0
 	for _, load := range l.stages {
@@ -116,16 +130,7 @@ func (l *chainLoad) computeHeadroom() float64 {
 	return clamp((saturatedUtilization-busiest)/headroomRange, 0, 1)
 }
 
-func (l *chainLoad) classify(now time.Duration) loadLevel {
-	switch {
-	case now-l.overloadedAt < overloadMemory:
-		return loadOverloaded
-	case l.utilization < spareUtilization:
-		return loadSpare
-	default:
-		return loadBusy
-	}
-}
+func (l *chainLoad) isOverloaded(now time.Duration) bool { return now-l.overloadedAt < overloadMemory }
 
 func smooth(mean, sample float64, elapsed, memory time.Duration) float64 {
 	return mean + min(float64(elapsed)/float64(memory), 1)*(sample-mean)

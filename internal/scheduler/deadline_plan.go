@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -9,39 +8,35 @@ import (
 )
 
 const (
-	planInterval = 10 * time.Millisecond
+	// The plan is updated after planInterval and planPushes pushes, or after maxPlanAge.
+	planInterval, maxPlanAge = 25 * time.Millisecond, 200 * time.Millisecond
+	planPushes               = 128
 	// batchOverhead is what a batch costs the platform, whatever the handler does.
 	batchOverhead = 100 * time.Microsecond
 	// minRunTime is the shortest batch time that a request can insist on.
 	minRunTime = 20 * batchOverhead
 	// minItemTimeShare times the setup cost is the least item time of any batch
-	// that has requests to fill it with. Overload raises the factor to 1.
+	// that has requests to fill it with.
 	minItemTimeShare = 0.3
 	// efficientItemTimeShare times the setup cost is the item time from which a
 	// larger batch saves little.
 	efficientItemTimeShare = 6
-	// fullBatchDeviations allows for a full batch of requests that cost more than
-	// the mean, if the standard deviation of one cost is about that mean.
-	fullBatchDeviations = 4
-	// waitFactor times the mean wait of urgent requests is reserved for each later stage.
-	waitFactor = 1.75
-	// outcomeDeviations of the commit delay are reserved at the end of the chain.
-	outcomeDeviations = 2
-	// ownCostDeviations is reserved on top of a request's own cost at each later
-	// stage, because the error of one large document does not average out.
-	ownCostDeviations = 1.5
+	// baseDelayQuantile of a delay is taken to be unavoidable.
+	baseDelayQuantile = 0.1
+	// Slack beyond 1/maxReserveDivisor of the total is unused, and no reserve.
+	maxReserveDivisor = 3
 )
 
-// chainPlan is what the policy derives from the cost model and the measured
-// delays, once per planInterval.
+// chainPlan is what the policy derives from the cost model, the measured delays
+// and the prices.
 type chainPlan struct {
 	stages    []stagePlan
 	updatedAt time.Duration
-	// fixedTime is the time through the chain of a lone request without item costs.
+	pushCount int
+	// fixedTime is the shortest time through the chain, without item costs.
 	fixedTime time.Duration
 	// urgentClass is the index of the tightest class in use, or -1.
 	urgentClass int
-	levels      []float64
 }
 
 // stagePlan describes the rest of the chain as seen from one stage. Item time
@@ -49,79 +44,89 @@ type chainPlan struct {
 type stagePlan struct {
 	profile *predictor.Profile
 	setup   time.Duration
-	// laterFixedTime runs from this stage's result to Finish, without item costs and waits.
+	// laterFixedTime is the shortest time from this stage's result to Finish, without item costs.
 	laterFixedTime time.Duration
-	// laterWait is reserved for the queues of the later stages and for a slow commit.
-	laterWait time.Duration
-	// urgentWait is the queue time of the tightest class at this stage.
-	urgentWait movingAverage
-	// urgentRunTime is the batch time of the tightest class at this stage.
-	urgentRunTime time.Duration
-	// maxBlockingTime is how long the tightest class can wait for a worker.
-	maxBlockingTime time.Duration
-	minItemTime     time.Duration
+	minItemTime    time.Duration
 	// efficientSlack affords efficient batches at this stage and all later ones.
 	efficientSlack time.Duration
-	// ownCostFactor converts an item cost into the time reserved for it.
-	ownCostFactor float64
 
-	// Stages get item time in proportion to weight, up to fullItemTime.
-	weight, fullItemTime float64
-	// budgetCurve maps slack to this stage's item time; it is never empty after an update.
-	budgetCurve []budgetPoint
+	// A typical request of the tightest class arrives with urgentSlack, runs for
+	// urgentRunTime, and keeps reserve for delays.
+	urgentSlack, urgentRunTime, reserve time.Duration
+	// urgentVariance is the mean variance of that run time, which delays includes.
+	urgentVariance float64
+	// maxBlockingTime is how long the tightest class can wait for a worker.
+	maxBlockingTime time.Duration
+
+	// itemTimes maps slack to this stage's item time.
+	itemTimes gridCurve
+	// delays holds, for the tightest class, the time from the predicted result of
+	// this stage to the start of the next batch, or to Finish.
+	delays delayHistogram
 }
-
-// budgetPoint starts a linear segment of a budget curve.
-type budgetPoint struct{ slack, itemTime, slope float64 }
 
 func newChainPlan(stageCount int) chainPlan {
 	return chainPlan{stages: make([]stagePlan, stageCount), updatedAt: -Never}
 }
 
-func (p *deadlinePolicy) updatePlan(now time.Duration) {
-	plan := &p.plan
-	p.load.update(now, now-plan.updatedAt, p.scheduler.stages, &p.tuning)
-	plan.updatedAt = now
-	fixedTime := p.scheduler.outcomeDelay.value()
-	outcomeAllowance := scaleDuration(p.scheduler.outcomeDelay.deviation(), outcomeDeviations)
-	wait, efficientSlack := outcomeAllowance, time.Duration(0)
-	for index, stage := range slices.Backward(p.scheduler.stages) {
-		current := &plan.stages[index]
-		current.readCosts(stage, math.Exp(p.load.stages[index].logPrice), p.load.pressure)
-		efficientSlack += min(efficientItemTimeShare*(current.setup+batchOverhead), time.Duration(stage.maxBatch-1)*stage.meanItemCost.value())
-		current.laterFixedTime, current.laterWait, current.efficientSlack = fixedTime, wait, efficientSlack
-		plan.buildBudgetCurve(index)
-		fixedTime += current.setup + stage.dispatchLatency.value() + stage.entryDelay.value()
-		wait += scaleDuration(current.urgentWait.value(), waitFactor)
-	}
-	plan.fixedTime = fixedTime
-	p.planUrgentBatches(now, wait)
+// countPush reports whether an update is due.
+func (c *chainPlan) countPush(now time.Duration) bool {
+	c.pushCount++
+	return now-c.updatedAt >= maxPlanAge || (now-c.updatedAt >= planInterval && c.pushCount >= planPushes)
 }
 
-// readCosts sets the stage's weight. A batch of b items has a setup cost of
-// setup/b per item and an item time of b*itemCost, so the total setup cost for a
-// given slack is least when item times are proportional to sqrt(setup*itemCost).
-func (p *stagePlan) readCosts(stage *stage, price, pressure float64) {
-	itemCost, latency := float64(max(stage.meanItemCost.value(), 1)), stage.dispatchLatency.value()
-	p.profile, p.setup = stage.profile(), stage.profile().SetupCost()
-	_, itemVariance := p.profile.Variances()
-	p.weight = price * math.Sqrt(float64(p.setup+stage.estimateBatchOverhead())*itemCost)
-	others := float64(stage.maxBatch - 1)
-	p.fullItemTime = (others + fullBatchDeviations*math.Sqrt(others)) * itemCost
-	p.ownCostFactor = 1 + ownCostDeviations*math.Sqrt(itemVariance)
-	// One prefetched batch cannot hide a latency that exceeds its run time.
-	p.minItemTime = max(scaleDuration(p.setup, minItemTimeShare+pressure*(1-minItemTimeShare)), max(minRunTime, latency)-p.setup)
+func (p *deadlinePolicy) updatePlan(now time.Duration) {
+	elapsed := now - p.plan.updatedAt
+	p.plan.updatedAt, p.plan.pushCount = now, 0
+	p.load.update(now, elapsed, p.scheduler, p.tuning.priceGain)
+	for index, stage := range p.scheduler.stages {
+		current := &p.plan.stages[index]
+		current.profile, current.setup = stage.profile(), stage.profile().SetupCost()
+		// One prefetched batch cannot hide a latency that exceeds its run time.
+		current.minItemTime = max(scaleDuration(current.setup, minItemTimeShare), max(minRunTime, stage.dispatchLatency.value())-current.setup)
+		current.delays.decay(elapsed)
+	}
+	p.planItemTimes()
+	p.planUrgentBatches(now)
+}
+
+// planItemTimes solves the budget problem of each stage, from the last to the first.
+func (p *deadlinePolicy) planItemTimes() {
+	stages := p.scheduler.stages
+	var requestWork, fixedTime time.Duration
+	for _, stage := range stages {
+		requestWork += stage.meanItemCost.value() + (stage.profile().SetupCost()+batchOverhead)/time.Duration(stage.maxBatch)
+	}
+	var cost, laterCost gridCurve
+	for index, stage := range slices.Backward(stages) {
+		current := &p.plan.stages[index]
+		baseDelay := current.delays.findQuantile(baseDelayQuantile)
+		if index == len(stages)-1 {
+			current.delays.computeMissRisk(baseDelay, &laterCost)
+		} else {
+			current.delays.applyDelay(baseDelay, &cost, &laterCost)
+		}
+		itemCost := float64(max(stage.meanItemCost.value(), 1))
+		problem := budgetProblem{
+			setupCost: p.load.stages[index].getPrice() * float64(current.setup+stage.estimateBatchOverhead()) / float64(max(requestWork, 1)),
+			itemCost:  itemCost, minItemTime: float64(current.minItemTime), fullItemTime: float64(stage.maxBatch-1) * itemCost,
+		}
+		problem.solve(&laterCost, &current.itemTimes, &cost)
+		current.laterFixedTime = fixedTime + baseDelay
+		fixedTime = current.laterFixedTime + current.setup
+	}
+	p.plan.fixedTime = fixedTime + stages[0].dispatchLatency.value()
 }
 
 // planUrgentBatches follows a typical request of the tightest class through the
 // chain. A class that cannot be on time at all is ignored.
-func (p *deadlinePolicy) planUrgentBatches(now, wait time.Duration) {
+func (p *deadlinePolicy) planUrgentBatches(now time.Duration) {
 	plan := &p.plan
 	slack := time.Hour
 	if plan.urgentClass = p.findTightestClass(now, plan.fixedTime); plan.urgentClass >= 0 {
 		class := &p.classes[plan.urgentClass]
 		deadline := class.deadline.value()
-		slack = deadline - plan.fixedTime - p.computeReserve(class, deadline, wait)
+		slack = deadline - plan.fixedTime - p.computeMargin(class, deadline)
 	}
 	for _, stage := range p.scheduler.stages {
 		slack -= stage.meanItemCost.value()
@@ -130,47 +135,20 @@ func (p *deadlinePolicy) planUrgentBatches(now, wait time.Duration) {
 	for index, stage := range p.scheduler.stages {
 		current := &plan.stages[index]
 		itemTime := current.allotItemTime(slack)
+		current.urgentSlack, current.urgentRunTime = slack, current.setup+stage.meanItemCost.value()+itemTime
 		slack -= itemTime
-		current.urgentRunTime = current.setup + stage.meanItemCost.value() + max(itemTime, current.minItemTime)
-		current.maxBlockingTime = max(min(current.urgentRunTime, totalSlack), current.setup+stage.meanItemCost.value()+current.minItemTime)
+	}
+	reserve := max(min(slack, totalSlack/maxReserveDivisor), 0)
+	efficientSlack := reserve
+	for index, stage := range slices.Backward(p.scheduler.stages) {
+		current, itemCost := &plan.stages[index], stage.meanItemCost.value()
+		efficientSlack += min(efficientItemTimeShare*(current.setup+batchOverhead), time.Duration(stage.maxBatch-1)*itemCost)
+		current.reserve, current.efficientSlack = reserve, efficientSlack
+		current.maxBlockingTime = max(min(current.urgentRunTime, totalSlack-reserve), current.setup+itemCost+current.minItemTime)
 	}
 }
 
-// buildBudgetCurve divides slack between the stage at index and the later ones
-// by water-filling: at level x each stage gets min(x*weight, fullItemTime).
-// Slack beyond full batches everywhere is divided in proportion to fullItemTime.
-func (c *chainPlan) buildBudgetCurve(index int) {
-	stages := c.stages[index:]
-	own := &stages[0]
-	c.levels = append(c.levels[:0], 0)
-	var totalFullItemTime float64
-	for i := range stages {
-		c.levels = append(c.levels, stages[i].fullItemTime/stages[i].weight)
-		totalFullItemTime += stages[i].fullItemTime
-	}
-	slices.Sort(c.levels)
-	own.budgetCurve = own.budgetCurve[:0]
-	for _, level := range slices.Compact(c.levels) {
-		point := budgetPoint{itemTime: min(level*own.weight, own.fullItemTime), slope: own.fullItemTime / max(totalFullItemTime, 1)}
-		for i := range stages {
-			point.slack += min(level*stages[i].weight, stages[i].fullItemTime)
-		}
-		if count := len(own.budgetCurve); count > 0 {
-			previous := &own.budgetCurve[count-1]
-			previous.slope = (point.itemTime - previous.itemTime) / max(point.slack-previous.slack, 1)
-		}
-		own.budgetCurve = append(own.budgetCurve, point)
-	}
-}
-
-// allotItemTime returns this stage's part of slack.
+// allotItemTime returns this stage's part of slack, which is at least minItemTime.
 func (p *stagePlan) allotItemTime(slack time.Duration) time.Duration {
-	value := float64(max(slack, 0))
-	index := len(p.budgetCurve) - 1
-	if value < p.budgetCurve[index].slack {
-		for index = 0; value >= p.budgetCurve[index+1].slack; index++ {
-		}
-	}
-	point := &p.budgetCurve[index]
-	return time.Duration(point.itemTime + (value-point.slack)*point.slope)
+	return time.Duration(p.itemTimes.evaluate(float64(slack)))
 }

@@ -21,6 +21,11 @@ const (
 	// A batch is prefetched only if the uncertainty of its start is at most
 	// this share of its item time.
 	startDeviationShare = 0.15
+	// A wait counts as a delay up to 1/recordedWaitDivisor of an urgent batch. A
+	// longer one is a backlog, and a reserve for it would shrink the batches that clear it.
+	recordedWaitDivisor = 4
+	// varianceGain is the weight of one batch in stagePlan.urgentVariance.
+	varianceGain = 0.02
 	// A batch is planned to take at most 1/timeoutDivisor of the batch timeout.
 	timeoutDivisor = 4
 )
@@ -68,20 +73,17 @@ func (q *deadlineQueue) push(now time.Duration, request *Request) {
 	if request.stage == 0 {
 		class.activeAt = now
 		class.deadline.add(now, max(request.totalTime(), 0))
+		p.load.observeArrival(request.cost, request.totalTime()-p.plan.fixedTime)
 	}
-	if now-p.plan.updatedAt >= planInterval {
+	if p.plan.countPush(now) {
 		p.updatePlan(now)
 	}
 	aloneTime := plan.setup + request.cost + plan.laterFixedTime
-	reservedTime := aloneTime + p.computeReserve(class, request.totalTime(), plan.laterWait)
 	for i := int(request.stage) + 1; i < len(p.plan.stages); i++ {
-		later := &p.plan.stages[i]
-		cost := later.profile.TypicalItemCost(request.document)
-		aloneTime += cost
-		reservedTime += scaleDuration(cost, later.ownCostFactor)
+		aloneTime += p.plan.stages[i].profile.TypicalItemCost(request.document)
 	}
-	latestStart := request.Deadline - reservedTime
-	itemTime := max(plan.allotItemTime(latestStart-now), plan.minItemTime)
+	latestStart := request.Deadline - aloneTime - p.computeMargin(class, request.totalTime())
+	itemTime := plan.allotItemTime(latestStart - now)
 	undelayedItemTime := min(plan.allotItemTime(latestStart-now+request.earlierWait), maxKeptItemTimeShare*plan.setup)
 
 	request.hopelessAt = request.Deadline - aloneTime + aloneTime/hopelessTolerance
@@ -141,7 +143,7 @@ func (q *deadlineQueue) findReadyCandidate() (bestScore float64) {
 // idle workers that would send each request alone, at a cost to the platform
 // and with no worker left for a burst, so partial batches are spaced out.
 func (q *deadlineQueue) fillPartialBatch(now time.Duration, bestScore float64) (retryAt time.Duration) {
-	gap := min(q.policy.tuning.dispatchGap, (q.waiting.window[0].key-q.dispatchedAt)/maxGapDivisor)
+	gap := min(q.policy.tuning.dispatchGap, (q.waiting.window[0].key-q.plan.reserve-q.dispatchedAt)/maxGapDivisor)
 	if now < q.dispatchedAt+gap {
 		q.heldUntil, q.missingNeed = q.dispatchedAt+gap, q.policy.tuning.readyScore-bestScore
 		return q.heldUntil
@@ -163,14 +165,16 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 	}
 	q.policy.load.observeWait(now, q.waiting.window[c.anchor].request, q.plan)
 	c.regroupBySize()
+	if int(q.waiting.window[c.anchor].request.class) == q.policy.plan.urgentClass {
+		q.plan.urgentVariance += varianceGain * (c.computeVariance(c.runTime, c.costSquares) - q.plan.urgentVariance)
+	}
 	for _, index := range c.indexes {
 		request := q.waiting.window[index].request
 		c.builder.add(request)
 		wait := now - request.enqueuedAt
 		request.earlierWait += wait
-		if int(request.class) == q.policy.plan.urgentClass {
-			q.plan.urgentWait.add(now, min(wait, q.plan.urgentRunTime))
-		}
+		q.policy.recordDelay(request, c.builder.resultBase-max(wait-q.plan.urgentRunTime/recordedWaitDivisor, 0))
+		request.plannedStage, request.plannedAt = uint8(request.stage), c.builder.resultBase+c.runTime
 	}
 	q.waiting.removeAll(c.indexes)
 	q.dispatchedAt = now

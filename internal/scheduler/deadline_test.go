@@ -11,7 +11,7 @@ func TestIdleCellRunsALoneRequestAtOnceAndABurstAsOneBatch(t *testing.T) {
 	c := newWarmCell(t, "", newTestStage(4))
 	lone, startedAt := c.submitAll(1, 10*time.Second)[0], c.now
 	c.advance(time.Second)
-	if elapsed := lone.finioverloadedAt - startedAt; !lone.isFinished || elapsed > 12*ms {
+	if elapsed := lone.finishedAt - startedAt; !lone.isFinished || elapsed > 12*ms {
 		t.Errorf("the lone request took %v, expected its run time of about 9ms", elapsed)
 	}
 	c.submitAll(40, time.Second)
@@ -105,7 +105,7 @@ func TestGoodputStaysNearCapacityUnderOverload(t *testing.T) {
 		c := newWarmCell(t, "", newTestStage(10), newTestStage(10))
 		startedAt := c.now
 		c.offer(factor*capacity, 2500*ms, 500*ms)
-		onTime := countRequests(c.requests, func(r *testRequest) bool { return r.isOnTime() && r.finioverloadedAt > startedAt+1500*ms })
+		onTime := countRequests(c.requests, func(r *testRequest) bool { return r.isOnTime() && r.finishedAt > startedAt+1500*ms })
 		if share := float64(onTime) / capacity; share < 0.7 {
 			t.Errorf("at %v times the capacity, on-time throughput is %.2f of it, expected at least 0.7", factor, share)
 		}
@@ -187,56 +187,24 @@ func TestDesiredReplicasFollowTheLoadAndNotTheFleet(t *testing.T) {
 	expectOnTime(t, sized.requests, 0.99)
 }
 
-func TestBudgetCurve(t *testing.T) {
-	type stage struct{ weight, fullItemTime float64 }
-	for _, test := range []struct {
-		name            string
-		stages          []stage
-		slack, expected time.Duration
-	}{
-		{"no slack", []stage{{1, 100}, {3, 100}}, -5, 0},
-		{"in proportion to the weights", []stage{{1, 100}, {3, 100}}, 40, 10},
-		{"a full later stage leaves the rest", []stage{{1, 100}, {3, 30}}, 80, 50},
-		{"a full first stage takes no more", []stage{{3, 30}, {1, 100}}, 80, 30},
-		{"beyond full batches", []stage{{1, 100}, {3, 300}}, 800, 200},
-		{"a later stage that cannot batch", []stage{{1, 100}, {3, 0}}, 40, 40},
-		{"no stage can batch", []stage{{1, 0}, {3, 0}}, 40, 0},
-		{"the last stage", []stage{{2, 100}}, 250, 250},
-	} {
-		plan := newChainPlan(len(test.stages))
-		for i, stage := range test.stages {
-			plan.stages[i].weight, plan.stages[i].fullItemTime = stage.weight, stage.fullItemTime
-		}
-		plan.buildBudgetCurve(0)
-		if got := plan.stages[0].allotItemTime(test.slack); got != test.expected {
-			t.Errorf("%s: allotItemTime(%d) = %d, expected %d", test.name, test.slack, got, test.expected)
-		}
-	}
-}
-
 func TestAdjustMargin(t *testing.T) {
-	const raised = 0.3
 	for _, test := range []struct {
 		name         string
 		margin       float64
 		misses       int
-		level        loadLevel
+		isOverloaded bool
 		headroom     float64
 		expectedSign float64
 	}{
-		{"misses above the target", initialMargin, 50, loadBusy, 1, 1},
-		{"misses below the target", initialMargin, 0, loadBusy, 1, -1},
-		{"misses despite spare capacity", initialMargin, 50, loadSpare, 1, 1},
-		{"spare capacity keeps the initial margin", initialMargin, 0, loadSpare, 1, 0},
-		{"spare capacity lowers a raised margin", raised, 0, loadSpare, 1, -1},
-		{"overload does not raise it", initialMargin, 900, loadOverloaded, 1, 0},
-		{"overload lowers a raised margin", raised, 900, loadOverloaded, 1, -1},
-		{"no headroom", initialMargin, 50, loadBusy, 0, 0},
-		{"upper limit", maxMargin, 900, loadBusy, 1, 0},
-		{"lower limit", minMargin, 0, loadBusy, 1, 0},
+		{"misses above the target", 0.1, 50, false, 1, 1},
+		{"misses below the target", 0.1, 0, false, 1, -1},
+		{"overload lowers it despite misses", 0.1, 900, true, 1, -1},
+		{"no headroom", 0.1, 50, false, 0, 0},
+		{"upper limit", maxMargin, 900, false, 1, 0},
+		{"lower limit", 0, 0, false, 1, 0},
 	} {
 		class := deadlineClass{margin: test.margin, outcomes: 1000, misses: test.misses}
-		class.adjustMargin(feedbackInterval, 0.01, test.headroom, test.level)
+		class.adjustMargin(feedbackInterval, 0.01, test.headroom, test.isOverloaded)
 		if change := class.margin - test.margin; (change == 0) != (test.expectedSign == 0) || math.Signbit(change) != (test.expectedSign < 0) {
 			t.Errorf("%s: the margin changed by %v, expected the sign %v", test.name, change, test.expectedSign)
 		}

@@ -3,6 +3,8 @@ package scheduler
 import (
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/prefetch"
 )
 
 // dispatchPool offers a batch to the ready workers of pool, best first.
@@ -41,6 +43,9 @@ func (s *Scheduler) offerBatches(now time.Duration, pool *pool, workers *workerS
 func (s *Scheduler) sendBatch(now time.Duration, builder *batchBuilder) *Batch {
 	worker := builder.worker
 	s.documents = s.documents[:0]
+	for _, request := range builder.requests {
+		prefetch.Object(request)
+	}
 	for _, request := range builder.requests {
 		s.documents = append(s.documents, request.describeInput())
 	}

@@ -42,9 +42,9 @@ func TestLostBatchIsRetriedOrFailedByEffectMode(t *testing.T) {
 			c.kill(c.findBusyWorker(1))
 			c.drain()
 			for _, request := range requests {
-				if request.code != expectedCode || request.finioverloadedAt > request.Deadline {
+				if request.code != expectedCode || request.finishedAt > request.Deadline {
 					t.Fatalf("request ended with code %q at %v, expected %q by %v",
-						request.code, request.finioverloadedAt, expectedCode, request.Deadline)
+						request.code, request.finishedAt, expectedCode, request.Deadline)
 				}
 			}
 		})
@@ -59,7 +59,7 @@ func TestLostRequestsAreRequeuedInDeadlineOrder(t *testing.T) {
 	c.kill(c.findBusyWorker(1))
 	c.drain()
 	slices.SortFunc(c.requests, func(a, b *testRequest) int { return int(a.Deadline - b.Deadline) })
-	if !slices.IsSortedFunc(c.requests, func(a, b *testRequest) int { return int(a.finioverloadedAt - b.finioverloadedAt) }) {
+	if !slices.IsSortedFunc(c.requests, func(a, b *testRequest) int { return int(a.finishedAt - b.finishedAt) }) {
 		t.Error("a request finished before one with an earlier deadline")
 	}
 	if sizes := c.listBatchSizes(); !slices.Equal(sizes, []int{8, 8, 8, 8, 8, 40}) {
@@ -226,8 +226,8 @@ func TestOnlyWorkerIsNeverAStraggler(t *testing.T) {
 	c.workers[0].slowdown = 10
 	for range 20 {
 		request, startedAt := c.submitAll(1, 10*time.Second)[0], c.now
-		if c.drain(); request.finioverloadedAt-startedAt > 150*ms {
-			t.Fatalf("a lone request took %v on a worker that needs about 90ms", request.finioverloadedAt-startedAt)
+		if c.drain(); request.finishedAt-startedAt > 150*ms {
+			t.Fatalf("a lone request took %v on a worker that needs about 90ms", request.finishedAt-startedAt)
 		}
 	}
 }

@@ -48,15 +48,15 @@ type testRequest struct {
 	Request
 	poison poison
 	// nextStage is where the request must be seen next; starts counts its runs per stage.
-	nextStage        int
-	starts           []int
-	isFinished       bool
-	finioverloadedAt time.Duration
-	code             string
+	nextStage  int
+	starts     []int
+	isFinished bool
+	finishedAt time.Duration
+	code       string
 }
 
 func (r *testRequest) isOnTime() bool {
-	return r.isFinished && r.code == "" && r.finioverloadedAt <= r.Deadline
+	return r.isFinished && r.code == "" && r.finishedAt <= r.Deadline
 }
 
 type testWorker struct {
@@ -309,7 +309,7 @@ func (c *testCell) finish(request *testRequest, code string) {
 	if request.isFinished {
 		c.tb.Fatal("a request ended twice")
 	}
-	request.isFinished, request.finioverloadedAt, request.code = true, c.now, code
+	request.isFinished, request.finishedAt, request.code = true, c.now, code
 	c.scheduler.Finish(c.now, &request.Request)
 }
 

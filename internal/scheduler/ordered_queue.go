@@ -104,7 +104,10 @@ func (q *orderedQueue) removeAll(indexes []int) {
 
 // sumCostBefore returns the cost of the requests whose key is below limit.
 func (q *orderedQueue) sumCostBefore(limit time.Duration) time.Duration {
-	sum := q.backlog.sumCostBefore(limit)
+	return q.backlog.sumCostBefore(limit) + q.sumWindowCostBefore(limit)
+}
+
+func (q *orderedQueue) sumWindowCostBefore(limit time.Duration) (sum time.Duration) {
 	for _, entry := range q.window {
 		if entry.key >= limit {
 			break

@@ -45,6 +45,10 @@ type Request struct {
 
 	// class indexes deadlinePolicy.classes, and is 0 until the first push.
 	class uint8
+	// plannedAt is the predicted result of the last batch, at plannedStage. It is
+	// 0 if there was none, or if the request has since been in the late lane.
+	plannedStage uint8
+	plannedAt    time.Duration
 	// earlierWait is the queue time before the current visit.
 	earlierWait time.Duration
 	// keptItemTime is the least item time that the request allows its batch.
@@ -61,7 +65,7 @@ func (r *Request) describeInput() predictor.Document { return r.document.WithInp
 // Add registers a new or recovered request.
 func (s *Scheduler) Add(now time.Duration, request *Request) {
 	request.document = s.model.DescribeDocument(request.SizeBytes, request.Type)
-	request.addedAt, request.earlierWait, request.class = now, 0, 0
+	request.addedAt, request.earlierWait, request.class, request.plannedAt = now, 0, 0, 0
 	request.lastWorker = nil
 	s.intake.addedCount++
 }
