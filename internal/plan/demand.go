@@ -13,20 +13,23 @@ import (
 const (
 	// typicalRunShare is the share of its deadline that a request spends in
 	// batches when a fleet has a little room to spare.
-	typicalRunShare = 0.6
+	typicalRunShare = 0.68
 	// staffingFactor is the spare capacity of a stage, in square roots of its
 	// load. Small stages need relatively more to keep the same waiting time.
 	staffingFactor = 0.5
 	// minPeakFactor and maxPeakFactor bound the rate that a fleet is taken to be sized for, over the mean.
-	minPeakFactor, maxPeakFactor = 1.1, 100
+	minPeakFactor, maxPeakFactor = 1.02, 100
 	// burstDeviations is how far above its mean a pool's rate is taken to peak.
 	burstDeviations = 3
 	// The deadline policy leaves groupedPaddingShare of the padding, by grouping
 	// documents by size, and runs smaller batches at the last stage, whose errors
 	// no later stage can make up for.
-	groupedPaddingShare, lastStageSetupFactor = 0.6, 1.2
-	// minBatchMs stands for the platform's own cost, so that free stages still get replicas.
-	minBatchMs, minItemMs = 0.1, 0.005
+	groupedPaddingShare, lastStageSetupFactor = 0.7, 1.1
+	// batchOverheadMs is what a batch costs its worker beyond the setup: the
+	// platform's own time, and the idle time before the next batch arrives.
+	batchOverheadMs = 1.2
+	// minItemMs gives free stages a share of the replicas too.
+	minItemMs = 0.005
 )
 
 // poolModel estimates the replicas that each stage of one pool needs.
@@ -113,7 +116,7 @@ func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
 	return demand
 }
 
-func getSetupMs(stage *workload.Stage) float64 { return max(stage.Cost.SetupMs, minBatchMs) }
+func getSetupMs(stage *workload.Stage) float64 { return stage.Cost.SetupMs + batchOverheadMs }
 
 // chooseBatchSizes minimizes the setup cost per request, given the total time
 // of its batches. The optimum makes each size proportional to sqrt(setup / item).
