@@ -193,6 +193,51 @@ func TestSnapshotThatOutlastsTheLogIsInstalledOnce(t *testing.T) {
 	require.Positive(t, w.counters["kept a file of an earlier round"])
 }
 
+// startSteadyLoad makes leader propose an entry every millisecond.
+func (w *world) startSteadyLoad(leader *process) {
+	leader.schedule(time.Millisecond, func() {
+		leader.proposeRequest()
+		w.startSteadyLoad(leader)
+	})
+}
+
+func TestRestartedFollowerCatchesUpUnderSteadyLoad(t *testing.T) {
+	w := newRealisticWorld(1, 3)
+	// Memory holds about 0.4 s of entries, and drops some during every read.
+	w.limits = replica.Limits{
+		TailBytes: 100 << 10, ReadBytes: 1 << 20, SegmentBytes: 1 << 20, MinLogBytes: 1 << 30, MaxLogBytes: 1 << 30, ExpiryPeriod: time.Hour,
+	}
+	require.NoError(t, w.run(func(w *world) {
+		w.runUntil(time.Second)
+		follower := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.process.leadingTerm == 0 })]
+		w.startSteadyLoad(w.listLeaders()[0])
+		follower.stop()
+		w.runUntil(w.now + time.Second)
+		follower.start()
+		w.runUntil(w.now + time.Second)
+		require.Equal(t, replica.StateFollower, follower.process.replica.GetStatus().State)
+	}))
+}
+
+func TestCommitsUnderLoadAreNotAnnouncedSeparately(t *testing.T) {
+	runScenario(t, 3, func(w *world) {
+		emptyCount, firstIndex := 0, w.history.getCommitIndex()
+		// Reordered messages would cause probes, which TCP never does.
+		w.maxNetworkDelay, w.history.isClientStopped = 100*time.Microsecond, true
+		w.defects.tamper = func(envelope *logpb.Envelope) bool {
+			if raftpb.MessageType(envelope.Raft.GetType()) == raftpb.MsgApp && len(envelope.Raft.Entries) == 0 {
+				emptyCount++
+			}
+			return true
+		}
+		w.startSteadyLoad(w.listLeaders()[0])
+		w.runUntil(w.now + time.Second)
+		require.Greater(t, w.history.getCommitIndex()-firstIndex, uint64(900))
+		// Each of two followers may get one for each of 50 heartbeats.
+		require.LessOrEqual(t, emptyCount, 2*(50+1))
+	})
+}
+
 func TestNodeWithStorageBacklogPassesLeadershipOn(t *testing.T) {
 	for followerIndex := range 2 {
 		runScenario(t, 3, func(w *world) {
