@@ -68,6 +68,8 @@ type Cluster struct {
 	members     pb.MembersClient
 	manifest    manifestWriter
 	stopOnce    sync.Once
+	// deletions counts the directories that Wipe is still deleting.
+	deletions sync.WaitGroup
 
 	mutex sync.Mutex
 	nodes []*Node
@@ -155,6 +157,7 @@ func (cluster *Cluster) Stop() {
 			stopping.Wait()
 			cancel()
 		}
+		cluster.deletions.Wait()
 		cluster.releaseResources()
 	})
 }

@@ -2,15 +2,19 @@ package localcluster
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
 
 	osprocess "github.com/shirou/gopsutil/v4/process"
 
+	"example.com/vireo/internal/pacedfs"
 	"example.com/vireo/internal/simstage"
 )
 
@@ -46,12 +50,30 @@ func (node *Node) Heal() {
 	}
 }
 
-// Wipe kills the node and deletes its data directory, if it has one.
+// Wipe kills the node and deletes its data directory, if it has one. The space is
+// freed gradually afterwards: the other nodes share this disk, and freeing
+// gigabytes at once would stall their syncs, which losing a real disk does not.
 func (node *Node) Wipe() error {
-	if err := node.Kill(); err != nil {
+	if err := node.Kill(); err != nil || node.DataDirectory == "" {
 		return err
 	}
-	return os.RemoveAll(node.DataDirectory)
+	discarded := node.DataDirectory + ".wiped-" + rand.Text()
+	if err := os.Rename(node.DataDirectory, discarded); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	node.cluster.deletions.Go(func() {
+		// A file that remains after an error only takes space.
+		_ = filepath.WalkDir(discarded, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			return pacedfs.New().Remove(path)
+		})
+		_ = os.RemoveAll(discarded)
+	})
+	return nil
 }
 
 func (node *Node) getCopyPath() string { return node.cluster.getPath("copies", node.Name) }
