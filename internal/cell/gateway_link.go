@@ -80,7 +80,7 @@ func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
 	state := admission.State{
 		Scheduler:   d.scheduler,
 		CommitDelay: l.proposals.getCommitDelay(l.now),
-		StorageFull: l.node.ledger.StorageFull(),
+		StorageFull: l.node.ledger.IsStorageFull(),
 	}
 	postedAt := l.now
 	d.post(func() {

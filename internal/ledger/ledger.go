@@ -202,9 +202,9 @@ func (l *Ledger) DurablePosition() (index, term uint64) {
 	return durable.index, durable.term
 }
 
-// StorageFull reports whether the disk is so nearly full that only requests
+// IsStorageFull reports whether the disk is so nearly full that only requests
 // which are already accepted may use the rest.
-func (l *Ledger) StorageFull() bool {
+func (l *Ledger) IsStorageFull() bool {
 	return l.progress.storageFull.Load()
 }
 

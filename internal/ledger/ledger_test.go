@@ -145,14 +145,14 @@ func TestFullDiskIsSignalledAndForgetsNoKey(t *testing.T) {
 	disk.availableBytes.Store(50e9)
 	f := newFixture(t, testDirectory, Options{FS: disk})
 	f.finish("long", "kept", "k")
-	if f.StorageFull() {
-		t.Fatal("StorageFull with half of the disk free")
+	if f.IsStorageFull() {
+		t.Fatal("IsStorageFull with half of the disk free")
 	}
 	disk.availableBytes.Store(1e9)
-	testwait.Until(t, "StorageFull is true", f.StorageFull)
+	testwait.Until(t, "IsStorageFull is true", f.IsStorageFull)
 	f.expectResult("long", "k", "kept")
 	disk.availableBytes.Store(50e9)
-	testwait.Until(t, "StorageFull is false", func() bool { return !f.StorageFull() })
+	testwait.Until(t, "IsStorageFull is false", func() bool { return !f.IsStorageFull() })
 }
 
 func TestFeedIsNeverTrimmedPastASink(t *testing.T) {
