@@ -46,9 +46,10 @@ type Collector struct {
 }
 
 type streamTotals struct {
-	counts    Counts
-	sizes     sizeRanks
-	latencies Latencies
+	counts                          Counts
+	sizes                           sizeRanks
+	latencies                       Latencies
+	offeredBySecond, onTimeBySecond histogram
 }
 
 // NewCollector returns an empty collector for one run of w.
@@ -79,9 +80,12 @@ func (c *Collector) Record(result Result) {
 	c.timeline[(result.At-c.warmup)/TimelineStep].Record(result.Verdict)
 	sizeBucket := findBucket(result.SizeBytes)
 	stream.sizes.offered.add(sizeBucket, 1)
+	second := int((result.At - c.warmup) / time.Second)
+	stream.offeredBySecond.add(second, 1)
 	switch result.Verdict {
 	case OnTime:
 		stream.sizes.onTime.add(sizeBucket, 1)
+		stream.onTimeBySecond.add(second, 1)
 		stream.latencies.Add(result.Latency)
 	case Late:
 		stream.latencies.Add(result.Latency)
@@ -115,6 +119,8 @@ func (c *Collector) Merge(other *Collector) {
 	for i := range other.streams {
 		c.streams[i].counts.Add(other.streams[i].counts)
 		c.streams[i].sizes.merge(&other.streams[i].sizes)
+		c.streams[i].offeredBySecond.merge(other.streams[i].offeredBySecond)
+		c.streams[i].onTimeBySecond.merge(other.streams[i].onTimeBySecond)
 		c.streams[i].latencies.merge(&other.streams[i].latencies)
 	}
 	for i := range other.stages {
@@ -157,6 +163,8 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 			Counts:               totals.counts,
 			OnTimeLargestPercent: computeShare(totals.sizes.countBetween(0.99, 1)),
 			LatencyMs:            totals.latencies.Summarize(),
+			OfferedBySecond:      c.listSeconds(totals.offeredBySecond),
+			OnTimeBySecond:       c.listSeconds(totals.onTimeBySecond),
 		})
 	}
 	for decile := range report.OnTimeBySizeDecile {
@@ -167,6 +175,13 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 	report.Holds = report.Offered > 0 && report.FindWorstStream().OnTimeShare() >= RequiredOnTime &&
 		report.OnTimeLargestPercent >= RequiredOnTimeLargest
 	return report
+}
+
+// listSeconds pads counts to the duration of the run.
+func (c *Collector) listSeconds(counts histogram) []int64 {
+	seconds := make([]int64, (c.duration+time.Second-1)/time.Second)
+	copy(seconds, counts)
+	return seconds
 }
 
 func (c *Collector) computeOnTimeShareBetween(lowQuantile, highQuantile float64) float64 {
@@ -182,10 +197,12 @@ func (c *Collector) computeOnTimeShareBetween(lowQuantile, highQuantile float64)
 func (c *Collector) buildTimeline() []TimelineEntry {
 	timeline := make([]TimelineEntry, len(c.timeline))
 	for step, counts := range c.timeline {
-		timeline[step] = TimelineEntry{Seconds: (time.Duration(step) * TimelineStep).Seconds(), Counts: counts, Queued: make([]int, len(c.stages))}
+		timeline[step] = TimelineEntry{Seconds: (time.Duration(step) * TimelineStep).Seconds(), Counts: counts}
+		timeline[step].Queued, timeline[step].MeanQueued = make([]int, len(c.stages)), make([]float64, len(c.stages))
 		for _, samples := range c.cells {
-			for stage, queued := range samples.queued[step] {
-				timeline[step].Queued[stage] += queued
+			for stage, queue := range samples.queues[step] {
+				timeline[step].Queued[stage] += queue.length
+				timeline[step].MeanQueued[stage] += float64(queue.waitMicros) / float64(TimelineStep.Microseconds())
 			}
 		}
 	}

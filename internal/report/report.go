@@ -72,6 +72,9 @@ type Stream struct {
 	OnTimeLargestPercent float64 `json:"on_time_largest_percent"`
 	// LatencyMs covers the requests that succeeded.
 	LatencyMs Quantiles `json:"latency_ms"`
+	// OfferedBySecond and OnTimeBySecond count from the end of warm-up.
+	OfferedBySecond []int64 `json:"offered_by_second"`
+	OnTimeBySecond  []int64 `json:"on_time_by_second"`
 }
 
 // Stage is one stage's part of a report.
@@ -118,7 +121,10 @@ type TimelineEntry struct {
 	// Seconds counts from the end of warm-up.
 	Seconds float64 `json:"t_s"`
 	Counts
-	Queued []int `json:"queued"`
+	// Queued is one sample per stage. MeanQueued is the mean over the step, by
+	// Little's law from the waits of the requests whose batch ended in it.
+	Queued     []int     `json:"queued"`
+	MeanQueued []float64 `json:"mean_queued"`
 }
 
 // CPUUsage is the processor time of each role, in microseconds per offered request.

@@ -115,6 +115,22 @@ func TestStatusCountersSurviveFailover(t *testing.T) {
 	}
 }
 
+func TestMeanQueueFollowsFromTheWaits(t *testing.T) {
+	collector := newTestCollector()
+	for at, queueMicros := range []int64{9e6, 9.2e6, 9.5e6} {
+		collector.RecordStatus(time.Duration(980+30*at)*time.Millisecond, 0, []*pb.StageStatus{{QueueUs: queueMicros}})
+	}
+	require.Equal(t, []float64{5}, collector.BuildReport("p", testFleet).Timeline[0].MeanQueued)
+}
+
+func TestStreamIsCountedBySecond(t *testing.T) {
+	collector := newTestCollector()
+	recordRanked(collector, 1, missBetween(0, 10, Late))
+	stream := collector.BuildReport("p", testFleet).Streams[1]
+	require.Equal(t, []int64{1000, 0}, stream.OfferedBySecond)
+	require.Equal(t, []int64{990, 0}, stream.OnTimeBySecond)
+}
+
 func TestPageKeepsNamesAsText(t *testing.T) {
 	collector := newTestCollector()
 	collector.workload.Name, collector.workload.Stages[0].Name, collector.workload.Streams[0].Name = "<script>", `"><script>`, "<script>"

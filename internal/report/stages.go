@@ -13,8 +13,13 @@ const maxBatchSamples = 256
 // cellSamples is what remains of one cell's status samples.
 type cellSamples struct {
 	latest []*pb.StageStatus
-	// queued holds the queue length per timeline step and stage; nil marks a step without a sample.
-	queued [][]int
+	// queues is indexed by timeline step and stage; nil marks a step without a sample.
+	queues [][]queueSample
+}
+
+type queueSample struct {
+	length     int
+	waitMicros int64
 }
 
 type stageTotals struct {
@@ -38,16 +43,19 @@ func (c *Collector) RecordStatus(at time.Duration, cell int, stages []*pb.StageS
 	}
 	samples := c.cells[cell]
 	if samples == nil {
-		samples = &cellSamples{latest: stages, queued: make([][]int, len(c.timeline))}
+		samples = &cellSamples{latest: stages, queues: make([][]queueSample, len(c.timeline))}
 		c.cells[cell] = samples
 	}
 	if c.IsMeasured(at) {
-		queued := make([]int, len(stages))
-		for i, status := range stages {
-			queued[i] = int(status.GetQueued())
-			c.stages[i].addProgress(samples.latest[i], status)
+		step := (at - c.warmup) / TimelineStep
+		if samples.queues[step] == nil {
+			samples.queues[step] = make([]queueSample, len(stages))
 		}
-		samples.queued[(at-c.warmup)/TimelineStep] = queued
+		for i, status := range stages {
+			queue, earlierMicros := &samples.queues[step][i], c.stages[i].queueMicros
+			c.stages[i].addProgress(samples.latest[i], status)
+			queue.length, queue.waitMicros = int(status.GetQueued()), queue.waitMicros+c.stages[i].queueMicros-earlierMicros
+		}
 	}
 	samples.latest = stages
 }

@@ -73,18 +73,18 @@ func TestCrashOfOneReplicaIn200CausesNoHerd(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	const extractStage, crashSecond = 2, 1
-	sumQueue := func(faults ...workload.Fault) (sum int) {
+	sumQueue := func(faults ...workload.Fault) (sum float64) {
 		w := loadWorkload(t, "herd")
 		w.WarmupSeconds, w.DurationSeconds, w.Faults = 2, crashSecond+1, faults
 		result := runAndCheck(t, Config{Workload: w, Fleet: workload.Fleet{{{100, 140, 200, 135, 130, 125}}}, Platform: NewLocalPlatform()})
 		for _, entry := range result.Timeline[crashSecond*entriesPerSecond:] {
-			sum += entry.Queued[extractStage]
+			sum += entry.MeanQueued[extractStage]
 		}
 		return sum
 	}
 	normal := sumQueue()
 	afterCrash := sumQueue(workload.Fault{Kind: workload.FaultKill, Target: "worker:extract", Window: workload.Window{AtSeconds: crashSecond}})
-	if normal == 0 || 2*afterCrash > 3*normal {
-		t.Errorf("the queue samples of the second after the crash sum to %d, and to %d without it", afterCrash, normal)
+	if normal == 0 || afterCrash > 1.2*normal {
+		t.Errorf("the mean queues of the second after the crash sum to %.0f, and to %.0f without it", afterCrash, normal)
 	}
 }
