@@ -114,7 +114,7 @@ func (b *batchBuilder) begin(now time.Duration, worker *Worker) {
 	if worker.health.isStraggler && !b.isStraggler {
 		b.maxCount = 1 // a probe, which may be late
 	}
-	b.resultBase, b.startDeviation = now+stage.dispatchLatency.value(), worker.startDeviation()
+	b.resultBase, b.startDeviation = now+stage.medianLatency.value(), worker.startDeviation()
 	if len(worker.batches) > 0 {
 		// The new batch starts later if the running one overruns, but not sooner if it ends early.
 		b.resultBase = max(b.resultBase, worker.lastBatch().expectedAt) + b.startDeviation/2

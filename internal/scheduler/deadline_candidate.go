@@ -186,7 +186,7 @@ func (c *candidate) isLastChance() bool {
 // toleratesStart reports whether the candidate may be queued behind the
 // worker's running batch. Otherwise it is better off on the next idle worker.
 func (c *candidate) toleratesStart() bool {
-	saving := c.queue.pool.stage.dispatchLatency.value() / 2
+	saving := c.queue.pool.stage.medianLatency.value() / 2
 	return c.builder.startDeviation <= max(scaleDuration(c.allotItemTime(c.anchor), startDeviationShare), saving)
 }
 

@@ -83,7 +83,7 @@ func (p *deadlinePolicy) updatePlan(now time.Duration) {
 		current := &p.plan.stages[index]
 		current.profile, current.setup = stage.profile(), stage.profile().SetupCost()
 		// One prefetched batch cannot hide a latency that exceeds its run time.
-		current.minItemTime = max(scaleDuration(current.setup, minItemTimeShare), max(minRunTime, stage.dispatchLatency.value())-current.setup)
+		current.minItemTime = max(scaleDuration(current.setup, minItemTimeShare), max(minRunTime, stage.medianLatency.value())-current.setup)
 		current.delays.decay(elapsed)
 	}
 	p.planItemTimes()
@@ -115,7 +115,7 @@ func (p *deadlinePolicy) planItemTimes() {
 		current.laterFixedTime = fixedTime + baseDelay
 		fixedTime = current.laterFixedTime + current.setup
 	}
-	p.plan.fixedTime = fixedTime + stages[0].dispatchLatency.value()
+	p.plan.fixedTime = fixedTime + stages[0].medianLatency.value()
 }
 
 // planUrgentBatches follows a typical request of the tightest class through the

@@ -97,7 +97,7 @@ func (s *Scheduler) Complete(now time.Duration, batch *Batch, runTime, waitTime 
 	s.learnFromBatch(now, batch, runTime, waitTime)
 	previousAt := now
 	for _, next := range worker.batches {
-		next.expectedAt = max(previousAt, next.sentAt+worker.pool.stage.dispatchLatency.value()) + next.Predicted
+		next.expectedAt = max(previousAt, next.sentAt+worker.pool.stage.medianLatency.value()) + next.Predicted
 		previousAt = next.expectedAt
 	}
 	s.updateWorker(now, worker)
@@ -113,7 +113,7 @@ func (s *Scheduler) learnFromBatch(now time.Duration, batch *Batch, runTime, wai
 			s.documents = append(s.documents, batch.Items[i].document)
 		}
 		worker.profile.Observe(s.documents, &worker.replica, runTime)
-		stage.dispatchLatency.addDelay(now, now-batch.sentAt-waitTime-runTime)
+		stage.observeLatency(now, now-batch.sentAt-waitTime-runTime)
 	}
 	worker.health.observeResult(now, batch)
 	if now-stage.reviewedAt >= reviewInterval {

@@ -37,9 +37,12 @@ type stage struct {
 	// entryDelay is the time from the previous stage's result to Enqueue.
 	entryDelay movingAverage
 	// dispatchLatency is the time that a batch and its result spend in transit.
-	dispatchLatency movingAverage
-	demand          demandMeter
-	counters        stageCounters
+	// Dispatch is timed by two of its quantiles, because one pause inflates its
+	// mean and deviation for seconds.
+	dispatchLatency             movingAverage
+	medianLatency, prefetchLead movingQuantile
+	demand                      demandMeter
+	counters                    stageCounters
 }
 
 func newStage(index int, config *pb.Stage, model *predictor.Model) *stage {
@@ -67,7 +70,13 @@ func (s *stage) profile() *predictor.Profile { return s.model.Primary(s.index) }
 // estimateBatchOverhead returns the worker time that a batch costs beyond its
 // run time. Prefetching hides about half of the dispatch latency.
 func (s *stage) estimateBatchOverhead() time.Duration {
-	return batchOverhead + s.dispatchLatency.value()/2
+	return batchOverhead + s.medianLatency.value()/2
+}
+
+func (s *stage) observeLatency(now, latency time.Duration) {
+	s.dispatchLatency.addDelay(now, latency)
+	s.medianLatency.add(latency, 0.5)
+	s.prefetchLead.add(latency, prefetchQuantile)
 }
 
 func (s *stage) isAtMostOnce() bool { return s.effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE }

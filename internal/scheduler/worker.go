@@ -14,6 +14,8 @@ const (
 	// maxPrefetchDeviation is in dispatch latencies. Behind a batch whose end is
 	// less certain than that, a prefetched batch loses more than the worker gains.
 	maxPrefetchDeviation = 2
+	// A prefetched batch is sent early enough for this quantile of the dispatch latency.
+	prefetchQuantile = 0.8
 	// maxBatchesInFlight matters only for batches that are shorter than the dispatch latency.
 	maxBatchesInFlight = 8
 )
@@ -143,8 +145,7 @@ func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Du
 	case !w.canPrefetch():
 		return nil, Never
 	}
-	latency := &pool.stage.dispatchLatency
-	if prefetchAt := w.lastBatch().expectedAt - latency.value() - latency.deviation(); now < prefetchAt {
+	if prefetchAt := w.lastBatch().expectedAt - pool.stage.prefetchLead.value(); now < prefetchAt {
 		return nil, prefetchAt
 	}
 	return &pool.prefetchable, Never
@@ -158,7 +159,7 @@ func (w *Worker) canPrefetch() bool {
 		depth = 2 // every batch in flight is in doubt if the worker is lost
 	}
 	return len(w.batches) < depth && running.escalation == escalationNone && !running.hasSuspects &&
-		w.startDeviation() <= maxPrefetchDeviation*stage.dispatchLatency.value() &&
+		w.startDeviation() <= maxPrefetchDeviation*stage.medianLatency.value() &&
 		!w.health.isStraggler && w.health.limitBatchSize(stage.maxBatch) == stage.maxBatch
 }
 
