@@ -13,11 +13,14 @@ import (
 	"example.com/vireo/internal/gateway"
 	"example.com/vireo/internal/goruntime"
 	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/rawio"
 )
 
 const (
-	gatewayThreads   = 6
-	gatewayHeapBytes = 512 << 20
+	gatewayThreads = 6
+	// A gateway's heap grows when a flood begins, and the first touch of a huge page
+	// can take 30 ms, which is longer than a refusal may.
+	gatewayHugePageBytes = 0
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -48,8 +51,9 @@ func newGatewayCommand() *cobra.Command {
 		}
 		ctx := command.Context()
 		return node.runNode(ctx, pki.RoleGateway, func(environment nodeEnvironment) error {
-			goruntime.Tune(gatewayThreads, gatewayHeapBytes)
+			goruntime.Tune(gatewayThreads, gatewayHugePageBytes)
 			heap.reserve(ctx)
+			go goruntime.FollowLoad(ctx)
 			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", *address)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
@@ -65,6 +69,7 @@ func newGatewayCommand() *cobra.Command {
 				options.Certificate = &certificate
 			}
 			options.Name, options.Cells, options.Dialer = environment.Name, environment.Cells, environment.Dialer
+			options.Dialer.DialSocket = rawio.Dial
 			options.Logger, options.Registerer = environment.Logger, environment.Registry
 			return gateway.New(options).Serve(ctx, listener)
 		})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,7 +14,6 @@ import (
 )
 
 const (
-	replyInterval      = 300 * time.Microsecond
 	maxReplyBatchBytes = 512 << 10
 	replyOverheadBytes = 256
 	// A client with more unread replies than maxUnreadBytes is disconnected, and
@@ -54,7 +52,8 @@ func (s requestsService) Exchange(stream pb.Requests_ExchangeServer) error {
 	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[*pb.Reply](replyInterval)}
+	// Replies arrive in batches, one per commit, so waiting for more would only delay them.
+	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[*pb.Reply](0)}
 	go func() { cancel(g.catalogs.watchToken(ctx, token)) }()
 	go func() { cancel(e.sendReplies(ctx)) }()
 	go e.serveCalls(ctx)

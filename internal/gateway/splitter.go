@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+
+	"example.com/vireo/internal/rawio"
 )
 
 const (
@@ -28,7 +30,7 @@ type splitter struct {
 }
 
 func newSplitter(listener net.Listener, certificate *tls.Certificate) *splitter {
-	listener = netutil.LimitListener(listener, maxConnections)
+	listener = netutil.LimitListener(rawio.Listener{Listener: listener}, maxConnections)
 	if certificate != nil {
 		listener = tls.NewListener(listener, &tls.Config{
 			MinVersion:   tls.VersionTLS12,

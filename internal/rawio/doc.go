@@ -3,8 +3,9 @@
 //
 // An ordinary system call tells the Go runtime that it may block, which wakes
 // the runtime's monitor thread, and time.Sleep rounds up to a millisecond. A
-// worker wakes twice per batch, so both are a large part of its cost. On Linux
-// this package makes only calls that cannot block, without telling the runtime,
-// and waits in the network poller. Other systems get the standard library's
-// behaviour. The measurements are in journal/worker-runtime.md.
+// worker wakes twice per batch and a gateway once per message, so both are a
+// large part of their cost. On Linux this package makes only calls that cannot
+// block, without telling the runtime, and waits in the network poller. Other
+// systems get the standard library's behaviour. The measurements are in
+// journal/worker-runtime.md.
 package rawio

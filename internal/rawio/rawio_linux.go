@@ -1,8 +1,6 @@
 package rawio
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -68,18 +66,15 @@ type rawConnection struct {
 	raw syscall.RawConn
 }
 
-// Dial is net.Dialer.DialContext for a stream socket with cheaper Read and Write
-// methods. Deadlines and Close work as usual.
-func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
+// Wrap returns connection with cheaper Read and Write methods, if it is a TCP
+// connection. Deadlines and Close work as usual.
+func Wrap(connection net.Conn) net.Conn {
+	if socket, isTCP := connection.(*net.TCPConn); isTCP {
+		if raw, err := socket.SyscallConn(); err == nil {
+			return &rawConnection{Conn: connection, raw: raw}
+		}
 	}
-	raw, err := connection.(syscall.Conn).SyscallConn() //nolint:forcetypeassert // true of every connection of package net
-	if err != nil {
-		return nil, errors.Join(err, connection.Close())
-	}
-	return &rawConnection{Conn: connection, raw: raw}, nil
+	return connection
 }
 
 func (connection *rawConnection) Read(buffer []byte) (int, error) {

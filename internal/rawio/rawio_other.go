@@ -3,7 +3,6 @@
 package rawio
 
 import (
-	"context"
 	"net"
 	"time"
 
@@ -32,7 +31,5 @@ func ReadThreadCPUTime() (time.Duration, error) {
 	return time.Duration(used.Nano()), err
 }
 
-// Dial is net.Dialer.DialContext.
-func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, network, address)
-}
+// Wrap returns connection.
+func Wrap(connection net.Conn) net.Conn { return connection }

@@ -1,0 +1,97 @@
+package goruntime
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	sampleInterval = 20 * time.Millisecond
+	// One thread is saturated above saturatedCores for saturationTime, which outlasts
+	// a collection, which takes all idle time, and the backlog after a short stall.
+	saturatedCores = 0.85
+	saturationTime = 120 * time.Millisecond
+	// Several threads spend about two thirds of their time waking each other, so work
+	// below lightCores probably fits on one. If it does not, the next trial waits
+	// twice as long.
+	lightCores    = 1.6
+	minTrialDelay = time.Second
+	maxTrialDelay = time.Minute
+)
+
+// FollowLoad runs the process on one thread while that is enough, and otherwise
+// on as many as it has now, until ctx ends. With a second thread, each hand-off
+// between goroutines wakes it, which costs more than the work that is handed off;
+// journal/gateway.md has the measurements. The process must make no blocking
+// system calls on its critical path. GOMAXPROCS in the environment turns this off.
+func FollowLoad(ctx context.Context) {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	maxThreads, startedAt := runtime.GOMAXPROCS(0), time.Now()
+	defer runtime.GOMAXPROCS(maxThreads)
+	governor := newGovernor(readCPUTime())
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if !governor.observe(time.Since(startedAt), readCPUTime()) {
+			continue
+		}
+		if governor.isSerial {
+			runtime.GOMAXPROCS(1)
+		} else {
+			runtime.GOMAXPROCS(maxThreads)
+		}
+	}
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// governor decides between one thread and many. It judges by CPU time, not by
+// delays, since more threads do not help a process that the machine starves.
+type governor struct {
+	isSerial   bool
+	switchedAt time.Duration
+	trialDelay time.Duration
+	// windowStart and windowCPUTime begin the period that is being judged.
+	windowStart, windowCPUTime time.Duration
+}
+
+func newGovernor(cpuTime time.Duration) *governor {
+	return &governor{trialDelay: minTrialDelay, windowCPUTime: cpuTime}
+}
+
+// observe takes the process's total CPU time, and reports whether isSerial changed.
+func (g *governor) observe(now, cpuTime time.Duration) (hasSwitched bool) {
+	elapsed := now - g.windowStart
+	cores := float64(cpuTime-g.windowCPUTime) / float64(elapsed)
+	switch {
+	case g.isSerial && cores < saturatedCores:
+	case g.isSerial && elapsed < saturationTime, !g.isSerial && elapsed < g.trialDelay:
+		return false
+	case g.isSerial:
+		if g.trialDelay = min(2*g.trialDelay, maxTrialDelay); now-g.switchedAt > g.trialDelay {
+			g.trialDelay = minTrialDelay
+		}
+		hasSwitched = true
+	default:
+		hasSwitched = cores < lightCores
+	}
+	if hasSwitched {
+		g.isSerial, g.switchedAt = !g.isSerial, now
+	}
+	g.windowStart, g.windowCPUTime = now, cpuTime
+	return hasSwitched
+}
