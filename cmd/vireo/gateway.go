@@ -21,6 +21,8 @@ const (
 	// A gateway's heap grows when a flood begins, and the first touch of a huge page
 	// can take 30 ms, which is longer than a refusal may.
 	gatewayHugePageBytes = 0
+	// floodRefusalCount between two samples of the load keeps every thread running.
+	floodRefusalCount = 5
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -53,7 +55,6 @@ func newGatewayCommand() *cobra.Command {
 		return node.runNode(ctx, pki.RoleGateway, func(environment nodeEnvironment) error {
 			goruntime.Tune(gatewayThreads, gatewayHugePageBytes)
 			heap.reserve(ctx)
-			go goruntime.FollowLoad(ctx)
 			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", *address)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
@@ -71,7 +72,9 @@ func newGatewayCommand() *cobra.Command {
 			options.Name, options.Cells, options.Dialer = environment.Name, environment.Cells, environment.Dialer
 			options.Dialer.DialSocket = rawio.Dial
 			options.Logger, options.Registerer = environment.Logger, environment.Registry
-			return gateway.New(options).Serve(ctx, listener)
+			server := gateway.New(options)
+			go goruntime.FollowLoad(ctx, func() bool { return server.TakeRefusalCount() >= floodRefusalCount })
+			return server.Serve(ctx, listener)
 		})
 	}
 	return command

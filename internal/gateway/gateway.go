@@ -90,6 +90,7 @@ type Gateway struct {
 	timeline  timelineCache
 
 	bufferedBytes atomic.Int64
+	refusalCount  atomic.Int64
 	isDraining    atomic.Bool
 	// closing is closed when the gateway stops taking new calls, and expired
 	// when it stops waiting for open ones.
@@ -193,6 +194,9 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 	pb.RegisterRequestsServer(server, requestsService{gateway: g})
 	return server
 }
+
+// TakeRefusalCount returns the number of refusals since its previous call.
+func (g *Gateway) TakeRefusalCount() int64 { return g.refusalCount.Swap(0) }
 
 // getTime returns the gateway's monotonic clock.
 func (g *Gateway) getTime() time.Duration { return time.Since(g.startedAt) }

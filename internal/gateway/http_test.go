@@ -124,6 +124,9 @@ func TestRefusalsNeverReachTheLeader(t *testing.T) {
 	if count := cluster.cell.countSubmissions(); count != 0 {
 		t.Errorf("the leader received %d submissions, expected 0", count)
 	}
+	if first, second := g.TakeRefusalCount(), g.TakeRefusalCount(); first != 3 || second != 0 {
+		t.Errorf("TakeRefusalCount returned %d and then %d, expected 3 and 0", first, second)
+	}
 	for _, code := range []string{pb.CodeDeadlineInfeasible, pb.CodeOverloaded, pb.CodeUnavailable} {
 		if count := testutil.ToFloat64(g.metrics.refusals.WithLabelValues("team-a", code)); count != 1 {
 			t.Errorf("the metric counts %v refusals as %s, expected 1", count, code)

@@ -140,6 +140,7 @@ func (r *route) declineLocked(c *call, code string, now time.Duration) {
 	reply := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: code, Message: c.describeRefusal(code)}}
 	if c.canBeRefused() {
 		reply.Status = pb.Status_STATUS_REFUSED
+		r.gateway.refusalCount.Add(1)
 		r.refusals.recordRefusal(now, c.stream.index, code)
 	}
 	r.finishLocked(c, reply, now)

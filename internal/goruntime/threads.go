@@ -12,22 +12,26 @@ const (
 	sampleInterval = 20 * time.Millisecond
 	// One thread is saturated above saturatedCores for saturationTime, which outlasts
 	// a collection, which takes all idle time, and the backlog after a short stall.
-	saturatedCores = 0.85
+	saturatedCores = 0.78
 	saturationTime = 120 * time.Millisecond
-	// Several threads spend about two thirds of their time waking each other, so work
-	// below lightCores probably fits on one. If it does not, the next trial waits
-	// twice as long.
-	lightCores    = 1.6
-	minTrialDelay = time.Second
-	maxTrialDelay = time.Minute
+	// Several threads spend about half of their time waking each other, so work
+	// below lightCores probably fits on one. A trial that is saturated from its start
+	// ends after failedTrialTime, and the next one waits twice as long.
+	lightCores      = 1.5
+	failedTrialTime = 40 * time.Millisecond
+	minTrialDelay   = time.Second
+	maxTrialDelay   = time.Minute
 )
 
 // FollowLoad runs the process on one thread while that is enough, and otherwise
 // on as many as it has now, until ctx ends. With a second thread, each hand-off
-// between goroutines wakes it, which costs more than the work that is handed off;
+// between goroutines wakes it, which costs as much as the work that is handed off;
 // journal/gateway.md has the measurements. The process must make no blocking
 // system calls on its critical path. GOMAXPROCS in the environment turns this off.
-func FollowLoad(ctx context.Context) {
+//
+// On one thread a collection delays other work by several milliseconds. isUrgent
+// is called every 20 ms, and reports whether the present work cannot afford that.
+func FollowLoad(ctx context.Context, isUrgent func() bool) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
@@ -42,7 +46,7 @@ func FollowLoad(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		if !governor.observe(time.Since(startedAt), readCPUTime()) {
+		if !governor.observe(time.Since(startedAt), readCPUTime(), isUrgent()) {
 			continue
 		}
 		if governor.isSerial {
@@ -74,12 +78,14 @@ func newGovernor(cpuTime time.Duration) *governor {
 }
 
 // observe takes the process's total CPU time, and reports whether isSerial changed.
-func (g *governor) observe(now, cpuTime time.Duration) (hasSwitched bool) {
+func (g *governor) observe(now, cpuTime time.Duration, isUrgent bool) (hasSwitched bool) {
 	elapsed := now - g.windowStart
 	cores := float64(cpuTime-g.windowCPUTime) / float64(elapsed)
 	switch {
+	case isUrgent:
+		hasSwitched = g.isSerial
 	case g.isSerial && cores < saturatedCores:
-	case g.isSerial && elapsed < saturationTime, !g.isSerial && elapsed < g.trialDelay:
+	case elapsed < g.getWindowLength():
 		return false
 	case g.isSerial:
 		if g.trialDelay = min(2*g.trialDelay, maxTrialDelay); now-g.switchedAt > g.trialDelay {
@@ -94,4 +100,16 @@ func (g *governor) observe(now, cpuTime time.Duration) (hasSwitched bool) {
 	}
 	g.windowStart, g.windowCPUTime = now, cpuTime
 	return hasSwitched
+}
+
+// getWindowLength returns how long the present state must seem wrong before it changes.
+func (g *governor) getWindowLength() time.Duration {
+	switch {
+	case !g.isSerial:
+		return g.trialDelay
+	case g.windowStart == g.switchedAt:
+		return failedTrialTime
+	default:
+		return saturationTime
+	}
 }

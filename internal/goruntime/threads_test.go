@@ -11,11 +11,12 @@ import (
 type simulatedProcess struct {
 	*governor
 	now, cpuTime time.Duration
+	isUrgent     bool
 }
 
 // run returns the time spent on one thread.
 func (p *simulatedProcess) run(duration time.Duration, serialCores, parallelCores float64) (serialTime time.Duration) {
-	for end := p.now + duration; p.now < end; p.observe(p.now, p.cpuTime) {
+	for end := p.now + duration; p.now < end; p.observe(p.now, p.cpuTime, p.isUrgent) {
 		cores := parallelCores
 		if p.isSerial {
 			cores, serialTime = serialCores, serialTime+sampleInterval
@@ -48,5 +49,13 @@ func TestFloodGetsEveryThreadUntilItEnds(t *testing.T) {
 func TestLoadThatOnlySeemsLightIsRarelyTriedOnOneThread(t *testing.T) {
 	p := startSerialProcess(t)
 	p.run(2*maxTrialDelay, 1, 1.3)
-	require.LessOrEqual(t, p.run(10*maxTrialDelay, 1, 1.3), 10*saturationTime)
+	require.LessOrEqual(t, p.run(10*maxTrialDelay, 1, 1.3), 10*failedTrialTime)
+}
+
+func TestUrgentWorkGetsEveryThreadAtOnce(t *testing.T) {
+	p := startSerialProcess(t)
+	p.isUrgent = true
+	require.Equal(t, sampleInterval, p.run(time.Minute, 0.5, 1.4))
+	p.isUrgent = false
+	require.Equal(t, time.Minute-minTrialDelay, p.run(time.Minute, 0.5, 1.4))
 }
