@@ -29,22 +29,26 @@ lines, or the same rule in other words, so only reading found it. The wrong resu
 | The documents cite tests, packages and headings by name, unchecked | `internal/lint` checks them |
 
 Kept on purpose: the checker repeats the simulated stages' format and the comparison of request IDs, because it must share
-no logic with the system. Packages of under 100 lines, such as `slot` and `grpccodec`, each have several importers that
+no logic with the system. `slot`, `grpccodec` and `answerjson` are under 100 lines, but each has several importers that
 should not import one another.
 
 ## The test of planned changes
 
-It required 99% on time during each change. On two busy cores it failed one run of ten, in which an election that no step
-had asked for refused six requests and failed one. With the whole process tree stopped for 400 ms every 2 to 4 s, all five
-scenarios failed. Those refusals are correct: a gateway's credit lasts 200 ms.
+It required 99% on time during each change, and no failure. On two busy cores it failed one run of ten, in which an election
+that no step had asked for refused six requests and failed one. With the whole process tree stopped for 400 ms every 2 to
+4 s, all five scenarios failed. Those refusals are correct: a gateway's credit lasts 200 ms.
 
 | option | verdict |
 | --- | --- |
-| Skip the check after any stall | tried before, and removed: one stall hid the whole run |
+| Skip every check of cost after a stall | tried before, and removed: it hid failed requests |
 | Repeat a disturbed run | rejected: it would hide a fault that occurs only sometimes |
-| Move the 99% to `vireo bench scenario` alone | rejected: no test would notice a broken handover |
-| Leave out only the seconds around a measured stall or an unplanned election | chosen |
+| Leave out the seconds around each measured stall | tried. It passed five runs of six under the 400 ms stalls, but failed under steady CPU starvation, where a handover outlasts the credit although no single stall is long |
+| Judge the 99% only if the load generator kept up and no election was unplanned; excuse only the failures that were in flight at an unplanned election | chosen |
 
-The safety checks still cover every request. The test still fails when the handover is removed, or when workers are killed
-instead of drained. With 1 s allowed for recovery it passed five runs of six under the 400 ms stalls; it now allows 2 s.
-Its blind spot is a change that itself causes an election without stopping the leader.
+The safety checks cover every request of every run. The test still fails when the handover is removed, or when workers are
+killed instead of drained. Its blind spots are refusals on an overloaded machine, and a change that itself causes an
+election without stopping the leader; `vireo bench scenario` judges both.
+
+Not every failure was the machine's. Tracing the refusals showed that admission refused reserved traffic just after the cost
+model became warm: gateways already charged 7 ms a request, while the leader still sized their credit from cold samples,
+at 0.5 to 3 ms.

@@ -15,9 +15,9 @@ import (
 
 const (
 	stepsPerSecond = int(time.Second / report.TimelineStep)
-	// maxLagMs is the generator lag, at the 99th percentile, beyond which it
+	// MaxLagMs is the generator lag, at the 99th percentile, beyond which it
 	// would decide whether a refusal meets its 10 ms.
-	maxLagMs = 5
+	MaxLagMs = 5
 	// maxListedItems limits the exits and examples that the text report lists.
 	maxListedItems = 5
 )
@@ -139,7 +139,7 @@ func findRecoveryMs(timeline []report.TimelineEntry, faultSeconds float64) *floa
 }
 
 func (r *Report) addValidityWarnings() {
-	if lag := r.Generator.LagMs.P99; lag > maxLagMs {
+	if lag := r.Generator.LagMs.P99; lag > MaxLagMs {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("The load generator ran %.1f ms behind at p99: its machine was overloaded, which inflates every latency.", lag))
 	}
 	if ratio := r.ServiceTimeRatio; ratio != nil && *ratio < 1 {

@@ -98,18 +98,13 @@ func (scenario Scenario) Run(ctx context.Context, options bench.Options, local b
 		return nil, errors.New("the procedure changed nothing")
 	}
 	result := &Result{Scenario: scenario.Name, Steps: operator.steps, Report: runReport}
-	result.DuringChange = result.countDuringChange(runReport.Timeline)
-	return result, nil
-}
-
-func (result *Result) countDuringChange(timeline []report.TimelineEntry) (counts report.Counts) {
 	start, end := result.Steps[0].StartSeconds, result.Steps[len(result.Steps)-1].EndSeconds+settleTime.Seconds()
-	for _, entry := range timeline {
+	for _, entry := range runReport.Timeline {
 		if overlaps(entry, start, end) {
-			counts.Add(entry.Counts)
+			result.DuringChange.Add(entry.Counts)
 		}
 	}
-	return counts
+	return result, nil
 }
 
 func overlaps(entry report.TimelineEntry, startSeconds, endSeconds float64) bool {

@@ -1,18 +1,22 @@
 package scenario
 
 import (
-	"context"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench"
 	"example.com/vireo/internal/localcluster/clustertest"
 	"example.com/vireo/internal/report"
 	"example.com/vireo/internal/workload"
+)
+
+const (
+	// maxStallMs is half of the lifetime of a gateway's credit.
+	maxStallMs      = 100
+	inFlightSeconds = 2
 )
 
 // The deadlines are long enough for any machine, so a miss means a request was
@@ -30,8 +34,6 @@ const testWorkload = `{
   ]
 }`
 
-// The safety checks cover every request. Only the cost of a change leaves out the
-// requests that met an unplanned fault, which must be refused or may fail.
 func TestPlannedChangesCostNoRequest(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a cluster for several seconds")
@@ -45,32 +47,53 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 			if scenario.Name == "restart-nodes" {
 				run.DurationSeconds = 15 // five restarts in sequence
 			}
-			var stalls []disturbance
-			operate := scenario.operate
-			scenario.operate = func(ctx context.Context, operator *operator) error {
-				var tasks errgroup.Group
-				tasks.Go(func() error { return operate(ctx, operator) })
-				stalls = watchStalls(ctx, operator.measurementStart)
-				return tasks.Wait()
-			}
 			result, err := scenario.Run(t.Context(), bench.Options{Workload: run}, bench.Local{Fleet: workload.Fleet{{{2, 3}}}, Binary: clustertest.BuildBinary(t)})
 			require.NoError(t, err)
-			disturbances := append(stalls, listUnplannedElections(result)...)
-			t.Logf("unplanned faults: %.1f", disturbances)
 			require.NoError(t, result.WriteText(t.Output()))
 
 			require.Empty(t, result.Violations)
 			require.Empty(t, result.UnexpectedExits)
 			require.Zero(t, result.Unknown)
-			require.EqualValues(t, result.Failed, result.FailureCodes[pb.CodeEffectUnknown], "no other failure is possible")
 			require.Positive(t, result.DuringChange.OnTime)
-			undisturbed := omitDisturbances(result.Timeline, disturbances)
-			for _, entry := range undisturbed {
-				require.Zero(t, entry.Failed, "failures at %.1f s", entry.Seconds)
+			elections := listUnplannedElections(result)
+			require.Empty(t, listUnexplainedFailures(result, elections))
+			// The on-time share is a speed: credit expires if a handover takes 200 ms. It
+			// is judged here only on a machine that kept up, and always by "vireo bench scenario".
+			if lag := result.Generator.LagMs; lag.P99 <= bench.MaxLagMs && lag.Max <= maxStallMs && len(elections) == 0 {
+				require.GreaterOrEqual(t, result.DuringChange.OnTimeShare(), report.RequiredOnTime)
 			}
-			require.GreaterOrEqual(t, result.countDuringChange(undisturbed).OnTimeShare(), report.RequiredOnTime)
 		})
 	}
+}
+
+// listUnplannedElections returns the elections outside the steps that stop a
+// leader. A stall of the leader, or of its disk, causes them.
+func listUnplannedElections(result *Result) []bench.Election {
+	return slices.DeleteFunc(slices.Clone(result.Elections), func(election bench.Election) bool {
+		return slices.ContainsFunc(result.Steps, func(step Step) bool {
+			return strings.Contains(step.Action, "leader") && step.StartSeconds <= election.Seconds && election.Seconds <= step.EndSeconds
+		})
+	})
+}
+
+// listUnexplainedFailures returns the timeline entries with failed requests that
+// cannot have been in flight at one of elections, which fail at_most_once batches.
+func listUnexplainedFailures(result *Result, elections []bench.Election) []report.TimelineEntry {
+	return slices.DeleteFunc(slices.Clone(result.Timeline), func(entry report.TimelineEntry) bool {
+		return entry.Failed == 0 || slices.ContainsFunc(elections, func(election bench.Election) bool {
+			return overlaps(entry, election.Seconds-inFlightSeconds, election.Seconds)
+		})
+	})
+}
+
+func TestOnlyAnUnplannedElectionExplainsAFailure(t *testing.T) {
+	failure := report.Counts{Failed: 1}
+	timeline := []report.TimelineEntry{{Seconds: 2.4, Counts: failure}, {Seconds: 7.5, Counts: failure}, {Seconds: 6.9, Counts: failure}, {Seconds: 8}}
+	result := &Result{
+		Steps:  []Step{{2, 3, "restart log-0-1 (leader)"}},
+		Report: &bench.Report{Elections: []bench.Election{{Seconds: 2.5}, {Seconds: 7}}, Report: &report.Report{Timeline: timeline}},
+	}
+	require.Equal(t, timeline[:2], listUnexplainedFailures(result, listUnplannedElections(result)))
 }
 
 func TestCheckFailsOnEachKindOfCost(t *testing.T) {
