@@ -106,6 +106,7 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 	progress.durable.Store(state.getView())
 	progress.publishStored(state.getView())
 	e.checkFreeSpace()
+	e.drawPersistAdvance()
 	head := state.position
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())

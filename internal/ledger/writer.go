@@ -75,9 +75,7 @@ func (e *engine) runTask(work task, isLast bool) {
 	}
 	if isPersistDue {
 		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
-		if !e.options.Synchronous {
-			w.persistAdvance = rand.Float64() * maxPersistAdvance
-		}
+		e.drawPersistAdvance()
 		w.state.unfinished.detachOldRequests()
 		e.startPersist(persistRequest{state: w.state.capture(), generation: e.records.Seal(toDuration(w.state.clockUS)), done: work.flushed})
 	}
@@ -111,6 +109,12 @@ func (e *engine) commitBatch() {
 		return
 	}
 	e.progress.publishStored(w.state.getView())
+}
+
+func (e *engine) drawPersistAdvance() {
+	if !e.options.Synchronous {
+		e.writer.persistAdvance = rand.Float64() * maxPersistAdvance
+	}
 }
 
 func (e *engine) isPersistDue() bool {
