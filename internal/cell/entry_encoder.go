@@ -8,16 +8,18 @@ import (
 	"example.com/vireo/internal/wire"
 )
 
-// entryEncoder turns proposals into log entries. It reuses its messages, so an
-// entry allocates only its own bytes and its outcomes.
+// entryEncoder turns proposals into log entries. It reuses its messages and its
+// buffer, so an entry allocates only its outcomes.
 type entryEncoder struct {
+	buffer      []byte
 	checkpoints pointerList[wire.Checkpoint]
 	completions pointerList[wire.Completion]
 	outcomes    pointerList[wire.PackedOutcome]
 	effects     pointerList[wire.StageEffect]
 }
 
-// encode also sets the outcome of each completion of proposed.
+// encode also sets the outcome of each completion of proposed. The result is valid
+// until the next call.
 func (e *entryEncoder) encode(proposed *proposal) ([]byte, error) {
 	prefetchProgressRecords(proposed.checkpoints)
 	prefetchProgressRecords(proposed.completions)
@@ -38,7 +40,9 @@ func (e *entryEncoder) encode(proposed *proposal) ([]byte, error) {
 	// The concatenation of two encoded messages is the encoding of their union.
 	accepts := &wire.RawEntry{Accepts: proposed.accepts}
 	acceptBytes := accepts.SizeVT()
-	data := make([]byte, acceptBytes+entry.SizeVT())
+	entryBytes := acceptBytes + entry.SizeVT()
+	e.buffer = slices.Grow(e.buffer[:0], entryBytes)
+	data := e.buffer[:entryBytes]
 	_, acceptError := accepts.MarshalToSizedBufferVT(data[:acceptBytes])
 	_, entryError := entry.MarshalToSizedBufferVT(data[acceptBytes:])
 
