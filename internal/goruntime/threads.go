@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"syscall"
 	"time"
 )
@@ -14,6 +15,8 @@ const (
 	// a collection, which takes all idle time, and the backlog after a short stall.
 	saturatedCores = 0.78
 	saturationTime = 120 * time.Millisecond
+	// It is saturated at once if this many goroutines wait for it.
+	saturatedQueueLength = 128
 	// Several threads spend about half of their time waking each other, so work
 	// below lightCores probably fits on one. A trial that is saturated from its start
 	// ends after failedTrialTime, and the next one waits twice as long.
@@ -38,6 +41,7 @@ func FollowLoad(ctx context.Context, isUrgent func() bool) {
 	maxThreads, startedAt := runtime.GOMAXPROCS(0), time.Now()
 	defer runtime.GOMAXPROCS(maxThreads)
 	governor := newGovernor(readCPUTime())
+	queue := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for {
@@ -46,7 +50,8 @@ func FollowLoad(ctx context.Context, isUrgent func() bool) {
 			return
 		case <-ticker.C:
 		}
-		if !governor.observe(time.Since(startedAt), readCPUTime(), isUrgent()) {
+		metrics.Read(queue)
+		if !governor.observe(sample{time.Since(startedAt), readCPUTime(), queue[0].Value.Uint64(), isUrgent()}) {
 			continue
 		}
 		if governor.isSerial {
@@ -63,6 +68,13 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// sample is the state of the process at the time now.
+type sample struct {
+	now, cpuTime  time.Duration
+	runnableCount uint64
+	isUrgent      bool
+}
+
 // governor decides between one thread and many. It judges by CPU time, not by
 // delays, since more threads do not help a process that the machine starves.
 type governor struct {
@@ -77,15 +89,16 @@ func newGovernor(cpuTime time.Duration) *governor {
 	return &governor{trialDelay: minTrialDelay, windowCPUTime: cpuTime}
 }
 
-// observe takes the process's total CPU time, and reports whether isSerial changed.
-func (g *governor) observe(now, cpuTime time.Duration, isUrgent bool) (hasSwitched bool) {
+// observe reports whether isSerial changed.
+func (g *governor) observe(current sample) (hasSwitched bool) {
+	now, cpuTime := current.now, current.cpuTime
 	elapsed := now - g.windowStart
 	cores := float64(cpuTime-g.windowCPUTime) / float64(elapsed)
 	switch {
-	case isUrgent:
+	case current.isUrgent:
 		hasSwitched = g.isSerial
 	case g.isSerial && cores < saturatedCores:
-	case elapsed < g.getWindowLength():
+	case elapsed < g.getWindowLength(current.runnableCount):
 		return false
 	case g.isSerial:
 		if g.trialDelay = min(2*g.trialDelay, maxTrialDelay); now-g.switchedAt > g.trialDelay {
@@ -103,10 +116,12 @@ func (g *governor) observe(now, cpuTime time.Duration, isUrgent bool) (hasSwitch
 }
 
 // getWindowLength returns how long the present state must seem wrong before it changes.
-func (g *governor) getWindowLength() time.Duration {
+func (g *governor) getWindowLength(runnableCount uint64) time.Duration {
 	switch {
 	case !g.isSerial:
 		return g.trialDelay
+	case runnableCount >= saturatedQueueLength:
+		return 0
 	case g.windowStart == g.switchedAt:
 		return failedTrialTime
 	default:

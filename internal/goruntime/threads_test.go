@@ -1,22 +1,27 @@
 package goruntime
 
 import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/testwait"
 )
 
 // simulatedProcess uses parallelCores on many threads, and serialCores on one.
 type simulatedProcess struct {
 	*governor
-	now, cpuTime time.Duration
-	isUrgent     bool
+	sample
 }
 
 // run returns the time spent on one thread.
 func (p *simulatedProcess) run(duration time.Duration, serialCores, parallelCores float64) (serialTime time.Duration) {
-	for end := p.now + duration; p.now < end; p.observe(p.now, p.cpuTime, p.isUrgent) {
+	for end := p.now + duration; p.now < end; p.observe(p.sample) {
 		cores := parallelCores
 		if p.isSerial {
 			cores, serialTime = serialCores, serialTime+sampleInterval
@@ -58,4 +63,24 @@ func TestUrgentWorkGetsEveryThreadAtOnce(t *testing.T) {
 	require.Equal(t, sampleInterval, p.run(time.Minute, 0.5, 1.4))
 	p.isUrgent = false
 	require.Equal(t, time.Minute-minTrialDelay, p.run(time.Minute, 0.5, 1.4))
+}
+
+func TestLongRunQueueGetsEveryThreadAtOnce(t *testing.T) {
+	p := startSerialProcess(t)
+	p.runnableCount = saturatedQueueLength
+	require.Equal(t, sampleInterval, p.run(time.Minute, 1, 4))
+}
+
+func TestFollowLoadSetsTheThreadCount(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var isUrgent atomic.Bool
+	goroutines.Go(func() { FollowLoad(ctx, isUrgent.Load) })
+	testwait.Until(t, "the idle process has one thread", func() bool { return runtime.GOMAXPROCS(0) == 1 })
+	isUrgent.Store(true)
+	testwait.Until(t, "it has both again", func() bool { return runtime.GOMAXPROCS(0) == 2 })
 }
