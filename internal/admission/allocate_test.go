@@ -150,7 +150,7 @@ func TestShedWorkDisplacesFloodsButNotBursts(t *testing.T) {
 func TestTenfoldRateIsAFloodFromItsFirstDemand(t *testing.T) {
 	for rate, expected := range map[float64]bool{7000: true, 20000: false} {
 		stream := newTraffic(1, 2000, 2000, 0)
-		stream.pending.requests = rate * DemandInterval.Seconds()
+		stream.pendingCount = rate * DemandInterval.Seconds()
 		stream.updateRate(DemandInterval.Seconds())
 		require.Equal(t, expected, stream.hasBurstAllowance(), "burst allowance at %v requests/s", rate)
 	}
@@ -159,7 +159,7 @@ func TestTenfoldRateIsAFloodFromItsFirstDemand(t *testing.T) {
 func TestStreamAtItsReservedRateRegainsItsBurstAllowance(t *testing.T) {
 	stream := newTraffic(1, 1000, 1000, 1)
 	for range 10 {
-		stream.pending.requests = 1000
+		stream.pendingCount = 1000
 		stream.updateRate(1)
 	}
 	require.True(t, stream.hasBurstAllowance())

@@ -194,11 +194,11 @@ func (c *Controller) recordDemand(now time.Duration, gatewayID int, demand *wire
 	gateway.seenAt = now
 	for _, offered := range demand.Streams {
 		if int(offered.Stream) < len(c.streams) {
-			c.streams[offered.Stream].record(offered)
+			c.streams[offered.Stream].record(offered, demand.LacksCosts)
 			gateway.requests[offered.Stream] += float64(offered.Requests)
 		}
 	}
-	if len(demand.StageWork) == len(c.stageWork) {
+	if len(demand.StageWork) == len(c.stageWork) && !demand.LacksCosts {
 		floats.Add(c.stageWork, demand.StageWork)
 	}
 	return gateway
@@ -210,16 +210,10 @@ func (c *Controller) updatePlan(now time.Duration, core *scheduler.Scheduler) {
 	}
 	elapsed := max(now-c.plannedAt, time.Millisecond).Seconds()
 	c.plannedAt = now
-	wasWarm := c.model.IsWarm()
 	c.model = core.CostModel()
 	loads := core.Load(now).Stages
 	for stage, load := range loads {
 		c.workers[stage].observe(now, load.Workers)
-	}
-	if !wasWarm {
-		for index := range c.streams {
-			c.streams[index].smoothed = offeredTotals{} // cold gates report no real costs
-		}
 	}
 	c.sampleRates(now)
 	floats.Scale(1-getSmoothingWeight(elapsed, costMemory), c.stageWork)

@@ -8,6 +8,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/scheduler"
+	"example.com/vireo/internal/wire"
 )
 
 func TestCellStateDecidesWhetherAGrantAdmits(t *testing.T) {
@@ -60,4 +61,21 @@ func admitFromNewLeader(t *testing.T, duration time.Duration) (refusalCount int)
 func TestNewLeaderAdmitsReservedTrafficWhileItsWorkersJoin(t *testing.T) {
 	require.Zero(t, admitFromNewLeader(t, takeoverTime))
 	require.Greater(t, admitFromNewLeader(t, 2*takeoverTime), 100, "refusals once no more workers have joined")
+}
+
+func TestRequestsOfAColdGateDoNotLowerTheCostOfTheirStream(t *testing.T) {
+	core, err := scheduler.New(scheduler.Config{Chain: newTestChain(), Model: encodeModel(t)})
+	require.NoError(t, err)
+	core.AddWorker(0, scheduler.WorkerOptions{})
+	gate, controller := newTestGate(), NewController(newTestChain(), 1)
+	installCredit(gate, time.Second, &wire.StreamCredit{BorrowLimit: 1}, nil)
+	controller.Grant(time.Second, 2, &wire.Demand{}, State{Scheduler: core})
+	for step, count := range []int{50, 1} { // the first grant brings the model
+		now := time.Second + time.Duration(step+1)*DemandInterval
+		for range count {
+			gate.Admit(now, Request{SizeBytes: 1000, Remaining: time.Second})
+		}
+		gate.Install(now, controller.Grant(now, 1, gate.NextDemand(now), State{Scheduler: core}))
+	}
+	require.InDelta(t, 0.01, controller.streams[0].itemWork, 0.001)
 }

@@ -51,6 +51,8 @@ type Gate struct {
 	stageWork []float64                 // offered since the last Demand
 	// overloadedRequests counts those refusals since the last Demand.
 	overloadedRequests uint32
+	// lacksCosts means that a request since the last Demand met a cold model.
+	lacksCosts bool
 
 	roundTrips  [roundTripCount]time.Duration // by sequence, modulo the length
 	roundTrip   time.Duration
@@ -117,9 +119,9 @@ func (g *Gate) NextDemand(now time.Duration) *wire.Demand {
 	g.observeActivity(now)
 	g.sequence++
 	g.marks[g.sequence%demandHistory] = demandMark{sequence: g.sequence, createdAt: now, usage: g.usage}
-	demand := &wire.Demand{Sequence: g.sequence, StageWork: slices.Clone(g.stageWork), OverloadedRequests: g.overloadedRequests}
+	demand := &wire.Demand{Sequence: g.sequence, StageWork: slices.Clone(g.stageWork), OverloadedRequests: g.overloadedRequests, LacksCosts: g.lacksCosts}
 	clear(g.stageWork)
-	g.overloadedRequests = 0
+	g.overloadedRequests, g.lacksCosts = 0, false
 	for index := range g.streams {
 		stream := &g.streams[index]
 		if stream.offeredRequests == 0 {
@@ -217,6 +219,8 @@ func (g *Gate) charge(now time.Duration, request Request, stream *gateStream, cr
 		if g.setupTime+itemTime > request.Remaining {
 			return pb.CodeDeadlineInfeasible
 		}
+	} else {
+		g.lacksCosts = true
 	}
 	for stage := range g.stageWork {
 		g.stageWork[stage] += stageCosts[stage].Seconds()

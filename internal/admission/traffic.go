@@ -52,8 +52,10 @@ type streamTraffic struct {
 	reservedRate float64 // requests per second, this cell's share
 	maxRate      float64 // likewise; +Inf without a cap
 
-	pending  offeredTotals // since the last update
-	smoothed offeredTotals // decays with costMemory
+	// pendingCount is the requests since the last update, and pending those of them with a known cost.
+	pendingCount float64
+	pending      offeredTotals
+	smoothed     offeredTotals // decays with costMemory
 
 	rate      float64 // offered requests per second
 	itemWork  float64 // per request, in the gates' unit
@@ -87,7 +89,11 @@ func (s *streamTraffic) configure(stream *pb.Stream, cellCount int) {
 	}
 }
 
-func (s *streamTraffic) record(demand *wire.StreamDemand) {
+func (s *streamTraffic) record(demand *wire.StreamDemand, lacksCosts bool) {
+	s.pendingCount += float64(demand.Requests)
+	if lacksCosts {
+		return
+	}
 	s.pending.requests += float64(demand.Requests)
 	s.pending.work += demand.Work
 	s.pending.bytes += float64(demand.PayloadBytes)
@@ -95,7 +101,7 @@ func (s *streamTraffic) record(demand *wire.StreamDemand) {
 
 // updateRate folds the demand of the last elapsed seconds into the averages.
 func (s *streamTraffic) updateRate(elapsed float64) {
-	rate := s.pending.requests / elapsed
+	rate := s.pendingCount / elapsed
 	s.rate += (rate - s.rate) * getSmoothingWeight(elapsed, rateMemory)
 	if s.protectedRate > 0 {
 		fill := func(used, factor, depth float64) float64 {
@@ -117,7 +123,7 @@ func (s *streamTraffic) updateRate(elapsed float64) {
 			bytes:    s.smoothed.bytes*kept + s.pending.bytes,
 		}
 	}
-	s.pending = offeredTotals{}
+	s.pendingCount, s.pending = 0, offeredTotals{}
 }
 
 // hasBurstAllowance leaves a gap below each limit, so that a stream near one does not flap.

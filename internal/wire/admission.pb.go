@@ -34,8 +34,10 @@ type Demand struct {
 	StageWork []float64 `protobuf:"fixed64,3,rep,packed,name=stage_work,json=stageWork,proto3" json:"stage_work,omitempty"`
 	// The requests that were refused as overloaded.
 	OverloadedRequests uint32 `protobuf:"varint,4,opt,name=overloaded_requests,json=overloadedRequests,proto3" json:"overloaded_requests,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Some requests were offered without a cost model, so the work says nothing.
+	LacksCosts    bool `protobuf:"varint,5,opt,name=lacks_costs,json=lacksCosts,proto3" json:"lacks_costs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
@@ -94,6 +96,13 @@ func (x *Demand) GetOverloadedRequests() uint32 {
 		return x.OverloadedRequests
 	}
 	return 0
+}
+
+func (x *Demand) GetLacksCosts() bool {
+	if x != nil {
+		return x.LacksCosts
+	}
+	return false
 }
 
 type StreamDemand struct {
@@ -331,13 +340,15 @@ var File_internal_wire_admission_proto protoreflect.FileDescriptor
 const file_internal_wire_admission_proto_rawDesc = "" +
 	"\n" +
 	"\x1dinternal/wire/admission.proto\x12\n" +
-	"vireo.wire\"\xa8\x01\n" +
+	"vireo.wire\"\xc9\x01\n" +
 	"\x06Demand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.wire.StreamDemandR\astreams\x12\x1d\n" +
 	"\n" +
 	"stage_work\x18\x03 \x03(\x01R\tstageWork\x12/\n" +
-	"\x13overloaded_requests\x18\x04 \x01(\rR\x12overloadedRequests\"{\n" +
+	"\x13overloaded_requests\x18\x04 \x01(\rR\x12overloadedRequests\x12\x1f\n" +
+	"\vlacks_costs\x18\x05 \x01(\bR\n" +
+	"lacksCosts\"{\n" +
 	"\fStreamDemand\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\rR\brequests\x12\x12\n" +
