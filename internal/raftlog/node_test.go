@@ -31,6 +31,19 @@ func TestEntriesOfEverySizeReachEveryMember(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
+// The copy is Raft's, whose documentation does not promise it.
+func TestProposalDoesNotRetainItsBuffer(t *testing.T) {
+	c := startCluster(t, 3)
+	testwait.Until(t, "a proposal commits with its original content", func() bool {
+		leader, term := c.waitForLeader()
+		buffer := []byte("proposed")
+		leader.Propose(term, buffer)
+		copy(buffer, "replaced")
+		require.False(t, leader.machine.hasValue("replaced"))
+		return leader.machine.hasValue("proposed")
+	})
+}
+
 func TestOneMemberCellSurvivesRestart(t *testing.T) {
 	c := startCluster(t, 1)
 	c.commit(5, 100)
