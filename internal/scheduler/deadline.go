@@ -60,6 +60,9 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		marginGain:      parameters.take("margin_gain", 0.012),
 		reservedWorkers: parameters.take("reserved_workers", 1),
 	}
+	// A stored chain may name the parameters of mechanisms that no longer exist.
+	parameters.take("spare_margin", 0)
+	parameters.take("pressure_gain", 0)
 	return p
 }
 

@@ -15,12 +15,13 @@ const (
 	// queueingAllowance times the square root of a stage's demand is added to
 	// it, because small pools queue longer at the same utilization.
 	queueingAllowance = 0.3
-	// Demand above a stage's workers counts as the backlog that it leaves in burstHorizon.
-	burstHorizon = 100 * time.Millisecond
+	// Demand above saturatedUtilization counts as the backlog that it leaves in burstHorizon.
+	saturatedUtilization = 0.98
+	burstHorizon         = 200 * time.Millisecond
 
 	// A price is the number of missed deadlines that the work of one request is
 	// worth. It is saturatedPrice at a stage that just keeps up.
-	minPrice, saturatedPrice, maxPrice = 0.003, 0.05, 3
+	minPrice, saturatedPrice, maxPrice = 0.003, 0.03, 3
 	// chainWeight is the part of a price that follows the whole chain. The first
 	// stage holds the backlog of a burst, and hides it from the others.
 	chainWeight = 0.5
@@ -29,7 +30,7 @@ const (
 	maxBatchRate = 24_000
 
 	// Margins rise freely below saturatedUtilization - headroomRange.
-	saturatedUtilization, headroomRange = 0.98, 0.04
+	headroomRange = 0.04
 	// A wait of less than backlogBatches urgent batches is no sign of a backlog.
 	backlogBatches = 4
 	// overloadMemory is how long such a sign counts.
@@ -98,7 +99,7 @@ func (l *stageLoad) measure(now, elapsed time.Duration, stage *stage, meanSlack 
 	workerCount := float64(max(stage.usableWorkers, 1))
 	l.meanUtilization = smooth(l.meanUtilization, l.demand/workerCount, elapsed, trafficMemory)
 	utilization := (l.demand + queueingAllowance*math.Sqrt(l.demand)) / workerCount
-	drainTime := float64(stage.queuedWork-stage.sumLateWork(now))/workerCount + max(utilization-1, 0)*float64(burstHorizon)
+	drainTime := float64(stage.queuedWork-stage.sumLateWork(now))/workerCount + max(utilization-saturatedUtilization, 0)*float64(burstHorizon)
 	l.utilization, l.backlog = min(utilization, 1), drainTime/meanSlack
 }
 
