@@ -6,11 +6,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"example.com/vireo/internal/goruntime"
 	"example.com/vireo/internal/plan"
 	"example.com/vireo/internal/trace"
 	"example.com/vireo/internal/workload"
@@ -63,6 +65,7 @@ func newPlanCommand() *cobra.Command {
 }
 
 func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error {
+	goruntime.Tune(runtime.GOMAXPROCS(0), simulatorHeapBytes)
 	w, err := o.loadInput(output)
 	if err != nil {
 		return err

@@ -4,17 +4,22 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/vireo/internal/goruntime"
 	"example.com/vireo/internal/plan"
 	"example.com/vireo/internal/sim"
 )
 
 // defaultTolerance is the share of a fleet by which a search may exceed the minimum.
 const defaultTolerance = 0.005
+
+// simulatorHeapBytes is the part of the heap that gets huge pages.
+const simulatorHeapBytes = 512 << 20
 
 type simOptions struct {
 	*workloadFlags
@@ -62,6 +67,7 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) {
 }
 
 func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error {
+	goruntime.Tune(runtime.GOMAXPROCS(0), simulatorHeapBytes)
 	search, err := o.buildSearch(progress)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"example.com/vireo/internal/prefetch"
 	"example.com/vireo/internal/scheduler"
 	"example.com/vireo/internal/workload"
 )
@@ -56,7 +57,9 @@ func (w *worker) restart() {
 func (w *worker) newTask(batch *scheduler.Batch) *task {
 	t := &task{batch: batch, documents: slices.Grow(w.spareDocuments, len(batch.Items))}
 	w.spareDocuments = nil
-	prefetchRequests(batch)
+	for i := range batch.Items {
+		prefetch.Object(&getRequest(batch.Items[i].Request).document)
+	}
 	for i := range batch.Items {
 		r := getRequest(batch.Items[i].Request)
 		t.documents = append(t.documents, r.document)
