@@ -13,7 +13,7 @@ import (
 const (
 	// typicalRunShare is the share of its deadline that a request spends in
 	// batches when a fleet has a little room to spare.
-	typicalRunShare = 0.68
+	typicalRunShare = 0.6
 	// staffingFactor is the spare capacity of a stage, in square roots of its
 	// load. Small stages need relatively more to keep the same waiting time.
 	staffingFactor = 0.5
@@ -27,7 +27,7 @@ const (
 	groupedPaddingShare, lastStageSetupFactor = 0.7, 1.1
 	// batchOverheadMs is what a batch costs its worker beyond the setup: the
 	// platform's own time, and the idle time before the next batch arrives.
-	batchOverheadMs = 1.2
+	batchOverheadMs = 0.6
 	// minItemMs gives free stages a share of the replicas too.
 	minItemMs = 0.005
 )

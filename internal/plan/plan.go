@@ -14,9 +14,14 @@ import (
 	"example.com/vireo/internal/workload"
 )
 
-// firstPlanningSeed starts the planner's own seeds, so that a plan is not
-// fitted to the run that it is for.
-const firstPlanningSeed = 1 << 32
+const (
+	// firstPlanningSeed starts the planner's own seeds, so that a plan is not
+	// fitted to the run that it is for.
+	firstPlanningSeed = 1 << 32
+	// samplingDrift is added to Options.Drift. The smallest fleet that holds a few
+	// short runs would fail on any run with a slightly higher peak.
+	samplingDrift = 0.02
+)
 
 // Options configures Build.
 type Options struct {
@@ -95,7 +100,7 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		return nil, err
 	}
 	search := Search{
-		Config:    sim.Config{Workload: applyDrift(selectPeak(w, options.RequestsPerRun), options.Drift), Platform: options.Platform},
+		Config:    sim.Config{Workload: applyDrift(selectPeak(w, options.RequestsPerRun), options.Drift+samplingDrift), Platform: options.Platform},
 		CellCount: options.CellCount, Seeds: seeds, Tolerance: options.Tolerance, TunesBaseline: options.TunesBaseline,
 	}
 	if options.OnTrial != nil {

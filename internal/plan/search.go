@@ -16,8 +16,9 @@ const (
 	stopAtMissRatio = 1.4
 	// maxGrowth bounds a fleet's size, as a multiple of its estimate.
 	maxGrowth = 8
-	// startShare removes the room to spare from an estimate.
-	startShare = 0.88
+	// startShare removes the room to spare from an estimate. It errs on the low
+	// side, because a run that fails stops early.
+	startShare = 0.74
 	// firstStep is the first relative step away from the start; each further one doubles.
 	firstStep = 0.08
 )
