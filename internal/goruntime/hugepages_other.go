@@ -4,3 +4,5 @@ package goruntime
 
 // AdviseHugePages has an effect only on Linux.
 func AdviseHugePages([]byte) {}
+
+func populatePages(uintptr, uintptr) {}
