@@ -32,9 +32,8 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 	requireFlags(command, "data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return node.runNode(command.Context(), pki.RoleLog, func(environment nodeEnvironment) error {
-			heapRange := goruntime.Tune(logNodeThreads, logNodeHeapBytes)
+			goruntime.Tune(logNodeThreads, logNodeHeapBytes)
 			heap.reserve(command.Context())
-			go heapRange.Prefault(command.Context())
 			options.Cluster, options.Name = environment.Node, environment.Name
 			options.Dialer, options.Logger = environment.Dialer, environment.Logger
 			logNode, err := cell.Open(options)

@@ -4,5 +4,3 @@ package goruntime
 
 // AdviseHugePages has an effect only on Linux.
 func AdviseHugePages([]byte) {}
-
-func populatePages(uintptr, uintptr) {}
