@@ -29,8 +29,14 @@ const (
 	// not free, however many workers are idle.
 	maxBatchRate = 24_000
 
-	// Margins rise freely below saturatedUtilization - headroomRange.
-	headroomRange = 0.04
+	// Admission keeps a backlog too short to raise the price as far as heavy-tailed
+	// delays require. So for shortageMemory after a refusal, the price also rises
+	// with the tailRisk above normalTailRisk, to the power tailRiskExponent.
+	shortageMemory                   = 5 * time.Second
+	normalTailRisk, tailRiskExponent = 0.02, 1.5
+
+	// Margins rise freely below a logPrice of -headroomRange.
+	headroomRange = 0.5
 	// A wait of less than backlogBatches urgent batches is no sign of a backlog.
 	backlogBatches = 4
 	// overloadMemory is how long such a sign counts.
@@ -46,6 +52,9 @@ type chainLoad struct {
 	// batchRate is per second. sampledBatches is the scheduler's last batch count.
 	batchRate      float64
 	sampledBatches uint64
+	// sampledRefusals is the scheduler's refusal count, which last rose at refusedAt.
+	sampledRefusals int
+	refusedAt       time.Duration
 	// overloadedAt is when a request was last shed or had waited for half of its
 	// deadline.
 	overloadedAt time.Duration
@@ -56,8 +65,6 @@ type stageLoad struct {
 	demand, sampledWork float64
 	// utilization is at most 1. backlog is a share of the mean slack.
 	utilization, backlog float64
-	// meanUtilization spans bursts.
-	meanUtilization float64
 	// urgentBatchRate, per nanosecond, is the smoothed sum of the needs of the
 	// tightest class. urgentNeed is that sum since the last update.
 	urgentBatchRate, urgentNeed float64
@@ -66,7 +73,7 @@ type stageLoad struct {
 }
 
 func newChainLoad(stageCount int) chainLoad {
-	return chainLoad{stages: make([]stageLoad, stageCount), overloadedAt: -Never}
+	return chainLoad{stages: make([]stageLoad, stageCount), refusedAt: -Never, overloadedAt: -Never}
 }
 
 func (l *chainLoad) observeArrival(cost, slack time.Duration) {
@@ -74,7 +81,7 @@ func (l *chainLoad) observeArrival(cost, slack time.Duration) {
 	l.slackSum += float64(cost) * float64(max(slack, 0))
 }
 
-func (l *chainLoad) update(now, elapsed time.Duration, s *Scheduler, priceGain float64) {
+func (l *chainLoad) update(now, elapsed time.Duration, s *Scheduler, priceGain, tailRisk float64) {
 	meanSlack := max(l.slackSum/max(l.workSum, 1), float64(time.Millisecond))
 	l.workSum, l.slackSum = smooth(l.workSum, 0, elapsed, trafficMemory), smooth(l.slackSum, 0, elapsed, trafficMemory)
 	l.batchRate = smooth(l.batchRate, float64(s.lastBatchID-l.sampledBatches)/elapsed.Seconds(), elapsed, demandMemory)
@@ -85,10 +92,15 @@ func (l *chainLoad) update(now, elapsed time.Duration, s *Scheduler, priceGain f
 		load.measure(now, elapsed, stage, meanSlack)
 		busiest, chainBacklog = max(busiest, load.utilization), chainBacklog+load.backlog
 	}
+	if s.refusedCount != l.sampledRefusals {
+		l.sampledRefusals, l.refusedAt = s.refusedCount, now
+	}
+	shortage := max(1-float64(now-max(l.refusedAt, l.overloadedAt))/float64(shortageMemory), 0)
+	surcharge := shortage * tailRiskExponent * math.Log(max(tailRisk/normalTailRisk, 1))
 	for index := range l.stages {
 		load := &l.stages[index]
 		pressure := chainWeight*(busiest+chainBacklog) + (1-chainWeight)*(load.utilization+load.backlog)
-		load.adjustPrice(elapsed, priceGain*(max(pressure, min(l.batchRate/maxBatchRate, 1))-1))
+		load.adjustPrice(elapsed, priceGain*(max(pressure, min(l.batchRate/maxBatchRate, 1))-1)+surcharge)
 	}
 }
 
@@ -97,7 +109,6 @@ func (l *stageLoad) measure(now, elapsed time.Duration, stage *stage, meanSlack 
 	l.sampledWork = stage.demand.totalWork
 	l.urgentBatchRate, l.urgentNeed = smooth(l.urgentBatchRate, l.urgentNeed/float64(elapsed), elapsed, demandMemory), 0
 	workerCount := float64(max(stage.usableWorkers, 1))
-	l.meanUtilization = smooth(l.meanUtilization, l.demand/workerCount, elapsed, trafficMemory)
 	utilization := (l.demand + queueingAllowance*math.Sqrt(l.demand)) / workerCount
 	drainTime := float64(stage.queuedWork-stage.sumLateWork(now))/workerCount + max(utilization-saturatedUtilization, 0)*float64(burstHorizon)
 	l.utilization, l.backlog = min(utilization, 1), drainTime/meanSlack
@@ -121,14 +132,14 @@ func (l *chainLoad) observeWait(now time.Duration, anchor *Request, plan *stageP
 	}
 }
 
-// computeHeadroom returns 1 if the fleet could afford smaller
-// batches on average, 0 if they could not, and values in between near the limit.
+// computeHeadroom returns 1 if the fleet could afford smaller batches, -1 if it
+// needs larger ones, and values in between near saturation.
 func (l *chainLoad) computeHeadroom() float64 {
-	busiest := 0.0
+	highest := math.Inf(-1)
 	for _, load := range l.stages {
-		busiest = max(busiest, load.meanUtilization)
+		highest = max(highest, load.logPrice)
 	}
-	return clamp((saturatedUtilization-busiest)/headroomRange, 0, 1)
+	return clamp(-highest/headroomRange, -1, 1)
 }
 
 func (l *chainLoad) isOverloaded(now time.Duration) bool { return now-l.overloadedAt < overloadMemory }

@@ -78,7 +78,7 @@ func (c *deadlineClass) countOutcome(now time.Duration, isMiss bool) bool {
 	return now-c.adjustedAt >= feedbackInterval
 }
 
-// adjustMargin integrates the misses above the target. headroom, in [0, 1],
+// adjustMargin integrates the misses above the target. headroom, in [-1, 1],
 // scales increases: a larger margin means smaller batches, which a fleet without
 // room for them would turn into a backlog and far more misses.
 func (c *deadlineClass) adjustMargin(now time.Duration, gain, headroom float64, isOverloaded bool) {

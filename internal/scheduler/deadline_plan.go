@@ -23,6 +23,8 @@ const (
 	efficientItemTimeShare = 6
 	// baseDelayQuantile of a delay is taken to be unavoidable.
 	baseDelayQuantile = 0.1
+	// A delay above 1/tailDivisor of the slack is in the tail.
+	tailDivisor = 4
 	// Slack beyond 1/maxReserveDivisor of the total is unused, and no reserve.
 	maxReserveDivisor = 3
 )
@@ -78,7 +80,7 @@ func (c *chainPlan) countPush(now time.Duration) bool {
 func (p *deadlinePolicy) updatePlan(now time.Duration) {
 	elapsed := now - p.plan.updatedAt
 	p.plan.updatedAt, p.plan.pushCount = now, 0
-	p.load.update(now, elapsed, p.scheduler, p.tuning.priceGain)
+	p.load.update(now, elapsed, p.scheduler, p.tuning.priceGain, p.plan.computeTailRisk())
 	for index, stage := range p.scheduler.stages {
 		current := &p.plan.stages[index]
 		current.profile, current.setup = stage.profile(), stage.profile().SetupCost()
@@ -146,6 +148,18 @@ func (p *deadlinePolicy) planUrgentBatches(now time.Duration) {
 		current.reserve, current.efficientSlack = reserve, efficientSlack
 		current.maxBlockingTime = max(min(current.urgentRunTime, totalSlack-reserve), current.setup+itemCost+current.minItemTime)
 	}
+}
+
+// computeTailRisk returns the share of the tightest class that meets a delay
+// which only a large part of its slack would cover.
+func (c *chainPlan) computeTailRisk() (risk float64) {
+	slack := c.stages[0].urgentSlack
+	for index := range c.stages {
+		delays := &c.stages[index].delays
+		base := delays.findQuantile(baseDelayQuantile)
+		risk += delays.computeShareBetween(base+slack/tailDivisor, base+slack)
+	}
+	return risk
 }
 
 // allotItemTime returns this stage's part of slack, which is at least minItemTime.

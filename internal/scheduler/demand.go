@@ -30,8 +30,9 @@ type intakeCounts struct {
 }
 
 // RecordOverload reports requests that were refused for lack of capacity. They
-// count toward the desired replicas.
+// count toward the desired replicas and the price of worker time.
 func (s *Scheduler) RecordOverload(requestCount int) {
+	s.refusedCount += requestCount
 	if s.demandStartedAt != Never {
 		s.intake.overloadedCount += requestCount
 	}

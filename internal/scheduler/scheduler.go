@@ -79,7 +79,9 @@ type Scheduler struct {
 	outcomeDelay movingAverage
 	// demandStartedAt is the start of the demand meters' interval, or Never while they are idle.
 	demandStartedAt time.Duration
-	intake          intakeCounts
+	// refusedCount is the sum of the counts given to RecordOverload.
+	refusedCount int
+	intake       intakeCounts
 
 	// pending collects decisions between calls of Schedule; the two are swapped.
 	pending, returned *Decisions
