@@ -2,8 +2,12 @@ package wal
 
 import "math"
 
-// maxSpareCount covers the segments that one flush of the state machine frees.
-const maxSpareCount = 8
+const (
+	// maxSpareCount covers the segments that one flush of the state machine frees.
+	maxSpareCount = 8
+	// maxCompactedBytes ends a call of Compact, for which a stopping node waits.
+	maxCompactedBytes = 512 << 20
+)
 
 // Retention says which segments Compact may remove.
 type Retention struct {
@@ -22,22 +26,24 @@ type Retention struct {
 	PinnedIndex uint64
 }
 
-// Compact removes old segments. It returns the index up to which entries can no
-// longer be read.
+// Compact removes old segments, possibly leaving some for the next call. It returns
+// the index up to which entries can no longer be read.
 func (l *Log) Compact(retention Retention) (compactedIndex uint64, err error) {
 	usage, err := l.fs.GetDiskUsage(l.directory)
 	if err != nil {
 		return 0, err
 	}
-	for {
-		oldest, compactedIndex, isRemovable := l.detachOldestSegment(retention, int64(usage.AvailBytes))
-		if !isRemovable {
-			return compactedIndex, nil
+	for removedBytes := int64(0); removedBytes < maxCompactedBytes; {
+		oldest, index, isRemovable := l.detachOldestSegment(retention, int64(usage.AvailBytes))
+		if compactedIndex = index; !isRemovable {
+			break
 		}
 		if err := l.removeSegment(oldest.sequence, oldest.maxIndex > retention.ExpiredIndex); err != nil {
 			return 0, err
 		}
+		removedBytes += oldest.validBytes
 	}
+	return compactedIndex, nil
 }
 
 // Seal makes the next Append start a new segment and deletes the spare files, so
