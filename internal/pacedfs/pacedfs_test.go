@@ -56,7 +56,7 @@ func TestWriterStartsEachStep(t *testing.T) {
 	file, err := disk.Create("file", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	recorder, content := &recordingFile{File: file}, bytes.Repeat([]byte("abcde"), WriteStepBytes/2)
-	count, err := NewWriter(recorder).Write(content)
+	count, err := NewWriter(recorder).Write(bytes.Clone(content)) // a vfs.File may modify its argument
 	require.NoError(t, err)
 	require.Len(t, content, count)
 	require.Equal(t, []int64{WriteStepBytes, 2 * WriteStepBytes}, recorder.offsets)
