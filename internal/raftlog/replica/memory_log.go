@@ -29,6 +29,7 @@ type memoryLog struct {
 	cachedReads [][]*logpb.Entry
 	// missedIndex is the entry to read next, or 0.
 	missedIndex uint64
+	pacer       catchUpPacer
 }
 
 type tailEntry struct {
@@ -66,6 +67,7 @@ func (l *memoryLog) putEntry(entry *logpb.Entry, isLive bool) {
 	clear(replaced)
 	l.tail = append(l.tail[:len(l.tail)-len(replaced)], tailEntry{entry, isLive})
 	l.tailBytes += measureEntry(entry)
+	l.pacer.appendedBytes += measureEntry(entry)
 	l.terms.Put(entry.Index, entry.Term)
 }
 
@@ -130,21 +132,23 @@ func (s raftStorage) Term(index uint64) (uint64, error) {
 
 func (s raftStorage) Entries(firstIndex, endIndex, maxBytes uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
-	var totalBytes uint64
-	for index := firstIndex; index < endIndex; index++ {
+	var totalBytes int
+	for index := firstIndex; index < endIndex && !s.log.pacer.isPaused(firstIndex); index++ {
 		entry := s.log.findEntry(index)
 		if entry == nil {
 			s.log.missedIndex = index
 			break
 		}
-		if totalBytes += uint64(measureEntry(entry)); totalBytes > maxBytes && len(entries) > 0 {
+		if uint64(totalBytes+measureEntry(entry)) > maxBytes && len(entries) > 0 {
 			break
 		}
-		entries = append(entries, convertEntryToRaft(entry))
+		entries, totalBytes = append(entries, convertEntryToRaft(entry)), totalBytes+measureEntry(entry)
 	}
+	s.log.pacer.charge(firstIndex, totalBytes)
 	if len(entries) == 0 {
 		// Only replication asks for such entries. It falls back to Snapshot, and
-		// tries again at the follower's next response.
+		// tries again at the follower's next response. Raft's own reads start after
+		// the commit index, where no entry is paced or missing.
 		return nil, raft.ErrCompacted
 	}
 	return entries, nil

@@ -158,6 +158,7 @@ func (r *Replica) Tick(storedIndex uint64) {
 	if r.ticks%lagSampleTicks == 0 {
 		r.applier.commitSamples = [2]uint64{r.applier.commitSamples[1], r.commit}
 	}
+	r.log.pacer.refill(r.applier.commitSamples[0], r.commit)
 	switch {
 	case r.leadership != nil:
 		r.tickLeader()
