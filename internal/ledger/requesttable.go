@@ -12,12 +12,7 @@ import (
 	"example.com/vireo/internal/wire"
 )
 
-const (
-	requestsPerPage = 16
-	// recentPageCount covers the requests of two seconds at 60,000 a second.
-	recentPageCount   = 8192
-	maxSparePageCount = 1024
-)
+const requestsPerPage = 16
 
 // request is an unfinished request. What it points to is immutable, so that a
 // capture can share it.
@@ -46,23 +41,7 @@ func (r *request) detach() {
 // requestTable maps request IDs to unfinished requests. A leader numbers its
 // requests consecutively, so pages of neighbours keep the map small enough for
 // the CPU cache, and listing them in order needs little sorting.
-type requestTable struct {
-	pages map[pageID]*requestPage
-	// recent is a direct-mapped cache of pages. Unlike those of the map, its cache
-	// misses overlap for a batch of lookups.
-	recent [recentPageCount]recentPage
-	// spares are empty pages, of which the last is the likeliest to be in the CPU cache.
-	spares []*requestPage
-}
-
-type recentPage struct {
-	key  pageID
-	page *requestPage
-}
-
-func newRequestTable() *requestTable {
-	return &requestTable{pages: map[pageID]*requestPage{}}
-}
+type requestTable map[pageID]*requestPage
 
 type pageID struct {
 	term, number uint64
@@ -88,12 +67,9 @@ type requestRef struct {
 	index uint64
 }
 
-func (t *requestTable) find(id *pb.RequestID) requestRef {
+func (t requestTable) find(id *pb.RequestID) requestRef {
 	key, index := locateRequest(id)
-	if recent := &t.recent[key.number%recentPageCount]; recent.key == key {
-		return requestRef{key: key, page: recent.page, index: index}
-	}
-	return requestRef{key: key, page: t.pages[key], index: index}
+	return requestRef{key: key, page: t[key], index: index}
 }
 
 // get returns nil unless the request is unfinished.
@@ -105,18 +81,14 @@ func (r requestRef) get() *request {
 }
 
 // add returns the element to fill in, or nil if id is in the table.
-func (t *requestTable) add(id *pb.RequestID) *request {
+func (t requestTable) add(id *pb.RequestID) *request {
 	ref := t.find(id)
 	if ref.get() != nil {
 		return nil
 	}
 	if ref.page == nil {
-		if last := len(t.spares) - 1; last >= 0 {
-			ref.page, t.spares = t.spares[last], t.spares[:last]
-		} else {
-			ref.page = &requestPage{}
-		}
-		t.pages[ref.key], t.recent[ref.key.number%recentPageCount] = ref.page, recentPage{ref.key, ref.page}
+		ref.page = &requestPage{}
+		t[ref.key] = ref.page
 	}
 	ref.page.requestCount++
 	ref.page.age = 0
@@ -124,25 +96,18 @@ func (t *requestTable) add(id *pb.RequestID) *request {
 }
 
 // remove needs the request to be unfinished.
-func (t *requestTable) remove(ref requestRef) {
+func (t requestTable) remove(ref requestRef) {
 	ref.page.requests[ref.index] = request{}
-	if ref.page.requestCount--; ref.page.requestCount > 0 {
-		return
-	}
-	delete(t.pages, ref.key)
-	if recent := &t.recent[ref.key.number%recentPageCount]; recent.key == ref.key {
-		recent.page = nil
-	}
-	if len(t.spares) < maxSparePageCount {
-		t.spares = append(t.spares, ref.page)
+	if ref.page.requestCount--; ref.page.requestCount == 0 {
+		delete(t, ref.key)
 	}
 }
 
 // detachOldRequests copies the requests that were already there at its previous
 // call. A request aliases its log entry, so a few slow requests would
 // otherwise keep most of the log in memory.
-func (t *requestTable) detachOldRequests() {
-	for _, page := range t.pages {
+func (t requestTable) detachOldRequests() {
+	for _, page := range t {
 		if page.age++; page.age != 2 {
 			continue
 		}
@@ -153,16 +118,16 @@ func (t *requestTable) detachOldRequests() {
 }
 
 // listRequests returns the requests in the order of their IDs.
-func (t *requestTable) listRequests() []*wire.UnfinishedRequest {
+func (t requestTable) listRequests() []*wire.UnfinishedRequest {
 	requestCount := 0
-	for _, page := range t.pages {
+	for _, page := range t {
 		requestCount += page.requestCount
 	}
 	storage, requests := make([]wire.UnfinishedRequest, requestCount), make([]*wire.UnfinishedRequest, 0, requestCount)
-	for _, key := range slices.SortedFunc(maps.Keys(t.pages), func(a, b pageID) int {
+	for _, key := range slices.SortedFunc(maps.Keys(t), func(a, b pageID) int {
 		return cmp.Or(cmp.Compare(a.cell, b.cell), cmp.Compare(a.term, b.term), cmp.Compare(a.number, b.number))
 	}) {
-		page := t.pages[key]
+		page := t[key]
 		for index := range page.requests {
 			if r := &page.requests[index]; r.accept != nil {
 				saved := &storage[len(requests)]

@@ -43,7 +43,7 @@ type emittedEffect struct {
 // state is the in-memory state machine. It does no I/O.
 type state struct {
 	position
-	unfinished *requestTable
+	unfinished requestTable
 	feed       feedState
 	// streams holds the chain's streams by name.
 	streams map[string]*pb.Stream
@@ -54,7 +54,7 @@ type state struct {
 func newState(saved *wire.LedgerState) (*state, error) {
 	s := &state{
 		position:   position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model, clockLostTerm: saved.ClockLostTerm},
-		unfinished: newRequestTable(),
+		unfinished: requestTable{},
 		feed: feedState{
 			start: saved.FeedStart, end: saved.FeedEnd, expired: saved.FeedExpired,
 			expiries: saved.FeedExpiries, sinks: saved.Sinks,
