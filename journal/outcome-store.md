@@ -87,8 +87,26 @@ ever. Since the files are immutable, the transfer now repeats with only the new 
 With the same store, the rounds had 5.2, 1.8 and 0.3 GB, and the node voted after 62 s, 0.3 s after the last round. The
 load ended about 6 s before that.
 
+## Memory per outcome
+
+In a ten-minute run the three log nodes grew by 0.8 GiB, although the filters of 36 million outcomes take 72 MB on each. The
+filters were on the Go heap, where `GOGC=200` lets two bytes of garbage accumulate for each live one. They are now mapped
+memory. One ledger, fed 36 million requests with empty results, in one run each; MiB, as means over 3.6 million:
+
+| outcomes | on the heap: resident, live heap | mapped (1fe5e36): resident, live heap |
+| --- | --- | --- |
+| 3.6 million | 303, 81 | 288, 76 |
+| 18 million | 403, 112 | 340, 81 |
+| 36 million | 521, 147 | 382, 82 |
+
+That is 7.1 and 3.0 bytes per outcome, and 2.4 in the second half of the later run. Three nodes at 7.1 bytes explain 0.7 of the
+0.8 GiB. The growth ends when outcomes expire as fast as they arrive.
+
+Mapping the index files instead would keep a follower's resident memory flat. We rejected it: nothing reads a follower's
+filters, so the kernel would evict them first, and a new leader would start with a disk read for each filter and key.
+
 ## Not done
 
 - Keys are not ordered by slot. Moving a slot would scan the segments, where each record has its digest.
 - Results are not compressed, which Pebble did. Compressible results now take more disk.
-- Nothing scrubs old segments, so damage is found only when a record is read.
+- The disk per outcome stays at 403 bytes. Of those, 256 are the result, which the benchmark makes incompressible.
