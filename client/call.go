@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"crypto/rand"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ type call struct {
 	request Request
 	handler Handler
 	isGet   bool
+	// isPayloadBorrowed means that the caller may return, and reuse the payload, before the call ends.
+	isPayloadBorrowed bool
 	// isTimed means that request.StartedAt is known to be the key's first attempt.
 	isTimed bool
 	// isInDoubt means that an attempt may have been accepted, which rules out a refusal.
@@ -48,6 +51,15 @@ func newCall(request Request, isGet bool, handler Handler) *call {
 		c.request.SizeBytes = int64(len(request.Payload))
 	}
 	return c
+}
+
+// copyBorrowedPayload precedes any queueing of the call. A local refusal, which is
+// the usual answer in a flood, thus costs no copy.
+func (c *call) copyBorrowedPayload() (hasCopied bool) {
+	if hasCopied = c.isPayloadBorrowed; hasCopied {
+		c.request.Payload, c.isPayloadBorrowed = bytes.Clone(c.request.Payload), false
+	}
+	return hasCopied
 }
 
 // isRead reports whether the next attempt only reads. A request that is known

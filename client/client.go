@@ -12,7 +12,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -137,12 +136,9 @@ func (c *Client) GetAsync(request Request, handler Handler) {
 }
 
 func (c *Client) waitForAnswer(ctx context.Context, request Request, isGet bool) (Answer, error) {
-	if ctx.Done() != nil {
-		// The call can outlive ctx, after which the caller may reuse the payload.
-		request.Payload = bytes.Clone(request.Payload)
-	}
 	answers := make(chan Answer, 1)
 	call := newCall(request, isGet, HandlerFunc(func(answer Answer) { answers <- answer }))
+	call.isPayloadBorrowed = ctx.Done() != nil
 	c.start(call)
 	select {
 	case answer := <-answers:
@@ -181,8 +177,8 @@ func (c *Client) dispatch(call *call) {
 			c.handleUndeliverable(call, c.describeOutage())
 			return
 		}
-		// A call in doubt cannot be refused, and new calls would keep it out of a full queue for ever.
-		if !call.isInDoubt && session.queue.GetByteCount() > maxQueuedBytes {
+		// The queue can fill during the copy.
+		if !session.hasRoom(call) || call.copyBorrowedPayload() && !session.hasRoom(call) {
 			c.handleUndeliverable(call, &Error{pb.CodeOverloaded, "the client's send queue is full"})
 			return
 		}
@@ -197,6 +193,7 @@ func (c *Client) handleUndeliverable(call *call, cause *Error) {
 	case cause.Code == pb.CodeUnauthenticated:
 		call.finishUnresolved(StatusError, cause)
 	case call.isInDoubt || call.isRead():
+		call.copyBorrowedPayload()
 		c.resends.add(call, cause)
 	default:
 		call.finish(Answer{Status: StatusRefused, Error: cause})

@@ -62,6 +62,12 @@ func (s *session) isServing() bool {
 	return pb.GatewayState(s.state.Load()) == pb.GatewayState_GATEWAY_STATE_SERVING && s.silentTicks.Load() <= avoidTicks
 }
 
+// hasRoom always holds for a call in doubt. It cannot be refused, and new calls would
+// keep it out of a full queue for ever.
+func (s *session) hasRoom(call *call) bool {
+	return call.isInDoubt || s.queue.GetByteCount() <= maxQueuedBytes
+}
+
 // add takes ownership of call, unless the session has closed.
 func (s *session) add(call *call) bool {
 	s.mutex.Lock()
