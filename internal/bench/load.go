@@ -23,6 +23,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/vireo/client"
 	"example.com/vireo/internal/history"
 	"example.com/vireo/internal/simstage"
@@ -238,11 +240,11 @@ func (r *loadRun) gatherEvidence(ctx context.Context) {
 		// Reading the feed is many times faster than the run that wrote it.
 		feedContext, cancel := context.WithTimeout(ctx, r.DrainTimeout+r.workload.End())
 		defer cancel()
-		var err error
+		var readers errgroup.Group
 		for cell, offset := range r.feedOffsets {
-			err = errors.Join(err, r.importFeed(feedContext, r.admin.Feed(cell), offset))
+			readers.Go(func() error { return r.importFeed(feedContext, r.admin.Feed(cell), offset) })
 		}
-		if err != nil {
+		if err := readers.Wait(); err != nil {
 			r.measurements.addWarning("The effect feed could not be read: %v.", err)
 		} else {
 			r.sources = append(r.sources, history.Source_SOURCE_FEED)
