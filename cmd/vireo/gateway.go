@@ -35,7 +35,7 @@ func newGatewayCommand() *cobra.Command {
 		Example: "  vireo gateway --cluster-dir /etc/vireo/gateway --name gateway-1 --listen :8443",
 		Args:    cobra.NoArgs,
 	}
-	node, heap := addNodeFlags(command), addHeapFlag(command)
+	node, heap := addNodeFlags(command), addHeapFlag(command, "none")
 	var options gateway.Options
 	flags := command.Flags()
 	address := flags.String("listen", "127.0.0.1:8080", "`address` to serve clients on")

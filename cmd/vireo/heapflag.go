@@ -3,26 +3,52 @@ package main
 import (
 	"context"
 
+	"github.com/shirou/gopsutil/v4/mem"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"example.com/vireo/internal/goruntime"
 )
 
-// heapFlag is --reserve-heap-mib. A reservation shortens the tail of a node's
-// latency. It is off by default because the nodes of a local cluster share one
-// machine's memory; turn it on for a node that has a machine to itself. See
-// journal/separate-machines.md.
-type heapFlag struct{ sizeMiB uint16 }
+const (
+	// heapBytesPerRate is about three seconds of a leader's garbage, per request/s.
+	heapBytesPerRate = 24 << 10
+	// A default reservation is at most maxDefaultHeapBytes and a memoryDivisor-th
+	// of the available memory, since the nodes of a local cluster share a machine.
+	maxDefaultHeapBytes = 2 << 30
+	memoryDivisor       = 16
+)
 
-func addHeapFlag(command *cobra.Command) *heapFlag {
+// heapFlag is --reserve-heap-mib. A reservation shortens the tail of a node's
+// latency (journal/leader-event-loop.md). A gateway has none by default, because
+// its collections are short; give it one if it has a machine to itself.
+type heapFlag struct {
+	flag    *pflag.Flag
+	sizeMiB uint16
+}
+
+func addHeapFlag(command *cobra.Command, defaultDescription string) *heapFlag {
+	const name = "reserve-heap-mib"
 	heap := new(heapFlag)
-	command.Flags().Uint16Var(&heap.sizeMiB, "reserve-heap-mib", 0,
-		"keep this many `MiB` of heap resident from the start, and collect garbage only when they are used up")
+	command.Flags().Uint16Var(&heap.sizeMiB, name, 0,
+		"keep this many `MiB` of heap resident, and collect garbage only when they are used up (default: "+defaultDescription+")")
+	heap.flag = command.Flags().Lookup(name)
 	return heap
 }
 
 func (heap *heapFlag) reserve(ctx context.Context) {
 	if heap.sizeMiB > 0 {
 		goruntime.ReserveHeap(ctx, int(heap.sizeMiB)<<20)
+	}
+}
+
+// reserveByRate makes the default reservation of a log node, unless the flag is set.
+func (heap *heapFlag) reserveByRate(ctx context.Context, waitForRate func(context.Context) float64) {
+	if heap.flag.Changed {
+		return
+	}
+	sizeBytes := min(waitForRate(ctx)*heapBytesPerRate, maxDefaultHeapBytes)
+	if memory, err := mem.VirtualMemoryWithContext(ctx); err == nil {
+		goruntime.ReserveHeap(ctx, int(min(sizeBytes, float64(memory.Available/memoryDivisor))))
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // A leader at full load keeps about 6 cores busy, with a heap of up to 3 GiB.
 const (
-	logNodeThreads   = 8
+	logNodeThreads   = 10
 	logNodeHeapBytes = 3 << 30
 )
 
@@ -26,7 +26,7 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 		Example: "  vireo log --cluster-dir /etc/vireo/log --name log-0-1 --data-dir /var/lib/vireo",
 		Args:    cobra.NoArgs,
 	}
-	node, heap := addNodeFlags(command), addHeapFlag(command)
+	node, heap := addNodeFlags(command), addHeapFlag(command, "24 per 1,000 reserved requests/s, up to 2,048")
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "`directory` for the log and the retained outcomes")
 	command.Flags().StringVar(&options.ListenAddress, "listen", "", "`address` to listen on (default: this node's address in the cluster directory)")
 	requireFlags(command, "data-dir")
@@ -41,6 +41,7 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 				return err
 			}
 			environment.Registry.MustRegister(logNode.NewCollector())
+			go heap.reserveByRate(command.Context(), logNode.WaitForReservedRate)
 			return logNode.Run(command.Context())
 		})
 	}

@@ -70,7 +70,7 @@ func (d *dispatcher) finishPass() (wakeAt time.Duration) {
 	}
 	if d.reportRecords(); len(d.reports) > 0 {
 		d.leader.post(d.reports...)
-		d.reports = slices.Delete(d.reports, 0, len(d.reports))
+		d.reports = truncate(d.reports)
 	}
 	return wakeAt
 }
@@ -84,7 +84,7 @@ func (d *dispatcher) report(event func()) {
 func (d *dispatcher) reportRecords() {
 	if len(d.records) > 0 {
 		records := slices.Clone(d.records)
-		d.records = slices.Delete(d.records, 0, len(d.records))
+		d.records = truncate(d.records)
 		d.reports = append(d.reports, func() { d.leader.logProgress(records) })
 	}
 }

@@ -23,8 +23,11 @@ import (
 	"example.com/vireo/internal/wire"
 )
 
-// handoverTimeout bounds a leader's graceful stop.
-const handoverTimeout = 15 * time.Second
+const (
+	// handoverTimeout bounds a leader's graceful stop.
+	handoverTimeout   = 15 * time.Second
+	chainPollInterval = 100 * time.Millisecond
+)
 
 // Options configures a log node.
 type Options struct {
@@ -161,3 +164,15 @@ func (n *Node) acceptLinks(ctx context.Context, listener net.Listener, serve fun
 
 // getTime reads the node's monotonic clock.
 func (n *Node) getTime() time.Duration { return time.Since(n.openedAt) }
+
+// WaitForReservedRate returns the requests per second that the chain reserves in
+// this cell, once the node has a chain. It returns 0 if ctx ends first.
+func (n *Node) WaitForReservedRate(ctx context.Context) (rate float64) {
+	for n.ledger.Chain() == nil && ctx.Err() == nil {
+		time.Sleep(chainPollInterval)
+	}
+	for _, stream := range n.ledger.Chain().GetStreams() {
+		rate += stream.ReservedRate
+	}
+	return rate / float64(n.identity.CellCount)
+}

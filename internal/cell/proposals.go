@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"slices"
 	"time"
 
 	"example.com/vireo/internal/scheduler"
@@ -18,6 +19,7 @@ const (
 	// encodeQueueLength bounds the entries that wait to be encoded. The bytes in
 	// them are bounded by admission's byte budget.
 	encodeQueueLength = 4096
+	maxSpareProposals = 16
 )
 
 // proposal is a log entry with the work that waits for its commit.
@@ -46,6 +48,8 @@ type proposals struct {
 	encodeQueue   chan *proposal
 	// committedIndex is the log index of the last proposal that committed.
 	committedIndex uint64
+	// spare holds committed proposals, whose slices are reused.
+	spare []*proposal
 }
 
 func newProposals() proposals {
@@ -55,12 +59,38 @@ func newProposals() proposals {
 // open returns the proposal that takes a record with the given payload size.
 func (p *proposals) open(now time.Duration, payloadBytes int) *proposal {
 	if len(p.uncommitted) == p.proposedCount || p.uncommitted[len(p.uncommitted)-1].bytes >= maxEntryBytes {
-		p.uncommitted = append(p.uncommitted, &proposal{entry: &wire.LogEntry{}, openedAt: now})
+		opened := p.takeSpare()
+		opened.entry, opened.openedAt = &wire.LogEntry{}, now
+		p.uncommitted = append(p.uncommitted, opened)
 	}
 	last := p.uncommitted[len(p.uncommitted)-1]
 	last.bytes += payloadBytes + recordOverheadBytes
 	return last
 }
+
+func (p *proposals) takeSpare() *proposal {
+	last := len(p.spare) - 1
+	if last < 0 {
+		return &proposal{}
+	}
+	taken := p.spare[last]
+	p.spare = slices.Delete(p.spare, last, last+1)
+	return taken
+}
+
+// release keeps a committed proposal for reuse.
+func (p *proposals) release(committed *proposal) {
+	if len(p.spare) < maxSpareProposals {
+		*committed = proposal{
+			accepts: truncate(committed.accepts), accepted: truncate(committed.accepted), released: truncate(committed.released),
+			checkpoints: truncate(committed.checkpoints), completions: truncate(committed.completions),
+		}
+		p.spare = append(p.spare, committed)
+	}
+}
+
+// truncate empties values without keeping their targets alive.
+func truncate[T any](values []T) []T { return slices.Delete(values, 0, len(values)) }
 
 func (p *proposals) getCommitDelay(now time.Duration) time.Duration {
 	if len(p.uncommitted) == 0 {
@@ -77,6 +107,9 @@ func (l *leader) propose() (wakeAt time.Duration) {
 		next := p.uncommitted[p.proposedCount]
 		if next.bytes < maxEntryBytes && l.now < p.proposedAt+proposalInterval {
 			return p.proposedAt + proposalInterval
+		}
+		if next.bytes < maxEntryBytes && len(p.encodeQueue) > 0 {
+			return l.now + proposalInterval // closing it would only add an entry to the encoder's backlog
 		}
 		next.entry.ClockUs = (l.now + l.clockOffset).Microseconds()
 		select {

@@ -90,6 +90,7 @@ func (l *leader) handleCommit(index uint64) {
 	for _, callback := range committed.onCommit {
 		callback()
 	}
+	l.proposals.release(committed)
 }
 
 // finish delivers the outcome that committed at commitIndex.
