@@ -78,7 +78,7 @@ type Node struct {
 func Open(options Options) (*Node, error) {
 	options.FS = cmp.Or[vfs.FS](options.FS, pacedfs.New())
 	options.Limits = cmp.Or(options.Limits, replica.Limits{
-		TailBytes: 64 << 20, ReadBytes: 8 << 20, SegmentBytes: defaultSegmentBytes,
+		TailBytes: 64 << 20, ReadBytes: 4 << 20, SegmentBytes: defaultSegmentBytes,
 		MinLogBytes: 512 << 20, MaxLogBytes: 32 << 30, ExpiryPeriod: 20 * time.Minute,
 	})
 	log, contents, err := wal.Open(options.FS, options.Directory, options.Limits.SegmentBytes)

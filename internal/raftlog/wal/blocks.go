@@ -11,7 +11,7 @@ const (
 	// synced data. It also aligns buffers and reads for direct I/O.
 	blockBytes = 4096
 	// windowBytes is the size of a read, since direct I/O has no read-ahead.
-	windowBytes = 1 << 20
+	windowBytes = 256 << 10
 )
 
 func roundUpToBlock(sizeBytes int64) int64 {
