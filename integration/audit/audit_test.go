@@ -129,7 +129,7 @@ func (h *harness) reportViolations(recorded record, modes []string) *auditor {
 	return result
 }
 
-// checkCoverage fails a run that was too tame, or too broken, to prove anything.
+// checkCoverage fails a run that had too few faults, or too few successes, to prove anything.
 func checkCoverage(t *testing.T, result *auditor) {
 	counts := map[string]int{}
 	for _, current := range result.attempts {

@@ -16,7 +16,7 @@ import (
 // to stop reporting a stopped member as active.
 const minFaultTime = 600 * time.Millisecond
 
-// fault harms node, calls hold, and undoes the harm.
+// fault applies itself to node, calls hold, and is then undone.
 type fault struct {
 	name   string
 	inject func(h *harness, node *localcluster.Node, hold func()) error
@@ -75,7 +75,7 @@ func killNodes(h *harness, nodes []*localcluster.Node, hold func()) error {
 }
 
 // wipeAndKillEveryNode is the worst case that must lose nothing: the one node that
-// is sure to have every commit loses its disk, and no running node can testify.
+// is sure to have every commit loses its disk, and no running node can report the lost commits.
 func wipeAndKillEveryNode(h *harness, node *localcluster.Node, hold func()) error {
 	err := node.Wipe()
 	return errors.Join(err, killEveryNode(h, node, hold))

@@ -26,7 +26,7 @@ type batch struct {
 }
 
 func getWorkerSession(scheduled *scheduler.Batch) *workerSession {
-	return scheduled.Worker.Owner.(*workerSession) //nolint:forcetypeassert // addWorker sets every owner
+	return scheduled.Worker.Owner.(*workerSession) // addWorker sets every owner
 }
 
 func (d *dispatcher) startBatch(scheduled *scheduler.Batch) {

@@ -30,7 +30,7 @@ type leader struct {
 	term       uint64
 	dispatcher *dispatcher
 	// ctx ends with the term.
-	ctx    context.Context //nolint:containedctx // the leader is the scope of this context
+	ctx    context.Context // the leader is the scope of this context
 	cancel context.CancelFunc
 	// publishedChain is chain, for other goroutines.
 	publishedChain  atomic.Pointer[pb.Chain]

@@ -87,7 +87,7 @@ func (s *membersService) CheckSafeToStop(ctx context.Context, request *pb.CheckS
 	if err := s.node.log.CheckSafeToStop(request.Name); errors.Is(err, raftlog.ErrNotLeader) {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	} else if err != nil {
-		return &pb.StopSafety{Reason: err.Error()}, nil //nolint:nilerr // the error is the answer
+		return &pb.StopSafety{Reason: err.Error()}, nil // the error is the answer
 	}
 	return &pb.StopSafety{Safe: true}, nil
 }

@@ -56,7 +56,7 @@ type Node struct {
 	leader atomic.Pointer[leader]
 
 	// running ends when the node stops, and stop ends it with the cause.
-	running context.Context //nolint:containedctx // the parent of each term's context
+	running context.Context // the parent of each term's context
 	stop    context.CancelCauseFunc
 	// tasks counts the goroutines that may use the ledger.
 	tasks sync.WaitGroup

@@ -115,7 +115,7 @@ func prefetchItems(items []scheduler.Item) {
 }
 
 func getRequest(scheduled *scheduler.Request) *request {
-	return scheduled.Owner.(*request) //nolint:forcetypeassert // newRequest is the only constructor
+	return scheduled.Owner.(*request) // newRequest is the only constructor
 }
 
 func toMicroseconds(duration time.Duration) uint32 {

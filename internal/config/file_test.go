@@ -101,7 +101,7 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 func TestValidateChainChange(t *testing.T) {
 	current := parseChain(t, sampleFile)
 	_, admin := GenerateToken("admin", nil, true)
-	_, stray := GenerateToken("stray", []string{"absent"}, false)
+	_, orphan := GenerateToken("orphan", []string{"absent"}, false)
 	current.Tokens = []*pb.Token{admin}
 	added := proto.CloneOf(current.Streams[0])
 	added.Name = "bulk"
@@ -115,7 +115,7 @@ func TestValidateChainChange(t *testing.T) {
 		{func(chain *pb.Chain) { chain.Stages = chain.Stages[:1] }, "stages are fixed"},
 		{func(chain *pb.Chain) { chain.Stages[1].Effect = pb.EffectMode_EFFECT_MODE_NONE }, "effects are fixed"},
 		{func(chain *pb.Chain) { chain.Tokens = nil }, "last admin token"},
-		{func(chain *pb.Chain) { chain.Tokens = append(chain.Tokens, stray) }, `stream "absent" does not exist`},
+		{func(chain *pb.Chain) { chain.Tokens = append(chain.Tokens, orphan) }, `stream "absent" does not exist`},
 	}
 	for index, test := range cases {
 		next := proto.CloneOf(current)

@@ -91,7 +91,7 @@ func TestMirrorFollowsEveryKindOfChange(t *testing.T) {
 	}
 }
 
-func TestFileReplicasAreDealtOutOverCells(t *testing.T) {
+func TestFileReplicasAreDistributedOverCells(t *testing.T) {
 	file, err := config.Parse([]byte("stages: [{name: a, effect: none, replicas: 5}, {name: b, effect: none}]\nstreams: [{name: s, deadline: 1s}]"))
 	require.NoError(t, err)
 	options, err := NewFileOptions(file, 2)

@@ -58,7 +58,7 @@ func NewWorkloadOptions(simulated *workload.Workload, policy string, fleet workl
 }
 
 // NewFileOptions returns the options that run the stages of file. Each stage's
-// replicas are dealt out over the cells and the policy's pools, and rounded up
+// replicas are distributed over the cells and the policy's pools, and rounded up
 // to one in each.
 func NewFileOptions(file *config.File, cellCount int) (Options, error) {
 	options := Options{Chain: file.Chain(), File: file}

@@ -108,12 +108,12 @@ func spreadOverCells(counts [][]int, cellCount int) workload.Fleet {
 			fleet[cell] = append(fleet[cell], make([]int, len(stages)))
 		}
 	}
-	dealt := 0
+	assignedCount := 0
 	for pool, stages := range counts {
 		for stage, count := range stages {
 			for range count {
-				fleet[dealt%cellCount][pool][stage]++
-				dealt++
+				fleet[assignedCount%cellCount][pool][stage]++
+				assignedCount++
 			}
 		}
 	}

@@ -17,18 +17,18 @@ const (
 // Object loads every cache line of *object. The result has no meaning: it only
 // keeps the compiler from removing the loads.
 func Object[T any](object *T) byte {
-	return loadLines(unsafe.Pointer(object), unsafe.Sizeof(*object)) //nolint:gosec // reads within the object
+	return loadLines(unsafe.Pointer(object), unsafe.Sizeof(*object))
 }
 
 // Slice is Object for the elements of values, up to their first maxSliceBytes.
 func Slice[T any](values []T) byte {
 	size := min(uintptr(len(values))*unsafe.Sizeof(*new(T)), maxSliceBytes)
-	return loadLines(unsafe.Pointer(unsafe.SliceData(values)), size) //nolint:gosec // reads within the slice
+	return loadLines(unsafe.Pointer(unsafe.SliceData(values)), size)
 }
 
 // String is Object for the bytes of text.
 func String(text string) byte {
-	return loadLines(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) //nolint:gosec // reads within the string
+	return loadLines(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text)))
 }
 
 // loadLines may race with a writer, which is harmless since no value is used.

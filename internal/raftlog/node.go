@@ -56,7 +56,7 @@ type Node struct {
 	peers   *peerLinks
 	lanes   [replica.LaneCount]chan replica.Task
 	// lifetime ends when the node stops or fails.
-	lifetime   context.Context //nolint:containedctx // methods outside Run must see the node stop
+	lifetime   context.Context // methods outside Run must see the node stop
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	// receiveMutex admits one incoming snapshot at a time.

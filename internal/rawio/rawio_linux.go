@@ -39,7 +39,7 @@ func (timer *Timer) SleepUntil(deadline time.Time) error {
 		}
 		// Arming the timer clears its expiration count, so it is never read.
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(remaining.Nanoseconds())}
-		_, _, errno = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0) //nolint:gosec // the system call takes a pointer
+		_, _, errno = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 		return errno != 0
 	})
 	if errno != 0 {
@@ -54,7 +54,7 @@ func (timer *Timer) Close() error { return timer.file.Close() }
 // ReadThreadCPUTime returns the CPU time that the calling thread has used.
 func ReadThreadCPUTime() (time.Duration, error) {
 	var used unix.Timespec
-	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0) //nolint:gosec // the system call takes a pointer
+	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0)
 	if errno != 0 {
 		return 0, os.NewSyscallError("clock_gettime", errno)
 	}
@@ -107,7 +107,7 @@ func transferBytes(poll func(func(uintptr) bool) error, call uintptr, buffer []b
 	var errno syscall.Errno
 	err := poll(func(descriptor uintptr) (isDone bool) {
 		for errno = unix.EINTR; errno == unix.EINTR; {
-			count, _, errno = unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer))) //nolint:gosec // the system call takes a pointer
+			count, _, errno = unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
 		}
 		return errno != unix.EAGAIN
 	})

@@ -105,7 +105,7 @@ func verifyNextBytes(input *bufio.Reader, sizeBytes int64) error {
 }
 
 type throttledReader struct {
-	ctx     context.Context //nolint:containedctx // io.Reader has no other way to take one
+	ctx     context.Context // io.Reader has no other way to take one
 	input   io.Reader
 	limiter *rate.Limiter
 }

@@ -175,7 +175,7 @@ func (q *fifoQueue) updateBatchCap() {
 		deadline -= float64(stage.dispatchLatency.value() + stage.entryDelay.value())
 	}
 	itemTime, weightSum, ownRatio := p.runShare*(deadline-float64(p.scheduler.outcomeDelay.value())), 0.0, 0.0
-	// The pool's documents are taken to be as much dearer than the mean at every stage as at this one.
+	// The pool's documents are taken to be as much costlier than the mean at every stage as at this one.
 	costFactor := float64(max(q.meanItemCost.value(), 1)) / float64(max(q.pool.stage.meanItemCost.value(), 1))
 	for _, stage := range stages {
 		setup := float64(stage.profile().SetupCost() + batchOverhead)

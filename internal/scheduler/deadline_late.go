@@ -29,9 +29,9 @@ type lateLane struct {
 	// While credit is positive, the next batch is a late one.
 	credit time.Duration
 
-	// The queue was last checked for overload at checkedAt, and last found without at calmAt.
-	checkedAt, calmAt time.Duration
-	indexes           []int
+	// The queue was last checked for overload at checkedAt, and last found without at noOverloadAt.
+	checkedAt, noOverloadAt time.Duration
+	indexes                 []int
 }
 
 func (l *lateLane) isReady(now time.Duration, maxCount int) bool {
@@ -108,10 +108,10 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 	allowedWork := scaleDuration(batchTime, overloadWorkerShare*workerCount+2*math.Sqrt(workerCount))
 	excess := q.waiting.sumCostBefore(limit) - allowedWork
 	// The threshold for ending an episode is lower than the one for starting it.
-	if wasShedding := now-q.late.calmAt >= shedDelay+shedCheckInterval; excess <= -allowedWork/2 || (excess <= 0 && !wasShedding) {
-		q.late.calmAt = now
+	if wasShedding := now-q.late.noOverloadAt >= shedDelay+shedCheckInterval; excess <= -allowedWork/2 || (excess <= 0 && !wasShedding) {
+		q.late.noOverloadAt = now
 	}
-	if now-q.late.calmAt < shedDelay {
+	if now-q.late.noOverloadAt < shedDelay {
 		if !q.policy.load.isOverloaded(now) {
 			return
 		}

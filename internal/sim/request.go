@@ -31,7 +31,7 @@ type loggedState struct {
 }
 
 func getRequest(scheduled *scheduler.Request) *request {
-	return scheduled.Owner.(*request) //nolint:forcetypeassert // requestPool.allocate sets every owner
+	return scheduled.Owner.(*request) // requestPool.allocate sets every owner
 }
 
 // prefetchRequests overlaps the cache misses on the requests of a batch.

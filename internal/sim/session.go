@@ -30,7 +30,7 @@ type task struct {
 }
 
 func getSession(batch *scheduler.Batch) *session {
-	return batch.Worker.Owner.(*session) //nolint:forcetypeassert // newSession sets every owner
+	return batch.Worker.Owner.(*session) // newSession sets every owner
 }
 
 func newSession(w *worker, l *leader) *session {

@@ -54,7 +54,7 @@ func (h *handler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.
 			return nil, err
 		}
 	}
-	switch poison { //nolint:exhaustive // the other modes affect one item
+	switch poison { // the other modes affect one item
 	case workload.PoisonCrash:
 		h.crash()
 		return nil, errPoison
@@ -101,7 +101,7 @@ func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.Poi
 		result.Output, storage = storage[effectBytes:][:outputBytes], storage[effectBytes+outputBytes:]
 		fillEffect(effect, item.Payload, item.Input)
 		fillOutput(result.Output, effect)
-		switch h.effectMode { //nolint:exhaustive // the other modes have no effect
+		switch h.effectMode { // the other modes have no effect
 		case pb.EffectMode_EFFECT_MODE_TRANSACTIONAL:
 			result.Effect = effect
 		case pb.EffectMode_EFFECT_MODE_IDEMPOTENT:

@@ -11,7 +11,7 @@ import (
 // was just used is in the CPU cache, and that of one link in a thousand is not.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func takeBuffer() *[]byte { return buffers.Get().(*[]byte) } //nolint:forcetypeassert // the pool holds one type
+func takeBuffer() *[]byte { return buffers.Get().(*[]byte) } // the pool holds one type
 
 func releaseBuffer(buffer *[]byte) {
 	if cap(*buffer) <= 2*writeChunkBytes {
