@@ -37,15 +37,22 @@ directory and frees it gradually. This is a change of the test, not of the produ
 The dip that remained came a second after the node's return, when the leader read and sent old entries as fast as it could. A quarter
 of the reference on 230 replicas, with a follower wiped for 2 s; one run each:
 
-| version | steal | late requests | worst second | recovered after |
+| version | steal | late requests | worst second | voter after |
 | --- | --- | --- | --- | --- |
 | 52fbae6, with a follower's restart later in the run | 71 s | 16,191 | 58.0% | |
 | 040cd59, the same | 33 s | 2,443 | 82.6% | |
 | 040cd59 | 52 s | 4,098 | 78.8% | 2.5 s |
 | old entries at 100 MiB/s plus twice the log's rate | 12 s | 69 | 99.5% | 2.8 s |
 | the same | 59 s | 1,008 | 93.7% | 3.1 s |
+| the same | 38 s | 1,718 | 92.7% | |
+| reads of 4 MiB in steps of 256 KiB, instead of 8 MiB and 1 MiB (786a783) | 22 s | 884 | 96.4% | |
+| the same | 11 s | 292 | 97.9% | |
 
-The last column is the time from learner to voter. Pacing stops while nothing commits, since the cell is then idle or is waiting for that member.
+The last column is the time from learner to voter. The steal differs too much to prove the last change. The
+remaining dip comes about 1.3 s after the node's start, and we have not found its cause.
+
+At 80,000 requests/s a restarted node now votes after 4.0 s (5.0 s before the smaller reads), so pacing may cost a second or two
+there. Pacing stops while nothing commits, since the cell is then idle or is waiting for that member.
 
 A limit of 8 MiB in flight, instead of 64, failed. The learner's frames became smaller, but the slowest commit of the rebuild took 56 ms against
 68 ms, and the node did not vote in the 12 s that were left, against 9.8 s.

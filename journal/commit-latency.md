@@ -74,6 +74,11 @@ flush or persist beside it. Other programs used the same disk, so their cause is
 
 A log's first 12 s are slower, because its files grow: a sync took 0.46 to 0.65 ms then, and 0.27 to 0.50 ms once they were recycled.
 
+## All changes together
+
+Three alternating runs of 10 s against 52fbae6 are in [performance.md](../docs/performance.md#outcome-store-and-effect-feed). The median fell by
+1.2, 0.6 and 0.04 ms, and the third pair had the worse p99 after the changes: 25 ms against 18.
+
 ## In a real cell
 
 The reference at 800 replicas, at a load average of 62, where it did not hold. Times in ms, over 3 s:
