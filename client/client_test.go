@@ -309,3 +309,18 @@ type channelHandler struct {
 func (h channelHandler) HandleAccepted(*pb.RequestID) { h.accepts <- struct{}{} }
 
 func (h channelHandler) HandleAnswer(answer Answer) { h.answers <- answer }
+
+func TestBusyGatewayMayBeSilentForLongerThanAnIdleOne(t *testing.T) {
+	countTicksUntilFailover := func(earlierTicks ...int32) (ticks int32) {
+		var silence silenceHistory
+		for _, earlier := range earlierTicks {
+			require.False(t, silence.observe(earlier))
+		}
+		for ticks = 1; !silence.observe(ticks); ticks++ {
+		}
+		return ticks
+	}
+	require.EqualValues(t, failoverTicks+1, countTicksUntilFailover(1, 1, 1))
+	require.Greater(t, countTicksUntilFailover(1, 2, 3), int32(2*failoverTicks))
+	require.EqualValues(t, failoverTicks+1, countTicksUntilFailover(append([]int32{1, 2, 3}, slices.Repeat([]int32{1}, 200)...)...))
+}

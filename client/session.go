@@ -26,6 +26,11 @@ const (
 	avoidTicks    = 2
 	failoverTicks = 4
 	closeTicks    = 125
+	// A gateway that has answered after a silence is busy, and moving its calls would
+	// double their cost. The next silence must be silenceFactor times as long.
+	// That allowance falls by silenceDecay per tick, and so halves in 3 s.
+	silenceFactor, silenceDecay = 4, 0.99
+	maxFailoverTicks            = 25
 )
 
 // session is one Exchange stream and the calls that are open on it.
@@ -114,11 +119,28 @@ func (s *session) run(ctx context.Context, cancel context.CancelCauseFunc) error
 	return err
 }
 
+// silenceHistory remembers how long a gateway has been silent without having failed.
+type silenceHistory struct {
+	lastTicks    int32
+	longestTicks float64
+}
+
+// observe takes each tick's count of ticks since the last reply, and reports whether it suggests a failure.
+func (h *silenceHistory) observe(silentTicks int32) bool {
+	h.longestTicks *= silenceDecay
+	if silentTicks <= h.lastTicks {
+		h.longestTicks = max(h.longestTicks, float64(h.lastTicks))
+	}
+	h.lastTicks = silentTicks
+	return float64(silentTicks) > min(max(silenceFactor*h.longestTicks, failoverTicks), maxFailoverTicks)
+}
+
 func (s *session) monitorGateway(ctx context.Context) error {
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
 	// isolatedTicks counts how long only other gateways have reached the leaders.
 	isolatedTicks := 0
+	var silence silenceHistory
 	for {
 		s.isPingDue.Store(true)
 		s.queue.Wake()
@@ -129,7 +151,7 @@ func (s *session) monitorGateway(ctx context.Context) error {
 		}
 		silentTicks := s.silentTicks.Add(1)
 		canMove := s.gateway.session.Load() == s && s.client.hasServingSession(s)
-		if silentTicks > closeTicks || canMove && silentTicks > failoverTicks {
+		if isUnusual := silence.observe(silentTicks); silentTicks > closeTicks || canMove && isUnusual {
 			return fmt.Errorf("no reply for %v", time.Duration(silentTicks-1)*pingInterval)
 		}
 		isolatedTicks++
