@@ -53,8 +53,95 @@ at the smallest fleet that holds without admission control, so admission is not 
 
 When all 250 workers paused for 200 ms, about 100 requests were refused, and 98.8% of those sent in the 200 ms after the pause were on time.
 
+## Second design: refuse late, then firmly
+
+That design had one limit for two purposes. It was too strict for a fleet that just holds, and too lax for the first 100 ms
+of a flood: its restraint began at 0 and rose only with late outcomes, which come a deadline later.
+
+Now each tier is admitted up to an optimistic limit. Once its demand clearly exceeds that, requests are refused in any case,
+so the limit falls to the plan's at once. Gateways police a burst with a bucket of 4.5 times the reserved rate, and no longer
+borrow for it.
+
+Here "short overload" has 6 s of each flood in a 16 s run, on 270 replicas, which weighs their starts about four times as
+much as `overload` does. Both columns are from the same scheduler, that of 52fbae6.
+
+| | before | after |
+| --- | --- | --- |
+| generated workloads with refusals of 0.05% or more, of 12, each at the smallest fleet that holds with `--admit-all` | 8, up to 1.69% | 2: 0.16% and 0.47% |
+| short overload, late of accepted in the worst stream, seeds 1 to 3 | 2.58%, 1.98%, 2.71% | 0.75%, 0.70%, 1.37% |
+| late in the tight flood's first second | 1,197, 293, 520 | 1, 54, 1 |
+| on time in the worst second of triple load, requests/s | 19,600 to 19,800 | 21,400 to 21,600 |
+| `demo` on 47 replicas with one stream at 20 times, worst other deadline, six seeds | 96.0% to 98.3% | 99.3% to 99.97% |
+
+`aligned` at 255 replicas had 98.97%, 99.23% and 99.17% in its worst stream on seeds 101 to 103, against 99.44%, 98.98% and
+99.17% with `--admit-all`. At c8db4a2 the full `overload` had 0.17%, 0.21% and 0.21% late in its worst stream on seeds 11 to 13,
+and at least 20,600 requests/s on time in every second of triple load. On 13 further generated workloads at their smallest
+fleets, 11 had no refusal. `random-35` lost 0.18%, but 2.7% of one stream, and `random-32` 0.41%: admission is still not free everywhere.
+
+### Each mechanism by itself
+
+One mechanism off at a time, at 5108f3d.
+
+| off | measure | with it | without it |
+| --- | --- | --- | --- |
+| optimism | refused in `random-32`, `35`, `41` and `43` | 0.24%, 0.48%, 0, 0 | 1.34%, 0.63%, 0.94%, 0.04% |
+| optimism | short overload, worst stream | 0.35%, 0.44%, 0.66% | 0.26%, 0.43%, 0.88% |
+| the fall to the plan's limit | short overload, worst stream | 0.35%, 0.44%, 0.66% | 0.58%, 0.57%, 1.10% |
+| the same | on time during the tight flood, requests/s | 21,000 | 24,000 to 25,000 |
+| bursts count as less urgent work that blocks | late in the first second of triple load | 8, 23, 23 | 186, 152, 113 |
+| a flood starts at half restraint | `demo` flood, worst other deadline, six seeds | 99.62% to 100% | 99.45% to 99.9% |
+| shed work is counted apart | refused after a failover, six seeds | 0 | 4,641 on one seed, 0 on five |
+| a stall is no surge and no loss of workers | refused in 30 s with pauses of the leader of 10 to 100 ms | 12, 1, 4 | 158, 1, 2,017 |
+
+The fall has a price: a tight flood gets about 3,500 requests/s less than the fleet could serve. The half restraint mattered
+more with the older scheduler, under which a 300 ms stream of `demo` was 91.4% on time without it.
+
+### What failed
+
+- **Optimism as a higher rate** (1.4 times the capacity) grants 40 ms of waiting whatever the deadline. That was too much
+  for 150 ms, with 1,200 to 3,300 requests late at the start of triple load, and too little for `random-3`, whose deadlines
+  begin near 650 ms. As a share of the deadline it suits both. Shares from 0.25 to 0.35 gave about the same.
+- **Optimism without the peak bucket** made the tight flood's start worse than before: about 1,600 late requests.
+- **A bucket of 0.1 s** instead of 0.05 s of the reserved rate let 150 to 540 requests be late at the flood's start, instead of 20 to 140.
+- **Letting the flood yield before bursts are restrained** delayed the reaction to triple load by half a second, because the flood tier had nothing to yield.
+
+### Refusals that had nothing to do with load
+
+| symptom | cause | change |
+| --- | --- | --- |
+| slow streams counted as floods after minutes | at a mean of exactly the reserved rate, the used allowance is a random walk without drift | it refills below 1.05 times that rate |
+| the capacity fell from 780 to 35 for one plan | one slow commit made every `at_most_once` batch overdue, and so its worker unusable | the peak count of the last 200 ms |
+| about 900 refusals after a failover | the first Demand reported the requests of the outage as those of 20 ms | a new term clears the counts |
+| 290 refusals at a real handover, and 50 to 100 at a gateway's restart | no cost per request yet, only part of the workers, and no share for a new gateway | bursts are not limited for the first 200 ms, and a gateway gets at least an even share. The next run had 3 |
+| refusals just after a cold start | requests that a gateway had offered without a model counted as free | the Demand says so |
+
+## After a failover
+
+A new leader recomputes about 30,000 requests, and we expected them to delay new ones in the queues. In the simulator they
+hardly did: with `--admit-all`, 98% or more of new requests were on time in most 200 ms steps. **Admission was the cause.** It
+counted the late lane as due within the longest deadline, and the inherited requests' late outcomes as its own error, and so
+refused every burst for as long as the backlog lasted.
+
+The reference at 720, 720 and 760 replicas, without a leader for 0.3 s:
+
+| | refused, from 0.2 s after the election | on time in the first second of that |
+| --- | --- | --- |
+| before | 11,418, 13,063, 7,867 | 84% to 87% |
+| after | 0, 0, 0 | 97.7% to 99.9% |
+
+Three changes to the late lane were tried on six seeds and dropped. Keeping 1.5 times as many workers on short batches changed
+nothing. Giving those workers no late batch at all raised one seed's refusals from 1,500 to 5,900. Shedding after 20 ms instead of
+100 ms, at a third of the backlog, changed the late requests by -25% to +1% on five seeds and nearly tripled them on the sixth.
+
+On real processes at a quarter of the reference, with the data in memory, 99.5% of new requests were on time 0.2 s after a
+kill. Later dips remained, one of them for the 0.5 s in which the killed node read its log on the same machine.
+
 ## The platform's own limit
 
 The cost model cannot see a saturated log, so a standing commit delay lowers a byte rate. The first rule cut it to 0.85 times
 the *admitted* rate every 100 ms. That fed on itself: the limit fell to 6,000 requests/s and recovered by 1,500 a second. It now
 follows the best *finished* rate of the last five windows.
+
+It still fed on itself when the delay was no queue: on a busy machine it refused 90% of the load for two seconds while the
+stages were idle. It now cuts again only while the delay rises, accepts a delay that three cuts have not reduced, and leaves a new
+leader alone for 0.5 s. That is tested against a model of the log; we have no comparison on real processes.

@@ -70,7 +70,8 @@ A new simulation test for "one tenant at ten times its share leaves the others a
 | the same, measured from 1 s after the flood starts | 99.9% |
 
 At 5e8bc0a, five seeds of the second row gave 97.6% to 99.4%.
-The test that is kept measures the third row, and says so; the onset is listed as a limit.
+For a while the test measured only the third row. Admission has since been [redesigned](admission.md#second-design-refuse-late-then-firmly),
+and `TestFloodOfOneStreamLeavesTheOthersOnTimeFromItsStart` asserts 99% for the first two.
 
 ## Runs
 

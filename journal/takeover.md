@@ -48,3 +48,25 @@ Decoding a backlog on two more goroutines (commit 1bf84fb). Decoding without all
 A restarted follower needs 1 s to read its log and then 1 to 10 s to vote again. In a profile of those seconds, 29% of the
 CPU is in `memmove`, which we attribute to first writes to a new process's memory: on this virtual machine those can run as slowly as
 72 MB/s (log-storage.md), about the rate of the log itself.
+
+## Tried and removed: prefaulting the heap
+
+A rebuild of only 4,400 requests took up to 53 ms. At the full load a follower's heap has a goal of 350 to 450 MB and a
+leader's of 650 to 1,100 MB, and a new leader grows by over 300 MB in its first second. On this virtual machine the first touch of a
+huge page took 9 ms at the median and 49 ms at most, against 0.2 ms for one that the host had already backed.
+
+Commit e830bfa kept up to 512 MiB beyond the goal resident, with `MADV_POPULATE_WRITE`. A leader was killed at 30,000
+requests/s, in alternating runs, at a load average near 70:
+
+| | rebuild per request | late requests | peak memory of the log nodes |
+| --- | --- | --- | --- |
+| without | 1.7 µs, 1.0 µs | 46,057, 6,802 | 1.3 GiB |
+| with | 2.2 µs, 1.1 µs | 24,816, 38,021 | 2.8 GiB |
+
+The other load decided these runs, so they show the cost and no gain. `--reserve-heap-mib` has the same aim for a node with its
+own machine.
+
+## Resends in order of urgency
+
+A gateway attaches its open calls to a new leader, and an outcome cannot reach the client before that. They went oldest first,
+which put the tight deadlines last. They now go by the time left. The gain has not been measured.

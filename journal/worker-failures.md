@@ -36,3 +36,9 @@ On `herd.json` at `100,140,200,135,130,125` the simulator holds (worst stream
   with 150 ms that stall at one of the first three stages are almost all on time,
   through batches of half the size afterwards. Those that stall at one of the last
   two are late. That is a floor of about 0.45% unless the margin exceeds the stall.
+
+## A stall of the leader is not a failure of its workers
+
+After a stall the leader's timers fire before it has read the results, so running batches were hedged and their workers
+counted as lost: 2 of 8 in `TestStallOfTheCallerHedgesOnlyTheWorkerThatStaysSilent`. When `Schedule` comes more than 5 ms late, each running
+batch now gets the stall's length more, once and up to 50 ms. The gain on real processes has not been measured.
