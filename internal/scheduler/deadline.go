@@ -26,7 +26,7 @@ type deadlinePolicy struct {
 
 // deadlineTuning holds the strength of each mechanism. The defaults are meant
 // for every workload. The parameters exist to measure one mechanism by itself
-// (journal/deadline-policy.md), and 0 turns each of them off.
+// (journal/slack-budgets.md), and 0 turns each of them off.
 type deadlineTuning struct {
 	// readyScore is the candidate score from which a batch is worth its setup.
 	readyScore float64
