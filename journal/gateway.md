@@ -16,8 +16,8 @@ gateway's own logic was minor: the runtime's scheduler took 20%, garbage collect
 | 4 threads and the minimum heap | 13.9 µs |
 | 1 thread and the minimum heap | 7.9 µs |
 
-One thread meets the aim, but caps plain HTTP at one core and puts refusals behind all other work, so it is not the default.
-The gateway uses the same runtime tuning as the log nodes instead, with six threads; `GOMAXPROCS=1` overrides it.
+One thread met the aim, but caps plain HTTP at one core and puts refusals behind all other work, so this version used six.
+The [next section](#one-thread-until-saturated) replaces that choice.
 
 | change, in order | HTTP GET, 256 B | HTTP GET, 256 KiB | log nodes, HTTP POST, 256 B |
 | --- | --- | --- | --- |
@@ -28,6 +28,32 @@ The gateway uses the same runtime tuning as the log nodes instead, with six thre
 Merging was a wrong guess. One frame per HTTP call looked expensive for the leader, but merging them saved it nothing and could delay
 a submission. The commit "gateway: merge concurrent submissions into one frame" holds the code, and the next one reverts it.
 The number of streams, 40 or 400, made no measurable difference to any interface.
+
+## One thread until saturated
+
+Most of the remaining cost was waking threads. `goruntime.FollowLoad` now runs the gateway on one thread, and adds the others when that
+one is saturated or the gateway refuses a flood. Its sockets use `internal/rawio`, which does not wake the runtime's monitor thread.
+
+Old and new builds ran alternately, three times each, against a stub leader at 60,000 requests/s. That harness is not in the repository.
+
+| version | gateway CPU per request | added latency, p50 | p99 |
+| --- | --- | --- | --- |
+| before | 44.6 to 47.0 µs | 2.2 to 2.3 ms | 7.3 to 9.8 ms |
+| after | 17.1 to 18.3 µs | 2.0 to 2.3 ms | 8.0 to 8.4 ms |
+
+In separate runs, raw sockets alone saved about 17% and one thread alone 40%. A real cell at half the reference load went from 68, 44 and 67 µs
+to 29, 32 and 28 µs, with no visible change in on-time share. At the full load the machine was overloaded and the gateway refused, so it kept its
+threads: 30 to 31 µs became 25 to 27 µs. HTTP POST went from 532 to 235 µs at 2,900 requests/s, and stayed near 170 µs at saturation.
+
+| tried | result |
+| --- | --- |
+| Detecting saturation over 40 ms instead of 120 ms | False switches: 23 to 26 µs |
+| A 48 MiB minimum heap | p99 of 70 to 98 ms |
+| Huge pages | First touches stalled the one thread: refusals took 23 to 40 ms at p99.9, against 14 to 19 ms |
+| One thread during a flood of refusals | 11 to 13 ms at p99.9; six threads gave 6.5, 8.3 and 26.6 ms, and the final rule 17 ms in one disturbed run |
+| Raw sockets in the Go client | About 5% less CPU; dropped |
+| The client's batch interval at 200 or 0 µs instead of 500 | 0.25 ms faster for twice the frames; dropped |
+| Yielding before a link write; fewer wake-ups per HTTP call | No measurable gain |
 
 ## The worst gap: a flood of large payloads
 

@@ -1,0 +1,39 @@
+# Reading the code against its libraries
+
+A model that had not written the code read it against the documentation and source of its dependencies, and reread every
+warning and safety option. No person has repeated this review. Each fix has a test.
+
+## Faults
+
+| area | fault | fix |
+| --- | --- | --- |
+| vtprotobuf | Aliased slices keep the frame's capacity, so `append(item.Payload, ...)` in a handler overwrote later items | Capacity clipped (1a647b3) |
+| protobuf | Unknown fields, 3 MiB in the test, bypassed the payload limit and were logged | Dropped at the gateway (7be8b59) |
+| net/http | `ServeMux` redirected a GET of the key `s3://a` to another key | Status 400 (7be8b59) |
+| Go client | `Submit` could send the caller's buffer after it had returned on a cancelled context | Copied if still queued (f64fa7b, dbce485) |
+| pgx | `sslmode=prefer` fell back to plaintext for remote hosts; the encoding was unchecked; connections to a demoted server stayed pooled | No fallback, UTF-8 required, pool reset (080f782) |
+| listeners | The index service, metrics, pprof and the Python handler took no credential | Token files (f44e76e) |
+| record store | Corruption in an old segment was found only by a read | An hourly scrub at 32 MiB/s (5ffc29b) |
+| `completed_late` | It missed a pause of the leader, and a whole-cell outage that another failover followed | Both counted (0342690) |
+
+Two tests pin behaviour that was already correct: a planned handover refuses nothing, and Raft copies a proposal. The leader reuses
+its proposal buffer, and the library neither documents that copy nor intends to keep it.
+
+## Checked and found correct
+
+- Raft 3.7.0: the order of asynchronous storage writes, merged acknowledgements, read index contexts, the fallback after
+  `ErrCompacted`, stepping down on removal, size limits. Also the recycling of log segments.
+- Pebble 2.1.7: flushes without a write-ahead log, checkpoints, background errors, ownership of values.
+- The record store's lookups against concurrent removal.
+- gRPC's message limits, message reuse and `io.EOF`; net/http's retries and write deadlines; TLS role checks; urllib3's and aiohttp's retries.
+- The changes to replication, storage, the cell and the transport from 52fbae6 to dbce485, for ordering, durability and aliasing.
+- About 50 malformed variants each of a configuration and a workload file. The only silent misreading was a workload's `null` number, read as 0.
+
+## Not fixed
+
+- A metrics listener or Python handler that is started by hand without a token file is open to local processes. `vireo up` and the
+  systemd units pass one; `vireo profile` does not. The dashboard's static files, `/healthz` and `/readyz` need no credential.
+- The PostgreSQL sink verifies the server's certificate only if `sslmode` asks for it.
+- The Go client accepts an explicit `http://` address for a remote host.
+- Pebble's files are not scrubbed.
+- From reading, not reproduced: a read barrier could stall if a cell leaves a joint configuration for a single member while a read index is pending.
