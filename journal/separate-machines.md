@@ -2,14 +2,21 @@
 
 ## Problem
 
-On one machine a hop costs a fraction of a millisecond. The goal was to hold the reference at 800 replicas with a
-real network between all nodes. It was missed. The figures are in
-[docs/performance.md](../docs/performance.md#separate-machines); this entry has the order in which they were found.
+On one machine a hop costs a fraction of a millisecond. The goal is to hold the reference at 800 replicas with a real
+network between all nodes. The current figures are in [docs/performance.md](../docs/performance.md#separate-machines);
+this entry has the bottlenecks in the order in which they were found.
 
-Every row is one run of 14 s at 60,000 requests/s with 800 replicas, on VMs whose traffic passes through a tunnel on
-their own cores. Speeds vary between runs, so only large differences mean anything.
+Every stage's result returns to the leader before the next stage gets it. A request therefore pays six round trips between
+leader and workers, two commits, and the path from client to leader and back. Setup alone takes 50 ms of the tightest
+deadline's 150. For a quarter of the reference on 200 replicas, the simulator gave those streams 99.8% on time at a 2.5 ms
+round trip and 4 ms commits, 98.0% at 3 and 5 ms, and 78% at 4.4 and 6.4 ms. One millisecond per hop decides the result.
 
-## Bottlenecks, in order
+The machines are VMs on hosts with other tenants, and their traffic passes through a tunnel on their own cores. The same run
+can give 99.9% or 70% on time a minute apart, so variants were alternated, and only large differences mean anything.
+
+## First attempt: 66% on time
+
+Each row is one run of 14 s at 60,000 requests/s with 800 replicas, on machines of 8 cores.
 
 | step | layout | on time | what limited it |
 | --- | --- | --- | --- |
@@ -29,24 +36,119 @@ Steps 1 to 3 ran 85dff17, and steps 4 and 5 ran 230ea91.
 - **More cells** relieve the leaders but shrink the pools. Six cells and 975 replicas gave 91.3%, with every
   deadline above 200 ms at 99.3% or more. That run changed both numbers, so neither gain is known by itself.
 
-## Why 150 ms does not fit
+## Second attempt: measure the hop itself
 
-Every stage's result returns to the leader before the next stage gets it. A request pays six round trips between
-leader and workers, two commits after its accept, and the path from client to gateway to leader and back. Setup
-alone takes 50 ms of the 150. The simulator agrees in kind: it needs 817 replicas at a 2 ms round trip and 4 ms
-commits, and finds no fleet at 3 ms and 6 ms with the same jitter. No run held, so the simulator's fleet sizes were
-not checked against a measured minimum.
+TCP's estimate could not say where the time went. A private build logged three delays at the leader: **hop**, from a batch's
+dispatch to its result, less the worker's own time; **commit**, from a proposal's opening to its commit; and the transit that
+the gateway reports. An echo program ran beside each run as a control. Unless a line says otherwise, the load is one cell with a
+quarter of the reference on 200 sleeping workers, and a figure is the median, or median/p99, in ms.
 
-Not built, in the order of expected gain:
+### 6. The leader's host
 
-1. Send a stage's output straight to a worker that the leader has reserved for the next stage. It halves the hops
-   of urgent requests, at the cost of late binding for them.
-2. Send each worker only what it lacks. The payload goes out six times.
+The echo alone, at 400 messages a second, took 1.6 to 2.1 ms from most VMs of 1, 2 and 4 cores, and 2.0 to 3.8 ms from those of
+8 cores, in step with the steal that each reported. Between two quiet VMs of one core it took 1.3 to 1.9. The first attempt had used
+only the largest size.
+
+Under load the hop follows the steal of the leader's machine, whatever the product does:
+
+| leader's machine | steal, cores | hop | commit | on time |
+| --- | --- | --- | --- | --- |
+| 8 cores | 0.5 | 4.4/15 | 6.4/33 | 83.6% |
+| the same, 90 s later | 1.7 | 7.4/22 | 12.8/38 | 70.2% |
+
+Steal changes by the minute. In one run the fifth best of 190 machines in a probe had 1.95 cores of steal a minute later.
+
+### 7. The leader's cores
+
+Machines of 4 cores were quieter, but too small: a leader and its tunnel keep 2.8 busy, and its threads then waited 2.3 to 2.9
+core-seconds per second for a core. Three alternating pairs, with steal at or below 0.16:
+
+| leader's cores | hop | commit | on time |
+| --- | --- | --- | --- |
+| 4 | 6.5, 7.1, 8.5 | 5.5, 8.6, 8.3 | 72.6%, 70.3%, 65.5% |
+| **6** | 2.5, 2.8, 2.7 | 2.9, 3.6, 3.8 | 99.0%, 99.9%, 99.4% |
+
+This was the largest single gain, and it needed no code.
+
+### 8. The leader's heap
+
+Spikes of 20 to 50 ms in both delays lined up with the leader's collections, one every 1.5 to 2.5 s.
+
+**Wrong guess: the collector itself.** With `GOGC=off` the p90 of commits rose from 9-11 ms to 18-22. The host backs a VM's
+memory on first use, at 3.8 s per GiB or 7.5 ms per huge page, and takes free memory back within seconds. A heap reaches new
+pages just before each collection, and a profile showed the leader spending 0.16 cores in those faults. Without huge pages the
+stalls were no smaller in sum.
+
+`--reserve-heap-mib` touches the heap at the start and sets the collector's goal to that size, so the heap neither grows nor is
+collected often. A memory limit would be simpler, but near one the runtime keeps returning pages. Three alternating pairs:
+
+| | hop, p99 | commit, p99 | on time |
+| --- | --- | --- | --- |
+| without | 9.4, 14.2, 13.8 | 17.1, 17.9, 20.0 | 97.6%, 93.3%, 87.7% |
+| 1 GiB reserved | 10.9, 6.6, 8.2 | 17.0, 7.9, 10.4 | 94.9%, 99.8%, 98.9% |
+
+It is off by default, because a local cluster would need gigabytes to start.
+
+### 9. Burning workers
+
+A burning worker did not lengthen the hop (2.8 and 3.0 against 3.0 and 3.8 asleep, on 50 machines of one core). It ran slower
+than modelled, which costs as much as missing replicas:
+
+| workers on a machine | measured over modelled time |
+| --- | --- |
+| 1 on 1 core | 1.07 |
+| 4 on 4 cores | 1.10 |
+| 1 on 1 core, with the fix below | 1.05 |
+| 5 on 6 cores, with the fix | 1.04 |
+| 6 on 6 cores, each pinned to its core | 1.02 |
+| **5 on 6 cores, each pinned** | 1.01 |
+
+Each worker made 2,000 context switches a second. Reading the thread's CPU clock through an ordinary system call woke the Go
+runtime's monitor, which then polls every 20 µs; `rawio.ReadThreadCPUTime` does not. The rest is the guest kernel, which packs
+threads onto few cores unless they are pinned. Lowering the workers' priority changed nothing.
+
+### 10. Load per leader
+
+With all of the above, 800 burning workers still gave only 68.5% in three cells, 74.8% in four and 80.7% in five. One leader in
+four had a hop of 3.0. On the others commits queued for up to 300 ms, although steal was below 0.4: a busy host cannot carry a
+leader's 90 MB/s. On one such machine:
+
+| share of the reference | sent | hop | on time |
+| --- | --- | --- | --- |
+| a quarter | 90 MB/s | 6.9/21 | 71.5% |
+| **an eighth** | 45 MB/s | 4.8/13, 3.8/9 | 81.3%, 99.5% |
+
+Small pools cost far less than that. At a 3 ms round trip the simulator gives the 150 ms streams 99.4% in a quarter's pool and
+98.8% in an eighth's. Eight cells, with sleeping workers at the full rate, gave 95.6% and 96.0% with two gateways, 99.2% with
+four, and 99.75% with a gateway on each client's machine, which saves a round trip. In both of the worse runs one leader had 0.8
+cores of steal.
+
+### What did not help
+
+| hypothesis | test | result |
+| --- | --- | --- |
+| BBR's pacing, or its window | cubic and reno on every socket, twice each | hop 4.4 and 7.4 with BBR, 7.0 and 6.1 with cubic, 7.5 and 4.2 with reno, each in step with steal. Windows were not full |
+| slow start after idle, delayed ACKs | echo on 192 connections, 64 B against 8 KB, at 3 messages a second on each | 3.0 against 3.3 |
+| waking a halted vCPU | idle-priority spinners on every core | the echo's median stayed at 3; its p99 rose from 7-10 to 15-16 |
+| our threads compete with the tunnel | read the tunnel's run-queue time; pin the nodes away from it; give them idle priority | it waits 0.1 s per second; neither change gained |
+| fewer Go threads | `GOMAXPROCS` of 2 and 3 | worse: hop 5.0 to 13.5 |
+| fsync blocks the VM's network | the log on tmpfs, on the root disk and on a slower volume | hop 2.4-2.5, 2.6-2.7 and 2.3-2.8; only commits changed: 2.8-2.9, 3.4-3.5 and 4.9-5.4 |
+| fewer packets | one log entry per 2 ms instead of 0.75 ms | 10 to 17% fewer packets; at a quarter of the load commits were slower, 15-20 against 9 |
+| the load generator's machine | its lag behind the schedule | 0.6 to 1.5 ms at p99 |
+
+Compression was not tried: the simulated payloads are random bytes, and a gain on others would say nothing about real ones.
+
+### Not built
+
+1. Move the leadership away from a member whose machine is slow. One slow leader decides whether the whole cluster holds, and
+   steal lasts long enough for a handover to pay. A follower has no measure yet of how it would do under a leader's load.
+2. Send a stage's output straight to a worker that the leader has reserved for the next stage. It would save four one-way trips
+   and a fifth of the leader's bytes, at the cost of late binding.
 3. Spread leaders over machines when cells share them; elections ignore placement.
 
 ## Faults
 
-No rule was violated in any run. One result was worse than planned. Six seconds after a follower restarted from a
+No rule was violated in any run. In the first attempt one result was worse than planned. Six seconds after a follower restarted from a
 power loss, at 15,000 requests/s, it was still a learner, about 900 entries behind. The leader's power loss then
 left one voter of two, and the cell refused everything for 3 s, until the leader's machine was back. That is the
 specified behaviour for two failures in three members, but the catch-up was slow; later in the same run another
