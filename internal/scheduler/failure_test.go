@@ -346,3 +346,14 @@ func TestStallOfTheCallerHedgesOnlyTheWorkerThatStaysSilent(t *testing.T) {
 		t.Errorf("%d workers are usable once the results are read, expected 7", workers)
 	}
 }
+
+func TestBatchOfUnknownCostIsNotHedgedOnTheLastWorker(t *testing.T) {
+	stages := []testStage{newTestStage(2)}
+	c := newColdCell(t, Config{Chain: newTestChain("", stages)}, stages...)
+	request := c.submitAll(1, 150*ms)[0]
+	request.poison = poisonHang
+	c.advance(testTimeout - ms)
+	if request.starts[0] != 1 {
+		t.Errorf("the request started %d times before its timeout, expected 1", request.starts[0])
+	}
+}

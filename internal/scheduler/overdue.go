@@ -90,7 +90,7 @@ func (s *Scheduler) escalate(now time.Duration, worker *Worker) {
 		}
 	case escalationRevoked:
 		switch {
-		case pool.stage.isAtMostOnce() || batch.hedgeAt > now || (pool.stage.usableWorkers <= 2 && batch.Predicted > maxLastWorkerHedge):
+		case pool.stage.isAtMostOnce() || batch.hedgeAt > now || couldBlockLastWorker(batch):
 			batch.escalation = escalationHedged
 		case pool.takeHedgeCredit():
 			batch.escalation = escalationHedged
@@ -103,6 +103,12 @@ func (s *Scheduler) escalate(now time.Duration, worker *Worker) {
 		batch.escalation = escalationAbandoned
 		s.abandonBatches(now, worker)
 	}
+}
+
+// couldBlockLastWorker takes a batch without a cost profile to be of any length.
+func couldBlockLastWorker(batch *Batch) bool {
+	worker := batch.Worker
+	return worker.pool.stage.usableWorkers <= 2 && (batch.Predicted > maxLastWorkerHedge || !worker.profile.IsWarm())
 }
 
 // planHedge returns when to hedge an overdue batch. A stall usually ends before
