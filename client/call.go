@@ -27,6 +27,8 @@ type call struct {
 	isInDoubt    bool
 	isRedirected bool
 	attemptCount int
+	// queuedAt is set only for a large call.
+	queuedAt time.Time
 	// failureCount and firstFailureAt cover the attempts since the last progress.
 	failureCount   int
 	firstFailureAt time.Time

@@ -33,6 +33,10 @@ const (
 	// maxQueuedBytes bounds the calls that wait to be written to one gateway. The
 	// wait counts against their deadlines, so a longer queue turns refusals into late results.
 	maxQueuedBytes = 8 << 20
+	// Once calls of largeCallBytes wait for maxQueueDelay, they get only maxSlowQueuedBytes.
+	largeCallBytes     = 16 << 10
+	maxQueueDelay      = 25 * time.Millisecond
+	maxSlowQueuedBytes = 1 << 20
 )
 
 var errClosed = errors.New("the client is closed")

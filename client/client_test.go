@@ -324,3 +324,20 @@ func TestBusyGatewayMayBeSilentForLongerThanAnIdleOne(t *testing.T) {
 	require.Greater(t, countTicksUntilFailover(1, 2, 3), int32(2*failoverTicks))
 	require.EqualValues(t, failoverTicks+1, countTicksUntilFailover(append([]int32{1, 2, 3}, slices.Repeat([]int32{1}, 200)...)...))
 }
+
+func TestSlowSendQueueRefusesLargeCallsSooner(t *testing.T) {
+	s := newSession(nil, nil, nil, nil)
+	newLargeCall := func() *call { return newCall(Request{Payload: make([]byte, 256<<10)}, false, nil) }
+	first := newLargeCall()
+	s.add(first)
+	for range 8 {
+		s.add(newLargeCall())
+	}
+	require.True(t, s.hasRoom(newLargeCall()))
+	first.queuedAt = first.queuedAt.Add(-2 * maxQueueDelay)
+	s.observeQueueDelay([]*call{first})
+	require.False(t, s.hasRoom(newLargeCall()))
+	require.True(t, s.hasRoom(newCall(Request{}, false, nil)), "room for a small call")
+	s.observeQueueDelay(s.queue.TakeAll())
+	require.False(t, s.isSlow.Load())
+}

@@ -46,6 +46,8 @@ type session struct {
 	state       atomic.Int32 // pb.GatewayState
 	silentTicks atomic.Int32
 	isPingDue   atomic.Bool
+	// isSlow means that a large call waited for maxQueueDelay since the queue was last empty.
+	isSlow      atomic.Bool
 	roundTripUs atomic.Int64
 
 	mutex    sync.Mutex
@@ -70,7 +72,19 @@ func (s *session) isServing() bool {
 // hasRoom always holds for a call in doubt. It cannot be refused, and new calls would
 // keep it out of a full queue for ever.
 func (s *session) hasRoom(call *call) bool {
-	return call.isInDoubt || s.queue.GetByteCount() <= maxQueuedBytes
+	limit := maxQueuedBytes
+	if s.isSlow.Load() && call.getSizeBytes() >= largeCallBytes {
+		limit = maxSlowQueuedBytes
+	}
+	return call.isInDoubt || s.queue.GetByteCount() <= limit
+}
+
+func (s *session) observeQueueDelay(taken []*call) {
+	if s.queue.GetByteCount() == 0 {
+		s.isSlow.Store(false)
+	} else if len(taken) > 0 && !taken[0].queuedAt.IsZero() && time.Since(taken[0].queuedAt) > maxQueueDelay {
+		s.isSlow.Store(true)
+	}
 }
 
 // add takes ownership of call, unless the session has closed.
@@ -78,6 +92,9 @@ func (s *session) add(call *call) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isClosed {
+		if call.getSizeBytes() >= largeCallBytes {
+			call.queuedAt = time.Now()
+		}
 		s.queue.Push(call, call.getSizeBytes())
 	}
 	return !s.isClosed
@@ -172,6 +189,7 @@ func (s *session) sendCalls(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		s.observeQueueDelay(calls)
 		for len(messages) < len(calls) {
 			messages = append(messages, &pb.Call{Request: &pb.Request{}})
 		}
