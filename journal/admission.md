@@ -63,7 +63,7 @@ so the limit falls to the plan's at once. Gateways police a burst with a bucket 
 borrow for it.
 
 Here "short overload" has 6 s of each flood in a 16 s run, on 270 replicas, which weighs their starts about four times as
-much as `overload` does. Both columns are from the same scheduler, that of 52fbae6.
+much as `overload` does. Both columns use the scheduling policy of 52fbae6.
 
 | | before | after |
 | --- | --- | --- |
@@ -80,7 +80,7 @@ fleets, 11 had no refusal. `random-35` lost 0.18%, but 2.7% of one stream, and `
 
 ### Each mechanism by itself
 
-One mechanism off at a time, at 5108f3d.
+One mechanism off at a time, at 5108f3d. Its scheduler needs fewer replicas than the one for which the generated workloads' fleets were sized.
 
 | off | measure | with it | without it |
 | --- | --- | --- | --- |
@@ -142,6 +142,6 @@ The cost model cannot see a saturated log, so a standing commit delay lowers a b
 the *admitted* rate every 100 ms. That fed on itself: the limit fell to 6,000 requests/s and recovered by 1,500 a second. It now
 follows the best *finished* rate of the last five windows.
 
-It still fed on itself when the delay was no queue: on a busy machine it refused 90% of the load for two seconds while the
-stages were idle. It now cuts again only while the delay rises, accepts a delay that three cuts have not reduced, and leaves a new
+It could still feed on itself when the delay was no queue: on a busy machine a cell refused up to 90% of the load for two seconds while the
+stages were idle, which we attribute to this rule. It now cuts again only while the delay rises, accepts a delay that three cuts have not reduced, and leaves a new
 leader alone for 0.5 s. That is tested against a model of the log; we have no comparison on real processes.

@@ -71,8 +71,23 @@ window that would have been on time.
 | also the SDK's send queue cut from 32 to 8 MiB | 8.6% | 4.2% | 1.6 to 2.1 GiB |
 
 With the window, `vireo explain` placed about 500 ms of an SDK request outside the stages, which pointed to the send queue. Cutting
-the queue lowered the median from 615 to 459 ms. The same run had a p99 of 8.3 s, whose cause was not found. The flood is bounded, but it does not
-meet 99% on time, and the window is not divided between streams.
+the queue lowered the median from 615 to 459 ms. The same run had a p99 of 8.3 s, whose cause is below. The window is not divided between streams.
+
+### Where the late requests waited
+
+Printing each result's attempts and stage times showed four causes. The rows are cumulative, and each is one run of 2,000 results
+on a machine at a load average of 30 to 150, so differences of a few points are noise.
+
+| change | late, SDK | p99, SDK | late, HTTP |
+| --- | --- | --- | --- |
+| none, two runs | 11.3%, 18.5% | 9.8 s, 14.6 s | 13.2%, 10.4% |
+| The window shrank only once a tenth of the outcomes were late. It now aims at 15% of the deadline spent outside the stages | 16.4% | 15.9 s | 0 |
+| A call that had moved to another gateway found the send queue full at every retry. It now passes | 22.2% | 2.6 s | |
+| 18% of the calls moved, because a busy gateway was silent for 160 ms. The client now allows four times the last silence, and none moved | 20.3% | 1.5 s | 0 |
+| The client copies a payload only when its call is queued | 2.7% | 1.1 s | |
+
+Last, a send queue in which large calls wait for 25 ms takes only 1 MiB of them. In alternating runs of 1,500 results, 1.1% and
+0.4% were late with that rule and 5.1% and 0.6% without it. It costs a tenth of the throughput: 150 against 166 results/s.
 
 ## Losing a gateway
 
