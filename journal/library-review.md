@@ -26,7 +26,7 @@ its proposal buffer, and the library neither documents that copy nor intends to 
 - Pebble 2.1.7: flushes without a write-ahead log, checkpoints, background errors, ownership of values.
 - The record store's lookups against concurrent removal.
 - gRPC's message limits, message reuse and `io.EOF`; net/http's retries and write deadlines; TLS role checks; urllib3's and aiohttp's retries.
-- The changes to replication, storage, the cell and the transport from 52fbae6 to dbce485, for ordering, durability and aliasing.
+- The changes to replication, storage, the cell and the transport from 52fbae6 to 044022b, for ordering, durability and aliasing.
 - About 50 malformed variants each of a configuration and a workload file. The only silent misreading was a workload's `null` number, read as 0.
 
 ## Not fixed
