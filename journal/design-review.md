@@ -26,6 +26,7 @@ lines, or the same rule in other words, so only reading found it. The wrong resu
 | The rule for which host needs no TLS was written four times, the comparison of two chains and the effect modes twice | once each |
 | Required flags were declared in three ways, and a missing argument gave `accepts 3 arg(s), received 1` | one way, and the usage line |
 | The leader's rules were tested only by whole clusters under random faults | eight tests through its links, which take 0.5 s and cover 66% of the package. Seven deliberate faults were each caught |
+| On `demo` at 30 replicas, one stream at four times its rate makes a 150 ms stream about a fifth late for 2 to 3 s, in the simulator on three seeds | not fixed; stated as a limit of P2 |
 | The documents cite tests, packages and headings by name, unchecked | `internal/lint` checks them |
 
 Kept on purpose: the checker repeats the simulated stages' format and the comparison of request IDs, because it must share
