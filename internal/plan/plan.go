@@ -20,7 +20,7 @@ const (
 	firstPlanningSeed = 1 << 32
 	// samplingDrift is added to Options.Drift. The smallest fleet that holds a few
 	// short runs would fail on any run with a slightly higher peak.
-	samplingDrift = 0.02
+	samplingDrift = 0.03
 )
 
 // Options configures Build.
