@@ -6,19 +6,26 @@ The reference workload has 443 replicas of item work. Everything above that is
 setup, padding and idle time, and setup depends on how large a batch the tightest
 deadlines allow. [docs/scheduling.md](../docs/scheduling.md) describes the result.
 
-All figures are from the simulator, with one of two sets of delays:
+All figures are from the simulator, with one of three sets of delays:
 
-| name | flags |
+| name | round trip, commit, jitter, batch overhead |
 | --- | --- |
-| fast | `--round-trip 400us --commit-delay 2ms --jitter 0.6 --batch-overhead 150us` |
-| default | 1 ms, 3 ms, 0.7 and 300 µs, as measured on a loaded machine |
+| fast | 0.4 ms, 2 ms, 0.6, 150 µs |
+| default | 0.55 ms, 2.2 ms, 0.7, 300 µs, as measured on an idle machine |
+| loaded | 1 ms, 3 ms, 0.7, 300 µs, the default until commit c7e300f |
 
-## Result
+The policy was built in two steps. The first, below, made the queue and the batches, with
+budgets from summed reserves and a feedback margin. The second replaced those budgets, and
+has [its own entry](slack-budgets.md).
+
+## The first policy, up to commit 52fbae6
+
+### Result
 
 With admission, full length, on seeds 31 to 33, which were not used for tuning.
 Each figure is the share of the worst stream that was not on time; 1% holds.
 
-| workload | replicas | fast | default |
+| workload | replicas | fast | loaded |
 | --- | --- | --- | --- |
 | `reference` | 600 | 0.69%, 0.59%, 0.75% | |
 | `reference` | 660 | | 0.59%, 1.13%, 0.71% |
@@ -35,7 +42,7 @@ holds at 255 without admission (0.56% to 0.64%, seeds 21 to 23). With fast delay
 the minima at commit a3fd115 were 230 to 232 for `aligned`, 205 to 208 for `noisy`,
 164 to 166 for `low-batch-gain` and 24 for `demo`.
 
-### What remains above the lower bound of 489
+#### What remains above the lower bound of 489
 
 `reference` at 600 replicas, fast delays, seed 21:
 
@@ -47,9 +54,9 @@ the minima at commit a3fd115 were 230 to 232 for `aligned`, 205 to 208 for `nois
 | idle | 33 | about 10 between batches, also in a saturated stage; the rest is room for bursts |
 
 Of the 150 ms, 51 go to setup, about 10 to the platform, 9 to queues and 13 are
-left over on average. With the default delays setup rises to about 145.
+left over on average. With the loaded delays setup rises to about 145.
 
-## Each mechanism by itself
+### Each mechanism by itself
 
 Fewest replicas with one mechanism off (`--policy deadline:NAME=0 --admit-all
 --find-minimum`, fast delays, commit a3fd115). `reference` ran for 30 s on seeds
@@ -73,7 +80,7 @@ The surprise is `ready_score`. The policy was designed around that rule, expecti
 together and so arrive at the next as a full batch, provided that waiting does not
 shrink the batches.
 
-## The path, with its failures
+### The path, with its failures
 
 1. **The first version collapsed at 620 and at 680.** Slack fell while requests
    waited, so their batches shrank, so they waited longer: mean batch 2 to 4, 380
@@ -107,7 +114,7 @@ shrink the batches.
    600 from 0.84% to 0.65%.
 7. **One reserved worker was too few** for `demo`, where the urgent class needs
    more than one. Reserving its demand plus the square root cut the worst stream
-   from 1.69% to 1.10% (12 seeds, default delays); 2.5 square roots gave 13%. In
+   from 1.69% to 1.10% (12 seeds, loaded delays); 2.5 square roots gave 13%. In
    pools of 100, reserving 1.3 to 2 times the demand cost 3 to 13 replicas.
 8. **A pause created a deadline class.** Requests delayed before they reached the
    scheduler looked like a new tightest class for 10 s. The class now comes from
@@ -119,7 +126,7 @@ and not shedding while batches are full (worse). The score's constants sit on a
 flat optimum: halving or doubling the weight of waiting moved the total by at
 most 4.2 replicas.
 
-## Unseen workloads
+### Unseen workloads
 
 On 24 generated workloads, against `slack` tuned for each, the ratio of the minima
 was 0.61 to 1.05 with a median of 0.91 (before commit 1966bd9). `slack` was better
@@ -131,16 +138,8 @@ on three:
 | `random-22` | 22 | 21 | one stage, a 74 ms deadline and sharp bursts. Not fixed; at 21 `slack` held on one seed of three |
 | `random-20` | 84 | 82 | not found; at 82 the worst stream is 1.45% against 0.73% |
 
-## Speed
+### Speed
 
 `BenchmarkStageVisit`, on a machine shared with other load, with 0 allocations per
 visit: 0.64 µs with 1,500 workers at 150,000 requests/s, of which 0.1 µs are the
 caller's cache misses, and 0.22 to 0.32 µs with free stages, in batches of 60.
-
-## What to try next
-
-- Hide the checkpoint commit before the last stage. It costs the tightest class
-  its duration, and delivers requests in clumps that find no free worker.
-- Let admission tolerate the scheduler's own target. Its refusals, not lateness,
-  decide the runs near the limit: without admission 590 held on two seeds of three,
-  with it on none.

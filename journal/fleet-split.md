@@ -54,3 +54,24 @@ The optimum is flat. With the first model, a factor of 0 cost 12% over 17 worklo
   so a local search would fit noise.
 - **Bisecting all pools of `silo` in one simulation.** The pools share a cost model, so a size that held could fail in the next
   run, and four minutes were not enough for the search to settle. `plan` now sizes each pool as a workload of its own.
+
+## The platform's time per batch
+
+At 625 replicas the reference's `extract` stage had 9 replicas idle while `decode` and `scan` held a backlog. The model left out what a batch
+costs its worker beyond the setup, which weighs most where the setup is small, and it took every fleet to be sized for at least 1.1 times the
+mean rate. Geometric mean of the minimum over 19 workloads, with loaded delays:
+
+| time per batch | share of the deadline | `staffingFactor` | replicas |
+| --- | --- | --- | --- |
+| 1.2 ms | 0.68 | 0.5 | 1.005 |
+| 0.6 ms | 0.68 | 0.5 | 1.001 |
+| 0.6 ms | 0.68 | 1 | 1.007 |
+| **0.6 ms** | **0.58** | **0.5** | 1.000 |
+
+The optimum is again flat, but single workloads move: with 1.2 ms, `random-5` fell from 906 to 855 and `random-23` rose from 184 to 191.
+
+## A plan at the edge
+
+With the default delays, `plan` first recommended 593 replicas for the reference. Its runs last 17 s, and 594 then failed on two of four
+fresh one-minute seeds, whose peaks were higher; 604 held on all four. Adding 2% to every cost gave 606, which failed a further seed, so `plan` adds 3%. It also starts below its estimate,
+because a run that fails stops early and one that holds does not.

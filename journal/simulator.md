@@ -26,9 +26,19 @@ The worst stream in the simulator, at that commit, over 30 s:
 | --- | --- | --- |
 | 0.4 ms, 1.5 ms, 0.6, 0.2 ms | 99.48% | 99.48% |
 | 0.6 ms, 2 ms, 0.7, 0.3 ms | 98.96% | 99.27% |
-| 1 ms, 3 ms, 0.7, 0.3 ms (the default) | 88.60% | 99.23% |
+| 1 ms, 3 ms, 0.7, 0.3 ms (the default then) | 88.60% | 99.23% |
 
-The last two rows agree with the cluster. The slower one is the default, because a plan should err on the safe side.
+The last two rows agree with the cluster. The slower one became the default, because a plan should err on the safe side.
+
+The delays were later measured directly, at 660 replicas on a quiet host, and those are the defaults since commit c7e300f:
+
+| p50, p90, p99, p99.9 in ms | measured | model |
+| --- | --- | --- |
+| a batch and its result in transit | 0.55, 1.15, 8, 13 | two hops of 0.275 with a jitter of 0.7 |
+| a commit | 2.3, 3.5, 11, 17 | 2.2, 5.4, 11.2, 19.1 |
+
+A log-normal hop has too light a tail. The measured one came from pauses of the leader, which `--max-pause` now models by itself.
+Each random process also has its own generator. Before, any change of policy redrew the slow commits, which decide a short run.
 
 ## Speed
 
@@ -38,3 +48,8 @@ is the scheduler and the predictor; the rest is mostly cache misses on requests,
 Gathering a batch's requests in a loop of its own, to overlap those misses, and moving the hot fields together made no
 measurable difference (6.7 and 7.9 s before, 7.0 and 6.9 s after, for 10 simulated seconds) and was dropped. Searches are
 shortened instead: seeds and cells run in parallel, and a run stops as soon as it can no longer hold.
+
+A second attempt prefetched a batch's requests with loads that do not depend on each other, and asked for huge pages. In one side-by-side run of
+15 simulated seconds on a loaded machine, CPU time went from 13.5 s to 12.0 s with the prefetching and the new budgets, and to 11.5 s with huge pages.
+The profile is flat after that: about a fifth is those misses, and no other function has over 5%. Several times real time would take
+a simulator that does not run the production scheduler once per request and stage.
