@@ -136,6 +136,10 @@ nothing. Giving those workers no late batch at all raised one seed's refusals fr
 On real processes at a quarter of the reference, with the data in memory, 99.5% of new requests were on time 0.2 s after a
 kill. Later dips remained, one of them for the 0.5 s in which the killed node read its log on the same machine.
 
+At 4a68f04, in one such run with 1 s of steal, 99% were on time again 0.1 s after a kill and 0.4 s after a pause. In one run of
+`restart-nodes` at that load, 99.65% were on time during the change, but only 98.87% of the worst stream over the 20 s run. The full
+load could not be judged on that busy machine: under 40% were on time before the first fault.
+
 ## The platform's own limit
 
 The cost model cannot see a saturated log, so a standing commit delay lowers a byte rate. The first rule cut it to 0.85 times
