@@ -105,6 +105,10 @@ more with the older scheduler, under which a 300 ms stream of `demo` was 91.4% o
 - **A bucket of 0.1 s** instead of 0.05 s of the reserved rate let 150 to 540 requests be late at the flood's start, instead of 20 to 140.
 - **Letting the flood yield before bursts are restrained** delayed the reaction to triple load by half a second, because the flood tier had nothing to yield.
 
+**Not fixed:** a surge that stays under 4.5 times its reserved rate is a burst until its allowance ends, and may saturate the
+fleet. On `demo` with 30 replicas, the 2 s stream at four times its rate made about 250 requests of the 150 ms streams late within
+four seconds. The plan was feasible and no tight work was waiting in it, so we suspect the wait behind long batches in pools of five.
+
 ### Refusals that had nothing to do with load
 
 | symptom | cause | change |
