@@ -52,4 +52,4 @@ election without stopping the leader; `vireo bench scenario` judges both.
 
 Not every failure was the machine's. Tracing the refusals showed that admission refused reserved traffic just after the cost
 model became warm: gateways already charged 7 ms a request, while the leader still sized their credit from cold samples,
-at 0.5 to 3 ms.
+at 0.5 to 3 ms. Cold samples are now left out of a stream's cost.
