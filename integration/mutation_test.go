@@ -53,8 +53,9 @@ var mutants = map[string]mutant{
 	"request IDs omit the term": {[]edit{
 		{"client/call.go", "c.acceptedID.Store(reply.RequestId)", "reply.RequestId.Term = 1; c.acceptedID.Store(reply.RequestId)"},
 	}, []string{"request_id_reused", "wrong_effect"}},
-	"a batch's outputs are reversed": {[]edit{
-		{"internal/cell/batches.go", "for index, status := range result.Statuses {", "slices.Reverse(result.Outputs)\nfor index, status := range result.Statuses {"},
+	"a batch's results are reversed": {[]edit{
+		{"internal/cell/batches.go", "for index, status := range result.Statuses {",
+			"slices.Reverse(result.Statuses)\nslices.Reverse(result.Outputs)\nslices.Reverse(result.Effects)\nfor index, status := range result.Statuses {"},
 	}, []string{"wrong_result", "wrong_failure"}},
 	"effects are dropped at checkpoints": {[]edit{
 		{"internal/cell/entry_encoder.go", "e.takeEffects(source), source.timings", "e.takeEffects(source)[:0], source.timings"},
