@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/history"
 	"example.com/vireo/internal/simstage"
@@ -76,10 +77,12 @@ type loadRun struct {
 	admin  *client.Client
 	// feedOffsets holds each cell's end offset from before the run. It is nil
 	// if the feed cannot be read.
-	feedOffsets  []uint64
-	file         *os.File
-	sources      []history.Source
-	measurements measurements
+	feedOffsets []uint64
+	// initialStatuses holds the cells' status from before the run, if it can be read.
+	initialStatuses []*pb.CellStatus
+	file            *os.File
+	sources         []history.Source
+	measurements    measurements
 }
 
 // RunTarget sends the workload to a running cluster and reports on this shard.
@@ -139,6 +142,9 @@ func (r *loadRun) connectAdmin(ctx context.Context) error {
 			break
 		}
 		r.feedOffsets = append(r.feedOffsets, bounds.EndOffset)
+		if cellStatus, err := admin.Admin().GetStatus(ctx, &pb.GetStatusRequest{Cell: uint32(cell)}); err == nil {
+			r.initialStatuses = append(r.initialStatuses, cellStatus)
+		}
 	}
 	return nil
 }
@@ -173,6 +179,9 @@ func (r *loadRun) createHistory(isPoisonKnown bool) error {
 	}
 	r.keyPrefix = fmt.Sprintf("%s-%d-", header.RunId, header.Shard)
 	r.history = history.NewWriter(r.file, header)
+	for _, cellStatus := range r.initialStatuses {
+		r.recordStatus(0, cellStatus)
+	}
 	return nil
 }
 
@@ -229,6 +238,7 @@ func (r *loadRun) getMeasurementStart() time.Time { return r.start.Add(r.workloa
 // gatherEvidence turns each failure into a warning, because the history of a
 // cluster that has stopped answering is the one most worth checking.
 func (r *loadRun) gatherEvidence(ctx context.Context) {
+	r.sampleFinalStatuses(ctx)
 	r.printProgress("Reading keys again, and the side effects.")
 	probeContext, cancel := context.WithTimeout(ctx, r.DrainTimeout)
 	defer cancel()

@@ -76,16 +76,36 @@ func (r *loadRun) showProgress(ctx context.Context) {
 // without a leader leaves a gap.
 func (r *loadRun) pollStatus(ctx context.Context, cell uint32) {
 	for at := report.TimelineStep / 2; at < r.workload.End() && sleepUntil(ctx, r.start.Add(at)); {
-		callContext, cancel := context.WithTimeout(ctx, statusTimeout)
-		cellStatus, err := r.admin.Admin().GetStatus(callContext, &pb.GetStatusRequest{Cell: cell})
-		cancel()
-		now := r.getElapsed()
-		if err == nil {
-			cellStatus.Streams = nil // the history has the clients' view of them
-			r.history.RecordStatus(&history.StatusSample{ReceivedUs: now.Microseconds(), Status: cellStatus})
-		}
-		for at <= now {
+		r.sampleStatus(ctx, cell, statusTimeout)
+		for now := r.getElapsed(); at <= now; {
 			at += report.TimelineStep
+		}
+	}
+}
+
+func (r *loadRun) sampleStatus(ctx context.Context, cell uint32, timeout time.Duration) (hasSucceeded bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	cellStatus, err := r.admin.Admin().GetStatus(ctx, &pb.GetStatusRequest{Cell: cell})
+	if err == nil {
+		r.recordStatus(r.getElapsed(), cellStatus)
+	}
+	return err == nil
+}
+
+func (r *loadRun) recordStatus(at time.Duration, cellStatus *pb.CellStatus) {
+	cellStatus.Streams = nil // the history has the clients' view of them
+	r.history.RecordStatus(&history.StatusSample{ReceivedUs: at.Microseconds(), Status: cellStatus})
+}
+
+// sampleFinalStatuses and initialStatuses give each cell's first and last term. On
+// an overloaded machine every poll can time out, which would hide an election.
+func (r *loadRun) sampleFinalStatuses(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	for _, initial := range r.initialStatuses {
+		if !waitUntil(ctx, func() bool { return r.sampleStatus(ctx, initial.Cell, dialTimeout) }) {
+			r.measurements.addWarning("The status of cell %d could not be read after the run, so elections may be missing.", initial.Cell)
 		}
 	}
 }
