@@ -55,13 +55,15 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 			require.Empty(t, result.UnexpectedExits)
 			require.Zero(t, result.Unknown)
 			require.Positive(t, result.DuringChange.OnTime)
-			elections := listUnplannedElections(result)
-			require.Empty(t, listUnexplainedFailures(result, elections))
-			// The on-time share is a speed: credit expires if a handover takes 200 ms. It
-			// is judged here only on a machine that kept up, and always by "vireo bench scenario".
-			if lag := result.Generator.LagMs; lag.P99 <= bench.MaxLagMs && lag.Max <= maxStallMs && len(elections) == 0 {
-				require.GreaterOrEqual(t, result.DuringChange.OnTimeShare(), report.RequiredOnTime)
+			// A pass always means no failure and 99% on time. Only the load generator's lag,
+			// which no change causes, can turn a miss into a skip: an election alone cannot.
+			share, lag := result.DuringChange.OnTimeShare(), result.Generator.LagMs
+			if isOverloaded := lag.P99 > bench.MaxLagMs || lag.Max > maxStallMs; isOverloaded && (result.Failed > 0 || share < report.RequiredOnTime) {
+				require.Empty(t, listUnexplainedFailures(result, listUnplannedElections(result)))
+				t.Skipf("the machine was overloaded: the load generator's lag was %.0f ms at p99 and %.0f ms at most", lag.P99, lag.Max)
 			}
+			require.Zero(t, result.Failed)
+			require.GreaterOrEqual(t, share, report.RequiredOnTime)
 		})
 	}
 }
