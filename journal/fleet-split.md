@@ -73,5 +73,9 @@ The optimum is again flat, but single workloads move: with 1.2 ms, `random-5` fe
 ## A plan at the edge
 
 With the default delays, `plan` first recommended 593 replicas for the reference. Its runs last 17 s, and 594 then failed on two of four
-fresh one-minute seeds, whose peaks were higher; 604 held on all four. Adding 2% to every cost gave 606, which failed a further seed, so `plan` adds 3%. It also starts below its estimate,
+fresh one-minute seeds, whose peaks were higher; 604 held on all four. Adding 2% to every cost gave 606, and 612 still failed three of nine further seeds.
+
+The margin was the wrong tool. What differs between seeds is whether bursts coincide, and that is known without simulating. `plan` now ranks
+candidate seeds by the peak backlog of a thinned copy of their traffic, and simulates the worst three. From 18 candidates it recommended 635, and from
+60 it recommended 659. The hardest of eleven fresh seeds failed at 630 and held at 645, so it uses 60. The search also starts below its estimate,
 because a run that fails stops early and one that holds does not.

@@ -87,16 +87,22 @@ func findBusiestStart(w *workload.Workload, duration float64) float64 {
 	works := make([]float64, 1+int((w.DurationSeconds-duration)/stride))
 	for i := range w.Streams {
 		stream := &w.Streams[i]
-		itemMs := minItemMs
-		for j := range w.Stages {
-			itemMs += w.Stages[j].Cost.ComputeMeanItemMs(stream)
-		}
+		itemMs := computeChainItemMs(w, stream)
 		for candidate := range works {
 			start := w.WarmupSeconds + float64(candidate)*stride
 			works[candidate] += itemMs * countRequests(stream, start, start+duration)
 		}
 	}
 	return w.WarmupSeconds + float64(slices.Index(works, slices.Max(works)))*stride
+}
+
+// computeChainItemMs returns the mean item cost of a stream's request at all stages.
+func computeChainItemMs(w *workload.Workload, stream *workload.Stream) float64 {
+	itemMs := minItemMs
+	for i := range w.Stages {
+		itemMs += w.Stages[i].Cost.ComputeMeanItemMs(stream)
+	}
+	return itemMs
 }
 
 // countRequests returns the expected requests of a stream between two times, in seconds, without bursts.

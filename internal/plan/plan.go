@@ -14,14 +14,9 @@ import (
 	"example.com/vireo/internal/workload"
 )
 
-const (
-	// firstPlanningSeed starts the planner's own seeds, so that a plan is not
-	// fitted to the run that it is for.
-	firstPlanningSeed = 1 << 32
-	// samplingDrift is added to Options.Drift. The smallest fleet that holds a few
-	// short runs would fail on any run with a slightly higher peak.
-	samplingDrift = 0.03
-)
+// samplingDrift is added to Options.Drift. The smallest fleet that holds a few
+// short runs would fail on any run with slightly slower replicas or commits.
+const samplingDrift = 0.01
 
 // Options configures Build.
 type Options struct {
@@ -95,12 +90,13 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	if !(options.Drift >= 0 && options.Drift <= 10 && options.Spare >= 0 && options.Spare <= 10) {
 		return nil, fmt.Errorf("drift %g and spare %g must each be a share between 0 and 10, such as 0.1 for 10%%", options.Drift, options.Spare)
 	}
-	seeds, err := ListSeeds(firstPlanningSeed, options.RunCount)
+	peak := selectPeak(w, options.RequestsPerRun)
+	seeds, err := selectSeeds(peak, options.RunCount)
 	if err != nil {
 		return nil, err
 	}
 	search := Search{
-		Config:    sim.Config{Workload: applyDrift(selectPeak(w, options.RequestsPerRun), options.Drift+samplingDrift), Platform: options.Platform},
+		Config:    sim.Config{Workload: applyDrift(peak, options.Drift+samplingDrift), Platform: options.Platform},
 		CellCount: options.CellCount, Seeds: seeds, Tolerance: options.Tolerance, TunesBaseline: options.TunesBaseline,
 	}
 	if options.OnTrial != nil {
