@@ -28,6 +28,20 @@ The result for a 150 ms request, at 640 replicas with loaded delays and a fixed 
 
 About 27 ms stay unspent to the end, for the tail of the last commit and a 30 ms stall.
 
+## Result
+
+The fewest replicas for the reference on seeds 401 to 403, with admission, at commit 319c37f. The first policy is taken from shortly after
+commit 52fbae6, so the difference includes the split's and some of admission's changes.
+
+| | first policy | expected cost |
+| --- | --- | --- |
+| loaded delays | 673 | 646 |
+| default delays | 628 | 623 |
+| default delays, 800 replicas, `--max-pause 100ms --congestion 2`: the worst stream's misses | 4.5%, 6.0%, 3.6% | 3.0%, 2.8%, 1.5% |
+
+So of the fall from 684 to 623, 11 replicas are the seeds, 27 this design, and 23 the recalibrated delays. The gain grows with the tail of
+the delays. With short ones the limit is the peak of coinciding bursts, where admission refuses, and budgets change little.
+
 ## Each mechanism by itself
 
 The reference at 606 replicas with default delays and admission, for 30 s, at commit 56d1dbc, with `--policy deadline:NAME=0`. The
