@@ -170,6 +170,50 @@ func TestPausedWorkerAddsNoSecondEffectOrResult(t *testing.T) {
 	h.reportViolations(h.getRecord(), modes)
 }
 
+func (h *harness) pauseFollowers() (resume func()) {
+	leader := h.findLeader(0)
+	followers := slices.DeleteFunc(h.cluster.ListNodes(localcluster.RoleLog), func(node *localcluster.Node) bool { return node == leader })
+	for _, node := range followers {
+		require.NoError(h.t, node.Pause())
+	}
+	return func() {
+		for _, node := range followers {
+			require.NoError(h.t, node.Resume())
+		}
+	}
+}
+
+// Random faults almost never hit the millisecond between a proposal and its commit.
+func TestOutcomesAndExternalStagesWaitForTheirCommit(t *testing.T) {
+	t.Parallel()
+	for description, modes := range map[string][]string{
+		"outcome":    {modeNone, modeNone},
+		"checkpoint": {modeNone, modeNone, modeIdempotent},
+		"intent":     {modeNone, modeNone, modeAtMostOnce},
+	} {
+		t.Run(description, func(t *testing.T) {
+			t.Parallel()
+			name := keyName{streamBulk, "gated"}
+			h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
+			outcomes := make(chan attempt, 1)
+			go func() { outcomes <- h.readOutcome(name) }()
+			resume := h.pauseFollowers()
+			g.release()
+			time.Sleep(minFaultTime)
+			resumedAt := h.getTime()
+			resume()
+			if outcome := <-outcomes; outcome.receivedAt < resumedAt {
+				t.Errorf("got %+v while the followers were paused", outcome.response)
+			}
+			for _, run := range h.getRecord().executions {
+				if run.stage == 2 && run.startedAt < resumedAt {
+					t.Errorf("the %s stage ran while the followers were paused", modes[run.stage])
+				}
+			}
+		})
+	}
+}
+
 func TestLeaderWithoutAMajorityNeitherAcceptsNorDeniesAKey(t *testing.T) {
 	t.Parallel()
 	modes := []string{modeIdempotent}
@@ -179,13 +223,7 @@ func TestLeaderWithoutAMajorityNeitherAcceptsNorDeniesAKey(t *testing.T) {
 	h.waitUntil("a submission reaches a leader without a majority", func() bool {
 		round++
 		require.NoError(t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
-		leader := h.findLeader(0)
-		for _, node := range h.cluster.ListNodes(localcluster.RoleLog) {
-			if node != leader {
-				require.NoError(t, node.Pause())
-				defer func() { require.NoError(t, node.Resume()) }()
-			}
-		}
+		defer h.pauseFollowers()()
 		executionCount, reads := len(h.getRecord().executions), make(chan attempt)
 		go func() { reads <- h.sendHTTP(attempt{keyName: keyName{streamBulk, "absent"}, isGet: true}, "") }()
 		submission := h.sendHTTP(attempt{keyName: keyName{streamBulk, strconv.Itoa(round)}, payload: document{}.encode()}, "wait=accept")
