@@ -93,7 +93,7 @@ store lookups delayed by up to 57 ms. Its log nodes installed 67 snapshots.
 Not covered here: power loss, which a kill does not imitate; five members; a member's replacement; rates above a few thousand
 attempts a second. The log's simulation and `vireo bench` cover those.
 
-## The final round
+## The first release
 
 | commit | run | attempts | result |
 | --- | --- | --- | --- |
@@ -105,8 +105,98 @@ attempts a second. The log's simulation and `vireo bench` cover those.
 
 In seed 15 a learner installed a snapshot every 2 to 3 s and rejoined only when the load ended. The last round of each transfer was
 3 MB and took about a second, and the log was capped at 256 KiB, so the log had probably moved on each time. The default cap is 32 GiB,
-or a quarter of the free disk. This is not fixed. The simulation sends each snapshot in one round, so it does not cover transfers in several.
+or a quarter of the free disk. That release shipped without a fix; 0735824 later pinned the log for a snapshot's receiver.
 
 `TestPlannedChangesCostNoRequest` had gained a skip for runs in which the generator lagged by 200 ms. That was less strict, and is
 removed. The strict test failed 3 runs of 3 at 01bf39d, beside five audit clusters and with the generator 240 to 760 ms behind at p99,
 by refusals and in three scenarios by failed requests. It passed its one run at 2f3dda7, on a quieter machine.
+
+## After the second round of optimization
+
+Since 52fbae6 requests stay encoded, sequence numbers have gaps, the dispatcher's loop decides checkpoints, proposals and buffers are
+reused, Raft sends and applies on the caller's goroutine, and deleted files shrink in steps. Reading those changes found no fault.
+
+| suspected | why it is safe |
+| --- | --- |
+| Four goroutines number the requests, so accepts reach the log out of order | The ledger's table assumes no order, and makes a page again after freeing it |
+| A handover's checkpoint clears the intent of a running `at_most_once` batch | It logs only requests beyond their last checkpoint, and entering an external stage always makes one |
+| The encoder clears effects that the dispatcher still uses | A record takes the elements before the current stage; the dispatcher writes only that stage's |
+| A proposal is reused while the encoder reads it | It is released at its commit, which follows `Propose`, which copies the data |
+| Shrinking a deleted file damages a snapshot's hard link, or looks like damage to a reader | Only a file without links shrinks. After a read error, the log and the record store check whether the file was removed |
+| A Bloom filter is unmapped during a lookup | A lookup holds the store's lock, and the store holds the filter's run |
+
+### What the tests missed
+
+| broken build | before | now |
+| --- | --- | --- |
+| An idempotent stage starts before its input commits | caught, but only at the first stage | also at a later stage |
+| `accepted` is sent before the commit | caught | caught |
+| An `at_most_once` batch is sent before its intent commits | **passed** the audit and `internal/cell` | caught in 3 runs of 3 |
+| An outcome is sent before it commits | **passed** both | caught in 3 runs of 3 |
+
+`TestOutcomesAndExternalStagesWaitForTheirCommit` holds a request in a stage, pauses both followers and releases it.
+
+One of the checker's twelve mutants failed its test. When results became columns it was changed to reverse only the outputs, and so
+no longer moved a failure to another request. It now reverses all three columns.
+
+### Two changed tests
+
+**`TestPlannedChangesCostNoRequest` had become less strict.** Its old form was wrong on an overloaded machine, where refusals are
+correct. But the new form took any unplanned election as proof of a stall, and then dropped the 99% and excused the failures. A change that
+causes an election thereby excused itself. In a build whose leader resigns 1.5 s after a configuration change, on a machine that kept up:
+
+| test | on time during `add-stream` | failed requests | result |
+| --- | --- | --- | --- |
+| at b9f7644 | 89.7%, 91.7%, 88.1% | 0, 1, 4 | **passed** 3 of 3 |
+| at 85e7e24 | 88.1%, 87.7%, 91.3% | 4, 4, 4 | failed 3 of 3 |
+
+A pass again means what it meant at 52fbae6: no failure and 99% on time. Only the load generator's lag can excuse a miss, the result is
+then a skip, and a failure outside an unplanned election still fails. A build without the handover fails both scenarios that stop a leader.
+The right build passed 15 scenarios of 15 on 32 cores. On two contended cores it passed 19 of 20 and skipped one, with 40 refusals in
+`replace-workers` whose cause was not found. An overloaded machine thus still judges less than the old test did, but says so.
+
+**The flood test is restored.** `TestFloodOfOneStreamLeavesTheOthersOnTimeFromItsStart`, in `internal/sim`, has the fleets, factors and
+limit of the two cases that [first failed](#a-floods-first-second), and measures from the flood's start. The simulator's default delays
+fell in the same round, which makes it easier, so it was also run with the old ones. On time in the worst deadline class:
+
+| case | delays | the test's seed | seeds 902 to 906 |
+| --- | --- | --- | --- |
+| `overload` | default | 99.96% | 99.88% to 100% |
+| `overload` | 1 ms round trip, 3 ms commit | 99.92% | 99.32% to 99.98% |
+| `demo` | default | 100% | 99.49% to 100% |
+| `demo` | 1 ms, 3 ms | 99.48% | **98.35%**, **98.92%**, and three from 99.71% up |
+
+### A report without its election
+
+`TestLeaderAndWorkerKilledUnderLoad` once failed with "the report shows no election". Run at the lowest priority on one core beside busy
+loops, two runs of six failed in that way, and the other four for lack of CPU. The cluster had elected a leader. The benchmark knew terms
+only from status polls with a 300 ms timeout, and all eleven polls of each run had failed. It now also reads the status before and
+after the run, with a 30 s timeout. With the polls' timeout set to 0, the test passes.
+
+### Runs
+
+On one 32-core machine, at a load average of 20 to 60. The two commits differ only in `internal/plan` and documents.
+
+| commit | run | attempts | request IDs | violations |
+| --- | --- | --- | --- | --- |
+| 85e7e24 | `chaos` at 220 replicas, seeds 711 to 720: [97.92% to 99.10% on time](../docs/performance.md#faults) | 18.0 million requests | | 0 |
+| 94723d7 | seeds 21 to 23, 3 rounds of up to 2.6 s, 400 sessions/s | 411,643 | 48,661 | 0 |
+| 94723d7 | seeds 24 and 25, 2 cells, 2 rounds, 600 sessions/s | 158,673 | 22,508 | 0 |
+| 94723d7, with small limits | seeds 15, 26 and 27, 2 rounds of up to 2.6 s, 400 sessions/s | 319,918 | 39,688 | 0 |
+| 94723d7, race detector in every process | seeds 28 and 29, the directed tests and the five scenarios | 19,181 | 3,004 | 0 |
+| 94723d7 | the log's simulation, seeds 200,001 to 201,000 | | | 0 |
+
+The small limits now also close an entry at 2 KiB, checkpoint a handover 8 requests at a time, and shrink deleted files from 16 KiB
+up. Those runs began 49 snapshot transfers, in 137 rounds. Seed 15, in which a node had never rejoined, passes.
+
+Planned changes at 85e7e24, on `chaos` without its faults and poison documents: 15,000 requests/s, all four effect modes, 220 replicas,
+seed 721, two clusters at a time. None had a violation, a failed request or an unknown answer. Three missed 99% on time, nearly all by late
+results; these runs cannot separate the change's cost from the steal.
+
+| scenario | duration | steal | on time during the change | refused |
+| --- | --- | --- | --- | --- |
+| `add-stream` | 10 s | 51 s | 100.00% | 0 |
+| `replace-workers` | 20 s | 116 s | 99.76% | 6 |
+| `ramp` | 60 s | 154 s | **98.37%** | 85 |
+| `restart-nodes` | 25 s | 122 s | **98.04%** | 4 |
+| `replace-member` | 15 s | 84 s | **95.93%** | 0 |

@@ -47,8 +47,8 @@ that no step had asked for refused six requests and failed one. With the whole p
 | Judge the 99% only if the load generator kept up and no election was unplanned; excuse only the failures that were in flight at an unplanned election | chosen |
 
 The safety checks cover every request of every run. The test still fails when the handover is removed, or when workers are
-killed instead of drained. Its blind spots are refusals on an overloaded machine, and a change that itself causes an
-election without stopping the leader; `vireo bench scenario` judges both.
+killed instead of drained. Its blind spots were refusals on an overloaded machine, and a change that itself causes an
+election without stopping the leader. [The audit](audit.md#two-changed-tests) closed the second, and made the first a skip.
 
 Not every failure was the machine's. Tracing the refusals showed that admission refused reserved traffic just after the cost
 model became warm: gateways already charged 7 ms a request, while the leader still sized their credit from cold samples,
