@@ -76,8 +76,8 @@ Spikes of 20 to 50 ms in both delays lined up with the leader's collections, one
 
 **Wrong guess: the collector itself.** With `GOGC=off` the p90 of commits rose from 9-11 ms to 18-22. The host backs a VM's
 memory on first use, at 3.8 s per GiB or 7.5 ms per huge page, and takes free memory back within seconds. A heap reaches new
-pages just before each collection, and a profile showed the leader spending 0.16 cores in those faults. Without huge pages the
-stalls were no smaller in sum.
+pages just before each collection, and a profile showed the leader spending 0.16 cores in those faults. Two runs without
+huge pages showed no clear gain.
 
 `--reserve-heap-mib` touches the heap at the start and sets the collector's goal to that size, so the heap neither grows nor is
 collected often. A memory limit would be simpler, but near one the runtime keeps returning pages. Three alternating pairs:
@@ -111,7 +111,7 @@ threads onto few cores unless they are pinned. Lowering the workers' priority ch
 
 With all of the above, 800 burning workers still gave only 68.5% in three cells, 74.8% in four and 80.7% in five. One leader in
 four had a hop of 3.0. On the others commits queued for up to 300 ms, although steal was below 0.4: a busy host cannot carry a
-leader's 90 MB/s. On one such machine:
+leader's 90 MB/s. Those runs also had their logs on the slower volume of the next table. On one busy machine, with the root disk:
 
 | share of the reference | sent | hop | on time |
 | --- | --- | --- | --- |
@@ -123,17 +123,28 @@ Small pools cost far less than that. At a 3 ms round trip the simulator gives th
 four, and 99.75% with a gateway on each client's machine, which saves a round trip. In both of the worse runs one leader had 0.8
 cores of steal.
 
+### 11. What remains: the slowest of eight leaders
+
+The final series, with burning workers, gave 97.4% and 93.8% at 800 replicas, against 66.2% in the first attempt. Each cell
+follows its own leader's host. In the worse run six leaders had a hop of 2.3 to 3.7, and the two with 0.8 cores of steal had 5.7. At
+those delays the simulator gives the 150 ms streams 96 to 99.7% in the six cells and under 8% in the two: 75.7% in all, against 79.7%
+measured. More replicas do not buy that time back, and 960 gave 97.4%. More cells make each leader faster, but make a slow one among
+them more likely. With no deadline under 200 ms the layout held in five runs of five, with sleeping workers.
+
+Gateways are exposed in the same way. A remote one whose machine lost 2.3 cores to steal came with refusals of 115 ms at p99.9; with
+gateways on the clients' machines they took 10.4 ms.
+
 ### What did not help
 
 | hypothesis | test | result |
 | --- | --- | --- |
-| BBR's pacing, or its window | cubic and reno on every socket, twice each | hop 4.4 and 7.4 with BBR, 7.0 and 6.1 with cubic, 7.5 and 4.2 with reno, each in step with steal. Windows were not full |
+| BBR's pacing, or its window | cubic and reno on every socket, twice each | hop 4.4 and 7.4 with BBR, 7.0 and 6.1 with cubic, 7.5 and 4.2 with reno, each in step with steal. |
 | slow start after idle, delayed ACKs | echo on 192 connections, 64 B against 8 KB, at 3 messages a second on each | 3.0 against 3.3 |
 | waking a halted vCPU | idle-priority spinners on every core | the echo's median stayed at 3; its p99 rose from 7-10 to 15-16 |
 | our threads compete with the tunnel | read the tunnel's run-queue time; pin the nodes away from it; give them idle priority | it waits 0.1 s per second; neither change gained |
 | fewer Go threads | `GOMAXPROCS` of 2 and 3 | worse: hop 5.0 to 13.5 |
 | fsync blocks the VM's network | the log on tmpfs, on the root disk and on a slower volume | hop 2.4-2.5, 2.6-2.7 and 2.3-2.8; only commits changed: 2.8-2.9, 3.4-3.5 and 4.9-5.4 |
-| fewer packets | one log entry per 2 ms instead of 0.75 ms | 10 to 17% fewer packets; at a quarter of the load commits were slower, 15-20 against 9 |
+| fewer packets | one log entry per 2 ms instead of 0.75 ms | 9 to 17% fewer packets; at a quarter of the load commits were slower, 15-20 against 9 |
 | the load generator's machine | its lag behind the schedule | 0.6 to 1.5 ms at p99 |
 
 Compression was not tried: the simulated payloads are random bytes, and a gain on others would say nothing about real ones.
@@ -144,7 +155,8 @@ Compression was not tried: the simulated payloads are random bytes, and a gain o
    steal lasts long enough for a handover to pay. A follower has no measure yet of how it would do under a leader's load.
 2. Send a stage's output straight to a worker that the leader has reserved for the next stage. It would save four one-way trips
    and a fifth of the leader's bytes, at the cost of late binding.
-3. Spread leaders over machines when cells share them; elections ignore placement.
+3. Let a client prefer the gateways that answer fastest.
+4. Spread leaders over machines when cells share them; elections ignore placement.
 
 ## Faults
 
@@ -152,7 +164,9 @@ No rule was violated in any run. In the first attempt one result was worse than 
 power loss, at 15,000 requests/s, it was still a learner, about 900 entries behind. The leader's power loss then
 left one voter of two, and the cell refused everything for 3 s, until the leader's machine was back. That is the
 specified behaviour for two failures in three members, but the catch-up was slow; later in the same run another
-follower took 1.9 s. The cause was not found. `vireo status --safe-to-stop` guards planned restarts against it.
+follower took 1.9 s. The cause was not found on those machines, and `vireo status --safe-to-stop` guards planned restarts
+against it. The test was run twice more on later commits. In the first, each node voted again about 1 s after its restart. In both,
+the cell lost its quorum only when all three nodes lost power.
 
 Losing 98 of 975 workers did not lower the on-time share. Total queue length rose to about 2,700 at first, and to
 11,700 during a burst of traffic nine seconds later; it was back at 1,500 within 3 s of their restart. The fault took
