@@ -25,4 +25,4 @@ Commit `9cc8ab0252a9`, tagged `baseline`, is the first that ran the main job fro
 | Replication | [storing the log](log-storage.md), [commit latency](commit-latency.md), [catching up](catching-up.md), [recovery](recovery.md), [elections](failover.md), [takeover](takeover.md), [planned changes](planned-changes.md) |
 | Storage | [outcomes](outcome-store.md), [the effect feed](effect-feed.md) |
 | Workers | [the runtime](worker-runtime.md), [HTTP stages](http-stages.md) |
-| Measurement | [the load generator](load-generator.md), [the history checker](history-checker.md), [the local cluster](local-cluster.md), [separate machines](separate-machines.md), [the audit](audit.md), [the library review](library-review.md) |
+| Measurement | [the load generator](load-generator.md), [the history checker](history-checker.md), [the local cluster](local-cluster.md), [separate machines](separate-machines.md), [the audit](audit.md), [the library review](library-review.md), [the design review](design-review.md) |

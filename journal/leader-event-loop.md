@@ -51,10 +51,75 @@ Go has no switch for huge pages when the kernel's setting is `madvise`. The proc
 advises that range, and frees it; the runtime then fills the advised range first. The cost: the first touch of a huge
 page that the host has not backed took 30 ms in the microbenchmark, so a cold virtual machine stutters while the heap grows.
 
+## Requests stay encoded
+
+With 10% steal the reference at 700 replicas was 60% on time, and the cluster used 19 cores. The guess was that using far fewer
+would avoid most of that. A 15 s profile of the leader, of 98 s of CPU:
+
+| part | seconds | what bounds it |
+| --- | --- | --- |
+| socket writes | 16 | one or more system calls per batch, with the loopback delivery and the worker's wake-up inside |
+| dispatcher's loop | 12 | cache misses |
+| encoding messages | 10 | four dependent misses per item: its ID, its request, the payload, the input |
+| leader's loop | 10 | a cold record for each of six visits |
+| reading and decoding | 10 | system calls, and an allocation per item |
+| Go scheduler, collector, ledger | 5 each | |
+| the rest, of which TLS encryption is 3 | 25 | |
+
+The roofline is far below that. A request moves about 8 KB through the leader, so copying and encrypting it takes a few µs, and its
+share of the fsyncs is one in 50. What costs is the 0.27 batches per request, each with about six thread wake-ups, and the misses.
+
+Commit bd2ba9d encodes each accept once and sends those bytes to the log and to every worker, sends batches and results as columns,
+reports only checkpoints and completions to the leader's loop, drops the outbox goroutines, and joins a flush's TLS records into one
+write. These landed together, so none has a figure by itself. Three alternating runs on a quiet host, in µs per request:
+
+| | log nodes before | after | workers before | after |
+| --- | --- | --- | --- | --- |
+| `reference`, 700 replicas | 148 (21 s of steal), 127, 126 | 118, 115, 116 | 112, 88, 85 | 84, 81, 81 |
+| `throughput` | 73, 71, 71 | 62, 63, 63 | 35, 34, 34 | 30, 31, 32 |
+
+**Wrong guess:** the profile promised 30% for the leader, and the log nodes gained 8%. It was taken under steal, which inflates
+misses more than system calls. And a host that takes 40% of the CPUs defeats any version. At 150,000 requests/s the median accept
+did fall, from 8-11 ms to 6-6.5 ms.
+
+## Threads and the collector
+
+Three short runs of each variation at 700 replicas, added one at a time. The first run of the first two rows had 25 s of steal.
+
+| variation | log nodes, µs | workers, µs | kept |
+| --- | --- | --- | --- |
+| none: 12 threads | 129, 116, 109 | 101, 86, 78 | |
+| dispatcher not locked to a thread | 125, 116, 120 | | no |
+| raw system calls on the leader's sockets | 121, 124, 117 | | no |
+| a 384 MiB ballast, untouched | 127, 118, 109 | 98, 91, 81 | no; its page faults lengthened the tail |
+| the ballast row with 6 threads | 108, 103, 99 | | 10 threads, for room during a collection |
+| the ballast row, workers writing results without a hand-off | 118, 110, 111 | 90, 79, 82 | yes |
+
+On a quiet host a hop to a worker and back took 0.55 ms at the median, but 8 to 11 ms at p99. That tail was the leader's collector: it
+ran once a second and marked for 25 ms. Two runs each at 640 replicas:
+
+| threads | heap | marking | hop p50, ms | hop p99, ms |
+| --- | --- | --- | --- | --- |
+| 8 | three times the live heap | 22-26 ms, every 0.9 s | 0.58, 0.72 (8 s of steal) | 8.6, 17.6 |
+| 16 | the same | 11-15 ms | 0.70, 0.83 | 7.2, 9.4 |
+| 8 | 1.5 GiB, resident | 19-29 ms, every 2.1 s | 0.56, 0.60 | 4.3, 4.0 |
+| 16 | the same | 11-13 ms | 0.74, 0.72 | 4.4, 3.7 |
+| 16 | the same, collections started by a timer | 11-15 ms | 0.70, 0.73 | 3.6, 3.7 |
+
+So a log node reserves heap in proportion to its cell's reserved rate. **Wrong guess:** starting collections early was meant to remove
+mark assists, and they stayed at 5-7 ms per cycle. An execution trace on a loaded machine showed the dispatcher preempted at the start
+of a collection and then runnable for 9 ms, because every thread was busy.
+
+Before the reservation and the present [slack budgets](slack-budgets.md), commit c66f88f missed at 660 replicas (98.59% in the worst stream, 1 s of
+steal) and at 630 (79.59%, 32 s), in runs of 40 s.
+
+The same trace showed the limit that remains. When the machine is slow, the dispatcher's loop never sleeps. Its profile is flat: cache
+misses 19%, choosing batches 21%, enqueueing 16%. No local change is worth more than a few percent.
+
 ## Options not built
 
 - **A round trip through the leader's loop at each stage** would have kept the dispatcher ignorant of requests, at two
-  more goroutine hand-offs per stage. The dispatcher instead advances a request by itself and reports afterwards.
+  more goroutine hand-offs per stage. The dispatcher instead advances a request by itself, and reports what must be logged.
 - **An immutable linked history of visits, allocated per batch**, would have cut the loop's work to one pointer store. Each
   batch would pin the earlier batches of all its members, which is unbounded memory with 256 KiB outputs.
 - **A loop per stage** is the next step beyond 150,000 requests/s. Budgets and margins are shared between stages, so the

@@ -49,6 +49,8 @@ allocation and collection 18%, and the simulated handler 11%.
   between batches is then about 30 µs. A handler that keeps the only core busy would delay its previous result by a time
   slice, so the default is to write first. In burn mode, pinned to one core, that gap was 160 µs, and busy over modelled
   time was 1.016, because receiving the next batch takes CPU from the handler.
+  The sleeping simulated stages no longer set the option: on one thread the hand-off to the writer cost more than the gap
+  ([leader-event-loop.md](leader-event-loop.md#threads-and-the-collector)).
 - **Burn mode counts thread CPU time**, not elapsed time. Spinning until a wall-clock deadline would let ten replicas
   share a core and report no slowdown.
 - **Overshoot is not paid back.** Shortening the next batch by the last one's overshoot would bring the ratio from 1.006
