@@ -179,7 +179,8 @@ after the run, with a 30 s timeout. With the polls' timeout set to 0, the test p
 
 ### Runs
 
-On one 32-core machine, at a load average of 20 to 60. The two commits differ only in `internal/plan` and documents.
+On one 32-core machine, at a load average of 20 to 60, and up to 140 for the last commit. The commits differ only in `internal/plan`,
+tests and documents.
 
 | commit | run | attempts | request IDs | violations |
 | --- | --- | --- | --- | --- |
@@ -189,6 +190,8 @@ On one 32-core machine, at a load average of 20 to 60. The two commits differ on
 | 94723d7, with small limits | seeds 15, 26 and 27, 2 rounds of up to 2.6 s, 400 sessions/s | 319,918 | 39,688 | 0 |
 | 94723d7, race detector in every process | seeds 28 and 29, the directed tests and the five scenarios | 19,181 | 3,004 | 0 |
 | 94723d7 | the log's simulation, seeds 200,001 to 201,000 | | | 0 |
+| fad8b4b | `chaos`, seeds 722 and 723, beside `.ci/run` and with 251 s of steal: **81.26% and 80.42% on time** | 3.6 million requests | | 0 |
+| fad8b4b | seeds 30 and 31, and the directed tests | 15,058 | 2,202 | 0 |
 
 The small limits now also close an entry at 2 KiB, checkpoint a handover 8 requests at a time, and shrink deleted files from 16 KiB
 up. Those runs began 49 snapshot transfers, in 137 rounds. Seed 15, in which a node had never rejoined, passes.
