@@ -18,10 +18,10 @@ type decodedEntry struct {
 }
 
 type decodedAccept struct {
-	data    []byte
-	message wire.Accept
-	id      pb.RequestID
-	content pb.Request
+	data []byte
+	// message points into decoder.
+	message *wire.Accept
+	decoder wire.AcceptDecoder
 }
 
 type decodedCheckpoint struct {
@@ -61,9 +61,10 @@ func (e *decodedEntry) decode(data []byte) error {
 	)
 }
 
-func (a *decodedAccept) decode(data []byte) error {
-	*a = decodedAccept{data: data, message: wire.Accept{Id: &a.id, Request: &a.content}}
-	return a.message.UnmarshalVTUnsafe(data)
+func (a *decodedAccept) decode(data []byte) (err error) {
+	a.data = data
+	a.message, err = a.decoder.Decode(data)
+	return err
 }
 
 func (c *decodedCheckpoint) decode(data []byte) error {

@@ -158,7 +158,7 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 	if len(accept.data) == 0 {
 		return nil
 	}
-	r, content := s.unfinished.add(&accept.id), &accept.content
+	r, content := s.unfinished.add(accept.message.Id), accept.message.Request
 	if r == nil {
 		return nil
 	}
