@@ -144,8 +144,12 @@ func (d *dispatcher) handleResult(s *workerSession, result *wire.BatchResult) {
 
 func (d *dispatcher) completeBatch(scheduled *scheduler.Batch, result *wire.BatchResult) {
 	prefetchItems(scheduled.Items)
-	runTime := max(toDuration(result.RunUs), 1) // 0 would mean "not measured"
-	d.scheduler.Complete(d.now, scheduled, runTime, toDuration(result.WaitUs))
+	runTime := toDuration(result.RunUs)
+	costSample := max(runTime, 1)
+	if result.HasItemInDoubt() {
+		costSample = 0 // the handler did not finish
+	}
+	d.scheduler.Complete(d.now, scheduled, costSample, toDuration(result.WaitUs))
 	timing := pb.StageTiming{RunUs: toMicroseconds(runTime), BatchSize: uint32(len(scheduled.Items))}
 	for index, status := range result.Statuses {
 		item := &scheduled.Items[index]

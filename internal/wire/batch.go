@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -63,6 +64,11 @@ func NewBatchResult(itemCount int) *BatchResult {
 // HasItemCount reports whether every column has itemCount elements.
 func (r *BatchResult) HasItemCount(itemCount int) bool {
 	return len(r.GetStatuses()) == itemCount && len(r.GetOutputs()) == itemCount && len(r.GetEffects()) == itemCount
+}
+
+// HasItemInDoubt reports whether the attempt at any item was lost.
+func (r *BatchResult) HasItemInDoubt() bool {
+	return slices.Contains(r.Statuses, ItemStatus_ITEM_STATUS_IN_DOUBT)
 }
 
 // GetItemError returns nil if the item at index succeeded.

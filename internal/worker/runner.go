@@ -63,8 +63,7 @@ func (s *session) runBatch(ctx context.Context, batch *queuedBatch) {
 
 	// An attempt in doubt suggests that the executor has died. Checking before
 	// the result is sent keeps the leader from retrying on this worker.
-	if slices.Contains(result.Statuses, wire.ItemStatus_ITEM_STATUS_IN_DOUBT) {
-		runTime = 0 // not a sample of the stage's cost
+	if result.HasItemInDoubt() {
 		if err := checkReadiness(ctx, s.Executor); err != nil {
 			s.markUnavailable(err, nil)
 		}
