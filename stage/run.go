@@ -22,6 +22,17 @@ import (
 // its stage's timeout. The handler may still be running, so exit the process.
 var ErrBatchTimeout = worker.ErrBatchTimeout
 
+// State tells whether a replica takes batches, and if not, why.
+type State = worker.State
+
+// The states of a replica.
+const (
+	StateHandlerUnavailable = worker.StateHandlerUnavailable
+	StateNoLeader           = worker.StateNoLeader
+	StateServing            = worker.StateServing
+	StateDraining           = worker.StateDraining
+)
+
 // Options describes one replica. ClusterDirectory, Name and Stage are required.
 type Options struct {
 	// ClusterDirectory is the directory that `vireo init` wrote for workers.
@@ -43,6 +54,9 @@ type Options struct {
 	// waits. It is off by default because a handler that keeps every core busy
 	// would delay the result. See journal/worker-runtime.md.
 	AsyncResults bool
+	// OnStateChange, if set, lets a program answer its orchestrator's readiness
+	// probe. Calls never overlap, and must not block.
+	OnStateChange func(State)
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -71,11 +85,12 @@ func Run(ctx context.Context, options Options, handler Handler) error {
 			Name: options.Name, Incarnation: rand.Uint64(), Stage: options.Stage, Version: options.Version,
 			Cell: uint32(options.Cell), Pool: uint32(options.Pool),
 		},
-		Dialer:       transport.Dialer{Credentials: node.Credentials, Proxy: options.DialProxy, DialSocket: rawio.Dial},
-		Addresses:    node.Cells[options.Cell].ListAddresses(),
-		Executor:     &executor{handler: handler, clusterID: node.ClusterID, stageName: options.Stage, logger: logger},
-		AsyncResults: options.AsyncResults,
-		Logger:       logger,
+		Dialer:        transport.Dialer{Credentials: node.Credentials, Proxy: options.DialProxy, DialSocket: rawio.Dial},
+		Addresses:     node.Cells[options.Cell].ListAddresses(),
+		Executor:      &executor{handler: handler, clusterID: node.ClusterID, stageName: options.Stage, logger: logger},
+		AsyncResults:  options.AsyncResults,
+		OnStateChange: options.OnStateChange,
+		Logger:        logger,
 	})
 }
 

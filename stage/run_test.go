@@ -27,6 +27,7 @@ type fixture struct {
 	links [2]*transport.Link
 	drain context.CancelFunc
 	exit  chan error
+	state atomic.Value
 }
 
 func startReplica(t *testing.T, handler stage.Handler) *fixture {
@@ -39,10 +40,13 @@ func startReplica(t *testing.T, handler stage.Handler) *fixture {
 	ctx, drain := context.WithCancel(t.Context())
 	f := &fixture{T: t, cell: cell, drain: drain, exit: make(chan error, 1)}
 	options := stage.Options{ClusterDirectory: directory, Name: "w", Stage: "scan", Version: "v2", Logger: logger}
+	options.OnStateChange = func(state stage.State) { f.state.Store(state) }
 	go func() { f.exit <- stage.Run(ctx, options, handler) }()
 	f.acceptLink(1)
 	f.acceptLink(0)
+	require.Equal(t, stage.StateNoLeader, f.state.Load())
 	require.NoError(t, stubcell.LeadWorker(f.links[0], 1))
+	require.Equal(t, stage.StateServing, f.state.Load())
 	return f
 }
 
@@ -106,6 +110,7 @@ func (f *fixture) expectDrain(member int) {
 	if message := f.receive(member); !message.Drain {
 		f.Fatalf("received %v, expected a drain", message)
 	}
+	require.Contains(f, []stage.State{stage.StateDraining, stage.StateHandlerUnavailable}, f.state.Load())
 }
 
 // synchronizeLink returns once a busy worker has handled the earlier messages.

@@ -73,6 +73,7 @@ func newGatewayCommand() *cobra.Command {
 			options.Dialer.DialSocket = rawio.Dial
 			options.Logger, options.Registerer = environment.Logger, environment.Registry
 			server := gateway.New(options)
+			environment.Readiness.SetCheck(server.CheckReadiness)
 			go goruntime.FollowLoad(ctx, func() bool { return server.TakeRefusalCount() >= floodRefusalCount })
 			return server.Serve(ctx, listener)
 		})

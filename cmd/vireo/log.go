@@ -41,6 +41,7 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 				return err
 			}
 			environment.Registry.MustRegister(logNode.NewCollector())
+			environment.Readiness.SetCheck(logNode.CheckReadiness)
 			go heap.reserveByRate(command.Context(), logNode.WaitForReservedRate)
 			return logNode.Run(command.Context())
 		})

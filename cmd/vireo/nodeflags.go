@@ -1,10 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"net/http"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,8 +39,9 @@ type nodeEnvironment struct {
 	Name   string
 	Dialer transport.Dialer
 	Logger *slog.Logger
-	// Registry holds the collectors that --metrics-listen serves.
-	Registry *prometheus.Registry
+	// Registry and Readiness are what --metrics-listen serves.
+	Registry  *prometheus.Registry
+	Readiness *metricsserver.Readiness
 }
 
 func addNodeFlags(command *cobra.Command) *nodeFlags {
@@ -43,10 +49,10 @@ func addNodeFlags(command *cobra.Command) *nodeFlags {
 	flags := command.Flags()
 	flags.StringVar(&node.clusterDirectory, "cluster-dir", "", "`directory` that \"vireo init\" wrote for this role")
 	flags.StringVar(&node.name, "name", "", "`name` of this node, unique in the cluster")
-	flags.StringVar(&node.dialProxy, "dial-proxy", "", "SOCKS5 proxy `URL` for connections to other nodes")
-	flags.StringVar(&node.metrics.Address, "metrics-listen", "", "`address` for /metrics and /debug/pprof/ (default: none)")
+	flags.StringVar(&node.dialProxy, "dial-proxy", "", "SOCKS5 proxy `URL` for connections to other nodes ($VIREO_DIAL_PROXY)")
+	flags.StringVar(&node.metrics.Address, "metrics-listen", "", "`address` for /metrics, /healthz, /readyz and /debug/pprof/ (default: none)")
 	flags.BoolVar(&node.metrics.AllowRemote, "metrics-allow-remote", false, "allow --metrics-listen on a non-loopback address, without TLS")
-	flags.StringVar(&node.metricsTokenPath, "metrics-token-file", "", "`file` with the bearer token that --metrics-listen requires, such as metrics.token in --cluster-dir")
+	flags.StringVar(&node.metricsTokenPath, "metrics-token-file", "", "`file` with the bearer token that --metrics-listen requires (default: metrics.token in --cluster-dir)")
 	flags.TextVar(&node.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	requireFlags(command, "cluster-dir", "name")
 	return node
@@ -65,23 +71,37 @@ func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(node
 	// Storage libraries create files that anyone may read unless the mask says otherwise.
 	syscall.Umask(0o077)
 	environment := nodeEnvironment{
-		Node:     loaded,
-		Name:     node.name,
-		Dialer:   transport.Dialer{Credentials: loaded.Credentials, Proxy: node.dialProxy},
-		Logger:   slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: node.logLevel})).With("node", node.name),
-		Registry: prometheus.NewRegistry(),
+		Node:      loaded,
+		Name:      node.name,
+		Dialer:    transport.Dialer{Credentials: loaded.Credentials, Proxy: cmp.Or(node.dialProxy, os.Getenv("VIREO_DIAL_PROXY"))},
+		Logger:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: node.logLevel})).With("node", node.name),
+		Registry:  prometheus.NewRegistry(),
+		Readiness: new(metricsserver.Readiness),
 	}
 	if node.metrics.Address != "" {
-		if node.metrics.Token, err = secret.Load(node.metricsTokenPath); err != nil {
-			return fmt.Errorf("--metrics-token-file: %w", err)
-		}
-		environment.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-		server, err := metricsserver.Start(ctx, node.metrics, environment.Registry)
+		server, err := node.startMetricsServer(ctx, environment)
 		if err != nil {
-			return fmt.Errorf("--metrics-listen: %w", err)
+			return err
 		}
 		defer server.Close()
 		environment.Logger.Info("serving metrics", "address", server.Addr)
 	}
 	return run(environment)
+}
+
+func (node *nodeFlags) startMetricsServer(ctx context.Context, environment nodeEnvironment) (_ *http.Server, err error) {
+	path := cmp.Or(node.metricsTokenPath, filepath.Join(node.clusterDirectory, config.MetricsTokenFileName))
+	node.metrics.Token, err = secret.Load(path)
+	if node.metricsTokenPath == "" && errors.Is(err, fs.ErrNotExist) {
+		// The first release wrote no such file, and its nodes must still start.
+		environment.Logger.Warn("/metrics refuses every caller; write a random token to the file and restart", "file", path)
+	} else if err != nil {
+		return nil, fmt.Errorf("--metrics-token-file: %w", err)
+	}
+	environment.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	server, err := metricsserver.Start(ctx, node.metrics, environment.Registry, environment.Readiness)
+	if err != nil {
+		return nil, fmt.Errorf("--metrics-listen: %w", err)
+	}
+	return server, nil
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"runtime"
 
@@ -10,7 +9,6 @@ import (
 
 	"example.com/vireo/internal/httpstage"
 	"example.com/vireo/internal/pki"
-	"example.com/vireo/internal/secret"
 	"example.com/vireo/internal/simstage"
 	"example.com/vireo/internal/workload"
 	"example.com/vireo/stage"
@@ -50,7 +48,7 @@ supervisor that restarts it.`,
 	flags.StringVar(&replica.Version, "version", "", "`version` of the stage's code; each has its own cost model")
 	flags.StringVar(&service.URL, "handler-url", "", "`URL` of the service that handles the batches")
 	flags.StringVar(&service.ReadinessURL, "ready-url", "", "`URL` that answers 2xx when the service is ready (default: any answer from --handler-url but 401 and 502 to 504)")
-	tokenPath := flags.String("handler-token-file", "", "`file` with a token to send to the service, in the header "+httpstage.TokenHeader)
+	addHandlerTokenFlag(command, &service.TokenPath)
 	flags.IntVar(&service.Concurrency, "concurrency", 1, "above 1, send each item in a call of its own, this many at a time")
 	flags.BoolVar(&service.AllowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
 	flags.StringVar(&simulated.workloadPath, "workload", "", "simulate the stage as this workload `file` describes it")
@@ -65,10 +63,13 @@ supervisor that restarts it.`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		simulated.hasSeed = flags.Changed("seed")
 		return node.runNode(command.Context(), pki.RoleWorker, func(environment nodeEnvironment) error {
-			replica.ClusterDirectory, replica.DialProxy = node.clusterDirectory, node.dialProxy
+			replica.ClusterDirectory, replica.DialProxy = node.clusterDirectory, environment.Dialer.Proxy
 			replica.Name, replica.Logger = environment.Name, environment.Logger
+			replica.OnStateChange = func(state stage.State) {
+				environment.Readiness.SetCheck(func() (string, bool) { return string(state), state == stage.StateServing })
+			}
 			if service.URL != "" {
-				return runServiceWorker(command.Context(), replica, service, *tokenPath)
+				return runServiceWorker(command.Context(), replica, service)
 			}
 			return simulated.runWorker(command.Context(), replica)
 		})
@@ -76,10 +77,12 @@ supervisor that restarts it.`,
 	return command
 }
 
-func runServiceWorker(ctx context.Context, replica stage.Options, service httpstage.Options, tokenPath string) (err error) {
-	if service.Token, err = secret.Load(tokenPath); err != nil {
-		return fmt.Errorf("--handler-token-file: %w", err)
-	}
+func addHandlerTokenFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "handler-token-file", "", "`file` with the token that the service requires (default: $"+
+		httpstage.TokenFileVariable+", or else ~/"+httpstage.UserTokenFile+" for a loopback URL)")
+}
+
+func runServiceWorker(ctx context.Context, replica stage.Options, service httpstage.Options) error {
 	service.Logger, replica.AsyncResults = replica.Logger, true
 	handler, err := httpstage.NewHandler(service)
 	if err != nil {

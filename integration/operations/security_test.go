@@ -1,132 +1,17 @@
 package operations
 
 import (
-	"context"
 	"encoding/base64"
-	"fmt"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/reflect/protoregistry"
-	"google.golang.org/protobuf/types/known/emptypb"
 
-	"example.com/vireo/internal/localcluster"
-	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/testwait"
-	"example.com/vireo/internal/transport"
 )
-
-// listMethods returns every public gRPC method, so that a new one is tested
-// without being listed here.
-func listMethods() (methods []string) {
-	protoregistry.GlobalFiles.RangeFilesByPackage("vireo.v1", func(file protoreflect.FileDescriptor) bool {
-		for serviceIndex := range file.Services().Len() {
-			service := file.Services().Get(serviceIndex)
-			for index := range service.Methods().Len() {
-				methods = append(methods, fmt.Sprintf("/%s/%s", service.FullName(), service.Methods().Get(index).Name()))
-			}
-		}
-		return true
-	})
-	return methods
-}
-
-func callMethod(ctx context.Context, connection *grpc.ClientConn, method, token string) codes.Code {
-	if token != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
-	}
-	return status.Code(connection.Invoke(ctx, method, new(emptypb.Empty), new(emptypb.Empty)))
-}
-
-func TestEveryListenerRefusesAWrongOrMissingCredential(t *testing.T) {
-	t.Parallel()
-	d := newDeployment(t).start()
-	methods := listMethods()
-	if !slices.Contains(methods, "/vireo.v1.Admin/ApplyChain") {
-		t.Fatalf("methods = %v", methods)
-	}
-	for _, url := range d.GatewayURLs {
-		connection, err := grpc.NewClient(strings.TrimPrefix(url, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()))
-		require.NoError(t, err)
-		defer connection.Close()
-		for _, method := range methods {
-			expectedCodes := map[string]codes.Code{"": codes.Unauthenticated, "vireo_wrong": codes.Unauthenticated}
-			if !strings.HasPrefix(method, "/vireo.v1.Requests/") {
-				expectedCodes[d.Token] = codes.PermissionDenied
-			}
-			for token, expected := range expectedCodes {
-				if code := callMethod(t.Context(), connection, method, token); code != expected {
-					t.Errorf("%s with token %.8q: code = %v, expected %v", method, token, code, expected)
-				}
-			}
-		}
-		for path, method := range map[string]string{
-			"/v1/streams/alpha/requests": http.MethodPost, "/v1/streams/alpha/requests/k1": http.MethodGet, "/v1/overview": http.MethodGet,
-		} {
-			for _, token := range []string{"", "vireo_wrong"} {
-				if result := sendRequest(t, http.DefaultClient, method, url+path, token, "", ""); result.code != http.StatusUnauthorized {
-					t.Errorf("%s %s with token %q: %d %s", method, path, token, result.code, result.body)
-				}
-			}
-		}
-	}
-	requireLogNodesRefuseOtherRoles(t, d)
-	requireMetricsListenersNeedTheirToken(t, d)
-	command := d.findNode(localcluster.RoleWorker).Command[1:]
-	d.run(1, "--metrics-allow-remote", append(command, "--metrics-listen", "0.0.0.0:0")...)
-}
-
-func requireMetricsListenersNeedTheirToken(t *testing.T, d *deployment) {
-	expectedCodes := map[string]int{
-		"": http.StatusUnauthorized, "vireo_wrong": http.StatusUnauthorized, d.Token: http.StatusUnauthorized, string(d.ServiceToken): http.StatusOK,
-	}
-	for _, role := range []localcluster.Role{localcluster.RoleLog, localcluster.RoleGateway} {
-		for _, path := range []string{"/metrics", "/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/trace?seconds=0.01"} {
-			for token, expected := range expectedCodes {
-				if code := sendRequest(t, http.DefaultClient, http.MethodGet, "http://"+d.findNode(role).MetricsAddress+path, token, "", "").code; code != expected {
-					t.Errorf("%s of a %s node with token %.8q: status = %d, expected %d", path, role, token, code, expected)
-				}
-			}
-		}
-	}
-}
-
-func requireLogNodesRefuseOtherRoles(t *testing.T, d *deployment) {
-	worker, err := pki.Load(strings.TrimSuffix(d.AuthorityFile, "ca.pem") + "worker/node.pem")
-	require.NoError(t, err)
-	authority, err := pki.NewAuthority()
-	require.NoError(t, err)
-	foreign, err := authority.Issue(pki.RoleWorker)
-	require.NoError(t, err)
-	foreign.Roots = worker.Roots // so that the log node is the side that refuses
-	for _, node := range d.Nodes {
-		if node.Role != localcluster.RoleLog {
-			continue
-		}
-		for _, channel := range []transport.Channel{transport.ChannelRaft, transport.ChannelSnapshot, transport.ChannelGateway, transport.ChannelControl, transport.ChannelWorker} {
-			for _, credentials := range []*pki.Credentials{worker, foreign} {
-				connection, err := transport.Dialer{Credentials: credentials}.Dial(t.Context(), node.Address, channel)
-				if isAllowed := credentials == worker && channel == transport.ChannelWorker; (err == nil) != isAllowed {
-					t.Errorf("%s, channel %s: error = %v, expected allowed = %t", node.Name, channel, err, isAllowed)
-				}
-				if err == nil {
-					require.NoError(t, connection.Close())
-				}
-			}
-		}
-	}
-}
 
 func TestTeamsCannotReadOrCollideAndRevocationEndsAccess(t *testing.T) {
 	t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/raftlog"
 	"example.com/vireo/internal/timeline"
 )
 
@@ -20,6 +21,15 @@ const scrapeTimeout = time.Second
 // stages, members and sinks, so sums over a cell count each of them once; its
 // counters restart with each term.
 func (n *Node) NewCollector() prometheus.Collector { return collector{n} }
+
+// CheckReadiness reports ready while the node votes and knows its cell's leader.
+func (n *Node) CheckReadiness() (state string, isReady bool) {
+	raft := n.log.Status()
+	if raft.State == raftlog.StateFollower && raft.Leader == "" {
+		return "no_leader", false
+	}
+	return string(raft.State), raft.State == raftlog.StateLeader || raft.State == raftlog.StateFollower
+}
 
 type collector struct{ node *Node }
 

@@ -16,6 +16,10 @@ const (
 	// ServerCertificateFileName is the gateways' certificate chain and private
 	// key for serving clients.
 	ServerCertificateFileName = "server.pem"
+	// MetricsTokenFileName has the same content for every role.
+	MetricsTokenFileName = "metrics.token"
+	// HandlerTokenFileName is what workers present to their HTTP services.
+	HandlerTokenFileName = "handler.token"
 )
 
 // Member is one log node of a cell.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/metricsserver"
 )
 
 // httpRoute is one operation of api/openapi.yaml.
@@ -20,8 +21,8 @@ func (g *Gateway) listHTTPRoutes() []httpRoute {
 		{http.MethodPost, "/v1/streams/{stream}/requests", g.serveSubmit},
 		{http.MethodGet, "/v1/streams/{stream}/requests/{key...}", g.serveGet},
 		{http.MethodGet, "/v1/overview", g.serveOverview},
-		{http.MethodGet, "/healthz", serveHealth},
-		{http.MethodGet, "/readyz", g.serveReadiness},
+		{http.MethodGet, "/healthz", metricsserver.ServeHealth},
+		{http.MethodGet, "/readyz", metricsserver.ReadinessCheck(g.CheckReadiness).ServeHTTP},
 	}
 }
 
@@ -57,20 +58,12 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 	})
 }
 
-func serveHealth(response http.ResponseWriter, _ *http.Request) {
-	_, _ = response.Write([]byte("alive\n"))
-}
-
-// serveReadiness reports ready while any cell is live: if one cell has no
+// CheckReadiness reports ready while any cell is live: if one cell has no
 // leader, removing every gateway from service would stop the others too.
-func (g *Gateway) serveReadiness(response http.ResponseWriter, _ *http.Request) {
+func (g *Gateway) CheckReadiness() (stateName string, isReady bool) {
 	state := g.getState()
-	isReady := false
 	for _, route := range g.routes {
 		isReady = isReady || route.isLive.Load()
 	}
-	if !isReady || state == pb.GatewayState_GATEWAY_STATE_DRAINING {
-		response.WriteHeader(http.StatusServiceUnavailable)
-	}
-	_, _ = response.Write([]byte(strings.ToLower(strings.TrimPrefix(state.String(), "GATEWAY_STATE_")) + "\n"))
+	return strings.ToLower(strings.TrimPrefix(state.String(), "GATEWAY_STATE_")), isReady && state != pb.GatewayState_GATEWAY_STATE_DRAINING
 }

@@ -37,9 +37,6 @@ const (
 	maxResponseBytesPerItem = 4 * pb.MaxPayloadBytes
 )
 
-// TokenHeader carries Options.Token. It leaves Authorization to the URL's user.
-const TokenHeader = "Vireo-Handler-Token"
-
 // Options describes the service.
 type Options struct {
 	// URL receives the batches.
@@ -48,8 +45,9 @@ type Options struct {
 	// empty, the service is ready when a GET of URL gets any answer but 401
 	// and 502 to 504.
 	ReadinessURL string
-	// Token, if set, is sent with every call.
-	Token secret.Token
+	// TokenPath is the file with the token that every call carries. The default is
+	// the file that TokenFileVariable names, or else UserTokenFile if it exists.
+	TokenPath string
 	// Concurrency above 1 sends each item in a call of its own, that many at a time.
 	Concurrency int
 	// AllowPlaintext permits an http URL whose host is not loopback.
@@ -61,8 +59,12 @@ type Options struct {
 type Handler struct {
 	options   Options
 	transport *http.Transport
-	// encoding is chosen by the last readiness check.
+	// isLoopback is true if both URLs are on this machine.
+	isLoopback bool
+	// The last readiness check chose encoding and read token. The service may have
+	// created the token's file after this process started.
 	encoding mediaType
+	token    secret.Token
 }
 
 // NewHandler validates options. It does not contact the service.
@@ -70,29 +72,39 @@ func NewHandler(options Options) (*Handler, error) {
 	if options.Concurrency < 1 {
 		return nil, fmt.Errorf("concurrency is %d, expected 1 or more", options.Concurrency)
 	}
-	for _, address := range []string{options.URL, cmp.Or(options.ReadinessURL, options.URL)} {
-		if err := validateURL(address, options.AllowPlaintext); err != nil {
-			return nil, err
-		}
-	}
-	return &Handler{options: options, encoding: mediaTypeJSON, transport: &http.Transport{
+	h := &Handler{options: options, isLoopback: true, encoding: mediaTypeJSON, transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		MaxIdleConnsPerHost: options.Concurrency,
 		IdleConnTimeout:     idleConnectionTimeout,
 		DisableCompression:  true,
-	}}, nil
+	}}
+	for _, address := range []string{options.URL, cmp.Or(options.ReadinessURL, options.URL)} {
+		host, err := parseHost(address, options.AllowPlaintext)
+		if err != nil {
+			return nil, err
+		}
+		h.isLoopback = h.isLoopback && pki.IsLoopbackHost(host)
+	}
+	return h, h.reloadToken()
 }
 
-func validateURL(address string, allowPlaintext bool) error {
+func (h *Handler) reloadToken() (err error) {
+	if h.token, err = h.loadToken(); err != nil {
+		return fmt.Errorf("read the handler token: %w", err)
+	}
+	return nil
+}
+
+func parseHost(address string, allowPlaintext bool) (string, error) {
 	parsed, err := url.Parse(address)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" {
-		return fmt.Errorf("%q is not an http or https URL", address)
+		return "", fmt.Errorf("%q is not an http or https URL", address)
 	}
 	host := parsed.Hostname()
 	if parsed.Scheme == "http" && !allowPlaintext && !pki.IsLoopbackHost(host) {
-		return fmt.Errorf("payloads would reach %s unencrypted; use https, or pass --allow-plaintext", host)
+		return "", fmt.Errorf("payloads would reach %s unencrypted; use https, or pass --allow-plaintext", host)
 	}
-	return nil
+	return host, nil
 }
 
 // Close releases the idle connections.
@@ -101,16 +113,20 @@ func (h *Handler) Close() { h.transport.CloseIdleConnections() }
 // CheckReadiness asks the service as Options.ReadinessURL describes, and selects
 // MessagePack if the response's Accept-Post header lists it.
 func (h *Handler) CheckReadiness(ctx context.Context) error {
+	if err := h.reloadToken(); err != nil {
+		return err
+	}
 	response, err := h.sendRequest(ctx, http.MethodGet, cmp.Or(h.options.ReadinessURL, h.options.URL), nil)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusUnauthorized {
+		return errors.New("the readiness check got status 401; --handler-token-file must hold the service's token")
+	}
 	isReady := response.StatusCode/100 == 2
 	if h.options.ReadinessURL == "" {
-		isReady = !slices.Contains([]int{
-			http.StatusUnauthorized, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
-		}, response.StatusCode)
+		isReady = !slices.Contains([]int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode)
 	}
 	if !isReady {
 		return fmt.Errorf("the readiness check got status %d", response.StatusCode)
@@ -190,8 +206,8 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, body 
 	}
 	// An Idempotency-Key header would make net/http replay the call by itself.
 	request.Header.Set("Content-Type", string(h.encoding))
-	if h.options.Token != "" {
-		request.Header.Set(TokenHeader, string(h.options.Token))
+	if h.token != "" {
+		request.Header.Set(TokenHeader, string(h.token))
 	}
 	if user := request.URL.User; user != nil {
 		password, _ := user.Password()

@@ -49,9 +49,9 @@ type Cluster struct {
 	Token, AdminToken string
 	Admin             pb.AdminClient
 	Layout            provision.Layout
-	// ServiceToken opens the metrics listeners, the stages' handlers and the index
-	// service. Each Start draws a new one.
-	ServiceToken secret.Token
+	// ServiceToken opens the metrics listeners, and HandlerToken the services that
+	// stages' commands start. Each Start draws new ones.
+	ServiceToken, HandlerToken secret.Token
 	// Index and RecordFile belong to a Simulation's index service.
 	Index      simstage.Endpoint
 	RecordFile string
@@ -91,6 +91,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	cluster := &Cluster{
 		Layout:        provision.Layout(filepath.Join(options.DataDirectory, "cluster")),
 		ServiceToken:  secret.Generate(),
+		HandlerToken:  secret.Generate(),
 		options:       options,
 		replicaCounts: make([]int, len(options.Chain.GetStages())),
 		exitedCPU:     make(map[Role]time.Duration),

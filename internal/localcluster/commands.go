@@ -3,6 +3,7 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,12 +13,14 @@ import (
 	"strconv"
 
 	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/httpstage"
 	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/secret"
 )
 
 // startPlatform starts every process that is not a worker or its handler.
 func (cluster *Cluster) startPlatform(context.Context) (err error) {
-	if err := cluster.ServiceToken.Save(cluster.getServiceTokenPath()); err != nil {
+	if err := errors.Join(cluster.ServiceToken.Save(cluster.getServiceTokenPath()), cluster.HandlerToken.Save(cluster.getHandlerTokenPath())); err != nil {
 		return err
 	}
 	if cluster.group, err = newProcessGroup(); err != nil {
@@ -47,9 +50,15 @@ func (cluster *Cluster) startPlatform(context.Context) (err error) {
 }
 
 func (cluster *Cluster) getServiceTokenPath() string { return cluster.getPath("service.token") }
+func (cluster *Cluster) getHandlerTokenPath() string {
+	return cluster.getPath(config.HandlerTokenFileName)
+}
+func (cluster *Cluster) getIndexTokenPath() string { return cluster.getPath("index.token") }
 
 func (cluster *Cluster) addNode(node *Node) error {
 	node.cluster = cluster
+	// The URL holds a password, and other users can read a process's arguments.
+	node.environment = append(node.environment, "VIREO_DIAL_PROXY="+cluster.relay.formatURL(node.Name))
 	if err := node.Start(); err != nil {
 		return err
 	}
@@ -68,9 +77,6 @@ func (cluster *Cluster) formatCommand(role pki.Role, name string, flags ...strin
 	}
 	if level := cluster.options.LogLevel; level != slog.LevelInfo {
 		command = append(command, "--log-level", level.String())
-	}
-	if cluster.relay != nil {
-		command = append(command, "--dial-proxy", cluster.relay.formatURL(name))
 	}
 	return append(command, flags...)
 }
@@ -161,15 +167,18 @@ func (cluster *Cluster) describeIndexService() (_ []*Node, err error) {
 	if cluster.options.Simulation == nil {
 		return nil, nil
 	}
-	if err := os.WriteFile(cluster.getWorkloadPath(), cluster.options.Simulation.Workload, 0o600); err != nil {
+	cluster.Index.Token = secret.Generate()
+	if err := errors.Join(
+		os.WriteFile(cluster.getWorkloadPath(), cluster.options.Simulation.Workload, 0o600),
+		cluster.Index.Token.Save(cluster.getIndexTokenPath()),
+	); err != nil {
 		return nil, err
 	}
 	const name = "index-service"
 	cluster.RecordFile = cluster.getPath("index.records")
-	cluster.Index.Token = cluster.ServiceToken
 	cluster.Index.Address, err = cluster.reserveStableAddress(name)
 	command := []string{cluster.options.Binary, name,
-		"--listen", cluster.Index.Address, "--token-file", cluster.getServiceTokenPath(), "--record-file", cluster.RecordFile}
+		"--listen", cluster.Index.Address, "--token-file", cluster.getIndexTokenPath(), "--record-file", cluster.RecordFile}
 	return []*Node{{Name: name, Role: RoleService, Address: cluster.Index.Address, Command: command}}, err
 }
 
@@ -205,7 +214,7 @@ func (cluster *Cluster) AddWorker(cell, pool, stage int, version string) (*Node,
 	if simulation := cluster.options.Simulation; simulation != nil {
 		node.Command = append(node.Command, "--workload", cluster.getWorkloadPath(), "--seed", strconv.FormatUint(simulation.Seed, 10),
 			"--work", cmp.Or(simulation.Work, "sleep"), "--replica", strconv.Itoa(replica),
-			"--index-address", cluster.Index.Address, "--index-token-file", cluster.getServiceTokenPath())
+			"--index-address", cluster.Index.Address, "--index-token-file", cluster.getIndexTokenPath())
 		// The worker chooses its own value; this keeps the runtime of each of a
 		// thousand processes from first starting threads for every core.
 		node.environment = []string{"GOMAXPROCS=1"}
@@ -223,19 +232,18 @@ func (cluster *Cluster) attachHandler(node *Node, stage config.Stage, version st
 		node.Command = slices.Concat(changeDirectory, []string{
 			"env", "VIREO_CLUSTER_DIR=" + cluster.Layout.GetRoleDirectory(pki.RoleWorker), "VIREO_NAME=" + node.Name,
 			"VIREO_CELL=" + strconv.Itoa(node.Cell), "VIREO_STAGE=" + node.Stage, "VIREO_VERSION=" + version,
-			"VIREO_DIAL_PROXY=" + cluster.relay.formatURL(node.Name),
 		}, stage.Command)
 		return nil
 	}
 	handlerURL := stage.HandlerURL
 	if len(stage.Command) > 0 {
-		command, url, err := cluster.ports.assignStagePort(stage, "VIREO_HANDLER_TOKEN_FILE="+cluster.getServiceTokenPath())
+		command, url, err := cluster.ports.assignStagePort(stage, httpstage.TokenFileVariable+"="+cluster.getHandlerTokenPath())
 		if err != nil {
 			return err
 		}
 		handlerURL = url
 		node.handler = &Node{Name: node.Name + "-handler", Role: RoleService, Cell: node.Cell, Stage: node.Stage, Command: slices.Concat(changeDirectory, command)}
-		node.Command = append(node.Command, "--handler-token-file", cluster.getServiceTokenPath())
+		node.Command = append(node.Command, "--handler-token-file", cluster.getHandlerTokenPath())
 		if err := cluster.addNode(node.handler); err != nil {
 			return err
 		}

@@ -44,7 +44,7 @@ type Node struct {
 	Command []string
 
 	cluster *Cluster
-	// environment holds tuning only: Command works without it.
+	// environment holds tuning and the relay's URL: Command works without it.
 	environment []string
 	// handler is the service that belongs to this worker, if any.
 	handler *Node

@@ -6,15 +6,19 @@ import (
 	"net"
 	"net/url"
 	"sync"
+
+	"example.com/vireo/internal/secret"
 )
 
 const relayBufferBytes = 16 << 10
 
 // relay is a SOCKS5 proxy that can hold a node's traffic. A node names itself in
-// the SOCKS user name, and is recognized as a destination by its address. While
-// either end is isolated nothing passes: no data, connect or close.
+// the SOCKS user name, presents the relay's password, and is recognized as a
+// destination by its address. While either end is isolated nothing passes: no
+// data, connect or close.
 type relay struct {
 	listener   net.Listener
+	password   secret.Token
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
@@ -30,7 +34,7 @@ func startRelay() (*relay, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	relay := &relay{listener: listener, cancel: cancel, isolated: make(map[string]chan struct{})}
+	relay := &relay{listener: listener, password: secret.Generate(), cancel: cancel, isolated: make(map[string]chan struct{})}
 	relay.goroutines.Go(func() {
 		for {
 			connection, err := listener.Accept()
@@ -49,8 +53,12 @@ func (relay *relay) formatURL(name string) string {
 	if relay == nil {
 		return ""
 	}
-	return (&url.URL{Scheme: "socks5", User: url.UserPassword(name, "none"), Host: relay.listener.Addr().String()}).String()
+	return (&url.URL{Scheme: "socks5", User: url.UserPassword(name, string(relay.password)), Host: relay.listener.Addr().String()}).String()
 }
+
+// GetRelayURL returns the SOCKS5 URL, with its password, through which the node
+// called name connects; "" unless Options.Partitionable is set.
+func (cluster *Cluster) GetRelayURL(name string) string { return cluster.relay.formatURL(name) }
 
 func (relay *relay) close() {
 	relay.cancel()
@@ -102,7 +110,7 @@ func (relay *relay) waitForRoute(ctx context.Context, route socksRequest) {
 func (relay *relay) serveConnection(ctx context.Context, caller net.Conn) {
 	defer caller.Close()
 	defer context.AfterFunc(ctx, func() { _ = caller.Close() })()
-	route, err := readSOCKSRequest(caller)
+	route, err := readSOCKSRequest(caller, relay.password)
 	if err != nil {
 		return
 	}

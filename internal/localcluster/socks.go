@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"net/netip"
+
+	"example.com/vireo/internal/secret"
 )
 
-// The subset of SOCKS5 (RFC 1928 and 1929) that nodes use: a user name, and a
-// CONNECT to an IPv4 address.
+// The subset of SOCKS5 (RFC 1928 and 1929) that nodes use: a user name and
+// password, and a CONNECT to an IPv4 address.
 const (
 	socksVersion           = 5
 	socksMethodPassword    = 2
@@ -16,6 +18,7 @@ const (
 	socksCommandConnect    = 1
 	socksAddressIPv4       = 1
 	socksSucceeded         = 0
+	socksFailed            = 1
 	socksConnectionRefused = 5
 )
 
@@ -45,14 +48,17 @@ func (stream *socksStream) write(bytes ...byte) {
 	}
 }
 
-func readSOCKSRequest(connection io.ReadWriter) (socksRequest, error) {
+func readSOCKSRequest(connection io.ReadWriter, password secret.Token) (socksRequest, error) {
 	stream := socksStream{connection: connection}
 	stream.read(1)              // version
 	stream.readLengthPrefixed() // methods
 	stream.write(socksVersion, socksMethodPassword)
 	stream.read(1) // version
 	user := stream.readLengthPrefixed()
-	stream.readLengthPrefixed() // password
+	if !password.Matches(string(stream.readLengthPrefixed())) {
+		stream.write(socksPasswordVersion, socksFailed)
+		return socksRequest{}, errors.New("the password is wrong")
+	}
 	stream.write(socksPasswordVersion, socksSucceeded)
 	request := stream.read(10) // version, command, reserved, address type, address, port
 	if stream.err != nil {

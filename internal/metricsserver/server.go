@@ -1,8 +1,9 @@
-// Package metricsserver serves a node's Prometheus metrics and Go profiles.
+// Package metricsserver serves a node's Prometheus metrics, Go profiles, health
+// and readiness.
 //
 // The endpoints have no TLS, so they are bound to loopback unless the operator
 // explicitly allows another interface, and profiles are served to loopback
-// clients only. With a token, every path requires it.
+// clients only. Every path but /healthz and /readyz requires the token.
 package metricsserver
 
 import (
@@ -21,19 +22,24 @@ import (
 	"example.com/vireo/internal/secret"
 )
 
-const readHeaderTimeout = 5 * time.Second
+const (
+	readHeaderTimeout = 5 * time.Second
+	// idleTimeout exceeds any usual scrape interval.
+	idleTimeout = 5 * time.Minute
+)
 
 // Options says who can reach the endpoints.
 type Options struct {
 	Address string
 	// AllowRemote permits an Address that is not loopback.
 	AllowRemote bool
-	Token       secret.Token
+	// Token's zero value refuses every caller.
+	Token secret.Token
 }
 
-// Start serves /metrics and /debug/pprof/ until the returned server is closed.
+// Start serves the endpoints until the returned server is closed.
 // The server's Addr is the bound address.
-func Start(ctx context.Context, options Options, gatherer prometheus.Gatherer) (*http.Server, error) {
+func Start(ctx context.Context, options Options, gatherer prometheus.Gatherer, readiness *Readiness) (*http.Server, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", options.Address)
 	if err != nil {
 		return nil, err
@@ -45,16 +51,17 @@ func Start(ctx context.Context, options Options, gatherer prometheus.Gatherer) (
 	if err != nil {
 		return nil, err
 	}
-	server := &http.Server{Addr: listener.Addr().String(), Handler: newHandler(gatherer), ReadHeaderTimeout: readHeaderTimeout}
-	if options.Token != "" {
-		server.Handler = requireToken(options.Token, server.Handler)
-	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", ServeHealth)
+	mux.Handle("GET /readyz", ReadinessCheck(readiness.runCheck))
+	mux.Handle("/", requireToken(options.Token, newPrivateHandler(gatherer)))
+	server := &http.Server{Addr: listener.Addr().String(), Handler: mux, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout}
 	// Serve retries transient accept errors, so it returns only after Close.
 	go func() { _ = server.Serve(listener) }()
 	return server, nil
 }
 
-func newHandler(gatherer prometheus.Gatherer) http.Handler {
+func newPrivateHandler(gatherer prometheus.Gatherer) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
 	mux.Handle("GET /debug/pprof/", requireLoopback(pprof.Index))
@@ -73,7 +80,7 @@ func requireToken(token secret.Token, handler http.Handler) http.HandlerFunc {
 		}
 		if !token.Matches(presented) {
 			response.Header().Set("WWW-Authenticate", "Bearer")
-			http.Error(response, `expected the header "Authorization: Bearer TOKEN", with the content of --metrics-token-file`, http.StatusUnauthorized)
+			http.Error(response, `expected the header "Authorization: Bearer TOKEN", with the content of the node's metrics token file`, http.StatusUnauthorized)
 			return
 		}
 		handler.ServeHTTP(response, request)

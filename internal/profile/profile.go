@@ -47,6 +47,8 @@ type Options struct {
 	// AllowEffects permits stages that write to outside systems.
 	AllowEffects   bool
 	AllowPlaintext bool
+	// TokenPath is as in httpstage.Options, for a service that is already running.
+	TokenPath string
 	// Output receives the output of the stages' commands.
 	Output io.Writer
 	Logger *slog.Logger

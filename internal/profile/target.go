@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/httpstage"
 	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/secret"
 	"example.com/vireo/stage"
 )
 
@@ -35,7 +38,26 @@ func startTarget(ctx context.Context, options Options, description config.Stage,
 	case description.HandlerURL == "":
 		return startSDKProgram(ctx, options, description, onExit)
 	}
-	program, err := localcluster.StartProgram(description, options.Directory, nil, options.Output, onExit)
+	return startServiceProgram(ctx, options, description, onExit)
+}
+
+// startServiceProgram gives the stage's command a token that lasts for this run.
+func startServiceProgram(ctx context.Context, options Options, description config.Stage, onExit func(error)) (_ stage.Handler, stop func(), err error) {
+	directory, err := os.MkdirTemp("", "vireo-profile-")
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() {
+		if err != nil {
+			_ = os.RemoveAll(directory)
+		}
+	}()
+	options.TokenPath = filepath.Join(directory, config.HandlerTokenFileName)
+	if err := secret.Generate().Save(options.TokenPath); err != nil {
+		return nil, nil, err
+	}
+	environment := []string{httpstage.TokenFileVariable + "=" + options.TokenPath}
+	program, err := localcluster.StartProgram(description, options.Directory, environment, options.Output, onExit)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -47,12 +69,12 @@ func startTarget(ctx context.Context, options Options, description config.Stage,
 		program.Stop()
 		return nil, nil, err
 	}
-	return handler, func() { handler.Close(); program.Stop() }, nil
+	return handler, func() { handler.Close(); program.Stop(); _ = os.RemoveAll(directory) }, nil
 }
 
 func newServiceHandler(options Options, description config.Stage, url string) (*httpstage.Handler, error) {
 	return httpstage.NewHandler(httpstage.Options{
-		URL: url, Concurrency: max(description.Concurrency, 1), AllowPlaintext: options.AllowPlaintext, Logger: options.Logger,
+		URL: url, TokenPath: options.TokenPath, Concurrency: max(description.Concurrency, 1), AllowPlaintext: options.AllowPlaintext, Logger: options.Logger,
 	})
 }
 

@@ -33,9 +33,6 @@ const (
 	ClientTokenName = "client"
 )
 
-// metricsTokenFileName is in every role's directory, for --metrics-token-file.
-const metricsTokenFileName = "metrics.token"
-
 // Layout is the path of an output directory. Its methods name the contents.
 type Layout string
 
@@ -155,7 +152,7 @@ func writeCluster(layout Layout, options Options) error {
 	topology := config.Topology{ClusterID: strings.ToLower(rand.Text()[:16]), Cells: options.Cells}
 	metricsToken := secret.Generate()
 	for _, role := range pki.ListRoles() {
-		if err := metricsToken.Save(filepath.Join(layout.GetRoleDirectory(role), metricsTokenFileName)); err != nil {
+		if err := metricsToken.Save(filepath.Join(layout.GetRoleDirectory(role), config.MetricsTokenFileName)); err != nil {
 			return err
 		}
 	}
@@ -165,6 +162,7 @@ func writeCluster(layout Layout, options Options) error {
 	chain.Version, chain.Tokens = 1, []*pb.Token{adminToken, clientToken}
 	return errors.Join(
 		layout.WriteTopology(topology),
+		secret.Generate().Save(filepath.Join(layout.GetRoleDirectory(pki.RoleWorker), config.HandlerTokenFileName)),
 		writeFile(layout.GetTokenPath(AdminTokenName), []byte(adminSecret+"\n")),
 		writeFile(layout.GetTokenPath(ClientTokenName), []byte(clientSecret+"\n")),
 		bootstrapCells(layout, topology, chain))

@@ -36,6 +36,7 @@ func (s *session) waitForBatch() (queuedBatch, bool) {
 			return queuedBatch{}, false
 		case leader != nil && !leader.hasJoined:
 			leader.hasJoined = true
+			s.reportStateLocked()
 			_ = leader.link.Send(&wire.FromWorker{ReadyTerm: leader.term})
 			s.Logger.Info("joined the leader", "term", leader.term)
 		}

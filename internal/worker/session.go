@@ -34,6 +34,7 @@ type session struct {
 	// isLeaving is set by a drain or by an unavailable executor. In the second
 	// case isUnavailable is set too, and batches are returned instead of run.
 	isLeaving, isUnavailable bool
+	reportedState            State
 }
 
 // leaderState is the worker's state with one leader: one link in one term.
@@ -55,7 +56,24 @@ func newSession(config Config, cell *membership) *session {
 	s := &session{Config: config, cell: cell}
 	s.changed.L = &s.mutex
 	s.peers = transport.NewPeerSet(config.Dialer, transport.ChannelWorker, cell.addresses, s.serveLink, config.Logger)
+	s.reportStateLocked()
 	return s
+}
+
+func (s *session) reportStateLocked() {
+	state := StateNoLeader
+	switch {
+	case s.isUnavailable:
+		state = StateHandlerUnavailable
+	case s.isLeaving:
+		state = StateDraining
+	case s.leader != nil && s.leader.hasJoined:
+		state = StateServing
+	}
+	if state != s.reportedState {
+		s.reportedState = state
+		s.OnStateChange(state)
+	}
 }
 
 // run returns nil once the worker has left its leader in order.
@@ -97,6 +115,7 @@ func (s *session) handleMessage(link *transport.Link, message *wire.ToWorker) {
 		s.stop(fmt.Errorf("%w: %s", ErrRejected, message.Rejection))
 	case message.Leadership != nil:
 		s.handleLeadershipLocked(link, message.Leadership)
+		s.reportStateLocked()
 	case s.leader == nil || s.leader.link != link:
 		// The sender has been superseded.
 	case message.Batch != nil:
@@ -149,6 +168,7 @@ func (s *session) forgetLink(link *transport.Link) {
 	defer s.mutex.Unlock()
 	if s.leader != nil && s.leader.link == link {
 		s.leader = nil
+		s.reportStateLocked()
 		s.changed.Signal()
 	}
 }
@@ -183,6 +203,7 @@ func (s *session) markUnavailable(cause error, unstarted *queuedBatch) {
 
 func (s *session) leaveLocked() {
 	s.isLeaving = true
+	s.reportStateLocked()
 	if leader := s.leader; leader != nil && leader.hasJoined && !leader.hasSentDrain {
 		leader.hasSentDrain = true
 		_ = leader.link.Send(&wire.FromWorker{Drain: true})

@@ -32,6 +32,17 @@ var (
 	ErrRejected     = errors.New("the cluster rejected this worker")
 )
 
+// State tells whether a worker takes batches, and if not, why.
+type State string
+
+// The states of a worker.
+const (
+	StateHandlerUnavailable State = "handler_unavailable"
+	StateNoLeader           State = "no_leader"
+	StateServing            State = "serving"
+	StateDraining           State = "draining"
+)
+
 // Executor runs batches.
 type Executor interface {
 	// ExecuteBatch returns the columns of the result, or an error if it provably
@@ -50,7 +61,9 @@ type Config struct {
 	Executor  Executor
 	// AsyncResults starts the next batch before the previous result is encoded.
 	AsyncResults bool
-	Logger       *slog.Logger
+	// OnStateChange may be nil. It is called under the session's lock.
+	OnStateChange func(State)
+	Logger        *slog.Logger
 }
 
 // membership is what a worker has learned of its cell. It outlives sessions.
@@ -64,6 +77,10 @@ type membership struct {
 // ErrBatchTimeout the executor may still be running, so the process must exit.
 func Run(ctx context.Context, config Config) error {
 	cell := &membership{addresses: config.Addresses}
+	if config.OnStateChange == nil {
+		config.OnStateChange = func(State) {}
+	}
+	config.OnStateChange(StateHandlerUnavailable)
 	for waitUntilReady(ctx, config) {
 		if err := newSession(config, cell).run(ctx); err != nil {
 			return err
@@ -80,12 +97,15 @@ func Run(ctx context.Context, config Config) error {
 
 // waitUntilReady returns false once ctx is cancelled.
 func waitUntilReady(ctx context.Context, config Config) bool {
+	var lastCause string
 	for interval := minReadinessInterval; ctx.Err() == nil; interval = min(2*interval, maxReadinessInterval) {
 		err := checkReadiness(ctx, config.Executor)
 		if err == nil {
 			return true
 		}
-		if interval == minReadinessInterval {
+		// A service that has finished starting may then refuse the token.
+		if cause := describeCause(err); cause != lastCause {
+			lastCause = cause
 			config.Logger.Warn("waiting for the handler to become ready", "error", err)
 		}
 		select {
@@ -94,6 +114,14 @@ func waitUntilReady(ctx context.Context, config Config) bool {
 		}
 	}
 	return false
+}
+
+// describeCause returns the innermost error, which names no ephemeral port.
+func describeCause(err error) string {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err.Error()
 }
 
 func checkReadiness(ctx context.Context, executor Executor) error {

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -12,7 +13,8 @@ from vireo import stage
 
 def post_batch(handler: stage.Handler, *payloads: bytes) -> Any:
     async def post() -> Any:
-        async with TestClient(TestServer(stage.create_app(handler))) as client:
+        server = TestServer(stage.create_app(handler, token="right"))
+        async with TestClient(server, headers={"Vireo-Handler-Token": "right"}) as client:
             items = [{"payload": base64.b64encode(payload).decode()} for payload in payloads]
             response = await client.post("/", json={"items": items, "timeout_ms": 60_000})
             return (await response.json())["results"]
@@ -85,3 +87,29 @@ def test_wrong_or_missing_token_is_refused(presented: str | None, expected: int)
             return [response.status for response in responses]
 
     assert asyncio.run(list_statuses()) == [expected, expected]
+
+
+def test_default_token_is_private_and_kept(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.delenv("VIREO_HANDLER_TOKEN_FILE", raising=False)
+    stage.create_app(lambda _: [])
+    (path,) = (tmp_path / ".vireo").iterdir()
+    token = path.read_text().strip()
+    assert (path.name, path.stat().st_mode & 0o777) == ("handler.token", 0o600)
+
+    async def list_statuses() -> list[int]:
+        async with TestClient(TestServer(stage.create_app(lambda _: []))) as client:
+            headers = [{}, {"Vireo-Handler-Token": token}]
+            return [(await client.get("/", headers=header)).status for header in headers]
+
+    assert asyncio.run(list_statuses()) == [401, 200]
+
+
+@pytest.mark.parametrize("content", [b"", b"short\n", "a-token-in-utf-16".encode("utf-16")])
+def test_invalid_token_file_stops_the_server(
+    content: bytes, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "token").write_bytes(content)
+    monkeypatch.setenv("VIREO_HANDLER_TOKEN_FILE", str(tmp_path / "token"))
+    with pytest.raises(ValueError, match="must hold one token"):
+        stage.create_app(lambda _: [])

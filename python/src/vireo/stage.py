@@ -9,22 +9,19 @@ stage.serve(reverse_inputs)
 """
 
 import asyncio
-import hmac
 import inspect
 import logging
 import os
 import traceback
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import TypeAlias
 
 import msgspec
 from aiohttp import web
-from aiohttp.typedefs import Handler as RequestHandler
-from aiohttp.typedefs import Middleware
 
 from vireo._config import is_loopback
+from vireo._handler_token import load_token, require_token
 
 __all__ = ["Handler", "Item", "Result", "StageError", "create_app", "per_item", "serve"]
 
@@ -153,22 +150,12 @@ def _exit_on_timeout() -> None:
     os._exit(1)
 
 
-def _require_token(token: str) -> Middleware:
-    @web.middleware
-    async def check_token(request: web.Request, handler: RequestHandler) -> web.StreamResponse:
-        presented = request.headers.get("Vireo-Handler-Token", "")
-        if not (presented and presented.isascii() and hmac.compare_digest(presented, token)):
-            raise web.HTTPUnauthorized(text="expected the token of --handler-token-file\n")
-        return await handler(request)
-
-    return check_token
-
-
 def create_app(handler: Handler, *, token: str | None = None) -> web.Application:
     """Return an application that answers batches and readiness checks on every path.
 
     A plain function runs in a thread, so readiness checks are answered meanwhile. The process
-    exits when a batch exceeds the stage's timeout. With a token, every call must present it.
+    exits when a batch exceeds the stage's timeout. Every call must present token, which
+    defaults as `serve` describes.
     """
     # Threads are created on demand: one for whole batches, or one per unit of --concurrency.
     threads = ThreadPoolExecutor(MAX_THREADS, "vireo-stage")
@@ -201,9 +188,8 @@ def create_app(handler: Handler, *, token: str | None = None) -> web.Application
     async def serve_readiness(_: web.Request) -> web.Response:
         return web.Response(text="ready\n", headers=_ACCEPT_POST)
 
-    app = web.Application(client_max_size=MAX_REQUEST_BYTES)
-    if token is not None:
-        app.middlewares.append(_require_token(token))
+    check_token = require_token(load_token() if token is None else token)
+    app = web.Application(client_max_size=MAX_REQUEST_BYTES, middlewares=[check_token])
     app.add_routes([web.post("/{path:.*}", serve_batch), web.get("/{path:.*}", serve_readiness)])
     return app
 
@@ -217,12 +203,11 @@ def serve(
 ) -> None:
     """Serve handler until SIGTERM, on port, the environment's PORT or 8000.
 
-    Calls must present the token in the file that VIREO_HANDLER_TOKEN_FILE names, if it is set, as
-    `vireo up` does. The server has no TLS, so a host that is not loopback needs allow_remote.
+    Every call must present the token in the file that VIREO_HANDLER_TOKEN_FILE names, or else in
+    ~/.vireo/handler.token, which is created if it is missing. `vireo worker` reads the same files.
+    The server has no TLS, so a host that is not loopback needs allow_remote.
     """
     if not (allow_remote or is_loopback(host)):
         raise ValueError(f"host {host!r} is not loopback; set allow_remote to serve it without TLS")
     port = int(os.environ.get("PORT", "8000")) if port is None else port
-    token_path = os.environ.get("VIREO_HANDLER_TOKEN_FILE")
-    token = None if token_path is None else Path(token_path).read_text("utf-8-sig").strip()
-    web.run_app(create_app(handler, token=token), host=host, port=port, access_log=None, print=None)
+    web.run_app(create_app(handler), host=host, port=port, access_log=None, print=None)
