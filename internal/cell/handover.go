@@ -31,7 +31,7 @@ func (l *leader) handOver(ctx context.Context) error {
 		}
 	}
 	l.isTransferring.Store(true)
-	return l.node.log.TransferLeadership(ctx)
+	return l.node.log.TransferLeadership(ctx, "")
 }
 
 // leaveForReplacement ends the term even if the handover fails, because a leader

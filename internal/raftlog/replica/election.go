@@ -88,9 +88,14 @@ func (r *Replica) isBelowFloor(last *logpb.Position) bool {
 }
 
 // ReportClosedLink starts an election early if the named node is the leader. If
-// that node is in fact alive, the other followers ignore the pre-vote.
+// that node is in fact alive, the other followers ignore the pre-vote. A leader
+// stops counting on the node, as a successor or for a quorum of a planned stop.
 func (r *Replica) ReportClosedLink(name string) {
-	if leader := findMemberByID(r.membership, r.leaderID); leader.GetName() != name || r.leadership != nil {
+	if r.leadership != nil {
+		r.markInactive(findMemberByName(r.membership, name))
+		return
+	}
+	if findMemberByID(r.membership, r.leaderID).GetName() != name {
 		return
 	}
 	r.election.campaignTick = r.ticks + 1 + r.computeStagger(r.leaderID)

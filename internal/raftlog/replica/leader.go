@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -39,7 +37,9 @@ type leadership struct {
 type followerState struct {
 	contactTick               int64
 	appliedIndex, storedIndex uint64
-	isReceivingSnapshot       bool
+	// promotionTick is when this leader made the learner a voter, or 0 if it did not.
+	promotionTick       int64
+	isReceivingSnapshot bool
 	// snapshotTick is the earliest start of the next transfer.
 	snapshotTick int64
 	// pinnedIndex is 0 except from a snapshot's last round until the follower has
@@ -63,7 +63,8 @@ func (r *Replica) announceLeadership() {
 	// seconds of storage work ahead of it, during which it would serve nothing.
 	recentIndex := r.applier.commitSamples[0]
 	if r.applier.storedIndex < recentIndex {
-		if targetID := r.findTransferTarget(); targetID != raft.None && l.followers[targetID].storedIndex >= recentIndex && r.startTransfer() == nil {
+		if id := r.findSuccessor(); id != raft.None && l.followers[id].storedIndex >= recentIndex {
+			r.startTransfer(id)
 			r.config.Logger.Info("transferring leadership, because the state machine is behind", "term", l.term)
 			return
 		}
@@ -139,6 +140,15 @@ func (r *Replica) throttleEmptyAppend(message *raftpb.Message) bool {
 	return false
 }
 
+// markInactive holds until the member's next response.
+func (r *Replica) markInactive(member *logpb.Member) {
+	for _, id := range []uint64{member.GetVoterId(), member.GetOutgoingId(), member.GetLearnerId()} {
+		if follower := r.leadership.followers[id]; follower != nil {
+			follower.contactTick = min(follower.contactTick, r.ticks-activeTicks)
+		}
+	}
+}
+
 func (r *Replica) isActive(id uint64) bool {
 	follower := r.leadership.followers[id]
 	return id == r.id || follower != nil && r.ticks-follower.contactTick < activeTicks
@@ -202,53 +212,13 @@ func (r *Replica) watchDisk() {
 	if l.overtakenTicks++; !r.isDiskStalled() || r.commit <= r.findMatch(r.id) {
 		l.overtakenTicks = 0
 	}
-	if l.overtakenTicks >= diskStallTicks && !l.isEnding && r.startTransfer() == nil {
+	if l.overtakenTicks < diskStallTicks || l.isEnding {
+		return
+	}
+	if id := r.findSuccessor(); id != raft.None {
+		r.startTransfer(id)
 		r.config.Logger.Warn("transferring leadership, because the disk is stalled", "term", l.term)
 	}
-}
-
-// TransferLeadership begins to hand the leadership to the voter that is most up
-// to date. If it returns nil, this node's term ends whether or not that succeeds.
-func (r *Replica) TransferLeadership() error {
-	if r.leadership == nil {
-		return ErrNotLeader
-	}
-	defer r.advance()
-	return r.startTransfer()
-}
-
-func (r *Replica) startTransfer() error {
-	if r.leadership.isEnding {
-		return nil
-	}
-	targetID := r.findTransferTarget()
-	if targetID == raft.None {
-		return errors.New("no other voter is active")
-	}
-	r.leadership.isEnding = true
-	r.raft.TransferLeader(targetID)
-	return nil
-}
-
-// findTransferTarget returns the best other voter that is not being replaced.
-func (r *Replica) findTransferTarget() (targetID uint64) {
-	var targetIndex uint64
-	for _, member := range r.membership.Members {
-		id := member.VoterId
-		if id == r.id || !r.isActive(id) || findReplacement(r.membership, member.Name) != nil {
-			continue
-		}
-		if index := min(r.leadership.followers[id].storedIndex, r.findMatch(id)); targetID == raft.None || index > targetIndex {
-			targetID, targetIndex = id, index
-		}
-	}
-	return targetID
-}
-
-// needsTransfer holds for a leader that is being replaced. It leaves the moment
-// to its caller, which has work to finish first, and a sole voter simply leaves.
-func (r *Replica) needsTransfer() bool {
-	return r.leadership != nil && findReplacement(r.membership, r.config.Name) != nil && r.findTransferTarget() != raft.None
 }
 
 // Resign ends this node's leadership of term without naming a successor.

@@ -43,6 +43,7 @@ func (r *Replica) advanceMembership() {
 	}
 	for _, member := range r.membership.Members {
 		if r.isCaughtUp(member.LearnerId) && (member.Replaces != r.config.Name || !r.needsTransfer()) {
+			r.leadership.followers[member.LearnerId].promotionTick = r.ticks
 			r.proposeMembership(enterJoint(r.membership, member.Name))
 			return
 		}

@@ -83,8 +83,8 @@ type Status struct {
 	// IsIncomplete means that the node started on an empty directory and has not
 	// caught up since.
 	IsIncomplete bool
-	// NeedsTransfer means that this node leads and is being replaced. The
-	// replacement waits for a call of TransferLeadership.
+	// NeedsTransfer means that this node leads, and its replacement has caught up
+	// and waits for a call of TransferLeadership.
 	NeedsTransfer bool
 }
 

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// warmUpTicks after its promotion, a restarted node has grown its heap, and
+	// every worker and gateway has had time to reconnect to it.
+	warmUpTicks = 200
+	// lagToleranceTicks covers how much two healthy followers' reports differ, since
+	// each applies entries and samples its stored index once per tick.
+	lagToleranceTicks = 3
+)
+
+var errNoSuccessor = errors.New("no other voter is active")
+
+// FindSuccessor returns the voter that is best placed to lead next.
+func (r *Replica) FindSuccessor() (Member, error) {
+	if r.leadership == nil {
+		return Member{}, ErrNotLeader
+	}
+	member := findMemberByID(r.membership, r.findSuccessor())
+	if member == nil {
+		return Member{}, errNoSuccessor
+	}
+	return Member{Name: member.Name, Address: member.Address}, nil
+}
+
+// TransferLeadership begins to hand the leadership to the voter called preferredName
+// if it is caught up, and otherwise to FindSuccessor's. If it returns nil, this
+// node's term ends whether or not that succeeds.
+func (r *Replica) TransferLeadership(preferredName string) error {
+	if r.leadership == nil {
+		return ErrNotLeader
+	}
+	if r.leadership.isEnding {
+		return nil
+	}
+	id := findMemberByName(r.membership, preferredName).GetVoterId()
+	if !slices.Contains(r.listPossibleSuccessors(), id) || !r.isCaughtUp(id) {
+		id = r.findSuccessor()
+	}
+	if id == raft.None {
+		return errNoSuccessor
+	}
+	r.startTransfer(id)
+	r.advance()
+	return nil
+}
+
+func (r *Replica) startTransfer(successorID uint64) {
+	r.leadership.isEnding = true
+	r.raft.TransferLeader(successorID)
+}
+
+// listPossibleSuccessors returns the other active voters that are not being replaced.
+func (r *Replica) listPossibleSuccessors() (ids []uint64) {
+	for _, member := range r.membership.Members {
+		if id := member.VoterId; id != r.id && r.isActive(id) && findReplacement(r.membership, member.Name) == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// findSuccessor chooses among the voters whose stored state is the most current. It
+// prefers the one that rejoined last, once that has warmed up: in a rolling restart
+// any other is still to be restarted, which would cost a further transfer.
+func (r *Replica) findSuccessor() uint64 {
+	ids := r.listPossibleSuccessors()
+	if len(ids) == 0 {
+		return raft.None
+	}
+	compareProgress := func(a, b uint64) int { return cmp.Compare(r.findStoredIndex(a), r.findStoredIndex(b)) }
+	bestIndex := r.findStoredIndex(slices.MaxFunc(ids, compareProgress))
+	toleratedEntries := (r.applier.commitSamples[1] - r.applier.commitSamples[0]) * lagToleranceTicks / lagSampleTicks
+	ids = slices.DeleteFunc(ids, func(id uint64) bool { return r.findStoredIndex(id)+1+toleratedEntries < bestIndex })
+	return slices.MaxFunc(ids, func(a, b uint64) int {
+		return cmp.Or(cmp.Compare(r.rankByPromotion(a), r.rankByPromotion(b)), compareProgress(a, b))
+	})
+}
+
+// findStoredIndex returns the last entry that is in both the follower's log and its store.
+func (r *Replica) findStoredIndex(id uint64) uint64 {
+	return min(r.leadership.followers[id].storedIndex, r.findMatch(id))
+}
+
+// rankByPromotion is negative during the follower's warm-up, and otherwise the higher
+// the later it was promoted.
+func (r *Replica) rankByPromotion(id uint64) int64 {
+	promotionTick := r.leadership.followers[id].promotionTick
+	if promotionTick != 0 && r.ticks-promotionTick < warmUpTicks {
+		return -promotionTick
+	}
+	return promotionTick
+}
+
+// needsTransfer holds for a leader whose replacement has caught up. An earlier
+// transfer would coincide with the snapshot, and be in vain if the replacement never
+// starts. The caller picks the moment, since it has work to finish first, and a sole
+// voter simply leaves.
+func (r *Replica) needsTransfer() bool {
+	replacement := findReplacement(r.membership, r.config.Name)
+	return r.leadership != nil && replacement != nil &&
+		(r.isCaughtUp(replacement.LearnerId) || replacement.VoterId != 0) && r.findSuccessor() != raft.None
+}
