@@ -73,7 +73,7 @@ func Parse(data []byte) (*Workload, error) {
 }
 
 // decodeStrict decodes one JSON value, in UTF-8 or in the encoding that a byte
-// order mark names, and refuses unknown keys.
+// order mark names, and refuses unknown keys, repeated keys and null numbers.
 func decodeStrict(data []byte, value any) error {
 	data, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
 	if err != nil {
@@ -88,7 +88,7 @@ func decodeStrict(data []byte, value any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return fmt.Errorf("line %d: unexpected text after the top-level object", countLines(data, end))
 	}
-	return nil
+	return findAmbiguity(data)
 }
 
 func describeJSONError(data []byte, err error) error {

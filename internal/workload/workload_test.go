@@ -63,6 +63,10 @@ func TestParseNamesTheCause(t *testing.T) {
 		{`"rate"`, `"rates"`, `unknown key "rates"`},
 		{`2000`, `"2000"`, `line 4: key "streams.rate"`},
 		{`2000`, `-1`, `streams[0] ("s"): rate must be above 0`},
+		{`"setup_ms": 4`, `"setup_ms": null`, `line 3: stages[0].cost.setup_ms is null`},
+		{`"scan": 3`, `"burst": null`, `stages[0].cost.type_factor.burst is null`},
+		{`"rate": 2000`, `"rate": 2000, "rate_series": {"step_s": 1, "factors": [1, null]}`, `factors[1] is null`},
+		{`"rate": 2000`, `"rate": 2000, "Rate": 20`, `line 4: streams[0].Rate is given twice`},
 		{`"none"`, `"never"`, `effect must be`},
 		{`0.75`, `0.5`, `must sum to 1, got 0.75`},
 		{`"max_batch": 8,`, `"max_batch": 8,,`, `line 2: invalid JSON`},
@@ -82,6 +86,12 @@ func TestParseAcceptsByteOrderMarkAndCRLF(t *testing.T) {
 	if _, err := Parse([]byte("\ufeff" + strings.ReplaceAll(minimalWorkload, "\n", "\r\n"))); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestParseAcceptsNullSectionsAndTypesThatDifferInCase(t *testing.T) {
+	text := strings.NewReplacer(`"seed": 7`, `"events": null`, `"pdf": 0.75`, `"pdf": 0.5, "PDF": 0.25`).Replace(minimalWorkload)
+	_, err := Parse([]byte(text))
+	require.NoError(t, err)
 }
 
 func TestShardsPartitionTheArrivals(t *testing.T) {
