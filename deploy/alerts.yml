@@ -3,9 +3,12 @@ groups:
   - name: vireo
     rules:
       - alert: VireoStreamLate
+        # Only the leader sees the outcomes of clients that do not wait for them.
         expr: |
           sum by (stream) (rate(vireo_gateway_answers_total{answer="late"}[2m]))
             / sum by (stream) (rate(vireo_gateway_answers_total{answer=~"on_time|late"}[2m])) > 0.01
+          or sum by (stream) (rate(vireo_outcomes_total{outcome="late"}[2m]))
+            / sum by (stream) (rate(vireo_outcomes_total{outcome=~"on_time|late"}[2m])) > 0.01
         for: 2m
         labels: {severity: page}
         annotations:
@@ -56,6 +59,23 @@ groups:
         annotations:
           summary: "No gateway reaches a leader of cell {{ $labels.cell }}"
           runbook: docs/monitoring.md#vireonoleader
+
+      # Without a gateway's metrics, VireoNoLeader and VireoStreamRefused cannot fire.
+      - alert: VireoNoGateway
+        expr: absent(vireo_gateway_leader_live)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway reports metrics"
+          runbook: docs/monitoring.md#vireonogateway
+
+      - alert: VireoNodeDown
+        expr: up{job="vireo"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.instance }} cannot be scraped"
+          runbook: docs/monitoring.md#vireonodedown
 
       - alert: VireoGatewayIsolated
         expr: vireo_gateway_leader_live == 0 and on (cell) max by (cell) (vireo_gateway_leader_live) == 1

@@ -16,7 +16,7 @@ import (
 )
 
 // markupName stands for any text that an operator or a worker can choose.
-const markupName = `<b id="injected">bold & "quoted"</b>`
+const markupName = `<b id="injected">bold & "quoted"</b>, with a tail that is far too long for any column of a table in a window`
 
 // ReadTimeline reports a steady cell in which the second stream misses deadlines.
 func (c *fakeCell) ReadTimeline(_ context.Context, request *pb.ReadTimelineRequest) (*pb.TimelinePage, error) {
@@ -92,9 +92,10 @@ func TestDashboardInABrowser(t *testing.T) {
 	expectText("#totals", "1 of 2")
 	problems, err := chromedp.Run(browser, chromedp.Evaluate[[]string](`[
 		...[...document.querySelectorAll("#injected")].map((element) => element.outerHTML),
+		...[...document.querySelectorAll(".card")].filter((card) => card.scrollWidth > card.clientWidth).map((card) => card.innerText),
 		...performance.getEntriesByType("resource").map((entry) => entry.name).filter((url) => !url.startsWith(location.origin))]`))
 	if err != nil || len(problems) > 0 {
-		t.Errorf("injected elements and external resources: %v, %v", problems, err)
+		t.Errorf("injected elements, overflowing cards and external resources: %v, %v", problems, err)
 	}
 	screenshot, err := chromedp.Run(browser, chromedp.FullScreenshot(100))
 	require.NoError(t, err)

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/config"
 )
@@ -16,14 +14,26 @@ const maxListedChanges = 8
 
 // DescribeChainChange returns the message of a configuration event.
 func DescribeChainChange(old, next *pb.Chain) string {
-	changes := config.ListChainChanges(old, next)
-	if !slices.EqualFunc(old.Tokens, next.Tokens, func(a, b *pb.Token) bool { return proto.Equal(a, b) }) {
-		changes = append(changes, "tokens changed")
-	}
+	changes := slices.Concat(config.ListChainChanges(old, next),
+		describeMissingTokens(old.Tokens, next.Tokens, "revoked"), describeMissingTokens(next.Tokens, old.Tokens, "created"))
 	if len(changes) > maxListedChanges {
 		changes = append(changes[:maxListedChanges], fmt.Sprintf("%d more changes", len(changes)-maxListedChanges))
 	}
 	return strings.Join(append([]string{fmt.Sprintf("chain version %d applied", next.Version)}, changes...), "; ")
+}
+
+// describeMissingTokens applies verb to each of tokens that others lacks.
+func describeMissingTokens(tokens, others []*pb.Token, verb string) (changes []string) {
+	digests := map[string]bool{}
+	for _, other := range others {
+		digests[string(other.Sha256)] = true
+	}
+	for _, token := range tokens {
+		if !digests[string(token.Sha256)] {
+			changes = append(changes, fmt.Sprintf("token %q %s", token.Name, verb))
+		}
+	}
+	return changes
 }
 
 // RecordStateChanges records an event for each name whose state differs between

@@ -105,7 +105,7 @@ func Explain(chain *pb.Chain, stream int, intervals []*pb.Interval, fromSecond, 
 }
 
 // splitSeconds returns the stream's affected seconds from fromSecond on, and all
-// of its normal seconds.
+// of its normal seconds in which the cluster answered any request.
 func splitSeconds(intervals []*pb.Interval, stream int, fromSecond int64) (affected, normal []*pb.Interval) {
 	seconds := groupBySecond(intervals)
 	missShares, worstShare := make([]float64, len(seconds)), 0.0
@@ -117,6 +117,10 @@ func splitSeconds(intervals []*pb.Interval, stream int, fromSecond int64) (affec
 		}
 	}
 	for index, second := range seconds {
+		// Idle seconds would lower every stream's normal rate, and make each a competitor.
+		if counts := countAnswers(second, func(int) bool { return true }); counts.countMisses()+counts.OnTime == 0 {
+			continue
+		}
 		if missShares[index] < worstShare*affectedShare {
 			normal = append(normal, second...)
 		} else if second[0].UnixS >= fromSecond {

@@ -20,7 +20,8 @@ func (e *Explanation) WriteText(output io.Writer, location *time.Location) error
 		formatTime(e.FromUnixSecond, time.DateTime), formatTime(e.ToUnixSecond, time.TimeOnly+" MST"))
 	fmt.Fprintf(table, "%d on time, %d late, %d failed, %d refused\n", stream.OnTime, stream.Late, stream.Failed, stream.Refused)
 	if windowSeconds := e.ToUnixSecond - e.FromUnixSecond; int64(e.RecordedSeconds) < windowSeconds {
-		fmt.Fprintf(table, "Only %d of these %d seconds are recorded: the others had no leader, or are in the future or older than 7 days.\n", e.RecordedSeconds, windowSeconds)
+		fmt.Fprintf(table, "%d of these %d seconds have no record: the cluster was down or had no leader, or they are in the future or older than 7 days.\n",
+			windowSeconds-int64(e.RecordedSeconds), windowSeconds)
 	}
 	if count := len(e.AffectedSeconds); count > 0 {
 		fmt.Fprintf(table, "The misses are concentrated in %d s, from %s to %s.\n\n", count,

@@ -109,10 +109,20 @@ func TestExplanationNamesTheCauseAndNothingElse(t *testing.T) {
 	}
 }
 
+func TestIdleSecondsDoNotMakeASteadyStreamACompetitor(t *testing.T) {
+	intervals := recordIncident(func(s *cellState) { s.extractRun = 120 * time.Millisecond })
+	for _, interval := range intervals[:50] {
+		interval.Streams = nil
+	}
+	explanation := Explain(newTestChain(), 0, intervals, 1060, 1080)
+	require.Len(t, explanation.AffectedSeconds, incidentEnd-incidentStart)
+	require.Empty(t, explanation.Competitors)
+}
+
 func TestExplanationSaysWhenNothingIsRecorded(t *testing.T) {
 	explanation := Explain(newTestChain(), 0, nil, 1060, 1080)
 	var text strings.Builder
-	if err := explanation.WriteText(&text, time.UTC); err != nil || !strings.Contains(text.String(), "Only 0 of these 20 seconds") || strings.Contains(text.String(), "missed nothing") {
+	if err := explanation.WriteText(&text, time.UTC); err != nil || !strings.Contains(text.String(), "20 of these 20 seconds have no record") || strings.Contains(text.String(), "missed nothing") {
 		t.Errorf("got %v and:\n%s", err, text.String())
 	}
 }
@@ -169,7 +179,7 @@ func TestChangesBecomeEvents(t *testing.T) {
 	for _, event := range listEvents([]*pb.Interval{recorder.CloseInterval(1, nil)}) {
 		messages = append(messages, event.Kind+": "+event.describe())
 	}
-	expected := "config: chain version 2 applied; ~ stream \"bulk\": paused false -> true; tokens changed\n" +
+	expected := "config: chain version 2 applied; ~ stream \"bulk\": paused false -> true; token \"t\" created\n" +
 		"member: b is unreachable (2 times)\nmember: c left (2 times)"
 	if got := strings.Join(messages, "\n"); got != expected {
 		t.Errorf("got:\n%s\nexpected:\n%s", got, expected)

@@ -43,6 +43,13 @@ function createShape(tag, attributes, ...children) {
 
 const createCell = (content, className = "") => createElement("td", className, content);
 
+// A name can have 128 bytes, which would push the figures out of view.
+function createNameCell(name, suffix = "") {
+  const label = createElement("bdi", "name", name);
+  label.title = name;
+  return createElement("td", "text", label, suffix);
+}
+
 function renderRows(id, rows, emptyText) {
   const cellsByRow = rows.length > 0 ? rows : [[createCell(emptyText, "text muted")]];
   getElement(id).replaceChildren(...cellsByRow.map((cells) => createElement("tr", "", ...cells)));
@@ -106,7 +113,7 @@ function renderStages(view) {
     const usedMs = stage.queue_ms + stage.run_ms;
     const budgetMs = Math.max(stage.budget_ms, 1e-3);
     return [
-      createCell(stage.name, "text"),
+      createNameCell(stage.name),
       createCell(formatNumber(stage.workers), isShortOfReplicas(stage) ? "bad" : ""),
       createCell(formatNumber(stage.desired_replicas)),
       createCell(formatPercent(stage.utilization)),
@@ -124,7 +131,7 @@ function renderStages(view) {
 function renderStreams(view) {
   const streams = view.streams.toSorted((a, b) => isBelowTarget(b) - isBelowTarget(a));
   renderRows("streams", streams.map((stream) => [
-    createCell(stream.paused ? `${stream.name} (paused)` : stream.name, "text"),
+    createNameCell(stream.name, stream.paused ? " (paused)" : ""),
     ...[stream.deadline_ms, stream.offered_rate, stream.reserved_rate].map((value) => createCell(formatNumber(value))),
     createCell(formatOnTimeShare(stream), isBelowTarget(stream) ? "bad" : ""),
     ...[stream.late, stream.failed, stream.refused].map((count) => createCell(formatNumber(count), count === 0 ? "muted" : "")),
