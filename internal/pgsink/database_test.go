@@ -196,6 +196,21 @@ func TestRemoteDatabaseIsReachedInPlaintextOnlyOnRequest(t *testing.T) {
 	}
 }
 
+func TestRemoteDatabaseIsUnverifiedOnlyOnRequest(t *testing.T) {
+	t.Setenv("PGSSLMODE", "")
+	for url, expected := range map[string]bool{
+		"postgres://db.example/search":                 false,
+		"postgres://db.example/search?sslmode=allow":   false,
+		"postgres://db.example/search?sslmode=require": true,
+		"postgres://localhost/search":                  true,
+	} {
+		config, err := parseDatabaseURL(url)
+		require.NoError(t, err)
+		require.Equal(t, expected, config.ConnConfig.TLSConfig.InsecureSkipVerify, url)
+		require.Equal(t, config.ConnConfig.Host, config.ConnConfig.TLSConfig.ServerName, url)
+	}
+}
+
 func TestDatabaseSettings(t *testing.T) {
 	t.Parallel()
 	d := startDatabase(t)

@@ -2,6 +2,7 @@ package pgsink
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"regexp"
@@ -78,13 +79,17 @@ func openTable(ctx context.Context, databaseURL, name string, cellCount int) (*t
 	t := &table{pool: pool, effects: strings.Split(name, "."), offsets: strings.Split(name+"_offsets", ".")}
 	if err := t.runTransaction(ctx, t.createTables); err != nil {
 		pool.Close()
+		if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
+			return nil, fmt.Errorf("%w; add sslrootcert=FILE to the URL, or sslmode=require to skip the verification", err)
+		}
 		return nil, fmt.Errorf("prepare table %s: %w", name, err)
 	}
 	return t, nil
 }
 
-// parseDatabaseURL removes the plaintext attempts of sslmode=prefer, the default,
-// and of sslmode=allow for remote hosts. Only sslmode=disable sends effects unencrypted.
+// parseDatabaseURL turns sslmode=prefer, the default, and sslmode=allow into
+// verify-full for remote hosts. Both would send the password and every effect
+// to whoever answers, which takes an explicit sslmode=require or disable.
 func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
 	config, err := pgxpool.ParseConfig(databaseURL)
 	if err != nil {
@@ -93,14 +98,26 @@ func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
 	first := &config.ConnConfig.Config
 	first.RuntimeParams["client_encoding"] = "UTF8" // pgx sends UTF-8, but does not say so
 	attempts := append([]*pgconn.FallbackConfig{{Host: first.Host, Port: first.Port, TLSConfig: first.TLSConfig}}, first.Fallbacks...)
-	if slices.ContainsFunc(attempts, func(attempt *pgconn.FallbackConfig) bool { return attempt.TLSConfig != nil }) {
-		attempts = slices.DeleteFunc(attempts, func(attempt *pgconn.FallbackConfig) bool {
-			network, _ := pgconn.NetworkAddress(attempt.Host, attempt.Port)
-			return attempt.TLSConfig == nil && network == "tcp" && !pki.IsLoopbackHost(attempt.Host)
-		})
+	hasTLS := slices.ContainsFunc(attempts, func(attempt *pgconn.FallbackConfig) bool { return attempt.TLSConfig != nil })
+	if hasTLS && slices.ContainsFunc(attempts, isRemotePlaintext) {
+		attempts = slices.DeleteFunc(attempts, isRemotePlaintext)
+		for _, attempt := range attempts {
+			if isRemote(attempt) {
+				attempt.TLSConfig.InsecureSkipVerify, attempt.TLSConfig.ServerName = false, attempt.Host
+			}
+		}
 	}
 	first.Host, first.Port, first.TLSConfig, first.Fallbacks = attempts[0].Host, attempts[0].Port, attempts[0].TLSConfig, attempts[1:]
 	return config, nil
+}
+
+func isRemote(attempt *pgconn.FallbackConfig) bool {
+	network, _ := pgconn.NetworkAddress(attempt.Host, attempt.Port)
+	return network == "tcp" && !pki.IsLoopbackHost(attempt.Host)
+}
+
+func isRemotePlaintext(attempt *pgconn.FallbackConfig) bool {
+	return attempt.TLSConfig == nil && isRemote(attempt)
 }
 
 func (t *table) close() {
