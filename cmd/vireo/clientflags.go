@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,6 +74,13 @@ func (connection *clientFlags) buildConfig() (client.Config, error) {
 	token := cmp.Or(connection.token, os.Getenv("VIREO_TOKEN"), manifest.Token)
 	if connection.needsAdmin {
 		token = cmp.Or(connection.token, os.Getenv("VIREO_ADMIN_TOKEN"), manifest.AdminToken, token)
+	}
+	// With its own URL and token, the command would ignore $VIREO_CLUSTER, and
+	// change a production cluster when the user meant the local one.
+	isOtherCluster := connection.urls == "" && urlVariable != "" && manifest.URL != "" && urlVariable != manifest.URL &&
+		!slices.Contains(manifest.GatewayURLs, urlVariable) && !slices.Contains([]string{manifest.Token, manifest.AdminToken}, strings.TrimSpace(token))
+	if isOtherCluster {
+		return client.Config{}, fmt.Errorf("VIREO_CLUSTER selects %s, but VIREO_URL selects %s; unset one, or pass --cluster or --url", manifest.URL, urlVariable)
 	}
 	config := client.Config{Token: strings.TrimSpace(token), Addresses: strings.FieldsFunc(
 		cmp.Or(connection.urls, urlVariable, strings.Join(manifest.GatewayURLs, ","), manifest.URL),

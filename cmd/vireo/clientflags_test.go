@@ -23,11 +23,10 @@ func TestSourcesOfTheClusterAddress(t *testing.T) {
 		flags                          clientFlags
 		expectedAddress, expectedToken string
 	}{
-		"variables override $VIREO_CLUSTER": {clientFlags{needsAdmin: true}, "http://variable", "variable-admin"},
-		"flags override variables":          {clientFlags{needsAdmin: true, urls: "http://flag", token: "flag-token"}, "http://flag", "flag-token"},
-		"--cluster overrides $VIREO_URL":    {clientFlags{needsAdmin: true, clusterPath: directory}, "http://file", "variable-admin"},
-		"--token overrides --cluster":       {clientFlags{clusterPath: directory, token: "flag-token"}, "http://file", "flag-token"},
-		"a submission uses no admin token":  {clientFlags{}, "http://variable", "file-token"},
+		"flags override variables":         {clientFlags{needsAdmin: true, urls: "http://flag", token: "flag-token"}, "http://flag", "flag-token"},
+		"--cluster overrides $VIREO_URL":   {clientFlags{needsAdmin: true, clusterPath: directory}, "http://file", "variable-admin"},
+		"--token overrides --cluster":      {clientFlags{clusterPath: directory, token: "flag-token"}, "http://file", "flag-token"},
+		"a submission uses no admin token": {clientFlags{}, "http://variable", "file-token"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config, err := test.flags.buildConfig()
@@ -35,4 +34,6 @@ func TestSourcesOfTheClusterAddress(t *testing.T) {
 			require.Equal(t, client.Config{Addresses: []string{test.expectedAddress}, Token: test.expectedToken}, config)
 		})
 	}
+	_, err := (&clientFlags{needsAdmin: true}).buildConfig()
+	require.ErrorContains(t, err, "VIREO_CLUSTER selects http://file, but VIREO_URL selects http://variable")
 }
