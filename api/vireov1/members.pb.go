@@ -217,6 +217,103 @@ func (x *ReplacementProgress) GetLagEntries() uint64 {
 	return 0
 }
 
+type CancelReplacementRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	NewName       string                 `protobuf:"bytes,2,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelReplacementRequest) Reset() {
+	*x = CancelReplacementRequest{}
+	mi := &file_api_vireov1_members_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelReplacementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelReplacementRequest) ProtoMessage() {}
+
+func (x *CancelReplacementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_members_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelReplacementRequest.ProtoReflect.Descriptor instead.
+func (*CancelReplacementRequest) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_members_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CancelReplacementRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *CancelReplacementRequest) GetNewName() string {
+	if x != nil {
+		return x.NewName
+	}
+	return ""
+}
+
+type CancellationProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cell has committed a membership without new_name.
+	Done          bool `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancellationProgress) Reset() {
+	*x = CancellationProgress{}
+	mi := &file_api_vireov1_members_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancellationProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancellationProgress) ProtoMessage() {}
+
+func (x *CancellationProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_members_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancellationProgress.ProtoReflect.Descriptor instead.
+func (*CancellationProgress) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_members_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CancellationProgress) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 type CheckSafeToStopRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -227,7 +324,7 @@ type CheckSafeToStopRequest struct {
 
 func (x *CheckSafeToStopRequest) Reset() {
 	*x = CheckSafeToStopRequest{}
-	mi := &file_api_vireov1_members_proto_msgTypes[2]
+	mi := &file_api_vireov1_members_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +336,7 @@ func (x *CheckSafeToStopRequest) String() string {
 func (*CheckSafeToStopRequest) ProtoMessage() {}
 
 func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_members_proto_msgTypes[2]
+	mi := &file_api_vireov1_members_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +349,7 @@ func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_members_proto_rawDescGZIP(), []int{2}
+	return file_api_vireov1_members_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckSafeToStopRequest) GetCell() uint32 {
@@ -280,7 +377,7 @@ type StopSafety struct {
 
 func (x *StopSafety) Reset() {
 	*x = StopSafety{}
-	mi := &file_api_vireov1_members_proto_msgTypes[3]
+	mi := &file_api_vireov1_members_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +389,7 @@ func (x *StopSafety) String() string {
 func (*StopSafety) ProtoMessage() {}
 
 func (x *StopSafety) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_members_proto_msgTypes[3]
+	mi := &file_api_vireov1_members_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +402,7 @@ func (x *StopSafety) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSafety.ProtoReflect.Descriptor instead.
 func (*StopSafety) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_members_proto_rawDescGZIP(), []int{3}
+	return file_api_vireov1_members_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StopSafety) GetSafe() bool {
@@ -346,16 +443,22 @@ const file_api_vireov1_members_proto_rawDesc = "" +
 	"\x16PHASE_SENDING_SNAPSHOT\x10\x03\x12\x15\n" +
 	"\x11PHASE_CATCHING_UP\x10\x04\x12\x0e\n" +
 	"\n" +
-	"PHASE_DONE\x10\x05\"@\n" +
+	"PHASE_DONE\x10\x05\"I\n" +
+	"\x18CancelReplacementRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x19\n" +
+	"\bnew_name\x18\x02 \x01(\tR\anewName\"*\n" +
+	"\x14CancellationProgress\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\"@\n" +
 	"\x16CheckSafeToStopRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"8\n" +
 	"\n" +
 	"StopSafety\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason2\xa4\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason2\xfd\x01\n" +
 	"\aMembers\x12N\n" +
-	"\rReplaceMember\x12\x1e.vireo.v1.ReplaceMemberRequest\x1a\x1d.vireo.v1.ReplacementProgress\x12I\n" +
+	"\rReplaceMember\x12\x1e.vireo.v1.ReplaceMemberRequest\x1a\x1d.vireo.v1.ReplacementProgress\x12W\n" +
+	"\x11CancelReplacement\x12\".vireo.v1.CancelReplacementRequest\x1a\x1e.vireo.v1.CancellationProgress\x12I\n" +
 	"\x0fCheckSafeToStop\x12 .vireo.v1.CheckSafeToStopRequest\x1a\x14.vireo.v1.StopSafetyB\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
 
 var (
@@ -371,22 +474,26 @@ func file_api_vireov1_members_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_members_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_members_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_vireov1_members_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_vireov1_members_proto_goTypes = []any{
-	(ReplacementProgress_Phase)(0), // 0: vireo.v1.ReplacementProgress.Phase
-	(*ReplaceMemberRequest)(nil),   // 1: vireo.v1.ReplaceMemberRequest
-	(*ReplacementProgress)(nil),    // 2: vireo.v1.ReplacementProgress
-	(*CheckSafeToStopRequest)(nil), // 3: vireo.v1.CheckSafeToStopRequest
-	(*StopSafety)(nil),             // 4: vireo.v1.StopSafety
+	(ReplacementProgress_Phase)(0),   // 0: vireo.v1.ReplacementProgress.Phase
+	(*ReplaceMemberRequest)(nil),     // 1: vireo.v1.ReplaceMemberRequest
+	(*ReplacementProgress)(nil),      // 2: vireo.v1.ReplacementProgress
+	(*CancelReplacementRequest)(nil), // 3: vireo.v1.CancelReplacementRequest
+	(*CancellationProgress)(nil),     // 4: vireo.v1.CancellationProgress
+	(*CheckSafeToStopRequest)(nil),   // 5: vireo.v1.CheckSafeToStopRequest
+	(*StopSafety)(nil),               // 6: vireo.v1.StopSafety
 }
 var file_api_vireov1_members_proto_depIdxs = []int32{
 	0, // 0: vireo.v1.ReplacementProgress.phase:type_name -> vireo.v1.ReplacementProgress.Phase
 	1, // 1: vireo.v1.Members.ReplaceMember:input_type -> vireo.v1.ReplaceMemberRequest
-	3, // 2: vireo.v1.Members.CheckSafeToStop:input_type -> vireo.v1.CheckSafeToStopRequest
-	2, // 3: vireo.v1.Members.ReplaceMember:output_type -> vireo.v1.ReplacementProgress
-	4, // 4: vireo.v1.Members.CheckSafeToStop:output_type -> vireo.v1.StopSafety
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
+	3, // 2: vireo.v1.Members.CancelReplacement:input_type -> vireo.v1.CancelReplacementRequest
+	5, // 3: vireo.v1.Members.CheckSafeToStop:input_type -> vireo.v1.CheckSafeToStopRequest
+	2, // 4: vireo.v1.Members.ReplaceMember:output_type -> vireo.v1.ReplacementProgress
+	4, // 5: vireo.v1.Members.CancelReplacement:output_type -> vireo.v1.CancellationProgress
+	6, // 6: vireo.v1.Members.CheckSafeToStop:output_type -> vireo.v1.StopSafety
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -403,7 +510,7 @@ func file_api_vireov1_members_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_members_proto_rawDesc), len(file_api_vireov1_members_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

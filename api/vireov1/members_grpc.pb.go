@@ -21,8 +21,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Members_ReplaceMember_FullMethodName   = "/vireo.v1.Members/ReplaceMember"
-	Members_CheckSafeToStop_FullMethodName = "/vireo.v1.Members/CheckSafeToStop"
+	Members_ReplaceMember_FullMethodName     = "/vireo.v1.Members/ReplaceMember"
+	Members_CancelReplacement_FullMethodName = "/vireo.v1.Members/CancelReplacement"
+	Members_CheckSafeToStop_FullMethodName   = "/vireo.v1.Members/CheckSafeToStop"
 )
 
 // MembersClient is the client API for Members service.
@@ -33,6 +34,9 @@ type MembersClient interface {
 	// progress. Repeat the call until the phase is PHASE_DONE: a change of leader
 	// can lose a replacement that is still in PHASE_PROPOSED.
 	ReplaceMember(ctx context.Context, in *ReplaceMemberRequest, opts ...grpc.CallOption) (*ReplacementProgress, error)
+	// CancelReplacement removes a new member that has no vote yet. Repeat the call
+	// until it reports done.
+	CancelReplacement(ctx context.Context, in *CancelReplacementRequest, opts ...grpc.CallOption) (*CancellationProgress, error)
 	// CheckSafeToStop tells whether the cell keeps a quorum without a log node.
 	CheckSafeToStop(ctx context.Context, in *CheckSafeToStopRequest, opts ...grpc.CallOption) (*StopSafety, error)
 }
@@ -49,6 +53,16 @@ func (c *membersClient) ReplaceMember(ctx context.Context, in *ReplaceMemberRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReplacementProgress)
 	err := c.cc.Invoke(ctx, Members_ReplaceMember_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membersClient) CancelReplacement(ctx context.Context, in *CancelReplacementRequest, opts ...grpc.CallOption) (*CancellationProgress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CancellationProgress)
+	err := c.cc.Invoke(ctx, Members_CancelReplacement_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +87,9 @@ type MembersServer interface {
 	// progress. Repeat the call until the phase is PHASE_DONE: a change of leader
 	// can lose a replacement that is still in PHASE_PROPOSED.
 	ReplaceMember(context.Context, *ReplaceMemberRequest) (*ReplacementProgress, error)
+	// CancelReplacement removes a new member that has no vote yet. Repeat the call
+	// until it reports done.
+	CancelReplacement(context.Context, *CancelReplacementRequest) (*CancellationProgress, error)
 	// CheckSafeToStop tells whether the cell keeps a quorum without a log node.
 	CheckSafeToStop(context.Context, *CheckSafeToStopRequest) (*StopSafety, error)
 	mustEmbedUnimplementedMembersServer()
@@ -87,6 +104,9 @@ type UnimplementedMembersServer struct{}
 
 func (UnimplementedMembersServer) ReplaceMember(context.Context, *ReplaceMemberRequest) (*ReplacementProgress, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplaceMember not implemented")
+}
+func (UnimplementedMembersServer) CancelReplacement(context.Context, *CancelReplacementRequest) (*CancellationProgress, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelReplacement not implemented")
 }
 func (UnimplementedMembersServer) CheckSafeToStop(context.Context, *CheckSafeToStopRequest) (*StopSafety, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckSafeToStop not implemented")
@@ -130,6 +150,24 @@ func _Members_ReplaceMember_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Members_CancelReplacement_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelReplacementRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembersServer).CancelReplacement(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Members_CancelReplacement_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembersServer).CancelReplacement(ctx, req.(*CancelReplacementRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Members_CheckSafeToStop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CheckSafeToStopRequest)
 	if err := dec(in); err != nil {
@@ -158,6 +196,10 @@ var Members_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReplaceMember",
 			Handler:    _Members_ReplaceMember_Handler,
+		},
+		{
+			MethodName: "CancelReplacement",
+			Handler:    _Members_CancelReplacement_Handler,
 		},
 		{
 			MethodName: "CheckSafeToStop",

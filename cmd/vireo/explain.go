@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
@@ -72,7 +73,7 @@ func explainStream(ctx context.Context, cluster *client.Client, name string, fro
 	defer cancel()
 	chain, err := control.FetchChain(ctx, cluster.Admin())
 	if err != nil {
-		return nil, err
+		return nil, errors.New(status.Convert(err).Message())
 	}
 	stream := slices.IndexFunc(chain.Streams, func(stream *pb.Stream) bool { return stream.Name == name })
 	if stream < 0 {

@@ -13,8 +13,27 @@ import (
 
 func newMemberCommand() *cobra.Command {
 	command := newGroupCommand("member", "Change the log nodes of a cell")
-	command.AddCommand(newMemberReplaceCommand(addClientFlags(command, true)))
+	connection := addClientFlags(command, true)
+	command.AddCommand(newMemberReplaceCommand(connection), newMemberCancelCommand(connection))
 	return command
+}
+
+// callMembers calls run with the cell of the first of names that is a member.
+func callMembers(ctx context.Context, connection *clientFlags, names []string, run func(members pb.MembersClient, cell uint32) error) error {
+	cluster, err := connection.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	cells, readError := control.ReadCells(ctx, cluster.Admin(), cluster.CountCells())
+	for _, name := range names {
+		if cell, isFound := control.FindCell(cells, name); isFound {
+			return run(pb.NewMembersClient(cluster.Conn()), cell)
+		}
+	}
+	return errors.Join(fmt.Errorf("no cell with a leader has a member %q", names[len(names)-1]), readError)
 }
 
 func newMemberReplaceCommand(connection *clientFlags) *cobra.Command {
@@ -26,32 +45,38 @@ show the progress. The old node keeps its vote until the new one has caught up.
 
 Put the new name and address in place of the old ones in every topology.json,
 and start "vireo log" for the new node with an empty data directory, before or
-after this command. Interrupting the command does not cancel the replacement.
+after this command. Interrupting the command does not cancel the replacement;
+"vireo member cancel" does. To correct the new name or address, run it again.
 
 A node that keeps its name and address needs no command, even with a new disk.`,
-		Example: "  vireo member replace log-0-2 log-0-4 10.0.0.14:7400 --url https://gateway.example:8443 --token \"$ADMIN_TOKEN\"",
+		Example: "  vireo member replace log-0-2 log-0-4 10.0.0.14:7400 --url https://gateway.example:8443",
 		Args:    cobra.ExactArgs(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request := &pb.ReplaceMemberRequest{OldName: arguments[0], NewName: arguments[1], NewAddress: arguments[2]}
-			cluster, err := connection.dial(command.Context())
-			if err != nil {
+			// If the new name is a member, the replacement may have finished. Otherwise that cell refuses.
+			return callMembers(command.Context(), connection, []string{request.NewName, request.OldName}, func(members pb.MembersClient, cell uint32) error {
+				request.Cell = cell
+				return control.ReplaceMember(command.Context(), members, request, func(text string) { fmt.Fprintln(command.OutOrStdout(), text) })
+			})
+		},
+	}
+}
+
+func newMemberCancelCommand(connection *clientFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "cancel NEW_NAME",
+		Short: "Cancel a replacement whose new node has no vote yet",
+		Long: `Remove the new node of an unfinished "vireo member replace". The old node stays
+a member. Interrupt that command first, or it starts the replacement again.`,
+		Example: "  vireo member cancel log-0-4 --url https://gateway.example:8443",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return callMembers(command.Context(), connection, arguments, func(members pb.MembersClient, cell uint32) error {
+				err := control.CancelReplacement(command.Context(), members, &pb.CancelReplacementRequest{Cell: cell, NewName: arguments[0]})
+				if err == nil {
+					fmt.Fprintf(command.OutOrStdout(), "Removed %s from cell %d.\n", arguments[0], cell)
+				}
 				return err
-			}
-			defer cluster.Close()
-			ctx, cancel := context.WithTimeout(command.Context(), statusTimeout)
-			defer cancel()
-			cells, readError := control.ReadCells(ctx, cluster.Admin(), cluster.CountCells())
-			cell, isFound := control.FindCell(cells, request.OldName)
-			if newCell, isTaken := control.FindCell(cells, request.NewName); isTaken {
-				// The replacement may have finished. Otherwise that cell refuses.
-				cell, isFound = newCell, true
-			}
-			if !isFound {
-				return errors.Join(fmt.Errorf("no cell with a leader has a member %q", request.OldName), readError)
-			}
-			request.Cell = cell
-			return control.ReplaceMember(command.Context(), pb.NewMembersClient(cluster.Conn()), request, func(text string) {
-				fmt.Fprintln(command.OutOrStdout(), text)
 			})
 		},
 	}

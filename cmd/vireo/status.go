@@ -19,7 +19,7 @@ func newStatusCommand() *cobra.Command {
 		Use:     "status",
 		Short:   "Show each cell's members, stages and streams",
 		Long:    "Show each cell's members, stages and streams. Counts start when a cell's leader does.\nThe exit status is 1 if a cell has no leader.",
-		Example: "  vireo status --cluster ./data\n  vireo status --cluster ./data --safe-to-stop log-0-2\n  vireo status --url https://gateway.example:8443 --token \"$ADMIN_TOKEN\" --json",
+		Example: "  vireo status --cluster ./data\n  vireo status --cluster ./data --safe-to-stop log-0-2\n  vireo status --url https://gateway.example:8443 --json",
 		Args:    cobra.NoArgs,
 	}
 	connection := addClientFlags(command, true)

@@ -22,6 +22,7 @@ import (
 	"example.com/vireo/internal/localcluster/clustertest"
 	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/simstage"
+	"example.com/vireo/internal/testwait"
 )
 
 const testWorkload = `{
@@ -143,6 +144,27 @@ func TestLostMemberIsReplaced(t *testing.T) {
 	o.expectOutput(0, "log-new has replaced", "member", "replace", lost.Name, member.Name, member.Address)
 
 	// The quorum now needs the new member.
+	require.NoError(t, leader.Kill())
+	o.submit("after")
+}
+
+func TestUnfinishedReplacementIsCancelled(t *testing.T) {
+	t.Parallel()
+	o := startOperator(t)
+	leader, followers := o.findLogNodes()
+	command := o.buildCommand("member", "replace", followers[0].Name, "log-mistake", findFreeAddress(t))
+	require.NoError(t, command.Start())
+	testwait.Until(t, "the new node is a member", func() bool {
+		output, _ := o.buildCommand("status").Output()
+		return strings.Contains(string(output), "log-mistake")
+	})
+	require.NoError(t, command.Process.Signal(os.Interrupt))
+	require.Error(t, command.Wait())
+
+	o.expectOutput(1, "is a full member", "member", "cancel", followers[0].Name)
+	o.expectOutput(0, "Removed log-mistake", "member", "cancel", "log-mistake")
+	o.expectOutput(1, `has a member "log-mistake"`, "member", "cancel", "log-mistake")
+	// The quorum now needs the member that was to be replaced.
 	require.NoError(t, leader.Kill())
 	o.submit("after")
 }

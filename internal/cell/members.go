@@ -40,13 +40,27 @@ func (s *membersService) ReplaceMember(ctx context.Context, request *pb.ReplaceM
 		return nil, err
 	}
 	err := s.node.log.ReplaceMember(request.OldName, raftlog.Member{Name: request.NewName, Address: request.NewAddress})
-	switch {
-	case errors.Is(err, raftlog.ErrNotLeader):
-		return nil, status.Error(codes.Unavailable, err.Error())
-	case err != nil && !errors.Is(err, raftlog.ErrChangeInProgress):
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	return describeReplacement(s.node.log.Status().Members, request.NewName), convertChangeError(err)
+}
+
+func (s *membersService) CancelReplacement(ctx context.Context, request *pb.CancelReplacementRequest) (*pb.CancellationProgress, error) {
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
 	}
-	return describeReplacement(s.node.log.Status().Members, request.NewName), nil
+	err := s.node.log.CancelReplacement(request.NewName)
+	return &pb.CancellationProgress{Done: err == nil}, convertChangeError(err)
+}
+
+// convertChangeError returns nil for a change that the caller only has to poll.
+func convertChangeError(err error) error {
+	switch {
+	case err == nil || errors.Is(err, raftlog.ErrChangeInProgress):
+		return nil
+	case errors.Is(err, raftlog.ErrNotLeader):
+		return status.Error(codes.Unavailable, err.Error())
+	default:
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
 }
 
 func describeReplacement(members []raftlog.MemberStatus, newName string) *pb.ReplacementProgress {

@@ -32,26 +32,45 @@ func FindCell(cells []*pb.CellStatus, name string) (cell uint32, isFound bool) {
 // its progress changes. If ctx ends first, the cell carries on by itself.
 func ReplaceMember(ctx context.Context, client pb.MembersClient, request *pb.ReplaceMemberRequest, report func(string)) error {
 	var lastText string
-	for {
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+	return pollLeader(ctx, func(callContext context.Context) (bool, error) {
 		progress, err := client.ReplaceMember(callContext, request)
-		cancel()
-		if code := status.Code(err); err != nil && code != codes.Unavailable && code != codes.DeadlineExceeded && ctx.Err() == nil {
-			return errors.New(status.Convert(err).Message())
-		}
-		if text := describeProgress(request, progress); text != lastText && ctx.Err() == nil {
+		if text := describeProgress(request, progress); text != lastText && ctx.Err() == nil && !isPermanent(err) {
 			lastText = text
 			report(text)
 		}
-		if progress.GetPhase() == pb.ReplacementProgress_PHASE_DONE {
+		return progress.GetPhase() == pb.ReplacementProgress_PHASE_DONE, err
+	})
+}
+
+// CancelReplacement returns once the cell has removed the new member.
+func CancelReplacement(ctx context.Context, client pb.MembersClient, request *pb.CancelReplacementRequest) error {
+	return pollLeader(ctx, func(callContext context.Context) (bool, error) {
+		progress, err := client.CancelReplacement(callContext, request)
+		return progress.GetDone(), err
+	})
+}
+
+// pollLeader repeats call, also through elections, until it reports done.
+func pollLeader(ctx context.Context, call func(context.Context) (isDone bool, err error)) error {
+	for {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		isDone, err := call(callContext)
+		cancel()
+		if isDone {
 			return nil
+		} else if isPermanent(err) && ctx.Err() == nil {
+			return errors.New(status.Convert(err).Message())
 		}
 		select {
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
-			return fmt.Errorf("stopped following the replacement; run the command again to resume: %w", ctx.Err())
+			return errors.New("interrupted before the change had finished; run the command again to resume")
 		}
 	}
+}
+
+func isPermanent(err error) bool {
+	return err != nil && status.Code(err) != codes.Unavailable && status.Code(err) != codes.DeadlineExceeded
 }
 
 func describeProgress(request *pb.ReplaceMemberRequest, progress *pb.ReplacementProgress) string {
@@ -86,7 +105,7 @@ func CheckSafeToStop(ctx context.Context, client pb.MembersClient, cells []*pb.C
 		return nil
 	}
 	if !slices.ContainsFunc(cells, func(cell *pb.CellStatus) bool { return slices.Contains(cell.Gateways, name) }) {
-		return errors.New("no log node or connected gateway has that name")
+		return errors.New("no log node or connected gateway has that name; a worker needs no check, since SIGTERM drains it")
 	}
 	for _, cell := range cells {
 		if !slices.ContainsFunc(cell.Gateways, func(gateway string) bool { return gateway != name }) {

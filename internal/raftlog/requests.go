@@ -86,6 +86,13 @@ func (n *Node) ReplaceMember(oldName string, replacement Member) (err error) {
 	return err
 }
 
+// CancelReplacement removes newName, a replacement that has no vote yet. Repeat
+// the call while it returns ErrChangeInProgress.
+func (n *Node) CancelReplacement(newName string) (err error) {
+	n.withReplica(func(r *replica.Replica) { err = r.CancelReplacement(newName) })
+	return err
+}
+
 // CheckSafeToStop returns nil if the cell keeps a working quorum when the named
 // node stops, and otherwise the reason. Only the leader can tell, and its
 // answer can be up to ActivityTimeout old.

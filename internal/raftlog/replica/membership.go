@@ -63,9 +63,14 @@ func addLearner(membership *logpb.Membership, name string, id uint64) *logpb.Mem
 // addReplacement adds a member without IDs, in place of any earlier replacement
 // for oldName.
 func addReplacement(membership *logpb.Membership, oldName string, replacement Member) *logpb.Membership {
+	next := removeReplacement(membership, oldName)
+	next.Members = append(next.Members, &logpb.Member{Name: replacement.Name, Address: replacement.Address, Replaces: oldName})
+	return next
+}
+
+func removeReplacement(membership *logpb.Membership, oldName string) *logpb.Membership {
 	next := cloneMembership(membership)
 	next.Members = slices.DeleteFunc(next.Members, func(member *logpb.Member) bool { return member.Replaces == oldName })
-	next.Members = append(next.Members, &logpb.Member{Name: replacement.Name, Address: replacement.Address, Replaces: oldName})
 	return next
 }
 

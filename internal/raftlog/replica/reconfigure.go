@@ -96,6 +96,25 @@ func (r *Replica) ReplaceMember(oldName string, replacement Member) error {
 	return nil
 }
 
+// CancelReplacement proposes to remove newName, a replacement that has no vote
+// yet. It returns ErrChangeInProgress until a committed membership lacks it.
+func (r *Replica) CancelReplacement(newName string) error {
+	member := findMemberByName(r.membership, newName)
+	switch {
+	case r.leadership == nil:
+		return ErrNotLeader
+	case !r.canChangeMembership() || isJoint(r.membership):
+		return ErrChangeInProgress
+	case member == nil:
+		return nil
+	case member.Replaces == "":
+		return fmt.Errorf("%s is a full member, so it can only be replaced", newName)
+	}
+	r.proposeMembership(removeReplacement(r.membership, member.Replaces))
+	r.advance()
+	return ErrChangeInProgress
+}
+
 // CheckSafeToStop returns nil if the cell keeps a quorum of voters that are
 // active and caught up when the named node stops, and otherwise the reason.
 func (r *Replica) CheckSafeToStop(name string) error {

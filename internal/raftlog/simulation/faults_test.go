@@ -213,6 +213,11 @@ func (w *world) pollReplacement() {
 		if p.isPaused || r.finishedAt > 0 {
 			continue
 		}
+		// The operator sometimes cancels, and starts over at the next poll.
+		if !w.isHealed && w.random.IntN(10) == 0 {
+			_ = p.replica.CancelReplacement(r.next.Name)
+			continue
+		}
 		// A stale leader may know neither name, so errors prove nothing.
 		_ = p.replica.ReplaceMember(r.old.Name, r.next.Member)
 		if status := p.replica.GetStatus(); hasMember(status, r.next.Name) && !hasMember(status, r.old.Name) {
