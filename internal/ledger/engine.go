@@ -40,8 +40,8 @@ type task struct {
 	isLeading bool
 	// captured, if not nil, receives the state after every earlier task.
 	captured chan<- *wire.LedgerState
-	// flushed, if not nil, is closed once that state is durable or the ledger has failed.
-	flushed chan<- struct{}
+	// afterFlush, if not nil, makes that state durable; see persistRequest.
+	afterFlush func()
 }
 
 // engine is an open store and the goroutines that maintain it. Restore replaces
@@ -61,13 +61,11 @@ type engine struct {
 
 	persistRequests chan persistRequest
 	// persistCount is the number of requests that the persister has not finished.
-	// Only Flush adds a second one.
+	// Only Flush and Snapshot add further ones.
 	persistCount   atomic.Int32
 	stateFileBytes atomic.Int64
-	// stateFileMutex is held while the state file is replaced or put in a snapshot.
-	// It guards manifest, which is the state file's.
-	stateFileMutex sync.Mutex
-	manifest       *wire.RecordManifest
+	// manifest is the state file's.
+	manifest atomic.Pointer[wire.RecordManifest]
 	// deletedFeedEnd is the offset before which the persister has deleted the feed.
 	deletedFeedEnd atomic.Uint64
 	mergeSignals   chan struct{}
@@ -95,7 +93,7 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 		return nil, position{}, err
 	}
 	e := &engine{
-		directory: directory, options: options, progress: progress, db: db, records: records, manifest: saved.Records,
+		directory: directory, options: options, progress: progress, db: db, records: records,
 		writer:          writer{state: state, encoder: newEncoder(), batch: db.NewBatch(), capturedClockUS: state.clockUS},
 		tasks:           make(chan task, maxQueuedTasks),
 		queueBytes:      semaphore.NewWeighted(maxQueuedBytes),
@@ -103,6 +101,7 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 		persistRequests: make(chan persistRequest, 1),
 		mergeSignals:    make(chan struct{}, 1),
 	}
+	e.manifest.Store(saved.Records)
 	progress.durable.Store(state.getView())
 	progress.publishStored(state.getView())
 	e.checkFreeSpace()
@@ -164,7 +163,7 @@ func (e *engine) submit(work task) {
 	// Acquire fails only if its context ends, and the writer always releases.
 	_ = e.queueBytes.Acquire(context.Background(), work.getQueueWeight())
 	e.tasks <- work
-	if work.captured != nil || work.flushed != nil {
+	if work.captured != nil || work.afterFlush != nil {
 		sendSignal(e.urgentSignals)
 	}
 }
@@ -192,12 +191,18 @@ func (e *engine) captureState() *wire.LedgerState {
 	return <-captured
 }
 
-// flush returns once the state after every submitted task is durable, or the
-// ledger has failed.
-func (e *engine) flush() {
-	flushed := make(chan struct{})
-	e.submit(task{flushed: flushed})
-	<-flushed
+// flush makes the state after every submitted task durable, and then runs use on the
+// persister, so that none of that state's files is replaced or deleted meanwhile.
+func (e *engine) flush(use func() error) error {
+	result := make(chan error, 1)
+	e.submit(task{afterFlush: func() {
+		err := e.progress.getError()
+		if err == nil {
+			err = use()
+		}
+		result <- err
+	}})
+	return <-result
 }
 
 // report records err, if it is not nil, as the ledger's failure.

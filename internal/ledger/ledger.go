@@ -19,7 +19,7 @@ var ErrClosed = errors.New("the ledger is closed")
 
 // Ledger implements raftlog.StateMachine.
 //
-// Apply, SetLeading, Restore, Unfinished, Clock, ClockLostTerm, Model, Flush,
+// Apply, SetLeading, Restore, Unfinished, Clock, ClockLostTerm, Model,
 // HashState and Close must be called by one goroutine at a time. The other methods
 // are safe for concurrent use.
 type Ledger struct {
@@ -157,11 +157,7 @@ func (l *Ledger) decodeNextHeader(entry raftlog.Entry) (*wire.LogEntry, error) {
 
 // Flush advances DurablePosition to the last applied index.
 func (l *Ledger) Flush() error {
-	if err := l.progress.getError(); err != nil {
-		return err
-	}
-	l.engine.flush()
-	return l.progress.getError()
+	return l.read(func(e *engine) error { return e.flush(func() error { return nil }) })
 }
 
 // Clock returns the log clock of the last applied entry.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -76,7 +77,7 @@ func TestKeysSurviveCompactionSnapshotAndRestart(t *testing.T) {
 	f.advanceClock(2 * time.Minute)
 	testwait.Until(t, "the eight runs of the index are merged", func() bool {
 		require.NoError(t, f.Flush())
-		return len(f.engine.manifest.Classes[0].Runs) < 4
+		return len(f.engine.manifest.Load().Classes[0].Runs) < 4
 	})
 	require.NoError(t, f.engine.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	snapshot := filepath.Join(t.TempDir(), "snapshot")
@@ -88,6 +89,27 @@ func TestKeysSurviveCompactionSnapshotAndRestart(t *testing.T) {
 		f.expectResult("long", key, "kept")
 		f.expectResult("short", key, "")
 	}
+}
+
+func TestSnapshotHoldsEveryAppliedEntryAndCopiesNoRecord(t *testing.T) {
+	directory, snapshot := filepath.Join(t.TempDir(), "ledger"), filepath.Join(t.TempDir(), "snapshot")
+	f := newFixture(t, directory, Options{})
+	f.finish("long", "result", "before")
+	index, err := f.Snapshot(snapshot)
+	require.NoError(t, err)
+	require.Equal(t, f.head.index, index)
+	paths, err := filepath.Glob(filepath.Join(snapshot, "records-*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	linked, err := os.Stat(paths[0])
+	require.NoError(t, err)
+
+	f.finish("long", "result", "after")
+	f.expectResult("long", "after", "result")
+	original, err := os.Stat(filepath.Join(directory, storeName, linked.Name()))
+	require.NoError(t, err)
+	require.True(t, os.SameFile(linked, original))
+	require.Equal(t, linked.Size(), original.Size())
 }
 
 func TestStateLevelsOffUnderEndlessNewKeys(t *testing.T) {

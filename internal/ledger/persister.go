@@ -24,8 +24,8 @@ const (
 type persistRequest struct {
 	state      *wire.LedgerState
 	generation *recordstore.Generation
-	// done, if not nil, is closed afterwards.
-	done chan<- struct{}
+	// afterFlush, if not nil, runs once the state is durable or the ledger has failed.
+	afterFlush func()
 }
 
 func (e *engine) startPersist(request persistRequest) {
@@ -71,8 +71,8 @@ func (e *engine) runMerger(ctx context.Context) {
 func (e *engine) persist(request persistRequest) {
 	e.report("persist the state", e.writeState(request))
 	e.persistCount.Add(-1)
-	if request.done != nil {
-		close(request.done)
+	if request.afterFlush != nil {
+		request.afterFlush()
 	}
 }
 
@@ -90,12 +90,10 @@ func (e *engine) writeState(request persistRequest) error {
 	if err != nil {
 		return err
 	}
-	e.stateFileMutex.Lock()
-	defer e.stateFileMutex.Unlock()
 	if err := writeStateFile(e.options.FS, e.directory, content); err != nil {
 		return err
 	}
-	e.manifest = manifest
+	e.manifest.Store(manifest)
 	e.stateFileBytes.Store(int64(len(content)))
 	e.progress.durable.Store(&view{index: state.Index, term: state.Term})
 	return errors.Join(e.records.RemoveObsolete(obsoleteNames), e.deleteFeedBefore(state.FeedStart))

@@ -17,10 +17,7 @@ func (e *engine) runScrubber(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		e.stateFileMutex.Lock()
-		manifest := e.manifest
-		e.stateFileMutex.Unlock()
-		if err := e.records.Scrub(ctx, manifest, scrubBytesPerSecond); ctx.Err() == nil {
+		if err := e.records.Scrub(ctx, e.manifest.Load(), scrubBytesPerSecond); ctx.Err() == nil {
 			e.report("scrub the records", err)
 		}
 	}

@@ -12,28 +12,34 @@ import (
 // Snapshot creates directory, which must not exist, with the state as of the
 // returned index, which is durable. It holds only regular files, most of them
 // hard links, and later changes to the ledger do not affect it.
+//
+// It flushes first, because a member needs several times more bytes and CPU time to
+// replay an entry than to receive the outcomes in it.
 func (l *Ledger) Snapshot(directory string) (index uint64, err error) {
 	err = l.read(func(e *engine) error {
-		// While the state file stays the same, nothing that it needs can expire.
-		e.stateFileMutex.Lock()
-		defer e.stateFileMutex.Unlock()
-		index = e.progress.durable.Load().index
-		if err := e.db.Checkpoint(directory); err != nil {
-			return err
-		}
-		if err := e.records.Export(e.manifest, directory); err != nil {
-			return err
-		}
-		fs := e.options.FS
-		if err := vfs.LinkOrCopy(fs, fs.PathJoin(e.directory, stateFileName), fs.PathJoin(directory, stateFileName)); err != nil {
-			return err
-		}
-		return syncPath(fs.OpenDir(directory))
+		return e.flush(func() error {
+			index = e.progress.durable.Load().index
+			return e.exportFiles(directory)
+		})
 	})
 	if err != nil {
 		return 0, fmt.Errorf("snapshot the ledger to %s: %w", directory, err)
 	}
 	return index, nil
+}
+
+func (e *engine) exportFiles(directory string) error {
+	if err := e.db.Checkpoint(directory); err != nil {
+		return err
+	}
+	if err := e.records.Export(e.manifest.Load(), directory); err != nil {
+		return err
+	}
+	fs := e.options.FS
+	if err := vfs.LinkOrCopy(fs, fs.PathJoin(e.directory, stateFileName), fs.PathJoin(directory, stateFileName)); err != nil {
+		return err
+	}
+	return syncPath(fs.OpenDir(directory))
 }
 
 // Restore replaces the state by the snapshot in directory, which the caller may

@@ -66,7 +66,8 @@ func (e *engine) runTask(work task, isLast bool) {
 		}
 	}
 	w.uncapturedBytes += work.byteCount
-	isPersistDue := work.flushed != nil || e.isPersistDue()
+	isFlush := work.afterFlush != nil
+	isPersistDue := isFlush || e.isPersistDue()
 	if isLast || isPersistDue || work.captured != nil || w.batch.Len()+e.records.CountPendingBytes() >= maxBatchBytes {
 		e.commitBatch()
 	}
@@ -77,7 +78,8 @@ func (e *engine) runTask(work task, isLast bool) {
 		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
 		e.drawPersistAdvance()
 		w.state.unfinished.detachOldRequests()
-		e.startPersist(persistRequest{state: w.state.capture(), generation: e.records.Seal(toDuration(w.state.clockUS)), done: work.flushed})
+		generation := e.records.Seal(toDuration(w.state.clockUS), isFlush)
+		e.startPersist(persistRequest{state: w.state.capture(), generation: generation, afterFlush: work.afterFlush})
 	}
 }
 

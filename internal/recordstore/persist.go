@@ -2,7 +2,7 @@ package recordstore
 
 import (
 	"errors"
-	"io"
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,15 +26,16 @@ type sealedClass struct {
 }
 
 // Seal ends a generation after Commit. It does no I/O. The caller passes every
-// generation to Persist, in order, or to Discard.
-func (s *Store) Seal(now time.Duration) *Generation {
+// generation to Persist, in order, or to Discard. With closesSegments, no file of the
+// generation's manifest grows any more, as Export requires.
+func (s *Store) Seal(now time.Duration, closesSegments bool) *Generation {
 	generation := &Generation{now: now}
 	for _, c := range s.classes {
 		sealed := sealedClass{class: c, closedCount: len(c.segments)}
 		for _, segment := range c.segments {
 			sealed.segments = append(sealed.segments, *segment)
 		}
-		if last := len(c.segments) - 1; last >= 0 && now < c.segments[last].closeAt {
+		if last := len(c.segments) - 1; last >= 0 && !closesSegments && now < c.segments[last].closeAt {
 			sealed.closedCount--
 		}
 		c.segments = slices.Delete(c.segments, 0, sealed.closedCount)
@@ -165,39 +166,26 @@ func (s *Store) RemoveObsolete(names []string) error {
 	return nil
 }
 
-// Export adds the files of manifest to the directory target, as hard links
-// except for open segments. The caller keeps RemoveObsolete from running.
+// Export adds hard links to the files of manifest, which must have no open segment,
+// to the directory target. The caller keeps RemoveObsolete from running.
 func (s *Store) Export(manifest *wire.RecordManifest, target string) error {
-	d := s.directory
-	link := func(name string) error { return vfs.LinkOrCopy(d.fs, d.getPath(name), d.fs.PathJoin(target, name)) }
+	var names []string
 	for _, saved := range manifest.GetClasses() {
 		for _, segment := range saved.Segments {
-			var err error
-			if name := formatFileName(segmentPrefix, segment.Number); segment.IsOpen {
-				err = d.copyPrefix(name, int64(segment.Length), directory{d.fs, target})
-			} else {
-				err = link(name)
+			if segment.IsOpen {
+				return fmt.Errorf("segment %d is open, expected a manifest of closed segments", segment.Number)
 			}
-			if err != nil {
-				return err
-			}
+			names = append(names, formatFileName(segmentPrefix, segment.Number))
 		}
 		for _, r := range saved.Runs {
-			if err := link(formatFileName(runPrefix, r.Number)); err != nil {
-				return err
-			}
+			names = append(names, formatFileName(runPrefix, r.Number))
+		}
+	}
+	d := s.directory
+	for _, name := range names {
+		if err := vfs.LinkOrCopy(d.fs, d.getPath(name), d.fs.PathJoin(target, name)); err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-func (d directory) copyPrefix(name string, length int64, target directory) error {
-	return d.readFile(name, func(source vfs.File) error {
-		file, err := target.createFile(name)
-		if err != nil {
-			return err
-		}
-		_, err = io.CopyN(file, source, length)
-		return errors.Join(err, file.Sync(), file.Close())
-	})
 }

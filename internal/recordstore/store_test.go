@@ -30,7 +30,7 @@ func openStore(t *testing.T, disk vfs.FS, manifest *wire.RecordManifest) *Store 
 func persistStore(t *testing.T, store *Store, now time.Duration) *wire.RecordManifest {
 	t.Helper()
 	require.NoError(t, store.Commit())
-	manifest, obsoleteNames, err := store.Persist(store.Seal(now))
+	manifest, obsoleteNames, err := store.Persist(store.Seal(now, false))
 	require.NoError(t, err)
 	require.NoError(t, store.RemoveObsolete(obsoleteNames))
 	return manifest
