@@ -116,6 +116,10 @@ func (n *Node) Run(ctx context.Context) error {
 	control.Stop()
 	err = errors.Join(err, n.mux.Close())
 	n.tasks.Wait()
+	if err == nil {
+		// The next process then replays nothing, and so regains its vote sooner.
+		err = n.ledger.Flush()
+	}
 	return errors.Join(err, n.ledger.Close())
 }
 
