@@ -97,7 +97,7 @@ func (n *Node) streamSnapshot(ctx context.Context, link *transport.Link, transfe
 	if err := errors.Join(link.Write(header), receiveSnapshotReply(link)); err != nil {
 		return err
 	}
-	limiter := rate.NewLimiter(snapshotBytesPerSecond, 4*snapshot.ChunkBytes)
+	limiter := rate.NewLimiter(snapshotBytesPerSecond, 16*snapshot.ChunkBytes)
 	return snapshot.ReadChunks(n.options.FS, directory, header.Files, func(chunk *logpb.SnapshotChunk) error {
 		if err := limiter.WaitN(ctx, len(chunk.Data)); err != nil {
 			return err

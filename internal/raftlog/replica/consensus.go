@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	maxMessageBytes     = 1 << 20
+	// maxMessageBytes lets a link encode the entries for a member that is behind in a
+	// pooled buffer. A larger entry is a message by itself.
+	maxMessageBytes     = 128 << 10
 	maxInflightMessages = 8192
 	maxInflightBytes    = 64 << 20
 	// maxBacklogBytes bounds a leader's uncommitted entries and a follower's

@@ -18,8 +18,9 @@ import (
 	"example.com/vireo/internal/raftlog/wal"
 )
 
-// ChunkBytes is the largest chunk.
-const ChunkBytes = 1 << 20
+// ChunkBytes is the largest chunk. A link encodes one in a pooled buffer, whereas a
+// much larger one would be garbage for the leader to collect.
+const ChunkBytes = 256 << 10
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
