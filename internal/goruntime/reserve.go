@@ -32,15 +32,18 @@ func ReserveHeap(ctx context.Context, reservedBytes int) {
 	}
 }
 
-// touchHeap leaves garbage. The runtime keeps its pages for as long as the heap's
-// goal does not fall and collections are due to allocation.
+// touchHeap fills the heap with garbage up to sizeBytes, which counts what other
+// goroutines allocate meanwhile. The collector must be off. The runtime keeps the pages
+// for as long as the heap's goal does not fall and collections are due to allocation.
 func touchHeap(sizeBytes int) {
-	chunks, pageBytes := make([][]byte, sizeBytes/touchChunkBytes), os.Getpagesize()
-	for index := range chunks {
-		chunks[index] = make([]byte, touchChunkBytes)
-		for offset := 0; offset < touchChunkBytes; offset += pageBytes {
-			chunks[index][offset] = 1
+	used := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	var chunks [][]byte
+	for metrics.Read(used); used[0].Value.Uint64() < uint64(sizeBytes); metrics.Read(used) {
+		chunk := make([]byte, touchChunkBytes)
+		for offset := 0; offset < len(chunk); offset += os.Getpagesize() {
+			chunk[offset] = 1
 		}
+		chunks = append(chunks, chunk)
 	}
 	runtime.KeepAlive(chunks)
 }

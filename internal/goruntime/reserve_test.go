@@ -49,6 +49,15 @@ func TestReservedHeapIsResidentAtOnce(t *testing.T) {
 	require.GreaterOrEqual(t, resident, float64(testReservedBytes))
 }
 
+func TestReservationCountsTheHeapThatIsInUse(t *testing.T) {
+	live := make([]byte, testReservedBytes/2)
+	runtime.GC()
+	allocatedBytes := readMetric("/gc/heap/allocs:bytes")
+	reserveTestHeap(t)
+	require.InDelta(t, testReservedBytes/2, readMetric("/gc/heap/allocs:bytes")-allocatedBytes, 2*touchChunkBytes)
+	runtime.KeepAlive(live)
+}
+
 func TestHeapGoalStaysAtTheReservationWhileTheLiveHeapChanges(t *testing.T) {
 	reserveTestHeap(t)
 	for _, liveBytes := range []int{0, testReservedBytes / 4, testReservedBytes / 16} {
