@@ -132,7 +132,11 @@ func (n *Node) receiveSnapshot(link *transport.Link) error {
 
 func (n *Node) installSnapshot(link *transport.Link, header *logpb.SnapshotHeader) (err error) {
 	if !n.receiveMutex.TryLock() {
-		return errors.New("another snapshot is being received")
+		// An earlier leader's transfer can take hours. A refusal before its end would
+		// make the sender take another snapshot every second.
+		n.receiveMutex.Lock()
+		defer n.receiveMutex.Unlock()
+		return errors.New("another snapshot was being received")
 	}
 	defer n.receiveMutex.Unlock()
 	installed := make(chan struct{})
