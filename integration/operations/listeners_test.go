@@ -3,6 +3,7 @@ package operations
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"os"
@@ -23,6 +24,7 @@ import (
 	"example.com/vireo/internal/localcluster/clustertest"
 	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/secret"
+	"example.com/vireo/internal/stubcell"
 	"example.com/vireo/internal/testwait"
 	"example.com/vireo/internal/transport"
 )
@@ -278,6 +280,23 @@ func requirePython(t *testing.T) string {
 	}
 	require.NoError(t, err, "%s", output)
 	return strings.TrimSpace(string(output))
+}
+
+// The first release wrote no metrics token.
+func TestNodeWithoutAMetricsTokenStartsAndServesNoMetrics(t *testing.T) {
+	t.Parallel()
+	directory, address := t.TempDir(), findFreeAddress(t)
+	cell, err := stubcell.Start(directory, 1, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(cell.Close)
+	startProcess(t, clustertest.BuildBinary(t), "worker", "--cluster-dir", directory, "--name", "w", "--stage", "s",
+		"--handler-url", "http://"+address+"/healthz", "--metrics-listen", address)
+	waitUntilListening(t, address)
+	for _, header := range []http.Header{nil, {"Authorization": {"Bearer "}}} {
+		code, err := fetchStatus(t.Context(), "GET /metrics", address, header)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusUnauthorized, code)
+	}
 }
 
 func TestReadinessFollowsEachRolesState(t *testing.T) {

@@ -32,8 +32,8 @@ func (h *Handler) loadToken() (secret.Token, error) {
 		return "", nil
 	}
 	token, err := secret.Load(filepath.Join(home, UserTokenFile))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-		return "", nil
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable {
+		return "", nil // a service that needs the token fails the readiness check
 	}
 	return token, err
 }

@@ -56,6 +56,10 @@ func TestTokenFileIsChosenByFlagThenVariableThenHome(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, c.expected, handler.token, name)
 	}
-	_, err := NewHandler(Options{URL: local, Concurrency: 1, TokenPath: filepath.Join(home, "absent")})
+	t.Setenv(TokenFileVariable, "")
+	t.Setenv("HOME", os.DevNull)
+	_, err := NewHandler(Options{URL: local, Concurrency: 1})
+	require.NoError(t, err, "a service account's home need not be a directory")
+	_, err = NewHandler(Options{URL: local, Concurrency: 1, TokenPath: filepath.Join(home, "absent")})
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
