@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,7 +47,9 @@ func skipIfShort(t *testing.T) {
 
 func runLocal(t *testing.T, w *workload.Workload) *bench.Report {
 	t.Helper()
-	result, err := bench.RunLocal(t.Context(), bench.Options{Workload: w}, bench.Local{Fleet: newFleet(w, 1), Binary: clustertest.BuildBinary(t)})
+	// On a busy machine, a fault or the recovery from it can come after the workload's end.
+	local := bench.Local{Fleet: newFleet(w, 1), Binary: clustertest.BuildBinary(t), MaxOvertime: time.Minute}
+	result, err := bench.RunLocal(t.Context(), bench.Options{Workload: w}, local)
 	require.NoError(t, err)
 	if len(result.Faults) != len(w.Faults) {
 		t.Errorf("%d of %d faults were injected: %v", len(result.Faults), len(w.Faults), result.Warnings)

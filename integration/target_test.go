@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,9 +18,6 @@ import (
 	"example.com/vireo/internal/workload"
 )
 
-// connectTimeout is the time that the shards get to connect before their common start.
-const connectTimeout = 2 * time.Second
-
 func startCluster(t *testing.T, w *workload.Workload, cellCount int) *localcluster.Cluster {
 	t.Helper()
 	options, err := localcluster.NewWorkloadOptions(w, "", newFleet(w, cellCount), "sleep")
@@ -31,21 +29,33 @@ func startCluster(t *testing.T, w *workload.Workload, cellCount int) *localclust
 // after warm-up, and returns the paths of the histories.
 func runShards(t *testing.T, cluster *localcluster.Cluster, w *workload.Workload, shardCount int, disturb func() error) []string {
 	t.Helper()
-	directory, startAt := t.TempDir(), time.Now().Add(connectTimeout)
+	directory := t.TempDir()
+	var connecting sync.WaitGroup
+	connecting.Add(shardCount)
+	waitForStartTime := sync.OnceValue(func() time.Time {
+		connecting.Wait()
+		return time.Now()
+	})
 	var paths []string
 	var tasks errgroup.Group
 	for index := range shardCount {
 		options := bench.Options{Workload: w, HistoryPath: filepath.Join(directory, fmt.Sprint(index))}
 		paths = append(paths, options.HistoryPath)
 		tasks.Go(func() error {
+			markConnected := sync.OnceFunc(connecting.Done)
+			defer markConnected()
 			_, err := bench.RunTarget(t.Context(), options, bench.Target{
 				Client: cluster.NewClientConfig(cluster.Token), AdminToken: cluster.AdminToken,
-				Shard: bench.Shard{Index: index, Count: shardCount}, StartAt: startAt,
+				Shard: bench.Shard{Index: index, Count: shardCount},
+				GetStartTime: func() time.Time {
+					markConnected()
+					return waitForStartTime()
+				},
 			})
 			return err
 		})
 	}
-	time.Sleep(time.Until(startAt.Add(w.Warmup() + time.Second)))
+	time.Sleep(time.Until(waitForStartTime().Add(w.Warmup() + time.Second)))
 	require.NoError(t, errors.Join(disturb(), tasks.Wait()))
 	return paths
 }

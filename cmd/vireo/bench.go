@@ -107,9 +107,11 @@ func (o *benchOptions) runTarget(command *cobra.Command) (*bench.Report, error) 
 		return nil, fmt.Errorf("--shard: %w", err)
 	}
 	if o.startAt != "" {
-		if target.StartAt, err = parseStartTime(o.startAt); err != nil {
+		startAt, err := parseStartTime(o.startAt)
+		if err != nil {
 			return nil, err
 		}
+		target.GetStartTime = func() time.Time { return startAt }
 	} else if target.Shard.Count > 1 {
 		return nil, errors.New("--shard needs --start-at, with the same value for every shard")
 	}

@@ -86,7 +86,7 @@ func mergeMeasurements(readers []*history.Reader) (*measurements, error) {
 			return nil, fmt.Errorf("%s: measurements: %w", reader.Name, err)
 		}
 		if part.Fleet != nil {
-			total.Fleet, total.Usage = part.Fleet, part.Usage
+			total.Fleet, total.Usage, total.Overtime = part.Fleet, part.Usage, part.Overtime
 		}
 		total.GeneratorCPU += part.GeneratorCPU
 		total.ServiceTimeRatio = cmp.Or(total.ServiceTimeRatio, part.ServiceTimeRatio)
@@ -109,7 +109,7 @@ type analysis struct {
 	result    *Report
 
 	policy                        string
-	terms                         map[uint32]uint64
+	lastSamples                   map[uint32]*history.StatusSample // by cell
 	lags, acceptDelays, overheads report.Latencies
 }
 
@@ -128,8 +128,10 @@ func analyzeHistories(readers []*history.Reader) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	extended := w.Clone()
+	extended.DurationSeconds += measured.Overtime.Seconds()
 	a := &analysis{
-		workload: w, measured: measured, collector: report.NewCollector(w), terms: map[uint32]uint64{},
+		workload: w, measured: measured, collector: report.NewCollector(extended), lastSamples: map[uint32]*history.StatusSample{},
 		result: &Report{RunID: readers[0].Header.RunId, Faults: measured.Faults, FailureCodes: map[string]int{}, RefusalCodes: map[string]int{}},
 	}
 	slices.SortFunc(a.result.Faults, func(x, y Fault) int { return cmp.Compare(x.Seconds, y.Seconds) })
@@ -147,13 +149,16 @@ func analyzeHistories(readers []*history.Reader) (*Report, error) {
 func (a *analysis) recordStatus(sample *history.StatusSample) {
 	at, status := time.Duration(sample.ReceivedUs)*time.Microsecond, sample.GetStatus()
 	cell := status.GetCell()
-	if term, isKnown := a.terms[cell]; isKnown && status.GetTerm() > term {
+	if last := a.lastSamples[cell]; last != nil && status.GetTerm() > last.Status.GetTerm() {
 		began := at - time.Duration(status.GetUptimeUs())*time.Microsecond
-		a.result.Elections = append(a.result.Elections, Election{a.toSeconds(began), cell, status.GetTerm(), status.GetLeader()})
-	} else if isKnown && status.GetTerm() < term {
+		a.result.Elections = append(a.result.Elections, Election{
+			Seconds: a.toSeconds(began), Cell: cell, Term: status.GetTerm(), Leader: status.GetLeader(),
+			earliestAt: time.Duration(last.ReceivedUs)*time.Microsecond - statusTimeout,
+		})
+	} else if last != nil && status.GetTerm() < last.Status.GetTerm() {
 		return // A deposed leader answered.
 	}
-	a.terms[cell], a.policy = status.GetTerm(), cmp.Or(status.GetPolicy(), pb.DefaultPolicy)
+	a.lastSamples[cell], a.policy = sample, cmp.Or(status.GetPolicy(), pb.DefaultPolicy)
 	a.collector.RecordStatus(at, int(cell), status.GetStages())
 }
 
@@ -184,6 +189,7 @@ func (a *analysis) recordRequest(request checker.Request) {
 		a.result.RefusalCodes[request.Code]++
 	case checker.Failed:
 		a.result.FailureCodes[cmp.Or(request.Code, "violation")]++
+		attributeFailure(a.result.Elections, request.ID, at+request.Latency)
 	}
 	if request.ID == nil {
 		return
@@ -207,7 +213,7 @@ func (a *analysis) buildReport(verdict *checker.Result) *Report {
 	r.Checked, r.Usage, r.UnexpectedExits, r.Warnings = verdict.Evidence, measured.Usage, measured.Exits, measured.Warnings
 	r.ServiceTimeRatio = measured.ServiceTimeRatio
 	r.AcceptMs, r.OverheadMs = a.acceptDelays.Summarize(), a.overheads.Summarize()
-	r.Generator = Generator{LagMs: a.lags.Summarize(), Cores: measured.GeneratorCPU.Seconds() / r.DurationSeconds}
+	r.Generator = Generator{LagMs: a.lags.Summarize(), Cores: measured.GeneratorCPU.Seconds() / a.workload.DurationSeconds}
 	if measured.Usage != nil {
 		perRequest := func(role string) float64 {
 			return measured.Usage[role].Cores * r.DurationSeconds * 1e6 / float64(max(r.Offered, 1))

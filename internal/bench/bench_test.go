@@ -61,6 +61,28 @@ func TestAcceptsResumeWithARequestSentToTheCellAfterTheFault(t *testing.T) {
 	}
 }
 
+func TestFailureCountsAtTheLastElectionThatItsRequestMayHaveMet(t *testing.T) {
+	elections := []Election{{Term: 3, earliestAt: 2 * time.Second}, {Term: 5, earliestAt: 6 * time.Second}}
+	attributeFailure(elections, &pb.RequestID{Term: 2}, time.Second)            // answered before both
+	attributeFailure(elections, &pb.RequestID{Term: 3}, 5*time.Second)          // between them
+	attributeFailure(elections, &pb.RequestID{Term: 5}, 7*time.Second)          // after both
+	attributeFailure(elections, &pb.RequestID{Term: 2, Cell: 1}, 7*time.Second) // in another cell
+	attributeFailure(elections, &pb.RequestID{Term: 2}, 3*time.Second)
+	attributeFailure(elections, &pb.RequestID{Term: 2}, 7*time.Second)
+	if elections[0].Failed != 1 || elections[1].Failed != 1 {
+		t.Errorf("elections = %+v, expected one failure at each", elections)
+	}
+}
+
+func TestLatchKeepsItsAnswers(t *testing.T) {
+	var latch Latch
+	latch.isBeforeRelease(time.Second)
+	latch.Release()
+	if !latch.isBeforeRelease(0) || !latch.isBeforeRelease(time.Second) || latch.isBeforeRelease(time.Second+1) {
+		t.Errorf("the latch ends at %v, expected just after 1s", latch.end)
+	}
+}
+
 func TestKeysNearADisturbanceAreSelected(t *testing.T) {
 	marks := newDisturbances(time.Minute)
 	marks.add(10 * time.Second)

@@ -82,9 +82,7 @@ func (s *submission) HandleAccepted(id *pb.RequestID) {
 	reply := s.newReply(pb.Status_STATUS_ACCEPTED)
 	reply.RequestId = id
 	s.generator.history.RecordReply(reply)
-	s.generator.idMutex.Lock()
-	s.generator.idRanges.add(id.GetCell(), idPosition{id.GetTerm(), id.GetSequence()})
-	s.generator.idMutex.Unlock()
+	s.generator.recordAccept(s.arrival, id)
 	if isSampled(s.arrival.ID, liveSamplePeriod) {
 		s.startProbe(history.CallKind_CALL_KIND_GET, nil)
 		s.startProbe(history.CallKind_CALL_KIND_RESEND, nil)

@@ -23,6 +23,8 @@ const (
 type faultInjector struct {
 	run     *loadRun
 	cluster *localcluster.Cluster
+	// pendingFaults counts the faults that have neither begun nor been given up.
+	pendingFaults sync.WaitGroup
 
 	mutex sync.Mutex
 	// isFaulty marks the nodes under a fault, which no other fault may draw.
@@ -30,7 +32,9 @@ type faultInjector struct {
 }
 
 func newFaultInjector(run *loadRun, cluster *localcluster.Cluster) *faultInjector {
-	return &faultInjector{run: run, cluster: cluster, isFaulty: map[*localcluster.Node]bool{}}
+	f := &faultInjector{run: run, cluster: cluster, isFaulty: map[*localcluster.Node]bool{}}
+	f.pendingFaults.Add(len(run.workload.Faults))
+	return f
 }
 
 func (f *faultInjector) injectFaults(ctx context.Context) {
@@ -65,6 +69,8 @@ func (f *faultInjector) copyDataDirectories(ctx context.Context) {
 // injectFault applies one fault and undoes it, unless ctx ends first.
 func (f *faultInjector) injectFault(ctx context.Context, index int) error {
 	run, fault := f.run, &f.run.workload.Faults[index]
+	markBegun := sync.OnceFunc(f.pendingFaults.Done)
+	defer markBegun()
 	start, end := fault.Bounds(run.workload.Warmup())
 	if start >= run.workload.End() || !sleepUntil(ctx, run.start.Add(start)) {
 		return nil
@@ -79,6 +85,7 @@ func (f *faultInjector) injectFault(ctx context.Context, index int) error {
 	if err := applyToNodes(nodes, apply); err != nil {
 		return err
 	}
+	markBegun()
 	record := newFaultRecord(fault, nodes, appliedAt-run.workload.Warmup())
 	defer func() { run.measurements.addFault(record) }()
 	run.disturbances.add(appliedAt)
@@ -162,7 +169,7 @@ func applyToNodes(nodes []*localcluster.Node, action nodeAction) error {
 // waitForTargets delays a fault while every candidate is already faulty or is
 // needed for a majority.
 func (f *faultInjector) waitForTargets(ctx context.Context, index int) ([]*localcluster.Node, error) {
-	ctx, cancel := context.WithDeadline(ctx, f.run.start.Add(f.run.workload.End()))
+	ctx, cancel := context.WithDeadline(ctx, f.run.start.Add(f.run.extended.End()))
 	defer cancel()
 	var targets []*localcluster.Node
 	if !waitUntil(ctx, func() bool {

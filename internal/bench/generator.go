@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/history"
 	"example.com/vireo/internal/rawio"
@@ -56,6 +58,11 @@ type generator struct {
 	clients   []*client.Client
 	// start is the start of warm-up and the origin of all recorded times.
 	start time.Time
+	// extended is workload with the longest overtime, which endOfOvertime cuts short.
+	extended      *workload.Workload
+	endOfOvertime Latch
+	// lastStreamStart is nil if every stream sends from the start.
+	lastStreamStart *Latch
 
 	counters     counters
 	disturbances *disturbances
@@ -64,8 +71,10 @@ type generator struct {
 	// isClosing stops calls from being repeated.
 	isClosing atomic.Bool
 
-	idMutex  sync.Mutex
-	idRanges idRanges
+	acceptMutex sync.Mutex
+	idRanges    idRanges
+	// lastAcceptedAt is the latest arrival time of an accepted request.
+	lastAcceptedAt time.Duration
 }
 
 // counters feed the progress display; the report is computed from the history.
@@ -108,24 +117,53 @@ func (g *generator) formatKey(documentID uint64) string {
 func (g *generator) getElapsed() time.Duration { return time.Since(g.start) }
 
 // runSenders calls send once for each client, with that client's arrivals.
-func (g *generator) runSenders(send func(*client.Client, *workload.Arrivals) error) error {
+func (g *generator) runSenders(send func(*client.Client, iter.Seq[workload.Arrival]) error) error {
 	var senders errgroup.Group
 	count := len(g.clients)
 	for index, c := range g.clients {
-		senders.Go(func() error { return send(c, g.workload.NewArrivals(g.shard.Index*count+index, g.shard.Count*count)) })
+		senders.Go(func() error { return send(c, g.listArrivals(g.shard.Index*count+index, g.shard.Count*count)) })
 	}
 	return senders.Wait()
 }
 
+func (g *generator) listArrivals(senderIndex, senderCount int) iter.Seq[workload.Arrival] {
+	return func(yield func(workload.Arrival) bool) {
+		arrivals, end := g.extended.NewArrivals(senderIndex, senderCount), g.workload.End()
+		for arrival, ok := arrivals.Next(); ok && (arrival.At < end || g.endOfOvertime.isBeforeRelease(arrival.At)); arrival, ok = arrivals.Next() {
+			isWithheld := g.lastStreamStart != nil && arrival.Stream == len(g.workload.Streams)-1 && g.lastStreamStart.isBeforeRelease(arrival.At)
+			if !isWithheld && !yield(arrival) {
+				return
+			}
+		}
+	}
+}
+
+func (g *generator) recordAccept(arrival workload.Arrival, id *pb.RequestID) {
+	g.acceptMutex.Lock()
+	defer g.acceptMutex.Unlock()
+	g.idRanges.add(id.GetCell(), idPosition{id.GetTerm(), id.GetSequence()})
+	g.lastAcceptedAt = max(g.lastAcceptedAt, arrival.At)
+}
+
+// waitForAccept returns once a request that is sent from now on is accepted, or ctx ends.
+func (g *generator) waitForAccept(ctx context.Context) {
+	now := g.getElapsed()
+	waitUntil(ctx, func() bool {
+		g.acceptMutex.Lock()
+		defer g.acceptMutex.Unlock()
+		return g.lastAcceptedAt >= now
+	})
+}
+
 // sendArrivals returns after the last arrival, or when ctx ends.
 func (g *generator) sendArrivals(ctx context.Context) error {
-	return g.runSenders(func(c *client.Client, arrivals *workload.Arrivals) error {
+	return g.runSenders(func(c *client.Client, arrivals iter.Seq[workload.Arrival]) error {
 		timer, err := rawio.NewTimer() // time.Sleep would round up to a millisecond
 		if err != nil {
 			return err
 		}
 		defer func() { _ = timer.Close() }()
-		for arrival, ok := arrivals.Next(); ok; arrival, ok = arrivals.Next() {
+		for arrival := range arrivals {
 			now := g.getElapsed()
 			for ; now < arrival.At && ctx.Err() == nil; now = g.getElapsed() {
 				if err := timer.SleepUntil(g.start.Add(min(max(arrival.At, now+minSleep), now+maxSleep))); err != nil {

@@ -20,10 +20,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"golang.org/x/sync/errgroup"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
@@ -65,8 +64,9 @@ type Target struct {
 	Index simstage.Endpoint
 	// Shard's zero value selects all arrivals.
 	Shard Shard
-	// StartAt is the start of warm-up, which all shards must share; zero means now.
-	StartAt time.Time
+	// GetStartTime is called once the load generator has connected. It returns the
+	// start of warm-up, which all shards must share. If it is nil, the run starts at once.
+	GetStartTime func() time.Time
 }
 
 // loadRun is one load generator's part of a run.
@@ -106,7 +106,7 @@ func startLoadRun(ctx context.Context, options Options, target Target, isPoisonK
 	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
 	w := options.Workload
 	r := &loadRun{Options: options, target: target, generator: &generator{
-		workload: w, shard: target.Shard, disturbances: newDisturbances(w.End()), idRanges: idRanges{},
+		workload: w, extended: w, shard: target.Shard, disturbances: newDisturbances(w.End()), idRanges: idRanges{},
 	}}
 	var err error
 	if r.clients, err = dialClients(ctx, target.Client, w, target.Shard); err != nil {
@@ -151,7 +151,10 @@ func (r *loadRun) connectAdmin(ctx context.Context) error {
 
 func (r *loadRun) createHistory(isPoisonKnown bool) error {
 	now, w := time.Now(), r.workload
-	startAt := cmp.Or(r.target.StartAt, now.Add(startDelay))
+	startAt := now.Add(startDelay)
+	if r.target.GetStartTime != nil {
+		startAt = r.target.GetStartTime()
+	}
 	if startAt.Before(now) {
 		return fmt.Errorf("the start time passed %v before the load generator was ready", now.Sub(startAt).Round(time.Millisecond))
 	}

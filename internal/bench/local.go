@@ -38,6 +38,12 @@ type Local struct {
 	Chain *pb.Chain
 	// Operate, if set, runs beside the load, until its context ends at the latest.
 	Operate func(ctx context.Context, cluster *localcluster.Cluster, measurementStart time.Time)
+	// LastStreamStart, if set, keeps the workload's last stream silent until its release.
+	LastStreamStart *Latch
+	// MaxOvertime is how long the load and its measurement may continue beyond the
+	// workload's duration. They do until every fault has begun, Operate has returned,
+	// and a later request has been accepted.
+	MaxOvertime time.Duration
 }
 
 // RunLocal starts a cluster on this machine, runs the workload with its faults,
@@ -100,12 +106,20 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localcluster.Cl
 	if err := cluster.SetMeasurementStart(ctx, r.getMeasurementStart()); err != nil {
 		return err
 	}
+	r.extended, r.lastStreamStart = r.workload.Clone(), local.LastStreamStart
+	r.extended.DurationSeconds += local.MaxOvertime.Seconds()
+	injector := newFaultInjector(r, cluster)
 	tasks := []func(context.Context){
-		newFaultInjector(r, cluster).injectFaults,
+		injector.injectFaults,
 		func(ctx context.Context) { r.measureUsage(ctx, cluster) },
-	}
-	if local.Operate != nil {
-		tasks = append(tasks, func(ctx context.Context) { local.Operate(ctx, cluster, r.getMeasurementStart()) })
+		func(ctx context.Context) {
+			if local.Operate != nil {
+				local.Operate(ctx, cluster, r.getMeasurementStart())
+			}
+			injector.pendingFaults.Wait()
+			r.waitForAccept(ctx)
+			r.endOfOvertime.Release()
+		},
 	}
 	if local.Profile {
 		tasks = append(tasks, func(ctx context.Context) { r.collectProfiles(ctx, cluster, local.DataDirectory) })
@@ -113,7 +127,7 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localcluster.Cl
 	if err := r.execute(ctx, tasks...); err != nil {
 		return err
 	}
-	r.measurements.Fleet = local.Fleet
+	r.measurements.Fleet, r.measurements.Overtime = local.Fleet, max(0, r.endOfOvertime.end-r.workload.End())
 	r.measurements.Exits = listExits(cluster, r.getMeasurementStart())
 	return nil
 }

@@ -27,6 +27,8 @@ type measurements struct {
 	ServiceTimeRatio *float64             `json:"service_time_ratio,omitempty"`
 	Exits            []Exit               `json:"exits,omitempty"`
 	IDRanges         idRanges             `json:"id_ranges"`
+	// Overtime is how long the load continued beyond the workload's duration.
+	Overtime time.Duration `json:"overtime_ns,omitempty"`
 
 	mutex    sync.Mutex
 	Faults   []Fault  `json:"faults,omitempty"`
@@ -75,7 +77,7 @@ func (r *loadRun) showProgress(ctx context.Context) {
 // pollStatus samples one cell in the middle of each timeline step. A cell
 // without a leader leaves a gap.
 func (r *loadRun) pollStatus(ctx context.Context, cell uint32) {
-	for at := report.TimelineStep / 2; at < r.workload.End() && sleepUntil(ctx, r.start.Add(at)); {
+	for at := report.TimelineStep / 2; at < r.extended.End() && sleepUntil(ctx, r.start.Add(at)); {
 		r.sampleStatus(ctx, cell, statusTimeout)
 		for now := r.getElapsed(); at <= now; {
 			at += report.TimelineStep

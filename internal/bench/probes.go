@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -58,7 +59,7 @@ func (c *call) startProbe(kind history.CallKind, done func(client.Answer)) {
 // and resends those that have an outcome. It replays the arrivals, so the run
 // needs no list of its keys. It fails if ctx ends first.
 func (g *generator) probeKeys(ctx context.Context) error {
-	return g.runSenders(func(c *client.Client, arrivals *workload.Arrivals) error {
+	return g.runSenders(func(c *client.Client, arrivals iter.Seq[workload.Arrival]) error {
 		slots := make(chan struct{}, maxOpenProbes)
 		acquireSlot := func() bool {
 			select {
@@ -69,7 +70,7 @@ func (g *generator) probeKeys(ctx context.Context) error {
 			}
 		}
 		releaseSlot := func(client.Answer) { <-slots }
-		for arrival, ok := arrivals.Next(); ok; arrival, ok = arrivals.Next() {
+		for arrival := range arrivals {
 			due := arrival.At + g.workload.Streams[arrival.Stream].Deadline()
 			if !isSampled(arrival.ID, finalSamplePeriod) && !g.disturbances.overlaps(arrival.At, due) {
 				continue

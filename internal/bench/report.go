@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/checker"
 	"example.com/vireo/internal/report"
 	"example.com/vireo/internal/workload"
@@ -83,6 +84,21 @@ type Election struct {
 	Cell    uint32  `json:"cell"`
 	Term    uint64  `json:"term"`
 	Leader  string  `json:"leader"`
+	// Failed counts the failed requests that may have been unfinished at the election.
+	// It includes those of any earlier election that polling missed.
+	Failed int64 `json:"failed"`
+	// earliestAt is a time at which the previous term that polling saw had not ended.
+	earliestAt time.Duration
+}
+
+// attributeFailure counts a failure at the last election that its request may have met.
+func attributeFailure(elections []Election, id *pb.RequestID, answeredAt time.Duration) {
+	for index, election := range slices.Backward(elections) {
+		if id != nil && id.Cell == election.Cell && id.Term < election.Term && election.earliestAt <= answeredAt {
+			elections[index].Failed++
+			return
+		}
+	}
 }
 
 // Exit is a node's exit that no fault caused. Poison documents cause some.

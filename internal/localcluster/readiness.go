@@ -17,9 +17,12 @@ import (
 )
 
 const (
-	pollInterval   = 20 * time.Millisecond
-	probeTimeout   = time.Second
-	reportInterval = 5 * time.Second
+	pollInterval = 20 * time.Millisecond
+	// A probe's timeout is short at first, since a paused node may hold the probe, and
+	// then doubles, since on a busy machine its several calls may never fit into it.
+	minProbeTimeout = time.Second
+	maxProbeTimeout = 8 * time.Second
+	reportInterval  = 5 * time.Second
 	// maxStartupExits lets a worker survive a poison document in reopened data.
 	maxStartupExits = 3
 )
@@ -79,9 +82,12 @@ func (cluster *Cluster) findStartFailure(checkErr error) error {
 func (cluster *Cluster) poll(ctx context.Context, check func(context.Context) error) error {
 	report := time.NewTicker(reportInterval)
 	defer report.Stop()
-	for {
-		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	for timeout := minProbeTimeout; ; {
+		probeContext, cancel := context.WithTimeout(ctx, timeout)
 		err := check(probeContext)
+		if probeContext.Err() != nil {
+			timeout = min(2*timeout, maxProbeTimeout)
+		}
 		cancel()
 		if err == nil {
 			return nil
@@ -168,6 +174,27 @@ func (cluster *Cluster) checkGateway(ctx context.Context, node *Node) error {
 		return fmt.Errorf("/readyz answered %s: %s", response.Status, state)
 	}
 	return err
+}
+
+// WaitForStream returns once every gateway knows the stream called name. They hear
+// of a new chain just after it commits, each on its own link.
+func (cluster *Cluster) WaitForStream(ctx context.Context, name string) error {
+	return cluster.poll(ctx, func(ctx context.Context) error {
+		config := cluster.NewClientConfig(cluster.Token)
+		for _, url := range cluster.ListGatewayURLs() {
+			config.Addresses = []string{url}
+			gateway, err := client.Dial(ctx, config)
+			if err != nil {
+				return err
+			}
+			answer, err := gateway.Get(ctx, client.Request{Stream: name, Key: "absent", NoWait: true})
+			gateway.Close()
+			if answer.Error == nil || answer.Error.Code != pb.CodeNotFound {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // FindLeader returns the leader of cell, waiting for one until ctx ends.

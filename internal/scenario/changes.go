@@ -19,7 +19,7 @@ const (
 	// rolloutShare of a stage is down at once: the spare replicas, with no surge.
 	rolloutShare = 0.05
 	newVersion   = "v2"
-	// streamStartDelay is the time from adding a stream to its first request.
+	// streamStartDelay is the least time from adding a stream to its first request.
 	streamStartDelay = time.Second
 )
 
@@ -97,20 +97,22 @@ func omitLastStream(simulated *workload.Workload, local *bench.Local) error {
 	}
 	local.Chain = simulated.Chain(local.Policy)
 	local.Chain.Streams = local.Chain.Streams[:lastIndex]
-	start := simulated.Warmup() + scheduleStep(simulated, 0, 1) + streamStartDelay
-	return simulated.ScaleRate(lastIndex, func(at time.Duration) float64 {
-		if at < start {
-			return 0
-		}
-		return 1
-	})
+	local.LastStreamStart = new(bench.Latch)
+	return nil
 }
 
 func addLastStream(ctx context.Context, operator *operator) error {
 	chain := operator.workload.Chain(operator.policy)
-	description := "add stream " + chain.GetStreams()[len(chain.GetStreams())-1].GetName()
-	return operator.perform(ctx, scheduleStep(operator.workload, 0, 1), description, func() error {
-		_, err := control.UpdateChain(ctx, operator.cluster.Admin, false, control.ApplyFile(chain))
-		return err
+	name, offset := chain.GetStreams()[len(chain.GetStreams())-1].GetName(), scheduleStep(operator.workload, 0, 1)
+	err := operator.perform(ctx, offset, "add stream "+name, func() error {
+		if _, err := control.UpdateChain(ctx, operator.cluster.Admin, false, control.ApplyFile(chain)); err != nil {
+			return err
+		}
+		return operator.cluster.WaitForStream(ctx, name)
 	})
+	if err != nil {
+		return err
+	}
+	defer operator.lastStreamStart.Release()
+	return operator.waitUntil(ctx, offset+streamStartDelay)
 }

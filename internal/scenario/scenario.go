@@ -21,8 +21,12 @@ import (
 	"example.com/vireo/internal/workload"
 )
 
-// settleTime extends the judged interval, to include a procedure's after-effects.
-const settleTime = 2 * time.Second
+const (
+	// settleTime extends the judged interval, to include a procedure's after-effects.
+	settleTime = 2 * time.Second
+	// maxOvertime is how long the load continues for a procedure that outlasts the workload.
+	maxOvertime = 2 * time.Minute
+)
 
 // Scenario is one planned change.
 type Scenario struct {
@@ -80,7 +84,8 @@ func (scenario Scenario) Run(ctx context.Context, options bench.Options, local b
 			return nil, err
 		}
 	}
-	operator := &operator{workload: options.Workload, policy: local.Policy, fleet: local.Fleet}
+	operator := &operator{workload: options.Workload, policy: local.Policy, fleet: local.Fleet, lastStreamStart: local.LastStreamStart}
+	local.MaxOvertime = maxOvertime
 	var operateErr error
 	local.Operate = func(ctx context.Context, cluster *localcluster.Cluster, measurementStart time.Time) {
 		operator.cluster, operator.measurementStart = cluster, measurementStart
@@ -91,7 +96,7 @@ func (scenario Scenario) Run(ctx context.Context, options bench.Options, local b
 		return nil, err
 	}
 	if errors.Is(operateErr, context.Canceled) {
-		return nil, fmt.Errorf("the load ended before the procedure did, so raise the duration: %w", operateErr)
+		return nil, fmt.Errorf("the procedure was unfinished %v after the end of the workload: %w", maxOvertime, operateErr)
 	} else if operateErr != nil {
 		return nil, operateErr
 	} else if len(operator.steps) == 0 {
@@ -146,6 +151,7 @@ type operator struct {
 	workload         *workload.Workload
 	policy           string
 	fleet            workload.Fleet
+	lastStreamStart  *bench.Latch
 	cluster          *localcluster.Cluster
 	measurementStart time.Time
 	steps            []Step

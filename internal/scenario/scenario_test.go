@@ -13,11 +13,8 @@ import (
 	"example.com/vireo/internal/workload"
 )
 
-const (
-	// maxStallMs is half of the lifetime of a gateway's credit.
-	maxStallMs      = 100
-	inFlightSeconds = 2
-)
+// maxStallMs is half of the lifetime of a gateway's credit.
+const maxStallMs = 100
 
 // The deadlines are long enough for any machine, so a miss means a request was
 // refused, failed or stuck, not that the machine was slow. The at_most_once stage
@@ -59,7 +56,7 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 			// which no change causes, can turn a miss into a skip: an election alone cannot.
 			share, lag := result.DuringChange.OnTimeShare(), result.Generator.LagMs
 			if isOverloaded := lag.P99 > bench.MaxLagMs || lag.Max > maxStallMs; isOverloaded && (result.Failed > 0 || share < report.RequiredOnTime) {
-				require.Empty(t, listUnexplainedFailures(result, listUnplannedElections(result)))
+				require.Zero(t, countUnexplainedFailures(result), result.Elections)
 				t.Skipf("the machine was overloaded: the load generator's lag was %.0f ms at p99 and %.0f ms at most", lag.P99, lag.Max)
 			}
 			require.Zero(t, result.Failed)
@@ -68,34 +65,30 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 	}
 }
 
-// listUnplannedElections returns the elections outside the steps that stop a
-// leader. A stall of the leader, or of its disk, causes them.
-func listUnplannedElections(result *Result) []bench.Election {
-	return slices.DeleteFunc(slices.Clone(result.Elections), func(election bench.Election) bool {
-		return slices.ContainsFunc(result.Steps, func(step Step) bool {
+// countUnexplainedFailures returns the failed requests that met no unplanned election,
+// which fails at_most_once batches. An election inside a step that stops a leader is the
+// planned one, unless the machine stalled for long enough to depose that leader first.
+func countUnexplainedFailures(result *Result) int64 {
+	failureCount := result.Failed
+	for _, election := range result.Elections {
+		if result.Generator.LagMs.Max > maxStallMs || !slices.ContainsFunc(result.Steps, func(step Step) bool {
 			return strings.Contains(step.Action, "leader") && step.StartSeconds <= election.Seconds && election.Seconds <= step.EndSeconds
-		})
-	})
-}
-
-// listUnexplainedFailures returns the timeline entries with failed requests that
-// cannot have been in flight at one of elections, which fail at_most_once batches.
-func listUnexplainedFailures(result *Result, elections []bench.Election) []report.TimelineEntry {
-	return slices.DeleteFunc(slices.Clone(result.Timeline), func(entry report.TimelineEntry) bool {
-		return entry.Failed == 0 || slices.ContainsFunc(elections, func(election bench.Election) bool {
-			return overlaps(entry, election.Seconds-inFlightSeconds, election.Seconds)
-		})
-	})
+		}) {
+			failureCount -= election.Failed
+		}
+	}
+	return failureCount
 }
 
 func TestOnlyAnUnplannedElectionExplainsAFailure(t *testing.T) {
-	failure := report.Counts{Failed: 1}
-	timeline := []report.TimelineEntry{{Seconds: 2.4, Counts: failure}, {Seconds: 7.5, Counts: failure}, {Seconds: 6.9, Counts: failure}, {Seconds: 8}}
 	result := &Result{
 		Steps:  []Step{{2, 3, "restart log-0-1 (leader)"}},
-		Report: &bench.Report{Elections: []bench.Election{{Seconds: 2.5}, {Seconds: 7}}, Report: &report.Report{Timeline: timeline}},
+		Report: &bench.Report{Elections: []bench.Election{{Seconds: 2.5, Failed: 2}, {Seconds: 7, Failed: 4}}, Report: &report.Report{}},
 	}
-	require.Equal(t, timeline[:2], listUnexplainedFailures(result, listUnplannedElections(result)))
+	result.Failed = 7
+	require.EqualValues(t, 3, countUnexplainedFailures(result))
+	result.Generator.LagMs.Max = 2 * maxStallMs
+	require.EqualValues(t, 1, countUnexplainedFailures(result))
 }
 
 func TestCheckFailsOnEachKindOfCost(t *testing.T) {
