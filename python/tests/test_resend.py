@@ -164,6 +164,13 @@ def test_key_that_a_header_would_alter_is_rejected(
         submit(closed_url, key=key)
 
 
+def test_closed_client_raises_instead_of_resending(closed_url: str) -> None:
+    client = vireo.Client(vireo.Config([closed_url], "token", call_timeout_s=1))
+    client.close()
+    with pytest.raises(RuntimeError, match="closed"):
+        client.submit("team", b"payload")
+
+
 def test_token_is_neither_sent_unencrypted_nor_shown() -> None:
     with pytest.raises(ValueError, match="unencrypted"):
         vireo.Config(["http://gateway.invalid"], "secret")

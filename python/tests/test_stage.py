@@ -56,6 +56,22 @@ def test_exception_leaves_the_batch_in_doubt_and_hides_the_payload(
     assert "confidential" not in caplog.text
 
 
+def test_stop_iteration_is_an_exception_like_any_other() -> None:
+    def take_first_words(items: list[stage.Item]) -> list[bytes]:
+        return [next(iter(item.payload.split())) for item in items]
+
+    expected = describe_error("handler raised StopIteration", in_doubt=True)
+    assert post_batch(take_first_words, b"") == [expected]
+
+
+def test_message_that_is_not_unicode_fails_only_its_item() -> None:
+    error = stage.StageError(b"no file \xff".decode(errors="surrogateescape"))
+    assert post_batch(lambda _: [error, b""], b"", b"") == [
+        describe_error("no file ?"),
+        {"output": ""},
+    ]
+
+
 def test_per_item_runs_coroutines_concurrently_and_isolates_exceptions() -> None:
     barrier = asyncio.Barrier(2)
 

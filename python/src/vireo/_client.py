@@ -5,7 +5,7 @@ import time
 from typing import Self, Unpack
 
 import urllib3
-from urllib3.exceptions import ConnectTimeoutError, HTTPError
+from urllib3.exceptions import ClosedPoolError, ConnectTimeoutError, HTTPError
 
 from vireo._answer import Answer
 from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_key
@@ -63,6 +63,8 @@ class Client:
                 retries=False,
                 redirect=False,
             )
+        except ClosedPoolError:
+            raise RuntimeError("the client is closed") from None
         except HTTPError as error:
             is_unverified = any(
                 isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args

@@ -135,7 +135,9 @@ def _encode_result(result: object) -> object:
         case bytes():
             return Result(result)
         case StageError(retryable=retryable, in_doubt=in_doubt):
-            return {"error": {"message": str(result), "retryable": retryable, "in_doubt": in_doubt}}
+            # A lone surrogate, as in an undecodable file name, would fail the whole response.
+            message = str(result).encode(errors="replace").decode()
+            return {"error": {"message": message, "retryable": retryable, "in_doubt": in_doubt}}
         case _:
             # A str would be read as base64, and could silently become other bytes.
             message = (
@@ -160,9 +162,16 @@ def create_app(handler: Handler, *, token: str | None = None) -> web.Application
     # Threads are created on demand: one for whole batches, or one per unit of --concurrency.
     threads = ThreadPoolExecutor(MAX_THREADS, "vireo-stage")
 
+    def call_in_thread(items: list[Item]) -> Sequence[ItemResult] | Awaitable[Sequence[ItemResult]]:
+        try:
+            return handler(items)
+        except StopIteration as error:  # a future cannot hold it, and in Python 3.11 never ends
+            return [_convert_exception(error)] * len(items)
+
     async def call_handler(items: list[Item]) -> Sequence[ItemResult]:
         try:
-            results = await asyncio.get_running_loop().run_in_executor(threads, handler, items)
+            loop = asyncio.get_running_loop()
+            results = await loop.run_in_executor(threads, call_in_thread, items)
             return list(await results if inspect.isawaitable(results) else results)
         except Exception as error:
             return [_convert_exception(error)] * len(items)
