@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"example.com/vireo/internal/raftlog/logpb"
@@ -63,9 +65,9 @@ func (n *Node) sendSnapshot(ctx context.Context, transfer *snapshotTransfer, roo
 	if err != nil {
 		return 0, err
 	}
-	link := transport.NewLink(connection)
-	defer link.Close()
-	defer context.AfterFunc(ctx, func() { _ = link.Close() })()
+	sender := newSnapshotSender(connection, transfer)
+	defer sender.link.Close()
+	defer context.AfterFunc(ctx, func() { _ = sender.link.Close() })()
 	source := snapshot.Source{
 		FS: filesystem, Root: root, MaxLogBytes: n.options.Limits.MaxLogBytes,
 		TakeSnapshot: n.options.StateMachine.Snapshot, IsSameFile: snapshot.IsHardLink,
@@ -81,11 +83,11 @@ func (n *Node) sendSnapshot(ctx context.Context, transfer *snapshotTransfer, roo
 		}
 		transfer.totalBytes.Add(round.SentBytes)
 		n.options.Logger.Info("sending a snapshot", "member", transfer.member.Name, "index", round.Index, "round", round.Number, "bytes", round.SentBytes)
-		if err := n.streamSnapshot(ctx, link, transfer, header, round.Directory); err != nil {
+		if err := sender.sendRound(ctx, filesystem, header, round.Directory); err != nil {
 			return 0, err
 		}
 		if !round.HasSuccessor {
-			if err := receiveSnapshotReply(link); err != nil {
+			if err := <-sender.replies; err != nil {
 				return 0, err
 			}
 			return round.Index, nil
@@ -93,17 +95,36 @@ func (n *Node) sendSnapshot(ctx context.Context, transfer *snapshotTransfer, roo
 	}
 }
 
-func (n *Node) streamSnapshot(ctx context.Context, link *transport.Link, transfer *snapshotTransfer, header *logpb.SnapshotHeader, directory string) error {
-	if err := errors.Join(link.Write(header), receiveSnapshotReply(link)); err != nil {
+// snapshotSender reads its link throughout a transfer. The receiver's keepalives would
+// otherwise fill the socket in a few hours, and the receiver would close the link.
+type snapshotSender struct {
+	link     *transport.Link
+	transfer *snapshotTransfer
+	// replies ends with an error. At most one reply before it can be left unread.
+	replies chan error
+}
+
+func newSnapshotSender(connection net.Conn, transfer *snapshotTransfer) snapshotSender {
+	s := snapshotSender{link: transport.NewLink(connection), transfer: transfer, replies: make(chan error, 2)}
+	go func() {
+		for err := error(nil); err == nil; s.replies <- err {
+			err = receiveSnapshotReply(s.link)
+		}
+	}()
+	return s
+}
+
+func (s snapshotSender) sendRound(ctx context.Context, filesystem vfs.FS, header *logpb.SnapshotHeader, directory string) error {
+	if err := errors.Join(s.link.Write(header), <-s.replies); err != nil {
 		return err
 	}
 	limiter := rate.NewLimiter(snapshotBytesPerSecond, 16*snapshot.ChunkBytes)
-	return snapshot.ReadChunks(n.options.FS, directory, header.Files, func(chunk *logpb.SnapshotChunk) error {
+	return snapshot.ReadChunks(filesystem, directory, header.Files, func(chunk *logpb.SnapshotChunk) error {
 		if err := limiter.WaitN(ctx, len(chunk.Data)); err != nil {
 			return err
 		}
-		transfer.sentBytes.Add(int64(len(chunk.Data)))
-		return link.Write(chunk)
+		s.transfer.sentBytes.Add(int64(len(chunk.Data)))
+		return s.link.Write(chunk)
 	})
 }
 
