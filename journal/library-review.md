@@ -36,4 +36,3 @@ its proposal buffer, and the library neither documents that copy nor intends to 
 - The PostgreSQL sink verifies the server's certificate only if `sslmode` asks for it.
 - The Go client accepts an explicit `http://` address for a remote host.
 - Pebble's files are not scrubbed.
-- From reading, not reproduced: a read barrier could stall if a cell leaves a joint configuration for a single member while a read index is pending.

@@ -1,10 +1,19 @@
 package replica
 
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
+)
+
 // barrierQueue batches read barriers, with one Raft ReadIndex at a time. Raft
-// repeats an unanswered one in every heartbeat, so none needs a retry.
+// repeats an unanswered one in every heartbeat, so only a change of the membership
+// calls for a retry.
 type barrierQueue struct {
 	// waiting arrived after the ReadIndex of confirming was issued.
 	waiting, confirming []func(error)
+	// sequence identifies the ReadIndex of confirming.
+	sequence uint64
 	// applying is sorted by index.
 	applying []confirmedBarriers
 }
@@ -31,16 +40,30 @@ func (r *Replica) RequestBarrier(term uint64, done func(error)) {
 func (r *Replica) issueReadIndex() {
 	if queue := &r.leadership.barriers; len(queue.confirming) == 0 && len(queue.waiting) > 0 {
 		queue.confirming, queue.waiting = queue.waiting, nil
-		r.raft.ReadIndex(nil)
+		queue.sequence++
+		r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, queue.sequence))
 	}
 }
 
-func (r *Replica) confirmBarriers(index uint64) {
+// repeatReadIndex follows a change of the membership. Raft confirms a pending
+// ReadIndex only on a heartbeat's response, which a sole member never gets.
+func (r *Replica) repeatReadIndex() {
 	if r.leadership == nil {
 		return
 	}
 	queue := &r.leadership.barriers
-	queue.applying = append(queue.applying, confirmedBarriers{index, queue.confirming})
+	queue.waiting, queue.confirming = append(queue.confirming, queue.waiting...), nil
+	r.issueReadIndex()
+}
+
+// confirmBarriers ignores a ReadIndex that has been repeated, since the barriers
+// that are confirming may have arrived after it.
+func (r *Replica) confirmBarriers(state raft.ReadState) {
+	if r.leadership == nil || binary.BigEndian.Uint64(state.RequestCtx) != r.leadership.barriers.sequence {
+		return
+	}
+	queue := &r.leadership.barriers
+	queue.applying = append(queue.applying, confirmedBarriers{state.Index, queue.confirming})
 	queue.confirming = nil
 	r.issueReadIndex()
 	r.releaseBarriers()

@@ -94,7 +94,7 @@ func (r *Replica) handleReady(ready raft.Ready) {
 		}
 	}
 	for _, readState := range ready.ReadStates {
-		r.confirmBarriers(readState.Index)
+		r.confirmBarriers(readState)
 	}
 	for _, message := range ready.Messages {
 		switch message.GetTo() {
@@ -155,6 +155,7 @@ func (r *Replica) commitMembership(data []byte) {
 		r.raft.ApplyConfChange(change)
 	}
 	r.setMembership(next)
+	r.repeatReadIndex()
 	r.config.Logger.Info("the membership changed", "index", next.Index, "members", describeMembership(next))
 }
 

@@ -147,6 +147,33 @@ func TestPausedLeaderServesNoStaleRead(t *testing.T) {
 	})
 }
 
+// Raft confirms a read only on a heartbeat's response, and a sole member gets none.
+func TestBarrierPassesWhenTheLeaderBecomesTheSoleMember(t *testing.T) {
+	runScenario(t, 1, func(w *world) {
+		old, next := w.listLeaders()[0], w.addMachine()
+		w.check(old.replica.ReplaceMember(old.machine.Name, next.Member))
+		next.start()
+		runFinelyUntil := func(condition func() bool) {
+			for deadline := w.now + 5*time.Second; !condition(); w.runUntil(w.now + 10*time.Microsecond) {
+				require.Less(t, w.now, deadline)
+			}
+		}
+		// The new member is elected in the joint configuration, and then leaves it.
+		runFinelyUntil(func() bool { return old.replica.GetStatus().NeedsTransfer })
+		w.check(old.replica.TransferLeadership(""))
+		runFinelyUntil(func() bool { return next.process.leadingTerm != 0 })
+		w.defects.tamper = func(envelope *logpb.Envelope) bool {
+			return raftpb.MessageType(envelope.Raft.GetType()) != raftpb.MsgHeartbeatResp
+		}
+		require.Len(t, next.process.replica.GetStatus().Members, 2)
+		var results []error
+		next.process.replica.RequestBarrier(next.process.leadingTerm, func(err error) { results = append(results, err) })
+		w.runUntil(w.now + time.Second)
+		require.Len(t, next.process.replica.GetStatus().Members, 1)
+		require.Equal(t, []error{nil}, results)
+	})
+}
+
 func TestReturningNodeDoesNotDisturbTheLeader(t *testing.T) {
 	runScenario(t, 3, func(w *world) {
 		follower := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.process.leadingTerm == 0 })]
