@@ -6,9 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/goruntime"
 	"example.com/vireo/internal/history"
 	"example.com/vireo/internal/report"
 	"example.com/vireo/internal/workload"
@@ -114,13 +113,7 @@ func (r *loadRun) sampleFinalStatuses(ctx context.Context) {
 
 func (r *loadRun) measureOwnCPU(ctx context.Context) {
 	sleepUntil(ctx, r.getMeasurementStart())
-	before := getOwnCPU()
+	before := goruntime.ReadCPUTime()
 	sleepUntil(ctx, r.start.Add(r.workload.End()))
-	r.measurements.GeneratorCPU = getOwnCPU() - before
-}
-
-func getOwnCPU() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for an invalid argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	r.measurements.GeneratorCPU = goruntime.ReadCPUTime() - before
 }

@@ -40,7 +40,7 @@ func FollowLoad(ctx context.Context, isUrgent func() bool) {
 	}
 	maxThreads, startedAt := runtime.GOMAXPROCS(0), time.Now()
 	defer runtime.GOMAXPROCS(maxThreads)
-	governor := newGovernor(readCPUTime())
+	governor := newGovernor(ReadCPUTime())
 	queue := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
@@ -51,7 +51,7 @@ func FollowLoad(ctx context.Context, isUrgent func() bool) {
 		case <-ticker.C:
 		}
 		metrics.Read(queue)
-		if !governor.observe(sample{time.Since(startedAt), readCPUTime(), queue[0].Value.Uint64(), isUrgent()}) {
+		if !governor.observe(sample{time.Since(startedAt), ReadCPUTime(), queue[0].Value.Uint64(), isUrgent()}) {
 			continue
 		}
 		if governor.isSerial {
@@ -62,7 +62,8 @@ func FollowLoad(ctx context.Context, isUrgent func() bool) {
 	}
 }
 
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the CPU time that the process has used.
+func ReadCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on invalid arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/vireo/internal/pacedfs"
 	"example.com/vireo/internal/wire"
 )
 
@@ -49,25 +50,17 @@ func lockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
 	if err := fs.MkdirAll(directory, privateDirectoryMode); err != nil {
 		return nil, err
 	}
-	if err := syncPath(fs.OpenDir(fs.PathDir(directory))); err != nil {
+	if err := pacedfs.SyncDirectory(fs, fs.PathDir(directory)); err != nil {
 		return nil, err
 	}
 	return fs.Lock(fs.PathJoin(directory, lockName))
-}
-
-// syncPath syncs and closes the result of a call that opens a file or directory.
-func syncPath(file vfs.File, err error) error {
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 func renameDurably(fs vfs.FS, oldPath, newPath string) error {
 	if err := fs.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	return syncPath(fs.OpenDir(fs.PathDir(newPath)))
+	return pacedfs.SyncDirectory(fs, fs.PathDir(newPath))
 }
 
 // prepareStore leaves storeName as the only store in the directory.
@@ -101,7 +94,7 @@ func (l *Ledger) stageStore(fill func(directory string) error) error {
 	if err := fill(staging); err != nil {
 		return err
 	}
-	if err := syncPath(fs.OpenDir(staging)); err != nil {
+	if err := pacedfs.SyncDirectory(fs, staging); err != nil {
 		return err
 	}
 	return renameDurably(fs, staging, fs.PathJoin(l.directory, incomingName))

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/vireo/internal/pacedfs"
 	"example.com/vireo/internal/recordstore"
 )
 
@@ -39,7 +41,7 @@ func (e *engine) exportFiles(directory string) error {
 	if err := vfs.LinkOrCopy(fs, fs.PathJoin(e.directory, stateFileName), fs.PathJoin(directory, stateFileName)); err != nil {
 		return err
 	}
-	return syncPath(fs.OpenDir(directory))
+	return pacedfs.SyncDirectory(fs, directory)
 }
 
 // Restore replaces the state by the snapshot in directory, which the caller may
@@ -81,7 +83,11 @@ func (l *Ledger) importSnapshot(snapshot, staging string) error {
 		if err := vfs.LinkOrCopy(fs, fs.PathJoin(snapshot, name), path); err != nil {
 			return err
 		}
-		if err := syncPath(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)); err != nil {
+		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
 			return err
 		}
 	}

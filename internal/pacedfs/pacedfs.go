@@ -42,6 +42,15 @@ func (fs FS) Rename(oldPath, newPath string) error {
 	return releaseAfter(newPath, func() error { return fs.FS.Rename(oldPath, newPath) })
 }
 
+// SyncDirectory makes the names in directory durable.
+func SyncDirectory(fs vfs.FS, directory string) error {
+	file, err := fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
 // releaseAfter keeps the file at path open during unlink, and then frees its space.
 func releaseAfter(path string, unlink func() error) error {
 	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() || info.Size() <= deleteStepBytes {
@@ -63,11 +72,7 @@ func shrinkOrphan(file *os.File) error {
 	if err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0 {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(file.Name()))
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+	if err := SyncDirectory(vfs.Default, filepath.Dir(file.Name())); err != nil {
 		return err
 	}
 	for size := info.Size() - deleteStepBytes; size > 0; size -= deleteStepBytes {

@@ -63,14 +63,6 @@ func (d directory) readFile(name string, read func(vfs.File) error) error {
 	return nil
 }
 
-func (d directory) sync() error {
-	file, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
 // appendChecksum appends the CRC-32C of buffer[start:].
 func appendChecksum(buffer []byte, start int) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/vireo/internal/pacedfs"
 	"example.com/vireo/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func (s *Store) Persist(generation *Generation) (manifest *wire.RecordManifest, 
 	manifest.NextNumber = s.nextNumber
 	obsoleteNames, s.obsoleteNames = s.obsoleteNames, nil
 	s.mutex.Unlock()
-	return manifest, obsoleteNames, s.directory.sync()
+	return manifest, obsoleteNames, pacedfs.SyncDirectory(s.directory.fs, s.directory.path)
 }
 
 // persistClass syncs the segments and replaces the oldest hash index by a run.

@@ -13,10 +13,10 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"example.com/vireo/client"
+	"example.com/vireo/internal/goruntime"
 )
 
 const duration = 2 * time.Second
@@ -41,7 +41,7 @@ func main() {
 func measureCallers(c *client.Client, request client.Request, callerCount int) {
 	var callers sync.WaitGroup
 	latencies := make([][]time.Duration, callerCount)
-	startTime, startCPUTime := time.Now(), readCPUTime()
+	startTime, startCPUTime := time.Now(), goruntime.ReadCPUTime()
 	for caller := range callerCount {
 		callers.Go(func() {
 			for time.Since(startTime) < duration {
@@ -54,11 +54,5 @@ func measureCallers(c *client.Client, request client.Request, callerCount int) {
 	callers.Wait()
 	all := slices.Sorted(slices.Values(slices.Concat(latencies...)))
 	fmt.Printf("%2d callers %7d B  %6.0f requests/s  median %v  %v of CPU each\n", callerCount, len(request.Payload),
-		float64(len(all))/time.Since(startTime).Seconds(), all[len(all)/2], (readCPUTime()-startCPUTime)/time.Duration(len(all)))
-}
-
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		float64(len(all))/time.Since(startTime).Seconds(), all[len(all)/2], (goruntime.ReadCPUTime()-startCPUTime)/time.Duration(len(all)))
 }

@@ -15,7 +15,6 @@ import (
 
 	"example.com/vireo/internal/pacedfs"
 	"example.com/vireo/internal/raftlog/logpb"
-	"example.com/vireo/internal/raftlog/wal"
 )
 
 // ChunkBytes is the largest chunk. A link encodes one in a pooled buffer, whereas a
@@ -115,7 +114,7 @@ func WriteChunks(filesystem vfs.FS, directory string, files []*logpb.SnapshotFil
 		}
 	}
 	for _, parent := range parents {
-		if err := wal.SyncDirectory(filesystem, filesystem.PathJoin(directory, parent)); err != nil {
+		if err := pacedfs.SyncDirectory(filesystem, filesystem.PathJoin(directory, parent)); err != nil {
 			return err
 		}
 	}

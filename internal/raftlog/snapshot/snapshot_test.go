@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/vireo/internal/pacedfs"
 	"example.com/vireo/internal/raftlog/logpb"
-	"example.com/vireo/internal/raftlog/wal"
 )
 
 func buildContents() map[string][]byte {
@@ -56,7 +56,7 @@ func writeCopy(disk vfs.FS, files []*logpb.SnapshotFile, chunks []*logpb.Snapsho
 func TestCopySurvivesPowerLoss(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	files, chunks := readSource(t)
-	require.NoError(t, errors.Join(writeCopy(disk, files, chunks), wal.SyncDirectory(disk, "/")))
+	require.NoError(t, errors.Join(writeCopy(disk, files, chunks), pacedfs.SyncDirectory(disk, "/")))
 	survivor := disk.CrashClone(vfs.CrashCloneCfg{})
 	for name, expected := range buildContents() {
 		if actual, err := survivor.UnsafeGetFileDataBuffer("/copy/" + name); err != nil || !bytes.Equal(actual, expected) {

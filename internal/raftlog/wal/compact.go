@@ -1,6 +1,10 @@
 package wal
 
-import "math"
+import (
+	"math"
+
+	"example.com/vireo/internal/pacedfs"
+)
 
 const (
 	// maxSpareCount covers the segments that one flush of the state machine frees.
@@ -98,7 +102,7 @@ func (l *Log) removeSegment(sequence uint64, isRecyclable bool) error {
 	if err := l.fs.Rename(l.formatPath(sequence, segmentSuffix), sparePath); err != nil {
 		return err
 	}
-	if err := SyncDirectory(l.fs, l.directory); err != nil {
+	if err := pacedfs.SyncDirectory(l.fs, l.directory); err != nil {
 		return err
 	}
 	l.mutex.Lock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/vireo/internal/pacedfs"
 	"example.com/vireo/internal/raftlog/logpb"
 )
 
@@ -50,7 +51,7 @@ func createDirectory(fs vfs.FS, directory string) error {
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return SyncDirectory(fs, parent)
+	return pacedfs.SyncDirectory(fs, parent)
 }
 
 func (l *Log) replaySegments() (*Contents, error) {
@@ -68,7 +69,7 @@ func (l *Log) replaySegments() (*Contents, error) {
 			return nil, fmt.Errorf("%s: %w", l.formatPath(sequence, segmentSuffix), err)
 		}
 	}
-	return contents, SyncDirectory(l.fs, l.directory)
+	return contents, pacedfs.SyncDirectory(l.fs, l.directory)
 }
 
 // listSegments returns the sorted sequence numbers, and removes spare files.

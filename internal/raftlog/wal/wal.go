@@ -30,6 +30,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/vireo/internal/pacedfs"
 	"example.com/vireo/internal/raftlog/logpb"
 )
 
@@ -152,7 +153,7 @@ func (l *Log) startSegment(previous segment, frame *logpb.Frame) error {
 	if err := l.fs.Rename(sparePath, l.formatPath(sequence, segmentSuffix)); err != nil {
 		return err
 	}
-	if err := SyncDirectory(l.fs, l.directory); err != nil {
+	if err := pacedfs.SyncDirectory(l.fs, l.directory); err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -206,13 +207,4 @@ func (l *Log) closeSegment() error {
 // Close releases the files and the directory lock.
 func (l *Log) Close() error {
 	return errors.Join(l.closeSegment(), l.lock.Close())
-}
-
-// SyncDirectory makes the names in directory durable.
-func SyncDirectory(fs vfs.FS, directory string) error {
-	file, err := fs.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
