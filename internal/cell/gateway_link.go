@@ -34,7 +34,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 	if int(hello.GetCell()) != n.identity.Cell || int(hello.GetCellCount()) != n.identity.CellCount {
 		reason := fmt.Sprintf("gateway %q expects cell %d of %d, but log node %q holds cell %d of %d",
 			hello.GetName(), hello.GetCell(), hello.GetCellCount(), n.name, n.identity.Cell, n.identity.CellCount)
-		return reject(link, &wire.ToGateway{Rejection: reason}, reason)
+		return n.reject(link, &wire.ToGateway{Rejection: reason}, reason)
 	}
 	gateway := n.peers.add(link, hello.Name, true)
 	defer n.peers.remove(gateway)

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -101,8 +99,8 @@ func (n *Node) Run(ctx context.Context) error {
 	control := n.newControlServer()
 	n.tasks.Go(func() { stop(n.log.Run(running)) })
 	n.tasks.Go(func() { stop(control.Serve(n.mux.Listener(transport.ChannelControl))) })
-	n.tasks.Go(func() { n.acceptLinks(running, n.mux.Listener(transport.ChannelGateway), n.serveGateway) })
-	n.tasks.Go(func() { n.acceptLinks(running, n.mux.Listener(transport.ChannelWorker), n.serveWorker) })
+	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelGateway, n.serveGateway)) })
+	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelWorker, n.serveWorker)) })
 	n.logger.Info("the log node is listening", "address", n.mux.Addr().String(), "cell", n.identity.Cell)
 
 	var err error
@@ -141,28 +139,6 @@ func (n *Node) handOver(ctx context.Context) {
 	defer cancel()
 	if err := l.handOver(ctx); err != nil {
 		n.logger.Warn("stopping without a leadership transfer", "error", err)
-	}
-}
-
-// acceptLinks runs serve for each connection, until ctx ends.
-func (n *Node) acceptLinks(ctx context.Context, listener net.Listener, serve func(*transport.Link) error) {
-	for {
-		connection, err := listener.Accept()
-		if err != nil {
-			n.stop(fmt.Errorf("accept a connection: %w", err))
-			return
-		}
-		n.tasks.Go(func() {
-			link := transport.NewLink(connection)
-			defer link.Close()
-			defer context.AfterFunc(ctx, func() { _ = link.Close() })()
-			level := slog.LevelDebug
-			err := serve(link)
-			if errors.Is(err, errRejected) {
-				level = slog.LevelWarn
-			}
-			n.logger.Log(ctx, level, "a link closed", "address", connection.RemoteAddr().String(), "error", err)
-		})
 	}
 }
 

@@ -3,7 +3,6 @@ package cell
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -116,12 +115,10 @@ func (r *peerRegistry) listGateways() []string {
 	return names
 }
 
-// errRejected marks the end of a link whose hello was invalid.
-var errRejected = errors.New("rejected")
-
 // reject sends message, which carries reason, as a link's last.
-func reject(link *transport.Link, message transport.Message, reason string) error {
+func (n *Node) reject(link *transport.Link, message transport.Message, reason string) error {
+	n.logger.Warn("rejecting a peer", "address", link.RemoteAddr().String(), "reason", reason)
 	ctx, cancel := context.WithTimeout(context.Background(), rejectionTimeout)
 	defer cancel()
-	return errors.Join(fmt.Errorf("%w: %s", errRejected, reason), link.Send(message), link.Flush(ctx))
+	return errors.Join(errors.New(reason), link.Send(message), link.Flush(ctx))
 }

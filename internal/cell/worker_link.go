@@ -33,7 +33,7 @@ func (n *Node) serveWorker(link *transport.Link) error {
 	hello := first.GetHello()
 	if int(hello.GetCell()) != n.identity.Cell {
 		reason := fmt.Sprintf("worker %q expects cell %d, but log node %q holds cell %d", hello.GetName(), hello.GetCell(), n.name, n.identity.Cell)
-		return reject(link, &wire.ToWorker{Rejection: reason}, reason)
+		return n.reject(link, &wire.ToWorker{Rejection: reason}, reason)
 	}
 	worker := n.peers.add(link, hello.GetName(), false)
 	defer n.peers.remove(worker)
@@ -62,7 +62,7 @@ func (n *Node) serveWorker(link *transport.Link) error {
 		case l != nil && message.ReadyTerm == l.term && session == nil && !hasDrained:
 			stage, err := findStage(l.publishedChain.Load(), hello.GetStage())
 			if err != nil {
-				return reject(link, &wire.ToWorker{Rejection: err.Error()}, err.Error())
+				return n.reject(link, &wire.ToWorker{Rejection: err.Error()}, err.Error())
 			}
 			session = &workerSession{leader: l, peer: worker, hello: hello}
 			session.postIfJoined(func(d *dispatcher, s *workerSession) { d.addWorker(s, stage) })

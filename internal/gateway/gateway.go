@@ -135,7 +135,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		tasks.Go(func() { route.run(linkContext) })
 	}
 
-	splitter := newSplitter(listener, g.options.Certificate)
+	splitter := newSplitter(linkContext, listener, g.options.Certificate)
 	httpServer, grpcServer := g.newHTTPServer(), g.newGRPCServer()
 	tasks.Go(func() { _ = httpServer.Serve(splitter.http) })
 	tasks.Go(func() { _ = grpcServer.Serve(splitter.grpc) })

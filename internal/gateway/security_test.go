@@ -19,6 +19,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/testwait"
+	"example.com/vireo/internal/transport"
 )
 
 func TestWrongTokenIsRejectedAtDial(t *testing.T) {
@@ -109,7 +110,7 @@ func TestTLSServesBothProtocolsAndRejectsPlaintext(t *testing.T) {
 }
 
 func TestPlaintextOnAPublicAddressNeedsAnExplicitOption(t *testing.T) {
-	listener := newQueueListener(&net.TCPAddr{IP: net.IPv4zero, Port: 8080})
+	listener := transport.NewQueueListener(t.Context(), &net.TCPAddr{IP: net.IPv4zero, Port: 8080})
 	err := New(Options{Registerer: prometheus.NewRegistry()}).Serve(t.Context(), listener)
 	if err == nil || !strings.Contains(err.Error(), "needs TLS") {
 		t.Errorf("Serve returned %v, expected a demand for TLS", err)

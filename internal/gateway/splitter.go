@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"example.com/vireo/internal/rawio"
+	"example.com/vireo/internal/transport"
 )
 
 const (
@@ -26,10 +27,10 @@ const (
 // than its net/http adapter.
 type splitter struct {
 	listener   net.Listener
-	http, grpc *queueListener
+	http, grpc *transport.QueueListener
 }
 
-func newSplitter(listener net.Listener, certificate *tls.Certificate) *splitter {
+func newSplitter(ctx context.Context, listener net.Listener, certificate *tls.Certificate) *splitter {
 	listener = netutil.LimitListener(rawio.Listener{Listener: listener}, maxConnections)
 	if certificate != nil {
 		listener = tls.NewListener(listener, &tls.Config{
@@ -40,7 +41,7 @@ func newSplitter(listener net.Listener, certificate *tls.Certificate) *splitter 
 			NextProtos: []string{"http/1.1", "h2"},
 		})
 	}
-	return &splitter{listener: listener, http: newQueueListener(listener.Addr()), grpc: newQueueListener(listener.Addr())}
+	return &splitter{listener: listener, http: transport.NewQueueListener(ctx, listener.Addr()), grpc: transport.NewQueueListener(ctx, listener.Addr())}
 }
 
 // run returns once the listener is closed and ctx is cancelled.
@@ -74,9 +75,7 @@ func (s *splitter) routeConnection(ctx context.Context, connection net.Conn) {
 	if string(prefix) == http2Prefix {
 		destination = s.grpc
 	}
-	select {
-	case destination.connections <- &prefixedConn{Conn: connection, prefix: prefix}:
-	case <-destination.closed:
+	if !destination.Offer(ctx, &prefixedConn{Conn: connection, prefix: prefix}) {
 		_ = connection.Close()
 	}
 }
@@ -103,30 +102,3 @@ func (c *prefixedConn) Read(buffer []byte) (int, error) {
 	c.prefix = c.prefix[count:]
 	return count, nil
 }
-
-type queueListener struct {
-	address     net.Addr
-	connections chan net.Conn
-	closed      chan struct{}
-	closeOnce   sync.Once
-}
-
-func newQueueListener(address net.Addr) *queueListener {
-	return &queueListener{address: address, connections: make(chan net.Conn), closed: make(chan struct{})}
-}
-
-func (l *queueListener) Accept() (net.Conn, error) {
-	select {
-	case connection := <-l.connections:
-		return connection, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *queueListener) Close() error {
-	l.closeOnce.Do(func() { close(l.closed) })
-	return nil
-}
-
-func (l *queueListener) Addr() net.Addr { return l.address }

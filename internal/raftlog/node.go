@@ -233,22 +233,7 @@ func (n *Node) runTicker() {
 
 // acceptLinks runs serve for each connection of channel, until the node stops.
 func (n *Node) acceptLinks(channel transport.Channel, serve func(*transport.Link) error) {
-	listener := n.options.Mux.Listener(channel)
-	defer context.AfterFunc(n.lifetime, func() { _ = listener.Close() })()
-	for {
-		connection, err := listener.Accept()
-		if err != nil {
-			n.stop(fmt.Errorf("accept a %s connection: %w", channel, err))
-			return
-		}
-		n.goroutines.Go(func() {
-			link := transport.NewLink(connection)
-			defer link.Close()
-			defer context.AfterFunc(n.lifetime, func() { _ = link.Close() })()
-			err := serve(link)
-			n.options.Logger.Debug("a link closed", "channel", channel, "address", link.RemoteAddr().String(), "error", err)
-		})
-	}
+	n.stop(n.options.Mux.ServeLinks(n.lifetime, channel, serve))
 }
 
 // environment connects the replica to its node. It is called under the mutex.

@@ -108,7 +108,7 @@ func NewLink(connection net.Conn) *Link {
 // Send queues message and never blocks. It is encoded later, on another
 // goroutine, so the caller must not modify it afterwards.
 func (link *Link) Send(message Message) error {
-	if err := link.enqueueMessage(message); err != nil {
+	if err := link.Queue(message); err != nil {
 		return err
 	}
 	link.wakeWriter()
@@ -118,14 +118,11 @@ func (link *Link) Send(message Message) error {
 // Write sends message, after any queued ones, on the caller's goroutine. The
 // caller may reuse message once Write has returned.
 func (link *Link) Write(message Message) error {
-	if err := link.enqueueMessage(message); err != nil {
+	if err := link.Queue(message); err != nil {
 		return err
 	}
 	return link.writeQueue()
 }
-
-// Queue is Send for a caller that calls TryFlush next.
-func (link *Link) Queue(message Message) error { return link.enqueueMessage(message) }
 
 // TryFlush writes the queued messages on the caller's goroutine, which spares them
 // the wait for a thread to wake. It never blocks: it leaves a long queue, and what
@@ -193,9 +190,6 @@ func (link *Link) Close() error {
 	return nil
 }
 
-// Done returns a channel that is closed when the link is.
-func (link *Link) Done() <-chan struct{} { return link.closed }
-
 // RemoteAddr returns the peer's address.
 func (link *Link) RemoteAddr() net.Addr { return link.connection.RemoteAddr() }
 
@@ -222,7 +216,8 @@ func (link *Link) fail(cause error) error {
 	return cause
 }
 
-func (link *Link) enqueueMessage(message Message) error {
+// Queue is Send for a caller that calls TryFlush next.
+func (link *Link) Queue(message Message) error {
 	sizeBytes := message.SizeVT()
 	if sizeBytes > MaxFrameBytes {
 		return link.fail(fmt.Errorf("%T has %d bytes, limit is %d", message, sizeBytes, MaxFrameBytes))

@@ -98,7 +98,7 @@ func TestLinkClosesOnASilentPeer(t *testing.T) {
 		},
 		"while writing": func(link *Link, _ net.Conn) error {
 			_ = link.Send(rawMessage("x"))
-			<-link.Done()
+			<-link.closed
 			return link.Send(rawMessage("x"))
 		},
 	}

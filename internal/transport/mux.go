@@ -21,13 +21,18 @@ const (
 	acceptRetryDelay      = 50 * time.Millisecond
 )
 
+type channelListener struct {
+	*QueueListener
+	channel Channel
+}
+
 // Mux serves every channel of a log node on one port.
 type Mux struct {
 	listener  net.Listener
 	tlsConfig *tls.Config
 	logger    *slog.Logger
 	// listeners is keyed by ALPN identifier and immutable after Listen.
-	listeners map[string]*channelListener
+	listeners map[string]channelListener
 	// warnings keeps a misconfigured fleet from flooding the log.
 	warnings   rate.Sometimes
 	cancel     context.CancelFunc
@@ -45,7 +50,7 @@ func Listen(address string, credentials *pki.Credentials, logger *slog.Logger) (
 	mux := &Mux{
 		listener:  listener,
 		logger:    logger,
-		listeners: make(map[string]*channelListener),
+		listeners: make(map[string]channelListener),
 		warnings:  rate.Sometimes{Interval: time.Second},
 		cancel:    cancel,
 	}
@@ -59,7 +64,7 @@ func Listen(address string, credentials *pki.Credentials, logger *slog.Logger) (
 		DynamicRecordSizingDisabled: true,
 	}
 	for _, channel := range listChannels() {
-		mux.listeners[channel.formatProtocol()] = newChannelListener(ctx, channel, listener.Addr())
+		mux.listeners[channel.formatProtocol()] = channelListener{NewQueueListener(ctx, listener.Addr()), channel}
 		mux.tlsConfig.NextProtos = append(mux.tlsConfig.NextProtos, channel.formatProtocol())
 	}
 	mux.goroutines.Go(func() { mux.acceptConnections(ctx) })
@@ -70,6 +75,29 @@ func Listen(address string, credentials *pki.Credentials, logger *slog.Logger) (
 // no other channel.
 func (mux *Mux) Listener(channel Channel) net.Listener {
 	return mux.listeners[channel.formatProtocol()]
+}
+
+// ServeLinks runs serve on a link for each connection of channel, until ctx ends or
+// the mux is closed. It then closes the links, and waits for every call of serve.
+func (mux *Mux) ServeLinks(ctx context.Context, channel Channel, serve func(*Link) error) error {
+	var links sync.WaitGroup
+	defer links.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listener := mux.Listener(channel)
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return fmt.Errorf("accept a %s connection: %w", channel, err)
+		}
+		links.Go(func() {
+			link := NewLink(connection)
+			defer link.Close()
+			defer context.AfterFunc(ctx, func() { _ = link.Close() })()
+			mux.logger.Debug("a link closed", "channel", channel, "address", connection.RemoteAddr().String(), "error", serve(link))
+		})
+	}
 }
 
 // Addr returns the address that the mux is bound to.
@@ -120,13 +148,10 @@ func (mux *Mux) routeConnection(ctx context.Context, connection net.Conn) error 
 		return err
 	}
 	listener := mux.listeners[secure.ConnectionState().NegotiatedProtocol]
-	select {
-	case listener.connections <- secure:
-		return nil
-	case <-listener.closed:
-	case <-ctx.Done():
+	if !listener.Offer(ctx, secure) {
+		return fmt.Errorf("channel %q is not accepting connections", listener.channel)
 	}
-	return fmt.Errorf("channel %q is not accepting connections", listener.channel)
+	return nil
 }
 
 func (mux *Mux) verifyRole(state tls.ConnectionState) error {
@@ -139,33 +164,3 @@ func (mux *Mux) verifyRole(state tls.ConnectionState) error {
 	}
 	return nil
 }
-
-// channelListener is the net.Listener of one channel.
-type channelListener struct {
-	channel     Channel
-	address     net.Addr
-	connections chan net.Conn
-	closed      <-chan struct{}
-	cancel      context.CancelFunc
-}
-
-func newChannelListener(ctx context.Context, channel Channel, address net.Addr) *channelListener {
-	ctx, cancel := context.WithCancel(ctx)
-	return &channelListener{channel: channel, address: address, connections: make(chan net.Conn), closed: ctx.Done(), cancel: cancel}
-}
-
-func (listener *channelListener) Accept() (net.Conn, error) {
-	select {
-	case connection := <-listener.connections:
-		return connection, nil
-	case <-listener.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (listener *channelListener) Close() error {
-	listener.cancel()
-	return nil
-}
-
-func (listener *channelListener) Addr() net.Addr { return listener.address }
