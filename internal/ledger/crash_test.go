@@ -67,7 +67,12 @@ func TestLedgerAgreesWithItsTwinThroughCrashesAndSnapshots(t *testing.T) {
 				require.NoError(t, disk.RemoveAll("/snapshot"))
 				_, err := ledger.Snapshot("/snapshot")
 				require.NoError(t, err)
+				// A snapshot holds every applied entry, so Restore must have later ones to undo.
+				index := uint64(len(log))
+				log = append(log, encodeEntry(t, index+1, leader.drawEntry(t)))
+				require.NoError(t, ledger.Apply(log[index:]))
 				require.NoError(t, ledger.Restore("/snapshot"))
+				require.Equal(t, index, ledger.StoredIndex())
 				replayLog(t, ledger, log)
 			},
 			"": func(t *rapid.T) { leader.twin.compare(t, ledger) },
