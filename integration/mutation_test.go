@@ -31,13 +31,13 @@ type mutant struct {
 
 var mutants = map[string]mutant{
 	"new leader forgets requests": {[]edit{
-		{"internal/cell/takeover.go", "requests := make(", "unfinished = unfinished[:len(unfinished)/2]\nrequests := make("},
+		{"internal/cell/inheritance.go", "if isComplete {", "changes = changes[:len(changes)/2]\nif isComplete {"},
 	}, []string{"no_outcome", "read_as_absent"}},
 	"new leader ignores intents": {[]edit{
-		{"internal/cell/takeover.go", "if logged.HasIntent {", "if false {"},
+		{"internal/cell/inheritance.go", "if logged.HasIntent {", "if false {"},
 	}, []string{"effect_twice"}},
 	"new leader ignores checkpoints": {[]edit{
-		{"internal/cell/takeover.go", "checkpoint := logged.Checkpoint; checkpoint != nil", "checkpoint := logged.Checkpoint; false"},
+		{"internal/cell/inheritance.go", "checkpoint := logged.Checkpoint; checkpoint != nil", "checkpoint := logged.Checkpoint; false"},
 	}, []string{"effect_twice", "mixed_executions"}},
 	"finished keys are not deduplicated": {[]edit{
 		{"internal/cell/submissions.go", "case batch.records[index] != nil:",

@@ -23,6 +23,8 @@ type batch struct {
 	scheduled *scheduler.Batch
 	state     batchState
 	intent    *wire.Intent // nil unless one was proposed
+	// adoptedID is the ID that the previous term gave the batch, or 0.
+	adoptedID uint64
 }
 
 func getWorkerSession(scheduled *scheduler.Batch) *workerSession {
@@ -127,8 +129,13 @@ func (d *dispatcher) confirmRevocation(s *workerSession, id uint64) {
 }
 
 func (d *dispatcher) handleResult(s *workerSession, result *wire.BatchResult) {
-	index := s.findBatch(result.Id)
-	if result.Term != d.leader.term || index < 0 {
+	index := slices.IndexFunc(s.batches, func(b *batch) bool {
+		if b.adoptedID != 0 {
+			return result.Term == d.leader.term-1 && result.Id == b.adoptedID
+		}
+		return result.Term == d.leader.term && result.Id == b.scheduled.ID
+	})
+	if index < 0 {
 		return
 	}
 	scheduled := s.batches[index].scheduled
@@ -138,7 +145,7 @@ func (d *dispatcher) handleResult(s *workerSession, result *wire.BatchResult) {
 		_ = s.peer.link.Close() // its reader then reports the worker as lost
 		return
 	}
-	d.takeBatch(s, result.Id)
+	d.takeBatch(s, scheduled.ID)
 	d.completeBatch(scheduled, result)
 }
 

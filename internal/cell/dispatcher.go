@@ -28,8 +28,13 @@ type dispatcher struct {
 	unfinishedBytes int64
 	// exposedBatches counts the at_most_once batches with an intent and no result.
 	exposedBatches int
-	// A handover sets these two, in order.
-	checkpointsEveryStage, withholdsIntents bool
+	// A handover sets these three, in order.
+	checkpointsEveryStage, withholdsIntents, hasStopped bool
+
+	workers map[*workerSession]struct{}
+	// inheritedBatches holds, by worker incarnation, the previous term's batches
+	// whose worker has not joined yet.
+	inheritedBatches map[uint64][]inheritedBatch
 }
 
 // handoff is what one pass of the leader's loop gives to the dispatcher.
@@ -46,13 +51,27 @@ func newDispatcher(l *leader, chain *pb.Chain) (*dispatcher, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start the scheduler of term %d: %w", l.term, err)
 	}
-	d := &dispatcher{leader: l, stages: chain.Stages, scheduler: core, admission: admission.NewController(chain, cellCount)}
+	d := &dispatcher{
+		leader: l, stages: chain.Stages, scheduler: core, admission: admission.NewController(chain, cellCount),
+		workers: map[*workerSession]struct{}{}, inheritedBatches: map[uint64][]inheritedBatch{},
+	}
 	d.init(l.now)
 	return d, nil
 }
 
-// finishPass carries out the scheduler's decisions.
 func (d *dispatcher) finishPass() (wakeAt time.Duration) {
+	wakeAt = scheduler.Never
+	if !d.hasStopped {
+		wakeAt = d.carryOutDecisions()
+	}
+	if d.reportRecords(); len(d.reports) > 0 {
+		d.leader.post(d.reports...)
+		d.reports = truncate(d.reports)
+	}
+	return wakeAt
+}
+
+func (d *dispatcher) carryOutDecisions() (wakeAt time.Duration) {
 	decisions := d.scheduler.Schedule(d.now)
 	for _, scheduled := range decisions.Batches {
 		d.startBatch(scheduled)
@@ -67,10 +86,6 @@ func (d *dispatcher) finishPass() (wakeAt time.Duration) {
 	for _, scheduled := range decisions.Revocations {
 		d.revokeBatch(scheduled)
 		wakeAt = d.now // an unsent batch has gone back to its queue
-	}
-	if d.reportRecords(); len(d.reports) > 0 {
-		d.leader.post(d.reports...)
-		d.reports = truncate(d.reports)
 	}
 	return wakeAt
 }
@@ -98,9 +113,7 @@ func (d *dispatcher) updateChain(chain *pb.Chain) {
 func (d *dispatcher) receiveHandoff(requests handoff) {
 	prefetchProgress(requests.added)
 	for _, r := range requests.added {
-		r.ticket = d.admission.Track(d.now, r.scheduled.Stream, r.scheduled.Deadline, r.payloadBytes)
-		d.unfinishedBytes += r.countBytes()
-		d.scheduler.Add(d.now, &r.scheduled)
+		d.addRequest(r)
 	}
 	prefetchProgress(requests.released)
 	for _, r := range requests.released {
@@ -113,6 +126,12 @@ func (d *dispatcher) receiveHandoff(requests handoff) {
 		d.unfinishedBytes -= r.countBytes()
 		r.input = nil // it keeps a whole batch result in memory
 	}
+}
+
+func (d *dispatcher) addRequest(r *request) {
+	r.ticket = d.admission.Track(d.now, r.scheduled.Stream, r.scheduled.Deadline, r.payloadBytes)
+	d.unfinishedBytes += r.countBytes()
+	d.scheduler.Add(d.now, &r.scheduled)
 }
 
 func (d *dispatcher) getStageStatus() []*pb.StageStatus { return d.scheduler.Stats() }

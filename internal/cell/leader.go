@@ -3,13 +3,13 @@ package cell
 import (
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/timeline"
+	"example.com/vireo/internal/wire"
 )
 
 const (
@@ -35,12 +35,16 @@ type leader struct {
 	// publishedChain is chain, for other goroutines.
 	publishedChain  atomic.Pointer[pb.Chain]
 	submissionSlots chan struct{}
+	// storeIsCurrent is closed once the store holds every earlier term's outcomes.
+	storeIsCurrent chan struct{}
 	// isTransferring is set once a handover asks Raft to move the leadership.
 	isTransferring atomic.Bool
 	// lastSequence numbers the candidates for acceptance, so request IDs have gaps.
 	lastSequence atomic.Uint64
 	// clockOffset converts the node's clock to the log clock. It does not change.
 	clockOffset time.Duration
+	// clockLostTerm is the last term that began after an outage of unknown length, or 0.
+	clockLostTerm uint64
 
 	// The remaining fields belong to the event loop.
 	eventLoop
@@ -66,11 +70,12 @@ type leader struct {
 	repliedGateways []*gatewaySession
 }
 
-// newLeader builds a term's leader from the ledger, on the apply goroutine.
+// newLeader returns a leader that queues its events until takeOver starts it. Both
+// run on the apply goroutine.
 func newLeader(node *Node, term uint64) (*leader, error) {
 	l := &leader{
 		node: node, term: term, submissionSlots: make(chan struct{}, maxQueuedSubmissions), startedAt: node.getTime(),
-		proposals: newProposals(),
+		proposals: newProposals(), clockLostTerm: node.ledger.ClockLostTerm(), storeIsCurrent: make(chan struct{}),
 	}
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
@@ -80,34 +85,22 @@ func newLeader(node *Node, term uint64) (*leader, error) {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancel(node.running)
-	clock, isClockKnown := node.anchor.estimate(l.now)
-	l.clockOffset = max(clock, node.ledger.Clock()) - l.now
-	clockLostTerm := node.ledger.ClockLostTerm()
-	if !isClockKnown {
-		clockLostTerm, l.proposals.open(l.now, 0).entry.ClockLost = term, true
+	var isClockKnown bool
+	if l.clockOffset, isClockKnown = node.estimateClockOffset(); !isClockKnown {
+		l.proposals.open(l.now, 0).entry.ClockLost, l.clockLostTerm = true, term
 	}
-	// Unfinished also waits until the store holds every earlier term's outcomes.
-	unfinished, err := node.ledger.Unfinished()
-	storedAt := node.getTime()
-	if err == nil {
-		err = l.recoverRequests(unfinished, clockLostTerm)
-	}
-	if err != nil {
-		l.cancel()
-		return nil, fmt.Errorf("recover the requests of earlier terms: %w", err)
-	}
-	node.logger.Info("leading the cell", "term", term, "unfinished_requests", l.unfinishedCount,
-		"store_wait", storedAt-l.startedAt, "rebuild_time", node.getTime()-storedAt)
 	return l, nil
 }
 
 // start runs the term's goroutines, which end with it.
-func (l *leader) start() {
+func (l *leader) start(inherited *inheritance, running []*wire.RunningBatch) {
 	tasks, d := &l.node.tasks, l.dispatcher
 	tasks.Go(func() { l.run(l.ctx, l.node.getTime, l.finishPass) })
 	tasks.Go(func() {
 		runtime.LockOSThread() // the scheduler's state stays in one core's cache
 		defer runtime.UnlockOSThread()
+		d.now = l.node.getTime()
+		d.inherit(inherited, running)
 		d.run(l.ctx, l.node.getTime, d.finishPass)
 	})
 	tasks.Go(l.encodeProposals)
@@ -167,13 +160,18 @@ func call[T any](ctx context.Context, l *leader, start func(finish func(T, error
 func (l *leader) setChain(chain *pb.Chain) {
 	l.chain = chain
 	l.publishedChain.Store(chain)
-	l.streamIndexes = make(map[string]int, len(chain.Streams))
-	for index, stream := range chain.Streams {
-		l.streamIndexes[stream.Name] = index
-		if index == len(l.streamStatus) {
-			l.streamStatus = append(l.streamStatus, &pb.StreamStatus{Name: stream.Name})
-		}
+	l.streamIndexes = indexStreams(chain)
+	for _, stream := range chain.Streams[len(l.streamStatus):] {
+		l.streamStatus = append(l.streamStatus, &pb.StreamStatus{Name: stream.Name})
 	}
+}
+
+func indexStreams(chain *pb.Chain) map[string]int {
+	indexes := make(map[string]int, len(chain.GetStreams()))
+	for index, stream := range chain.GetStreams() {
+		indexes[stream.Name] = index
+	}
+	return indexes
 }
 
 func (l *leader) logModel() {

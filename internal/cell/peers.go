@@ -89,8 +89,17 @@ func (r *peerRegistry) isLeadingLocked(term uint64) bool {
 }
 
 func (r *peerRegistry) informAllLocked() {
+	// Gateways come first, since they have more to do. After a handover the workers
+	// already know, and waking them would compete with the successor.
 	for _, p := range r.peers {
-		r.informLocked(p)
+		if p.isGateway {
+			r.informLocked(p)
+		}
+	}
+	for _, p := range r.peers {
+		if !p.isGateway && !r.leadership.HandedOver {
+			r.informLocked(p)
+		}
 	}
 }
 

@@ -48,11 +48,16 @@ func (d *dispatcher) takeRecord(r *request) progressRecord {
 }
 
 func (d *dispatcher) enqueue(r *request) {
+	r.prepareStage()
+	d.scheduler.Enqueue(d.now, &r.scheduled, r.stage)
+}
+
+// prepareStage sets what the scheduler needs to know at the start of each stage.
+func (r *request) prepareStage() {
 	r.scheduled.Bytes, r.scheduled.LostAttempts, r.scheduled.FailedAttempts = r.payloadBytes+len(r.input), 0, 0
 	if r.retry != nil && int(r.retry.Stage) == r.stage {
 		r.scheduled.LostAttempts, r.scheduled.FailedAttempts = int(r.retry.LostAttempts), int(r.retry.FailedAttempts)
 	}
-	d.scheduler.Enqueue(d.now, &r.scheduled, r.stage)
 }
 
 // advance applies the item of result at index, which decides r's current stage.

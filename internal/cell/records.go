@@ -10,13 +10,6 @@ import (
 // This file runs on the leader's loop. It proposes a request's log records and
 // acts on their commits.
 
-// track makes a new or recovered request known to both loops.
-func (l *leader) track(r *request) {
-	l.index.byDigest[r.digest] = r
-	l.unfinishedCount++
-	l.handoff.added = append(l.handoff.added, r)
-}
-
 // assignStream sets r's stream and the time at which it is due. The scheduler
 // aims to finish it transit earlier.
 func (r *request) assignStream(stream int, dueAt, transit time.Duration) {
@@ -26,7 +19,9 @@ func (r *request) assignStream(stream int, dueAt, transit time.Duration) {
 
 // accept proposes a new request and starts it.
 func (l *leader) accept(r *request) {
-	l.track(r)
+	l.index.byDigest[r.digest] = r
+	l.unfinishedCount++
+	l.handoff.added = append(l.handoff.added, r)
 	open := l.proposals.open(l.now, len(r.accept))
 	open.accepts, open.accepted = append(open.accepts, r.accept), append(open.accepted, r)
 	if needsCommittedInput(l.chain.Stages[0]) {

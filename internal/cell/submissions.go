@@ -53,7 +53,11 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), stageCount)
 		}
 	}
-	l.lookUpKeys(batch, 0)
+	select {
+	case <-l.storeIsCurrent:
+		l.lookUpKeys(batch, 0)
+	case <-l.ctx.Done():
+	}
 }
 
 func (b *submissionBatch) getDueTime(submission *wire.Submission) time.Duration {
@@ -147,12 +151,15 @@ func (b *submissionBatch) prefetch() {
 }
 
 func (l *leader) attachDuplicate(caller waiter, submission *wire.Submission, original *request) {
-	accept, err := new(wire.AcceptDecoder).Decode(original.accept)
-	if err != nil {
-		l.node.stop(fmt.Errorf("decode the accept of request %s: %w", original.id.Format(), err))
-		return
+	caller.isDuplicate = true
+	if submission.Mode != wire.SubmissionMode_SUBMISSION_MODE_GET { // a new leader gets one of these per open call
+		accept, err := new(wire.AcceptDecoder).Decode(original.accept)
+		if err != nil {
+			l.node.stop(fmt.Errorf("decode the accept of request %s: %w", original.id.Format(), err))
+			return
+		}
+		caller.hasConflict = hasConflict(submission, ledger.HashContent(accept.Request))
 	}
-	caller.isDuplicate, caller.hasConflict = true, hasConflict(submission, ledger.HashContent(accept.Request))
 	if len(original.waiters) >= maxWaiters {
 		l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeOverloaded, fmt.Sprintf("%d calls already wait on this key", maxWaiters))
 	} else if original.state == stateAccepting || l.answerWaiter(caller, original) {

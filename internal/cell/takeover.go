@@ -1,84 +1,102 @@
 package cell
 
 import (
-	"fmt"
-	"slices"
+	"context"
+	"errors"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/ledger"
-	"example.com/vireo/internal/prefetch"
-	"example.com/vireo/internal/slot"
+	"example.com/vireo/internal/wire"
 )
 
-// A cell serves nothing while its new leader rebuilds the unfinished requests, so
-// several goroutines do it, a chunk at a time with overlapping cache misses.
-const (
-	rebuilderCount   = 4
-	rebuildChunkSize = 64
-)
+// This file runs on the apply goroutine, except for followLedger.
 
-// recoverRequests resumes the requests of earlier terms at their checkpoints.
-// The outage before clockLostTerm may have been of any length, so every deadline
-// from before it counts as passed.
-func (l *leader) recoverRequests(unfinished ledger.UnfinishedList, clockLostTerm uint64) error {
-	requests := make([]*request, len(unfinished))
-	var rebuilders errgroup.Group
-	for rebuilder := range rebuilderCount {
-		rebuilders.Go(func() error {
-			for start := rebuilder * rebuildChunkSize; start < len(unfinished); start += rebuilderCount * rebuildChunkSize {
-				chunk := unfinished[start:min(start+rebuildChunkSize, len(unfinished))]
-				for _, logged := range chunk {
-					prefetch.Slice(logged.Accept)
-					prefetch.Slice(logged.Checkpoint)
-				}
-				for index := range chunk {
-					logged, err := chunk.Decode(index)
-					if err != nil {
-						return err
-					}
-					requests[start+index] = l.rebuildRequest(logged, chunk[index].Accept, clockLostTerm)
-				}
-			}
-			return nil
-		})
-	}
-	l.index.byDigest = make(map[slot.Digest]*request, len(unfinished))
-	if err := rebuilders.Wait(); err != nil {
-		return err
-	}
+// standbyInterval bounds the changes that are left to apply when the term begins.
+const standbyInterval = 2 * time.Millisecond
 
-	for chunk := range slices.Chunk(requests, rebuildChunkSize) {
-		prefetchRecords(chunk)
-		for _, r := range chunk {
-			l.track(r)
-		}
-	}
-	for index, logged := range unfinished {
-		if logged.HasIntent {
-			// The dispatcher has not started, so this goroutine may use it.
-			l.dispatcher.complete(requests[index], &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
-				"the leader changed while at_most_once stage %q may have been running", l.chain.Stages[logged.IntentStage].Name)})
-		} else {
-			l.handoff.released = append(l.handoff.released, requests[index])
-		}
-	}
-	return nil
+// standby keeps an inheritance current on a follower, from the beginning of the
+// leader's handover, so that the follower can serve as soon as it is elected.
+type standby struct {
+	// term is the one that is being handed over.
+	term uint64
+	// cancel is nil once the standby has been stopped.
+	cancel context.CancelFunc
+	// result receives the inheritance, or nil if it is not current.
+	result chan *inheritance
 }
 
-// rebuildRequest does not modify the leader.
-func (l *leader) rebuildRequest(logged ledger.Unfinished, encodedAccept []byte, clockLostTerm uint64) *request {
-	r := newRequest(logged.Accept, encodedAccept, len(l.chain.Stages))
-	r.state, r.retry = stateAccepted, logged.Retry
-	if checkpoint := logged.Checkpoint; checkpoint != nil {
-		r.stage, r.checkpointStage = int(checkpoint.Stage), int(checkpoint.Stage)
-		r.input, r.timings = checkpoint.Input, append(r.timings, checkpoint.Timings...)
+// followHandover starts or stops the standby after an entry of another node's term.
+func (n *Node) followHandover(term uint64) {
+	if term == n.standby.term {
+		return
 	}
-	dueAt := toDuration(logged.Accept.DueClockUs) - l.clockOffset
-	if logged.Accept.Id.Term < clockLostTerm {
-		dueAt = min(dueAt, l.now-1)
+	n.standby.stop()
+	if n.ledger.GetHandover(term) == nil {
+		return
 	}
-	r.assignStream(l.streamIndexes[logged.Accept.Request.Stream], dueAt, 0)
-	return r
+	clockOffset, isClockKnown := n.estimateClockOffset()
+	if !isClockKnown {
+		return // the entry is being replayed
+	}
+	ctx, cancel := context.WithTimeout(n.running, handoverTimeout)
+	result, inherited := make(chan *inheritance, 1), &inheritance{node: n, clockOffset: clockOffset, clockLostTerm: n.ledger.ClockLostTerm()}
+	n.standby = standby{term: term, cancel: cancel, result: result}
+	n.tasks.Go(func() { result <- inherited.followLedger(ctx) })
+}
+
+// followLedger returns i if ctx is cancelled and i includes every entry applied before that.
+func (i *inheritance) followLedger(ctx context.Context) *inheritance {
+	for {
+		cause := ctx.Err()
+		if i.update(cause != nil) != nil || errors.Is(cause, context.DeadlineExceeded) {
+			_, _, _ = i.node.ledger.TakeChanges(true) // a takeover starts afresh, and reports a lasting error
+			return nil
+		}
+		if cause != nil {
+			return i
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(standbyInterval):
+		}
+	}
+}
+
+// stop returns the inheritance, or nil if there is no current one.
+func (s *standby) stop() *inheritance {
+	if s.cancel == nil {
+		return nil
+	}
+	s.cancel()
+	s.cancel = nil
+	return <-s.result
+}
+
+// estimateClockOffset returns what converts the node's clock to the log clock.
+func (n *Node) estimateClockOffset() (offset time.Duration, isKnown bool) {
+	now := n.getTime()
+	clock, isKnown := n.anchor.estimate(now)
+	return max(clock, n.ledger.Clock()) - now, isKnown
+}
+
+// takeOver starts the leader with the requests of earlier terms.
+func (l *leader) takeOver() error {
+	n := l.node
+	inherited := n.standby.stop()
+	wasPrepared := inherited != nil && n.standby.term == l.term-1 && inherited.clockLostTerm == l.clockLostTerm
+	if !wasPrepared {
+		inherited = &inheritance{node: n, clockOffset: l.clockOffset, clockLostTerm: l.clockLostTerm}
+		if err := inherited.update(true); err != nil {
+			return err
+		}
+	}
+	close(l.storeIsCurrent)
+	var handover wire.Handover
+	if err := handover.UnmarshalVT(n.ledger.GetHandover(l.term - 1)); err != nil {
+		return err
+	}
+	l.index.byDigest, l.unfinishedCount = inherited.byDigest, len(inherited.byID)
+	n.logger.Info("leading the cell", "term", l.term, "unfinished_requests", l.unfinishedCount, "running_batches", len(handover.Batches),
+		"was_prepared", wasPrepared, "rebuild_time", n.getTime()-l.startedAt)
+	l.start(inherited, handover.Batches)
+	return nil
 }

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,9 +24,12 @@ func (o termObserver) BeginLeading(term uint64) {
 		return
 	}
 	n.ledger.SetLeading(true)
+	// Workers and gateways answer while the requests are being rebuilt.
 	n.leader.Store(l)
 	n.peers.announceLeadership(&wire.Leadership{Term: term, Leading: true, MemberAddresses: n.listMemberAddresses()}, l.chain)
-	l.start()
+	if err := l.takeOver(); err != nil {
+		n.stop(fmt.Errorf("recover the requests of earlier terms: %w", err))
+	}
 }
 
 func (o termObserver) EndLeading(term uint64) {
@@ -33,6 +37,7 @@ func (o termObserver) EndLeading(term uint64) {
 	n.ledger.SetLeading(false)
 	if l := n.leader.Swap(nil); l != nil {
 		l.cancel()
+		n.standby.term = term // this node does not prepare for its own handover
 		n.peers.announceLeadership(&wire.Leadership{Term: term, HandedOver: l.isTransferring.Load()}, nil)
 		n.logger.Info("no longer leading the cell", "term", term)
 	}
@@ -48,6 +53,8 @@ func (n *Node) observeCommit(entry raftlog.Entry, clock time.Duration) {
 	n.anchor.observe(n.getTime(), entry.Term, clock, entry.Live || isOwn)
 	if isOwn {
 		l.post(func() { l.handleCommit(entry.Index) })
+	} else {
+		n.followHandover(entry.Term)
 	}
 }
 

@@ -65,7 +65,7 @@ func (n *Node) serveWorker(link *transport.Link) error {
 				return n.reject(link, &wire.ToWorker{Rejection: err.Error()}, err.Error())
 			}
 			session = &workerSession{leader: l, peer: worker, hello: hello}
-			session.postIfJoined(func(d *dispatcher, s *workerSession) { d.addWorker(s, stage) })
+			session.postIfJoined(func(d *dispatcher, s *workerSession) { d.addWorker(s, stage, message.Held) })
 		}
 	}
 }
@@ -89,8 +89,10 @@ func findStage(chain *pb.Chain, name string) (int, error) {
 	return 0, fmt.Errorf("stage %q is not in the chain %q", name, names)
 }
 
-func (d *dispatcher) addWorker(s *workerSession, stage int) {
+func (d *dispatcher) addWorker(s *workerSession, stage int, held *wire.HeldBatches) {
 	s.scheduled = d.scheduler.AddWorker(d.now, scheduler.WorkerOptions{Stage: stage, Pool: int(s.hello.Pool), Version: s.hello.Version, Owner: s})
+	d.workers[s] = struct{}{}
+	d.adoptBatches(s, held)
 	d.reportWorkerEvent(s, pb.EventKind_EVENT_KIND_DEPLOY, "joined")
 }
 
@@ -100,6 +102,7 @@ func (d *dispatcher) removeWorker(s *workerSession) {
 	}
 	d.scheduler.RemoveWorker(d.now, s.scheduled)
 	s.scheduled = nil
+	delete(d.workers, s)
 	if !s.hasDrained {
 		d.reportWorkerEvent(s, pb.EventKind_EVENT_KIND_WORKER_LOST, "was lost")
 	}

@@ -48,7 +48,9 @@ type route struct {
 	waitingLookups     []waitingLookup
 	waitingLookupBytes int
 	lookupsInFlight    int
-	refusals           refusalLog
+	// detachedCalls are accepted calls that the present leader has not been told of.
+	detachedCalls []detachedCall
+	refusals      refusalLog
 	// outgoing is the next frame; it is empty whenever the mutex is free.
 	outgoing      []*wire.Submission
 	outgoingBytes int
@@ -57,6 +59,11 @@ type route struct {
 type callTimeout struct {
 	call      *call
 	expiresAt time.Duration
+}
+
+type detachedCall struct {
+	timeLeft time.Duration
+	call     *call
 }
 
 type waitingLookup struct {
@@ -154,6 +161,7 @@ func (r *route) queueLookupLocked(c *call, needsAdmission bool) {
 
 // sendLookupsLocked fills the lookup window and drops the calls that have ended.
 func (r *route) sendLookupsLocked(now time.Duration) {
+	r.attachCallsLocked(now)
 	for len(r.waitingLookups) > 0 {
 		lookup := r.waitingLookups[0]
 		if c := lookup.call; !c.isFinished {
@@ -213,26 +221,34 @@ func (r *route) flushLocked(now time.Duration) {
 // one. An in-doubt submission keeps its admission: it cannot be refused, and
 // the credit of one grant bounds how many there are.
 //
-// The leader needs tens of milliseconds for all of them, so the most urgent go
-// first, and those that are already late go last.
+// The accepted calls would keep the leader from new ones for tens of milliseconds,
+// so they take the lookup window: the most urgent first, and the late ones last.
 func (r *route) resendCallsLocked(now time.Duration) {
-	type resend struct {
-		timeLeft time.Duration
-		call     *call
-	}
-	resends := make([]resend, 0, len(r.open))
+	r.detachedCalls = make([]detachedCall, 0, len(r.open))
 	for _, c := range r.open {
-		if timeLeft := c.startedAt + c.deadline - now; c.isSent && timeLeft > 0 {
-			resends = append(resends, resend{timeLeft, c})
-		} else if c.isSent {
-			resends = append(resends, resend{maxDeadline, c})
+		switch timeLeft := c.startedAt + c.deadline - now; {
+		case !c.isSent:
+		case !c.isAccepted || c.holdsLookupSlot:
+			r.sendLocked(c, now)
+		case timeLeft > 0:
+			r.detachedCalls = append(r.detachedCalls, detachedCall{timeLeft, c})
+		default:
+			r.detachedCalls = append(r.detachedCalls, detachedCall{maxDeadline, c})
 		}
 	}
-	slices.SortFunc(resends, func(a, b resend) int { return cmp.Compare(a.timeLeft, b.timeLeft) })
-	for _, next := range resends {
-		r.sendLocked(next.call, now)
-	}
 	r.flushLocked(now)
+	slices.SortFunc(r.detachedCalls, func(a, b detachedCall) int { return cmp.Compare(a.timeLeft, b.timeLeft) })
+}
+
+func (r *route) attachCallsLocked(now time.Duration) {
+	for r.leader != nil && len(r.detachedCalls) > 0 && r.lookupsInFlight < maxLookupsInFlight {
+		if c := r.detachedCalls[0].call; !c.isFinished {
+			c.holdsLookupSlot = true
+			r.lookupsInFlight++
+			r.sendLocked(c, now)
+		}
+		r.detachedCalls[0], r.detachedCalls = detachedCall{}, r.detachedCalls[1:]
+	}
 }
 
 func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {

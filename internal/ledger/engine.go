@@ -38,8 +38,8 @@ type task struct {
 	changes   []change
 	byteCount int64
 	isLeading bool
-	// captured, if not nil, receives the state after every earlier task.
-	captured chan<- *wire.LedgerState
+	// inspect, if not nil, is called with the state after every earlier task, once the store holds those.
+	inspect func(*state)
 	// afterFlush, if not nil, makes that state durable; see persistRequest.
 	afterFlush func()
 }
@@ -163,7 +163,7 @@ func (e *engine) submit(work task) {
 	// Acquire fails only if its context ends, and the writer always releases.
 	_ = e.queueBytes.Acquire(context.Background(), work.getQueueWeight())
 	e.tasks <- work
-	if work.captured != nil || work.afterFlush != nil {
+	if work.inspect != nil || work.afterFlush != nil {
 		sendSignal(e.urgentSignals)
 	}
 }
@@ -184,11 +184,14 @@ func (t task) getQueueWeight() int64 {
 	return min(t.byteCount*followerWeight, maxQueuedBytes)
 }
 
-// captureState returns the state after every submitted task.
-func (e *engine) captureState() *wire.LedgerState {
-	captured := make(chan *wire.LedgerState, 1)
-	e.submit(task{captured: captured})
-	return <-captured
+// inspectState runs inspect on the writer's goroutine, after every submitted task.
+func (e *engine) inspectState(inspect func(*state)) {
+	done := make(chan struct{})
+	e.submit(task{inspect: func(s *state) {
+		inspect(s)
+		close(done)
+	}})
+	<-done
 }
 
 // flush makes the state after every submitted task durable, and then runs use on the

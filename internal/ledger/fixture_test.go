@@ -49,10 +49,10 @@ func encodeEntry(t failer, index uint64, entry *wire.LogEntry) raftlog.Entry {
 }
 
 func listUnfinished(t failer, ledger *Ledger) (requests []Unfinished) {
-	list, err := ledger.Unfinished()
+	list, _, err := ledger.TakeChanges(true)
 	require.NoError(t, err)
 	for index := range list {
-		request, err := list.Decode(index)
+		request, err := new(UnfinishedDecoder).Decode(&list[index].Request)
 		require.NoError(t, err)
 		requests = append(requests, request)
 	}

@@ -16,7 +16,9 @@ import (
 func (l *Ledger) HashState() (sum [sha256.Size]byte, err error) {
 	hasher := sha256.New()
 	err = l.read(func(e *engine) error {
-		content, err := encodeState(e.captureState())
+		var captured *wire.LedgerState
+		e.inspectState(func(s *state) { captured = s.capture() })
+		content, err := encodeState(captured)
 		if err != nil {
 			return err
 		}

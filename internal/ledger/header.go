@@ -12,9 +12,10 @@ const (
 	chainField     = 2
 	modelField     = 8
 	clockLostField = 11
+	handoverField  = 12
 )
 
-// decodeHeader decodes the clock, the chain and the model of an entry. Skipping
+// decodeHeader decodes the fields of an entry that a position depends on. Skipping
 // its records takes a hundredth of the time of decoding them, and replies wait
 // for this step.
 func decodeHeader(data []byte) (*wire.LogEntry, error) {
@@ -24,7 +25,8 @@ func decodeHeader(data []byte) (*wire.LogEntry, error) {
 		if length < 0 {
 			return nil, protowire.ParseError(length)
 		}
-		if number == clockField || number == chainField || number == modelField || number == clockLostField {
+		switch number {
+		case clockField, chainField, modelField, clockLostField, handoverField:
 			// The copying decoder, because a chain would keep its whole entry in memory.
 			if err := header.UnmarshalVT(data[:length]); err != nil {
 				return nil, err

@@ -49,6 +49,9 @@ type position struct {
 	model   []byte
 	// clockLostTerm is the term of the last entry with ClockLost.
 	clockLostTerm uint64
+	// handover was logged in handoverTerm. Neither is stored.
+	handover     []byte
+	handoverTerm uint64
 }
 
 func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
@@ -62,6 +65,9 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	}
 	if len(entry.Model) > 0 {
 		p.model = entry.Model
+	}
+	if len(entry.Handover) > 0 {
+		p.handover, p.handoverTerm = entry.Handover, term
 	}
 	return p
 }
@@ -173,6 +179,15 @@ func (l *Ledger) ClockLostTerm() uint64 {
 // Model returns the last logged cost model, or nil.
 func (l *Ledger) Model() []byte {
 	return l.head.model
+}
+
+// GetHandover returns the handover that the leader of term logged, or nil. One
+// from before the ledger was opened or restored may be missing.
+func (l *Ledger) GetHandover(term uint64) []byte {
+	if l.head.handoverTerm != term {
+		return nil
+	}
+	return l.head.handover
 }
 
 // Chain returns the current chain, which the caller must not modify. It is nil

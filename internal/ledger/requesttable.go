@@ -22,6 +22,8 @@ type request struct {
 	retry              *wire.Retry
 	intentStage        uint32
 	hasIntent          bool
+	// isChanged means that the request is in state.changed.
+	isChanged bool
 	// checkpointStage is the checkpoint's, or 0.
 	checkpointStage uint32
 
@@ -30,6 +32,11 @@ type request struct {
 	digest      slot.Digest
 	contentHash ContentHash
 	deadlineUS  int64
+}
+
+func (r *request) save(saved *wire.UnfinishedRequest) {
+	saved.Accept, saved.Checkpoint, saved.Retry = r.accept, r.checkpoint, r.retry
+	saved.HasIntent, saved.IntentStage = r.hasIntent, r.intentStage
 }
 
 // detach copies what the request shares with log entries.
@@ -80,11 +87,10 @@ func (r requestRef) get() *request {
 	return &r.page.requests[r.index]
 }
 
-// add returns the element to fill in, or nil if id is in the table.
-func (t requestTable) add(id *pb.RequestID) *request {
-	ref := t.find(id)
-	if ref.get() != nil {
-		return nil
+// add returns the element of id, which the caller fills in if it is new.
+func (t requestTable) add(id *pb.RequestID) (ref requestRef, isNew bool) {
+	if ref = t.find(id); ref.get() != nil {
+		return ref, false
 	}
 	if ref.page == nil {
 		ref.page = &requestPage{}
@@ -92,7 +98,7 @@ func (t requestTable) add(id *pb.RequestID) *request {
 	}
 	ref.page.requestCount++
 	ref.page.age = 0
-	return &ref.page.requests[ref.index]
+	return ref, true
 }
 
 // remove needs the request to be unfinished.
@@ -117,25 +123,33 @@ func (t requestTable) detachOldRequests() {
 	}
 }
 
-// listRequests returns the requests in the order of their IDs.
-func (t requestTable) listRequests() []*wire.UnfinishedRequest {
+// listRequests returns the unfinished requests in the order of their IDs.
+func (t requestTable) listRequests() []requestRef {
 	requestCount := 0
 	for _, page := range t {
 		requestCount += page.requestCount
 	}
-	storage, requests := make([]wire.UnfinishedRequest, requestCount), make([]*wire.UnfinishedRequest, 0, requestCount)
+	refs := make([]requestRef, 0, requestCount)
 	for _, key := range slices.SortedFunc(maps.Keys(t), func(a, b pageID) int {
 		return cmp.Or(cmp.Compare(a.cell, b.cell), cmp.Compare(a.term, b.term), cmp.Compare(a.number, b.number))
 	}) {
 		page := t[key]
 		for index := range page.requests {
-			if r := &page.requests[index]; r.accept != nil {
-				saved := &storage[len(requests)]
-				saved.Accept, saved.Checkpoint, saved.Retry = r.accept, r.checkpoint, r.retry
-				saved.HasIntent, saved.IntentStage = r.hasIntent, r.intentStage
-				requests = append(requests, saved)
+			if page.requests[index].accept != nil {
+				refs = append(refs, requestRef{key: key, page: page, index: uint64(index)})
 			}
 		}
+	}
+	return refs
+}
+
+// saveRequests returns the unfinished requests in the order of their IDs.
+func (t requestTable) saveRequests() []*wire.UnfinishedRequest {
+	refs := t.listRequests()
+	storage, requests := make([]wire.UnfinishedRequest, len(refs)), make([]*wire.UnfinishedRequest, len(refs))
+	for index, ref := range refs {
+		requests[index] = &storage[index]
+		ref.get().save(requests[index])
 	}
 	return requests
 }

@@ -49,6 +49,9 @@ type state struct {
 	streams map[string]*pb.Stream
 	// refs is the buffer of findRequests.
 	refs []requestRef
+	// changed lists the requests for the next takeChanges, if tracksChanges is set.
+	changed       []requestRef
+	tracksChanges bool
 }
 
 func newState(saved *wire.LedgerState) (*state, error) {
@@ -78,7 +81,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 // capture returns a copy that later entries do not modify.
 func (s *state) capture() *wire.LedgerState {
 	return &wire.LedgerState{
-		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.listRequests(),
+		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.saveRequests(),
 		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
 	}
@@ -120,8 +123,10 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 		s.applyIntent(intent)
 	}
 	for _, retry := range entry.raw.Retries {
-		if r := s.unfinished.find(retry.Id).get(); r != nil && retry.Stage >= max(r.checkpointStage, r.retry.GetStage()) {
+		ref := s.unfinished.find(retry.Id)
+		if r := ref.get(); r != nil && retry.Stage >= max(r.checkpointStage, r.retry.GetStage()) {
 			r.retry = retry
+			s.markChanged(ref)
 		}
 	}
 	for index, ref := range s.findRequests(len(entry.completions), func(index int) *pb.RequestID { return &entry.completions[index].id }) {
@@ -158,10 +163,12 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 	if len(accept.data) == 0 {
 		return nil
 	}
-	r, content := s.unfinished.add(accept.message.Id), accept.message.Request
-	if r == nil {
+	ref, isNew := s.unfinished.add(accept.message.Id)
+	if !isNew {
 		return nil
 	}
+	s.markChanged(ref)
+	r, content := &ref.page.requests[ref.index], accept.message.Request
 	r.accept, r.deadlineUS, r.stream, r.key = accept.data, accept.message.DeadlineUs, content.Stream, content.Key
 	r.digest, r.contentHash = slot.Hash(r.stream, r.key), HashContent(content)
 	// The chain's copy of the name stays in the CPU cache.
@@ -176,6 +183,7 @@ func (s *state) applyCheckpoint(ref requestRef, checkpoint *decodedCheckpoint, o
 	if r == nil || r.checkpoint != nil && checkpoint.message.Stage <= r.checkpointStage {
 		return
 	}
+	s.markChanged(ref)
 	s.emitEffects(&checkpoint.id, r, checkpoint.effects, out)
 	r.checkpoint, r.checkpointStage, ref.page.age = checkpoint.data, checkpoint.message.Stage, 0
 	r.hasIntent, r.intentStage = false, 0
@@ -187,13 +195,16 @@ func (s *state) applyCheckpoint(ref requestRef, checkpoint *decodedCheckpoint, o
 
 func (s *state) applyIntent(intent *wire.Intent) {
 	for _, id := range intent.Ids {
-		switch r := s.unfinished.find(id).get(); {
+		ref := s.unfinished.find(id)
+		switch r := ref.get(); {
 		case r == nil || intent.Stage < r.checkpointStage:
+			continue
 		case !intent.Revoked:
 			r.hasIntent, r.intentStage = true, intent.Stage
 		case r.intentStage == intent.Stage:
 			r.hasIntent, r.intentStage = false, 0
 		}
+		s.markChanged(ref)
 	}
 }
 
@@ -206,6 +217,7 @@ func (s *state) applyCompletion(ref requestRef, completion *decodedCompletion, o
 	out.finished = append(out.finished, finishedRequest{
 		completion: &completion.message, digest: r.digest, contentHash: r.contentHash, deadlineUS: r.deadlineUS, retention: s.getRetention(r),
 	})
+	s.markChanged(ref)
 	s.unfinished.remove(ref)
 }
 

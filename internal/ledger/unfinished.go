@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/wire"
 )
 
@@ -18,27 +19,22 @@ type Unfinished struct {
 	Retry *wire.Retry
 }
 
-// UnfinishedList holds unfinished requests in the order of their IDs. They stay
-// encoded, so that a new leader can decode them on several goroutines.
-type UnfinishedList []*wire.UnfinishedRequest
-
-// Unfinished waits for the writer, so StoredIndex is then the last applied index.
-func (l *Ledger) Unfinished() (list UnfinishedList, err error) {
-	if err := l.progress.getError(); err != nil {
-		return nil, err
-	}
-	return l.engine.captureState().Unfinished, l.progress.getError()
+// UnfinishedDecoder decodes requests into memory that it reuses.
+type UnfinishedDecoder struct {
+	accept       wire.AcceptDecoder
+	checkpoint   wire.Checkpoint
+	checkpointID pb.RequestID
 }
 
-// Decode returns the request at index.
-func (list UnfinishedList) Decode(index int) (Unfinished, error) {
-	saved := list[index]
-	decoded := Unfinished{Accept: &wire.Accept{}, HasIntent: saved.HasIntent, IntentStage: saved.IntentStage, Retry: saved.Retry}
-	err := decoded.Accept.UnmarshalVTUnsafe(saved.Accept)
+// Decode returns messages that the next call overwrites.
+func (d *UnfinishedDecoder) Decode(saved *wire.UnfinishedRequest) (decoded Unfinished, err error) {
+	decoded = Unfinished{HasIntent: saved.HasIntent, IntentStage: saved.IntentStage, Retry: saved.Retry}
+	decoded.Accept, err = d.accept.Decode(saved.Accept)
 	if saved.Checkpoint != nil {
-		decoded.Checkpoint = &wire.Checkpoint{}
-		err = errors.Join(err, decoded.Checkpoint.UnmarshalVTUnsafe(saved.Checkpoint))
-		decoded.Checkpoint.Effects = nil
+		d.checkpointID = pb.RequestID{}
+		d.checkpoint = wire.Checkpoint{Id: &d.checkpointID, Timings: d.checkpoint.Timings[:0]}
+		err = errors.Join(err, d.checkpoint.UnmarshalVTUnsafe(saved.Checkpoint))
+		d.checkpoint.Effects, decoded.Checkpoint = nil, &d.checkpoint
 	}
 	return decoded, err
 }

@@ -68,11 +68,11 @@ func (e *engine) runTask(work task, isLast bool) {
 	w.uncapturedBytes += work.byteCount
 	isFlush := work.afterFlush != nil
 	isPersistDue := isFlush || e.isPersistDue()
-	if isLast || isPersistDue || work.captured != nil || w.batch.Len()+e.records.CountPendingBytes() >= maxBatchBytes {
+	if isLast || isPersistDue || work.inspect != nil || w.batch.Len()+e.records.CountPendingBytes() >= maxBatchBytes {
 		e.commitBatch()
 	}
-	if work.captured != nil {
-		work.captured <- w.state.capture()
+	if work.inspect != nil {
+		work.inspect(w.state)
 	}
 	if isPersistDue {
 		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0

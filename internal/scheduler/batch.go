@@ -31,6 +31,8 @@ type Batch struct {
 	// isReleased means that the batch no longer counts as a live attempt.
 	isReleased             bool
 	isRevoked, hasSuspects bool
+	// isAdopted means that sentAt is the time of Adopt, not of the dispatch.
+	isAdopted bool
 }
 
 // Item is one request's part in a batch.

@@ -41,6 +41,29 @@ func (s *Scheduler) offerBatches(now time.Duration, pool *pool, workers *workerS
 
 // sendBatch turns the content of builder into a decision.
 func (s *Scheduler) sendBatch(now time.Duration, builder *batchBuilder) *Batch {
+	batch := s.createBatch(now, builder)
+	s.updateWorker(now, batch.Worker)
+	s.pending.Batches = append(s.pending.Batches, batch)
+	return batch
+}
+
+// Adopt takes the place of Enqueue for requests that an earlier scheduler sent to
+// worker as one batch. The worker began the first of its adopted batches elapsed ago.
+func (s *Scheduler) Adopt(now time.Duration, worker *Worker, requests []*Request, elapsed time.Duration) *Batch {
+	builder := &s.builder
+	builder.begin(now-elapsed, worker)
+	for _, request := range requests {
+		s.enterStage(now, request, worker.pool.stage)
+		builder.add(request)
+	}
+	batch := s.createBatch(now, builder)
+	batch.isAdopted, batch.expectedAt = true, max(batch.expectedAt, now)
+	s.updateWorker(now, worker)
+	return batch
+}
+
+// createBatch appends the content of builder to its worker's batches.
+func (s *Scheduler) createBatch(now time.Duration, builder *batchBuilder) *Batch {
 	worker := builder.worker
 	s.documents = s.documents[:0]
 	for _, request := range builder.requests {
@@ -72,8 +95,6 @@ func (s *Scheduler) sendBatch(now time.Duration, builder *batchBuilder) *Batch {
 	clear(builder.requests)
 	worker.pool.stage.runningCount += len(batch.Items)
 	worker.batches = append(worker.batches, batch)
-	s.updateWorker(now, worker)
-	s.pending.Batches = append(s.pending.Batches, batch)
 	return batch
 }
 
@@ -113,7 +134,9 @@ func (s *Scheduler) learnFromBatch(now time.Duration, batch *Batch, runTime, wai
 			s.documents = append(s.documents, batch.Items[i].document)
 		}
 		worker.profile.Observe(s.documents, &worker.replica, runTime)
-		stage.observeLatency(now, now-batch.sentAt-waitTime-runTime)
+		if !batch.isAdopted {
+			stage.observeLatency(now, now-batch.sentAt-waitTime-runTime)
+		}
 	}
 	worker.health.observeResult(now, batch)
 	if now-stage.reviewedAt >= reviewInterval {

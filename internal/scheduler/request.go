@@ -73,10 +73,17 @@ func (s *Scheduler) Add(now time.Duration, request *Request) {
 // Enqueue makes request ready for the stage with index stageIndex.
 func (s *Scheduler) Enqueue(now time.Duration, request *Request, stageIndex int) {
 	stage := s.stages[stageIndex]
+	s.enterStage(now, request, stage)
+	s.pushRequest(now, request)
+	stage.demand.addRequest(request, stage)
+	s.demandStartedAt = min(s.demandStartedAt, now)
+}
+
+func (s *Scheduler) enterStage(now time.Duration, request *Request, stage *stage) {
 	if request.lastWorker != nil {
 		stage.entryDelay.addDelay(now, now-request.completedAt)
 	}
-	request.stage = int32(stageIndex)
+	request.stage = int32(stage.index)
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
 	request.enqueuedAt = now
 	profile := stage.profile()
@@ -84,9 +91,6 @@ func (s *Scheduler) Enqueue(now time.Duration, request *Request, stageIndex int)
 	stage.meanItemCost.add(now, request.cost)
 	s.beginVisit(request)
 	request.stageDeadline = request.Deadline
-	s.pushRequest(now, request)
-	stage.demand.addRequest(request, stage)
-	s.demandStartedAt = min(s.demandStartedAt, now)
 }
 
 // Finish reports that the outcome of request has committed.

@@ -76,7 +76,7 @@ func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkChange_Kind.Descriptor instead.
 func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // LogEntry is applied field by field, in the order of the field numbers.
@@ -97,7 +97,10 @@ type LogEntry struct {
 	History     []*HistoryRecord `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	// Set in the first entry of a leader that could not tell how much time had passed
 	// since the last one. Every deadline of an earlier term then counts as passed.
-	ClockLost     bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
+	ClockLost bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
+	// An encoded Handover, which only the leader of the next term uses. It is no part
+	// of the stored state: without it, that leader runs the batches again.
+	Handover      []byte `protobuf:"bytes,12,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +212,145 @@ func (x *LogEntry) GetClockLost() bool {
 	return false
 }
 
+func (x *LogEntry) GetHandover() []byte {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+// A leader logs a Handover twice: when it begins one, so that the followers can
+// prepare, and when it has stopped dispatching.
+type Handover struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IsBeginning bool                   `protobuf:"varint,1,opt,name=is_beginning,json=isBeginning,proto3" json:"is_beginning,omitempty"`
+	// The batches that are at workers, in the second one.
+	Batches       []*RunningBatch `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_internal_wire_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Handover) GetIsBeginning() bool {
+	if x != nil {
+		return x.IsBeginning
+	}
+	return false
+}
+
+func (x *Handover) GetBatches() []*RunningBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+type RunningBatch struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	WorkerIncarnation uint64                 `protobuf:"varint,1,opt,name=worker_incarnation,json=workerIncarnation,proto3" json:"worker_incarnation,omitempty"`
+	Id                uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Stage             uint32                 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	// The request ID of each item.
+	Terms         []uint64 `protobuf:"varint,4,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	Sequences     []uint64 `protobuf:"varint,5,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunningBatch) Reset() {
+	*x = RunningBatch{}
+	mi := &file_internal_wire_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunningBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunningBatch) ProtoMessage() {}
+
+func (x *RunningBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunningBatch.ProtoReflect.Descriptor instead.
+func (*RunningBatch) Descriptor() ([]byte, []int) {
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RunningBatch) GetWorkerIncarnation() uint64 {
+	if x != nil {
+		return x.WorkerIncarnation
+	}
+	return 0
+}
+
+func (x *RunningBatch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RunningBatch) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *RunningBatch) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *RunningBatch) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 // HistoryRecord is diagnostic data about one second, opaque to the ledger.
 type HistoryRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -221,7 +363,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[1]
+	mi := &file_internal_wire_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +375,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[1]
+	mi := &file_internal_wire_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +388,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistoryRecord) GetUnixSecond() int64 {
@@ -276,7 +418,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[2]
+	mi := &file_internal_wire_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +430,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[2]
+	mi := &file_internal_wire_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +443,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Accept) GetId() *vireov1.RequestID {
@@ -350,7 +492,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[3]
+	mi := &file_internal_wire_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +504,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[3]
+	mi := &file_internal_wire_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +517,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Checkpoint) GetId() *vireov1.RequestID {
@@ -423,7 +565,7 @@ type StageEffect struct {
 
 func (x *StageEffect) Reset() {
 	*x = StageEffect{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[4]
+	mi := &file_internal_wire_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +577,7 @@ func (x *StageEffect) String() string {
 func (*StageEffect) ProtoMessage() {}
 
 func (x *StageEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[4]
+	mi := &file_internal_wire_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +590,7 @@ func (x *StageEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageEffect.ProtoReflect.Descriptor instead.
 func (*StageEffect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageEffect) GetStage() uint32 {
@@ -480,7 +622,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_wire_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +634,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_wire_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +647,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Intent) GetStage() uint32 {
@@ -553,7 +695,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_wire_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +707,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_wire_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +720,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retry) GetId() *vireov1.RequestID {
@@ -622,7 +764,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_wire_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +776,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_wire_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +789,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Completion) GetId() *vireov1.RequestID {
@@ -684,7 +826,7 @@ type PackedOutcome struct {
 
 func (x *PackedOutcome) Reset() {
 	*x = PackedOutcome{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_wire_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +838,7 @@ func (x *PackedOutcome) String() string {
 func (*PackedOutcome) ProtoMessage() {}
 
 func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_wire_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +851,7 @@ func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedOutcome.ProtoReflect.Descriptor instead.
 func (*PackedOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PackedOutcome) GetResult() []byte {
@@ -751,7 +893,7 @@ type SinkChange struct {
 
 func (x *SinkChange) Reset() {
 	*x = SinkChange{}
-	mi := &file_internal_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_wire_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +905,7 @@ func (x *SinkChange) String() string {
 func (*SinkChange) ProtoMessage() {}
 
 func (x *SinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_wire_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +918,7 @@ func (x *SinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
 func (*SinkChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SinkChange) GetKind() SinkChange_Kind {
@@ -805,7 +947,7 @@ var File_internal_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xee\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\x8a\x04\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -819,7 +961,17 @@ const file_internal_wire_ledger_proto_rawDesc = "" +
 	"\ahistory\x18\n" +
 	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
-	"clock_lost\x18\v \x01(\bR\tclockLost\"D\n" +
+	"clock_lost\x18\v \x01(\bR\tclockLost\x12\x1a\n" +
+	"\bhandover\x18\f \x01(\fR\bhandover\"a\n" +
+	"\bHandover\x12!\n" +
+	"\fis_beginning\x18\x01 \x01(\bR\visBeginning\x122\n" +
+	"\abatches\x18\x02 \x03(\v2\x18.vireo.wire.RunningBatchR\abatches\"\x97\x01\n" +
+	"\fRunningBatch\x12-\n" +
+	"\x12worker_incarnation\x18\x01 \x01(\x04R\x11workerIncarnation\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\x12\x14\n" +
+	"\x05terms\x18\x04 \x03(\x04R\x05terms\x12\x1c\n" +
+	"\tsequences\x18\x05 \x03(\x04R\tsequences\"D\n" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
@@ -885,49 +1037,52 @@ func file_internal_wire_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_ledger_proto_goTypes = []any{
 	(SinkChange_Kind)(0),      // 0: vireo.wire.SinkChange.Kind
 	(*LogEntry)(nil),          // 1: vireo.wire.LogEntry
-	(*HistoryRecord)(nil),     // 2: vireo.wire.HistoryRecord
-	(*Accept)(nil),            // 3: vireo.wire.Accept
-	(*Checkpoint)(nil),        // 4: vireo.wire.Checkpoint
-	(*StageEffect)(nil),       // 5: vireo.wire.StageEffect
-	(*Intent)(nil),            // 6: vireo.wire.Intent
-	(*Retry)(nil),             // 7: vireo.wire.Retry
-	(*Completion)(nil),        // 8: vireo.wire.Completion
-	(*PackedOutcome)(nil),     // 9: vireo.wire.PackedOutcome
-	(*SinkChange)(nil),        // 10: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),     // 11: vireo.v1.Chain
-	(*vireov1.RequestID)(nil), // 12: vireo.v1.RequestID
-	(*vireov1.Request)(nil),   // 13: vireo.v1.Request
-	(*vireov1.Error)(nil),     // 14: vireo.v1.Error
+	(*Handover)(nil),          // 2: vireo.wire.Handover
+	(*RunningBatch)(nil),      // 3: vireo.wire.RunningBatch
+	(*HistoryRecord)(nil),     // 4: vireo.wire.HistoryRecord
+	(*Accept)(nil),            // 5: vireo.wire.Accept
+	(*Checkpoint)(nil),        // 6: vireo.wire.Checkpoint
+	(*StageEffect)(nil),       // 7: vireo.wire.StageEffect
+	(*Intent)(nil),            // 8: vireo.wire.Intent
+	(*Retry)(nil),             // 9: vireo.wire.Retry
+	(*Completion)(nil),        // 10: vireo.wire.Completion
+	(*PackedOutcome)(nil),     // 11: vireo.wire.PackedOutcome
+	(*SinkChange)(nil),        // 12: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),     // 13: vireo.v1.Chain
+	(*vireov1.RequestID)(nil), // 14: vireo.v1.RequestID
+	(*vireov1.Request)(nil),   // 15: vireo.v1.Request
+	(*vireov1.Error)(nil),     // 16: vireo.v1.Error
 }
 var file_internal_wire_ledger_proto_depIdxs = []int32{
-	11, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
-	3,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
-	4,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
-	6,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
-	7,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
-	8,  // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	10, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	2,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
-	12, // 8: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	13, // 9: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	12, // 10: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	5,  // 11: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	12, // 12: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	12, // 13: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	12, // 14: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	9,  // 15: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	5,  // 16: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	14, // 17: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	0,  // 18: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	5,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
+	6,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
+	8,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
+	9,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
+	10, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
+	12, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	4,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
+	3,  // 8: vireo.wire.Handover.batches:type_name -> vireo.wire.RunningBatch
+	14, // 9: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	15, // 10: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	14, // 11: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	7,  // 12: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	14, // 13: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	14, // 14: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	14, // 15: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	11, // 16: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	7,  // 17: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	16, // 18: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	0,  // 19: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_ledger_proto_init() }
@@ -941,7 +1096,7 @@ func file_internal_wire_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_ledger_proto_rawDesc), len(file_internal_wire_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -707,6 +707,7 @@ type RawEntry struct {
 	SinkChanges   []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
 	History       []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	ClockLost     bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
+	Handover      []byte                 `protobuf:"bytes,12,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +817,13 @@ func (x *RawEntry) GetClockLost() bool {
 		return x.ClockLost
 	}
 	return false
+}
+
+func (x *RawEntry) GetHandover() []byte {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
 }
 
 type RawCheckpoint struct {
@@ -1022,7 +1030,7 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"deadlineUs\x12\x18\n" +
 	"\aoutcome\x18\x06 \x01(\fR\aoutcome\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\x99\x03\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xb5\x03\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1036,7 +1044,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\ahistory\x18\n" +
 	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
-	"clock_lost\x18\v \x01(\bR\tclockLost\"\x94\x01\n" +
+	"clock_lost\x18\v \x01(\bR\tclockLost\x12\x1a\n" +
+	"\bhandover\x18\f \x01(\fR\bhandover\"\x94\x01\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +

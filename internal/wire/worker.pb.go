@@ -81,19 +81,21 @@ func (ItemStatus) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_worker_proto_rawDescGZIP(), []int{0}
 }
 
-// FromWorker has exactly one field set. The first message is hello.
+// FromWorker has exactly one field set, held aside. The first message is hello.
 type FromWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hello *WorkerHello           `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
-	// The worker obeys this term and has no batch of an earlier term left. Sent
-	// once per link and term; the leader dispatches nothing before it.
+	// The worker obeys this term and has no batch of an earlier term but those in
+	// held. Sent once per link and term; the leader dispatches nothing before it.
 	ReadyTerm uint64       `protobuf:"varint,2,opt,name=ready_term,json=readyTerm,proto3" json:"ready_term,omitempty"`
 	Result    *BatchResult `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	// The ID of a batch that never started and will never run: it was revoked, or
 	// the worker returns it because its handler is unavailable.
 	RevokedBatch uint64 `protobuf:"varint,4,opt,name=revoked_batch,json=revokedBatch,proto3" json:"revoked_batch,omitempty"`
 	// The worker asks for no more batches and waits for ToWorker.drained.
-	Drain         bool `protobuf:"varint,5,opt,name=drain,proto3" json:"drain,omitempty"`
+	Drain bool `protobuf:"varint,5,opt,name=drain,proto3" json:"drain,omitempty"`
+	// Sent with ready_term if the previous term ended after ToWorker.hold_results.
+	Held          *HeldBatches `protobuf:"bytes,6,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,68 @@ func (x *FromWorker) GetDrain() bool {
 	return false
 }
 
+func (x *FromWorker) GetHeld() *HeldBatches {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+// HeldBatches lists the previous term's batches whose results will follow on this link.
+type HeldBatches struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first. Only the last one may still be running.
+	Ids []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// The time since the first one started.
+	ElapsedUs     int64 `protobuf:"varint,2,opt,name=elapsed_us,json=elapsedUs,proto3" json:"elapsed_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldBatches) Reset() {
+	*x = HeldBatches{}
+	mi := &file_internal_wire_worker_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldBatches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldBatches) ProtoMessage() {}
+
+func (x *HeldBatches) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_worker_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldBatches.ProtoReflect.Descriptor instead.
+func (*HeldBatches) Descriptor() ([]byte, []int) {
+	return file_internal_wire_worker_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HeldBatches) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *HeldBatches) GetElapsedUs() int64 {
+	if x != nil {
+		return x.ElapsedUs
+	}
+	return 0
+}
+
 type WorkerHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -179,7 +243,7 @@ type WorkerHello struct {
 
 func (x *WorkerHello) Reset() {
 	*x = WorkerHello{}
-	mi := &file_internal_wire_worker_proto_msgTypes[1]
+	mi := &file_internal_wire_worker_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +255,7 @@ func (x *WorkerHello) String() string {
 func (*WorkerHello) ProtoMessage() {}
 
 func (x *WorkerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_worker_proto_msgTypes[1]
+	mi := &file_internal_wire_worker_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +268,7 @@ func (x *WorkerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerHello.ProtoReflect.Descriptor instead.
 func (*WorkerHello) Descriptor() ([]byte, []int) {
-	return file_internal_wire_worker_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_worker_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WorkerHello) GetName() string {
@@ -260,14 +324,16 @@ type ToWorker struct {
 	// No batch follows on this link.
 	Drained bool `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The hello is invalid, for this reason; the worker exits.
-	Rejection     string `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Rejection string `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// The term is about to end, so further results are for the leader of the next one.
+	HoldResults   bool `protobuf:"varint,6,opt,name=hold_results,json=holdResults,proto3" json:"hold_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ToWorker) Reset() {
 	*x = ToWorker{}
-	mi := &file_internal_wire_worker_proto_msgTypes[2]
+	mi := &file_internal_wire_worker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +345,7 @@ func (x *ToWorker) String() string {
 func (*ToWorker) ProtoMessage() {}
 
 func (x *ToWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_worker_proto_msgTypes[2]
+	mi := &file_internal_wire_worker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +358,7 @@ func (x *ToWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToWorker.ProtoReflect.Descriptor instead.
 func (*ToWorker) Descriptor() ([]byte, []int) {
-	return file_internal_wire_worker_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_worker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ToWorker) GetLeadership() *Leadership {
@@ -330,6 +396,13 @@ func (x *ToWorker) GetRejection() string {
 	return ""
 }
 
+func (x *ToWorker) GetHoldResults() bool {
+	if x != nil {
+		return x.HoldResults
+	}
+	return false
+}
+
 // Batch is run in arrival order, and only if term is the highest term seen. Its
 // repeated fields have one element per item: columns need no allocation per item.
 type Batch struct {
@@ -351,7 +424,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_wire_worker_proto_msgTypes[3]
+	mi := &file_internal_wire_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +436,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_worker_proto_msgTypes[3]
+	mi := &file_internal_wire_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +449,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_worker_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Batch) GetTerm() uint64 {
@@ -448,7 +521,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_wire_worker_proto_msgTypes[4]
+	mi := &file_internal_wire_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +533,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_worker_proto_msgTypes[4]
+	mi := &file_internal_wire_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +546,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_worker_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BatchResult) GetTerm() uint64 {
@@ -530,7 +603,7 @@ var File_internal_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a\x1einternal/wire/leadership.proto\"\xc6\x01\n" +
+	"vireo.wire\x1a\x1einternal/wire/leadership.proto\"\xf3\x01\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x1d\n" +
@@ -538,14 +611,19 @@ const file_internal_wire_worker_proto_rawDesc = "" +
 	"ready_term\x18\x02 \x01(\x04R\treadyTerm\x12/\n" +
 	"\x06result\x18\x03 \x01(\v2\x17.vireo.wire.BatchResultR\x06result\x12#\n" +
 	"\rrevoked_batch\x18\x04 \x01(\x04R\frevokedBatch\x12\x14\n" +
-	"\x05drain\x18\x05 \x01(\bR\x05drain\"\x9b\x01\n" +
+	"\x05drain\x18\x05 \x01(\bR\x05drain\x12+\n" +
+	"\x04held\x18\x06 \x01(\v2\x17.vireo.wire.HeldBatchesR\x04held\">\n" +
+	"\vHeldBatches\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1d\n" +
+	"\n" +
+	"elapsed_us\x18\x02 \x01(\x03R\telapsedUs\"\x9b\x01\n" +
 	"\vWorkerHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x12\n" +
 	"\x04cell\x18\x05 \x01(\rR\x04cell\x12\x12\n" +
-	"\x04pool\x18\x06 \x01(\rR\x04pool\"\xc6\x01\n" +
+	"\x04pool\x18\x06 \x01(\rR\x04pool\"\xe9\x01\n" +
 	"\bToWorker\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -553,7 +631,8 @@ const file_internal_wire_worker_proto_rawDesc = "" +
 	"\x05batch\x18\x02 \x01(\v2\x11.vireo.wire.BatchR\x05batch\x12!\n" +
 	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x18\n" +
 	"\adrained\x18\x04 \x01(\bR\adrained\x12\x1c\n" +
-	"\trejection\x18\x05 \x01(\tR\trejection\"\xb7\x01\n" +
+	"\trejection\x18\x05 \x01(\tR\trejection\x12!\n" +
+	"\fhold_results\x18\x06 \x01(\bR\vholdResults\"\xb7\x01\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -593,27 +672,29 @@ func file_internal_wire_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_worker_proto_goTypes = []any{
 	(ItemStatus)(0),     // 0: vireo.wire.ItemStatus
 	(*FromWorker)(nil),  // 1: vireo.wire.FromWorker
-	(*WorkerHello)(nil), // 2: vireo.wire.WorkerHello
-	(*ToWorker)(nil),    // 3: vireo.wire.ToWorker
-	(*Batch)(nil),       // 4: vireo.wire.Batch
-	(*BatchResult)(nil), // 5: vireo.wire.BatchResult
-	(*Leadership)(nil),  // 6: vireo.wire.Leadership
+	(*HeldBatches)(nil), // 2: vireo.wire.HeldBatches
+	(*WorkerHello)(nil), // 3: vireo.wire.WorkerHello
+	(*ToWorker)(nil),    // 4: vireo.wire.ToWorker
+	(*Batch)(nil),       // 5: vireo.wire.Batch
+	(*BatchResult)(nil), // 6: vireo.wire.BatchResult
+	(*Leadership)(nil),  // 7: vireo.wire.Leadership
 }
 var file_internal_wire_worker_proto_depIdxs = []int32{
-	2, // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
-	5, // 1: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
-	6, // 2: vireo.wire.ToWorker.leadership:type_name -> vireo.wire.Leadership
-	4, // 3: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
-	0, // 4: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
+	6, // 1: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
+	2, // 2: vireo.wire.FromWorker.held:type_name -> vireo.wire.HeldBatches
+	7, // 3: vireo.wire.ToWorker.leadership:type_name -> vireo.wire.Leadership
+	5, // 4: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
+	0, // 5: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_worker_proto_init() }
@@ -628,7 +709,7 @@ func file_internal_wire_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_worker_proto_rawDesc), len(file_internal_wire_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

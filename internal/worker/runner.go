@@ -12,35 +12,40 @@ import (
 // runBatches returns when the worker has left its leader, or ctx is cancelled.
 func (s *session) runBatches(ctx context.Context) {
 	for ctx.Err() == nil {
-		batch, hasBatch := s.waitForBatch()
-		if !hasBatch {
+		batch := s.waitForBatch()
+		if batch == nil {
 			s.flushResults(ctx)
 			return
 		}
-		s.runBatch(ctx, &batch)
+		s.runBatch(ctx, batch)
 	}
 }
 
 // waitForBatch takes the next batch from the queue. It joins a new leader on the
-// way, since nothing runs here, and returns false when no batch can follow.
-func (s *session) waitForBatch() (queuedBatch, bool) {
+// way, since nothing runs here, and returns nil when no batch can follow.
+func (s *session) waitForBatch() *queuedBatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for ; ; s.changed.Wait() {
+	for s.running = nil; ; s.changed.Wait() {
 		switch leader := s.leader; {
 		case leader != nil && len(leader.queue) > 0:
 			batch := leader.queue[0]
 			leader.queue = slices.Delete(leader.queue, 0, 1)
-			return batch, true
+			batch.startTime, s.running = time.Now(), &batch
+			return &batch
 		case s.isLeaving && (leader == nil || !leader.hasJoined || leader.isDrained):
-			return queuedBatch{}, false
+			return nil
 		case leader != nil && !leader.hasJoined:
-			leader.hasJoined = true
-			s.reportStateLocked()
-			_ = leader.link.Send(&wire.FromWorker{ReadyTerm: leader.term})
-			s.Logger.Info("joined the leader", "term", leader.term)
+			s.joinLocked(nil)
 		}
 	}
+}
+
+func (s *session) joinLocked(held *wire.HeldBatches) {
+	s.leader.hasJoined = true
+	s.reportStateLocked()
+	_ = s.leader.link.Send(&wire.FromWorker{ReadyTerm: s.leader.term, Held: held})
+	s.Logger.Info("joined the leader", "term", s.leader.term)
 }
 
 func (s *session) runBatch(ctx context.Context, batch *queuedBatch) {
@@ -71,11 +76,12 @@ func (s *session) runBatch(ctx context.Context, batch *queuedBatch) {
 	}
 	result.Term, result.Id = batch.Term, batch.Id
 	result.RunUs, result.WaitUs = runTime.Microseconds(), startTime.Sub(batch.arrivalTime).Microseconds()
-	message := &wire.FromWorker{Result: result}
-	if s.AsyncResults {
-		_ = batch.link.Send(message)
-	} else {
-		_ = batch.link.Write(message)
+	switch link, message := s.routeResult(result), (&wire.FromWorker{Result: result}); {
+	case link == nil:
+	case s.AsyncResults:
+		_ = link.Send(message)
+	default:
+		_ = link.Write(message)
 	}
 }
 

@@ -31,6 +31,8 @@ type session struct {
 	changed sync.Cond
 	cell    *membership
 	leader  *leaderState // nil while the leader of cell.highestTerm is unknown
+	running *queuedBatch // nil between batches
+	held    *heldResults // nil outside a handover
 	// isLeaving is set by a drain or by an unavailable executor. In the second
 	// case isUnavailable is set too, and batches are returned instead of run.
 	isLeaving, isUnavailable bool
@@ -48,8 +50,9 @@ type leaderState struct {
 
 type queuedBatch struct {
 	*wire.Batch
-	link        *transport.Link
-	arrivalTime time.Time
+	// link takes the result. The session's mutex guards it, since a handover changes it.
+	link                   *transport.Link
+	arrivalTime, startTime time.Time
 }
 
 func newSession(config Config, cell *membership) *session {
@@ -124,6 +127,8 @@ func (s *session) handleMessage(link *transport.Link, message *wire.ToWorker) {
 		s.revokeBatchLocked(message.RevokeBatch)
 	case message.Drained:
 		s.leader.isDrained = true
+	case message.HoldResults:
+		s.held = &heldResults{term: s.leader.term}
 	}
 }
 
@@ -138,6 +143,7 @@ func (s *session) handleLeadershipLocked(link *transport.Link, leadership *wire.
 	}
 	if s.leader == nil || s.leader.link != link || s.leader.term != leadership.Term {
 		s.leader = &leaderState{link: link, term: leadership.Term}
+		s.deliverHeldResultsLocked()
 	}
 	if len(leadership.MemberAddresses) > 0 {
 		s.cell.addresses = leadership.MemberAddresses

@@ -6,8 +6,8 @@
 //     seen. The queue is dropped when either ceases to hold.
 //   - A batch leaves the queue once, under the lock: it runs, or is reported as
 //     revoked, or is dropped. It is never both run and reported as revoked.
-//   - The worker announces itself to a leader only while it runs nothing, so the
-//     leader's view of what the worker holds is complete.
+//   - The worker announces itself to a leader while it runs nothing, or with the
+//     batches that it holds from a handover, so the leader's view of it is complete.
 package worker
 
 import (
