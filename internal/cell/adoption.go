@@ -34,8 +34,13 @@ type inheritedBatch struct {
 }
 
 // inherit runs before the loop's first event.
-func (d *dispatcher) inherit(inherited *inheritance, running []*wire.RunningBatch) {
-	for _, batch := range running {
+func (d *dispatcher) inherit(inherited *inheritance, handover *wire.Handover) {
+	if len(handover.Measurements) > 0 {
+		if err := d.scheduler.RestoreMeasurements(d.now, handover.Measurements); err != nil {
+			d.leader.node.logger.Warn("taking over without the scheduler's measurements", "error", err)
+		}
+	}
+	for _, batch := range handover.Batches {
 		d.reserveBatch(batch, inherited)
 	}
 	var groups [][]*inheritedRequest

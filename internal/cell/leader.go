@@ -93,14 +93,14 @@ func newLeader(node *Node, term uint64) (*leader, error) {
 }
 
 // start runs the term's goroutines, which end with it.
-func (l *leader) start(inherited *inheritance, running []*wire.RunningBatch) {
+func (l *leader) start(inherited *inheritance, handover *wire.Handover) {
 	tasks, d := &l.node.tasks, l.dispatcher
 	tasks.Go(func() { l.run(l.ctx, l.node.getTime, l.finishPass) })
 	tasks.Go(func() {
 		runtime.LockOSThread() // the scheduler's state stays in one core's cache
 		defer runtime.UnlockOSThread()
 		d.now = l.node.getTime()
-		d.inherit(inherited, running)
+		d.inherit(inherited, handover)
 		d.run(l.ctx, l.node.getTime, d.finishPass)
 	})
 	tasks.Go(l.encodeProposals)

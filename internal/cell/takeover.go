@@ -97,6 +97,6 @@ func (l *leader) takeOver() error {
 	l.index.byDigest, l.unfinishedCount = inherited.byDigest, len(inherited.byID)
 	n.logger.Info("leading the cell", "term", l.term, "unfinished_requests", l.unfinishedCount, "running_batches", len(handover.Batches),
 		"was_prepared", wasPrepared, "rebuild_time", n.getTime()-l.startedAt)
-	l.start(inherited, handover.Batches)
+	l.start(inherited, &handover)
 	return nil
 }

@@ -224,8 +224,9 @@ func (x *LogEntry) GetHandover() []byte {
 type Handover struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	IsBeginning bool                   `protobuf:"varint,1,opt,name=is_beginning,json=isBeginning,proto3" json:"is_beginning,omitempty"`
-	// The batches that are at workers, in the second one.
+	// The second one has the batches that are at workers, and the scheduler's measurements.
 	Batches       []*RunningBatch `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	Measurements  []byte          `protobuf:"bytes,3,opt,name=measurements,proto3" json:"measurements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +271,13 @@ func (x *Handover) GetIsBeginning() bool {
 func (x *Handover) GetBatches() []*RunningBatch {
 	if x != nil {
 		return x.Batches
+	}
+	return nil
+}
+
+func (x *Handover) GetMeasurements() []byte {
+	if x != nil {
+		return x.Measurements
 	}
 	return nil
 }
@@ -962,10 +970,11 @@ const file_internal_wire_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
 	"clock_lost\x18\v \x01(\bR\tclockLost\x12\x1a\n" +
-	"\bhandover\x18\f \x01(\fR\bhandover\"a\n" +
+	"\bhandover\x18\f \x01(\fR\bhandover\"\x85\x01\n" +
 	"\bHandover\x12!\n" +
 	"\fis_beginning\x18\x01 \x01(\bR\visBeginning\x122\n" +
-	"\abatches\x18\x02 \x03(\v2\x18.vireo.wire.RunningBatchR\abatches\"\x97\x01\n" +
+	"\abatches\x18\x02 \x03(\v2\x18.vireo.wire.RunningBatchR\abatches\x12\"\n" +
+	"\fmeasurements\x18\x03 \x01(\fR\fmeasurements\"\x97\x01\n" +
 	"\fRunningBatch\x12-\n" +
 	"\x12worker_incarnation\x18\x01 \x01(\x04R\x11workerIncarnation\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
