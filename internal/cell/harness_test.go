@@ -4,15 +4,19 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/cell"
 	"example.com/vireo/internal/config"
+	"example.com/vireo/internal/localcluster"
 	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/provision"
 	"example.com/vireo/internal/transport"
@@ -20,23 +24,26 @@ import (
 )
 
 const (
-	nodeName, streamName = "log", "team"
+	streamName = "team"
 	// deadline is never reached by a test, and linkTimeout only by a failing one.
 	deadline    = time.Hour
 	linkTimeout = time.Minute
 )
 
-// testCell runs a cell of one log node in the test's process. A test acts as its
+// testCell runs one log node of a cell in the test's process. A test acts as its
 // gateways and workers, and so decides every message that the node receives.
 type testCell struct {
-	t       *testing.T
-	layout  provision.Layout
-	address string
-	stop    func()
+	t             *testing.T
+	layout        provision.Layout
+	name, address string
+	stop          func()
 }
 
-// startCell starts a chain with one stage per effect mode, named stage-0 and so on.
-func startCell(t *testing.T, effects ...string) *testCell {
+// startCell starts a cell of one member.
+func startCell(t *testing.T, effects ...string) *testCell { return startMembers(t, 1, effects...)[0] }
+
+// startMembers starts a chain with one stage per effect mode, named stage-0 and so on.
+func startMembers(t *testing.T, memberCount int, effects ...string) (members []*testCell) {
 	t.Parallel()
 	content := fmt.Sprintf("streams: [{name: %s, deadline: %v}]\nstages:\n", streamName, deadline)
 	for index, effect := range effects {
@@ -44,12 +51,20 @@ func startCell(t *testing.T, effects ...string) *testCell {
 	}
 	file, err := config.Parse([]byte(content))
 	require.NoError(t, err)
-	c := &testCell{t: t, layout: provision.Layout(filepath.Join(t.TempDir(), "cluster"))}
-	cells := []config.Cell{{Members: []config.Member{{Name: nodeName, Address: "127.0.0.1:0"}}}}
-	require.NoError(t, provision.Create(c.layout, provision.Options{Chain: file.Chain(), Cells: cells}))
-	c.start()
-	t.Cleanup(func() { c.stop() })
-	return c
+	ports, layout, cells := new(localcluster.PortSet), provision.Layout(filepath.Join(t.TempDir(), "cluster")), make([]config.Cell, 1)
+	t.Cleanup(ports.ReleaseAll)
+	for index := range memberCount {
+		c := &testCell{t: t, layout: layout, name: fmt.Sprintf("log-%d", index)}
+		c.address, err = ports.ReserveAny()
+		require.NoError(t, err)
+		members, cells[0].Members = append(members, c), append(cells[0].Members, config.Member{Name: c.name, Address: c.address})
+	}
+	require.NoError(t, provision.Create(layout, provision.Options{Chain: file.Chain(), Cells: cells}))
+	for _, c := range members {
+		c.start()
+		t.Cleanup(func() { c.stop() })
+	}
+	return members
 }
 
 func (c *testCell) loadRole(role pki.Role) *config.Node {
@@ -61,17 +76,17 @@ func (c *testCell) loadRole(role pki.Role) *config.Node {
 func (c *testCell) start() {
 	cluster := c.loadRole(pki.RoleLog)
 	node, err := cell.Open(cell.Options{
-		Cluster: cluster, Name: nodeName, DataDirectory: c.layout.GetDataDirectory(nodeName),
+		Cluster: cluster, Name: c.name, DataDirectory: c.layout.GetDataDirectory(c.name),
 		Dialer: transport.Dialer{Credentials: cluster.Credentials}, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
 	})
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- node.Run(ctx) }()
-	c.address, c.stop = node.GetAddress(), func() {
+	c.stop = sync.OnceFunc(func() {
 		cancel()
-		require.NoError(c.t, <-result)
-	}
+		assert.NoError(c.t, <-result)
+	})
 }
 
 // restart begins a new term from the disk alone: a lone member has no handover.
@@ -169,17 +184,26 @@ func (g *testGateway) call(mode wire.SubmissionMode, key, payload string) *pb.Re
 }
 
 type testWorker struct {
-	t    *testing.T
-	link *transport.Link
+	t           *testing.T
+	link        *transport.Link
+	stage       string
+	incarnation uint64
 }
 
 // connectWorker joins the current term.
 func (c *testCell) connectWorker(stage string) *testWorker {
-	hello := &wire.FromWorker{Hello: &wire.WorkerHello{Name: "worker", Stage: stage, Incarnation: 1}}
-	w := &testWorker{t: c.t, link: c.dial(pki.RoleWorker, transport.ChannelWorker, hello)}
-	message := w.receiveUntil(func(message *wire.ToWorker) bool { return message.Leadership.GetLeading() })
-	w.send(&wire.FromWorker{ReadyTerm: message.Leadership.Term})
+	w := c.dialWorker(stage, rand.Uint64())
+	w.send(&wire.FromWorker{ReadyTerm: w.waitForTerm()})
 	return w
+}
+
+func (c *testCell) dialWorker(stage string, incarnation uint64) *testWorker {
+	hello := &wire.FromWorker{Hello: &wire.WorkerHello{Name: "worker", Stage: stage, Incarnation: incarnation}}
+	return &testWorker{t: c.t, link: c.dial(pki.RoleWorker, transport.ChannelWorker, hello), stage: stage, incarnation: incarnation}
+}
+
+func (w *testWorker) waitForTerm() uint64 {
+	return w.receiveUntil(func(message *wire.ToWorker) bool { return message.Leadership.GetLeading() }).Leadership.Term
 }
 
 func (w *testWorker) send(message *wire.FromWorker) { require.NoError(w.t, w.link.Write(message)) }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/admission"
@@ -23,6 +24,7 @@ type scriptedMember struct {
 	link         *transport.Link
 	lastSequence uint64
 	keys         []string
+	tags         []uint64
 }
 
 func connectMember(r *route) *scriptedMember {
@@ -35,7 +37,7 @@ func connectMember(r *route) *scriptedMember {
 		for message := new(wire.FromGateway); member.link.Receive(message) == nil; message = new(wire.FromGateway) {
 			member.lastSequence = max(member.lastSequence, message.Demand.GetSequence())
 			for _, submission := range message.Submissions {
-				member.keys = append(member.keys, submission.Request.Key)
+				member.keys, member.tags = append(member.keys, submission.Request.Key), append(member.tags, submission.Tag)
 			}
 		}
 	}()
@@ -53,6 +55,16 @@ func (m *scriptedMember) beginTerm(term uint64) {
 
 func (m *scriptedMember) grantCredit(refusalCode string) {
 	m.send(&wire.ToGateway{Grant: newAmpleGrant(m.lastSequence, refusalCode, len(newTestChain().Streams))})
+}
+
+// acceptAll answers every submission that has not been answered.
+func (m *scriptedMember) acceptAll() {
+	message := &wire.ToGateway{}
+	for _, tag := range m.tags {
+		message.Replies = append(message.Replies, &wire.Reply{Tag: tag, Status: pb.Status_STATUS_ACCEPTED, Term: 1, Sequence: tag})
+	}
+	m.tags = nil
+	m.send(message)
 }
 
 func (m *scriptedMember) disconnect() {
@@ -105,5 +117,34 @@ func TestUnplannedLeaderChangeRefusesUntilTheSuccessorGrantsCredit(t *testing.T)
 		if expected := []string{"0", "5"}; refusalCount != 4 || !slices.Equal(keys, expected) {
 			t.Errorf("%d requests were refused and the successor got %v; expected 4 and %v", refusalCount, keys, expected)
 		}
+	})
+}
+
+func TestOpenCallsReachASuccessorByUrgencyAndAWindowAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = maxLookupsInFlight + 100
+		g := New(Options{Cells: make([]config.Cell, 1), Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry()})
+		r, replies := g.routes[0], make(httpResponder, 2*callCount)
+		previous, successor := connectMember(r), connectMember(r)
+		defer successor.disconnect()
+		previous.beginTerm(1)
+		previous.grantCredit("")
+		for index := range callCount {
+			deadline := time.Hour - time.Duration(index)*time.Second
+			message := &pb.Call{Request: &pb.Request{Stream: "team-a", Key: strconv.Itoa(index)}, WaitForOutcome: true, DeadlineUs: deadline.Microseconds()}
+			c, cause := g.newCall(&pb.Token{Streams: []string{"*"}}, message, g.getTime())
+			require.Nil(t, cause)
+			c.responder = replies
+			r.startCalls(c)
+		}
+		synctest.Wait()
+		previous.acceptAll()
+		previous.disconnect()
+
+		successor.beginTerm(2)
+		require.Len(t, successor.keys, maxLookupsInFlight)
+		successor.acceptAll()
+		slices.Reverse(successor.keys)
+		require.Equal(t, previous.keys, successor.keys)
 	})
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -25,6 +26,8 @@ type twin struct {
 	effects    []*pb.Effect
 	// effectExpiriesUS is parallel to effects.
 	effectExpiriesUS []int64
+	// followed is what the ledger's changes have added up to.
+	followed map[RequestKey]*wire.UnfinishedRequest
 }
 
 type twinRecord struct {
@@ -125,10 +128,32 @@ func listAllKeys() (requests []*pb.Request) {
 	return requests
 }
 
+// followChanges returns the unfinished requests, as a reader of ledger's changes sees them.
+func (w *twin) followChanges(t failer, ledger *Ledger) (requests []Unfinished) {
+	changes, isComplete, err := ledger.TakeChanges(false)
+	require.NoError(t, err)
+	if isComplete {
+		w.followed = map[RequestKey]*wire.UnfinishedRequest{}
+	}
+	for index := range changes {
+		change := &changes[index]
+		if w.followed[change.Key] = &change.Request; change.Request.Accept == nil {
+			delete(w.followed, change.Key)
+		}
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(w.followed), func(a, b RequestKey) int { return cmp.Compare(a.Sequence, b.Sequence) }) {
+		request, err := new(UnfinishedDecoder).Decode(w.followed[key])
+		require.NoError(t, err)
+		require.Equal(t, RequestKey{request.Accept.Id.Term, request.Accept.Id.Sequence}, key)
+		requests = append(requests, request)
+	}
+	return requests
+}
+
 // compare fails unless every read of ledger agrees with the twin.
 func (w *twin) compare(t failer, ledger *Ledger) {
 	t.Helper()
-	unfinished := listUnfinished(t, ledger)
+	unfinished := w.followChanges(t, ledger)
 	if len(unfinished) != len(w.unfinished) {
 		t.Fatalf("%d unfinished requests, expected %d", len(unfinished), len(w.unfinished))
 	}

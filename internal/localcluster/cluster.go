@@ -58,7 +58,7 @@ type Cluster struct {
 
 	options     Options
 	lock        *os.File
-	ports       portSet
+	ports       PortSet
 	state       localState
 	topology    config.Topology
 	roots       *x509.CertPool
@@ -186,7 +186,7 @@ func (cluster *Cluster) releaseResources() {
 	if cluster.relay != nil {
 		cluster.relay.close()
 	}
-	cluster.ports.releaseAll()
+	cluster.ports.ReleaseAll()
 	if cluster.lock != nil {
 		_ = cluster.lock.Close()
 	}

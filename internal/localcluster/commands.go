@@ -139,13 +139,13 @@ func (cluster *Cluster) resolveListenAddress() (string, error) {
 		cluster.state.Addresses["listen"] = address
 		return address, cluster.ports.hold(address)
 	}
-	if address, err = cluster.ports.reserveAny(); err != nil {
+	if address, err = cluster.ports.ReserveAny(); err != nil {
 		return "", err
 	}
 	return net.JoinHostPort(host, strconv.Itoa(parsePort(address))), nil
 }
 
-// parsePort returns the port of an address from portSet.reserveAny.
+// parsePort returns the port of an address from PortSet.ReserveAny.
 func parsePort(address string) int { return int(netip.MustParseAddrPort(address).Port()) }
 
 // formatGatewayURL mirrors the gateway's rule: only loopback is served without TLS.

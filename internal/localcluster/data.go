@@ -96,7 +96,7 @@ func (cluster *Cluster) createData() error {
 	options := provision.Options{Chain: cluster.options.Chain, Cells: make([]config.Cell, len(cluster.options.Replicas))}
 	for cellIndex := range options.Cells {
 		for index := range membersPerCell {
-			address, err := cluster.ports.reserveAny()
+			address, err := cluster.ports.ReserveAny()
 			if err != nil {
 				return err
 			}
@@ -153,7 +153,7 @@ func writeJSON(path string, value any) error {
 // the previous run if it is free, and otherwise a new one.
 func (cluster *Cluster) reserveStableAddress(name string) (address string, err error) {
 	if address = cluster.state.Addresses[name]; address == "" || cluster.ports.hold(address) != nil {
-		address, err = cluster.ports.reserveAny()
+		address, err = cluster.ports.ReserveAny()
 	}
 	cluster.state.Addresses[name] = address
 	return address, err

@@ -19,9 +19,9 @@ import (
 )
 
 func TestReservedPortIsFreeForTheChildButNotForAnotherCluster(t *testing.T) {
-	var first, second portSet
-	defer first.releaseAll()
-	address, err := first.reserveAny()
+	var first, second PortSet
+	defer first.ReleaseAll()
+	address, err := first.ReserveAny()
 	require.NoError(t, err)
 	if second.reserve(address) == nil {
 		t.Errorf("%s was reserved twice", address)
@@ -29,7 +29,7 @@ func TestReservedPortIsFreeForTheChildButNotForAnotherCluster(t *testing.T) {
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
 	defer listener.Close()
-	if first.releaseAll(); second.reserve(address) == nil {
+	if first.ReleaseAll(); second.reserve(address) == nil {
 		t.Errorf("%s was reserved while a program listens on it", address)
 	}
 }

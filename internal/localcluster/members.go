@@ -14,7 +14,7 @@ import (
 // starts an empty log node called name, moves old's vote to it and stops old.
 // Calls must not overlap.
 func (cluster *Cluster) ReplaceLogNode(ctx context.Context, old *Node, name string) (*Node, error) {
-	address, err := cluster.ports.reserveAny()
+	address, err := cluster.ports.ReserveAny()
 	if err != nil {
 		return nil, err
 	}

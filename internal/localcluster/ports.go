@@ -14,15 +14,16 @@ const (
 	portCount = 6000
 )
 
-// portSet reserves TCP ports for child processes. It holds the UDP port of the
+// PortSet reserves TCP ports for child processes. It holds the UDP port of the
 // same number as a lock: other clusters on the machine honour it, it does not
 // obstruct the child, and the kernel releases it if this process dies.
-type portSet struct {
+type PortSet struct {
 	mutex sync.Mutex
 	locks map[string]net.PacketConn
 }
 
-func (ports *portSet) reserveAny() (string, error) {
+// ReserveAny returns a free loopback address.
+func (ports *PortSet) ReserveAny() (string, error) {
 	var err error
 	for _, offset := range rand.Perm(portCount) {
 		address := fmt.Sprintf("127.0.0.1:%d", firstPort+offset)
@@ -34,7 +35,7 @@ func (ports *portSet) reserveAny() (string, error) {
 }
 
 // hold is reserve for an address that this set may have reserved already.
-func (ports *portSet) hold(address string) error {
+func (ports *PortSet) hold(address string) error {
 	ports.mutex.Lock()
 	_, isHeld := ports.locks[address]
 	ports.mutex.Unlock()
@@ -44,7 +45,7 @@ func (ports *portSet) hold(address string) error {
 	return ports.reserve(address)
 }
 
-func (ports *portSet) reserve(address string) error {
+func (ports *PortSet) reserve(address string) error {
 	lock, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return err
@@ -63,7 +64,8 @@ func (ports *portSet) reserve(address string) error {
 	return probe.Close()
 }
 
-func (ports *portSet) releaseAll() {
+// ReleaseAll ends every reservation.
+func (ports *PortSet) ReleaseAll() {
 	ports.mutex.Lock()
 	defer ports.mutex.Unlock()
 	for _, lock := range ports.locks {

@@ -17,7 +17,7 @@ type Program struct {
 	HandlerURL string
 
 	group *processGroup
-	ports portSet
+	ports PortSet
 }
 
 // StartProgram runs stage.Command in directory, with PORT and environment added
@@ -49,13 +49,13 @@ func StartProgram(stage config.Stage, directory string, environment []string, ou
 // Stop kills the command and its children.
 func (program *Program) Stop() {
 	program.group.killAll()
-	program.ports.releaseAll()
+	program.ports.ReleaseAll()
 }
 
 // assignStagePort returns the command and the handler URL of one copy of stage,
 // on a port of its own and with the variables of environment.
-func (ports *portSet) assignStagePort(stage config.Stage, environment ...string) (command []string, handlerURL string, err error) {
-	address, err := ports.reserveAny()
+func (ports *PortSet) assignStagePort(stage config.Stage, environment ...string) (command []string, handlerURL string, err error) {
+	address, err := ports.ReserveAny()
 	if err != nil {
 		return nil, "", err
 	}
