@@ -43,7 +43,7 @@ func (l *leader) handOver(ctx context.Context) error {
 		return err
 	}
 	l.isTransferring.Store(true)
-	return l.node.log.TransferLeadership(ctx, "")
+	return l.node.log.TransferLeadership(ctx)
 }
 
 // leaveForReplacement ends the term even if the handover fails, because a leader

@@ -76,7 +76,7 @@ func TestTransferEndsTheTermAndFailsItsBarriers(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, term := c.waitForLeader()
 	require.NoError(t, leader.ReadBarrier(t.Context(), term))
-	require.NoError(t, leader.TransferLeadership(t.Context(), ""))
+	require.NoError(t, leader.TransferLeadership(t.Context()))
 	if err := leader.ReadBarrier(t.Context(), term); !errors.Is(err, raftlog.ErrNotLeader) {
 		t.Fatalf("ReadBarrier after the transfer returned %v, expected ErrNotLeader", err)
 	}
@@ -242,7 +242,7 @@ func TestLeaderIsReplacedByNewMember(t *testing.T) {
 			t.Fatal(err)
 		}
 		if leader.Status().NeedsTransfer {
-			require.NoError(t, leader.TransferLeadership(t.Context(), ""))
+			require.NoError(t, leader.TransferLeadership(t.Context()))
 		}
 		return !slices.ContainsFunc(leader.Status().Members, func(member raftlog.MemberStatus) bool { return member.Name == old.Name })
 	})

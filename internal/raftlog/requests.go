@@ -41,16 +41,8 @@ func (n *Node) ReadBarrier(ctx context.Context, term uint64) error {
 	}
 }
 
-// FindSuccessor returns the voter that is best placed to lead next.
-func (n *Node) FindSuccessor() (successor Member, err error) {
-	n.withReplica(func(r *replica.Replica) { successor, err = r.FindSuccessor() })
-	return successor, err
-}
-
 // TransferLeadership returns once another node leads. Later proposals are dropped.
-// The successor is the voter called preferredName if that one is caught up, and
-// otherwise FindSuccessor's.
-func (n *Node) TransferLeadership(ctx context.Context, preferredName string) error {
+func (n *Node) TransferLeadership(ctx context.Context) error {
 	ticker := time.NewTicker(transferPollInterval)
 	defer ticker.Stop()
 	for {
@@ -58,7 +50,7 @@ func (n *Node) TransferLeadership(ctx context.Context, preferredName string) err
 		var err error
 		n.withReplica(func(r *replica.Replica) {
 			if status = r.GetStatus(); status.State == StateLeader {
-				err = r.TransferLeadership(preferredName)
+				err = r.TransferLeadership()
 			}
 		})
 		if err != nil || status.State != StateLeader && status.Leader != "" {

@@ -17,36 +17,18 @@ const (
 	lagToleranceTicks = 3
 )
 
-var errNoSuccessor = errors.New("no other voter is active")
-
-// FindSuccessor returns the voter that is best placed to lead next.
-func (r *Replica) FindSuccessor() (Member, error) {
-	if r.leadership == nil {
-		return Member{}, ErrNotLeader
-	}
-	member := findMemberByID(r.membership, r.findSuccessor())
-	if member == nil {
-		return Member{}, errNoSuccessor
-	}
-	return Member{Name: member.Name, Address: member.Address}, nil
-}
-
-// TransferLeadership begins to hand the leadership to the voter called preferredName
-// if it is caught up, and otherwise to FindSuccessor's. If it returns nil, this
-// node's term ends whether or not that succeeds.
-func (r *Replica) TransferLeadership(preferredName string) error {
+// TransferLeadership begins to hand the leadership to another voter. If it returns
+// nil, this node's term ends whether or not that succeeds.
+func (r *Replica) TransferLeadership() error {
 	if r.leadership == nil {
 		return ErrNotLeader
 	}
 	if r.leadership.isEnding {
 		return nil
 	}
-	id := findMemberByName(r.membership, preferredName).GetVoterId()
-	if !slices.Contains(r.listPossibleSuccessors(), id) || !r.isCaughtUp(id) {
-		id = r.findSuccessor()
-	}
+	id := r.findSuccessor()
 	if id == raft.None {
-		return errNoSuccessor
+		return errors.New("no other voter is active")
 	}
 	r.startTransfer(id)
 	r.advance()

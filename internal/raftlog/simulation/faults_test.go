@@ -177,7 +177,7 @@ func (w *world) stallDisk(m *machine) {
 }
 
 func (w *world) transferLeadership(m *machine) {
-	if p := m.process; p != nil && !p.isPaused && p.replica.TransferLeadership("") == nil {
+	if p := m.process; p != nil && !p.isPaused && p.replica.TransferLeadership() == nil {
 		w.trace("transfer", m)
 	}
 }

@@ -160,7 +160,7 @@ func TestBarrierPassesWhenTheLeaderBecomesTheSoleMember(t *testing.T) {
 		}
 		// The new member is elected in the joint configuration, and then leaves it.
 		runFinelyUntil(func() bool { return old.replica.GetStatus().NeedsTransfer })
-		w.check(old.replica.TransferLeadership(""))
+		w.check(old.replica.TransferLeadership())
 		runFinelyUntil(func() bool { return next.process.leadingTerm != 0 })
 		w.defects.tamper = func(envelope *logpb.Envelope) bool {
 			return raftpb.MessageType(envelope.Raft.GetType()) != raftpb.MsgHeartbeatResp

@@ -25,15 +25,11 @@ func runWithEachFollower(t *testing.T, steps func(w *world, leader *process, fir
 	}
 }
 
-// requireSuccessor checks the choice at every phase of the followers' ticks.
-func requireSuccessor(t *testing.T, leader *process, expected *machine) {
+func requireTransferTo(t *testing.T, leader *process, expected *machine) {
 	t.Helper()
-	for range 50 {
-		successor, err := leader.replica.FindSuccessor()
-		require.NoError(t, err)
-		require.Equal(t, expected.Member, successor)
-		leader.world.runUntil(leader.world.now + time.Millisecond)
-	}
+	require.NoError(t, leader.replica.TransferLeadership())
+	leader.world.runUntil(leader.world.now + 100*time.Millisecond)
+	require.NotZero(t, expected.process.leadingTerm)
 }
 
 func restartUntilVoter(w *world, m *machine) {
@@ -44,16 +40,29 @@ func restartUntilVoter(w *world, m *machine) {
 	}
 }
 
-func TestSuccessorIsTheLastRestartedVoterOnceItHasWarmedUp(t *testing.T) {
+func TestVoterThatHasJustRestartedIsNoSuccessor(t *testing.T) {
 	runWithEachFollower(t, func(w *world, leader *process, restarted, other *machine) {
 		restartUntilVoter(w, restarted)
-		requireSuccessor(t, leader, other)
-		w.runUntil(w.now + 2*time.Second)
-		requireSuccessor(t, leader, restarted)
+		w.runUntil(w.now + time.Second)
+		requireTransferTo(t, leader, other)
+	})
+}
 
-		restarted.process.stuckStoredIndex = restarted.process.StoredIndex()
+func TestRestartedVoterIsTheSuccessorOnceItHasWarmedUp(t *testing.T) {
+	runWithEachFollower(t, func(w *world, leader *process, restarted, _ *machine) {
+		restartUntilVoter(w, restarted)
+		w.runUntil(w.now + 2*time.Second)
+		requireTransferTo(t, leader, restarted)
+	})
+}
+
+func TestVoterWhoseStoreIsBehindIsNoSuccessor(t *testing.T) {
+	runWithEachFollower(t, func(w *world, leader *process, behind, other *machine) {
+		restartUntilVoter(w, behind)
+		w.runUntil(w.now + 2*time.Second)
+		behind.process.stuckStoredIndex = behind.process.StoredIndex()
 		w.runUntil(w.now + 80*time.Millisecond)
-		requireSuccessor(t, leader, other)
+		requireTransferTo(t, leader, other)
 	})
 }
 
@@ -63,17 +72,7 @@ func TestVoterWithClosedLinksIsNoSuccessor(t *testing.T) {
 		stopped.stop()
 		w.runUntil(w.now + time.Millisecond)
 		require.ErrorContains(t, leader.replica.CheckSafeToStop(other.Name), stopped.Name)
-		require.NoError(t, leader.replica.TransferLeadership(stopped.Name))
-		w.runUntil(w.now + 100*time.Millisecond)
-		require.NotZero(t, other.process.leadingTerm)
-	})
-}
-
-func TestLeadershipGoesToThePreferredVoter(t *testing.T) {
-	runWithEachFollower(t, func(w *world, leader *process, preferred, _ *machine) {
-		require.NoError(t, leader.replica.TransferLeadership(preferred.Name))
-		w.runUntil(w.now + 100*time.Millisecond)
-		require.NotZero(t, preferred.process.leadingTerm)
+		requireTransferTo(t, leader, other)
 	})
 }
 
