@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -164,6 +166,27 @@ func TestPeerSetReconnectsAndFollowsAddresses(t *testing.T) {
 	if err := reconnected.Receive(new(rawMessage)); err == nil || errors.Is(err, ErrPeerSilent) {
 		t.Errorf("link to the removed address: Receive = %v, expected the peer to close it", err)
 	}
+}
+
+func TestWorkerDelaysItsDialToANodeThatHasRestarted(t *testing.T) {
+	authority := mustSucceed(pki.NewAuthority())
+	mux := startMux(t, authority, "127.0.0.1:0")
+	logReader, logWriter := io.Pipe()
+	serve := func(_ context.Context, _ string, link *Link) error { return link.Receive(new(rawMessage)) }
+	dialer := Dialer{Credentials: mustSucceed(authority.Issue(pki.RoleWorker))}
+	logger := slog.New(slog.NewTextHandler(logWriter, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	go NewPeerSet(dialer, ChannelWorker, []string{mux.Addr().String()}, serve, logger).Run(t.Context())
+	connection := mustSucceed(mux.Listener(ChannelWorker).Accept())
+	time.Sleep(maxReconnectDelay + minReconnectDelay)
+
+	stoppedAt := time.Now()
+	require.NoError(t, errors.Join(mux.Close(), connection.Close()))
+	for lines := bufio.NewScanner(logReader); !strings.Contains(lines.Text(), syscall.ECONNREFUSED.Error()); {
+		require.True(t, lines.Scan())
+	}
+	require.NoError(t, logReader.Close())
+	defer mustSucceed(startMux(t, authority, mux.Addr().String()).Listener(ChannelWorker).Accept()).Close()
+	require.GreaterOrEqual(t, time.Since(stoppedAt), maxReconnectDelay/2)
 }
 
 func TestTryFlushNeverBlocksAndKeepsOrder(t *testing.T) {

@@ -74,19 +74,38 @@ func (set *PeerSet) Run(ctx context.Context) {
 				delete(cancels, address)
 			}
 		}
+		isAddition := len(cancels) > 0
 		for _, address := range addresses {
 			if cancels[address] == nil {
 				peerContext, cancel := context.WithCancel(ctx)
 				cancels[address] = cancel
-				goroutines.Go(func() { set.maintainLink(peerContext, address) })
+				goroutines.Go(func() { set.maintainLink(peerContext, address, isAddition) })
 			}
 		}
 	}
 }
 
-func (set *PeerSet) maintainLink(ctx context.Context, address string) {
+// A log node that has just started cannot lead yet, so a cell's hundreds of workers
+// dial it at random times within maxReconnectDelay. All their handshakes at once take
+// seconds of CPU time, which delays any leader on the same machines.
+func (set *PeerSet) spreadsDials() bool { return set.channel == ChannelWorker }
+
+// sleepUnlessCancelled reports whether duration passed before ctx ended.
+func sleepUnlessCancelled(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+func (set *PeerSet) maintainLink(ctx context.Context, address string, isAddition bool) {
+	if isAddition && set.spreadsDials() && !sleepUnlessCancelled(ctx, rand.N(maxReconnectDelay)) {
+		return
+	}
 	delay := minReconnectDelay
-	hasWarned := false
+	var hasWarned, hasLasted bool
 	for {
 		startTime := time.Now()
 		isConnected, err := set.serveLink(ctx, address)
@@ -96,7 +115,9 @@ func (set *PeerSet) maintainLink(ctx context.Context, address string) {
 		// Only a link that lasted resets the backoff: a peer that accepts and
 		// closes at once must not be redialled in a tight loop.
 		if isConnected && time.Since(startTime) > maxReconnectDelay {
-			delay, hasWarned = minReconnectDelay, false
+			delay, hasWarned, hasLasted = minReconnectDelay, false, true
+		} else if hasLasted && set.spreadsDials() && errors.Is(err, syscall.ECONNREFUSED) {
+			delay = maxReconnectDelay // the process has ended
 		}
 		// A peer that is down is routine. Anything else, such as a rejected
 		// certificate, is reported once per outage.
@@ -105,10 +126,8 @@ func (set *PeerSet) maintainLink(ctx context.Context, address string) {
 			level, hasWarned = slog.LevelWarn, true
 		}
 		set.logger.Log(ctx, level, "link to log node is down", "address", address, "error", err)
-		select {
-		case <-ctx.Done():
+		if !sleepUnlessCancelled(ctx, delay/2+rand.N(delay/2)) {
 			return
-		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
 		delay = min(2*delay, maxReconnectDelay)
 	}
