@@ -23,8 +23,11 @@ import (
 
 const (
 	// handoverTimeout bounds a leader's graceful stop.
-	handoverTimeout   = 15 * time.Second
-	chainPollInterval = 100 * time.Millisecond
+	handoverTimeout = 15 * time.Second
+	// successorStartTime is how long a new leader takes to clear its backlog. Until
+	// then it needs both followers, and no flush or restart on a disk that they share.
+	successorStartTime = 500 * time.Millisecond
+	chainPollInterval  = 100 * time.Millisecond
 )
 
 // Options configures a log node.
@@ -131,15 +134,17 @@ func (n *Node) newControlServer() *grpc.Server {
 	return server
 }
 
+// handOver leaves the node a follower. It keeps voting for successorStartTime, and
+// hands over again if the leadership returns meanwhile.
 func (n *Node) handOver(ctx context.Context) {
-	l := n.leader.Load()
-	if l == nil || len(n.identity.Members) == 1 {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
-	if err := l.handOver(ctx); err != nil {
-		n.logger.Warn("stopping without a leadership transfer", "error", err)
+	for l := n.leader.Load(); l != nil && len(n.identity.Members) > 1; l = n.leader.Load() {
+		if err := l.handOver(ctx); err != nil {
+			n.logger.Warn("stopping without a leadership transfer", "error", err)
+			return
+		}
+		time.Sleep(successorStartTime)
 	}
 }
 
