@@ -112,8 +112,15 @@ groups:
         expr: vireo_storage_full == 1
         labels: {severity: page}
         annotations:
-          summary: "The disk of log node {{ $labels.instance }} is nearly full"
+          summary: "The disk or memory of log node {{ $labels.instance }} is nearly full"
           runbook: docs/monitoring.md#vireostoragefull
+
+      - alert: VireoMemoryFilling
+        expr: vireo_index_memory_ratio > 0.8
+        labels: {severity: ticket}
+        annotations:
+          summary: "Retained outcomes take {{ $value | humanizePercentage }} of their memory on log node {{ $labels.instance }}"
+          runbook: docs/monitoring.md#vireomemoryfilling
 
       - alert: VireoSinkFallingBehind
         expr: max by (cell, sink) (min_over_time(vireo_sink_lag_effects[5m])) > 1e6

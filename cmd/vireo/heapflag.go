@@ -43,12 +43,12 @@ func (heap *heapFlag) reserve(ctx context.Context) {
 }
 
 // reserveByRate makes the default reservation of a log node, unless the flag is set.
-func (heap *heapFlag) reserveByRate(ctx context.Context, waitForRate func(context.Context) float64) {
+func (heap *heapFlag) reserveByRate(ctx context.Context, waitForRate func(context.Context) float64, memoryLimitBytes uint64) {
 	if heap.flag.Changed {
 		return
 	}
 	sizeBytes := min(waitForRate(ctx)*heapBytesPerRate, maxDefaultHeapBytes)
 	if memory, err := mem.VirtualMemoryWithContext(ctx); err == nil {
-		goruntime.ReserveHeap(ctx, int(min(sizeBytes, float64(memory.Available/memoryDivisor))))
+		goruntime.ReserveHeap(ctx, int(min(sizeBytes, float64(min(memory.Available, memoryLimitBytes)/memoryDivisor))))
 	}
 }

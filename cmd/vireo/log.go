@@ -1,6 +1,9 @@
 package main
 
 import (
+	"fmt"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/internal/cell"
@@ -36,13 +39,17 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 			heap.reserve(command.Context())
 			options.Cluster, options.Name = environment.Node, environment.Name
 			options.Dialer, options.Logger = environment.Dialer, environment.Logger
+			var err error
+			if options.MemoryLimitBytes, err = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err != nil {
+				return fmt.Errorf("read the memory limit: %w", err)
+			}
 			logNode, err := cell.Open(options)
 			if err != nil {
 				return err
 			}
 			environment.Registry.MustRegister(logNode.NewCollector())
 			environment.Readiness.SetCheck(logNode.CheckReadiness)
-			go heap.reserveByRate(command.Context(), logNode.WaitForReservedRate)
+			go heap.reserveByRate(command.Context(), logNode.WaitForReservedRate, options.MemoryLimitBytes)
 			return logNode.Run(command.Context())
 		})
 	}

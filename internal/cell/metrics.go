@@ -45,7 +45,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	cell.writeGauge("vireo_raft_commit_index", "The highest log index known to be committed.", float64(raft.CommitIndex))
 	cell.writeGauge("vireo_raft_applied_index", "The highest log index that the node has applied.", float64(raft.AppliedIndex))
 	cell.withLabel("state", string(raft.State)).writeGauge("vireo_raft_state", "1 for the node's current Raft state.", 1)
-	cell.writeGauge("vireo_storage_full", "1 if the node's disk is too full for new requests.", toGaugeValue(n.ledger.IsStorageFull()))
+	cell.writeGauge("vireo_storage_full", "1 if the node's disk or memory is too full for new requests.", toGaugeValue(n.ledger.IsStorageFull()))
+	cell.writeGauge("vireo_index_memory_ratio", "The memory of the retained outcomes' index over its limit.", n.ledger.GetIndexMemoryRatio())
 
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()

@@ -37,8 +37,10 @@ type Options struct {
 	DataDirectory string
 	// ListenAddress defaults to the node's address in Cluster.
 	ListenAddress string
-	Dialer        transport.Dialer
-	Logger        *slog.Logger
+	// MemoryLimitBytes is the memory that the process may use, or 0 for no limit.
+	MemoryLimitBytes uint64
+	Dialer           transport.Dialer
+	Logger           *slog.Logger
 }
 
 // Node is a running log node.
@@ -81,7 +83,9 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.ledger, err = ledger.Open(filepath.Join(options.DataDirectory, ledgerDirectory), ledger.Options{Logger: n.logger, OnCommit: n.observeCommit})
+	n.ledger, err = ledger.Open(filepath.Join(options.DataDirectory, ledgerDirectory), ledger.Options{
+		Logger: n.logger, OnCommit: n.observeCommit, MemoryLimitBytes: options.MemoryLimitBytes,
+	})
 	if err != nil {
 		return nil, errors.Join(err, n.mux.Close())
 	}

@@ -140,7 +140,7 @@ func (c *call) describeRefusal(code string) string {
 	case pb.CodeStreamPaused:
 		return "the stream is paused"
 	case pb.CodeStorageFull:
-		return "the log nodes' disks are nearly full"
+		return "the log nodes' disks or memory are nearly full"
 	}
 	switch {
 	case c.route.gateway.isClosing():

@@ -114,7 +114,7 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 		e.goroutines.Go(e.runPersister)
 		e.goroutines.Go(func() { e.runMerger(ctx) })
 		e.goroutines.Go(func() { e.runScrubber(ctx) })
-		e.goroutines.Go(func() { e.runDiskTicker(ctx) })
+		e.goroutines.Go(func() { e.runSpaceTicker(ctx) })
 	}
 	return e, head, nil
 }

@@ -213,12 +213,6 @@ func (l *Ledger) DurablePosition() (index, term uint64) {
 	return durable.index, durable.term
 }
 
-// IsStorageFull reports whether the disk is so nearly full that only requests
-// which are already accepted may use the rest.
-func (l *Ledger) IsStorageFull() bool {
-	return l.progress.storageFull.Load()
-}
-
 func toDuration(microseconds int64) time.Duration {
 	return time.Duration(microseconds) * time.Microsecond
 }

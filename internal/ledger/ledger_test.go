@@ -177,6 +177,25 @@ func TestFullDiskIsSignalledAndForgetsNoKey(t *testing.T) {
 	testwait.Until(t, "IsStorageFull is false", func() bool { return !f.IsStorageFull() })
 }
 
+func TestFullMemoryIsSignalledUntilOutcomesExpire(t *testing.T) {
+	// An outcome takes 2 bytes, and as many again for a merge. 1,000 of them fit.
+	f := newFixture(t, testDirectory, Options{FS: vfs.NewMem(), Synchronous: true, MemoryLimitBytes: 6000})
+	f.finish("short", "result", makeKeys("a", 500)...)
+	require.NoError(t, f.Flush())
+	require.InDelta(t, 0.5, f.GetIndexMemoryRatio(), 0.05)
+	require.False(t, f.IsStorageFull())
+
+	f.finish("short", "result", makeKeys("b", 500)...)
+	f.finish("long", "kept", "k")
+	require.NoError(t, f.Flush())
+	require.True(t, f.IsStorageFull())
+
+	f.advanceClock(2 * time.Minute)
+	require.NoError(t, f.Flush())
+	require.False(t, f.IsStorageFull())
+	f.expectResult("long", "k", "kept")
+}
+
 func TestFeedIsNeverTrimmedPastASink(t *testing.T) {
 	f := newMemoryFixture(t)
 	expectStart := func(expected uint64) {

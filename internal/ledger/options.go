@@ -32,6 +32,9 @@ type Options struct {
 	// durable sooner. An entry counts as its data plus 64 bytes. Zero selects
 	// 512 MiB.
 	PersistBytes int64
+	// MemoryLimitBytes is the memory that the process may use; see IsStorageFull.
+	// Zero means no limit.
+	MemoryLimitBytes uint64
 	// ScrubInterval is the pause between two passes over the stored outcomes in
 	// search of damage. Zero selects an hour.
 	ScrubInterval time.Duration

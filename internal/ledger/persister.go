@@ -11,14 +11,8 @@ import (
 	"example.com/vireo/internal/wire"
 )
 
-const (
-	// feedErasureInterval limits how often the table at the start of the feed is rewritten.
-	feedErasureInterval = time.Minute
-	diskInterval        = 50 * time.Millisecond
-	// maxReservedBytes caps the free space below which the disk counts as full. It
-	// covers the Raft log between truncations and the accepted requests.
-	maxReservedBytes = 8 << 30
-)
+// feedErasureInterval limits how often the table at the start of the feed is rewritten.
+const feedErasureInterval = time.Minute
 
 // persistRequest is a state whose writes the writer has committed.
 type persistRequest struct {
@@ -123,24 +117,4 @@ func (e *engine) deleteFeedBefore(offset uint64) error {
 	}
 	defer e.deletedFeedEnd.Store(offset)
 	return e.db.DeleteRange(makeFeedKey(start), makeFeedKey(offset), pebble.NoSync)
-}
-
-func (e *engine) runDiskTicker(ctx context.Context) {
-	ticker := time.NewTicker(diskInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			e.checkFreeSpace()
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// checkFreeSpace keeps the previous answer if the file system gives none.
-func (e *engine) checkFreeSpace() {
-	if usage, err := e.options.FS.GetDiskUsage(e.directory); err == nil {
-		e.progress.storageFull.Store(usage.AvailBytes < min(usage.TotalBytes/10, maxReservedBytes))
-	}
 }

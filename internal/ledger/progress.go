@@ -22,9 +22,11 @@ type view struct {
 
 // progress is what the storage goroutines publish. It outlives an engine.
 type progress struct {
-	stored      atomic.Pointer[view]
-	durable     atomic.Pointer[view]
-	storageFull atomic.Bool
+	stored     atomic.Pointer[view]
+	durable    atomic.Pointer[view]
+	isDiskFull atomic.Bool
+	// indexMemoryRatioBits holds a float64.
+	indexMemoryRatioBits atomic.Uint64
 	// failure is cancelled with the first storage error, or with ErrClosed.
 	failure context.Context
 	fail    context.CancelCauseFunc

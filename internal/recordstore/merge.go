@@ -39,6 +39,19 @@ func (s *Store) Merge(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// MeasurePeakMemory returns the bytes that the runs keep in memory, plus what the
+// largest possible merge adds until its inputs are released.
+func (s *Store) MeasurePeakMemory() (sizeBytes uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, c := range s.classes {
+		for _, r := range c.runs {
+			sizeBytes += uint64(len(r.filter) + len(r.firstKeys)*keyBytes)
+		}
+	}
+	return sizeBytes + min(sizeBytes, maxMergedEntries*filterBytesPerKey)
+}
+
 // startMerge returns a nil class if no merge is due.
 func (s *Store) startMerge() (c *class, inputs []*run, firstSegment uint32) {
 	s.mutex.Lock()

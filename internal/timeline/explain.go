@@ -206,7 +206,7 @@ func (e *Explanation) explainRefusals() {
 		pb.CodeUnavailable:        "a gateway had no live leader or was stopping, or a stage had no worker",
 		pb.CodeRateLimited:        "the stream was above its max_rate",
 		pb.CodeStreamPaused:       "the stream was paused",
-		pb.CodeStorageFull:        "the log nodes' disks were nearly full",
+		pb.CodeStorageFull:        "the log nodes' disks or memory were nearly full",
 	}
 	for _, reason := range slices.Sorted(maps.Keys(e.Refusals)) {
 		e.addFinding("%d requests were refused as %s: %s.", e.Refusals[reason], reason, causes[reason])
