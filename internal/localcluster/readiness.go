@@ -13,6 +13,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/admission"
 	"example.com/vireo/internal/provision"
 )
 
@@ -132,6 +133,8 @@ func (cluster *Cluster) checkServing(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", node.Name, err)
 		}
 	}
+	// A gateway refuses requests until it has a grant from after every stage got a worker.
+	time.Sleep(3 * admission.DemandInterval)
 	return nil
 }
 
