@@ -73,6 +73,8 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 	g.post("", "other", "x").expect(t, 429, "refused")
 
 	stream, batch := g.openExchange(teamToken), &pb.CallBatch{}
+	_, err := stream.Header() // blocks unless the gateway sends the headers before any reply
+	require.NoError(t, err)
 	for tag := range uint64(40) {
 		batch.Calls = append(batch.Calls, &pb.Call{Tag: tag, Get: true, Request: &pb.Request{Stream: "team-a", Key: "large"}})
 	}
@@ -80,7 +82,6 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 	testwait.Until(t, "the reads reach the leader", func() bool { return cluster.cell.countSubmissions() > 40 })
 	g.waitForOpenCalls(0)
 	testwait.Until(t, "the replies are released", func() bool { return g.bufferedBytes.Load() == maxBufferedBytes })
-	var err error
 	for err == nil {
 		_, err = stream.Recv()
 	}

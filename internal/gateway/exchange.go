@@ -50,6 +50,11 @@ func (s requestsService) Exchange(stream pb.Requests_ExchangeServer) error {
 	if err != nil {
 		return err
 	}
+	// A first Send that races with the return of this handler can emit data without
+	// headers, which the client never reads, and the status then waits behind it.
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	// Replies arrive in batches, one per commit, so waiting for more would only delay them.
