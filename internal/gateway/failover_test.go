@@ -203,7 +203,7 @@ func TestHandoverWithoutASuccessorEndsInRefusals(t *testing.T) {
 		}
 	})
 	g.waitForState(pb.GatewayState_GATEWAY_STATE_NO_LEADER)
-	time.Sleep(livenessTimeout) // the last grant outlives the leader's liveness by less than this
+	g.waitForDuration(livenessTimeout) // the last grant outlives the leader's liveness by less than this
 	expectStatus(t, submitRequests(sdk, "refused-", 10).waitForCounts(t, 0, 10), client.StatusRefused)
 
 	cell.electLeader(1)

@@ -81,13 +81,14 @@ type Options struct {
 
 // Gateway is one gateway node.
 type Gateway struct {
-	options   Options
-	startedAt time.Time
-	routes    []*route
-	metrics   *metrics
-	catalogs  *catalogStore
-	stalls    stallMonitor
-	timeline  timelineCache
+	options Options
+	// getTime returns the gateway's monotonic clock.
+	getTime  func() time.Duration
+	routes   []*route
+	metrics  *metrics
+	catalogs *catalogStore
+	stalls   stallMonitor
+	timeline timelineCache
 
 	bufferedBytes atomic.Int64
 	refusalCount  atomic.Int64
@@ -103,7 +104,9 @@ func New(options Options) *Gateway {
 	options.LateMargin = cmp.Or(options.LateMargin, DefaultLateMargin)
 	options.DrainDelay = cmp.Or(options.DrainDelay, DefaultDrainDelay)
 	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
-	g := &Gateway{options: options, startedAt: time.Now(), closing: make(chan struct{}), expired: make(chan struct{})}
+	g := &Gateway{options: options, closing: make(chan struct{}), expired: make(chan struct{})}
+	startedAt := time.Now()
+	g.getTime = func() time.Duration { return time.Since(startedAt) }
 	g.metrics = newMetrics()
 	g.catalogs = &catalogStore{metrics: g.metrics}
 	for cell := range options.Cells {
@@ -197,9 +200,6 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 
 // TakeRefusalCount returns the number of refusals since its previous call.
 func (g *Gateway) TakeRefusalCount() int64 { return g.refusalCount.Swap(0) }
-
-// getTime returns the gateway's monotonic clock.
-func (g *Gateway) getTime() time.Duration { return time.Since(g.startedAt) }
 
 func (g *Gateway) getState() pb.GatewayState {
 	if g.isDraining.Load() {

@@ -98,6 +98,7 @@ func (c *testCluster) startUnreadyGateway(options Options) *testGateway {
 	options.DrainDelay = cmp.Or(options.DrainDelay, time.Millisecond)
 	options.DrainTimeout = cmp.Or(options.DrainTimeout, 100*time.Millisecond)
 	g.Gateway = New(options)
+	g.getTime = newStallFreeClock()
 	var ctx context.Context
 	ctx, g.drain = context.WithCancel(context.WithoutCancel(c.t.Context()))
 	go func() {
@@ -108,6 +109,27 @@ func (c *testCluster) startUnreadyGateway(options Options) *testGateway {
 	}()
 	c.t.Cleanup(func() { g.http.CloseIdleConnections(); g.drain(); <-g.stopped })
 	return g
+}
+
+// newStallFreeClock returns a clock that omits the time in which the test process
+// did not run, so that a busy machine does not expire the fake cell's credit.
+func newStallFreeClock() func() time.Duration {
+	var mutex sync.Mutex
+	var elapsed time.Duration
+	readAt := time.Now()
+	return func() time.Duration {
+		mutex.Lock()
+		defer mutex.Unlock()
+		now := time.Now()
+		elapsed, readAt = elapsed+min(now.Sub(readAt), stallThreshold), now
+		return elapsed
+	}
+}
+
+// waitForDuration is time.Sleep on the gateway's clock.
+func (g *testGateway) waitForDuration(duration time.Duration) {
+	endTime := g.getTime() + duration
+	testwait.Until(g.t, duration.String()+" have passed", func() bool { return g.getTime() >= endTime })
 }
 
 func (g *testGateway) waitForState(state pb.GatewayState) {

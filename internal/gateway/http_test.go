@@ -187,7 +187,7 @@ func TestSurpriseOverrunIsMarkedLate(t *testing.T) {
 	cluster.cell.update(func() { cluster.cell.holdsOutcomes = true })
 	waitForAnswer := g.postAsync("deadline_ms=200", "k", "x")
 	testwait.Until(t, "the request is accepted", func() bool { return cluster.cell.countRequests() == 1 })
-	time.Sleep(200 * time.Millisecond)
+	g.waitForDuration(200 * time.Millisecond)
 	cluster.cell.finishRequests()
 	if answer := waitForAnswer().expect(t, 200, "succeeded"); !answer.Late {
 		t.Errorf("got %s, expected late", answer.body)
