@@ -99,7 +99,7 @@ func changeLeader(t *testing.T, isPlanned bool) (refusalCount int, successorKeys
 		r.handleTick()
 		synctest.Wait()
 	}
-	return len(replies), successor.keys
+	return len(replies), slices.Sorted(slices.Values(successor.keys)) // resends have no order
 }
 
 func TestPlannedHandoverRefusesNothing(t *testing.T) {
