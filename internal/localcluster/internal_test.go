@@ -16,6 +16,7 @@ import (
 
 	"example.com/vireo/internal/config"
 	"example.com/vireo/internal/transport"
+	"example.com/vireo/internal/workload"
 )
 
 func TestReservedPortIsFreeForTheChildButNotForAnotherCluster(t *testing.T) {
@@ -98,4 +99,16 @@ func TestFileReplicasAreDistributedOverCells(t *testing.T) {
 	if expected := [][][]int{{{3, 1}}, {{2, 1}}}; err != nil || !reflect.DeepEqual(options.Replicas, expected) {
 		t.Errorf("replicas = %v, error = %v; expected %v", options.Replicas, err, expected)
 	}
+}
+
+func TestWorkersGetTheWorkloadWithoutItsRateSeries(t *testing.T) {
+	ramp, err := workload.LoadBuiltin("demo")
+	require.NoError(t, err)
+	require.NoError(t, ramp.RampUp(0.2))
+	options, err := NewWorkloadOptions(ramp, "", workload.Fleet{{{1, 1, 1, 1, 1, 1}}}, "")
+	require.NoError(t, err)
+	parsed, err := workload.Parse(options.Simulation.Workload)
+	require.NoError(t, err)
+	require.Nil(t, parsed.Streams[0].RateSeries)
+	require.NotNil(t, ramp.Streams[0].RateSeries)
 }

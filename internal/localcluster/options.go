@@ -53,7 +53,12 @@ type Simulation struct {
 
 // NewWorkloadOptions returns the options that run fleet on simulated stages.
 func NewWorkloadOptions(simulated *workload.Workload, policy string, fleet workload.Fleet, work string) (Options, error) {
-	content, err := json.Marshal(simulated)
+	// Every worker parses the file when it starts, and needs no arrival rates.
+	withoutSeries := simulated.Clone()
+	for index := range withoutSeries.Streams {
+		withoutSeries.Streams[index].RateSeries = nil
+	}
+	content, err := json.Marshal(withoutSeries)
 	return Options{Chain: simulated.Chain(policy), Replicas: fleet, Simulation: &Simulation{Workload: content, Seed: simulated.Seed, Work: work}}, err
 }
 
