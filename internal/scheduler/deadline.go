@@ -12,15 +12,18 @@ import (
 //
 //   - deadline_delay.go measures the delays that slack must also cover.
 //   - deadline_load.go prices the time of each stage's workers in missed deadlines.
+//   - deadline_limit.go bounds that price while a surge makes the tightest class late.
 //   - deadline_budget.go and deadline_plan.go divide slack at the least expected cost.
 //   - deadline_margin.go corrects the result for a class that still misses too often.
 //   - deadline_queue.go and deadline_candidate.go group requests with similar slack.
 //   - deadline_late.go moves requests that would only delay others out of the way.
+//   - deadline_shortage.go asks for more workers where waits for them cause misses.
 type deadlinePolicy struct {
 	scheduler *Scheduler
 	tuning    deadlineTuning
 	plan      chainPlan
 	load      chainLoad
+	shortage  workerShortage
 	classes   [classCount]deadlineClass
 }
 
@@ -40,6 +43,8 @@ type deadlineTuning struct {
 	regroupGain float64
 	// priceGain is the change of the logarithm of a price per unit of utilization.
 	priceGain float64
+	// limitGain scales the speed of the limit on prices during a surge.
+	limitGain float64
 	// drainGain scales the least item time of a batch while urgent requests queue.
 	drainGain float64
 	// marginGain is the change of a margin per second at twice the target miss rate.
@@ -56,6 +61,7 @@ func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolic
 		dispatchGap:     scaleDuration(time.Millisecond, parameters.take("dispatch_gap_ms", 1)),
 		regroupGain:     parameters.take("regroup_gain", 2),
 		priceGain:       parameters.take("price_gain", 10),
+		limitGain:       parameters.take("limit_gain", 1),
 		drainGain:       parameters.take("drain_gain", 1),
 		marginGain:      parameters.take("margin_gain", 0.012),
 		reservedWorkers: parameters.take("reserved_workers", 1),
@@ -79,6 +85,11 @@ func (p *deadlinePolicy) observeOutcome(now time.Duration, request *Request) {
 	p.recordDelay(request, now)
 	class := &p.classes[request.class]
 	if class.countOutcome(now, now > request.Deadline) {
+		if int(request.class) == p.plan.urgentClass {
+			p.load.limit.observeOutcomes(now-class.adjustedAt, class.outcomes, class.misses, p.tuning.limitGain)
+			p.shortage.observeOutcomes(now-class.adjustedAt, class.outcomes, class.misses)
+			p.shortage.divideAmongStages(&p.plan, p.scheduler.stages)
+		}
 		class.adjustMargin(now, p.tuning.marginGain, p.load.computeHeadroom(), p.load.isOverloaded(now))
 	}
 }

@@ -137,6 +137,9 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 			}
 		}
 	}
+	if len(c.indexes) == len(window)-anchor {
+		return len(window) // every later candidate is a subset of this one
+	}
 	return nextAnchor
 }
 

@@ -58,6 +58,7 @@ type chainLoad struct {
 	// overloadedAt is when a request was last shed or had waited for half of its
 	// deadline.
 	overloadedAt time.Duration
+	limit        priceLimit
 }
 
 type stageLoad struct {
@@ -86,6 +87,7 @@ func (l *chainLoad) update(now, elapsed time.Duration, s *Scheduler, priceGain, 
 	l.workSum, l.slackSum = smooth(l.workSum, 0, elapsed, trafficMemory), smooth(l.slackSum, 0, elapsed, trafficMemory)
 	l.batchRate = smooth(l.batchRate, float64(s.lastBatchID-l.sampledBatches)/elapsed.Seconds(), elapsed, demandMemory)
 	l.sampledBatches = s.lastBatchID
+	l.limit.measureSurge(elapsed, s)
 	var busiest, chainBacklog float64
 	for index, stage := range s.stages {
 		load := &l.stages[index]
@@ -101,6 +103,7 @@ func (l *chainLoad) update(now, elapsed time.Duration, s *Scheduler, priceGain, 
 		load := &l.stages[index]
 		pressure := chainWeight*(busiest+chainBacklog) + (1-chainWeight)*(load.utilization+load.backlog)
 		load.adjustPrice(elapsed, priceGain*(max(pressure, min(l.batchRate/maxBatchRate, 1))-1)+surcharge)
+		load.logPrice = min(load.logPrice, l.limit.computeLogPrice())
 	}
 }
 
@@ -125,8 +128,12 @@ func (l *stageLoad) adjustPrice(elapsed time.Duration, target float64) {
 func (l *stageLoad) getPrice() float64 { return saturatedPrice * math.Exp(l.logPrice) }
 
 // observeWait looks for signs of a backlog in the wait of a batch's anchor.
-func (l *chainLoad) observeWait(now time.Duration, anchor *Request, plan *stagePlan) {
+func (l *chainLoad) observeWait(now time.Duration, entry heapEntry, plan *stagePlan) {
+	anchor := entry.request
 	wait := now - anchor.enqueuedAt
+	if wait > plan.urgentRunTime && entry.key-now < plan.urgentSlack {
+		l.limit.release()
+	}
 	if wait > backlogBatches*plan.urgentRunTime && wait+anchor.earlierWait > anchor.totalTime()/2 {
 		l.overloadedAt = now
 	}

@@ -82,10 +82,7 @@ func (c *deadlineClass) countOutcome(now time.Duration, isMiss bool) bool {
 // scales increases: a larger margin means smaller batches, which a fleet without
 // room for them would turn into a backlog and far more misses.
 func (c *deadlineClass) adjustMargin(now time.Duration, gain, headroom float64, isOverloaded bool) {
-	expectedMisses := float64(c.outcomes) * targetMissRate
-	// In a class with little traffic, one expected miss weighs as much as a second.
-	weight := min((now - c.adjustedAt).Seconds(), expectedMisses)
-	excess := weight * (float64(c.misses)/expectedMisses - 1)
+	excess, weight := computeExcessMisses(now-c.adjustedAt, c.outcomes, c.misses, targetMissRate)
 	if isOverloaded {
 		excess = weight * overloadExcess
 	} else if excess > 0 {
@@ -93,6 +90,15 @@ func (c *deadlineClass) adjustMargin(now time.Duration, gain, headroom float64, 
 	}
 	c.margin = clamp(c.margin+gain*excess, 0, maxMargin)
 	c.outcomes, c.misses, c.adjustedAt = 0, 0, now
+}
+
+// computeExcessMisses returns the misses above missRate, in seconds of the misses
+// that it allows, and the seconds that the sample counts for.
+func computeExcessMisses(elapsed time.Duration, outcomes, misses int, missRate float64) (excess, weight float64) {
+	expectedMisses := float64(outcomes) * missRate
+	// In a class with little traffic, one expected miss weighs as much as a second.
+	weight = min(elapsed.Seconds(), expectedMisses)
+	return weight * (float64(misses)/expectedMisses - 1), weight
 }
 
 func clamp(value, lower, upper float64) float64 { return min(max(value, lower), upper) }

@@ -57,6 +57,8 @@ type stagePlan struct {
 	urgentSlack, urgentRunTime, reserve time.Duration
 	// urgentVariance is the mean variance of that run time, which delays includes.
 	urgentVariance float64
+	// urgentWait is the queue time of those requests of that class that lead a batch.
+	urgentWait movingAverage
 	// maxBlockingTime is how long the tightest class can wait for a worker.
 	maxBlockingTime time.Duration
 

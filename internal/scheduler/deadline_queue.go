@@ -21,9 +21,10 @@ const (
 	// A batch is prefetched only if the uncertainty of its start is at most
 	// this share of its item time.
 	startDeviationShare = 0.15
-	// A wait counts as a delay up to 1/recordedWaitDivisor of an urgent batch. A
+	// A wait counts as a delay up to 1/recordedWaitDivisor of an urgent batch or, in
+	// a small pool, up to recordedWaitGaps times the gap between two free workers. A
 	// longer one is a backlog, and a reserve for it would shrink the batches that clear it.
-	recordedWaitDivisor = 4
+	recordedWaitDivisor, recordedWaitGaps = 4, 3
 	// varianceGain is the weight of one batch in stagePlan.urgentVariance.
 	varianceGain = 0.02
 	// A batch is planned to take at most 1/timeoutDivisor of the batch timeout.
@@ -163,17 +164,19 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 			c.build(c.anchor)
 		}
 	}
-	q.policy.load.observeWait(now, q.waiting.window[c.anchor].request, q.plan)
+	q.policy.load.observeWait(now, q.waiting.window[c.anchor], q.plan)
 	c.regroupBySize()
-	if int(q.waiting.window[c.anchor].request.class) == q.policy.plan.urgentClass {
+	if anchor := q.waiting.window[c.anchor].request; int(anchor.class) == q.policy.plan.urgentClass {
+		q.plan.urgentWait.add(now, now-anchor.enqueuedAt)
 		q.plan.urgentVariance += varianceGain * (c.computeVariance(c.runTime, c.costSquares) - q.plan.urgentVariance)
 	}
+	maxRecordedWait := max(q.plan.urgentRunTime/recordedWaitDivisor, recordedWaitGaps*c.workerGap)
 	for _, index := range c.indexes {
 		request := q.waiting.window[index].request
 		c.builder.add(request)
 		wait := now - request.enqueuedAt
 		request.earlierWait += wait
-		q.policy.recordDelay(request, c.builder.resultBase-max(wait-q.plan.urgentRunTime/recordedWaitDivisor, 0))
+		q.policy.recordDelay(request, c.builder.resultBase-max(wait-maxRecordedWait, 0))
 		request.plannedStage, request.plannedAt = uint8(request.stage), c.builder.resultBase+c.runTime
 	}
 	q.waiting.removeAll(c.indexes)

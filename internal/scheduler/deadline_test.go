@@ -175,7 +175,7 @@ func TestDesiredReplicasFollowTheLoadAndNotTheFleet(t *testing.T) {
 	}
 	large := newWarmCell(t, "", newTestStage(60))
 	high := measure(large, 8000, 2*time.Second)
-	low := measure(large, 1000, (demandIntervals+2)*demandInterval)
+	low := measure(large, 1000, demandIntervals*demandInterval+2*time.Second)
 	fromSmallFleet := measure(newWarmCell(t, "", newTestStage(4)), 8000, 2*time.Second)
 	if high < 9 || high > 14 || low > 4 || fromSmallFleet < high {
 		t.Errorf("desired replicas are %d at 8000/s, %d at 1000/s and %d at 8000/s on too few, expected about 12, 3 and at least 12",

@@ -67,6 +67,7 @@ func (s *Scheduler) Add(now time.Duration, request *Request) {
 	request.document = s.model.DescribeDocument(request.SizeBytes, request.Type)
 	request.addedAt, request.earlierWait, request.class, request.plannedAt = now, 0, 0, 0
 	request.lastWorker = nil
+	s.addedCount++
 	s.intake.addedCount++
 }
 

@@ -79,9 +79,11 @@ type Scheduler struct {
 	outcomeDelay movingAverage
 	// demandStartedAt is the start of the demand meters' interval, or Never while they are idle.
 	demandStartedAt time.Duration
-	// refusedCount is the sum of the counts given to RecordOverload.
-	refusedCount int
-	intake       intakeCounts
+	// reservedRate is the sum of the streams' reservations in this cell, in requests per second.
+	reservedRate float64
+	// addedCount counts the calls of Add, and refusedCount sums the counts given to RecordOverload.
+	addedCount, refusedCount int
+	intake                   intakeCounts
 
 	// pending collects decisions between calls of Schedule; the two are swapped.
 	pending, returned *Decisions
@@ -95,7 +97,7 @@ type Scheduler struct {
 // New returns a scheduler without workers or requests.
 func New(config Config) (*Scheduler, error) {
 	s := &Scheduler{
-		chain: config.Chain, cellCount: max(config.CellCount, 1), demandStartedAt: Never,
+		cellCount: max(config.CellCount, 1), demandStartedAt: Never,
 		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
 	}
 	var err error
@@ -105,6 +107,7 @@ func New(config Config) (*Scheduler, error) {
 	for index, stageConfig := range config.Chain.GetStages() {
 		s.stages = append(s.stages, newStage(index, stageConfig, s.model))
 	}
+	s.UpdateChain(config.Chain)
 	if s.policy, err = newPolicy(s, config.Chain.GetPolicy()); err != nil {
 		return nil, err
 	}
@@ -128,7 +131,10 @@ func decodeModel(encoded []byte, stageCount int) (*predictor.Model, error) {
 // UpdateChain applies new streams and stage limits. The stage list and the
 // policy stay as they were at New.
 func (s *Scheduler) UpdateChain(chain *pb.Chain) {
-	s.chain = chain
+	s.chain, s.reservedRate = chain, 0
+	for _, stream := range chain.GetStreams() {
+		s.reservedRate += stream.GetReservedRate() / float64(s.cellCount)
+	}
 	for index, stage := range s.stages {
 		stage.configure(chain.GetStages()[index])
 	}

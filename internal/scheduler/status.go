@@ -33,6 +33,12 @@ type StageLoad struct {
 	LateWork time.Duration
 	// ShedWork is the part of LateWork that the policy runs only after requests that can be on time.
 	ShedWork time.Duration
+	// Requests counts the requests that have been queued since New, and
+	// PlannedBatches the batches that their stage budgets call for.
+	Requests, PlannedBatches float64
+	// SurgeProtection, in [0, 1], is how far the policy keeps batches small despite
+	// a backlog, so that a surge does not make tight requests late.
+	SurgeProtection float64
 }
 
 type stageCounters struct {
@@ -69,11 +75,16 @@ func (c *stageCounters) sampleUtilization(now time.Duration, workerCount int) fl
 // Load returns the state of every stage.
 func (s *Scheduler) Load(now time.Duration) Load {
 	load := Load{Stages: make([]StageLoad, len(s.stages))}
+	var surgeProtection float64
+	if policy, hasPrices := s.policy.(*deadlinePolicy); hasPrices {
+		surgeProtection = policy.load.limit.strength
+	}
 	for index, stage := range s.stages {
 		workerCount := stage.usableWorkers
 		load.Stages[index] = StageLoad{
 			Workers: workerCount, Utilization: stage.counters.sampleUtilization(now, workerCount),
 			Queued: stage.queuedCount, QueuedWork: stage.queuedWork, LateWork: stage.sumLateWork(now), ShedWork: stage.sumShedWork(),
+			Requests: stage.demand.requestCount, PlannedBatches: stage.demand.plannedBatches, SurgeProtection: surgeProtection,
 		}
 	}
 	return load

@@ -36,3 +36,30 @@ func TestRefusedRequestsRaiseDesiredReplicas(t *testing.T) {
 		t.Errorf("whole run: %+v, last third: %+v; expected refusals, and then a fleet that holds", result.Counts, lastSeconds)
 	}
 }
+
+func TestDesiredReplicasOfASmallFleetStayNearWhatHolds(t *testing.T) {
+	const holdingReplicas = 25
+	config := newDemoConfig(t)
+	config.Workload.DurationSeconds = 40
+	simulated := newCell(&config, 0)
+	require.NoError(t, simulated.run(t.Context()))
+	desired := 0
+	for _, status := range simulated.leader.scheduler.Stats() {
+		desired += int(status.DesiredReplicas)
+	}
+	if desired < holdingReplicas || desired > holdingReplicas*5/4 {
+		t.Errorf("%d replicas are desired, expected %d to %d", desired, holdingReplicas, holdingReplicas*5/4)
+	}
+}
+
+// The work of this chain fits 102 replicas, but one stage's long batches then make a tight stream 8% late.
+func TestWaitsThatCauseMissesRaiseDesiredReplicas(t *testing.T) {
+	skipIfShort(t)
+	w := workload.Generate(308)
+	w.WarmupSeconds, w.DurationSeconds = 16, 100
+	fleet := workload.Fleet{{{5, 4, 5, 8, 3, 20, 12, 34, 6, 24}}}
+	result := runAndCheck(t, Config{Workload: w, Fleet: fleet, Platform: NewLocalPlatform(), ScalingInterval: 2 * time.Second})
+	if worst := result.FindWorstStream(); worst.OnTimeShare() < 0.97 {
+		t.Errorf("stream %s has %+v, expected 97%% on time", worst.Name, worst.Counts)
+	}
+}
