@@ -42,7 +42,7 @@ func (c *Controller) updateCosts(elapsed float64) {
 	}
 	var utilization float64
 	for stage, work := range c.stageWork {
-		stageRate := itemWorkRate*work/offeredWork + batchRate*c.model.SetupCost(stage).Seconds()
+		stageRate := itemWorkRate*work/offeredWork + c.batching.getFactor(stage)*batchRate*c.model.SetupCost(stage).Seconds()
 		c.setupFactors[stage] = stageRate / max(itemWorkRate*work/offeredWork, minimumWork)
 		utilization = max(utilization, stageRate/max(c.workers[stage].count, 1))
 	}

@@ -67,6 +67,7 @@ type Controller struct {
 	capacity float64       // work per second; 0 while the model is cold
 	// setupFactors holds each stage's total work over its item work.
 	setupFactors []float64
+	batching     batchingCorrection
 	allocations  []allocation
 }
 
@@ -87,6 +88,7 @@ func NewController(chain *pb.Chain, cellCount int) *Controller {
 		stageWork:    make([]float64, len(chain.Stages)),
 		setupFactors: make([]float64, len(chain.Stages)),
 		workers:      make([]workerCount, len(chain.Stages)),
+		batching:     newBatchingCorrection(len(chain.Stages)),
 		lateness:     newLatenessFeedback(),
 		startedAt:    -1,
 		plannedAt:    -1,
@@ -120,6 +122,7 @@ type Ticket struct {
 func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, payloadBytes int) Ticket {
 	traffic := &c.streams[stream]
 	c.backlog.add(now, dueAt-time.Duration((traffic.deadline-traffic.slack)*float64(time.Second)), traffic.work)
+	c.batching.addRequest(traffic.batchSize)
 	c.unfinishedCount++
 	deadline := max(dueAt-now, time.Duration(traffic.deadline*float64(time.Second)))
 	return Ticket{
@@ -217,6 +220,7 @@ func (c *Controller) updatePlan(now time.Duration, core *scheduler.Scheduler) {
 	}
 	c.sampleRates(now)
 	floats.Scale(1-getSmoothingWeight(elapsed, costMemory), c.stageWork)
+	c.batching.update(elapsed, loads)
 	c.updateCosts(elapsed)
 	queuedWork, shedWork := c.sumQueuedWork(loads)
 	c.backlog.setTotal(now, queuedWork)

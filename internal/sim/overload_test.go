@@ -88,3 +88,29 @@ func TestCrashOfOneReplicaIn200CausesNoHerd(t *testing.T) {
 		t.Errorf("the mean queues of the second after the crash sum to %.0f, and to %.0f without it", afterCrash, normal)
 	}
 }
+
+// A surge below 4.5 times the reserved rate is admitted as a burst, until its queue is too long.
+func TestSurgeOfALooseStreamCostsTightStreamsFewDeadlines(t *testing.T) {
+	t.Parallel()
+	var tightCounts report.Counts
+	for seed := range uint64(6) {
+		w := loadWorkload(t, "demo")
+		w.Seed, w.DurationSeconds = seed+1, 10
+		w.Events = []workload.Event{{Kind: workload.EventRate, Target: "team-01", Window: workload.Window{AtSeconds: 2}, Factor: 4}}
+		result := runAndCheck(t, Config{Workload: w, Fleet: workload.Fleet{{{4, 5, 7, 5, 5, 4}}}, Platform: NewLocalPlatform()})
+		tightCounts.Add(result.Streams[w.FindStream("team-02")].Counts)
+		tightCounts.Add(result.Streams[w.FindStream("team-04")].Counts)
+	}
+	if tightCounts.OnTimeShare() < 0.97 {
+		t.Errorf("the 150 ms streams have %+v, expected 97%% on time", tightCounts)
+	}
+}
+
+// This fleet just holds the workload without admission, by running larger batches at its bottleneck.
+func TestFleetWithABottleneckIsNotRefusedWhatItCanServe(t *testing.T) {
+	t.Parallel()
+	result := runAndCheck(t, Config{Workload: workload.Generate(229), Fleet: workload.Fleet{{{6, 30, 14}}}, Platform: NewLocalPlatform()})
+	if !result.Holds {
+		t.Errorf("the fleet does not hold: worst stream %+v", result.FindWorstStream().Counts)
+	}
+}
