@@ -15,6 +15,8 @@
 //   - A client hears of an accept or an outcome only after its record commits.
 //   - A key is accepted only if it is in neither the leader's index nor the
 //     store, and it leaves the index only after the store holds it.
+//   - A result of the previous term counts only for a request whose checkpoint is
+//     at that result's stage.
 //   - An idempotent stage runs only on an input that has committed.
 //   - A batch of an at_most_once stage is sent only after its intent has
 //     committed, and only by the leader that proposed the intent.
