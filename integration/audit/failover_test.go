@@ -14,8 +14,8 @@ import (
 )
 
 // runForEachFailover gives test a function that ends the leader's term, in one of
-// several ways, and returns once another term serves.
-func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*harness))) {
+// several ways, and returns once another term serves. isPlanned is set for a handover.
+func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*harness), isPlanned bool)) {
 	t.Parallel()
 	for _, f := range []fault{{"kill", killNode}, {"drain", drainNode}, {"restart the cell", killEveryLogNode}} {
 		t.Run(f.name, func(t *testing.T) {
@@ -23,7 +23,7 @@ func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*har
 			test(t, func(h *harness) {
 				require.NoError(t, f.inject(h, h.findLeader(0), func() { time.Sleep(minFaultTime) }))
 				h.findLeader(0)
-			})
+			}, f.name == "drain")
 		})
 	}
 }
@@ -61,7 +61,7 @@ func startGatedCluster(t *testing.T, modes []string, name keyName, payload strin
 }
 
 func TestAttemptLimitSurvivesFailover(t *testing.T) {
-	runForEachFailover(t, func(t *testing.T, failOver func(*harness)) {
+	runForEachFailover(t, func(t *testing.T, failOver func(*harness), isPlanned bool) {
 		name, payload := keyName{streamBulk, "gated"}, document{Behaviour: behaviourRetryable, Stage: 1}.encode()
 		h, g := startGatedCluster(t, []string{modeNone, modeNone}, name, payload, maxAttempts)
 		failOver(h)
@@ -69,15 +69,19 @@ func TestAttemptLimitSurvivesFailover(t *testing.T) {
 		if code := h.readOutcome(name).Error.Code; code != "attempts_exhausted" {
 			t.Errorf("the outcome's code is %q, expected attempts_exhausted", code)
 		}
-		// The attempt that the failover interrupted is not counted.
-		if count := g.executionCount.Load(); count != maxAttempts+1 {
-			t.Errorf("the stage ran %d times, expected %d", count, maxAttempts+1)
+		// A crash forgets the running attempt. After a handover the successor adopts and counts it.
+		expected := int64(maxAttempts + 1)
+		if isPlanned {
+			expected = maxAttempts
+		}
+		if count := g.executionCount.Load(); count != expected {
+			t.Errorf("the stage ran %d times, expected %d", count, expected)
 		}
 	})
 }
 
 func TestDeadlineThatPassesDuringAFailoverIsLate(t *testing.T) {
-	runForEachFailover(t, func(t *testing.T, failOver func(*harness)) {
+	runForEachFailover(t, func(t *testing.T, failOver func(*harness), _ bool) {
 		name, modes := keyName{streamUrgent, "gated"}, []string{modeTransactional, modeIdempotent}
 		h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
 		failOver(h)
