@@ -40,9 +40,9 @@ The real cluster at 662 replicas, with the leader restarted twice per run. The p
 | change | rebuild after the election | pause | late per handover |
 | --- | --- | --- | --- |
 | none | 25 ms | | 10,108 (one run) |
-| running batches adopted, calls attached through a window | 20 to 37 ms | 53 to 81 ms | 4,300 to 11,600 (eight) |
+| running batches adopted, calls attached through a window | 20 to 37 ms | 53 to 81 ms | 4,300 to 12,600 (eight) |
 | and followers prepared | 5 to 22 ms | 34 to 62 ms | 2,900 to 6,800 (four) |
-| and the measurements handed over, and the old process alive for 0.5 s more | 7 to 10 ms | 40 to 41 ms | 1,300 and 7,000 (two) |
+| and the measurements handed over, the old process alive for 0.5 s more, and 100 ms of waiting before the stop (not kept) | 7 to 10 ms | 40 to 41 ms | 1,300 and 7,000 (two) |
 
 Adoption alone gained little, as the simulator had predicted for such a pause.
 

@@ -133,7 +133,7 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	}
 	plan := &Plan{
 		Workload: w.Name, Cells: options.CellCount, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
-		Sizing: sizings[0], Baselines: sizings[1:], Resources: estimateResources(w),
+		Sizing: sizings[0], Baselines: sizings[1:], Resources: estimateResources(w, options.CellCount),
 	}
 	for _, stage := range w.Stages {
 		plan.StageNames = append(plan.StageNames, stage.Name)

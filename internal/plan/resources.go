@@ -2,10 +2,13 @@ package plan
 
 import "example.com/vireo/internal/workload"
 
-// The platform's cost per request, measured on the reference workload on a busy machine.
+// The platform's CPU, fitted to demo, reference and throughput on one machine. Most of
+// it is per log entry and per message, and their rate stops rising at busyRate.
 const (
-	logMicrosPerRequest     = 150
-	gatewayMicrosPerRequest = 28
+	logCoresPerCell, logMicrosPerRequest      = 3, 50
+	gatewayBaseCores, gatewayMicrosPerRequest = 0.4, 7
+	// busyRate is in requests/s per cell.
+	busyRate = 1500
 	// retainedOverheadBytes is the size of a retained outcome without its result.
 	retainedOverheadBytes, retainedBytesPerStage = 72, 12
 )
@@ -21,11 +24,12 @@ type Resources struct {
 	RetentionHours float64 `json:"retention_hours"`
 }
 
-func estimateResources(w *workload.Workload) Resources {
+func estimateResources(w *workload.Workload, cellCount int) Resources {
 	rate := w.ComputeTotalRate()
+	busyCells := min(float64(cellCount), rate/busyRate)
 	return Resources{
-		LogCores:       rate * logMicrosPerRequest / 1e6,
-		GatewayCores:   rate * gatewayMicrosPerRequest / 1e6,
+		LogCores:       busyCells*logCoresPerCell + rate*logMicrosPerRequest/1e6,
+		GatewayCores:   min(busyCells, 1)*gatewayBaseCores + rate*gatewayMicrosPerRequest/1e6,
 		LogDiskBytes:   rate * workload.Retention.Seconds() * float64(retainedOverheadBytes+retainedBytesPerStage*len(w.Stages)+w.PayloadBytes),
 		RetentionHours: workload.Retention.Hours(),
 	}
