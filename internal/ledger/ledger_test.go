@@ -196,6 +196,14 @@ func TestFullMemoryIsSignalledUntilOutcomesExpire(t *testing.T) {
 	f.expectResult("long", "k", "kept")
 }
 
+func TestClockLossSurvivesARestart(t *testing.T) {
+	f := newMemoryFixture(t)
+	f.commit(&wire.LogEntry{ClockLost: true})
+	require.NoError(t, f.Flush())
+	f.restart()
+	require.NotZero(t, f.ClockLostTerm())
+}
+
 func TestFeedIsNeverTrimmedPastASink(t *testing.T) {
 	f := newMemoryFixture(t)
 	expectStart := func(expected uint64) {
@@ -211,6 +219,7 @@ func TestFeedIsNeverTrimmedPastASink(t *testing.T) {
 	f.changeSink(wire.SinkChange_KIND_REGISTER, "fast", 0)
 	f.changeSink(wire.SinkChange_KIND_REGISTER, "slow", 0)
 	f.changeSink(wire.SinkChange_KIND_ACKNOWLEDGE, "fast", 10)
+	f.changeSink(wire.SinkChange_KIND_ACKNOWLEDGE, "slow", 11) // past the end, so ignored
 	f.advanceClock(time.Hour)
 	expectStart(0)
 	f.changeSink(wire.SinkChange_KIND_ACKNOWLEDGE, "slow", 4)

@@ -192,6 +192,18 @@ func TestDamagedOrMissingFileIsAnErrorAndNotAnAbsentRecord(t *testing.T) {
 	}
 }
 
+func TestTruncatedSegmentIsRefusedAtOpen(t *testing.T) {
+	disk := vfs.NewMem()
+	store := openStore(t, disk, nil)
+	require.NoError(t, store.Add(makeDigest(0), []byte("value"), 0, time.Hour))
+	manifest := persistStore(t, store, time.Minute*30)
+	file, err := disk.Create(formatFileName(segmentPrefix, 1), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	_, err = Open(disk, "/", manifest)
+	require.ErrorContains(t, err, "it has 0 bytes")
+}
+
 func TestMergesKeepFewRunsAndRewriteLittle(t *testing.T) {
 	// A day at 60,000 records a second, persisted every 5 s.
 	const generationCount, generationEntries = 17_280, 300_000
