@@ -157,7 +157,7 @@ The right build passed 15 scenarios of 15 on 32 cores. On two contended cores it
 
 With 32 clusters at once on 16 cores, 142 scenarios passed, 48 were skipped and two failed. In `add-stream` the change took 1.15 s, and the
 new stream, which starts on a 1 s timer, rightly got `unknown_stream`. In `replace-member` three elections occurred, and the test excuses no
-failure at one inside the leader's step. Neither was a wrong result, and the test was left as it is.
+failure at one inside the leader's step. Neither was a wrong result, and [both causes were removed later](design-review.md#tests-on-a-busy-machine).
 
 **The flood test is restored.** `TestFloodOfOneStreamLeavesTheOthersOnTimeFromItsStart`, in `internal/sim`, has the fleets, factors and
 limit of the two cases that [first failed](#a-floods-first-second), and measures from the flood's start. The simulator's default delays

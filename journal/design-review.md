@@ -5,8 +5,8 @@ The code and the documents were model-reviewed after the first release (52fbae6)
 ## Method
 
 - Read in full: the commands, the leader, the local cluster, the checker, reports, workloads and the smaller packages.
-  Read in part: the gateway, the scheduler, admission, the load generator and the audit. The Raft log, the ledger, the
-  predictor, the simulator and the Python package were only searched by tools.
+  Read in part: the gateway, the scheduler, admission, the load generator and the audit. [A second review](#the-second-review)
+  read the Raft log, the ledger, the predictor, the simulator and the Python package.
 - `deadcode -test ./...`, a duplicate finder, and scripts that list functions without a verb, names that only tests use, and
   names in comments that no longer exist.
 - Followed the README, the tutorial and the operations guide in a fresh clone, and made about 60 mistakes that a user would make.
@@ -53,3 +53,43 @@ election without stopping the leader. [The audit](audit.md#two-changed-tests) cl
 Not every failure was the machine's. Tracing the refusals showed that admission refused reserved traffic just after the cost
 model became warm: gateways already charged 7 ms a request, while the leader still sized their credit from cold samples,
 at 0.5 to 3 ms. Cold samples are now left out of a stream's cost.
+
+## The second review
+
+Another model read every line of the Raft log, the ledger, the record store, the predictor, the simulator and the Python package, and
+the code changed from 52fbae6 to 0e1ae36. Its faults of behaviour are in [the library review](library-review.md#faults).
+
+`deadcode`, with and without tests, again found nothing, and the duplicate finder only generated code and imports. Reading found
+four directory syncs, three CPU clocks, two accept loops and two queue-backed listeners; each now exists once. A one-line conversion
+from microseconds remains in five packages, because sharing it would add a dependency to each.
+
+### Tests that could not fail
+
+The ledger's twin test passed with a `Restore` that did nothing, and its header fuzzer omitted a field. Of 30 deliberate faults in the Raft
+log, the ledger and the record store, those packages' tests caught 17. Three more are now caught: a lost clock that a restart forgets,
+an acknowledgement past the feed's end, and a truncated segment. Ten still pass:
+
+| removed without a failure | note |
+| --- | --- |
+| a voter's check of the restart floor | the candidate checks the same floor |
+| dropping proposals during a leadership transfer | Raft drops them too, and the node then resigns |
+| the condition for `Entry.Live` | only `internal/cell` uses it, and its tests were not run against these faults |
+| raising the term for a snapshot; refusing a learner whose commit the log lacks; the sync when the log opens | safety guards that need a rare sequence of faults |
+| the ledger's check that Pebble is not behind the state file; the limit on sinks | untested |
+| keeping an expired run while it is merged; repeating a lookup after a removal | the concurrent test does not hit the window |
+
+### Tests on a busy machine
+
+Each of these failed because a fixed time raced with work whose duration depends on the machine.
+
+| test | cause | change |
+| --- | --- | --- |
+| planned changes | The load ended before the procedure; the added stream started on a timer; a failure was matched to an election by a 2 s window | The load continues until the procedure is done; the stream starts once every gateway knows it; the request's term and lifetime decide |
+| leader and worker killed | The load ended 3 s after the fault, whether or not the cell had recovered. Found by reading; it did not fail in 10 starved runs | The load continues until a later request is accepted |
+| shards of a benchmark | The start time was fixed before the shards connected | They agree on it afterwards |
+| the Go example | The cluster was reported ready while a gateway still held a grant that refuses: 1 of 40 starts | The start waits for the next grants: 0 of 120 |
+| the gateway's | A stall of 150 ms expired the fake cell's credit | The tests' clock omits stalls |
+
+With five clusters on two cores beside 20 busy loops, the test of planned changes failed 35 of 50 scenarios at 0e1ae36, and 0 of 30 after d9ae7c9.
+The others were skips, which remain: a load generator that lags cannot judge the 99%. Only in such a run, and only after a lag
+of over 100 ms, does an election inside a leader's step now excuse a failure. The procedure may take up to two minutes longer than the load.

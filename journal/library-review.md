@@ -15,6 +15,11 @@ warning and safety option. No person has repeated this review. Each fix has a te
 | listeners | The index service, metrics, pprof and the Python handler took no credential | Token files (f44e76e) |
 | record store | Corruption in an old segment was found only by a read | An hourly scrub at 32 MiB/s (5ffc29b) |
 | `completed_late` | It missed a pause of the leader, and a whole-cell outage that another failover followed | Both counted (0342690) |
+| gRPC | A first `Send` that races with the handler's return emits data without headers. The client never reads it, and the status waits behind it: the stream hung in 9 of 609 test runs on two busy cores | Headers are sent first; 0 of 640 (6c5c41b) |
+| TCP | A snapshot's sender read its link only between rounds. 13,377 keepalives, about 3.7 hours of them, filled the socket, and the receiver gave up | The sender always reads (f06477b) |
+| asyncio | On Python 3.11 a future cannot carry `StopIteration`, so a handler that raised it hung its batch | Treated like any exception (9cdb4fd) |
+| Python strings | A lone surrogate in one error message left the whole batch in doubt, and a closed `Client` resent for a minute | Only that item fails; `RuntimeError` (9cdb4fd) |
+| cost model | A batch with an item in doubt had a run time of 0, which the leader learned as 1 ns | Not a sample (584afbd) |
 
 Two tests pin behaviour that was already correct: a planned handover refuses nothing, and Raft copies a proposal. The leader reuses
 its proposal buffer, and the library neither documents that copy nor intends to keep it.
@@ -27,12 +32,13 @@ its proposal buffer, and the library neither documents that copy nor intends to 
 - The record store's lookups against concurrent removal.
 - gRPC's message limits, message reuse and `io.EOF`; net/http's retries and write deadlines; TLS role checks; urllib3's and aiohttp's retries.
 - The changes to replication, storage, the cell and the transport from 52fbae6 to 044022b, for ordering, durability and aliasing.
+- A second reading, of every line of the Raft log, the ledger, the record store, the predictor, the simulator and the Python package,
+  and of the code changed from 52fbae6 to 0e1ae36: `ForgetLeader` and the lease; torn writes against corruption in the log; Pebble's flush before the
+  state file, and its range deletions; the record store's manifest, merges and mappings; the request index's eviction against lookups;
+  the order of intents and checkpoints; the gateway's rules for resends and refusals; header encoding in Python; the predictor's limits.
 - About 50 malformed variants each of a configuration and a workload file. The only silent misreading was a workload's `null` number, read as 0.
 
 ## Not fixed
 
-- A metrics listener or Python handler that is started by hand without a token file is open to local processes. `vireo up` and the
-  systemd units pass one; `vireo profile` does not. The dashboard's static files, `/healthz` and `/readyz` need no credential.
-- The PostgreSQL sink verifies the server's certificate only if `sslmode` asks for it.
 - The Go client accepts an explicit `http://` address for a remote host.
 - Pebble's files are not scrubbed.
