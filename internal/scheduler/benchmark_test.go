@@ -1,7 +1,10 @@
 package scheduler
 
 import (
+	"container/list"
+	"context"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -17,7 +20,23 @@ func BenchmarkStageVisit(b *testing.B) {
 	b.Run("1500 workers", func(b *testing.B) {
 		measureStageVisits(b, testStage{workers: 250, setup: 8 * ms, itemCost: 1200 * time.Microsecond, effect: effectNone})
 	})
+	b.Run("1500 workers during collections", func(b *testing.B) {
+		go collectContinuously(b.Context())
+		measureStageVisits(b, testStage{workers: 250, setup: 8 * ms, itemCost: 1200 * time.Microsecond, effect: effectNone})
+	})
 	b.Run("free stages", func(b *testing.B) { measureStageVisits(b, testStage{workers: 16, effect: effectNone}) })
+}
+
+// collectContinuously keeps the write barrier on, as it is while a leader's heap is marked.
+func collectContinuously(ctx context.Context) {
+	live := list.New()
+	for range 1 << 21 {
+		live.PushBack(nil)
+	}
+	for ctx.Err() == nil {
+		runtime.GC()
+	}
+	runtime.KeepAlive(live)
 }
 
 func measureStageVisits(b *testing.B, stage testStage) {
