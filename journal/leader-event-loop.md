@@ -124,3 +124,17 @@ misses 19%, choosing batches 21%, enqueueing 16%. No local change is worth more 
   batch would pin the earlier batches of all its members, which is unbounded memory with 256 KiB outputs.
 - **A loop per stage** is the next step beyond 150,000 requests/s. Budgets and margins are shared between stages, so the
   core would no longer be one deterministic state machine. Cells give the same scaling without that.
+
+## The write barrier in the queue's window
+
+The bursts of late requests that remained at 662 replicas coincided with a collection on the leader during a surge. The dispatcher was
+not blocked but saturated: while the heap is marked, an insertion into a stage's sorted window passed every moved pointer through the
+write barrier. The window now holds indexes. `BenchmarkStageVisit`, in three alternating runs on a busy machine, per visit:
+
+| | with pointers | with indexes |
+| --- | --- | --- |
+| no collection | 606 to 775 ns | 551 to 700 ns |
+| during collections | 1,361 to 1,538 ns | 1,265 to 1,319 ns |
+| during collections, with 212 workers per stage and so a backlog | 2,708 to 2,879 ns | 1,976 to 2,365 ns |
+
+We expected more. A visit still costs twice as much during a collection, mostly for shading the pointers of a batch's items.

@@ -82,13 +82,15 @@ func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *batc
 	c.drainItemTime = min(drainItemTime, maxDrainItemTimeShare*queue.plan.setup)
 }
 
+func (c *candidate) getRequest(index int) *Request { return c.queue.waiting.getRequest(index) }
+
 // clear removes all members and keeps the anchor.
 func (c *candidate) clear() {
 	plan, anchor := c.queue.plan, &c.queue.waiting.window[c.anchor]
 	slack, itemTime := anchor.key-c.builder.resultBase, c.allotItemTime(c.anchor)
 	c.groupItemTime = scaleDuration(itemTime, anchorStep)
 	c.topUpLimit = plan.setup + anchor.cost + max(plan.allotItemTime(slack), min(c.drainItemTime, slack/2))
-	c.leftSlack, c.maxAllowance = float64(max(slack-itemTime, 0)), itemTime-max(plan.minItemTime, min(c.drainItemTime, slack/2), anchor.request.keptItemTime)
+	c.leftSlack, c.maxAllowance = float64(max(slack-itemTime, 0)), itemTime-max(plan.minItemTime, min(c.drainItemTime, slack/2), c.getRequest(c.anchor).keptItemTime)
 	c.indexes, c.shape = c.indexes[:0], c.builder.batchShape
 	c.runTime, c.limit, c.score, c.costSquares = 0, c.maxRunTime, 0, 0
 }
@@ -97,7 +99,7 @@ func (c *candidate) clear() {
 func (c *candidate) allotItemTime(index int) time.Duration {
 	plan, entry := c.queue.plan, &c.queue.waiting.window[index]
 	slack := entry.key - c.builder.resultBase
-	return max(plan.allotItemTime(slack), min(c.drainItemTime, slack/2), entry.request.keptItemTime)
+	return max(plan.allotItemTime(slack), min(c.drainItemTime, slack/2), c.getRequest(index).keptItemTime)
 }
 
 // findFirstAnchor returns 0, except that a straggler passes over the requests
@@ -121,7 +123,7 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 	c.anchor, nextAnchor = anchor, len(window)
 	c.clear()
 	for index, skips := anchor, 0; index < len(window); index++ {
-		if !c.shape.hasRoomFor(window[index].request) {
+		if !c.shape.hasRoomFor(c.getRequest(index)) {
 			if c.shape.count < c.shape.maxCount {
 				c.score = max(c.score, 1) // full by bytes, which the needs do not count
 			}
@@ -146,7 +148,7 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 // tryAdd adds the request at index unless the batch would become too long for
 // it or for a member. The first request is always added.
 func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
-	plan, request := c.queue.plan, c.queue.waiting.window[index].request
+	plan, request := c.queue.plan, c.getRequest(index)
 	runTime := c.shape.predictWith(request)
 	ownLimit := min(plan.setup+request.cost+itemTime, c.maxRunTime)
 	costSquares := c.costSquares + float64(request.cost)*float64(request.cost)
@@ -202,10 +204,10 @@ func (c *candidate) regroupBySize() {
 	if float64(c.shape.predictPadding())*q.policy.tuning.regroupGain < setup || len(window)-c.anchor == len(c.indexes) {
 		return
 	}
-	anchorCost, meanCost := window[c.anchor].request.sizeCost, q.pool.stage.meanItemCost.value()
+	anchorCost, meanCost := c.getRequest(c.anchor).sizeCost, q.pool.stage.meanItemCost.value()
 	c.ranking = c.ranking[:0]
 	for index := c.anchor + 1; index < len(window); index++ {
-		difference := float64(anchorCost - window[index].request.sizeCost)
+		difference := float64(anchorCost - c.getRequest(index).sizeCost)
 		need := computeNeed(meanCost, window[index].cost+c.allotItemTime(index), c.shape.maxCount)
 		waste := c.shape.padding*max(difference, -largerDocumentWeight*difference) + setup*(1-need)
 		// The bits of non-negative floats sort as the floats do.
@@ -217,7 +219,7 @@ func (c *candidate) regroupBySize() {
 	skips := 0
 	for _, rank := range c.ranking {
 		index := int(uint32(rank))
-		if skips == maxSkips || !c.shape.hasRoomFor(window[index].request) {
+		if skips == maxSkips || !c.shape.hasRoomFor(c.getRequest(index)) {
 			break
 		}
 		if !c.tryAdd(index, c.allotItemTime(index)) {

@@ -37,7 +37,7 @@ type lateLane struct {
 func (l *lateLane) isReady(now time.Duration, maxCount int) bool {
 	l.requests.refillWindow(maxCount)
 	window := l.requests.window
-	return len(window) >= maxCount || (len(window) > 0 && now-window[0].request.enqueuedAt >= lateLinger)
+	return len(window) >= maxCount || (len(window) > 0 && now-l.requests.getRequest(0).enqueuedAt >= lateLinger)
 }
 
 func (l *lateLane) earnCredit(runTime time.Duration) {
@@ -47,13 +47,14 @@ func (l *lateLane) earnCredit(runTime time.Duration) {
 // fillBatch is called after isReady, which fills the window.
 func (l *lateLane) fillBatch(builder *batchBuilder, maxRunTime time.Duration) (runTime time.Duration) {
 	l.indexes = l.indexes[:0]
-	for index, entry := range l.requests.window {
-		longer := builder.predictWith(entry.request)
-		if !builder.hasRoomFor(entry.request) || (index > 0 && longer > maxRunTime) {
+	for index := range l.requests.window {
+		request := l.requests.getRequest(index)
+		longer := builder.predictWith(request)
+		if !builder.hasRoomFor(request) || (index > 0 && longer > maxRunTime) {
 			break
 		}
 		runTime = longer
-		builder.add(entry.request)
+		builder.add(request)
 		l.indexes = append(l.indexes, index)
 	}
 	l.requests.removeAll(l.indexes)
@@ -63,7 +64,7 @@ func (l *lateLane) fillBatch(builder *batchBuilder, maxRunTime time.Duration) (r
 
 // demote moves the requests with a latest start before limit that match to the
 // late lane, and leaves the window full.
-func (q *deadlineQueue) demote(limit time.Duration, matches func(heapEntry) bool) {
+func (q *deadlineQueue) demote(limit time.Duration, matches func(windowEntry, *Request) bool) {
 	for late := &q.late; ; {
 		q.waiting.refillWindow(q.windowSize())
 		late.indexes = late.indexes[:0]
@@ -71,9 +72,9 @@ func (q *deadlineQueue) demote(limit time.Duration, matches func(heapEntry) bool
 			if entry.key >= limit {
 				break
 			}
-			if matches(entry) {
+			if request := q.waiting.getRequest(index); matches(entry, request) {
 				late.indexes = append(late.indexes, index)
-				q.late.push(entry.request)
+				q.late.push(request)
 			}
 		}
 		if len(late.indexes) == 0 {
@@ -92,7 +93,7 @@ func (l *lateLane) push(request *Request) {
 // demoteHopeless removes the requests that would be late even if they started
 // at startAt and ran alone. They would force small batches for no gain.
 func (q *deadlineQueue) demoteHopeless(startAt time.Duration) {
-	q.demote(startAt, func(entry heapEntry) bool { return entry.request.hopelessAt < startAt })
+	q.demote(startAt, func(_ windowEntry, request *Request) bool { return request.hopelessAt < startAt })
 }
 
 // shedOverload gives up on requests that a backlog has aged. Under a lasting
@@ -117,8 +118,7 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 		}
 		excess = 0 // behind an overloaded stage, shed only what cannot afford its batch
 	}
-	q.demote(limit, func(entry heapEntry) bool {
-		request := entry.request
+	q.demote(limit, func(entry windowEntry, request *Request) bool {
 		wait := request.earlierWait + now - request.enqueuedAt
 		canAffordBatch := q.plan.allotItemTime(entry.key-now) >= request.keptItemTime
 		if (excess <= 0 && canAffordBatch) || wait <= max(entry.key-now, request.totalTime()/shedWaitDivisor) {

@@ -128,10 +128,9 @@ func (l *stageLoad) adjustPrice(elapsed time.Duration, target float64) {
 func (l *stageLoad) getPrice() float64 { return saturatedPrice * math.Exp(l.logPrice) }
 
 // observeWait looks for signs of a backlog in the wait of a batch's anchor.
-func (l *chainLoad) observeWait(now time.Duration, entry heapEntry, plan *stagePlan) {
-	anchor := entry.request
+func (l *chainLoad) observeWait(now time.Duration, anchor *Request, latestStart time.Duration, plan *stagePlan) {
 	wait := now - anchor.enqueuedAt
-	if wait > plan.urgentRunTime && entry.key-now < plan.urgentSlack {
+	if wait > plan.urgentRunTime && latestStart-now < plan.urgentSlack {
 		l.limit.release()
 	}
 	if wait > backlogBatches*plan.urgentRunTime && wait+anchor.earlierWait > anchor.totalTime()/2 {

@@ -164,15 +164,15 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 			c.build(c.anchor)
 		}
 	}
-	q.policy.load.observeWait(now, q.waiting.window[c.anchor], q.plan)
+	q.policy.load.observeWait(now, c.getRequest(c.anchor), q.waiting.window[c.anchor].key, q.plan)
 	c.regroupBySize()
-	if anchor := q.waiting.window[c.anchor].request; int(anchor.class) == q.policy.plan.urgentClass {
+	if anchor := c.getRequest(c.anchor); int(anchor.class) == q.policy.plan.urgentClass {
 		q.plan.urgentWait.add(now, now-anchor.enqueuedAt)
 		q.plan.urgentVariance += varianceGain * (c.computeVariance(c.runTime, c.costSquares) - q.plan.urgentVariance)
 	}
 	maxRecordedWait := max(q.plan.urgentRunTime/recordedWaitDivisor, recordedWaitGaps*c.workerGap)
 	for _, index := range c.indexes {
-		request := q.waiting.window[index].request
+		request := c.getRequest(index)
 		c.builder.add(request)
 		wait := now - request.enqueuedAt
 		request.earlierWait += wait

@@ -13,10 +13,38 @@ type orderedQueue struct {
 	// window is buffer[start:start+len(window)], sorted by key. No key in it
 	// exceeds a key in backlog. The free space on both sides lets an insertion
 	// move the shorter part.
-	window  []heapEntry
-	buffer  []heapEntry
+	window  []windowEntry
+	buffer  []windowEntry
 	start   int
 	backlog requestHeap
+	// slots holds the window's requests, and freeSlots the indexes of its nil elements.
+	slots     []*Request
+	freeSlots []int
+}
+
+// windowEntry has no pointer. An insertion moves hundreds of entries, and during a
+// collection each pointer among them would pass through the write barrier.
+type windowEntry struct {
+	key, cost time.Duration
+	slot      int
+}
+
+// getRequest returns the request at index in the window.
+func (q *orderedQueue) getRequest(index int) *Request { return q.slots[q.window[index].slot] }
+
+func (q *orderedQueue) takeSlot(request *Request) int {
+	last := len(q.freeSlots) - 1
+	if last < 0 {
+		q.slots = append(q.slots, request)
+		return len(q.slots) - 1
+	}
+	slot := q.freeSlots[last]
+	q.slots[slot], q.freeSlots = request, q.freeSlots[:last]
+	return slot
+}
+
+func (q *orderedQueue) releaseSlot(slot int) {
+	q.slots[slot], q.freeSlots = nil, append(q.freeSlots, slot)
 }
 
 func (q *orderedQueue) length() int { return len(q.window) + len(q.backlog) }
@@ -38,8 +66,9 @@ func (q *orderedQueue) push(key time.Duration, request *Request, windowSize int)
 	}
 	q.insert(low, heapEntry{key, request.cost, request})
 	if count+1 >= 2*windowSize {
-		q.backlog.push(q.window[count].key, q.window[count].request)
-		q.window = slices.Delete(q.window, count, count+1)
+		q.backlog.push(q.window[count].key, q.getRequest(count))
+		q.releaseSlot(q.window[count].slot)
+		q.window = q.window[:count]
 	}
 }
 
@@ -56,20 +85,18 @@ func (q *orderedQueue) insert(index int, entry heapEntry) {
 		q.window = q.window[:count+1]
 		copy(q.window[index+1:], q.window[index:])
 	}
-	q.window[index] = entry
+	q.window[index] = windowEntry{entry.key, entry.cost, q.takeSlot(entry.request)}
 }
 
 // centerWindow leaves at least the window's length free on each side.
 func (q *orderedQueue) centerWindow() {
 	count := len(q.window)
 	if len(q.buffer) < 3*(count+1) {
-		q.buffer = make([]heapEntry, 6*(count+1))
+		q.buffer = make([]windowEntry, 6*(count+1))
 	}
 	q.start = (len(q.buffer) - count) / 2
 	copy(q.buffer[q.start:], q.window)
 	q.window = q.buffer[q.start : q.start+count]
-	clear(q.buffer[:q.start])
-	clear(q.buffer[q.start+count:])
 }
 
 // refillWindow moves entries from the backlog until the window has windowSize.
@@ -79,7 +106,7 @@ func (q *orderedQueue) refillWindow(windowSize int) {
 		q.insert(len(q.window), q.backlog.pop())
 	}
 	for _, entry := range q.window[oldCount:] {
-		prefetch.Object(entry.request)
+		prefetch.Object(q.slots[entry.slot])
 	}
 }
 
@@ -88,6 +115,7 @@ func (q *orderedQueue) refillWindow(windowSize int) {
 func (q *orderedQueue) removeAll(indexes []int) {
 	removedCount := 0
 	for position, index := range slices.Backward(indexes) {
+		q.releaseSlot(q.window[index].slot)
 		removedCount++
 		first := 0
 		if position > 0 {
@@ -97,7 +125,6 @@ func (q *orderedQueue) removeAll(indexes []int) {
 			copy(q.window[first+removedCount:], q.window[first:index])
 		}
 	}
-	clear(q.window[:removedCount])
 	q.start += removedCount
 	q.window = q.window[removedCount:]
 }

@@ -68,7 +68,7 @@ func TestOrderedQueueMatchesASortedSlice(t *testing.T) {
 		}
 		var indexes []int
 		for index, entry := range queue.window {
-			if entry.key != expected[index] || entry.request.cost != entry.key {
+			if entry.key != expected[index] || queue.getRequest(index).cost != entry.key {
 				t.Fatalf("step %d: window[%d] has key %d, expected %d", step, index, entry.key, expected[index])
 			}
 			if random.IntN(3) == 0 {
