@@ -15,8 +15,9 @@ const (
 	heapBytesPerRate = 24 << 10
 	// A default reservation is at most maxDefaultHeapBytes and a memoryDivisor-th
 	// of the available memory, since the nodes of a local cluster share a machine.
-	maxDefaultHeapBytes = 2 << 30
-	memoryDivisor       = 16
+	// In a container, it is also at most a limitDivisor-th of the memory limit.
+	maxDefaultHeapBytes         = 2 << 30
+	memoryDivisor, limitDivisor = 16, 4
 )
 
 // heapFlag is --reserve-heap-mib. A reservation shortens the tail of a node's
