@@ -60,4 +60,5 @@ A limit of 8 MiB in flight, instead of 64, failed. The learner's frames became s
 ## What limits it now
 
 At 80,000 requests/s a wiped node took 3.8 s for a snapshot of 560 MB, and 5.7 s for the log after it. It applies that log while new
-entries arrive, on the one goroutine of the ledger's writer. A restarted node also verifies its whole log, and replays up to 5 s of it.
+entries arrive, on the one goroutine of the ledger's writer. A restarted node also verifies its whole log, and after a crash replays up to 5 s of it.
+[member-changes.md](member-changes.md) continues at the full load.

@@ -1,11 +1,13 @@
 package cell_test
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ledger"
 	"example.com/vireo/internal/pki"
 	"example.com/vireo/internal/transport"
 	"example.com/vireo/internal/wire"
@@ -135,4 +137,16 @@ func TestPeerOfAnotherLayoutIsRejectedWithTheReason(t *testing.T) {
 
 	toWorker := c.connectWorker("absent").receiveUntil(func(message *wire.ToWorker) bool { return message.Rejection != "" })
 	require.Contains(t, toWorker.Rejection, `stage "absent" is not in the chain`)
+}
+
+func TestStoppedNodeHasNothingToReplay(t *testing.T) {
+	c := startCell(t, "none")
+	c.connectGateway().submit("k", "a")
+	c.stop()
+	stored, err := ledger.Open(filepath.Join(c.layout.GetDataDirectory(c.name), "ledger"), ledger.Options{})
+	require.NoError(t, err)
+	defer stored.Close()
+	index, term := stored.DurablePosition()
+	require.Greater(t, index, uint64(2), "the chain, the term's first entry and the accept are durable")
+	require.Positive(t, term)
 }
