@@ -66,17 +66,25 @@ from microseconds remains in five packages, because sharing it would add a depen
 ### Tests that could not fail
 
 The ledger's twin test passed with a `Restore` that did nothing, and its header fuzzer omitted a field. Of 30 deliberate faults in the Raft
-log, the ledger and the record store, those packages' tests caught 17. Three more are now caught: a lost clock that a restart forgets,
-an acknowledgement past the feed's end, and a truncated segment. Ten still pass:
+log, the ledger and the record store, those packages' tests caught 17. Three were simple omissions: a lost clock that a restart forgets,
+an acknowledgement past the feed's end, and a truncated segment. The other ten needed a sequence that neither the seeded simulation nor the
+concurrent tests reach, or that a second guard hides. Each now has a deterministic test, which was run with the fault and fails. None was dead code.
 
-| removed without a failure | note |
-| --- | --- |
-| a voter's check of the restart floor | the candidate checks the same floor |
-| dropping proposals during a leadership transfer | Raft drops them too, and the node then resigns |
-| the condition for `Entry.Live` | only `internal/cell` uses it, and its tests were not run against these faults |
-| raising the term for a snapshot; refusing a learner whose commit the log lacks; the sync when the log opens | safety guards that need a rare sequence of faults |
-| the ledger's check that Pebble is not behind the state file; the limit on sinks | untested |
-| keeping an expired run while it is merged; repeating a lookup after a removal | the concurrent test does not hit the window |
+| removed | what then happens | test |
+| --- | --- | --- |
+| raising the term for a snapshot | The follower acknowledges the snapshot's index to a deposed leader, which has another entry there | `TestSnapshotIsNotAcknowledgedToAnEarlierLeader` |
+| refusing a learner whose commit the log lacks | A node that applied other entries is admitted | `TestLearnerIsAdmittedOnlyIfTheLogHoldsItsCommittedEntry` |
+| the sync when the log opens, of the segment or of the directory | A frame that the node has read, and may acknowledge, is gone after a power loss | `TestFrameThatOpenReturnsSurvivesAPowerLoss` |
+| a voter's check of the restart floor | Only the candidate's own check protects the adopted log | `TestCandidateBelowTheRestartFloorGetsNoVote` |
+| dropping proposals during a leadership transfer | Raft drops them too, but the leader takes that for a full log and resigns, which aborts the transfer | `TestProposalDuringATransferIsDroppedAndTheTransferContinues` |
+| either half of the condition for `Entry.Live` | An old entry counts as a reading of the leader's clock | `TestEntryIsLiveOnlyIfItsOwnLeaderSentItBeforeItsCommit` |
+| the check that Pebble is not behind the state file | The ledger opens without its newest tables | `TestTablesThatAreOlderThanTheStateFileAreRefused` |
+| the limit on sinks | A 65th is registered | `TestSinkAboveTheLimitIsRegisteredOnlyAfterARemoval` |
+| keeping an expired run while it is merged | The merge fails on a missing file | `TestRunsThatExpireDuringTheirMergeAreRemovedAfterIt` |
+| repeating a lookup after a removal | The lookup fails on a missing file | `TestLookupFindsARecordWhoseRunAMergeRemovesMeanwhile` |
+
+Two techniques replaced chance. The Raft tests drive a single replica, and supply each message of its peers. The record store's tests make the
+concurrent call from a file system hook, just before a run is opened.
 
 ### Tests on a busy machine
 
