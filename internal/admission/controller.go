@@ -121,7 +121,7 @@ type Ticket struct {
 // must commit by dueAt.
 func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, payloadBytes int) Ticket {
 	traffic := &c.streams[stream]
-	c.backlog.add(now, dueAt-time.Duration((traffic.deadline-traffic.slack)*float64(time.Second)), traffic.work)
+	c.backlog.add(now, dueAt-traffic.estimateLeastRunTime(), traffic.work)
 	c.batching.addRequest(traffic.batchSize)
 	c.unfinishedCount++
 	deadline := max(dueAt-now, time.Duration(traffic.deadline*float64(time.Second)))

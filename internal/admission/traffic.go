@@ -44,6 +44,8 @@ const (
 	// for commits and prediction error, but is at least minSlackShare of its deadline.
 	reservedSetups = 0.5
 	minSlackShare  = 0.1
+	// A request that has waited gives up yieldedItemShare of its batches' item time before it is late.
+	yieldedItemShare = 0.35
 )
 
 // streamTraffic is the leader's estimate of what one stream offers to the cell.
@@ -150,6 +152,11 @@ func (s *streamTraffic) updateCost(meanItemWork, setupTime, maxBatch float64) {
 	s.batchSize = min(max((batchDeadlineShare*s.deadline-setupTime)/s.itemWork, 1), maxBatch)
 	s.slack = max(s.deadline-(1+reservedSetups)*setupTime-s.batchSize*s.itemWork, minSlackShare*s.deadline)
 	s.work = s.itemWork + setupTime/s.batchSize
+}
+
+// estimateLeastRunTime returns how long before its deadline a waiting request must start.
+func (s *streamTraffic) estimateLeastRunTime() time.Duration {
+	return time.Duration((s.deadline - s.slack - yieldedItemShare*s.batchSize*s.itemWork) * float64(time.Second))
 }
 
 // updateProtectedRate charges the reservation in work instead of requests.
