@@ -50,6 +50,6 @@ func (heap *heapFlag) reserveByRate(ctx context.Context, waitForRate func(contex
 	}
 	sizeBytes := min(waitForRate(ctx)*heapBytesPerRate, maxDefaultHeapBytes)
 	if memory, err := mem.VirtualMemoryWithContext(ctx); err == nil {
-		goruntime.ReserveHeap(ctx, int(min(sizeBytes, float64(min(memory.Available, memoryLimitBytes)/memoryDivisor))))
+		goruntime.ReserveHeap(ctx, int(min(sizeBytes, float64(min(memory.Available/memoryDivisor, memoryLimitBytes/limitDivisor)))))
 	}
 }
