@@ -48,13 +48,7 @@ func (d *dispatcher) inherit(inherited *inheritance, handover *wire.Handover) {
 		groups = append(groups, inherited.byDueTime[dueTime])
 	}
 	d.resumeInSlices(slices.Concat(groups...))
-	time.AfterFunc(adoptionTimeout, func() {
-		d.post(func() {
-			for incarnation := range d.inheritedBatches {
-				d.releaseBatches(incarnation)
-			}
-		})
-	})
+	time.AfterFunc(adoptionTimeout, func() { d.post(d.releaseInheritedBatches) })
 }
 
 // reserveBatch does nothing if a request has left the batch's stage, because the
@@ -121,10 +115,12 @@ func (d *dispatcher) adoptBatches(s *workerSession, held *wire.HeldBatches) {
 	delete(d.inheritedBatches, s.hello.Incarnation)
 }
 
-// releaseBatches runs a worker's inherited batches again.
-func (d *dispatcher) releaseBatches(incarnation uint64) {
-	for _, inherited := range d.inheritedBatches[incarnation] {
-		d.resumeRequests(inherited.requests)
+// releaseInheritedBatches queues the requests of the batches whose workers have not joined.
+func (d *dispatcher) releaseInheritedBatches() {
+	for _, batches := range d.inheritedBatches {
+		for _, inherited := range batches {
+			d.resumeRequests(inherited.requests)
+		}
 	}
-	delete(d.inheritedBatches, incarnation)
+	clear(d.inheritedBatches)
 }

@@ -24,15 +24,11 @@ func (l *leader) handOver(ctx context.Context) error {
 		return err
 	}
 	for isReady := false; !isReady; time.Sleep(handoverPollInterval) {
-		var err error
-		isReady, err = call(ctx, l, func(finish func(bool, error)) {
-			askDispatcher(l, (*dispatcher).withholdIntents, func(exposedBatches int) {
-				l.awaitCommit(func() { finish(exposedBatches == 0, nil) })
-			})
-		})
+		exposedBatches, err := runAndCommit(ctx, l, (*dispatcher).withholdIntents)
 		if err != nil {
 			return err
 		}
+		isReady = exposedBatches == 0
 	}
 	// The results that are already on their way here are logged during this commit.
 	if _, err := call(ctx, l, func(finish func(struct{}, error)) {
@@ -64,6 +60,7 @@ func (l *leader) checkpointAllRequests(ctx context.Context) error {
 	requests, err := call(ctx, l, func(finish func([]*request, error)) {
 		l.dispatcher.post(func() { l.dispatcher.checkpointsEveryStage = true })
 		l.logModel()
+		// IsBeginning keeps the encoding from being empty, which would mean no handover.
 		l.proposals.open(l.now, 0).entry.Handover = encodeHandover(&wire.Handover{IsBeginning: true})
 		finish(slices.Collect(maps.Values(l.index.byDigest)), nil)
 	})
@@ -71,15 +68,19 @@ func (l *leader) checkpointAllRequests(ctx context.Context) error {
 		return err
 	}
 	for slice := range slices.Chunk(requests, handoverSliceRequests) {
-		if _, err := call(ctx, l, func(finish func(struct{}, error)) {
-			askDispatcher(l, func(d *dispatcher) struct{} { d.checkpointRequests(slice); return struct{}{} }, func(struct{}) {
-				l.awaitCommit(func() { finish(struct{}{}, nil) })
-			})
-		}); err != nil {
+		if _, err := runAndCommit(ctx, l, func(d *dispatcher) struct{} { d.checkpointRequests(slice); return struct{}{} }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// runAndCommit runs step on the dispatcher's loop, and returns its result once every
+// record that the dispatcher has reported up to then is committed.
+func runAndCommit[T any](ctx context.Context, l *leader, step func(*dispatcher) T) (T, error) {
+	return call(ctx, l, func(finish func(T, error)) {
+		askDispatcher(l, step, func(result T) { l.awaitCommit(func() { finish(result, nil) }) })
+	})
 }
 
 func (d *dispatcher) checkpointRequests(requests []*request) {

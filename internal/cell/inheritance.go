@@ -32,7 +32,7 @@ type inheritance struct {
 
 	byID     map[ledger.RequestKey]*inheritedRequest
 	byDigest map[slot.Digest]*request
-	// byDueTime is indexed by multiples of dueTimeStep, and keeps finished requests.
+	// byDueTime groups the requests by due time, truncated to dueTimeStep. It keeps finished ones.
 	byDueTime map[time.Duration][]*inheritedRequest
 }
 
@@ -61,7 +61,6 @@ func (i *inheritance) update(isLast bool) error {
 	chain, entries := i.node.ledger.Chain(), make([]inheritedRequest, len(changes))
 	builder := requestBuilder{inheritance: i, now: i.node.getTime(), stageCount: len(chain.GetStages()), streamIndexes: indexStreams(chain)}
 	var rebuilders errgroup.Group
-	rebuilders.SetLimit(rebuilderCount)
 	for start, step := 0, max(len(changes)/rebuilderCount+1, rebuildChunkSize); start < len(changes); start += step {
 		end := min(start+step, len(changes))
 		rebuilders.Go(func() error { return builder.rebuildRequests(changes[start:end], entries[start:end]) })
@@ -85,7 +84,8 @@ func (i *inheritance) update(isLast bool) error {
 func (i *inheritance) add(key ledger.RequestKey, entry *inheritedRequest) {
 	r := entry.request
 	i.byID[key], i.byDigest[r.digest] = entry, r
-	i.byDueTime[r.dueAt/dueTimeStep] = append(i.byDueTime[r.dueAt/dueTimeStep], entry)
+	dueTime := r.dueAt.Truncate(dueTimeStep)
+	i.byDueTime[dueTime] = append(i.byDueTime[dueTime], entry)
 }
 
 func (i *inheritance) remove(key ledger.RequestKey) {

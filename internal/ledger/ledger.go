@@ -19,9 +19,9 @@ var ErrClosed = errors.New("the ledger is closed")
 
 // Ledger implements raftlog.StateMachine.
 //
-// Apply, SetLeading, Restore, Unfinished, Clock, ClockLostTerm, Model,
+// Apply, SetLeading, Restore, Clock, ClockLostTerm, Model, GetHandover,
 // HashState and Close must be called by one goroutine at a time. The other methods
-// are safe for concurrent use.
+// are safe for concurrent use, except that calls of TakeChanges must not overlap.
 type Ledger struct {
 	directory string
 	options   Options

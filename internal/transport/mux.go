@@ -95,7 +95,8 @@ func (mux *Mux) ServeLinks(ctx context.Context, channel Channel, serve func(*Lin
 			link := NewLink(connection)
 			defer link.Close()
 			defer context.AfterFunc(ctx, func() { _ = link.Close() })()
-			mux.logger.Debug("a link closed", "channel", channel, "address", connection.RemoteAddr().String(), "error", serve(link))
+			err := serve(link)
+			mux.logger.Debug("a link closed", "channel", channel, "address", connection.RemoteAddr().String(), "error", err)
 		})
 	}
 }

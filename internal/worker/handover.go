@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,7 +15,7 @@ import (
 type heldResults struct {
 	term    uint64
 	results []*wire.BatchResult
-	// startTime is that of the first result's batch.
+	// startTime is that of the first held batch, or zero.
 	startTime time.Time
 }
 
@@ -28,9 +29,7 @@ func (s *session) routeResult(result *wire.BatchResult) *transport.Link {
 	if held == nil || held.term != batch.Term {
 		return batch.link
 	}
-	if len(held.results) == 0 {
-		held.startTime = batch.startTime
-	}
+	held.startTime = cmp.Or(held.startTime, batch.startTime)
 	held.results = append(held.results, proto.CloneOf(result)) // the handler may reuse its buffers
 	return nil
 }
@@ -47,14 +46,15 @@ func (s *session) deliverHeldResultsLocked() {
 		return
 	}
 	batches := &wire.HeldBatches{}
-	if running != nil {
-		batches.ElapsedUs = time.Since(running.startTime).Microseconds()
-	}
 	for _, result := range held.results {
-		batches.Ids, batches.ElapsedUs = append(batches.Ids, result.Id), time.Since(held.startTime).Microseconds()
+		batches.Ids = append(batches.Ids, result.Id)
 	}
 	if running != nil {
 		batches.Ids, running.link = append(batches.Ids, running.Id), leader.link
+		held.startTime = cmp.Or(held.startTime, running.startTime)
+	}
+	if len(batches.Ids) > 0 {
+		batches.ElapsedUs = time.Since(held.startTime).Microseconds()
 	}
 	s.joinLocked(batches)
 	for _, result := range held.results {
