@@ -101,3 +101,16 @@ Each of these failed because a fixed time raced with work whose duration depends
 With five clusters on two cores beside 20 busy loops, the test of planned changes failed 35 of 50 scenarios at 0e1ae36, and 0 of 30 after d9ae7c9.
 The others were skips, which remain: a load generator that lags cannot judge the 99%. Only in such a run, and only after a lag
 of over 100 ms, does an election inside a leader's step now excuse a failure. The procedure may take up to two minutes longer than the load.
+
+## The third review
+
+A model that had written none of it read the production code that changed after 0e1ae36, including [the handover](handover.md), and the documents'
+changes. Of the tests, it read only the handover's. It found no wrong result, and `deadcode` and the duplicate finder again found nothing.
+
+| finding | change |
+| --- | --- |
+| The constant for a container's share of the heap reservation was declared and described, but never used. The linter counts a group of constants as used if one is; a script that lists names which occur once found it too | used |
+| Two steps of the handover repeated three nested callbacks, and a worker computed the age of its held batches twice | once each |
+| The ledger's list of methods for one goroutine named a removed method, and omitted `GetHandover` | corrected |
+| A link was served inside the argument of a log call | a statement of its own |
+| The scheduler reaches into the deadline policy by three type assertions, for the measurements and the surge protection | not changed |

@@ -43,6 +43,7 @@ func TestHeldAndRunningBatchesAreAnsweredToTheSuccessor(t *testing.T) {
 	join := f.receive(1)
 	require.Equal(t, uint64(2), join.ReadyTerm)
 	require.Equal(t, []uint64{1, 2}, join.Held.GetIds())
+	require.Positive(t, join.Held.GetElapsedUs())
 	require.Equal(t, "one", string(f.expectResult(1, 1).Outputs[0]))
 	close(h.released)
 	result := f.expectResult(1, 2)
