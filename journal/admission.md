@@ -108,6 +108,7 @@ more with the older scheduler, under which a 300 ms stream of `demo` was 91.4% o
 **Not fixed:** a surge that stays under 4.5 times its reserved rate is a burst until its allowance ends, and may saturate the
 fleet. On `demo` with 30 replicas, the 2 s stream at four times its rate made about 250 requests of the 150 ms streams late within
 four seconds. The plan was feasible and no tight work was waiting in it, so we suspect the wait behind long batches in pools of five.
+The cause was [the price](slack-budgets.md#a-surge-bought-capacity-with-other-streams-deadlines).
 
 ### Refusals that had nothing to do with load
 
@@ -118,6 +119,32 @@ four seconds. The plan was feasible and no tight work was waiting in it, so we s
 | about 900 refusals after a failover | the first Demand reported the requests of the outage as those of 20 ms | a new term clears the counts |
 | 290 refusals at a real handover, and 50 to 100 at a gateway's restart | no cost per request yet, only part of the workers, and no share for a new gateway | bursts are not limited for the first 200 ms, and a gateway gets at least an even share. The next run had 3 |
 | refusals just after a cold start | requests that a gateway had offered without a model counted as free | the Demand says so |
+
+## The plan disagreed with the scheduler
+
+Of 39 generated workloads, each at the smallest fleet that holds with `--admit-all`, four failed with admission. The reference at 592 replicas
+held on five of six seeds without admission, and on two with it. Printing the plan at the first refusal showed two errors.
+
+**One batch size for all stages.** `random-217` lost 8.5% of a stream with queues of a few milliseconds. The plan assumed batches of 8
+everywhere, while the scheduler gave the bottleneck the other stages' slack. Each stage's setup is now scaled by the batches that the
+scheduler plans over those assumed. The scheduler also plans small batches to use idle workers, so normally the correction only raises the capacity. It
+fades while work is shed: without that, `random-313` was 10.6% late in a stream with no refusal, and with it 6.4%.
+
+**Bulk work was overdue too early.** At the reference's peak the 2 s streams wait for over a second. The plan took them to be overdue once full batches no
+longer fitted, counted them in the shortest horizon, and refused the bursts of 150 to 500 ms streams. Waiting work may now give up 35% of its
+item time. At 60% or more, a peak that really exceeds the fleet was accepted and late (30,627 requests at 602 replicas on seed 401, against 6,731 late and 9,460 refused).
+
+| | before | planned batches | and the later start |
+| --- | --- | --- | --- |
+| refused in those 39 workloads; how many fail | 15,864; 4 | 4,122; 3 | 2,463; 2 |
+| the same in 24 that were not used for tuning | 1,238; 2 | 50; 0 | 76; 0 |
+| reference at 592 for 30 s, worst stream on seeds 13, 15 and 16 | | 2.49%, 2.25%, 5.96% | 0.84%, 0.63%, 0.74% |
+| `overload`, seeds 11 to 13: late of accepted in the worst stream | 0.16%, 0.27%, 0.22% | 0.16%, 0.23%, 0.22% | 0.15%, 0.23%, 0.25%, with a share of 50% |
+| on time during its tight flood, requests/s | 21,300 to 22,000 | 24,100 to 25,100 | the same |
+
+The middle column includes the scheduler's price limit. In two other sets, of 25 and 26 workloads, it cut refusals from 1,907 to 1,089 and from 16,330 to 2,838, but
+failures went from 2 to 3 and stayed at 6: at the smallest fleet, refusals partly turn into late requests. **Not fixed:** `random-214` still loses 2.6% of a stream. And on a fleet slightly too
+small for its bursts, `random-504`, with a 77 ms deadline, is 3 to 6% late with no refusal, before and after.
 
 ## After a failover
 

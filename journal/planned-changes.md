@@ -31,6 +31,80 @@ Other changes to the system landed between the rows with and without refusals. W
 nine workloads in every stream; generated 3, 5 and 6 still miss, at 98.1%, 65.9% and 99.0%. We do not know why generated 5
 refuses 30% whatever its fleet. The real 120 s ramp was 99.80% on time, with 98.98% in its worst stream.
 
+## desired_replicas was wrong at both ends
+
+That formula asked for 36 replicas on `demo`, which 25 hold, so the shortage alert fired on a healthy cluster. Yet it was too low where
+a burst was shorter than its one-second samples: the fleet of `random-229` missed 9.6% of a stream. One square root per stage stood in
+for three different things: short bursts, growth, and waits for a worker. Each now has its own term
+([docs/scheduling.md](../docs/scheduling.md#autoscaling)).
+
+In the simulator the fleet follows the metric every 2 s. "Size" is the geometric mean of the fleet over the smallest one that holds the
+workload's own, shorter run, so 1 is not attainable. On 22 generated workloads and two seeds of `demo`, added one after the other:
+
+| estimate | size at full load | fail at full load | fail on a 120 s ramp |
+| --- | --- | --- | --- |
+| the peak second, times 1.1, plus a square root | 1.40 | 2 | 4 |
+| smoothed over half of the deadline, times 1.05, plus 0.3 square roots | 1.22 | 1 | 9 |
+| growth extrapolated; 0.9 square roots times the share of setup | 1.21 | 0 | 5 |
+| 1.5 times the measured growth | 1.22 | 1 | 2 |
+| 0.2 square roots for every stage | 1.29 | 0 | 0 |
+
+Smoothing over the whole deadline gave 1.16 but two failures. Two further sets of workloads then each exposed a missing term:
+
+- `random-308` missed 8.2% of a stream with 102 replicas that fit its work, because that stream waited behind one stage's long batches.
+  Feedback from misses, divided by where the tightest class waits, took it to 1.9%, including the time to converge. It does little for
+  `random-305` (2.0%), whose cause we did not find.
+- `random-501` and `random-504` have deadlines of 44 and 77 ms, far below the shortest smoothing time, and missed 1.5% and 5.6%. With
+  headroom for that they miss 0.06% and 0.03%.
+
+On 24 workloads from 601 to 626, which were not used for any of this, at commit c004008:
+
+| | size at full load | fail at full load | fail on the ramp |
+| --- | --- | --- | --- |
+| before | 1.40 | 1 (2.0%) | 4 (up to 10.2%) |
+| after | 1.31 | 1 (1.2%) | 2 (2.3% and 3.3%) |
+
+`demo` now asks for 28 or 29. Generated 3 and 6 hold their ramps, and generated 5 has no refusal but 2.6% late in one stream; its
+30% of refusals had already fallen to 1% before this work. **Not fixed:** a burst far above those of the last 30 s (`random-322`, 2.4%).
+And a starved machine looks like a shortage: in a real ramp with 200 s of steal, the metric rose to 1,236.
+
+## The real ramp was late when workers started
+
+The reference's ramp with seed 755 had 98.18% and, repeated, 97.67% in its worst stream. The simulator had 99.90% on that seed, so neither
+the estimate nor the gradual ramp-up of new workers was the cause. Nearly all late requests fell into 200 ms after steps that added 27 to 48 workers.
+
+**Wrong guess:** the start of a process as such. Forty `vireo` processes that start at once and exit, three times at full load, left 152
+requests late in the whole run. The difference was the workload file. A ramp has a rate series per stream, 814 kB in all, and each simulated worker
+took 100 ms to parse it instead of 2 ms. The workers' copy now omits the series. Both this and the new estimate are in these runs:
+
+| seed | steal | late | worst stream |
+| --- | --- | --- | --- |
+| 755, before | 1 s | 34,427 | 97.67% |
+| 755 | 2 s | 8,471 | 99.39% |
+| 761 | 37 s | 4,566 | 99.57% |
+| 755 | 200 s | 144,751 | 90.68% |
+
+A step of 40 to 50 workers on the cluster's own machine still makes 1,000 to 4,000 requests late.
+
+## Adding a stream costs nothing
+
+`add-stream` with seed 772 had 98.53% on time during the change. We suspected lost learned state, a cold stream, or the apply itself. None
+fits: the apply takes 6 to 12 ms, resets nothing, and the late requests began over a second after it. That seed's bursts coincide in the judged interval, at
+72,000 requests/s. A trace showed the dispatcher's loop about 70% busy at the mean rate, and up to 97% at that peak, where any
+delay starts a queue. After a delay the loop also sends about 30% more batches, because requests have less slack.
+
+Late requests during the change, of 145,000:
+
+| code | seed 772 | seed 773, without such a peak |
+| --- | --- | --- |
+| before | 98, **15,167**, 172, 63, 49 | |
+| with the queue's window free of pointers, and a shorter search for a batch | 26, 94, and **1,742** with 39 s of steal | 0 |
+
+Seven runs of that seed without any change had no collapse, and we did not catch one in a trace. So the peak as the cause is an inference, and
+so few runs do not show that it is cured. A profile of the loop had 17.5% in the search for a ready batch. Stopping once a candidate holds the rest
+of the queue saves 14% of the search's steps with identical decisions. A bound on the score of the remaining requests saved 39% of them, but
+added as many cheaper ones, and was dropped.
+
 ## Leader changes still cost deadlines
 
 At 60,000 requests/s on a busy machine, Raft elected the successor within 2 ms, but it began to schedule 225, 580 and

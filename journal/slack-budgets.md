@@ -97,6 +97,55 @@ Figures are the misses of the worst stream unless they name the class, with load
     leader's batch rate now sets a floor on the price, and the same runs sent 26,000 to 30,000; a calm one sends 19,000. This has a cost. With a
     2 ms round trip and 4 ms commits, 900 replicas in one cell missed 1.3% with the floor and 0.9% without, at 33,500 batches/s.
 
+## A surge bought capacity with other streams' deadlines
+
+On `demo` with 30 replicas, the 2 s stream at four times its rate made the 150 ms streams about 20% late for two seconds. We suspected the
+reservation of workers for short batches, but doubling it only added refusals. `price_gain=0` removed three quarters of the misses. The surge's
+backlog raised the price, and tight requests gave up their reserve for work that admission refused a second later anyway.
+
+A constant ceiling does not work: 0.1 still left two thirds of the misses, and other workloads need 2. The ceiling now follows the tightest class's misses above 1%.
+Three conditions came from failures:
+
+| without | failure |
+| --- | --- |
+| releasing it when urgent requests queue behind each other | `random-216`, whose backlog is the tight class itself, missed 20% instead of 0.1% |
+| requiring 1.25 times the reserved rates | heavy-tailed delays lowered the price, and 8% were refused |
+| admission counting the smaller batches | a tight stream's surge starved bulk work, 9.8% of a stream, without a refusal |
+
+A trace also showed tight requests waiting about 7 ms per stage, of which the histograms recorded at most a quarter of a batch. Small pools now record up to three
+gaps between free workers. By itself that took `demo` at 24 replicas from 0.95% to about 0.7%.
+
+Late requests of the other streams per 10 s run, and the geometric mean of their worst stream's misses, over the 48 seeds used for tuning:
+
+| four times the rate of | before | `limit_gain=0` | after |
+| --- | --- | --- | --- |
+| the 2 s stream | 274, 4.7% | 255, 4.4% | 100, 2.0% |
+| a 150 ms stream | 56, 2.4% | 78, 3.4% | 31, 1.4% |
+
+The feedback needs misses to act, so the protection is not complete.
+
+## Throughput at the peak
+
+With admission corrected, the reference fails only where coinciding bursts exceed the fleet. These tries measure that case: thousands of late requests at 586
+replicas without admission, over 30 s, on seeds 11 and 16. None was kept.
+
+| try | late | idle replicas |
+| --- | --- | --- |
+| none | 229, 87 | 16.8, 17.8 |
+| prefetch behind batches of any uncertainty | 208, 65 | 13.2, 14.8 |
+| behind twice the uncertainty, which a backlogged stage also tolerates | 151, 59 | 14.7, 15.9 |
+| prefetch one standard deviation earlier | 277, 86 | 16.4, 17.2 |
+| a request keeps up to 15 setups of item time, not 5 | 110, 36 | 16.2, 17.9 |
+| that, with the third row | 52, 33 | 14.0, 16.2 |
+| two or three replicas moved from the last stage to earlier ones | 314 and 342, 136 and 102 | |
+| a window of 16 batches; `regroup_gain=6`; `ready_score=1.2` | 297, 87; 246, 86; 293, 100 | |
+
+**Wrong guess:** that about 19 replicas idle for want of prefetch behind long batches. Prefetching behind all of them recovers 3 to 4, and setup rises by nearly 3. About 4 of the
+rest are the workers' own 0.3 ms per batch.
+
+Keeping more item time looked like a clear gain, and `low-batch-gain` at 165 replicas went from 21 and 23% to 9 and 17%. But with admission the reference at 608 on seed 401 went from 1.2% to
+2.8%, and of 64 generated workloads at their smallest fleets 15 failed instead of 5; with the prefetch change, 3.6% and 12.
+
 ## Without a measurable gain
 
 At 620 to 628 replicas, on two to four seeds. The class's misses vary by about 0.1% between such runs, which is worth two replicas.
