@@ -30,29 +30,38 @@ var (
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	runForEachSeed(t, func(t *testing.T, random *rand.Rand) { auditCluster(t, random, setup{}, (*harness).injectFaults) })
+}
+
+func runForEachSeed(t *testing.T, test func(*testing.T, *rand.Rand)) {
 	t.Parallel()
 	for text := range strings.SplitSeq(*seeds, ",") {
 		seed, err := strconv.ParseUint(text, 10, 64)
 		require.NoError(t, err)
 		t.Run("seed="+text, func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 0))
-			modes := []string{modeNone, modeTransactional, modeTransactional, modeIdempotent, modeAtMostOnce, drawElement(random, modeNone, modeIdempotent, modeAtMostOnce)}
-			random.Shuffle(len(modes), func(i, j int) { modes[i], modes[j] = modes[j], modes[i] })
-			t.Logf("chain: %v", modes)
-			h := startHarness(t, setup{modes: modes, cellCount: *cellCount, replicasPerCell: 2, stageTimeout: 3 * time.Second})
-			recorded := h.recordRun(random, len(modes))
-			result := h.reportViolations(recorded, modes)
-			checkCoverage(t, result)
-			if !t.Failed() {
-				checkRulesCanFail(t, recorded, modes)
-			}
+			test(t, rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
 }
 
+// auditCluster adds a random chain to s, and checks the record of a run in which
+// injectRound is called once per round.
+func auditCluster(t *testing.T, random *rand.Rand, s setup, injectRound func(*harness, *rand.Rand)) {
+	modes := []string{modeNone, modeTransactional, modeTransactional, modeIdempotent, modeAtMostOnce, drawElement(random, modeNone, modeIdempotent, modeAtMostOnce)}
+	random.Shuffle(len(modes), func(i, j int) { modes[i], modes[j] = modes[j], modes[i] })
+	t.Logf("chain: %v", modes)
+	s.modes, s.cellCount, s.replicasPerCell, s.stageTimeout = modes, *cellCount, 2, 3*time.Second
+	h := startHarness(t, s)
+	recorded := h.recordRun(random, len(modes), injectRound)
+	checkCoverage(t, h.reportViolations(recorded, modes))
+	if !t.Failed() {
+		checkRulesCanFail(t, recorded, modes)
+	}
+}
+
 // recordRun injects the faults under traffic, then reads every key and the feeds.
-func (h *harness) recordRun(random *rand.Rand, stageCount int) record {
+func (h *harness) recordRun(random *rand.Rand, stageCount int, injectRound func(*harness, *rand.Rand)) record {
 	sdk, admin := h.dialSDK(h.cluster.Token), h.dialSDK(h.cluster.AdminToken)
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var load sync.WaitGroup
@@ -70,7 +79,7 @@ func (h *harness) recordRun(random *rand.Rand, stageCount int) record {
 	load.Go(func() { h.runTraffic(ctx, sdk, trafficRandom, stageCount, *sessionRate) })
 	time.Sleep(time.Second)
 	for range *roundCount {
-		h.injectFaults(random, *cellCount)
+		injectRound(h, random)
 	}
 	cancel()
 	load.Wait()

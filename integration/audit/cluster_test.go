@@ -54,6 +54,8 @@ type setup struct {
 	cellCount, replicasPerCell int
 	stageTimeout               time.Duration
 	intercept                  func(stage int, current item)
+	// binary is the path of vireo, or "" for a build of the current source.
+	binary string
 }
 
 // harness is a cluster with its stages and clients.
@@ -85,7 +87,7 @@ func startHarness(t *testing.T, s setup) *harness {
 	require.NoError(t, err)
 	options, err := localcluster.NewFileOptions(file, s.cellCount)
 	require.NoError(t, err)
-	options.Partitionable = true
+	options.Binary, options.Partitionable = s.binary, true
 	h.cluster = clustertest.Start(t, options)
 	return h
 }

@@ -175,8 +175,7 @@ func TestPausedWorkerAddsNoSecondEffectOrResult(t *testing.T) {
 }
 
 func (h *harness) pauseFollowers() (resume func()) {
-	leader := h.findLeader(0)
-	followers := slices.DeleteFunc(h.cluster.ListNodes(localcluster.RoleLog), func(node *localcluster.Node) bool { return node == leader })
+	followers := h.listFollowers(h.findLeader(0))
 	for _, node := range followers {
 		require.NoError(h.t, node.Pause())
 	}

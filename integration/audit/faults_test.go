@@ -87,7 +87,7 @@ func listProcessFaults() []fault {
 
 // injectFaults applies each fault once to a leader, in a random order. A fault of
 // a gateway or a worker overlaps each one that leaves other nodes running.
-func (h *harness) injectFaults(random *rand.Rand, cellCount int) {
+func (h *harness) injectFaults(random *rand.Rand) {
 	faults := append(listProcessFaults(), fault{"wipe", wipeNode}, fault{"roll back", rollBackNode})
 	singleNodeCount := len(faults)
 	faults = append(faults, fault{"kill every node with", killEveryNode}, fault{"kill every node and wipe", wipeAndKillEveryNode})
@@ -103,7 +103,7 @@ func (h *harness) injectFaults(random *rand.Rand, cellCount int) {
 				}
 			})
 		}
-		start(faults[index], h.findLeader(random.IntN(cellCount)))
+		start(faults[index], h.findLeader(random.IntN(*cellCount)))
 		if index < singleNodeCount {
 			for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleWorker} {
 				start(drawElement(random, listProcessFaults()...), drawElement(random, h.cluster.ListNodes(role)...))

@@ -112,3 +112,23 @@ func TestSuccessorKnowsTheKeysOfFinishedAndWaitingRequests(t *testing.T) {
 	requireResult(t, "result", gateway.call(modeAccept, "finished", "payload"))
 	require.Equal(t, pb.CodeConflict, gateway.call(modeAccept, "waiting", "other").Error.GetCode())
 }
+
+// A hedge gives the same state: a worker holds a batch whose request has left that stage.
+func TestSuccessorIgnoresAHeldResultOfAStageThatHasBeenLogged(t *testing.T) {
+	members := startMembers(t, 3, "none", "none")
+	leader := waitForLeader(members)
+	leader.connectGateway().submit("k", "payload")
+	worker := leader.connectWorker("stage-0")
+	batch := worker.receiveBatch("k")
+	go leader.stop()
+	worker.receiveUntil(func(message *wire.ToWorker) bool { return message.HoldResults })
+	worker.sendResult(batch, "", "first output") // it is usually logged before the transfer
+	successor := handOver(members, leader)
+	worker.joinSuccessor(successor, batch.Id).sendResult(batch, "", "first output")
+
+	last := successor.connectWorker("stage-1")
+	next := last.receiveBatch("k")
+	require.Equal(t, "first output", string(next.Inputs[0]))
+	last.sendResult(next, "", "second output")
+	requireResult(t, "second output", successor.connectGateway().call(modeGet, "k", ""))
+}

@@ -76,11 +76,11 @@ func FuzzStateMachine(f *testing.F) {
 }
 
 func FuzzDecodeHeader(f *testing.F) {
-	f.Add(marshal(f, &wire.LogEntry{ClockUs: 7, Chain: makeChain(1, 1), Accepts: []*wire.Accept{{}}, Model: []byte("model"), ClockLost: true}))
+	f.Add(marshal(f, &wire.LogEntry{ClockUs: 7, Chain: makeChain(1, 1), Accepts: []*wire.Accept{{}}, Model: []byte("model"), ClockLost: true, Handover: []byte("handover")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		header, err := decodeHeader(data)
 		if entry := (&wire.LogEntry{}); entry.UnmarshalVT(data) == nil && err == nil {
-			expectEqualMessages(t, "header", []*wire.LogEntry{header}, []*wire.LogEntry{{ClockUs: entry.ClockUs, Chain: entry.Chain, Model: entry.Model, ClockLost: entry.ClockLost}})
+			expectEqualMessages(t, "header", []*wire.LogEntry{header}, []*wire.LogEntry{{ClockUs: entry.ClockUs, Chain: entry.Chain, Model: entry.Model, ClockLost: entry.ClockLost, Handover: entry.Handover}})
 		}
 	})
 }

@@ -69,12 +69,14 @@ func NewSimulationOptions(tb testing.TB, workloadJSON []byte, replicasPerStage i
 	}
 }
 
-// Start runs a cluster until the test ends. It fills in Binary and, if empty,
-// DataDirectory. A data race in a node fails the test, and a failed test prints
+// Start runs a cluster until the test ends. It fills in Binary and DataDirectory
+// if they are empty. A data race in a node fails the test, and a failed test prints
 // the end of each log.
 func Start(tb testing.TB, options localcluster.Options) *localcluster.Cluster {
 	tb.Helper()
-	options.Binary = BuildBinary(tb)
+	if options.Binary == "" {
+		options.Binary = BuildBinary(tb)
+	}
 	if options.DataDirectory == "" {
 		options.DataDirectory = tb.TempDir()
 	}
