@@ -132,3 +132,19 @@ func TestSuccessorIgnoresAHeldResultOfAStageThatHasBeenLogged(t *testing.T) {
 	last.sendResult(next, "", "second output")
 	requireResult(t, "second output", successor.connectGateway().call(modeGet, "k", ""))
 }
+
+func TestTwoStoppingMembersDoNotKeepHandingOverToEachOther(t *testing.T) {
+	members := startMembers(t, 3, "none")
+	leader := waitForLeader(members)
+	firstTerm := leader.connectGateway().term
+	successor := handOver(members, leader)
+	// The third member is down, so that the two have no other choice.
+	members[slices.IndexFunc(members, func(member *testCell) bool { return member != leader && member != successor })].stop()
+	successor.stop()
+	leader.stop()
+	for _, member := range members {
+		member.start()
+	}
+	// Each makes two handovers at most. The rest is for the restart and for unplanned elections.
+	require.Less(t, waitForLeader(members).connectGateway().term, firstTerm+20)
+}

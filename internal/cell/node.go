@@ -139,16 +139,21 @@ func (n *Node) newControlServer() *grpc.Server {
 }
 
 // handOver leaves the node a follower. It keeps voting for successorStartTime, and
-// hands over again if the leadership returns meanwhile.
+// hands over again if the leadership returns meanwhile. It does not wait after that:
+// the successor is then stopping too, and the two would keep choosing each other.
 func (n *Node) handOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
-	for l := n.leader.Load(); l != nil && len(n.identity.Members) > 1; l = n.leader.Load() {
+	for _, votingTime := range []time.Duration{successorStartTime, 0} {
+		l := n.leader.Load()
+		if l == nil || len(n.identity.Members) == 1 {
+			return
+		}
 		if err := l.handOver(ctx); err != nil {
 			n.logger.Warn("stopping without a leadership transfer", "error", err)
 			return
 		}
-		time.Sleep(successorStartTime)
+		time.Sleep(votingTime)
 	}
 }
 
