@@ -10,7 +10,7 @@ import (
 	"example.com/vireo/internal/raftlog/replica"
 )
 
-// runWithEachFollower runs steps under load, once for each follower as first.
+// runWithEachFollower runs steps once for each follower as first.
 func runWithEachFollower(t *testing.T, steps func(w *world, leader *process, first, second *machine)) {
 	for index := range 2 {
 		runScenario(t, 3, func(w *world) {
@@ -18,11 +18,16 @@ func runWithEachFollower(t *testing.T, steps func(w *world, leader *process, fir
 			followers := slices.DeleteFunc(w.listMachines(), func(m *machine) bool { return m == leader.machine })
 			// Reordered messages would cause probes, which TCP never does.
 			w.maxNetworkDelay, w.maxDiskDelay = 100*time.Microsecond, time.Millisecond
-			w.startSteadyLoad(leader)
-			w.runUntil(w.now + 300*time.Millisecond)
 			steps(w, leader, followers[index], followers[1-index])
 		})
 	}
+}
+
+// runUnderLoad starts a load, under which the followers' stored indexes differ by chance.
+func runUnderLoad(leader *process) {
+	w := leader.world
+	w.startSteadyLoad(leader)
+	w.runUntil(w.now + 300*time.Millisecond)
 }
 
 func requireTransferTo(t *testing.T, leader *process, expected *machine) {
@@ -44,6 +49,7 @@ func TestVoterThatHasJustRestartedIsNoSuccessor(t *testing.T) {
 	runWithEachFollower(t, func(w *world, leader *process, restarted, other *machine) {
 		restartUntilVoter(w, restarted)
 		w.runUntil(w.now + time.Second)
+		runUnderLoad(leader)
 		requireTransferTo(t, leader, other)
 	})
 }
@@ -52,6 +58,7 @@ func TestRestartedVoterIsTheSuccessorOnceItHasWarmedUp(t *testing.T) {
 	runWithEachFollower(t, func(w *world, leader *process, restarted, _ *machine) {
 		restartUntilVoter(w, restarted)
 		w.runUntil(w.now + 2*time.Second)
+		runUnderLoad(leader)
 		requireTransferTo(t, leader, restarted)
 	})
 }
@@ -60,6 +67,7 @@ func TestVoterWhoseStoreIsBehindIsNoSuccessor(t *testing.T) {
 	runWithEachFollower(t, func(w *world, leader *process, behind, other *machine) {
 		restartUntilVoter(w, behind)
 		w.runUntil(w.now + 2*time.Second)
+		runUnderLoad(leader)
 		behind.process.stuckStoredIndex = behind.process.StoredIndex()
 		w.runUntil(w.now + 80*time.Millisecond)
 		requireTransferTo(t, leader, other)
