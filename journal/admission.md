@@ -142,6 +142,8 @@ item time. At 60% or more, a peak that really exceeds the fleet was accepted and
 | `overload`, seeds 11 to 13: late of accepted in the worst stream | 0.16%, 0.27%, 0.22% | 0.16%, 0.23%, 0.22% | 0.15%, 0.23%, 0.25%, with a share of 50% |
 | on time during its tight flood, requests/s | 21,300 to 22,000 | 24,100 to 25,100 | the same |
 
+With all of these changes the reference needs 609 replicas instead of 623 on seeds 401 to 403, one of which was used for tuning, and 604 instead of 612 on the fresh seeds 801 to 803.
+
 The middle column includes the scheduler's price limit. In two other sets, of 25 and 26 workloads, it cut refusals from 1,907 to 1,089 and from 16,330 to 2,838, but
 failures went from 2 to 3 and stayed at 6: at the smallest fleet, refusals partly turn into late requests. **Not fixed:** `random-214` still loses 2.6% of a stream. And on a fleet slightly too
 small for its bursts, `random-504`, with a 77 ms deadline, is 3 to 6% late with no refusal, before and after.

@@ -33,8 +33,8 @@ refuses 30% whatever its fleet. The real 120 s ramp was 99.80% on time, with 98.
 
 ## desired_replicas was wrong at both ends
 
-That formula asked for 36 replicas on `demo`, which 25 hold, so the shortage alert fired on a healthy cluster. Yet it was too low where
-a burst was shorter than its one-second samples: the fleet of `random-229` missed 9.6% of a stream. One square root per stage stood in
+That formula asked for 36 replicas on `demo`, which 25 hold, so the shortage alert fired on a healthy cluster. Yet it was too low for
+`random-229`, whose fleet missed 9.6% of a stream, probably because one-second samples flatten its short bursts. One square root per stage stood in
 for three different things: short bursts, growth, and waits for a worker. Each now has its own term
 ([docs/scheduling.md](../docs/scheduling.md#autoscaling)).
 
@@ -98,7 +98,7 @@ Late requests during the change, of 145,000:
 | code | seed 772 | seed 773, without such a peak |
 | --- | --- | --- |
 | before | 98, **15,167**, 172, 63, 49 | |
-| with the queue's window free of pointers, and a shorter search for a batch | 26, 94, and **1,742** with 39 s of steal | 0 |
+| with a shorter search for a batch | 26, 94, and **1,742** with 39 s of steal | 0 |
 
 Seven runs of that seed without any change had no collapse, and we did not catch one in a trace. So the peak as the cause is an inference, and
 so few runs do not show that it is cured. A profile of the loop had 17.5% in the search for a ready batch. Stopping once a candidate holds the rest

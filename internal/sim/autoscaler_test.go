@@ -38,6 +38,7 @@ func TestRefusedRequestsRaiseDesiredReplicas(t *testing.T) {
 }
 
 func TestDesiredReplicasOfASmallFleetStayNearWhatHolds(t *testing.T) {
+	t.Parallel()
 	const holdingReplicas = 25
 	config := newDemoConfig(t)
 	config.Workload.DurationSeconds = 40
@@ -55,6 +56,7 @@ func TestDesiredReplicasOfASmallFleetStayNearWhatHolds(t *testing.T) {
 // The work of this chain fits 102 replicas, but one stage's long batches then make a tight stream 8% late.
 func TestWaitsThatCauseMissesRaiseDesiredReplicas(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	w := workload.Generate(308)
 	w.WarmupSeconds, w.DurationSeconds = 16, 100
 	fleet := workload.Fleet{{{5, 4, 5, 8, 3, 20, 12, 34, 6, 24}}}

@@ -91,6 +91,7 @@ func TestCrashOfOneReplicaIn200CausesNoHerd(t *testing.T) {
 
 // A surge below 4.5 times the reserved rate is admitted as a burst, until its queue is too long.
 func TestSurgeOfALooseStreamCostsTightStreamsFewDeadlines(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	var tightCounts report.Counts
 	for seed := range uint64(6) {
@@ -108,6 +109,7 @@ func TestSurgeOfALooseStreamCostsTightStreamsFewDeadlines(t *testing.T) {
 
 // This fleet just holds the workload without admission, by running larger batches at its bottleneck.
 func TestFleetWithABottleneckIsNotRefusedWhatItCanServe(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	result := runAndCheck(t, Config{Workload: workload.Generate(229), Fleet: workload.Fleet{{{6, 30, 14}}}, Platform: NewLocalPlatform()})
 	if !result.Holds {
