@@ -138,3 +138,9 @@ write barrier. The window now holds indexes. `BenchmarkStageVisit`, in three alt
 | during collections, with 212 workers per stage and so a backlog | 2,708 to 2,879 ns | 1,976 to 2,365 ns |
 
 We expected more. A visit still costs twice as much during a collection, mostly for shading the pointers of a batch's items.
+
+## Cache misses in the candidate search
+
+In a profile of the real dispatcher at full load, the first read of each request in `candidate.build` was the largest single cost: a
+request leaves the cache while it waits. Loading the next 16 together cut the search from 18.3% of the dispatcher's time to 12.1%, in one
+profile each. The decisions are unchanged.

@@ -4,11 +4,14 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/prefetch"
 )
 
 const (
 	// maxSkips requests that do not fit end the search for one that does.
-	maxSkips = 8
+	maxSkips      = 8
+	prefetchCount = 16
 	// The next anchor is the first request with anchorStep times the item time.
 	anchorStep = 1.4
 	// waitWeight converts the slack that waiting has used up into score.
@@ -43,6 +46,8 @@ type candidate struct {
 	batchVariance, itemVariance float64
 
 	anchor int
+	// The requests before prefetchedEnd in the window have been read since begin, or passed over.
+	prefetchedEnd int
 	// Requests with up to groupItemTime are about as urgent as the anchor. Others
 	// only top the batch up, to topUpLimit, which ignores the anchor's keptItemTime.
 	groupItemTime, topUpLimit time.Duration
@@ -71,7 +76,7 @@ func computeNeed(cost, itemTime time.Duration, maxCount int) float64 {
 
 func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *batchBuilder) {
 	stage := queue.pool.stage
-	c.queue, c.builder, c.anchor = queue, builder, -1
+	c.queue, c.builder, c.anchor, c.prefetchedEnd = queue, builder, -1, 0
 	c.now, c.workerGap = now, queue.plan.urgentRunTime/time.Duration(max(stage.usableWorkers, 1))
 	c.maxRunTime = stage.timeout / timeoutDivisor
 	c.batchVariance, c.itemVariance = stage.profile().Variances()
@@ -123,6 +128,9 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 	c.anchor, nextAnchor = anchor, len(window)
 	c.clear()
 	for index, skips := anchor, 0; index < len(window); index++ {
+		if index >= c.prefetchedEnd {
+			c.prefetchFrom(index)
+		}
 		if !c.shape.hasRoomFor(c.getRequest(index)) {
 			if c.shape.count < c.shape.maxCount {
 				c.score = max(c.score, 1) // full by bytes, which the needs do not count
@@ -143,6 +151,13 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 		return len(window) // every later candidate is a subset of this one
 	}
 	return nextAnchor
+}
+
+// prefetchFrom overlaps the cache misses on the next requests of the window.
+func (c *candidate) prefetchFrom(index int) {
+	for c.prefetchedEnd = min(index+prefetchCount, len(c.queue.waiting.window)); index < c.prefetchedEnd; index++ {
+		prefetch.Object(c.getRequest(index))
+	}
 }
 
 // tryAdd adds the request at index unless the batch would become too long for
