@@ -87,6 +87,16 @@ replaced handed over at once, in the middle of the snapshot; it now waits until 
 | Dropping a received snapshot from the page cache | Not built. New cache pages cost the receiver half a core on this machine, but its index would start cold |
 | Verifying the log without allocations at the start | Not built. Verifying takes 1.1 s, but only 0.45 cores |
 
+## The whole scenarios
+
+At commit 9c5d3ff with the logging patch, 662 replicas and 60 s, on new seeds. These are all the runs that we made; none had a violation.
+
+| scenario | seed | steal | late in the run | of those, around each handover | worst stream |
+| --- | --- | --- | --- | --- | --- |
+| `replace-member` | 311 | 6.3 s | 3,765 | 3,095 | 99.41% |
+| `replace-member` | 313 | 0.8 s | 1,991 | 1,324 | 99.68% |
+| `restart-nodes` | 312 | 1.0 s | 2,145 | 1,098 and 267 | 99.58% |
+
 ## What remains
 
 - With 60 s of steal or more, no run held, and a change made it worse: a replacement takes 3 to 5 more cores of the one machine.
