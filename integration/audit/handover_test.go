@@ -41,7 +41,7 @@ func (h *harness) listInterruptions(random *rand.Rand) []interruption {
 	selectLeader := func(leader *localcluster.Node) []*localcluster.Node { return []*localcluster.Node{leader} }
 	selectSuccessor := func(leader *localcluster.Node) []*localcluster.Node {
 		successor := leader
-		for deadline := time.Now().Add(minFaultTime); successor == leader && time.Now().Before(deadline); {
+		for successor == leader { // Terminate kills a leader that does not stop
 			successor = h.findLeader(leader.Cell)
 		}
 		return []*localcluster.Node{successor}
