@@ -104,7 +104,7 @@ of over 100 ms, does an election inside a leader's step now excuse a failure. Th
 
 ## The third review
 
-A model that had written none of it read the production code that changed after 0e1ae36, including [the handover](handover.md), and the documents'
+A model that had written none of it read the production code that changed from 0e1ae36 to 08c9a23, including [the handover](handover.md), and the documents'
 changes. Of the tests, it read only the handover's. It found no wrong result, and `deadcode` and the duplicate finder again found nothing.
 
 | finding | change |
@@ -114,3 +114,5 @@ changes. Of the tests, it read only the handover's. It found no wrong result, an
 | The ledger's list of methods for one goroutine named a removed method, and omitted `GetHandover` | corrected |
 | A link was served inside the argument of a log call | a statement of its own |
 | The scheduler reaches into the deadline policy by three type assertions, for the measurements and the surge protection | not changed |
+
+Reading missed that two members which stop together kept handing over to each other (fixed in 000f74a).
