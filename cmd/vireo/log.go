@@ -40,7 +40,7 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 			options.Cluster, options.Name = environment.Node, environment.Name
 			options.Dialer, options.Logger = environment.Dialer, environment.Logger
 			var err error
-			if options.MemoryLimitBytes, err = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err != nil {
+			if options.MemoryLimitBytes, err = readMemoryLimit(); err != nil {
 				return fmt.Errorf("read the memory limit: %w", err)
 			}
 			logNode, err := cell.Open(options)
@@ -54,4 +54,13 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 		})
 	}
 	return command
+}
+
+// readMemoryLimit returns the machine's memory, or a container's limit if that is lower.
+func readMemoryLimit() (limitBytes uint64, err error) {
+	limitBytes, err = memlimit.FromSystem()
+	if containerBytes, containerErr := memlimit.FromCgroup(); containerErr == nil {
+		limitBytes = min(limitBytes, containerBytes)
+	}
+	return limitBytes, err
 }
