@@ -207,3 +207,88 @@ results; these runs cannot separate the change's cost from the steal.
 | `ramp` | 60 s | 154 s | **98.37%** | 85 |
 | `restart-nodes` | 25 s | 122 s | **98.04%** | 4 |
 | `replace-member` | 15 s | 84 s | **95.93%** | 0 |
+
+## After the prepared handover
+
+Since 0e1ae36 followers rebuild the requests from the ledger's changes before they are elected, workers hold their results, and
+the successor adopts running batches and announces itself before it has rebuilt. The promises are those of
+[docs/guarantees.md](../docs/guarantees.md); every test that it names exists. Reading the changes found no wrong result.
+
+| suspected | why it is safe |
+| --- | --- |
+| An adopted result came from another input than the checkpoint's | A leader sends a request to a stage with one input, only the next term adopts, and a request that has left the stage voids its batch |
+| A batch ID of the old term matches one of the new | Both builds compare a result's term |
+| A result overtakes the message with which its worker joins | A link's direct write first sends what is queued |
+| A key is looked up before the store has the earlier terms' outcomes | Submissions wait until the last changes have been taken, which waits for the writer |
+| A snapshot replaces the ledger under a prepared follower | The new state tracks no changes, so the next call returns every request |
+| A second handover passes on an adopted batch | It is left out of the record, and runs again |
+
+**One fault was found, by a test that took 13 s instead of 1.** From 917b165 a stopping leader kept voting for 0.5 s and handed over again
+whenever the leadership returned. Two members that stopped together chose each other for 55 terms, until the 15 s timeout.
+A node now exits after its second handover (000f74a).
+
+### Interrupted handovers
+
+`TestPromisesHoldUnderInterruptedHandovers` drains the leader nine times a round. Up to 40 ms later it kills, pauses or cuts off the
+leader, a follower, the successor, a gateway or a third of the workers, drains one of the last three, or stops both followers
+from answering, which fails the transfer. Each broken build ran once, at the default size:
+
+| broken build | caught by |
+| --- | --- |
+| The ledger's changes omit accepts | *durable*, *one request per key* |
+| They omit checkpoints | *one execution*, *transactional*, *idempotent* |
+| They omit completions | *one outcome* |
+| They omit intents | **not the audit**; the ledger's twin test |
+| An adopted request is also queued | *right result*, and three more rules |
+| A batch whose worker never joins is not released | **not the audit**; `internal/cell` |
+| A batch is adopted although a request has left its stage | **nothing** at first; now a test in `internal/cell`, in 6 runs of 6 |
+| Keys are looked up before the store is current | **nothing that CI runs**. With the small limits below, *durable* and *one request per key* in both audits |
+
+### Changed tests
+
+| test | verdict |
+| --- | --- |
+| `TestAttemptLimitSurvivesFailover/drain` | The test was wrong: a handover no longer interrupts the running attempt. It now expects exactly `max_attempts` executions there, and one more after a crash |
+| `TestPlannedChangesCostNoRequest` (d9ae7c9) | A pass means the same. **It skips more**: if the generator lagged by over 100 ms, failures at a planned election now give a skip, and an election excuses every failure of an earlier term's request, not only those of its last 2 s |
+| `TestPlannedHandoverRefusesNothing` (31c247d) | As strict: resends come from a map, and no order is promised |
+| The gateway's tests on a clock without stalls (60418b3) | As strict: the limits are the same, on that clock |
+| `TestDesiredReplicasFollowTheLoadAndNotTheFleet` (c66c0e8) | As strict: the same bounds, 2 s after the peak's window as before |
+| The listeners' test | Stricter, except that `--metrics-allow-remote` is now checked only below the command line |
+| `FuzzDecodeHeader` | It lacked the handover's field, so fuzzing could have failed on a right decoder. Added |
+
+### Runs on one machine
+
+32 cores, beside other work. The first three rows are from before cfa0827, and the rest from that commit.
+
+| run | seeds | attempts | request IDs | violations |
+| --- | --- | --- | --- | --- |
+| 216 interrupted handovers, 400 sessions/s, at 3a876f4 | 41 to 43 | 709,444 | 68,607 | 0 |
+| Upgrade from 0e1ae36, downgrade and upgrade, with a handover after each node, at 3a876f4 | 51, 52 | 133,939 | 20,466 | 0 |
+| 72 interrupted handovers, race detector in every process, at 000f74a | 44, 45 | 128,804 | 23,508 | 0 |
+| Both audits, 4 rounds, faults of up to 2.6 s, 400 sessions/s | 61, 62 | 544,967 | 56,685 | 0 |
+| Both audits and the upgrade, 2 cells, 2 rounds, 500 sessions/s | 63 | 306,538 | 45,961 | 0 |
+| Both audits with small limits, 4 rounds, 300 sessions/s | 46, 64 | 475,617 | 55,918 | 0 |
+| Both audits, 2 rounds, and the directed tests, race detector in every process | 65 | 43,416 | 6,973 | 0 |
+| `chaos` at 220 replicas: 98.92%, 99.18% and 99.18% on time, with 150, 94 and 89 s of steal | 821 to 823 | 5,395,823 requests | | 0 |
+
+The small limits here are 64 KiB segments, 256 KiB of log, a ledger sync every 150 ms, eviction after 1 ms, slices of 8 checkpoints and
+2 resumed requests, and a ledger writer that sleeps 60 ms before one task in 40. Their first run of seed 46 ended in an error of the test
+itself, which took a slow old leader for its successor. The checker caught its twelve mutants. The log's simulation passed seeds 300,001 to 300,500.
+Under `chaos`, refusals took 15.5, 6.9 and 6.9 ms at p99.9.
+
+### Runs on separate machines
+
+Commit cfa0827, on twelve VMs with 54 cores: three log nodes, two gateways, one load generator with the index service, and six machines with
+240 sleeping workers. The load is `chaos` without its own faults: 15,000 requests/s and all four effect modes. `vireo check` judged each history.
+
+| faults | seed, measured | requests checked | terms | failed | on time | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 handovers, each after `--safe-to-stop`; no poison | 811, 90 s | 1,502,333 | 10 | **0** | 88.5% | 0 |
+| Handovers under three partitions, one of them one-way; a leader killed or paused in its handover; power loss on a worker machine, a gateway, each log node, and twice on all three | 812, 150 s | 2,401,163 | 25 | 11,467 | 69.6% | 0 |
+| 23 faults at random times: power losses, partitions, handovers, also interrupted ones, and paused workers, with 3 to 8 ms of delay and 0.2% loss at the log nodes | 813, 150 s | 2,397,009 | 14 | 10,971 | 60.3% | 0 |
+
+Over 96% of the failures are `effect_unknown`. **P5 was not shown there**: the first run was at 78 to 98% on time in the seconds before its first handover.
+**P2's 10 ms was missed in two runs**: refusals took 8.1, 12.8 and 11.4 ms at p99.9, network included.
+
+A rehearsal at 9c5d3ff checked 3.3 million requests without a violation. Its handovers came every 5 s without asking `--safe-to-stop`, and a restarted
+node needed over 2 s to regain its vote. Three times the second voter then left first, and the cell stopped until it was back, as documented.
