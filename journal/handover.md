@@ -78,3 +78,22 @@ In a quiet run: 8 ms to tell the workers and commit the list of batches, 3 ms fo
 saturated for about 40 ms. Up to a tenth of the batches are still run again when the commit is faster than the message to the workers.
 The next steps would be to take the joins of idle workers first, and to have the old leader return late results instead of asking
 workers to hold them.
+
+## The whole scenarios
+
+We had looked for the rest of the cost in the takeover, but much of it came 100 ms later: 662 workers opened TLS connections to the
+restarted node at once. [Spreading those dials](member-changes.md), with the old leader voting for 0.5 s more, gave 298 and 132 late
+requests in two leader restarts.
+
+Runs of 60 s at 662 replicas, with tracing and no probe for steal, at commit 93ed215. member-changes.md has three more, which all held.
+
+| scenario, seed | steal | on time during the change | worst stream |
+| --- | --- | --- | --- |
+| `restart-nodes`, 812 | under 1 s | 99.82% | 99.31% |
+| `restart-nodes`, 811 | 161 s | 97.42% | 85.05% |
+| `replace-member`, 811 | 3 s | 91.07% | 91.40% |
+| `replace-member`, 812 | 10 s | 66.17% | 58.41% |
+
+The last run was already late before the change began. In the third, the handover met a burst of 67,000 requests/s and cost 12,000, and
+three further episodes followed within 9 s. We did not find their cause. Runs without any change show such episodes too, and our guess
+for all of them is the dispatcher, which was 95 to 97% busy in two profiles of a burst.
