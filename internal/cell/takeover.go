@@ -47,7 +47,7 @@ func (n *Node) followHandover(term uint64) {
 func (i *inheritance) followLedger(ctx context.Context) *inheritance {
 	for {
 		cause := ctx.Err()
-		if i.update(cause != nil) != nil || errors.Is(cause, context.DeadlineExceeded) {
+		if errors.Is(cause, context.DeadlineExceeded) || i.update(cause != nil) != nil {
 			_, _, _ = i.node.ledger.TakeChanges(true) // a takeover starts afresh, and reports a lasting error
 			return nil
 		}
