@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/testwait"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 // scriptedGateway answers each call with the result of respond, unless it is nil.

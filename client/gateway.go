@@ -17,8 +17,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/grpccodec"
-	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/protocol/grpccodec"
+	"example.com/vireo/internal/protocol/pki"
 )
 
 const (

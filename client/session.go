@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/coalesce"
+	"example.com/vireo/internal/sys/coalesce"
 )
 
 const (

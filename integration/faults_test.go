@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/bench"
-	"example.com/vireo/internal/localcluster/clustertest"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/planning/workload"
 )
 
 const replicasPerStage = 2

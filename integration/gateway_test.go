@@ -20,9 +20,9 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
-	"example.com/vireo/internal/localcluster"
-	"example.com/vireo/internal/testwait"
-	"example.com/vireo/internal/timeline"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/timeline"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 const waitTimeout = 30 * time.Second

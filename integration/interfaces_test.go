@@ -18,10 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/client"
-	"example.com/vireo/internal/localcluster"
-	"example.com/vireo/internal/localcluster/clustertest"
-	"example.com/vireo/internal/simstage"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/bench/simstage"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/planning/workload"
 )
 
 const (

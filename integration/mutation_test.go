@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/report"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/planning/report"
+	"example.com/vireo/internal/planning/workload"
 )
 
 // edit replaces text that occurs exactly once in a production file.
@@ -31,37 +31,37 @@ type mutant struct {
 
 var mutants = map[string]mutant{
 	"new leader forgets requests": {[]edit{
-		{"internal/cell/inheritance.go", "if isComplete {", "changes = changes[:len(changes)/2]\nif isComplete {"},
+		{"internal/node/cell/inheritance.go", "if isComplete {", "changes = changes[:len(changes)/2]\nif isComplete {"},
 	}, []string{"no_outcome", "read_as_absent"}},
 	"new leader ignores intents": {[]edit{
-		{"internal/cell/inheritance.go", "if logged.HasIntent {", "if false {"},
+		{"internal/node/cell/inheritance.go", "if logged.HasIntent {", "if false {"},
 	}, []string{"effect_twice"}},
 	"new leader ignores checkpoints": {[]edit{
-		{"internal/cell/inheritance.go", "checkpoint := logged.Checkpoint; checkpoint != nil", "checkpoint := logged.Checkpoint; false"},
+		{"internal/node/cell/inheritance.go", "checkpoint := logged.Checkpoint; checkpoint != nil", "checkpoint := logged.Checkpoint; false"},
 	}, []string{"effect_twice", "mixed_executions"}},
 	"finished keys are not deduplicated": {[]edit{
-		{"internal/cell/submissions.go", "case batch.records[index] != nil:",
+		{"internal/node/cell/submissions.go", "case batch.records[index] != nil:",
 			"case batch.records[index] != nil && submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET:"},
 	}, []string{"two_request_ids", "two_outcomes"}},
 	"reads of stored outcomes are stale": {[]edit{
-		{"internal/cell/replies.go", "Status: pb.Status_STATUS_FINISHED, RequestId: record.ID",
+		{"internal/node/cell/replies.go", "Status: pb.Status_STATUS_FINISHED, RequestId: record.ID",
 			"Status: map[bool]pb.Status{true: pb.Status_STATUS_FINISHED, false: pb.Status_STATUS_ACCEPTED}[caller.waitForOutcome], RequestId: record.ID"},
 	}, []string{"read_as_unfinished"}},
 	"equal content conflicts": {[]edit{
-		{"internal/cell/submissions.go", "ledger.HashContent(submission.Request) != original", "ledger.HashContent(submission.Request) == original"},
+		{"internal/node/cell/submissions.go", "ledger.HashContent(submission.Request) != original", "ledger.HashContent(submission.Request) == original"},
 	}, []string{"unexpected_error"}},
 	"request IDs omit the term": {[]edit{
 		{"client/call.go", "c.acceptedID.Store(reply.RequestId)", "reply.RequestId.Term = 1; c.acceptedID.Store(reply.RequestId)"},
 	}, []string{"request_id_reused", "wrong_effect"}},
 	"a batch's results are reversed": {[]edit{
-		{"internal/cell/batches.go", "for index, status := range result.Statuses {",
+		{"internal/node/cell/batches.go", "for index, status := range result.Statuses {",
 			"slices.Reverse(result.Statuses)\nslices.Reverse(result.Outputs)\nslices.Reverse(result.Effects)\nfor index, status := range result.Statuses {"},
 	}, []string{"wrong_result", "wrong_failure"}},
 	"effects are dropped at checkpoints": {[]edit{
-		{"internal/cell/entry_encoder.go", "e.takeEffects(source), source.timings", "e.takeEffects(source)[:0], source.timings"},
+		{"internal/node/cell/entry_encoder.go", "e.takeEffects(source), source.timings", "e.takeEffects(source)[:0], source.timings"},
 	}, []string{"effect_missing"}},
 	"accepted requests are reported as refused": {[]edit{
-		{"internal/cell/submissions.go", "candidate.waiters = append(candidate.waiters, caller)",
+		{"internal/node/cell/submissions.go", "candidate.waiters = append(candidate.waiters, caller)",
 			`if candidate.id.Sequence%50 == 7 { l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeOverloaded, "") } else { candidate.waiters = append(candidate.waiters, caller) }`},
 	}, []string{"refused_but_ran"}},
 	"resends are refused": {[]edit{

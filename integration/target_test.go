@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/internal/bench"
-	"example.com/vireo/internal/localcluster"
-	"example.com/vireo/internal/localcluster/clustertest"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/planning/workload"
 )
 
 func startCluster(t *testing.T, w *workload.Workload, cellCount int) *localcluster.Cluster {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/transport"
-	"example.com/vireo/internal/wire"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/wire"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/stage"
 )
 

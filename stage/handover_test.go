@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/wire"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/stage"
 )
 

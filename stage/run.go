@@ -10,12 +10,12 @@ import (
 	"os"
 	"strconv"
 
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/pki"
-	"example.com/vireo/internal/rawio"
-	"example.com/vireo/internal/transport"
-	"example.com/vireo/internal/wire"
-	"example.com/vireo/internal/worker"
+	"example.com/vireo/internal/node/worker"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/rawio"
 )
 
 // ErrBatchTimeout is wrapped in the error of Run when a batch runs longer than

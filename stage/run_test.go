@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/stubcell"
-	"example.com/vireo/internal/transport"
-	"example.com/vireo/internal/wire"
+	"example.com/vireo/internal/planning/profile/stubcell"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/stage"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/internal/bench"
-	"example.com/vireo/internal/scenario"
+	"example.com/vireo/internal/bench/scenario"
 )
 
 func newBenchScenarioCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/provision"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/provision"
 )
 
 func newCertificatesCommand() *cobra.Command {

@@ -18,7 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/client"
-	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/ops/localcluster"
 )
 
 const dialTimeout = 3 * time.Second

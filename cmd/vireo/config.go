@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/control"
-	"example.com/vireo/internal/provision"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/control"
+	"example.com/vireo/internal/ops/provision"
 )
 
 // adminTimeout is long enough for a leader election in every cell.

@@ -10,8 +10,8 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench"
-	"example.com/vireo/internal/plan"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/planning/plan"
+	"example.com/vireo/internal/planning/workload"
 )
 
 // demoCoreCount is what the demo's processes need to run at full speed without

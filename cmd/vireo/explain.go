@@ -13,8 +13,8 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
-	"example.com/vireo/internal/control"
-	"example.com/vireo/internal/timeline"
+	"example.com/vireo/internal/ops/control"
+	"example.com/vireo/internal/ops/timeline"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/gateway"
-	"example.com/vireo/internal/goruntime"
-	"example.com/vireo/internal/pki"
-	"example.com/vireo/internal/rawio"
+	"example.com/vireo/internal/node/gateway"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/sys/goruntime"
+	"example.com/vireo/internal/sys/rawio"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.com/vireo/internal/goruntime"
+	"example.com/vireo/internal/sys/goruntime"
 )
 
 const (

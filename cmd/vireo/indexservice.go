@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/secret"
-	"example.com/vireo/internal/simstage"
+	"example.com/vireo/internal/bench/simstage"
+	"example.com/vireo/internal/protocol/secret"
 )
 
 func newIndexServiceCommand() *cobra.Command {

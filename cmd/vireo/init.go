@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/provision"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/provision"
 )
 
 const initSummary = `Created the cluster in %s. Copy each part to where it is used:

@@ -6,9 +6,9 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/cell"
-	"example.com/vireo/internal/goruntime"
-	"example.com/vireo/internal/pki"
+	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/sys/goruntime"
 )
 
 // A leader at full load keeps about 6 cores busy, with a heap of up to 3 GiB.

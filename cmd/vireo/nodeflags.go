@@ -16,11 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/metricsserver"
-	"example.com/vireo/internal/pki"
-	"example.com/vireo/internal/secret"
-	"example.com/vireo/internal/transport"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/metrics"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/secret"
+	"example.com/vireo/internal/protocol/transport"
 )
 
 // nodeFlags are the flags that `vireo log`, `gateway` and `worker` share.
@@ -28,7 +28,7 @@ type nodeFlags struct {
 	clusterDirectory string
 	name             string
 	dialProxy        string
-	metrics          metricsserver.Options
+	metrics          metrics.Options
 	metricsTokenPath string
 	logLevel         slog.Level
 }
@@ -41,7 +41,7 @@ type nodeEnvironment struct {
 	Logger *slog.Logger
 	// Registry and Readiness are what --metrics-listen serves.
 	Registry  *prometheus.Registry
-	Readiness *metricsserver.Readiness
+	Readiness *metrics.Readiness
 }
 
 func addNodeFlags(command *cobra.Command) *nodeFlags {
@@ -76,7 +76,7 @@ func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(node
 		Dialer:    transport.Dialer{Credentials: loaded.Credentials, Proxy: cmp.Or(node.dialProxy, os.Getenv("VIREO_DIAL_PROXY"))},
 		Logger:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: node.logLevel})).With("node", node.name),
 		Registry:  prometheus.NewRegistry(),
-		Readiness: new(metricsserver.Readiness),
+		Readiness: new(metrics.Readiness),
 	}
 	if node.metrics.Address != "" {
 		server, err := node.startMetricsServer(ctx, environment)
@@ -99,7 +99,7 @@ func (node *nodeFlags) startMetricsServer(ctx context.Context, environment nodeE
 		return nil, fmt.Errorf("--metrics-token-file: %w", err)
 	}
 	environment.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	server, err := metricsserver.Start(ctx, node.metrics, environment.Registry, environment.Readiness)
+	server, err := metrics.Start(ctx, node.metrics, environment.Registry, environment.Readiness)
 	if err != nil {
 		return nil, fmt.Errorf("--metrics-listen: %w", err)
 	}

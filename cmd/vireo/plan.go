@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/goruntime"
-	"example.com/vireo/internal/plan"
-	"example.com/vireo/internal/trace"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/planning/plan"
+	"example.com/vireo/internal/planning/trace"
+	"example.com/vireo/internal/planning/workload"
+	"example.com/vireo/internal/sys/goruntime"
 )
 
 type planOptions struct {

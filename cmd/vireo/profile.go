@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/profile"
-	"example.com/vireo/internal/report"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/planning/profile"
+	"example.com/vireo/internal/planning/report"
 )
 
 func newProfileCommand() *cobra.Command {

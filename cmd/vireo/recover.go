@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/cell"
-	"example.com/vireo/internal/raftlog"
+	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/storage/raftlog"
 )
 
 const recoverRisk = `Everything that the cell committed and this node's log lacks is lost: accepted

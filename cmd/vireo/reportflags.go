@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/report"
+	"example.com/vireo/internal/planning/report"
 )
 
 // reportFiles holds the optional files to which a command writes its result.

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.com/vireo/internal/goruntime"
-	"example.com/vireo/internal/plan"
-	"example.com/vireo/internal/sim"
+	"example.com/vireo/internal/planning/plan"
+	"example.com/vireo/internal/planning/sim"
+	"example.com/vireo/internal/sys/goruntime"
 )
 
 // defaultTolerance is the share of a fleet by which a search may exceed the minimum.

@@ -14,7 +14,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
-	"example.com/vireo/internal/pgsink"
+	"example.com/vireo/internal/node/pgsink"
 )
 
 func newSinkCommand() *cobra.Command {

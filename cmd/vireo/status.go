@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/control"
+	"example.com/vireo/internal/ops/control"
 )
 
 const statusTimeout = 5 * time.Second

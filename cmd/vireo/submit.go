@@ -13,7 +13,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
-	"example.com/vireo/internal/answerjson"
+	"example.com/vireo/internal/protocol/answerjson"
 )
 
 func newSubmitCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/control"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/control"
 )
 
 func newTokenCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
 )
 
 type upFlags struct {

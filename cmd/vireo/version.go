@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"example.com/vireo/internal/transport"
+	"example.com/vireo/internal/protocol/transport"
 )
 
 // formatVersion describes the build. The Go toolchain derives the module's

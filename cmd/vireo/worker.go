@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/httpstage"
-	"example.com/vireo/internal/pki"
-	"example.com/vireo/internal/simstage"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/bench/simstage"
+	"example.com/vireo/internal/node/httpstage"
+	"example.com/vireo/internal/planning/workload"
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/stage"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/pflag"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/plan"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/planning/plan"
+	"example.com/vireo/internal/planning/workload"
 )
 
 // workloadFlags selects a workload and the fleet that runs it.

@@ -2,7 +2,7 @@
 //
 // The test process is every client, every stage's HTTP service and every outside
 // system, so one monotonic clock orders all that it records. It shares no logic
-// with internal/checker, internal/simstage or the stage SDK, and most of its
+// with internal/bench/checker, internal/bench/simstage or the stage SDK, and most of its
 // clients speak plain HTTP.
 //
 // A rule reports only what the record proves, so a slow machine cannot cause a

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/ops/localcluster"
 )
 
 // runForEachFailover gives test a function that ends the leader's term, in one of

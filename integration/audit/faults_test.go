@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/ops/localcluster"
 )
 
 // minFaultTime is longer than an election timeout, and long enough for a leader

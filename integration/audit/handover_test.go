@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/ops/localcluster"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/vireo/internal/testwait"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestConfigApplyChangesEveryCell(t *testing.T) {

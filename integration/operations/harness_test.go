@@ -19,9 +19,9 @@ import (
 	osprocess "github.com/shirou/gopsutil/v4/process"
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/localcluster"
-	"example.com/vireo/internal/localcluster/clustertest"
-	"example.com/vireo/internal/testwait"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 const waitTimeout = time.Minute

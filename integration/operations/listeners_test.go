@@ -18,15 +18,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/httpstage"
-	"example.com/vireo/internal/localcluster"
-	"example.com/vireo/internal/localcluster/clustertest"
-	"example.com/vireo/internal/pki"
-	"example.com/vireo/internal/secret"
-	"example.com/vireo/internal/stubcell"
-	"example.com/vireo/internal/testwait"
-	"example.com/vireo/internal/transport"
+	"example.com/vireo/internal/node/httpstage"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/planning/profile/stubcell"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/secret"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 // listenerCase is one protocol of one listening socket.

@@ -17,12 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/client"
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/localcluster"
-	"example.com/vireo/internal/localcluster/clustertest"
-	"example.com/vireo/internal/pki"
-	"example.com/vireo/internal/simstage"
-	"example.com/vireo/internal/testwait"
+	"example.com/vireo/internal/bench/simstage"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 const testWorkload = `{

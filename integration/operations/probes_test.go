@@ -22,12 +22,12 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/localcluster"
-	"example.com/vireo/internal/pki"
-	"example.com/vireo/internal/secret"
-	"example.com/vireo/internal/simstage"
-	"example.com/vireo/internal/transport"
+	"example.com/vireo/internal/bench/simstage"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/secret"
+	"example.com/vireo/internal/protocol/transport"
 )
 
 var errRefused = errors.New("the credential was refused")

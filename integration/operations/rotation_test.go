@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/localcluster"
-	"example.com/vireo/internal/localcluster/clustertest"
-	"example.com/vireo/internal/pki"
-	"example.com/vireo/internal/provision"
-	"example.com/vireo/internal/transport"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/transport"
 )
 
 type certificates struct {

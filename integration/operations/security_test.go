@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/testwait"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestTeamsCannotReadOrCollideAndRevocationEndsAccess(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/localcluster"
-	"example.com/vireo/internal/testwait"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestUpLeavesNoChildAndReopensItsData(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/report"
+	"example.com/vireo/internal/planning/report"
 )
 
 // newTimeline returns one step of 100 requests for each number of misses.

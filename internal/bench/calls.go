@@ -7,8 +7,8 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
-	"example.com/vireo/internal/history"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/bench/history"
+	"example.com/vireo/internal/planning/workload"
 )
 
 // call is one SDK call about one arrival.

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/vireo/internal/config"
-	"example.com/vireo/internal/provision"
-	"example.com/vireo/internal/secret"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/planning/workload"
+	"example.com/vireo/internal/protocol/secret"
 )
 
 // The files that Deployment.Create adds to those of `vireo init`.

@@ -10,8 +10,8 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
-	"example.com/vireo/internal/history"
-	"example.com/vireo/internal/simstage"
+	"example.com/vireo/internal/bench/history"
+	"example.com/vireo/internal/bench/simstage"
 )
 
 const wordBytes = 8

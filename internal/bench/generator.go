@@ -15,10 +15,10 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
-	"example.com/vireo/internal/history"
-	"example.com/vireo/internal/rawio"
-	"example.com/vireo/internal/simstage"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/bench/history"
+	"example.com/vireo/internal/bench/simstage"
+	"example.com/vireo/internal/planning/workload"
+	"example.com/vireo/internal/sys/rawio"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/localcluster"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/planning/workload"
 )
 
 const searchedLogLines = 5000

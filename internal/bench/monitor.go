@@ -7,10 +7,10 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/goruntime"
-	"example.com/vireo/internal/history"
-	"example.com/vireo/internal/report"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/bench/history"
+	"example.com/vireo/internal/planning/report"
+	"example.com/vireo/internal/planning/workload"
+	"example.com/vireo/internal/sys/goruntime"
 )
 
 // statusTimeout keeps a paused gateway or leader from stopping the samples.

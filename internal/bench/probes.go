@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/vireo/client"
-	"example.com/vireo/internal/history"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/bench/history"
+	"example.com/vireo/internal/planning/workload"
 )
 
 // Probes are reads and duplicate submissions. They give the checker a second

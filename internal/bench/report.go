@@ -9,9 +9,9 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/checker"
-	"example.com/vireo/internal/report"
-	"example.com/vireo/internal/workload"
+	"example.com/vireo/internal/bench/checker"
+	"example.com/vireo/internal/planning/report"
+	"example.com/vireo/internal/planning/workload"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"gonum.org/v1/gonum/stat"
 
-	"example.com/vireo/internal/localcluster"
+	"example.com/vireo/internal/ops/localcluster"
 )
 
 const (

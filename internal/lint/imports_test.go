@@ -11,14 +11,14 @@ import (
 const module = "example.com/vireo/"
 
 // testSidePackages generate load, know the stages' true costs, or check results.
-var testSidePackages = []string{"workloads", "internal/workload", "internal/sim", "internal/simstage", "internal/plan",
-	"internal/report", "internal/bench", "internal/checker", "internal/history", "internal/localcluster", "internal/scenario", "internal/profile",
-	"internal/trace", "internal/stubcell", "internal/testwait"}
+var testSidePackages = []string{"workloads", "internal/planning/workload", "internal/planning/sim", "internal/bench/simstage", "internal/planning/plan",
+	"internal/planning/report", "internal/bench", "internal/bench/checker", "internal/bench/history", "internal/ops/localcluster", "internal/bench/scenario", "internal/planning/profile",
+	"internal/planning/trace", "internal/planning/profile/stubcell", "internal/sys/testwait"}
 
 // productionPackages run in a node or in a user's program. The rule extends to
 // everything that they import.
-var productionPackages = []string{"client", "stage", "internal/cell", "internal/gateway", "internal/httpstage",
-	"internal/pgsink", "internal/provision", "internal/control", "internal/metricsserver"}
+var productionPackages = []string{"client", "stage", "internal/node/cell", "internal/node/gateway", "internal/node/httpstage",
+	"internal/node/pgsink", "internal/ops/provision", "internal/ops/control", "internal/ops/metrics"}
 
 // listDependencies returns the module's packages that name imports, directly or not.
 func listDependencies(t *testing.T, name string) (dependencies []string) {
@@ -53,9 +53,9 @@ func TestProductionPackagesImportNoTestSidePackage(t *testing.T) {
 }
 
 func TestCheckerSharesNoLogicWithTheSystem(t *testing.T) {
-	for _, dependency := range listDependencies(t, "internal/checker") {
-		if dependency != "api/vireov1" && dependency != "internal/history" {
-			t.Errorf("internal/checker depends on %s", dependency)
+	for _, dependency := range listDependencies(t, "internal/bench/checker") {
+		if dependency != "api/vireov1" && dependency != "internal/bench/history" {
+			t.Errorf("internal/bench/checker depends on %s", dependency)
 		}
 	}
 }

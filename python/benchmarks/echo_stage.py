@@ -1,4 +1,4 @@
-"""A stage that costs nothing, for BenchmarkStagePath in internal/httpstage."""
+"""A stage that costs nothing, for BenchmarkStagePath in internal/node/httpstage."""
 
 from vireo import stage
 

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"example.com/vireo/client"
-	"example.com/vireo/internal/goruntime"
+	"example.com/vireo/internal/sys/goruntime"
 )
 
 const duration = 2 * time.Second

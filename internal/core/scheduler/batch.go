@@ -1,0 +1,156 @@
+package scheduler
+
+import (
+	"time"
+
+	"example.com/vireo/internal/core/predictor"
+)
+
+// maxBatchBytes bounds the sum of Request.Bytes in a batch of several items.
+const maxBatchBytes = 16 << 20
+
+// Batch is one dispatch to one worker.
+type Batch struct {
+	// ID is unique for one Scheduler and never 0.
+	ID     uint64
+	Stage  int
+	Worker *Worker
+	// Items is reused, and set to nil, by the first Schedule after Complete.
+	Items     []Item
+	Predicted time.Duration
+	Owner     any
+
+	deviation time.Duration
+	sentAt    time.Duration
+	// expectedAt is the predicted time of the call of Complete.
+	expectedAt time.Duration
+	escalation escalation
+	hedgeAt    time.Duration
+	// The batch does not escalate before excusedUntil, which is 0 unless the caller has stalled.
+	excusedUntil time.Duration
+	// isReleased means that the batch no longer counts as a live attempt.
+	isReleased             bool
+	isRevoked, hasSuspects bool
+	// isAdopted means that sentAt is the time of Adopt, not of the dispatch.
+	isAdopted bool
+}
+
+// Item is one request's part in a batch.
+type Item struct {
+	Request *Request
+	// QueueTime runs from Enqueue to the dispatch, and Budget from Enqueue to
+	// the end of the stage budget.
+	Budget, QueueTime time.Duration
+	// Attempt is 1 for the first dispatch to the stage.
+	Attempt int
+	// Superseded is set by Complete if another attempt or a failure came first.
+	// The caller drops the item's result.
+	Superseded bool
+
+	// A superseded request may be reused by the caller, so the item keeps what
+	// it needs of it.
+	visit    uint64
+	document predictor.Document
+}
+
+// isCurrent reports whether the item can still end its request's visit.
+func (i *Item) isCurrent() bool { return i.Request.visit == i.visit }
+
+// batchShape predicts the run time of a growing batch on one worker, and
+// enforces the limits that hold under every policy.
+type batchShape struct {
+	maxCount          int
+	setup             time.Duration
+	padding, slowdown float64
+
+	count, bytes                          int
+	itemSum, sizeCostSum, largestSizeCost time.Duration
+}
+
+// hasRoomFor reports whether request fits the count and byte limits. An empty
+// batch has room for any request.
+func (s *batchShape) hasRoomFor(request *Request) bool {
+	return s.count == 0 || (s.count < s.maxCount && s.bytes+request.Bytes <= maxBatchBytes)
+}
+
+// predictWith returns the run time of the batch if request were included.
+func (s *batchShape) predictWith(request *Request) time.Duration {
+	padded := max(s.largestSizeCost, request.sizeCost)*time.Duration(s.count+1) - s.sizeCostSum - request.sizeCost
+	return time.Duration((float64(s.setup+s.itemSum+request.cost) + float64(padded)*s.padding) * s.slowdown)
+}
+
+// predictPadding returns the part of the run time that is padding.
+func (s *batchShape) predictPadding() time.Duration {
+	return scaleDuration(s.largestSizeCost*time.Duration(s.count)-s.sizeCostSum, s.padding)
+}
+
+func (s *batchShape) include(request *Request) {
+	s.count++
+	s.bytes += request.Bytes
+	s.itemSum += request.cost
+	s.sizeCostSum += request.sizeCost
+	s.largestSizeCost = max(s.largestSizeCost, request.sizeCost)
+}
+
+// batchBuilder collects the requests of the next batch of one worker.
+type batchBuilder struct {
+	batchShape
+	worker *Worker
+	// isStraggler means that the queue should give the worker only requests with time to spare.
+	isStraggler bool
+	// resultBase is the predicted time of Complete for a batch that takes no
+	// time: it includes the worker's running batch and the dispatch latency.
+	// startDeviation is its standard deviation.
+	resultBase, startDeviation time.Duration
+	requests                   []*Request
+}
+
+func (b *batchBuilder) begin(now time.Duration, worker *Worker) {
+	stage := worker.pool.stage
+	b.batchShape = batchShape{
+		maxCount: worker.health.limitBatchSize(stage.maxBatch),
+		setup:    stage.profile().SetupCost(), padding: stage.profile().Padding(), slowdown: worker.slowdown(),
+	}
+	b.worker, b.requests = worker, b.requests[:0]
+	b.isStraggler = worker.set == &worker.pool.stragglers
+	if worker.health.isStraggler && !b.isStraggler {
+		b.maxCount = 1 // a probe, which may be late
+	}
+	b.resultBase, b.startDeviation = now+stage.medianLatency.value(), worker.startDeviation()
+	if len(worker.batches) > 0 {
+		// The new batch starts later if the running one overruns, but not sooner if it ends early.
+		b.resultBase = max(b.resultBase, worker.lastBatch().expectedAt) + b.startDeviation/2
+	}
+}
+
+func (b *batchBuilder) add(request *Request) {
+	b.include(request)
+	b.requests = append(b.requests, request)
+}
+
+// itemBuffers reuses the item slices of completed batches.
+type itemBuffers struct {
+	// completed holds the batches that the caller may still be reading.
+	completed []*Batch
+	free      [][]Item
+}
+
+func (b *itemBuffers) recycle() {
+	for _, batch := range b.completed {
+		clear(batch.Items)
+		b.free = append(b.free, batch.Items[:0])
+		batch.Items = nil
+	}
+	clear(b.completed)
+	b.completed = b.completed[:0]
+}
+
+// take returns an empty slice, which is nil if none is free.
+func (b *itemBuffers) take() []Item {
+	if len(b.free) == 0 {
+		return nil
+	}
+	items := b.free[len(b.free)-1]
+	b.free = b.free[:len(b.free)-1]
+	return items
+}

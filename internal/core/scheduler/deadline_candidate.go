@@ -1,0 +1,245 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/sys/prefetch"
+)
+
+const (
+	// maxSkips requests that do not fit end the search for one that does.
+	maxSkips      = 8
+	prefetchCount = 16
+	// The next anchor is the first request with anchorStep times the item time.
+	anchorStep = 1.4
+	// waitWeight converts the slack that waiting has used up into score.
+	waitWeight = 4
+	// errorDeviations of a batch's run time must fit into the slack that it leaves.
+	errorDeviations = 2.5
+	// maxDrainItemTimeShare times the setup cost bounds candidate.drainItemTime.
+	maxDrainItemTimeShare = 2
+	// A request with less slack than lastChanceGaps worker gaps is never passed over.
+	lastChanceGaps = 4
+	// A document larger than the anchor pads the whole batch, a smaller one only itself.
+	largerDocumentWeight = 3
+)
+
+// candidate is a possible batch: its anchor, and the less urgent requests that
+// fit into the time that every member allows.
+//
+// The need of a request is the share that it would take of a batch of its
+// equals, so the needs in a batch sum to at most 1, and the rest is wasted
+// setup. Waiting for more urgent requests reduces that waste but uses up slack,
+// which raises the need at later stages. The score adds the two: a batch is
+// dispatched when the cost of the wait so far has reached the waste.
+type candidate struct {
+	queue   *deadlineQueue
+	builder *batchBuilder
+	// workerGap is the mean time from now until another worker is free.
+	now, workerGap time.Duration
+	// maxRunTime applies whatever the members allow.
+	maxRunTime time.Duration
+	// drainItemTime clears the queued urgent requests soonest. It takes at most half of a slack.
+	drainItemTime               time.Duration
+	batchVariance, itemVariance float64
+
+	anchor int
+	// The requests before prefetchedEnd in the window have been read since begin, or passed over.
+	prefetchedEnd int
+	// Requests with up to groupItemTime are about as urgent as the anchor. Others
+	// only top the batch up, to topUpLimit, which ignores the anchor's keptItemTime.
+	groupItemTime, topUpLimit time.Duration
+	// leftSlack is what the anchor has left after its item time, and maxAllowance
+	// the part of that item time that an uncertain batch may give up.
+	leftSlack    float64
+	maxAllowance time.Duration
+	// indexes are the members' positions in the window, ascending.
+	indexes []int
+	shape   batchShape
+	// limit is the shortest run time that a member allows.
+	runTime, limit time.Duration
+	score          float64
+	// costSquares is the sum of the members' squared costs.
+	costSquares float64
+	ranking     []uint64
+}
+
+// computeNeed returns the share of a batch with itemTime that cost takes.
+func computeNeed(cost, itemTime time.Duration, maxCount int) float64 {
+	if cost*time.Duration(maxCount) <= itemTime {
+		return 1 / float64(maxCount)
+	}
+	return float64(cost) / float64(max(itemTime, cost, 1))
+}
+
+func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *batchBuilder) {
+	stage := queue.pool.stage
+	c.queue, c.builder, c.anchor, c.prefetchedEnd = queue, builder, -1, 0
+	c.now, c.workerGap = now, queue.plan.urgentRunTime/time.Duration(max(stage.usableWorkers, 1))
+	c.maxRunTime = stage.timeout / timeoutDivisor
+	c.batchVariance, c.itemVariance = stage.profile().Variances()
+	// With urgent work w and a free worker every g, batches of item time x end
+	// the last of them after x + g*w/x, which is least at the square root of g*w.
+	urgentWork := queue.waiting.sumWindowCostBefore(builder.resultBase + queue.plan.urgentSlack)
+	drainItemTime := time.Duration(queue.policy.tuning.drainGain * math.Sqrt(float64(urgentWork)*float64(c.workerGap)))
+	c.drainItemTime = min(drainItemTime, maxDrainItemTimeShare*queue.plan.setup)
+}
+
+func (c *candidate) getRequest(index int) *Request { return c.queue.waiting.getRequest(index) }
+
+// clear removes all members and keeps the anchor.
+func (c *candidate) clear() {
+	plan, anchor := c.queue.plan, &c.queue.waiting.window[c.anchor]
+	slack, itemTime := anchor.key-c.builder.resultBase, c.allotItemTime(c.anchor)
+	c.groupItemTime = scaleDuration(itemTime, anchorStep)
+	c.topUpLimit = plan.setup + anchor.cost + max(plan.allotItemTime(slack), min(c.drainItemTime, slack/2))
+	c.leftSlack, c.maxAllowance = float64(max(slack-itemTime, 0)), itemTime-max(plan.minItemTime, min(c.drainItemTime, slack/2), c.getRequest(c.anchor).keptItemTime)
+	c.indexes, c.shape = c.indexes[:0], c.builder.batchShape
+	c.runTime, c.limit, c.score, c.costSquares = 0, c.maxRunTime, 0, 0
+}
+
+// allotItemTime returns the item time that the request at index allows now.
+func (c *candidate) allotItemTime(index int) time.Duration {
+	plan, entry := c.queue.plan, &c.queue.waiting.window[index]
+	slack := entry.key - c.builder.resultBase
+	return max(plan.allotItemTime(slack), min(c.drainItemTime, slack/2), c.getRequest(index).keptItemTime)
+}
+
+// findFirstAnchor returns 0, except that a straggler passes over the requests
+// that it would delay too much.
+func (c *candidate) findFirstAnchor() int {
+	if !c.builder.isStraggler {
+		return 0
+	}
+	plan, index := c.queue.plan, 0
+	minRunTime := scaleDuration(plan.urgentRunTime, c.builder.slowdown)
+	for index < len(c.queue.waiting.window) && plan.setup+c.allotItemTime(index) < minRunTime {
+		index++
+	}
+	return index
+}
+
+// build fills the candidate in queue order from anchor on, and returns the next
+// anchor worth trying.
+func (c *candidate) build(anchor int) (nextAnchor int) {
+	window := c.queue.waiting.window
+	c.anchor, nextAnchor = anchor, len(window)
+	c.clear()
+	for index, skips := anchor, 0; index < len(window); index++ {
+		if index >= c.prefetchedEnd {
+			c.prefetchFrom(index)
+		}
+		if !c.shape.hasRoomFor(c.getRequest(index)) {
+			if c.shape.count < c.shape.maxCount {
+				c.score = max(c.score, 1) // full by bytes, which the needs do not count
+			}
+			return min(nextAnchor, index)
+		}
+		itemTime := c.allotItemTime(index)
+		if itemTime > c.groupItemTime {
+			nextAnchor = min(nextAnchor, index)
+		}
+		if !c.tryAdd(index, itemTime) {
+			if skips++; skips == maxSkips {
+				return min(nextAnchor, index)
+			}
+		}
+	}
+	if len(c.indexes) == len(window)-anchor {
+		return len(window) // every later candidate is a subset of this one
+	}
+	return nextAnchor
+}
+
+// prefetchFrom overlaps the cache misses on the next requests of the window.
+func (c *candidate) prefetchFrom(index int) {
+	for c.prefetchedEnd = min(index+prefetchCount, len(c.queue.waiting.window)); index < c.prefetchedEnd; index++ {
+		prefetch.Object(c.getRequest(index))
+	}
+}
+
+// tryAdd adds the request at index unless the batch would become too long for
+// it or for a member. The first request is always added.
+func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
+	plan, request := c.queue.plan, c.getRequest(index)
+	runTime := c.shape.predictWith(request)
+	ownLimit := min(plan.setup+request.cost+itemTime, c.maxRunTime)
+	costSquares := c.costSquares + float64(request.cost)*float64(request.cost)
+	allowance := c.computeAllowance(runTime, costSquares)
+	limit := min(c.limit, ownLimit)
+	if len(c.indexes) > 0 && (runTime+allowance > limit || (itemTime > c.groupItemTime && runTime+allowance > c.topUpLimit)) {
+		return false
+	}
+	c.shape.include(request)
+	c.indexes = append(c.indexes, index)
+	c.runTime, c.limit, c.costSquares = runTime, limit, costSquares
+
+	ownItemTime := max(ownLimit-plan.setup-allowance, request.cost)
+	need := computeNeed(scaleDuration(request.cost, c.shape.slowdown), ownItemTime, c.shape.maxCount)
+	c.score += need * (1 + waitWeight*float64(c.now+c.workerGap-request.enqueuedAt)/float64(ownItemTime))
+	return true
+}
+
+func (c *candidate) computeVariance(runTime time.Duration, costSquares float64) float64 {
+	return c.batchVariance*float64(runTime)*float64(runTime) + c.itemVariance*costSquares
+}
+
+// computeAllowance returns the time to keep free in a batch that is less
+// predictable than an urgent one. Independent errors add in quadrature, so it is
+// near 0 while much slack is left, and matters at the end of the chain.
+func (c *candidate) computeAllowance(runTime time.Duration, costSquares float64) time.Duration {
+	excess := c.computeVariance(runTime, costSquares) - c.queue.plan.urgentVariance
+	if excess <= 0 {
+		return 0
+	}
+	return min(time.Duration(math.Sqrt(c.leftSlack*c.leftSlack+errorDeviations*errorDeviations*excess)-c.leftSlack), c.maxAllowance)
+}
+
+// isLastChance reports whether the anchor could not afford to be passed over,
+// which happens in small pools, where workers are seldom free.
+func (c *candidate) isLastChance() bool {
+	return c.queue.waiting.window[c.anchor].key-c.queue.plan.reserve-c.builder.resultBase < lastChanceGaps*c.workerGap
+}
+
+// toleratesStart reports whether the candidate may be queued behind the
+// worker's running batch. Otherwise it is better off on the next idle worker.
+func (c *candidate) toleratesStart() bool {
+	saving := c.queue.pool.stage.medianLatency.value() / 2
+	return c.builder.startDeviation <= max(scaleDuration(c.allotItemTime(c.anchor), startDeviationShare), saving)
+}
+
+// regroupBySize rebuilds a batch with much padding from its anchor and the
+// requests that add the least waste: their padding, less the setup that they
+// would cost elsewhere. The anchor stays, so no request is passed over for ever.
+func (c *candidate) regroupBySize() {
+	q, window := c.queue, c.queue.waiting.window
+	setup := float64(q.plan.setup + batchOverhead)
+	if float64(c.shape.predictPadding())*q.policy.tuning.regroupGain < setup || len(window)-c.anchor == len(c.indexes) {
+		return
+	}
+	anchorCost, meanCost := c.getRequest(c.anchor).sizeCost, q.pool.stage.meanItemCost.value()
+	c.ranking = c.ranking[:0]
+	for index := c.anchor + 1; index < len(window); index++ {
+		difference := float64(anchorCost - c.getRequest(index).sizeCost)
+		need := computeNeed(meanCost, window[index].cost+c.allotItemTime(index), c.shape.maxCount)
+		waste := c.shape.padding*max(difference, -largerDocumentWeight*difference) + setup*(1-need)
+		// The bits of non-negative floats sort as the floats do.
+		c.ranking = append(c.ranking, uint64(math.Float32bits(float32(waste)))<<32|uint64(index))
+	}
+	slices.Sort(c.ranking)
+	c.clear()
+	c.tryAdd(c.anchor, c.allotItemTime(c.anchor))
+	skips := 0
+	for _, rank := range c.ranking {
+		index := int(uint32(rank))
+		if skips == maxSkips || !c.shape.hasRoomFor(c.getRequest(index)) {
+			break
+		}
+		if !c.tryAdd(index, c.allotItemTime(index)) {
+			skips++
+		}
+	}
+	slices.Sort(c.indexes)
+}

@@ -1,0 +1,245 @@
+package scheduler
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/core/predictor"
+)
+
+const (
+	// maxPoolIndex bounds the memory that a worker's hello can make the scheduler allocate.
+	maxPoolIndex = 4095
+	// maxPrefetchDeviation is in dispatch latencies. Behind a batch whose end is
+	// less certain than that, a prefetched batch loses more than the worker gains.
+	maxPrefetchDeviation = 2
+	// A prefetched batch is sent early enough for this quantile of the dispatch latency.
+	prefetchQuantile = 0.8
+	// maxBatchesInFlight matters only for batches that are shorter than the dispatch latency.
+	maxBatchesInFlight = 8
+)
+
+// WorkerOptions describes a worker.
+type WorkerOptions struct {
+	Stage, Pool int
+	Version     string
+	Owner       any
+}
+
+// Worker is one replica. It runs its batches one at a time, in order.
+type Worker struct {
+	WorkerOptions
+
+	pool    *pool
+	profile *predictor.Profile
+	replica predictor.Replica
+	// versionFactor is the run time under profile over that under the stage's primary profile.
+	versionFactor float64
+	health        workerHealth
+	// batches holds the dispatched batches without an answer, oldest first.
+	batches               []*Batch
+	isDraining, isRemoved bool
+	// isUsable means that the worker is expected to take further batches.
+	isUsable bool
+	// freeAt is the expected end of the worker's batches, or Never if urgent work cannot count on it.
+	freeAt time.Duration
+
+	// set is the workerSet that contains the worker, or nil.
+	set *workerSet
+	// timerIndex is the position in Scheduler.timers, or -1.
+	timerIndex int
+	timerAt    time.Duration
+}
+
+// BatchCount returns the number of dispatched batches that the worker has not answered.
+func (w *Worker) BatchCount() int { return len(w.batches) }
+
+// slowdown returns the worker's run time over that of the stage's primary profile.
+func (w *Worker) slowdown() float64 { return w.replica.Slowdown() * w.versionFactor }
+
+// AddWorker makes a worker available for batches.
+func (s *Scheduler) AddWorker(now time.Duration, options WorkerOptions) *Worker {
+	pool := s.getPool(s.stages[options.Stage], min(max(options.Pool, 0), maxPoolIndex))
+	worker := &Worker{
+		WorkerOptions: options, pool: pool, timerIndex: -1, versionFactor: 1,
+		profile: s.model.ProfileOf(options.Stage, options.Version),
+	}
+	worker.health = newWorkerHealth(now, pool, worker.profile)
+	pool.workers = append(pool.workers, worker)
+	pool.stage.addReplica(worker)
+	s.updateWorker(now, worker)
+	return worker
+}
+
+// DrainWorker stops dispatch to worker. Its batches complete as usual.
+func (s *Scheduler) DrainWorker(now time.Duration, worker *Worker) {
+	worker.isDraining = true
+	s.updateWorker(now, worker)
+}
+
+// RemoveWorker reports that the connection to worker has closed. Its batches
+// are requeued or failed by the stage's effect mode, and must not be passed to
+// Complete or ConfirmRevocation afterwards.
+func (s *Scheduler) RemoveWorker(now time.Duration, worker *Worker) {
+	if worker.isRemoved {
+		return
+	}
+	worker.isRemoved = true
+	s.abandonBatches(now, worker)
+	worker.batches = nil
+	pool := worker.pool
+	pool.workers = slices.DeleteFunc(pool.workers, func(other *Worker) bool { return other == worker })
+	pool.stage.removeReplica(worker)
+	s.updateWorker(now, worker)
+}
+
+// updateWorker derives the set and the timer of worker from its batches.
+func (s *Scheduler) updateWorker(now time.Duration, worker *Worker) {
+	set, timerAt := worker.selectSet(now)
+	if len(worker.batches) > 0 {
+		timerAt = min(timerAt, nextEscalationAt(worker.batches[0]))
+	}
+	worker.updateAvailability()
+	if set != worker.set || set == &worker.pool.prefetchable {
+		worker.moveTo(set)
+		if set != nil {
+			worker.pool.requestDispatch()
+		}
+	}
+	s.timers.reset(worker, timerAt)
+}
+
+func (w *Worker) updateAvailability() {
+	isUsable := !w.isRemoved && !w.isDraining && (len(w.batches) == 0 || w.batches[0].escalation < escalationHedged)
+	switch {
+	case isUsable && !w.isUsable:
+		w.pool.stage.usableWorkers++
+	case !isUsable && w.isUsable:
+		w.pool.stage.usableWorkers--
+	}
+	w.isUsable = isUsable
+	switch {
+	case !isUsable || w.health.isStraggler:
+		w.freeAt = Never
+	case len(w.batches) > 0:
+		w.freeAt = w.lastBatch().expectedAt
+	default:
+		w.freeAt = w.health.suspendedUntil
+	}
+}
+
+// selectSet returns the set that the worker belongs in, or nil, and the time at
+// which that changes without an event.
+func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Duration) {
+	pool, health := w.pool, &w.health
+	switch {
+	case w.isRemoved || w.isDraining:
+		return nil, Never
+	case now < health.suspendedUntil:
+		return nil, health.suspendedUntil
+	case len(w.batches) == 0 && health.isStraggler && now < health.probeAt:
+		return &pool.stragglers, health.probeAt
+	case len(w.batches) == 0:
+		return &pool.idle, Never
+	case !w.canPrefetch():
+		return nil, Never
+	}
+	if prefetchAt := w.lastBatch().expectedAt - pool.stage.prefetchLead.value(); now < prefetchAt {
+		return nil, prefetchAt
+	}
+	return &pool.prefetchable, Never
+}
+
+// canPrefetch reports whether the end of the worker's batches is predictable
+// enough to queue another one behind them.
+func (w *Worker) canPrefetch() bool {
+	stage, running, depth := w.pool.stage, w.batches[0], maxBatchesInFlight
+	if stage.isAtMostOnce() {
+		depth = 2 // every batch in flight is in doubt if the worker is lost
+	}
+	return len(w.batches) < depth && running.escalation == escalationNone && !running.hasSuspects &&
+		w.startDeviation() <= maxPrefetchDeviation*stage.medianLatency.value() &&
+		!w.health.isStraggler && w.health.limitBatchSize(stage.maxBatch) == stage.maxBatch
+}
+
+func (w *Worker) lastBatch() *Batch { return w.batches[len(w.batches)-1] }
+
+func (s *Scheduler) expireWorkerTimers(now time.Duration) {
+	for s.timers.earliest() <= now {
+		worker := s.timers[0]
+		if len(worker.batches) > 0 && nextEscalationAt(worker.batches[0]) <= now {
+			s.escalate(now, worker)
+		}
+		s.updateWorker(now, worker)
+	}
+}
+
+// startDeviation bounds the standard deviation of the start of a further batch.
+func (w *Worker) startDeviation() (sum time.Duration) {
+	for _, batch := range w.batches {
+		sum += batch.deviation
+	}
+	return sum
+}
+
+// workerSet holds workers by ascending startDeviation, then in the order of their insertion.
+type workerSet []*Worker
+
+func (w *Worker) moveTo(set *workerSet) {
+	if w.set != nil {
+		index := slices.Index(*w.set, w)
+		*w.set = slices.Delete(*w.set, index, index+1)
+	}
+	if w.set = set; set != nil {
+		index := len(*set)
+		for index > 0 && (*set)[index-1].startDeviation() > w.startDeviation() {
+			index--
+		}
+		*set = slices.Insert(*set, index, w)
+	}
+}
+
+// workerTimers is a heap.Interface ordered by Worker.timerAt.
+type workerTimers []*Worker
+
+func (t workerTimers) earliest() time.Duration {
+	if len(t) == 0 {
+		return Never
+	}
+	return t[0].timerAt
+}
+
+func (t *workerTimers) reset(worker *Worker, at time.Duration) {
+	worker.timerAt = at
+	switch {
+	case worker.timerIndex >= 0 && at == Never:
+		heap.Remove(t, worker.timerIndex)
+	case worker.timerIndex >= 0:
+		heap.Fix(t, worker.timerIndex)
+	case at != Never:
+		heap.Push(t, worker)
+	}
+}
+
+func (t workerTimers) Len() int           { return len(t) }
+func (t workerTimers) Less(i, j int) bool { return t[i].timerAt < t[j].timerAt }
+
+func (t workerTimers) Swap(i, j int) {
+	t[i], t[j] = t[j], t[i]
+	t[i].timerIndex, t[j].timerIndex = i, j
+}
+
+func (t *workerTimers) Push(value any) {
+	worker := value.(*Worker)
+	worker.timerIndex = len(*t)
+	*t = append(*t, worker)
+}
+
+func (t *workerTimers) Pop() any {
+	last := len(*t) - 1
+	worker := (*t)[last]
+	(*t)[last], *t = nil, (*t)[:last]
+	worker.timerIndex = -1
+	return worker
+}

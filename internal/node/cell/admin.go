@@ -1,0 +1,111 @@
+package cell
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
+)
+
+// adminService serves pb.Admin to gateways, which have checked the admin token.
+type adminService struct {
+	pb.UnimplementedAdminServer
+	node *Node
+}
+
+// callLeader is call for gRPC handlers: on a node that does not lead, or ceases
+// to, it returns codes.Unavailable.
+func callLeader[T any](ctx context.Context, node *Node, start func(l *leader, finish func(T, error))) (result T, err error) {
+	err = errNotLeader
+	if l := node.leader.Load(); l != nil {
+		result, err = call(ctx, l, func(finish func(T, error)) { start(l, finish) })
+	}
+	if errors.Is(err, errNotLeader) {
+		err = status.Error(codes.Unavailable, err.Error())
+	}
+	return result, err
+}
+
+func (s *adminService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.CellStatus, error) {
+	cellStatus, err := callLeader(ctx, s.node, (*leader).readStatus)
+	if err != nil {
+		return nil, err
+	}
+	cellStatus.Gateways = s.node.peers.listGateways()
+	for _, member := range s.node.log.Status().Members {
+		cellStatus.Members = append(cellStatus.Members, &pb.MemberStatus{
+			Name: member.Name, Address: member.Address, Voter: member.Voter, Active: member.Active, LagEntries: member.LagEntries,
+		})
+	}
+	return cellStatus, nil
+}
+
+func (l *leader) readStatus(finish func(*pb.CellStatus, error)) {
+	askDispatcher(l, func(d *dispatcher) *pb.CellStatus {
+		return &pb.CellStatus{UnfinishedBytes: uint64(d.unfinishedBytes), Stages: d.getStageStatus()}
+	}, func(dispatched *pb.CellStatus) { finish(l.buildStatus(dispatched), nil) })
+}
+
+// buildStatus adds the leader's part to the dispatcher's.
+func (l *leader) buildStatus(dispatched *pb.CellStatus) *pb.CellStatus {
+	cellStatus := &pb.CellStatus{
+		Cell: uint32(l.node.identity.Cell), CellCount: uint32(l.node.identity.CellCount), Term: l.term, Leader: l.node.name,
+		ChainVersion: l.chain.Version, Policy: l.chain.Policy, UptimeUs: (l.now - l.startedAt).Microseconds(),
+		UnfinishedRequests: uint64(l.unfinishedCount), UnfinishedBytes: dispatched.UnfinishedBytes, Stages: dispatched.Stages,
+	}
+	for _, stream := range l.streamStatus {
+		cellStatus.Streams = append(cellStatus.Streams, &pb.StreamStatus{
+			Name: stream.Name, Accepted: stream.Accepted, OnTime: stream.OnTime, Late: stream.Late, Failed: stream.Failed,
+		})
+	}
+	return cellStatus
+}
+
+func (s *adminService) GetChain(ctx context.Context, _ *pb.GetChainRequest) (*pb.Chain, error) {
+	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) { finish(l.chain, nil) })
+}
+
+func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainRequest) (*pb.Chain, error) {
+	next := request.GetChain()
+	if err := config.ValidateChain(next); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) {
+		askDispatcher(l, func(d *dispatcher) error { return d.admission.CheckReservations(next) }, func(reservationErr error) {
+			if err := l.checkChainChange(next, reservationErr); err != nil || request.DryRun {
+				finish(next, err)
+				return
+			}
+			l.proposeChain(next, func() { finish(next, nil) })
+		})
+	})
+}
+
+func (l *leader) checkChainChange(next *pb.Chain, reservationErr error) error {
+	if l.isChainChanging || next.Version != l.chain.Version+1 {
+		return status.Errorf(codes.Aborted, "chain version %d does not follow the latest version; read the chain again", next.Version)
+	}
+	if err := config.ValidateChainChange(l.chain, next); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	if reservationErr != nil {
+		return status.Error(codes.FailedPrecondition, reservationErr.Error())
+	}
+	return nil
+}
+
+func (l *leader) proposeChain(next *pb.Chain, onCommit func()) {
+	l.isChainChanging = true
+	l.awaitCommit(func() {
+		l.isChainChanging = false
+		l.setChain(next)
+		l.dispatcher.post(func() { l.dispatcher.updateChain(next) })
+		l.node.peers.announceChain(l.term, next)
+		l.node.logger.Info("the chain changed", "version", next.Version)
+		onCommit()
+	}).Chain = next
+}

@@ -1,0 +1,120 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
+)
+
+const (
+	maxFeedWait = 30 * time.Second
+	// feedPageBytes leaves room for a last block below gRPC's default limit of 4 MiB.
+	feedPageBytes = 1 << 20
+)
+
+var sinkNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
+
+// feedService serves pb.Feed to gateways, which have checked the admin token.
+type feedService struct {
+	pb.UnimplementedFeedServer
+	node *Node
+}
+
+// ReadFeed needs no read barrier for the effects that it returns, because they
+// are committed and immutable.
+func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest) (*pb.ReadFeedResponse, error) {
+	l, store := s.node.leader.Load(), s.node.ledger
+	if l == nil {
+		return nil, status.Error(codes.Unavailable, errNotLeader.Error())
+	}
+	if request.Offset > store.GetFeedStatus().EndOffset {
+		// A newer leader may have served the offset. Only a commit rules that out.
+		if _, err := s.commitChanges(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if request.Offset == store.GetFeedStatus().EndOffset {
+		waitContext, cancel := context.WithTimeout(ctx, toDuration(min(request.WaitUs, maxFeedWait.Microseconds())))
+		defer cancel()
+		defer context.AfterFunc(l.ctx, cancel)()
+		// A timeout gives an empty page, and ReadFeed reports a storage error.
+		_ = store.WaitForEffect(waitContext, request.Offset)
+	}
+	effects, err := store.ReadFeed(request.Offset, feedPageBytes)
+	if errors.Is(err, ledger.ErrOffsetOutOfRange) {
+		return nil, status.Error(codes.OutOfRange, err.Error())
+	} else if err != nil {
+		s.node.stop(err)
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return &pb.ReadFeedResponse{Effects: effects, EndOffset: store.GetFeedStatus().EndOffset, ClusterId: s.node.identity.ClusterID}, nil
+}
+
+func (s *feedService) GetFeedStatus(ctx context.Context, _ *pb.GetFeedStatusRequest) (*pb.FeedStatus, error) {
+	return s.commitChanges(ctx)
+}
+
+func (s *feedService) RegisterSink(ctx context.Context, request *pb.RegisterSinkRequest) (*pb.FeedStatus, error) {
+	feed, err := s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_REGISTER, Name: request.Name})
+	if err == nil && feed.FindSink(request.Name) == nil {
+		return nil, status.Errorf(codes.ResourceExhausted, "cell %d has %d sinks and the limit is %d", feed.Cell, len(feed.Sinks), ledger.MaxSinkCount)
+	}
+	return feed, err
+}
+
+func (s *feedService) AcknowledgeSink(ctx context.Context, request *pb.AcknowledgeSinkRequest) (*pb.FeedStatus, error) {
+	if clusterID := s.node.identity.ClusterID; request.ClusterId != clusterID {
+		return nil, status.Errorf(codes.FailedPrecondition, "cluster_id is %q, but this cluster is %q", request.ClusterId, clusterID)
+	}
+	feed, err := s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_ACKNOWLEDGE, Name: request.Name, Offset: request.Offset})
+	if err != nil {
+		return nil, err
+	}
+	switch sink := feed.FindSink(request.Name); {
+	case sink == nil:
+		return nil, status.Errorf(codes.NotFound, "sink %q is not registered in cell %d", request.Name, feed.Cell)
+	case sink.Offset < request.Offset:
+		return nil, status.Errorf(codes.OutOfRange, "offset %d is after the end of the feed", request.Offset)
+	default:
+		return feed, nil
+	}
+}
+
+func (s *feedService) RemoveSink(ctx context.Context, request *pb.RemoveSinkRequest) (*pb.FeedStatus, error) {
+	return s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_REMOVE, Name: request.Name})
+}
+
+func (s *feedService) changeSink(ctx context.Context, change *wire.SinkChange) (*pb.FeedStatus, error) {
+	if !sinkNamePattern.MatchString(change.Name) {
+		return nil, status.Errorf(codes.InvalidArgument, "sink name %.80q must have 1 to 64 ASCII letters, digits, '.', '_' or '-'", change.Name)
+	}
+	return s.commitChanges(ctx, change)
+}
+
+// commitChanges returns the status after an entry with changes has committed.
+// Without changes it is a linearizable read.
+func (s *feedService) commitChanges(ctx context.Context, changes ...*wire.SinkChange) (*pb.FeedStatus, error) {
+	index, err := callLeader(ctx, s.node, func(l *leader, finish func(uint64, error)) {
+		entry := l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) })
+		entry.SinkChanges = append(entry.SinkChanges, changes...)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.node.ledger.WaitUntilStored(ctx, index); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	id, feed := s.node.identity, s.node.ledger.GetFeedStatus()
+	return &pb.FeedStatus{
+		ClusterId: id.ClusterID, Cell: uint32(id.Cell), CellCount: uint32(id.CellCount),
+		StartOffset: feed.StartOffset, EndOffset: feed.EndOffset, Sinks: feed.Sinks,
+	}, nil
+}

@@ -1,0 +1,91 @@
+package cell
+
+import (
+	"fmt"
+
+	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// Store lookups run beside a link's reader, so that one that waits for the disk
+// delays neither other submissions nor the link's credit.
+const (
+	lookupGoroutines  = 4
+	lookupQueueLength = 64
+)
+
+// gatewaySession is one gateway link as one leader sees it.
+type gatewaySession struct {
+	leader *leader
+	peer   *peer
+	// replies, and an estimate of their size, belong to the event loop.
+	replies    []*wire.Reply
+	replyBytes int
+}
+
+// serveGateway reads a gateway's link until it closes.
+func (n *Node) serveGateway(link *transport.Link) error {
+	var first wire.FromGateway
+	if err := link.Receive(&first); err != nil {
+		return err
+	}
+	hello := first.GetHello()
+	if int(hello.GetCell()) != n.identity.Cell || int(hello.GetCellCount()) != n.identity.CellCount {
+		reason := fmt.Sprintf("gateway %q expects cell %d of %d, but log node %q holds cell %d of %d",
+			hello.GetName(), hello.GetCell(), hello.GetCellCount(), n.name, n.identity.Cell, n.identity.CellCount)
+		return n.reject(link, &wire.ToGateway{Rejection: reason}, reason)
+	}
+	gateway := n.peers.add(link, hello.Name, true)
+	defer n.peers.remove(gateway)
+	lookups := make(chan *submissionBatch, lookupQueueLength)
+	defer close(lookups)
+	for range lookupGoroutines {
+		n.tasks.Go(func() {
+			for batch := range lookups {
+				batch.gateway.leader.receiveSubmissions(batch)
+			}
+		})
+	}
+	session := &gatewaySession{}
+	var gatewayClock clockAnchor
+	for {
+		message := &wire.FromGateway{}
+		if err := link.Receive(message); err != nil {
+			return err
+		}
+		receivedAt := n.getTime()
+		delay := gatewayClock.measureDelay(receivedAt, toDuration(message.ClockUs))
+		l := n.leader.Load()
+		if l == nil || l.term != message.Term {
+			continue
+		}
+		if session.leader != l {
+			session = &gatewaySession{leader: l, peer: gateway}
+		}
+		if message.Demand != nil {
+			l.post(func() { l.grantCredit(gateway, message.Demand) })
+		}
+		if len(message.Refusals) > 0 {
+			l.post(func() { l.recordRefusals(message.Refusals) })
+		}
+		if len(message.Submissions) > 0 {
+			lookups <- &submissionBatch{gateway: session, sentAt: receivedAt - delay, delay: delay, submissions: message.Submissions}
+		}
+	}
+}
+
+func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
+	d := l.dispatcher
+	state := admission.State{
+		Scheduler:   d.scheduler,
+		CommitDelay: l.proposals.getCommitDelay(l.now),
+		StorageFull: l.node.ledger.IsStorageFull(),
+	}
+	postedAt := l.now
+	d.post(func() {
+		state.UnfinishedBytes = d.unfinishedBytes
+		state.CommitDelay += d.now - postedAt // a saturated dispatcher delays outcomes as a slow log does
+		gateway.send(&wire.ToGateway{Grant: d.admission.Grant(d.now, gateway.id, demand, state)})
+	})
+}

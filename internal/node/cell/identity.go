@@ -1,0 +1,66 @@
+package cell
+
+import (
+	"fmt"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/raftlog"
+)
+
+// Subdirectories of a log node's data directory.
+const (
+	raftDirectory   = "raft"
+	ledgerDirectory = "ledger"
+)
+
+// identity says which cell a log node belongs to.
+type identity struct {
+	ClusterID       string
+	Cell, CellCount int
+	Members         []config.Member
+}
+
+// findIdentity locates the log node called name in the cluster.
+func findIdentity(cluster *config.Node, name string) (identity, config.Member, error) {
+	member, cell, found := cluster.FindMember(name)
+	if !found {
+		return identity{}, member, fmt.Errorf("the cluster directory lists no log node named %q", name)
+	}
+	return identity{ClusterID: cluster.ClusterID, Cell: cell, CellCount: len(cluster.Cells), Members: cluster.Cells[cell].Members}, member, nil
+}
+
+// getGroupID names the Raft group. It includes the cell count, which decides
+// where a key lives, so data written under another count does not open.
+func (i identity) getGroupID() string {
+	return fmt.Sprintf("%s/cell-%d-of-%d", i.ClusterID, i.Cell, i.CellCount)
+}
+
+func (i identity) listRaftMembers() []raftlog.Member {
+	members := make([]raftlog.Member, len(i.Members))
+	for index, member := range i.Members {
+		members[index] = raftlog.Member{Name: member.Name, Address: member.Address}
+	}
+	return members
+}
+
+// BootstrapOptions describes one founding member of a cell.
+type BootstrapOptions struct {
+	ClusterID       string
+	Cell, CellCount int
+	Name            string
+	Members         []config.Member
+	Chain           *pb.Chain
+}
+
+// Bootstrap creates a founding member's data directory. It is run once for each
+// member, with the same members and chain.
+func Bootstrap(dataDirectory string, options BootstrapOptions) error {
+	firstEntry, err := (&wire.LogEntry{Chain: options.Chain}).MarshalVT()
+	if err != nil {
+		return fmt.Errorf("encode the chain: %w", err)
+	}
+	id := identity{ClusterID: options.ClusterID, Cell: options.Cell, CellCount: options.CellCount, Members: options.Members}
+	return raftlog.Bootstrap(GetLogDirectory(dataDirectory), id.getGroupID(), options.Name, id.listRaftMembers(), firstEntry)
+}

@@ -1,0 +1,182 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/timeline"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	// maxQueuedSubmissions bounds the gateway messages that wait for the loop. A
+	// full queue blocks the links' readers, and through them the gateways.
+	maxQueuedSubmissions = 1024
+	// modelInterval is how often the cost model is logged. It also keeps the log
+	// clock of an idle cell moving.
+	modelInterval = time.Second
+)
+
+var errNotLeader = errors.New("this node does not lead the cell")
+
+// leader serves one term. Its event loop owns the requests' log records and the
+// replies to gateways; its dispatcher's loop owns the scheduling.
+type leader struct {
+	node       *Node
+	term       uint64
+	dispatcher *dispatcher
+	// ctx ends with the term.
+	ctx    context.Context // the leader is the scope of this context
+	cancel context.CancelFunc
+	// publishedChain is chain, for other goroutines.
+	publishedChain  atomic.Pointer[pb.Chain]
+	submissionSlots chan struct{}
+	// storeIsCurrent is closed once the store holds every earlier term's outcomes.
+	storeIsCurrent chan struct{}
+	// isTransferring is set once a handover asks Raft to move the leadership.
+	isTransferring atomic.Bool
+	// lastSequence numbers the candidates for acceptance, so request IDs have gaps.
+	lastSequence atomic.Uint64
+	// clockOffset converts the node's clock to the log clock. It does not change.
+	clockOffset time.Duration
+	// clockLostTerm is the last term that began after an outage of unknown length, or 0.
+	clockLostTerm uint64
+
+	// The remaining fields belong to the event loop.
+	eventLoop
+	startedAt time.Duration
+
+	chain         *pb.Chain
+	streamIndexes map[string]int
+	streamStatus  []*pb.StreamStatus
+	// isChainChanging is set while a new chain version is proposed.
+	isChainChanging bool
+
+	proposals proposals
+	index     requestIndex
+	timeline  timeline.Recorder
+	// timings is the buffer of recordCompletion.
+	timings []pb.StageTiming
+
+	unfinishedCount int
+	modelLoggedAt   time.Duration
+
+	// handoff and the replies of repliedGateways leave at the end of the pass.
+	handoff         handoff
+	repliedGateways []*gatewaySession
+}
+
+// newLeader returns a leader that queues its events until takeOver starts it. Both
+// run on the apply goroutine.
+func newLeader(node *Node, term uint64) (*leader, error) {
+	l := &leader{
+		node: node, term: term, submissionSlots: make(chan struct{}, maxQueuedSubmissions), startedAt: node.getTime(),
+		proposals: newProposals(), clockLostTerm: node.ledger.ClockLostTerm(), storeIsCurrent: make(chan struct{}),
+	}
+	l.init(l.startedAt)
+	l.setChain(node.ledger.Chain())
+	l.timings = make([]pb.StageTiming, len(l.chain.Stages))
+	var err error
+	if l.dispatcher, err = newDispatcher(l, l.chain); err != nil {
+		return nil, err
+	}
+	l.ctx, l.cancel = context.WithCancel(node.running)
+	var isClockKnown bool
+	if l.clockOffset, isClockKnown = node.estimateClockOffset(); !isClockKnown {
+		l.proposals.open(l.now, 0).entry.ClockLost, l.clockLostTerm = true, term
+	}
+	return l, nil
+}
+
+// start runs the term's goroutines, which end with it.
+func (l *leader) start(inherited *inheritance, handover *wire.Handover) {
+	tasks, d := &l.node.tasks, l.dispatcher
+	tasks.Go(func() { l.run(l.ctx, l.node.getTime, l.finishPass) })
+	tasks.Go(func() {
+		runtime.LockOSThread() // the scheduler's state stays in one core's cache
+		defer runtime.UnlockOSThread()
+		d.now = l.node.getTime()
+		d.inherit(inherited, handover)
+		d.run(l.ctx, l.node.getTime, d.finishPass)
+	})
+	tasks.Go(l.encodeProposals)
+	tasks.Go(l.watchMembers)
+	tasks.Go(l.recordTimeline)
+}
+
+func (l *leader) finishPass() (wakeAt time.Duration) {
+	l.flushHandoff()
+	wakeAt = l.propose()
+	l.sendReplies()
+	if l.now-l.modelLoggedAt >= modelInterval {
+		l.logModel()
+	}
+	l.index.evict(l.now, l.node.ledger.StoredIndex)
+	return min(wakeAt, l.now+evictionDelay)
+}
+
+func (l *leader) flushHandoff() {
+	if requests := l.handoff; len(requests.added)+len(requests.released)+len(requests.finished) > 0 {
+		l.handoff = handoff{}
+		l.dispatcher.post(func() { l.dispatcher.receiveHandoff(requests) })
+	}
+}
+
+// askDispatcher runs read on the dispatcher's loop, and then use on the leader's,
+// after everything that the dispatcher reported before read.
+func askDispatcher[T any](l *leader, read func(*dispatcher) T, use func(T)) {
+	d := l.dispatcher
+	d.post(func() {
+		value := read(d)
+		d.report(func() { use(value) })
+	})
+}
+
+// call runs start on the loop and waits until it calls finish, which may be
+// later, from another event. After an error from ctx or errNotLeader, start may
+// or may not have run.
+func call[T any](ctx context.Context, l *leader, start func(finish func(T, error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	l.post(func() { start(func(value T, err error) { results <- result{value, err} }) })
+	var zero T
+	select {
+	case finished := <-results:
+		return finished.value, finished.err
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	case <-l.ctx.Done():
+		return zero, errNotLeader
+	}
+}
+
+func (l *leader) setChain(chain *pb.Chain) {
+	l.chain = chain
+	l.publishedChain.Store(chain)
+	l.streamIndexes = indexStreams(chain)
+	for _, stream := range chain.Streams[len(l.streamStatus):] {
+		l.streamStatus = append(l.streamStatus, &pb.StreamStatus{Name: stream.Name})
+	}
+}
+
+func indexStreams(chain *pb.Chain) map[string]int {
+	indexes := make(map[string]int, len(chain.GetStreams()))
+	for index, stream := range chain.GetStreams() {
+		indexes[stream.Name] = index
+	}
+	return indexes
+}
+
+func (l *leader) logModel() {
+	l.modelLoggedAt = l.now
+	askDispatcher(l, func(d *dispatcher) []byte { return d.scheduler.EncodeModel() }, func(model []byte) {
+		l.proposals.open(l.now, len(model)).entry.Model = model
+	})
+}

@@ -1,0 +1,107 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/storage/raftlog"
+)
+
+// GetLogDirectory returns the directory of the Raft log in a node's data directory.
+func GetLogDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, raftDirectory) }
+
+// membersService serves pb.Members to gateways, which have checked the admin token.
+type membersService struct {
+	pb.UnimplementedMembersServer
+	node *Node
+}
+
+// confirmLeadership keeps a deposed leader from answering with old members.
+func (s *membersService) confirmLeadership(ctx context.Context) error {
+	if l := s.node.leader.Load(); l == nil || s.node.log.ReadBarrier(ctx, l.term) != nil {
+		return status.Error(codes.Unavailable, errNotLeader.Error())
+	}
+	return nil
+}
+
+func (s *membersService) ReplaceMember(ctx context.Context, request *pb.ReplaceMemberRequest) (*pb.ReplacementProgress, error) {
+	if _, _, err := net.SplitHostPort(request.NewAddress); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "new_address must be HOST:PORT: %v", err)
+	}
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	err := s.node.log.ReplaceMember(request.OldName, raftlog.Member{Name: request.NewName, Address: request.NewAddress})
+	return describeReplacement(s.node.log.Status().Members, request.NewName), convertChangeError(err)
+}
+
+func (s *membersService) CancelReplacement(ctx context.Context, request *pb.CancelReplacementRequest) (*pb.CancellationProgress, error) {
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	err := s.node.log.CancelReplacement(request.NewName)
+	return &pb.CancellationProgress{Done: err == nil}, convertChangeError(err)
+}
+
+// convertChangeError returns nil for a change that the caller only has to poll.
+func convertChangeError(err error) error {
+	switch {
+	case err == nil || errors.Is(err, raftlog.ErrChangeInProgress):
+		return nil
+	case errors.Is(err, raftlog.ErrNotLeader):
+		return status.Error(codes.Unavailable, err.Error())
+	default:
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+}
+
+func describeReplacement(members []raftlog.MemberStatus, newName string) *pb.ReplacementProgress {
+	index := slices.IndexFunc(members, func(member raftlog.MemberStatus) bool { return member.Name == newName })
+	if index < 0 {
+		return &pb.ReplacementProgress{Phase: pb.ReplacementProgress_PHASE_PROPOSED}
+	}
+	member := members[index]
+	progress := &pb.ReplacementProgress{
+		SnapshotSentBytes: member.SnapshotSentBytes, SnapshotTotalBytes: member.SnapshotTotalBytes, LagEntries: member.LagEntries,
+	}
+	switch {
+	case member.Replaces == "":
+		progress.Phase = pb.ReplacementProgress_PHASE_DONE
+	case !member.Active:
+		progress.Phase = pb.ReplacementProgress_PHASE_WAITING_FOR_NODE
+	case member.SnapshotTotalBytes > 0:
+		progress.Phase = pb.ReplacementProgress_PHASE_SENDING_SNAPSHOT
+	default:
+		progress.Phase = pb.ReplacementProgress_PHASE_CATCHING_UP
+	}
+	return progress
+}
+
+func (s *membersService) CheckSafeToStop(ctx context.Context, request *pb.CheckSafeToStopRequest) (*pb.StopSafety, error) {
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	// A script that has just stopped one node asks about the next at once.
+	select {
+	case <-time.After(raftlog.ActivityTimeout * 3 / 2):
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.node.log.CheckSafeToStop(request.Name); errors.Is(err, raftlog.ErrNotLeader) {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	} else if err != nil {
+		return &pb.StopSafety{Reason: err.Error()}, nil // the error is the answer
+	}
+	return &pb.StopSafety{Safe: true}, nil
+}

@@ -1,0 +1,141 @@
+package cell
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/timeline"
+	"example.com/vireo/internal/storage/raftlog"
+)
+
+// scrapeTimeout bounds a scrape's wait for the leader's event loop.
+const scrapeTimeout = time.Second
+
+// NewCollector returns the node's metrics. Only the leader reports streams,
+// stages, members and sinks, so sums over a cell count each of them once; its
+// counters restart with each term.
+func (n *Node) NewCollector() prometheus.Collector { return collector{n} }
+
+// CheckReadiness reports ready while the node votes and knows its cell's leader.
+func (n *Node) CheckReadiness() (state string, isReady bool) {
+	raft := n.log.Status()
+	if raft.State == raftlog.StateFollower && raft.Leader == "" {
+		return "no_leader", false
+	}
+	return string(raft.State), raft.State == raftlog.StateLeader || raft.State == raftlog.StateFollower
+}
+
+type collector struct{ node *Node }
+
+// Describe sends nothing, which makes the collector unchecked: its set of
+// metrics changes with the leadership.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	n := c.node
+	cell := metricWriter{metrics, prometheus.Labels{"cell": strconv.Itoa(n.identity.Cell)}}
+	raft := n.log.Status()
+	cell.writeGauge("vireo_raft_term", "The node's Raft term.", float64(raft.Term))
+	cell.writeGauge("vireo_raft_commit_index", "The highest log index known to be committed.", float64(raft.CommitIndex))
+	cell.writeGauge("vireo_raft_applied_index", "The highest log index that the node has applied.", float64(raft.AppliedIndex))
+	cell.withLabel("state", string(raft.State)).writeGauge("vireo_raft_state", "1 for the node's current Raft state.", 1)
+	cell.writeGauge("vireo_storage_full", "1 if the node's disk or memory is too full for new requests.", toGaugeValue(n.ledger.IsStorageFull()))
+	cell.writeGauge("vireo_index_memory_ratio", "The memory of the retained outcomes' index over its limit.", n.ledger.GetIndexMemoryRatio())
+
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	var commitDelay time.Duration
+	status, err := callLeader(ctx, n, func(l *leader, finish func(*pb.CellStatus, error)) {
+		commitDelay = l.proposals.getCommitDelay(l.now)
+		l.readStatus(finish)
+	})
+	cell.writeGauge("vireo_leader", "1 if the node schedules its cell.", toGaugeValue(err == nil))
+	if err != nil {
+		return
+	}
+	cell.writeGauge("vireo_raft_commit_delay_seconds", "The age of the oldest uncommitted entry.", commitDelay.Seconds())
+	cell.writeGauge("vireo_chain_version", "The version of the chain's configuration.", float64(status.ChainVersion))
+	cell.writeGauge("vireo_unfinished_requests", "Accepted requests without an outcome.", float64(status.UnfinishedRequests))
+	cell.writeGauge("vireo_unfinished_bytes", "The payloads, inputs and effects of unfinished requests.", float64(status.UnfinishedBytes))
+	for _, member := range raft.Members {
+		writer := cell.withLabel("member", member.Name)
+		writer.writeGauge("vireo_raft_member_healthy", "1 if the member is a voter that the leader hears from.", toGaugeValue(member.Voter && member.Active))
+		writer.writeGauge("vireo_raft_member_lag_entries", "Committed entries that the member has not applied.", float64(member.LagEntries))
+	}
+	for _, stream := range status.Streams {
+		cell.withLabel("stream", stream.Name).writeStream(stream)
+	}
+	for _, stage := range status.Stages {
+		cell.withLabel("stage", stage.Name).writeStage(stage)
+	}
+	feed := n.ledger.GetFeedStatus()
+	cell.writeGauge("vireo_feed_retained_effects", "Effects that the feed holds.", float64(feed.EndOffset-feed.StartOffset))
+	for _, sink := range feed.Sinks {
+		cell.withLabel("sink", sink.Name).writeGauge("vireo_sink_lag_effects", "Effects that the sink has not acknowledged.", float64(feed.EndOffset-sink.Offset))
+	}
+}
+
+// metricWriter sends metrics that share labels.
+type metricWriter struct {
+	metrics chan<- prometheus.Metric
+	labels  prometheus.Labels
+}
+
+func (w metricWriter) withLabel(name, value string) metricWriter {
+	w.labels = maps.Clone(w.labels)
+	w.labels[name] = value
+	return w
+}
+
+func (w metricWriter) writeGauge(name, help string, value float64) {
+	w.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, w.labels), prometheus.GaugeValue, value)
+}
+
+func (w metricWriter) writeCounter(name, help string, value float64) {
+	w.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, w.labels), prometheus.CounterValue, value)
+}
+
+func (w metricWriter) writeStream(stream *pb.StreamStatus) {
+	w.writeCounter("vireo_accepted_total", "Requests whose accept has committed.", float64(stream.Accepted))
+	for outcome, count := range map[string]uint64{"on_time": stream.OnTime, "late": stream.Late, "failed": stream.Failed} {
+		w.withLabel("outcome", outcome).writeCounter("vireo_outcomes_total", "Committed outcomes.", float64(count))
+	}
+}
+
+func (w metricWriter) writeStage(stage *pb.StageStatus) {
+	w.writeGauge("vireo_stage_workers", "Workers that accept batches.", float64(stage.Workers))
+	w.writeGauge("vireo_stage_desired_replicas", "The replicas that the offered load needs; the signal for an autoscaler.", float64(stage.DesiredReplicas))
+	w.writeGauge("vireo_stage_queued_requests", "Requests that wait for a worker.", float64(stage.Queued))
+	w.writeGauge("vireo_stage_running_requests", "Requests that have been sent to a worker.", float64(stage.Running))
+	w.writeCounter("vireo_stage_batches_total", "Completed batches.", float64(stage.Batches))
+	w.writeCounter("vireo_stage_items_total", "Requests in completed batches.", float64(stage.Items))
+	w.writeCounter("vireo_stage_busy_seconds_total", "Run time, summed over batches.", toDuration(stage.BusyUs).Seconds())
+	w.writeCounter("vireo_stage_queue_seconds_total", "Queue time, summed over requests.", float64(stage.QueueUs)/1e6)
+	w.writeCounter("vireo_stage_run_seconds_total", "Run time, summed over requests.", float64(stage.RunUs)/1e6)
+	w.writeCounter("vireo_stage_budget_seconds_total", "Stage budgets, summed over requests.", float64(stage.BudgetUs)/1e6)
+
+	buckets := map[float64]uint64{}
+	var batchCount uint64
+	for bucket, count := range stage.PredictionErrorCounts {
+		batchCount += count
+		if percent := bucket + 1; slices.Contains([]int{1, 2, 5, 10, 20, 50, 100}, percent) {
+			buckets[float64(percent)/100] = batchCount
+		}
+	}
+	w.metrics <- prometheus.MustNewConstHistogram(
+		prometheus.NewDesc("vireo_stage_prediction_error_ratio", "|actual - predicted| / predicted run time of a batch.", nil, w.labels),
+		batchCount, float64(timeline.SumPredictionErrors(stage))/100, buckets)
+}
+
+func toGaugeValue(isTrue bool) float64 {
+	if isTrue {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,173 @@
+package cell
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/grpccodec"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/storage/raftlog"
+)
+
+const (
+	// handoverTimeout bounds a leader's graceful stop.
+	handoverTimeout = 15 * time.Second
+	// successorStartTime is how long a new leader takes to clear its backlog. Until
+	// then it needs both followers, and no flush or restart on a disk that they share.
+	successorStartTime = 500 * time.Millisecond
+	chainPollInterval  = 100 * time.Millisecond
+)
+
+// Options configures a log node.
+type Options struct {
+	Cluster       *config.Node
+	Name          string
+	DataDirectory string
+	// ListenAddress defaults to the node's address in Cluster.
+	ListenAddress string
+	// MemoryLimitBytes is the memory that the process may use, or 0 for no limit.
+	MemoryLimitBytes uint64
+	Dialer           transport.Dialer
+	Logger           *slog.Logger
+}
+
+// Node is a running log node.
+type Node struct {
+	name     string
+	identity identity
+	logger   *slog.Logger
+	// openedAt is the origin of the node's clock.
+	openedAt time.Time
+
+	mux    *transport.Mux
+	log    *raftlog.Node
+	ledger *ledger.Ledger
+	peers  peerRegistry
+	// leader is nil unless this node schedules. Only the apply goroutine sets it.
+	leader atomic.Pointer[leader]
+
+	// running ends when the node stops, and stop ends it with the cause.
+	running context.Context // the parent of each term's context
+	stop    context.CancelCauseFunc
+	// tasks counts the goroutines that may use the ledger.
+	tasks sync.WaitGroup
+
+	// These belong to the apply goroutine.
+	anchor  clockAnchor
+	standby standby
+}
+
+// Open opens the node's data and its listener. The caller must call Run.
+func Open(options Options) (*Node, error) {
+	id, member, err := findIdentity(options.Cluster, options.Name)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		name: options.Name, identity: id, logger: options.Logger, openedAt: time.Now(),
+		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}},
+	}
+	n.mux, err = transport.Listen(cmp.Or(options.ListenAddress, member.Address), options.Cluster.Credentials, n.logger)
+	if err != nil {
+		return nil, err
+	}
+	n.ledger, err = ledger.Open(filepath.Join(options.DataDirectory, ledgerDirectory), ledger.Options{
+		Logger: n.logger, OnCommit: n.observeCommit, MemoryLimitBytes: options.MemoryLimitBytes,
+	})
+	if err != nil {
+		return nil, errors.Join(err, n.mux.Close())
+	}
+	n.log, err = raftlog.Open(raftlog.Options{
+		Directory: GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
+		Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Logger: n.logger,
+	})
+	if err != nil {
+		return nil, errors.Join(err, n.ledger.Close(), n.mux.Close())
+	}
+	return n, nil
+}
+
+// Run serves until ctx ends or the node fails. When ctx ends, a leader first
+// hands its term over.
+func (n *Node) Run(ctx context.Context) error {
+	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	n.running, n.stop = running, stop
+	control := n.newControlServer()
+	n.tasks.Go(func() { stop(n.log.Run(running)) })
+	n.tasks.Go(func() { stop(control.Serve(n.mux.Listener(transport.ChannelControl))) })
+	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelGateway, n.serveGateway)) })
+	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelWorker, n.serveWorker)) })
+	n.logger.Info("the log node is listening", "address", n.mux.Addr().String(), "cell", n.identity.Cell)
+
+	var err error
+	select {
+	case <-running.Done():
+		err = context.Cause(running)
+	case <-ctx.Done():
+		n.handOver(running)
+		stop(nil)
+	}
+	control.Stop()
+	err = errors.Join(err, n.mux.Close())
+	n.tasks.Wait()
+	if err == nil {
+		// The next process then replays nothing, and so regains its vote sooner.
+		err = n.ledger.Flush()
+	}
+	return errors.Join(err, n.ledger.Close())
+}
+
+func (n *Node) newControlServer() *grpc.Server {
+	server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.ForceServerCodecV2(grpccodec.Codec{}))
+	pb.RegisterFeedServer(server, &feedService{node: n})
+	pb.RegisterAdminServer(server, &adminService{node: n})
+	pb.RegisterTimelineServer(server, &timelineService{node: n})
+	pb.RegisterMembersServer(server, &membersService{node: n})
+	return server
+}
+
+// handOver leaves the node a follower. It keeps voting for successorStartTime, and
+// hands over again if the leadership returns meanwhile. It does not wait after that:
+// the successor is then stopping too, and the two would keep choosing each other.
+func (n *Node) handOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	for _, votingTime := range []time.Duration{successorStartTime, 0} {
+		l := n.leader.Load()
+		if l == nil || len(n.identity.Members) == 1 {
+			return
+		}
+		if err := l.handOver(ctx); err != nil {
+			n.logger.Warn("stopping without a leadership transfer", "error", err)
+			return
+		}
+		time.Sleep(votingTime)
+	}
+}
+
+// getTime reads the node's monotonic clock.
+func (n *Node) getTime() time.Duration { return time.Since(n.openedAt) }
+
+// WaitForReservedRate returns the requests per second that the chain reserves in
+// this cell, once the node has a chain. It returns 0 if ctx ends first.
+func (n *Node) WaitForReservedRate(ctx context.Context) (rate float64) {
+	for n.ledger.Chain() == nil && ctx.Err() == nil {
+		time.Sleep(chainPollInterval)
+	}
+	for _, stream := range n.ledger.Chain().GetStreams() {
+		rate += stream.ReservedRate
+	}
+	return rate / float64(n.identity.CellCount)
+}

@@ -1,0 +1,133 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const rejectionTimeout = time.Second
+
+// peer is the link of a gateway or a worker. It outlives terms.
+type peer struct {
+	id        int
+	name      string
+	isGateway bool
+	link      *transport.Link
+}
+
+// send queues message. It fails only on a closed link, which the link's reader
+// reports.
+func (p *peer) send(message transport.Message) { _ = p.link.Send(message) }
+
+// peerRegistry tells every gateway and worker whether this node leads. Its lock
+// orders the announcements, so each peer's last one is the current one.
+type peerRegistry struct {
+	mutex      sync.Mutex
+	peers      map[int]*peer
+	lastID     int
+	leadership *wire.Leadership
+	chain      *pb.Chain // nil unless leading
+}
+
+func (r *peerRegistry) add(link *transport.Link, name string, isGateway bool) *peer {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastID++
+	added := &peer{id: r.lastID, name: name, isGateway: isGateway, link: link}
+	r.peers[added.id] = added
+	r.informLocked(added)
+	return added
+}
+
+func (r *peerRegistry) remove(removed *peer) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.peers, removed.id)
+}
+
+func (r *peerRegistry) announceLeadership(leadership *wire.Leadership, chain *pb.Chain) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.leadership, r.chain = leadership, chain
+	r.informAllLocked()
+}
+
+// announceMembers does nothing unless term is being led and addresses are new.
+func (r *peerRegistry) announceMembers(term uint64, addresses []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isLeadingLocked(term) && !slices.Equal(addresses, r.leadership.MemberAddresses) {
+		r.leadership = &wire.Leadership{Term: term, Leading: true, MemberAddresses: addresses}
+		r.informAllLocked()
+	}
+}
+
+// announceChain does nothing unless term is being led.
+func (r *peerRegistry) announceChain(term uint64, chain *pb.Chain) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isLeadingLocked(term) {
+		return
+	}
+	r.chain = chain
+	for _, p := range r.peers {
+		if p.isGateway {
+			p.send(&wire.ToGateway{Chain: chain})
+		}
+	}
+}
+
+func (r *peerRegistry) isLeadingLocked(term uint64) bool {
+	return r.leadership.Leading && r.leadership.Term == term
+}
+
+func (r *peerRegistry) informAllLocked() {
+	// Gateways come first, since they have more to do. After a handover the workers
+	// already know, and waking them would compete with the successor.
+	for _, p := range r.peers {
+		if p.isGateway {
+			r.informLocked(p)
+		}
+	}
+	for _, p := range r.peers {
+		if !p.isGateway && !r.leadership.HandedOver {
+			r.informLocked(p)
+		}
+	}
+}
+
+func (r *peerRegistry) informLocked(p *peer) {
+	if p.isGateway {
+		p.send(&wire.ToGateway{Leadership: r.leadership, Chain: r.chain})
+	} else {
+		p.send(&wire.ToWorker{Leadership: r.leadership})
+	}
+}
+
+func (r *peerRegistry) listGateways() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var names []string
+	for _, p := range r.peers {
+		if p.isGateway {
+			names = append(names, p.name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// reject sends message, which carries reason, as a link's last.
+func (n *Node) reject(link *transport.Link, message transport.Message, reason string) error {
+	n.logger.Warn("rejecting a peer", "address", link.RemoteAddr().String(), "reason", reason)
+	ctx, cancel := context.WithTimeout(context.Background(), rejectionTimeout)
+	defer cancel()
+	return errors.Join(errors.New(reason), link.Send(message), link.Flush(ctx))
+}

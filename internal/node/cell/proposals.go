@@ -1,0 +1,157 @@
+package cell
+
+import (
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	// proposalInterval is the least time between entries that are not full. Each
+	// entry costs every member several wake-ups and a share of an fsync.
+	proposalInterval = 750 * time.Microsecond
+	// maxEntryBytes closes an entry; its last record may take it past this.
+	maxEntryBytes = 1 << 20
+	// recordOverheadBytes is an upper estimate of a record without its payloads.
+	recordOverheadBytes = 256
+	// encodeQueueLength bounds the entries that wait to be encoded. The bytes in
+	// them are bounded by admission's byte budget.
+	encodeQueueLength = 4096
+	maxSpareProposals = 16
+)
+
+// proposal is a log entry with the work that waits for its commit.
+type proposal struct {
+	// entry holds the records that have no field of their own below.
+	entry    *wire.LogEntry
+	openedAt time.Duration
+	bytes    int
+
+	// accepts holds the encoded accept of each request in accepted.
+	accepts                  [][]byte
+	accepted                 []*request
+	checkpoints, completions []progressRecord
+	// released are enqueued at their stage, whose input this entry makes durable.
+	released []*request
+	onCommit []func()
+}
+
+// proposals queues a term's entries. They commit in order and without gaps, so
+// each commit belongs to the oldest one.
+type proposals struct {
+	uncommitted []*proposal
+	// proposedCount is how many of uncommitted are closed and proposed.
+	proposedCount int
+	proposedAt    time.Duration
+	encodeQueue   chan *proposal
+	// committedIndex is the log index of the last proposal that committed.
+	committedIndex uint64
+	// spare holds committed proposals, whose slices are reused.
+	spare []*proposal
+}
+
+func newProposals() proposals {
+	return proposals{encodeQueue: make(chan *proposal, encodeQueueLength)}
+}
+
+// open returns the proposal that takes a record with the given payload size.
+func (p *proposals) open(now time.Duration, payloadBytes int) *proposal {
+	if len(p.uncommitted) == p.proposedCount || p.uncommitted[len(p.uncommitted)-1].bytes >= maxEntryBytes {
+		opened := p.takeSpare()
+		opened.entry, opened.openedAt = &wire.LogEntry{}, now
+		p.uncommitted = append(p.uncommitted, opened)
+	}
+	last := p.uncommitted[len(p.uncommitted)-1]
+	last.bytes += payloadBytes + recordOverheadBytes
+	return last
+}
+
+func (p *proposals) takeSpare() *proposal {
+	last := len(p.spare) - 1
+	if last < 0 {
+		return &proposal{}
+	}
+	taken := p.spare[last]
+	p.spare = slices.Delete(p.spare, last, last+1)
+	return taken
+}
+
+// release keeps a committed proposal for reuse.
+func (p *proposals) release(committed *proposal) {
+	if len(p.spare) < maxSpareProposals {
+		*committed = proposal{
+			accepts: truncate(committed.accepts), accepted: truncate(committed.accepted), released: truncate(committed.released),
+			checkpoints: truncate(committed.checkpoints), completions: truncate(committed.completions),
+		}
+		p.spare = append(p.spare, committed)
+	}
+}
+
+// truncate empties values without keeping their targets alive.
+func truncate[T any](values []T) []T { return slices.Delete(values, 0, len(values)) }
+
+func (p *proposals) getCommitDelay(now time.Duration) time.Duration {
+	if len(p.uncommitted) == 0 {
+		return 0
+	}
+	return now - p.uncommitted[0].openedAt
+}
+
+// propose closes the open entries if they are due, and returns the time at which
+// it must be called again.
+func (l *leader) propose() (wakeAt time.Duration) {
+	p := &l.proposals
+	for p.proposedCount < len(p.uncommitted) {
+		next := p.uncommitted[p.proposedCount]
+		if next.bytes < maxEntryBytes && l.now < p.proposedAt+proposalInterval {
+			return p.proposedAt + proposalInterval
+		}
+		if next.bytes < maxEntryBytes && len(p.encodeQueue) > 0 {
+			return l.now + proposalInterval // closing it would only add an entry to the encoder's backlog
+		}
+		next.entry.ClockUs = (l.now + l.clockOffset).Microseconds()
+		select {
+		case p.encodeQueue <- next:
+			p.proposedCount, p.proposedAt = p.proposedCount+1, l.now
+		default:
+			return l.now + proposalInterval
+		}
+	}
+	return scheduler.Never
+}
+
+// encodeProposals runs beside the event loop.
+func (l *leader) encodeProposals() {
+	var encoder entryEncoder
+	for {
+		select {
+		case <-l.ctx.Done():
+			return
+		case proposed := <-l.proposals.encodeQueue:
+			data, err := encoder.encode(proposed)
+			if err != nil {
+				l.node.stop(err)
+				return
+			}
+			l.node.log.Propose(l.term, data)
+		}
+	}
+}
+
+// takeOldest removes and returns the proposal that has committed at index.
+func (p *proposals) takeOldest(index uint64) *proposal {
+	committed := p.uncommitted[0]
+	p.committedIndex = index
+	p.uncommitted[0], p.uncommitted, p.proposedCount = nil, p.uncommitted[1:], p.proposedCount-1
+	return committed
+}
+
+// awaitCommit returns the open entry. callback runs on the event loop once that
+// entry, and so every earlier record, has committed.
+func (l *leader) awaitCommit(callback func()) *wire.LogEntry {
+	open := l.proposals.open(l.now, 0)
+	open.onCommit = append(open.onCommit, callback)
+	return open.entry
+}

@@ -1,0 +1,50 @@
+package cell
+
+import (
+	"time"
+
+	"example.com/vireo/internal/protocol/slot"
+)
+
+// evictionDelay is how long a stored request stays in the index. A store lookup
+// that began before the request was stored is still usable for this long.
+const evictionDelay = 100 * time.Millisecond
+
+// requestIndex finds the requests that a store lookup may have missed.
+type requestIndex struct {
+	byDigest map[slot.Digest]*request
+	finished []finishedKey // in commit order
+
+	// floor is the highest log index of a completion that is not in the index. A
+	// lookup of a store that had not reached it proves nothing.
+	floor uint64
+
+	// The store had reached storedIndex at sampledAt.
+	storedIndex uint64
+	sampledAt   time.Duration
+}
+
+type finishedKey struct {
+	digest slot.Digest
+	// commitIndex is the log index of the completion.
+	commitIndex uint64
+}
+
+// evict drops a bounded number of the requests that have been in the store for
+// evictionDelay, so that one call never stalls the event loop.
+func (x *requestIndex) evict(now time.Duration, getStoredIndex func() uint64) {
+	const maxEvictions = 256
+	if now-x.sampledAt < evictionDelay {
+		return
+	}
+	for range maxEvictions {
+		if len(x.finished) == 0 || x.finished[0].commitIndex > x.storedIndex {
+			x.storedIndex, x.sampledAt = getStoredIndex(), now
+			return
+		}
+		oldest := x.finished[0]
+		x.finished = x.finished[1:]
+		x.floor = oldest.commitIndex
+		delete(x.byDigest, oldest.digest)
+	}
+}

@@ -1,0 +1,33 @@
+package cell
+
+import (
+	"testing"
+	"time"
+
+	"example.com/vireo/internal/protocol/slot"
+)
+
+func TestKeyLeavesTheIndexOnlyAfterTheStoreHasHeldIt(t *testing.T) {
+	stored, unstored := slot.Hash("s", "stored"), slot.Hash("s", "unstored")
+	index := requestIndex{
+		byDigest: map[slot.Digest]*request{stored: {}, unstored: {}},
+		finished: []finishedKey{{stored, 7}, {unstored, 9}},
+	}
+	for _, step := range []struct {
+		now           time.Duration
+		storedIndex   uint64
+		expectedCount int
+		expectedFloor uint64
+	}{
+		{now: time.Second, storedIndex: 8, expectedCount: 2},
+		{now: time.Second + evictionDelay - 1, storedIndex: 8, expectedCount: 2},
+		{now: time.Second + evictionDelay, storedIndex: 8, expectedCount: 1, expectedFloor: 7},
+		{now: time.Minute, storedIndex: 9, expectedCount: 1, expectedFloor: 7},
+		{now: time.Hour, storedIndex: 9, expectedCount: 0, expectedFloor: 9},
+	} {
+		index.evict(step.now, func() uint64 { return step.storedIndex })
+		if len(index.byDigest) != step.expectedCount || index.floor != step.expectedFloor {
+			t.Fatalf("after %+v the index has %d keys and the floor %d", step, len(index.byDigest), index.floor)
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package cell
+
+import (
+	"fmt"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/slot"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/sys/prefetch"
+)
+
+// maxWaiters bounds the calls that wait on one request.
+const maxWaiters = 1024
+
+// submissionBatch is one gateway message on its way to the event loop.
+type submissionBatch struct {
+	gateway *gatewaySession
+	// sentAt is delay before the message was read.
+	sentAt, delay time.Duration
+	submissions   []*wire.Submission
+	// candidates holds, by submission, the request to track if the key is new.
+	// It is nil where the mode accepts nothing.
+	candidates []*request
+	// records holds, by submission, what a store at storedIndex or later held.
+	records     []*ledger.Record
+	storedIndex uint64
+}
+
+// waiter is a submission that has not had its last reply.
+type waiter struct {
+	gateway        *gatewaySession
+	tag            uint64
+	waitForOutcome bool
+	isDuplicate    bool
+	// hasConflict is reported only once the original has committed.
+	hasConflict bool
+}
+
+// receiveSubmissions does the work that needs no leader state, beside the loop.
+func (l *leader) receiveSubmissions(batch *submissionBatch) {
+	batch.candidates = make([]*request, len(batch.submissions))
+	stageCount := len(l.publishedChain.Load().Stages)
+	accept := &wire.Accept{Id: &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term}}
+	for index, submission := range batch.submissions {
+		if submission.Request == nil {
+			submission.Request = &pb.Request{} // answered as an unknown stream
+		}
+		if submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT {
+			accept.Id.Sequence, accept.Request, accept.DeadlineUs = l.lastSequence.Add(1), submission.Request, submission.DeadlineUs
+			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
+			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), stageCount)
+		}
+	}
+	select {
+	case <-l.storeIsCurrent:
+		l.lookUpKeys(batch, 0)
+	case <-l.ctx.Done():
+	}
+}
+
+func (b *submissionBatch) getDueTime(submission *wire.Submission) time.Duration {
+	return b.sentAt + toDuration(submission.RemainingUs)
+}
+
+// getTransit omits the part of the way here that sentAt already accounts for.
+func (b *submissionBatch) getTransit(submission *wire.Submission) time.Duration {
+	transit := toDuration(submission.TransitUs)
+	return transit - min(b.delay, transit/2)
+}
+
+// getDigest returns the digest of the key of the submission at index.
+func (b *submissionBatch) getDigest(index int) slot.Digest {
+	if candidate := b.candidates[index]; candidate != nil {
+		return candidate.digest
+	}
+	return slot.Hash(b.submissions[index].Request.Stream, b.submissions[index].Request.Key)
+}
+
+// lookUpKeys reads the store once it has reached floor, and posts the batch.
+func (l *leader) lookUpKeys(batch *submissionBatch, floor uint64) {
+	if l.node.ledger.WaitUntilStored(l.ctx, floor) != nil {
+		return // the term or the node has ended
+	}
+	batch.storedIndex = l.node.ledger.StoredIndex()
+	contents := make([]*pb.Request, len(batch.submissions))
+	for index, submission := range batch.submissions {
+		contents[index] = submission.Request
+	}
+	var err error
+	if batch.records, err = l.node.ledger.Lookup(contents); err != nil {
+		l.node.stop(fmt.Errorf("look up keys: %w", err))
+		return
+	}
+	select {
+	case l.submissionSlots <- struct{}{}:
+		l.post(func() { l.handleSubmissions(batch) })
+	case <-l.ctx.Done():
+	}
+}
+
+func (l *leader) handleSubmissions(batch *submissionBatch) {
+	<-l.submissionSlots
+	if floor := l.index.floor; batch.storedIndex < floor {
+		l.node.tasks.Go(func() { l.lookUpKeys(batch, floor) })
+		return
+	}
+	batch.prefetch()
+	var absentTags []uint64
+	for index, submission := range batch.submissions {
+		candidate := batch.candidates[index]
+		caller := waiter{gateway: batch.gateway, tag: submission.Tag, waitForOutcome: submission.WaitForOutcome}
+		stream, isKnown := l.streamIndexes[submission.Request.Stream]
+		switch original := l.index.byDigest[batch.getDigest(index)]; {
+		case !isKnown:
+			l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", submission.Request.Stream))
+		case original != nil:
+			l.attachDuplicate(caller, submission, original)
+		case batch.records[index] != nil:
+			l.replyStored(caller, submission, batch.records[index])
+		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
+			candidate.waiters = append(candidate.waiters, caller)
+			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
+			l.accept(candidate)
+		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET:
+			absentTags = append(absentTags, submission.Tag)
+		default:
+			l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeOverloaded, "the key is not accepted yet and there is no room; resend it")
+		}
+	}
+	if len(absentTags) > 0 {
+		l.node.tasks.Go(func() { l.confirmAbsence(batch.gateway, absentTags) })
+	}
+}
+
+func (b *submissionBatch) prefetch() {
+	for index, submission := range b.submissions {
+		prefetch.Object(submission)
+		if candidate := b.candidates[index]; candidate != nil {
+			prefetch.Object(&candidate.record)
+			prefetch.Object(&candidate.accept)
+		}
+	}
+	for _, submission := range b.submissions {
+		prefetch.Object(&submission.Request.Stream)
+	}
+	for _, submission := range b.submissions {
+		prefetch.String(submission.Request.Stream)
+	}
+}
+
+func (l *leader) attachDuplicate(caller waiter, submission *wire.Submission, original *request) {
+	caller.isDuplicate = true
+	if submission.Mode != wire.SubmissionMode_SUBMISSION_MODE_GET { // a new leader gets one of these per open call
+		accept, err := new(wire.AcceptDecoder).Decode(original.accept)
+		if err != nil {
+			l.node.stop(fmt.Errorf("decode the accept of request %s: %w", original.id.Format(), err))
+			return
+		}
+		caller.hasConflict = hasConflict(submission, ledger.HashContent(accept.Request))
+	}
+	if len(original.waiters) >= maxWaiters {
+		l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeOverloaded, fmt.Sprintf("%d calls already wait on this key", maxWaiters))
+	} else if original.state == stateAccepting || l.answerWaiter(caller, original) {
+		original.waiters = append(original.waiters, caller)
+	}
+}
+
+func hasConflict(submission *wire.Submission, original ledger.ContentHash) bool {
+	return submission.Mode != wire.SubmissionMode_SUBMISSION_MODE_GET && ledger.HashContent(submission.Request) != original
+}
+
+// confirmAbsence answers not_found once a quorum has confirmed that this node
+// still led after it missed the keys. Otherwise a newer leader might hold them.
+func (l *leader) confirmAbsence(gateway *gatewaySession, tags []uint64) {
+	err := l.node.log.ReadBarrier(l.ctx, l.term)
+	l.post(func() {
+		for _, tag := range tags {
+			if caller := (waiter{gateway: gateway, tag: tag}); err == nil {
+				l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeNotFound, "no request has this key, or its retention period has ended")
+			} else {
+				l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeUnavailable, "the leader could not reach a quorum")
+			}
+		}
+	})
+}

@@ -1,0 +1,87 @@
+package cell
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/raftlog"
+)
+
+// Everything in this file but watchMembers runs on the apply goroutine, in log order.
+
+const memberPollInterval = 500 * time.Millisecond
+
+// termObserver starts and stops the node's leader.
+type termObserver struct{ node *Node }
+
+func (o termObserver) BeginLeading(term uint64) {
+	n := o.node
+	l, err := newLeader(n, term)
+	if err != nil {
+		n.stop(err)
+		return
+	}
+	n.ledger.SetLeading(true)
+	// Workers and gateways answer while the requests are being rebuilt.
+	n.leader.Store(l)
+	n.peers.announceLeadership(&wire.Leadership{Term: term, Leading: true, MemberAddresses: n.listMemberAddresses()}, l.chain)
+	if err := l.takeOver(); err != nil {
+		n.stop(fmt.Errorf("recover the requests of earlier terms: %w", err))
+	}
+}
+
+func (o termObserver) EndLeading(term uint64) {
+	n := o.node
+	n.ledger.SetLeading(false)
+	if l := n.leader.Swap(nil); l != nil {
+		l.cancel()
+		n.standby.term = term // this node does not prepare for its own handover
+		n.peers.announceLeadership(&wire.Leadership{Term: term, HandedOver: l.isTransferring.Load()}, nil)
+		n.logger.Info("no longer leading the cell", "term", term)
+	}
+}
+
+// observeCommit sees each committed record before the ledger stores it.
+func (n *Node) observeCommit(entry raftlog.Entry, clock time.Duration) {
+	if len(entry.Data) == 0 {
+		return // Raft's own entry, such as a membership change, is no proposal and has no clock
+	}
+	l := n.leader.Load()
+	isOwn := l != nil && l.term == entry.Term
+	n.anchor.observe(n.getTime(), entry.Term, clock, entry.Live || isOwn)
+	if isOwn {
+		l.post(func() { l.handleCommit(entry.Index) })
+	} else {
+		n.followHandover(entry.Term)
+	}
+}
+
+// watchMembers lets gateways and workers follow a change of members, and ends the
+// term if this node is being replaced.
+func (l *leader) watchMembers() {
+	ticker := time.NewTicker(memberPollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-ticker.C:
+			l.node.peers.announceMembers(l.term, l.node.listMemberAddresses())
+			if l.node.log.Status().NeedsTransfer {
+				l.leaveForReplacement()
+				return
+			}
+		}
+	}
+}
+
+func (n *Node) listMemberAddresses() []string {
+	var addresses []string
+	for _, member := range n.log.Status().Members {
+		addresses = append(addresses, member.Address)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/slot"
+)
+
+// These limits keep the arithmetic on times and costs far from overflow.
+const (
+	maxDeadline  = 24 * time.Hour
+	maxElapsed   = 365 * 24 * time.Hour
+	maxSizeBytes = 1 << 40
+)
+
+// responder is the client side of a call.
+type responder interface {
+	// sendReply is called with the route's mutex held, so it must not block.
+	sendReply(reply *pb.Reply, isLast bool)
+}
+
+// call is one validated submission or read. Once it is passed to a route, that
+// route's mutex guards it.
+type call struct {
+	responder responder
+	clientTag uint64
+	route     *route
+	stream    *streamEntry
+	key       string
+	// request is nil for a read, and once the call is accepted.
+	request        *pb.Request
+	waitForOutcome bool
+	isSubmission   bool
+	// isResend means that the client has made an earlier attempt.
+	isResend bool
+	deadline time.Duration
+	// startedAt is when the deadline began, on the gateway's clock.
+	startedAt time.Duration
+	transit   time.Duration
+
+	tag uint64
+	// isAdmitted means that the call has been charged to the admission gate.
+	isAdmitted bool
+	// isResent means that the call was sent to more than one leader.
+	isResent                bool
+	isSent                  bool
+	isAccepted, isDuplicate bool
+	holdsLookupSlot         bool
+	isFinished              bool
+	// acceptedID is set with isAccepted.
+	acceptedID *pb.RequestID
+}
+
+// newCall validates message, which the gateway read at receivedAt.
+func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Duration) (*call, *pb.Error) {
+	request := message.GetRequest()
+	if cause := pb.CheckRequestLimits(request.GetStream(), request.GetKey(), request.GetType(), len(request.GetPayload())); cause != nil {
+		return nil, cause
+	}
+	stream, cause := g.catalogs.current.Load().findStream(token, request.Stream)
+	if cause != nil {
+		return nil, cause
+	}
+	if cause := checkRanges(message); cause != nil {
+		return nil, cause
+	}
+	c := &call{
+		clientTag: message.Tag, route: g.routes[0], stream: stream, key: request.Key,
+		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend,
+		deadline:  fromMicroseconds(stream.DeadlineUs),
+		startedAt: receivedAt - fromMicroseconds(message.ElapsedUs),
+	}
+	if len(g.routes) > 1 {
+		c.route = g.routes[slot.Hash(request.Stream, request.Key).FindCell(len(g.routes))]
+	}
+	if message.DeadlineUs != 0 {
+		c.deadline = fromMicroseconds(message.DeadlineUs)
+	}
+	// The cap keeps a claimed network delay from becoming a priority.
+	c.transit = fromMicroseconds(min(max(message.TransitUs, 0), c.deadline.Microseconds()/4))
+	if c.isSubmission {
+		c.request = request
+		// The decoder keeps unknown fields, which no limit counts and the log would store.
+		request.ProtoReflect().SetUnknown(nil)
+		if !isPrintable(request.Traceparent) || len(request.Traceparent) > pb.MaxTraceparentBytes {
+			request.Traceparent = "" // W3C trace context: an invalid header is ignored
+		}
+	}
+	return c, nil
+}
+
+func checkRanges(message *pb.Call) *pb.Error {
+	switch {
+	case message.Request.SizeBytes < 0 || message.Request.SizeBytes > maxSizeBytes:
+		return newInvalidError("size_bytes is %d; expected 0 to %d", message.Request.SizeBytes, int64(maxSizeBytes))
+	case message.DeadlineUs < 0 || message.DeadlineUs > maxDeadline.Microseconds():
+		return newInvalidError("the deadline is %d ms; expected at most %d ms", message.DeadlineUs/1000, maxDeadline.Milliseconds())
+	case message.ElapsedUs < 0 || message.ElapsedUs > maxElapsed.Microseconds():
+		return newInvalidError("the elapsed time is %d ms; expected 0 to %d ms", message.ElapsedUs/1000, maxElapsed.Milliseconds())
+	}
+	return nil
+}
+
+func isPrintable(text string) bool {
+	for index := range len(text) {
+		if text[index] <= ' ' || text[index] > '~' {
+			return false
+		}
+	}
+	return true
+}
+
+func newInvalidError(format string, values ...any) *pb.Error {
+	return &pb.Error{Code: pb.CodeInvalidRequest, Message: fmt.Sprintf(format, values...)}
+}
+
+func fromMicroseconds(count int64) time.Duration { return time.Duration(count) * time.Microsecond }
+
+// canBeRefused reports whether no attempt of the call can have been accepted.
+func (c *call) canBeRefused() bool { return c.isSubmission && !c.isResend && !c.isSent }
+
+func (c *call) isTighterThanAllowed() bool {
+	return c.deadline < fromMicroseconds(c.stream.MinDeadlineUs)
+}
+
+// describeRefusal returns the message for a refusal code.
+func (c *call) describeRefusal(code string) string {
+	switch code {
+	case pb.CodeOverloaded:
+		return "the cluster has no room for this request inside its deadline"
+	case pb.CodeDeadlineInfeasible:
+		if c.isTighterThanAllowed() {
+			return fmt.Sprintf("the deadline of %v is tighter than the stream's minimum of %v", c.deadline, fromMicroseconds(c.stream.MinDeadlineUs))
+		}
+		return "the predicted processing time of this document exceeds the time left until its deadline"
+	case pb.CodeRateLimited:
+		return "the stream is above its max_rate"
+	case pb.CodeStreamPaused:
+		return "the stream is paused"
+	case pb.CodeStorageFull:
+		return "the log nodes' disks or memory are nearly full"
+	}
+	switch {
+	case c.route.gateway.isClosing():
+		return "the gateway is stopping"
+	case !c.route.isLive.Load():
+		return "the cell has no live leader"
+	default:
+		return "the cell's leader grants no credit: a stage has no worker, or the leader has only just started"
+	}
+}

@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
+)
+
+// catalog indexes one version of the chain. It is immutable.
+type catalog struct {
+	chain      *pb.Chain
+	stageNames []string
+	streams    map[string]*streamEntry
+	// tokens is keyed by SHA-256, so lookup time reveals nothing about a token.
+	tokens map[string]*pb.Token
+	// replaced is closed when a newer version is installed.
+	replaced chan struct{}
+}
+
+type streamEntry struct {
+	*pb.Stream
+	index   int
+	metrics *streamMetrics
+}
+
+// catalogStore holds the highest chain version that any cell has announced.
+type catalogStore struct {
+	metrics      *gatewayMetrics
+	installMutex sync.Mutex
+	current      atomic.Pointer[catalog] // nil until the first leader is reached
+}
+
+func (s *catalogStore) install(chain *pb.Chain) {
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	previous := s.current.Load()
+	if previous != nil && previous.chain.Version >= chain.Version {
+		return
+	}
+	next := &catalog{chain: chain, streams: map[string]*streamEntry{}, tokens: map[string]*pb.Token{}, replaced: make(chan struct{})}
+	for _, stage := range chain.Stages {
+		next.stageNames = append(next.stageNames, stage.Name)
+	}
+	for index, stream := range chain.Streams {
+		next.streams[stream.Name] = &streamEntry{Stream: stream, index: index, metrics: s.metrics.newStreamMetrics(stream.Name)}
+	}
+	for _, token := range chain.Tokens {
+		next.tokens[string(token.Sha256)] = token
+	}
+	s.current.Store(next)
+	if previous != nil {
+		close(previous.replaced)
+	}
+}
+
+// authenticate returns the token in the value of an Authorization header.
+func (s *catalogStore) authenticate(authorization string) (*pb.Token, *pb.Error) {
+	scheme, secret, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, &pb.Error{Code: pb.CodeUnauthenticated, Message: `expected the header "Authorization: Bearer TOKEN"`}
+	}
+	current := s.current.Load()
+	if current == nil {
+		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway has not reached a leader since it started"}
+	}
+	hash := sha256.Sum256([]byte(strings.TrimSpace(secret)))
+	if token := current.tokens[string(hash[:])]; token != nil {
+		return token, nil
+	}
+	return nil, &pb.Error{Code: pb.CodeUnauthenticated, Message: "the token is unknown or revoked"}
+}
+
+// authenticateStream is authenticate for a gRPC call.
+func (s *catalogStore) authenticateStream(ctx context.Context) (*pb.Token, error) {
+	token, cause := s.authenticate(strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ","))
+	switch cause.GetCode() {
+	case "":
+		return token, nil
+	case pb.CodeUnavailable:
+		return nil, status.Error(codes.Unavailable, cause.Message)
+	default:
+		return nil, status.Error(codes.Unauthenticated, cause.Message)
+	}
+}
+
+// watchToken returns a gRPC status once token is revoked or changed, or the
+// cause for which ctx ended.
+func (s *catalogStore) watchToken(ctx context.Context, token *pb.Token) error {
+	for {
+		current := s.current.Load()
+		switch latest := current.tokens[string(token.Sha256)]; {
+		case latest == nil:
+			return status.Error(codes.Unauthenticated, "the token is revoked")
+		case !proto.Equal(latest, token):
+			return status.Error(codes.Unavailable, "the token's permissions changed; reconnect")
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// findStream checks the permission first, so that a token learns nothing about
+// the streams of other teams.
+func (c *catalog) findStream(token *pb.Token, name string) (*streamEntry, *pb.Error) {
+	if !slices.Contains(token.Streams, config.AllStreams) && !slices.Contains(token.Streams, name) {
+		return nil, &pb.Error{Code: pb.CodeForbidden, Message: fmt.Sprintf("token %q may not use stream %q", token.Name, name)}
+	}
+	if stream := c.streams[name]; stream != nil {
+		return stream, nil
+	}
+	return nil, &pb.Error{Code: pb.CodeUnknownStream, Message: fmt.Sprintf("stream %q does not exist", name)}
+}
+
+func checkAdmin(token *pb.Token) *pb.Error {
+	if token.Admin {
+		return nil
+	}
+	return &pb.Error{Code: pb.CodeForbidden, Message: fmt.Sprintf("token %q is not an admin token", token.Name)}
+}

@@ -1,0 +1,183 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/sys/coalesce"
+)
+
+const (
+	maxReplyBatchBytes = 512 << 10
+	replyOverheadBytes = 256
+	// A client with more unread replies than maxUnreadBytes is disconnected, and
+	// so is one with more than minUnreadBytes while the gateway's buffers are full.
+	// It loses nothing: it reads the outcomes again.
+	maxUnreadBytes = 128 << 20
+	minUnreadBytes = 1 << 20
+)
+
+type requestsService struct {
+	pb.UnimplementedRequestsServer
+	gateway *Gateway
+}
+
+// exchange is one gRPC stream of calls and replies.
+type exchange struct {
+	gateway *Gateway
+	stream  pb.Requests_ExchangeServer
+	token   *pb.Token
+	cancel  context.CancelCauseFunc
+	replies *coalesce.Queue[*pb.Reply]
+	// openCount counts the calls whose last reply is not queued yet.
+	openCount atomic.Int64
+	ping      atomic.Uint64
+	// isEnding makes the exchange end once its open calls have.
+	isEnding atomic.Bool
+}
+
+// Exchange implements pb.RequestsServer. Its goroutines block in the stream,
+// which only the return of this handler interrupts, so they outlive it.
+func (s requestsService) Exchange(stream pb.Requests_ExchangeServer) error {
+	g := s.gateway
+	token, err := g.catalogs.authenticateStream(stream.Context())
+	if err != nil {
+		return err
+	}
+	// A first Send that races with the return of this handler can emit data without
+	// headers, which the client never reads, and the status then waits behind it.
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	// Replies arrive in batches, one per commit, so waiting for more would only delay them.
+	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[*pb.Reply](0)}
+	go func() { cancel(g.catalogs.watchToken(ctx, token)) }()
+	go func() { cancel(e.sendReplies(ctx)) }()
+	go e.serveCalls(ctx)
+
+	select {
+	case <-ctx.Done():
+	case <-g.closing:
+		e.beginEnding()
+	}
+	select {
+	case <-ctx.Done():
+	case <-g.expired:
+		cancel(io.EOF)
+	}
+	switch err := context.Cause(ctx); {
+	case !errors.Is(err, io.EOF):
+		return err
+	case g.isClosing():
+		return status.Error(codes.Unavailable, "the gateway has stopped")
+	default:
+		return nil
+	}
+}
+
+func (e *exchange) beginEnding() {
+	e.isEnding.Store(true)
+	e.replies.Wake()
+}
+
+// serveCalls starts calls, and releases what they hold once the exchange has ended.
+func (e *exchange) serveCalls(ctx context.Context) {
+	if err := e.receiveCalls(); errors.Is(err, io.EOF) {
+		e.beginEnding()
+	} else {
+		e.cancel(err)
+	}
+	<-ctx.Done()
+	if e.openCount.Load() > 0 {
+		for _, route := range e.gateway.routes {
+			route.abandonCalls(e)
+		}
+	}
+	e.releaseReplies(e.replies.TakeAll())
+}
+
+func (e *exchange) receiveCalls() error {
+	callsByCell := make([][]*call, len(e.gateway.routes))
+	for {
+		batch, err := e.stream.Recv()
+		if err != nil {
+			return err
+		}
+		receivedAt := e.gateway.getTime()
+		e.openCount.Add(int64(len(batch.Calls)))
+		for _, message := range batch.Calls {
+			c, cause := e.gateway.newCall(e.token, message, receivedAt)
+			if cause != nil {
+				e.sendReply(&pb.Reply{Tag: message.Tag, Status: pb.Status_STATUS_ERROR, Error: cause}, true)
+				continue
+			}
+			c.responder = e
+			callsByCell[c.route.cell] = append(callsByCell[c.route.cell], c)
+		}
+		for cell, calls := range callsByCell {
+			if len(calls) > 0 {
+				e.gateway.routes[cell].startCalls(calls...)
+				clear(calls)
+				callsByCell[cell] = calls[:0]
+			}
+		}
+		if batch.Ping != 0 {
+			e.ping.Store(batch.Ping)
+			e.replies.Wake()
+		}
+	}
+}
+
+func estimateReplyBytes(reply *pb.Reply) int {
+	return replyOverheadBytes + len(reply.GetOutcome().GetResult())
+}
+
+func (e *exchange) sendReply(reply *pb.Reply, isLast bool) {
+	sizeBytes := estimateReplyBytes(reply)
+	totalBytes := e.gateway.bufferedBytes.Add(int64(sizeBytes))
+	unreadBytes := e.replies.Push(reply, sizeBytes)
+	if unreadBytes > maxUnreadBytes || unreadBytes > minUnreadBytes && totalBytes > maxBufferedBytes {
+		e.cancel(status.Error(codes.ResourceExhausted, "the client is not reading its replies"))
+	}
+	if isLast && e.openCount.Add(-1) == 0 && e.isEnding.Load() {
+		e.replies.Wake()
+	}
+}
+
+func (e *exchange) releaseReplies(replies []*pb.Reply) {
+	sizeBytes := 0
+	for _, reply := range replies {
+		sizeBytes += estimateReplyBytes(reply)
+	}
+	e.gateway.bufferedBytes.Add(-int64(sizeBytes))
+}
+
+// sendReplies returns io.EOF after the last reply of an exchange that is ending.
+func (e *exchange) sendReplies(ctx context.Context) error {
+	layout := &pb.ClusterLayout{StageNames: e.gateway.catalogs.current.Load().stageNames, CellCount: uint32(len(e.gateway.routes))}
+	for {
+		replies, err := e.replies.Take(ctx, maxReplyBatchBytes)
+		if err != nil {
+			return err
+		}
+		batch := &pb.ReplyBatch{Replies: replies, Pong: e.ping.Swap(0), State: e.gateway.getState(), Layout: layout}
+		if len(replies) > 0 || batch.Pong != 0 {
+			err, layout = e.stream.Send(batch), nil
+		}
+		e.releaseReplies(replies)
+		if err != nil {
+			return err
+		}
+		if e.isEnding.Load() && e.openCount.Load() == 0 && e.replies.GetByteCount() == 0 {
+			return io.EOF
+		}
+	}
+}

@@ -1,0 +1,223 @@
+// Package gateway serves the public API, HTTP and gRPC on one port, and routes
+// each call to the leader of the cell that owns its key.
+//
+// A gateway stores nothing that must survive it. It maintains these invariants:
+//
+//   - It refuses a call only before sending it to any leader, and never refuses
+//     a marked resend. Once a call is sent, doubt is answered as unknown.
+//   - It sends to the leader with the highest term, and to no other node.
+//   - Every call gets one last reply, unless its client has gone.
+//   - Open calls, waiting lookups and bytes buffered for clients are bounded.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/grpccodec"
+	"example.com/vireo/internal/protocol/transport"
+)
+
+// The defaults of the durations in Options.
+const (
+	DefaultCommitTimeout = 2 * time.Second
+	DefaultLateMargin    = 3 * time.Millisecond
+	DefaultDrainDelay    = 300 * time.Millisecond
+	DefaultDrainTimeout  = 10 * time.Second
+)
+
+const (
+	// maxBufferedBytes bounds what all clients together can make the gateway
+	// hold by sending or reading slowly.
+	maxBufferedBytes = 512 << 20
+	grpcWindowBytes  = 2 << 20
+	// clientTimeout is how long a client may take to send a request, read a
+	// response or answer a keepalive.
+	clientTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// finalReplyTimeout is how long a drain that has timed out waits for its
+	// last replies to be written.
+	finalReplyTimeout = 500 * time.Millisecond
+)
+
+// Options configures a Gateway. A duration of 0 selects its default.
+type Options struct {
+	Name   string
+	Cells  []config.Cell
+	Dialer transport.Dialer
+	// Certificate turns TLS on. Without it, Serve accepts only a loopback
+	// listener, unless AllowPlaintext is set.
+	Certificate    *tls.Certificate
+	AllowPlaintext bool
+	// CommitTimeout is how long a call waits for a leader's first reply before
+	// it is answered as unknown.
+	CommitTimeout time.Duration
+	// LateMargin is the time allowed for the network between an HTTP client and
+	// the gateway, both ways.
+	LateMargin time.Duration
+	// DrainDelay is how long a draining gateway still takes new calls, so that
+	// clients and load balancers can move away first.
+	DrainDelay time.Duration
+	// DrainTimeout is how long it then waits for the outcomes of open calls.
+	DrainTimeout time.Duration
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
+}
+
+// Gateway is one gateway node.
+type Gateway struct {
+	options Options
+	// getTime returns the gateway's monotonic clock.
+	getTime  func() time.Duration
+	routes   []*route
+	metrics  *gatewayMetrics
+	catalogs *catalogStore
+	stalls   stallMonitor
+	timeline timelineCache
+
+	bufferedBytes atomic.Int64
+	refusalCount  atomic.Int64
+	isDraining    atomic.Bool
+	// closing is closed when the gateway stops taking new calls, and expired
+	// when it stops waiting for open ones.
+	closing, expired chan struct{}
+}
+
+// New returns a gateway that does nothing until Serve.
+func New(options Options) *Gateway {
+	options.CommitTimeout = cmp.Or(options.CommitTimeout, DefaultCommitTimeout)
+	options.LateMargin = cmp.Or(options.LateMargin, DefaultLateMargin)
+	options.DrainDelay = cmp.Or(options.DrainDelay, DefaultDrainDelay)
+	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
+	g := &Gateway{options: options, closing: make(chan struct{}), expired: make(chan struct{})}
+	startedAt := time.Now()
+	g.getTime = func() time.Duration { return time.Since(startedAt) }
+	g.metrics = newMetrics()
+	g.catalogs = &catalogStore{metrics: g.metrics}
+	for cell := range options.Cells {
+		g.routes = append(g.routes, newRoute(g, cell))
+	}
+	g.metrics.register(options.Registerer, g)
+	return g
+}
+
+// IsLoopback reports whether only this machine can connect to listener.
+func IsLoopback(listener net.Listener) bool {
+	address, isTCP := listener.Addr().(*net.TCPAddr)
+	return isTCP && address.IP.IsLoopback()
+}
+
+// Serve serves clients on listener until ctx is cancelled, then drains.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	defer func() { _ = listener.Close() }()
+	if g.options.Certificate == nil && !g.options.AllowPlaintext && !IsLoopback(listener) {
+		return fmt.Errorf("%s is not a loopback address, so it needs TLS", listener.Addr())
+	}
+	// The links to the cells outlive ctx, because the drain needs them.
+	linkContext, closeLinks := context.WithCancel(context.WithoutCancel(ctx))
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer closeLinks()
+	tasks.Go(func() { g.stalls.run(linkContext, g.getTime) })
+	for _, route := range g.routes {
+		tasks.Go(func() { route.run(linkContext) })
+	}
+
+	splitter := newSplitter(linkContext, listener, g.options.Certificate)
+	httpServer, grpcServer := g.newHTTPServer(), g.newGRPCServer()
+	tasks.Go(func() { _ = httpServer.Serve(splitter.http) })
+	tasks.Go(func() { _ = grpcServer.Serve(splitter.grpc) })
+	tasks.Go(func() { splitter.run(linkContext) })
+	g.options.Logger.Info("serving clients", "address", listener.Addr(), "tls", g.options.Certificate != nil)
+
+	<-ctx.Done()
+	g.options.Logger.Info("draining")
+	g.isDraining.Store(true)
+	httpServer.SetKeepAlivesEnabled(false)
+	time.Sleep(g.options.DrainDelay)
+	close(g.closing)
+	_ = listener.Close()
+	g.stopServers(linkContext, httpServer, grpcServer)
+	return nil
+}
+
+// stopServers waits for the open calls, for at most DrainTimeout.
+func (g *Gateway) stopServers(ctx context.Context, httpServer *http.Server, grpcServer *grpc.Server) {
+	expiry := time.AfterFunc(g.options.DrainTimeout, func() {
+		g.options.Logger.Warn("the drain timed out; clients read the remaining outcomes from another gateway")
+		close(g.expired)
+	})
+	defer expiry.Stop()
+	ctx, cancel := context.WithTimeout(ctx, g.options.DrainTimeout+finalReplyTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, grpcServer.Stop)()
+	var servers sync.WaitGroup
+	servers.Go(grpcServer.GracefulStop)
+	if errors.Is(httpServer.Shutdown(ctx), context.DeadlineExceeded) {
+		_ = httpServer.Close()
+	}
+	servers.Wait()
+}
+
+func (g *Gateway) newHTTPServer() *http.Server {
+	return &http.Server{
+		Handler:           g.newHTTPHandler(),
+		ReadHeaderTimeout: clientTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+func (g *Gateway) newGRPCServer() *grpc.Server {
+	server := grpc.NewServer(
+		grpc.ForceServerCodecV2(grpccodec.Codec{}),
+		grpc.UnknownServiceHandler(g.forwardControlCall),
+		grpc.StaticStreamWindowSize(grpcWindowBytes),
+		grpc.StaticConnWindowSize(4*grpcWindowBytes),
+		grpc.MaxConcurrentStreams(256),
+		grpc.ConnectionTimeout(clientTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: clientTimeout, Timeout: clientTimeout, MaxConnectionIdle: idleTimeout}),
+	)
+	pb.RegisterRequestsServer(server, requestsService{gateway: g})
+	return server
+}
+
+// TakeRefusalCount returns the number of refusals since its previous call.
+func (g *Gateway) TakeRefusalCount() int64 { return g.refusalCount.Swap(0) }
+
+func (g *Gateway) getState() pb.GatewayState {
+	if g.isDraining.Load() {
+		return pb.GatewayState_GATEWAY_STATE_DRAINING
+	}
+	for _, route := range g.routes {
+		if !route.isLive.Load() {
+			return pb.GatewayState_GATEWAY_STATE_NO_LEADER
+		}
+	}
+	return pb.GatewayState_GATEWAY_STATE_SERVING
+}
+
+func (g *Gateway) isClosing() bool {
+	select {
+	case <-g.closing:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/answerjson"
+)
+
+// congestedWriteTimeout replaces clientTimeout while the buffers are full.
+const congestedWriteTimeout = 100 * time.Millisecond
+
+type errorDocument struct {
+	Error answerjson.Error `json:"error"`
+}
+
+// writeReply answers an HTTP call. isLate judges an outcome by the time at
+// which it is called.
+func (g *Gateway) writeReply(response http.ResponseWriter, name *pb.Request, reply *pb.Reply, isLate func() bool) {
+	statusCode := getStatusCode(reply)
+	if reply.Status == pb.Status_STATUS_ERROR {
+		g.writeError(response, statusCode, reply.Error)
+		return
+	}
+	if reply.Status == pb.Status_STATUS_REFUSED || reply.Status == pb.Status_STATUS_UNKNOWN {
+		response.Header().Set("Retry-After", "1")
+	}
+	var stageNames []string
+	if current := g.catalogs.current.Load(); current != nil {
+		stageNames = current.stageNames
+	}
+	document := answerjson.NewDocument(name.Stream, name.Key, reply, stageNames)
+	markLate := func() (hasChanged bool) {
+		if hasChanged = document.Outcome != nil && !document.Late && isLate(); hasChanged {
+			document.Late = true
+		}
+		return hasChanged
+	}
+	markLate()
+	body := encodeJSON(document)
+	// The verdict must hold at the write, and encoding a large result takes time.
+	if markLate() {
+		body = encodeJSON(document)
+	}
+	g.writeBody(response, statusCode, body)
+}
+
+func getStatusCode(reply *pb.Reply) int {
+	switch reply.Status {
+	case pb.Status_STATUS_FINISHED:
+		return http.StatusOK
+	case pb.Status_STATUS_ACCEPTED:
+		return http.StatusAccepted
+	case pb.Status_STATUS_REFUSED:
+		if code := reply.Error.GetCode(); code == pb.CodeUnavailable || code == pb.CodeStorageFull || code == pb.CodeStreamPaused {
+			return http.StatusServiceUnavailable
+		}
+		return http.StatusTooManyRequests
+	case pb.Status_STATUS_ERROR:
+		return getErrorStatusCode(reply.Error)
+	default:
+		return http.StatusGatewayTimeout
+	}
+}
+
+func getErrorStatusCode(cause *pb.Error) int {
+	switch cause.GetCode() {
+	case pb.CodeUnauthenticated:
+		return http.StatusUnauthorized
+	case pb.CodeForbidden:
+		return http.StatusForbidden
+	case pb.CodeUnknownStream, pb.CodeNotFound:
+		return http.StatusNotFound
+	case pb.CodeConflict:
+		return http.StatusConflict
+	case pb.CodePayloadTooLarge:
+		return http.StatusRequestEntityTooLarge
+	case pb.CodeUnavailable:
+		return http.StatusServiceUnavailable
+	default:
+		return http.StatusBadRequest
+	}
+}
+
+func (g *Gateway) writeError(response http.ResponseWriter, statusCode int, cause *pb.Error) {
+	if statusCode == http.StatusUnauthorized {
+		response.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	g.writeBody(response, statusCode, encodeJSON(errorDocument{answerjson.Error{Code: cause.GetCode(), Message: cause.GetMessage()}}))
+}
+
+func encodeJSON(document any) []byte {
+	var body bytes.Buffer
+	_ = json.NewEncoder(&body).Encode(document) // the documents hold only strings, bytes and finite numbers
+	return body.Bytes()
+}
+
+// writeBody counts body against the gateway's buffers while a client reads it.
+func (g *Gateway) writeBody(response http.ResponseWriter, statusCode int, body []byte) {
+	timeout := clientTimeout
+	defer g.bufferedBytes.Add(-int64(len(body)))
+	if g.bufferedBytes.Add(int64(len(body))) > maxBufferedBytes {
+		timeout = congestedWriteTimeout
+	}
+	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(timeout))
+	header := response.Header()
+	header.Set("Content-Type", "application/json")
+	header.Set("Content-Length", strconv.Itoa(len(body)))
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+	response.WriteHeader(statusCode)
+	_, _ = response.Write(body)
+}

@@ -1,0 +1,199 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/protocol/grpccodec"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	// A leader that has granted nothing for livenessTimeout is paused or cut off.
+	livenessTimeout        = 150 * time.Millisecond
+	maxControlMessageBytes = 64 << 20
+)
+
+// leaderSession is one term of one leader, on one link.
+type leaderSession struct {
+	link *transport.Link
+	// control connects on first use.
+	control     *grpc.ClientConn
+	lastGrantAt time.Duration
+}
+
+// run keeps a link to every member of the cell until ctx is cancelled.
+func (r *route) run(ctx context.Context) {
+	options := r.gateway.options
+	var members *transport.PeerSet
+	members = transport.NewPeerSet(options.Dialer, transport.ChannelGateway, options.Cells[r.cell].ListAddresses(),
+		func(_ context.Context, address string, link *transport.Link) error {
+			return r.serveLink(address, link, members)
+		},
+		options.Logger.With("cell", r.cell))
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { members.Run(ctx) })
+
+	ticker := time.NewTicker(admission.DemandInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			r.handleTick()
+		}
+	}
+}
+
+func (r *route) handleTick() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := r.gateway.getTime()
+	if r.leader != nil {
+		if now-r.leader.lastGrantAt > livenessTimeout {
+			r.isLive.Store(false)
+		}
+		r.sendDemandLocked(now)
+	}
+	r.expireCallsLocked(now)
+	r.sendLookupsLocked(now)
+	r.flushLocked(now)
+}
+
+func (r *route) sendDemandLocked(now time.Duration) {
+	message := &wire.FromGateway{Term: r.term, ClockUs: now.Microseconds(), Demand: r.gate.NextDemand(now)}
+	if r.isLive.Load() {
+		message.Refusals = r.refusals.takeReports(now)
+	}
+	_ = r.leader.link.Send(message)
+}
+
+func (r *route) serveLink(address string, link *transport.Link, members *transport.PeerSet) error {
+	defer func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.isLeaderLocked(link) && !r.isHandingOver {
+			r.dropLeaderLocked()
+		}
+	}()
+	hello := &wire.GatewayHello{Name: r.gateway.options.Name, Cell: uint32(r.cell), CellCount: uint32(len(r.gateway.routes))}
+	if err := link.Send(&wire.FromGateway{Hello: hello}); err != nil {
+		return err
+	}
+	for {
+		var message wire.ToGateway
+		if err := link.Receive(&message); err != nil {
+			return err
+		}
+		if message.Rejection != "" {
+			return errors.New(message.Rejection)
+		}
+		if err := r.handleMessage(address, link, &message, members); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *route) handleMessage(address string, link *transport.Link, message *wire.ToGateway, members *transport.PeerSet) error {
+	replies, err := wire.UnpackReplies(r.cell, message.Replies)
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := r.gateway.getTime()
+	leadership := message.Leadership
+	isCurrent := leadership != nil && leadership.Term >= r.term
+	if isCurrent && leadership.Leading {
+		members.SetAddresses(leadership.MemberAddresses)
+		if leadership.Term > r.term || !r.isLeaderLocked(link) {
+			if err := r.adoptLeaderLocked(address, link, leadership.Term, message.Chain, now); err != nil {
+				return err
+			}
+		}
+	}
+	if !r.isLeaderLocked(link) {
+		return nil
+	}
+	if message.Chain != nil {
+		r.gate.UpdateChain(message.Chain)
+		r.gateway.catalogs.install(message.Chain)
+	}
+	if message.Grant != nil {
+		r.installGrantLocked(message.Grant, now)
+	}
+	r.handleRepliesLocked(replies, now)
+	if isCurrent && !leadership.Leading {
+		if r.isHandingOver = leadership.HandedOver; !r.isHandingOver {
+			r.dropLeaderLocked()
+		}
+	}
+	r.sendLookupsLocked(now)
+	r.flushLocked(now)
+	return nil
+}
+
+func (r *route) installGrantLocked(grant *wire.Grant, now time.Duration) {
+	// A successor is unavailable until the workers have joined it, moments later.
+	if !r.isHandingOver || grant.RefusalCode != pb.CodeUnavailable {
+		r.isHandingOver = false
+		r.gate.Install(now, grant)
+	}
+	r.leader.lastGrantAt = now
+	r.isLive.Store(true)
+}
+
+func (r *route) isLeaderLocked(link *transport.Link) bool {
+	return r.leader != nil && r.leader.link == link
+}
+
+func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uint64, chain *pb.Chain, now time.Duration) error {
+	control, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()), // the dialer provides mutual TLS
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return r.gateway.options.Dialer.Dial(ctx, address, transport.ChannelControl)
+		}),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxControlMessageBytes)))
+	if err != nil {
+		return err
+	}
+	if r.leader != nil {
+		r.dropLeaderLocked()
+	}
+	r.term, r.leader = term, &leaderSession{link: link, control: control}
+	if !r.isHandingOver {
+		r.gate.Reset(chain)
+	}
+	r.sendDemandLocked(now)
+	r.resendCallsLocked(now)
+	r.gateway.options.Logger.Info("following a leader", "cell", r.cell, "term", term, "address", address, "open_calls", len(r.open))
+	return nil
+}
+
+func (r *route) dropLeaderLocked() {
+	// Close can wait seconds for an unresponsive peer.
+	go func(control *grpc.ClientConn) { _ = control.Close() }(r.leader.control)
+	r.leader = nil
+	r.isLive.Store(false)
+}
+
+// getControlConn returns the leader's control plane, or nil without a leader.
+func (r *route) getControlConn() *grpc.ClientConn {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leader == nil {
+		return nil
+	}
+	return r.leader.control
+}

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// gatewayMetrics has labels from the chain and from fixed sets only, never from a call.
+type gatewayMetrics struct {
+	answers  *prometheus.CounterVec
+	refusals *prometheus.CounterVec
+}
+
+// streamMetrics holds one stream's counters, resolved once per chain version.
+type streamMetrics struct {
+	onTime, late, failed, accepted, duplicate, unknown, invalid prometheus.Counter
+	refusals                                                    map[string]prometheus.Counter
+}
+
+func newMetrics() *gatewayMetrics {
+	return &gatewayMetrics{
+		answers: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "vireo_gateway_answers_total", Help: "Submissions that were not refused, by their last answer.",
+		}, []string{"stream", "answer"}),
+		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "vireo_gateway_refusals_total", Help: "Refused submissions.",
+		}, []string{"stream", "reason"}),
+	}
+}
+
+func (m *gatewayMetrics) register(registerer prometheus.Registerer, g *Gateway) {
+	registerer.MustRegister(m.answers, m.refusals, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "vireo_gateway_buffered_bytes", Help: "Bytes held for clients that are sending or reading.",
+	}, func() float64 { return float64(g.bufferedBytes.Load()) }))
+	for _, route := range g.routes {
+		labels := prometheus.Labels{"cell": strconv.Itoa(route.cell)}
+		registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "vireo_gateway_open_calls", Help: "Calls that wait for a reply.", ConstLabels: labels,
+		}, func() float64 { return float64(route.countOpenCalls()) }), prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "vireo_gateway_leader_live", Help: "1 if the cell's leader is granting credit to this gateway.", ConstLabels: labels,
+		}, func() float64 {
+			if route.isLive.Load() {
+				return 1
+			}
+			return 0
+		}))
+	}
+}
+
+func (m *gatewayMetrics) newStreamMetrics(stream string) *streamMetrics {
+	getCounter := func(answer string) prometheus.Counter { return m.answers.WithLabelValues(stream, answer) }
+	counters := &streamMetrics{
+		onTime: getCounter("on_time"), late: getCounter("late"), failed: getCounter("failed"), accepted: getCounter("accepted"),
+		duplicate: getCounter("duplicate"), unknown: getCounter("unknown"), invalid: getCounter("error"),
+		refusals: map[string]prometheus.Counter{},
+	}
+	for _, code := range []string{
+		pb.CodeOverloaded, pb.CodeDeadlineInfeasible, pb.CodeUnavailable, pb.CodeRateLimited, pb.CodeStreamPaused, pb.CodeStorageFull,
+	} {
+		counters.refusals[code] = m.refusals.WithLabelValues(stream, code)
+	}
+	return counters
+}
+
+// recordAnswer counts the last reply of a submission.
+func (m *streamMetrics) recordAnswer(c *call, reply *pb.Reply, now time.Duration) {
+	switch {
+	case reply.Status == pb.Status_STATUS_REFUSED:
+		if counter := m.refusals[reply.Error.GetCode()]; counter != nil {
+			counter.Inc()
+		}
+	case reply.Status == pb.Status_STATUS_UNKNOWN:
+		m.unknown.Inc()
+	case reply.Status == pb.Status_STATUS_ERROR:
+		m.invalid.Inc()
+	case reply.Duplicate && !reply.Resent:
+		m.duplicate.Inc()
+	case reply.Status == pb.Status_STATUS_ACCEPTED:
+		m.accepted.Inc()
+	case reply.Outcome.GetError() != nil:
+		m.failed.Inc()
+	case reply.Outcome.GetCompletedLate() || now-c.startedAt > c.deadline:
+		m.late.Inc()
+	default:
+		m.onTime.Inc()
+	}
+}

@@ -1,0 +1,337 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	maxOpenCalls = 1 << 20
+	// Reads and resends need no credit, so a window limits them instead. It also
+	// bounds the replies, of up to MaxPayloadBytes each, that the leader queues.
+	maxLookupsInFlight     = 512
+	maxWaitingLookupBytes  = 64 << 20
+	submissionOverheadSize = 512
+	maxFrameBytes          = 1 << 20
+)
+
+// route holds the open calls of one cell, and sends them to its leader.
+type route struct {
+	gateway *Gateway
+	cell    int
+	// isLive means that the leader has recently granted credit.
+	isLive atomic.Bool
+
+	mutex  sync.Mutex
+	gate   *admission.Gate
+	term   uint64         // the highest that any member has led
+	leader *leaderSession // nil without a leader
+	// isHandingOver is set from a planned end of a term until the successor grants
+	// credit. The old leader then counts as silent rather than gone: its last grant
+	// is spent until it expires, and the successor gets those submissions.
+	isHandingOver bool
+	// open holds every call that has not had its last reply, by tag.
+	open    map[uint64]*call
+	lastTag uint64
+	// timeouts lists calls in order of arrival, until their first reply.
+	timeouts []callTimeout
+	// waitingLookups lists the calls that wait for a leader or a lookup slot.
+	waitingLookups     []waitingLookup
+	waitingLookupBytes int
+	lookupsInFlight    int
+	// detachedCalls are accepted calls that the present leader has not been told of.
+	detachedCalls []detachedCall
+	refusals      refusalLog
+	// outgoing is the next frame; it is empty whenever the mutex is free.
+	outgoing      []*wire.Submission
+	outgoingBytes int
+}
+
+type callTimeout struct {
+	call      *call
+	expiresAt time.Duration
+}
+
+type detachedCall struct {
+	timeLeft time.Duration
+	call     *call
+}
+
+type waitingLookup struct {
+	call      *call
+	sizeBytes int
+	// needsAdmission is set for a resend that arrived without a live leader.
+	needsAdmission bool
+}
+
+func newRoute(gateway *Gateway, cell int) *route {
+	return &route{gateway: gateway, cell: cell, gate: admission.NewGate(), open: make(map[uint64]*call)}
+}
+
+// startCalls refuses, sends or queues each call.
+func (r *route) startCalls(calls ...*call) {
+	isClosing := r.gateway.isClosing()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := r.gateway.getTime()
+	for _, c := range calls {
+		switch {
+		case isClosing:
+			r.declineLocked(c, pb.CodeUnavailable, now)
+		case len(r.open) >= maxOpenCalls:
+			r.declineLocked(c, pb.CodeOverloaded, now)
+		default:
+			r.startLocked(c, now)
+		}
+	}
+	r.sendLookupsLocked(now)
+	r.flushLocked(now)
+}
+
+func (r *route) startLocked(c *call, now time.Duration) {
+	refusalCode := ""
+	if c.isSubmission {
+		refusalCode = r.admitLocked(c, now)
+	}
+	if !c.isAdmitted && c.canBeRefused() {
+		r.declineLocked(c, refusalCode, now)
+		return
+	}
+	if !c.isAdmitted && r.waitingLookupBytes >= maxWaitingLookupBytes {
+		r.declineLocked(c, pb.CodeOverloaded, now)
+		return
+	}
+	r.lastTag++
+	c.tag = r.lastTag
+	r.open[c.tag] = c
+	r.timeouts = append(r.timeouts, callTimeout{c, now + r.gateway.options.CommitTimeout})
+	if c.isAdmitted {
+		r.sendLocked(c, now)
+	} else {
+		r.queueLookupLocked(c, refusalCode == pb.CodeUnavailable)
+	}
+}
+
+func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
+	if c.isTighterThanAllowed() {
+		return pb.CodeDeadlineInfeasible
+	}
+	if r.leader == nil {
+		return pb.CodeUnavailable
+	}
+	remaining := c.startedAt + c.deadline - now - c.transit - r.gate.RoundTrip()
+	if c.isResend {
+		// A resend cannot be refused. Accepting it late ends the doubt, whereas
+		// judging it by the time left would answer unknown for ever.
+		remaining = maxDeadline
+	}
+	refusalCode = r.gate.Admit(now, admission.Request{
+		Stream: c.stream.index, SizeBytes: c.request.SizeBytes, Type: c.request.Type,
+		PayloadBytes: len(c.request.Payload), Remaining: remaining, IsResend: c.isResend,
+	})
+	c.isAdmitted = refusalCode == ""
+	return refusalCode
+}
+
+// declineLocked answers a call that this gateway will not send.
+func (r *route) declineLocked(c *call, code string, now time.Duration) {
+	reply := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: code, Message: c.describeRefusal(code)}}
+	if c.canBeRefused() {
+		reply.Status = pb.Status_STATUS_REFUSED
+		r.gateway.refusalCount.Add(1)
+		r.refusals.recordRefusal(now, c.stream.index, code)
+	}
+	r.finishLocked(c, reply, now)
+}
+
+func (r *route) queueLookupLocked(c *call, needsAdmission bool) {
+	sizeBytes := submissionOverheadSize + len(c.request.GetPayload())
+	r.waitingLookups = append(r.waitingLookups, waitingLookup{c, sizeBytes, needsAdmission})
+	r.waitingLookupBytes += sizeBytes
+}
+
+// sendLookupsLocked fills the lookup window and drops the calls that have ended.
+func (r *route) sendLookupsLocked(now time.Duration) {
+	r.attachCallsLocked(now)
+	for len(r.waitingLookups) > 0 {
+		lookup := r.waitingLookups[0]
+		if c := lookup.call; !c.isFinished {
+			if !r.isLive.Load() || r.lookupsInFlight >= maxLookupsInFlight {
+				return
+			}
+			if !lookup.needsAdmission || r.admitLocked(c, now) != "" {
+				c.holdsLookupSlot = true
+				r.lookupsInFlight++
+			}
+			r.sendLocked(c, now)
+		}
+		r.waitingLookups[0] = waitingLookup{}
+		r.waitingLookups = r.waitingLookups[1:]
+		r.waitingLookupBytes -= lookup.sizeBytes
+	}
+}
+
+func (r *route) releaseLookupSlotLocked(c *call) {
+	if c.holdsLookupSlot {
+		c.holdsLookupSlot = false
+		r.lookupsInFlight--
+	}
+}
+
+func (r *route) sendLocked(c *call, now time.Duration) {
+	submission := &wire.Submission{Tag: c.tag, Request: c.request, WaitForOutcome: c.waitForOutcome}
+	switch {
+	case c.request == nil:
+		submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_GET
+		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
+	case c.isAdmitted:
+		submission.DeadlineUs = c.deadline.Microseconds()
+		submission.RemainingUs = (c.startedAt + c.deadline - now).Microseconds()
+		submission.TransitUs = (c.transit + r.gate.RoundTrip()).Microseconds()
+	default:
+		submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_RESEND_LOOKUP
+	}
+	c.isResent, c.isSent = c.isSent, true
+	r.outgoing = append(r.outgoing, submission)
+	if r.outgoingBytes += submissionOverheadSize + len(submission.Request.Payload); r.outgoingBytes >= maxFrameBytes {
+		r.flushLocked(now)
+	}
+}
+
+// flushLocked ignores a failure to send: it closes the link, and the calls are
+// resent to the next leader.
+func (r *route) flushLocked(now time.Duration) {
+	if len(r.outgoing) > 0 {
+		_ = r.leader.link.Send(&wire.FromGateway{Term: r.term, ClockUs: now.Microseconds(), Submissions: slices.Clone(r.outgoing)})
+		clear(r.outgoing)
+		r.outgoing, r.outgoingBytes = r.outgoing[:0], 0
+	}
+}
+
+// resendCallsLocked gives a new leader the calls that were sent to an earlier
+// one. An in-doubt submission keeps its admission: it cannot be refused, and
+// the credit of one grant bounds how many there are.
+//
+// The accepted calls would keep the leader from new ones for tens of milliseconds,
+// so they take the lookup window: the most urgent first, and the late ones last.
+func (r *route) resendCallsLocked(now time.Duration) {
+	r.detachedCalls = make([]detachedCall, 0, len(r.open))
+	for _, c := range r.open {
+		switch timeLeft := c.startedAt + c.deadline - now; {
+		case !c.isSent:
+		case !c.isAccepted || c.holdsLookupSlot:
+			r.sendLocked(c, now)
+		case timeLeft > 0:
+			r.detachedCalls = append(r.detachedCalls, detachedCall{timeLeft, c})
+		default:
+			r.detachedCalls = append(r.detachedCalls, detachedCall{maxDeadline, c})
+		}
+	}
+	r.flushLocked(now)
+	slices.SortFunc(r.detachedCalls, func(a, b detachedCall) int { return cmp.Compare(a.timeLeft, b.timeLeft) })
+}
+
+func (r *route) attachCallsLocked(now time.Duration) {
+	for r.leader != nil && len(r.detachedCalls) > 0 && r.lookupsInFlight < maxLookupsInFlight {
+		if c := r.detachedCalls[0].call; !c.isFinished {
+			c.holdsLookupSlot = true
+			r.lookupsInFlight++
+			r.sendLocked(c, now)
+		}
+		r.detachedCalls[0], r.detachedCalls = detachedCall{}, r.detachedCalls[1:]
+	}
+}
+
+func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
+	for _, reply := range replies {
+		c := r.open[reply.Tag]
+		if c == nil {
+			continue
+		}
+		r.releaseLookupSlotLocked(c)
+		isFirstProof := !c.isAccepted && (reply.Status == pb.Status_STATUS_ACCEPTED || reply.Status == pb.Status_STATUS_FINISHED)
+		if isFirstProof {
+			// The key and the payload alias a whole batch of calls.
+			c.isAccepted, c.isDuplicate, c.request, c.key = true, reply.Duplicate, nil, strings.Clone(c.key)
+			c.acceptedID = reply.RequestId
+		} else if reply.RequestId != nil && !reply.RequestId.IsSame(c.acceptedID) {
+			reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewKeyReusedError()}
+		}
+		reply.Duplicate, reply.Resent = c.isDuplicate, c.isResent
+		if reply.Status == pb.Status_STATUS_REFUSED && (c.isResend || c.isResent) {
+			reply.Status = pb.Status_STATUS_UNKNOWN
+		}
+		if reply.Status != pb.Status_STATUS_ACCEPTED || !c.waitForOutcome {
+			r.finishLocked(c, reply, now)
+		} else if isFirstProof {
+			reply.Tag = c.clientTag
+			c.responder.sendReply(reply, false)
+		}
+	}
+}
+
+func (r *route) finishLocked(c *call, reply *pb.Reply, now time.Duration) {
+	r.removeLocked(c)
+	if c.isSubmission {
+		c.stream.metrics.recordAnswer(c, reply, now)
+	}
+	reply.Tag = c.clientTag
+	c.responder.sendReply(reply, true)
+}
+
+func (r *route) removeLocked(c *call) {
+	r.releaseLookupSlotLocked(c)
+	delete(r.open, c.tag)
+	c.isFinished, c.request = true, nil
+}
+
+// expireCallsLocked answers unknown to the calls that no leader has answered in time.
+func (r *route) expireCallsLocked(now time.Duration) {
+	for len(r.timeouts) > 0 {
+		timeout := r.timeouts[0]
+		if c := timeout.call; !c.isFinished && !c.isAccepted {
+			if now < timeout.expiresAt {
+				return
+			}
+			r.finishLocked(c, &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{
+				Code: pb.CodeUnavailable, Message: fmt.Sprintf("no leader of cell %d answered within %v; resend the same key", r.cell, r.gateway.options.CommitTimeout),
+			}}, now)
+		}
+		r.timeouts[0] = callTimeout{}
+		r.timeouts = r.timeouts[1:]
+	}
+}
+
+// abandonCall forgets a call whose client no longer waits. An accepted request
+// still runs.
+func (r *route) abandonCall(c *call) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.removeLocked(c)
+}
+
+// abandonCalls is abandonCall for every call of one client.
+func (r *route) abandonCalls(client responder) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, c := range r.open {
+		if c.responder == client {
+			r.removeLocked(c)
+		}
+	}
+}
+
+func (r *route) countOpenCalls() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.open)
+}

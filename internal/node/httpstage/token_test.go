@@ -1,0 +1,65 @@
+package httpstage
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/protocol/secret"
+)
+
+func saveToken(t *testing.T, path string) secret.Token {
+	token := secret.Generate()
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, token.Save(path))
+	return token
+}
+
+func TestTokenThatTheServiceCreatesLaterIsSent(t *testing.T) {
+	home, token := t.TempDir(), secret.Generate()
+	t.Setenv("HOME", home)
+	t.Setenv(TokenFileVariable, "")
+	handler, _ := startService(t, 1, func(response http.ResponseWriter, request *http.Request) {
+		if !token.Matches(request.Header.Get(TokenHeader)) {
+			response.WriteHeader(http.StatusUnauthorized)
+		}
+	})
+	require.ErrorContains(t, handler.CheckReadiness(t.Context()), "--handler-token-file")
+	require.NoError(t, os.Mkdir(filepath.Join(home, filepath.Dir(UserTokenFile)), 0o700))
+	require.NoError(t, token.Save(filepath.Join(home, UserTokenFile)))
+	require.NoError(t, handler.CheckReadiness(t.Context()))
+}
+
+func TestTokenFileIsChosenByFlagThenVariableThenHome(t *testing.T) {
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	flagPath, variablePath := filepath.Join(home, "flag"), filepath.Join(home, "variable")
+	flagToken, variableToken, userToken := saveToken(t, flagPath), saveToken(t, variablePath), saveToken(t, filepath.Join(home, UserTokenFile))
+	const local, remote = "http://127.0.0.1:1/", "https://stage.invalid/" // NewHandler contacts neither
+	for name, c := range map[string]struct {
+		options  Options
+		variable string
+		expected secret.Token
+	}{
+		"flag":                 {Options{URL: remote, TokenPath: flagPath}, variablePath, flagToken},
+		"variable":             {Options{URL: remote}, variablePath, variableToken},
+		"home":                 {Options{URL: local}, "", userToken},
+		"remote handler":       {Options{URL: remote}, "", ""},
+		"remote readiness URL": {Options{URL: local, ReadinessURL: remote}, "", ""},
+	} {
+		t.Setenv(TokenFileVariable, c.variable)
+		c.options.Concurrency = 1
+		handler, err := NewHandler(c.options)
+		require.NoError(t, err, name)
+		require.Equal(t, c.expected, handler.token, name)
+	}
+	t.Setenv(TokenFileVariable, "")
+	t.Setenv("HOME", os.DevNull)
+	_, err := NewHandler(Options{URL: local, Concurrency: 1})
+	require.NoError(t, err, "a service account's home need not be a directory")
+	_, err = NewHandler(Options{URL: local, Concurrency: 1, TokenPath: filepath.Join(home, "absent")})
+	require.ErrorIs(t, err, os.ErrNotExist)
+}

@@ -1,0 +1,212 @@
+package pgsink
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/pki"
+)
+
+// transactionTimeout ends a transaction on a connection that has gone silent.
+const transactionTimeout = 2 * time.Minute
+
+// PostgreSQL truncates names to 63 bytes, and the offsets table adds a suffix.
+// Lower case keeps the name usable in SQL without quotes.
+var tableNamePattern = regexp.MustCompile(`^([a-z_][a-z0-9_]{0,62}\.)?[a-z_][a-z0-9_]{0,54}$`)
+
+const createEffectsSQL = `CREATE TABLE %s (
+	cluster_id  text    NOT NULL,
+	cell        integer NOT NULL,
+	feed_offset bigint  NOT NULL,
+	request_id  text    NOT NULL,
+	stream      text    NOT NULL,
+	key         text    NOT NULL,
+	stage       text    NOT NULL,
+	data        bytea   NOT NULL,
+	PRIMARY KEY (cluster_id, cell, feed_offset))`
+
+const createOffsetsSQL = `CREATE TABLE %s (
+	cluster_id  text    NOT NULL,
+	cell        integer NOT NULL,
+	next_offset bigint  NOT NULL,
+	PRIMARY KEY (cluster_id, cell))`
+
+// beginSQL makes the commit durable, since the cluster may delete what it
+// covers, and makes the server release the locks of a sink that has stalled.
+const beginSQL = `BEGIN ISOLATION LEVEL READ COMMITTED;
+	SET LOCAL idle_in_transaction_session_timeout = '10s';
+	SET LOCAL statement_timeout = '60s';
+	SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`
+
+// position is an offset in the feed of one cell.
+type position struct {
+	clusterID string
+	cell      uint32
+	offset    uint64
+}
+
+// table is the effects table and the table of its offsets. The offsets belong to
+// the table, not to a sink's name, so two names cannot fill it twice.
+type table struct {
+	pool             *pgxpool.Pool
+	effects, offsets pgx.Identifier
+}
+
+func openTable(ctx context.Context, databaseURL, name string, cellCount int) (*table, error) {
+	if !tableNamePattern.MatchString(name) {
+		return nil, fmt.Errorf("table name %q must be TABLE or SCHEMA.TABLE, where TABLE has at most 55 lower-case letters, digits or '_'", name)
+	}
+	config, err := parseDatabaseURL(databaseURL)
+	if err != nil {
+		return nil, err
+	}
+	config.MaxConns = int32(cellCount)
+	pool, err := pgxpool.NewWithConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	t := &table{pool: pool, effects: strings.Split(name, "."), offsets: strings.Split(name+"_offsets", ".")}
+	if err := t.runTransaction(ctx, t.createTables); err != nil {
+		pool.Close()
+		if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
+			return nil, fmt.Errorf("%w; add sslrootcert=FILE to the URL, or sslmode=require to skip the verification", err)
+		}
+		return nil, fmt.Errorf("prepare table %s: %w", name, err)
+	}
+	return t, nil
+}
+
+// parseDatabaseURL turns sslmode=prefer, the default, and sslmode=allow into
+// verify-full for remote hosts. Both would send the password and every effect
+// to whoever answers, which takes an explicit sslmode=require or disable.
+func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
+	config, err := pgxpool.ParseConfig(databaseURL)
+	if err != nil {
+		return nil, err
+	}
+	first := &config.ConnConfig.Config
+	first.RuntimeParams["client_encoding"] = "UTF8" // pgx sends UTF-8, but does not say so
+	attempts := append([]*pgconn.FallbackConfig{{Host: first.Host, Port: first.Port, TLSConfig: first.TLSConfig}}, first.Fallbacks...)
+	hasTLS := slices.ContainsFunc(attempts, func(attempt *pgconn.FallbackConfig) bool { return attempt.TLSConfig != nil })
+	if hasTLS && slices.ContainsFunc(attempts, isRemotePlaintext) {
+		attempts = slices.DeleteFunc(attempts, isRemotePlaintext)
+		for _, attempt := range attempts {
+			if isRemote(attempt) {
+				attempt.TLSConfig.InsecureSkipVerify, attempt.TLSConfig.ServerName = false, attempt.Host
+			}
+		}
+	}
+	first.Host, first.Port, first.TLSConfig, first.Fallbacks = attempts[0].Host, attempts[0].Port, attempts[0].TLSConfig, attempts[1:]
+	return config, nil
+}
+
+func isRemote(attempt *pgconn.FallbackConfig) bool {
+	network, _ := pgconn.NetworkAddress(attempt.Host, attempt.Port)
+	return network == "tcp" && !pki.IsLoopbackHost(attempt.Host)
+}
+
+func isRemotePlaintext(attempt *pgconn.FallbackConfig) bool {
+	return attempt.TLSConfig == nil && isRemote(attempt)
+}
+
+func (t *table) close() {
+	t.pool.Close()
+}
+
+func (t *table) runTransaction(ctx context.Context, body func(context.Context, pgx.Tx) error) error {
+	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
+	defer cancel()
+	err := pgx.BeginTxFunc(ctx, t.pool, pgx.TxOptions{BeginQuery: beginSQL}, func(tx pgx.Tx) error { return body(ctx, tx) })
+	if err != nil {
+		// After a failover, the pool would keep its connections to a read-only server.
+		t.pool.Reset()
+	}
+	return err
+}
+
+// createTables avoids IF NOT EXISTS, which fails when two sessions race and needs
+// the CREATE privilege even if the table exists.
+func (t *table) createTables(ctx context.Context, tx pgx.Tx) error {
+	// In another encoding, one stream's key could stop the sink for all streams.
+	if encoding := tx.Conn().PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" && encoding != "SQL_ASCII" {
+		return fmt.Errorf("the database's encoding is %s; expected UTF8, which can hold every key", encoding)
+	}
+	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('vireo sink'))`); err != nil {
+		return err
+	}
+	for name, createSQL := range map[string]string{t.effects.Sanitize(): createEffectsSQL, t.offsets.Sanitize(): createOffsetsSQL} {
+		var isMissing bool
+		err := tx.QueryRow(ctx, `SELECT to_regclass($1) IS NULL`, name).Scan(&isMissing)
+		if err == nil && isMissing {
+			_, err = tx.Exec(ctx, fmt.Sprintf(createSQL, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadOffset returns the stored offset, after storing initial if there is none.
+func (t *table) loadOffset(ctx context.Context, initial position) (offset uint64, err error) {
+	err = t.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		return tx.QueryRow(ctx, `INSERT INTO `+t.offsets.Sanitize()+` AS stored (cluster_id, cell, next_offset) VALUES ($1, $2, $3)
+			ON CONFLICT (cluster_id, cell) DO UPDATE SET next_offset = stored.next_offset RETURNING next_offset`,
+			initial.clusterID, initial.cell, initial.offset).Scan(&offset)
+	})
+	return offset, err
+}
+
+// appendEffects stores those of effects, which start at from, that the table does
+// not have yet. It returns the stored offset, and stores nothing if that is before
+// from, as it is after the database has lost transactions in a failover.
+func (t *table) appendEffects(ctx context.Context, from position, effects []*pb.Effect) (offset uint64, err error) {
+	end := from.offset + uint64(len(effects))
+	err = t.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		const where = ` WHERE cluster_id = $1 AND cell = $2`
+		err := tx.QueryRow(ctx, `SELECT next_offset FROM `+t.offsets.Sanitize()+where+` FOR UPDATE`, from.clusterID, from.cell).Scan(&offset)
+		if err != nil || offset < from.offset || offset >= end {
+			return err
+		}
+		missing := effects[offset-from.offset:]
+		columns := []string{"cluster_id", "cell", "feed_offset", "request_id", "stream", "key", "stage", "data"}
+		if _, err := tx.CopyFrom(ctx, t.effects, columns, pgx.CopyFromSlice(len(missing), func(index int) ([]any, error) {
+			effect := missing[index]
+			return []any{from.clusterID, int32(from.cell), int64(effect.Offset), effect.RequestId.Format(), effect.Stream, effect.Key, effect.Stage, effect.Data}, nil
+		})); err != nil {
+			return err
+		}
+		offset = end
+		_, err = tx.Exec(ctx, `UPDATE `+t.offsets.Sanitize()+` SET next_offset = $3`+where, from.clusterID, from.cell, end)
+		return err
+	})
+	if errors.Is(err, pgx.ErrNoRows) {
+		err = fmt.Errorf("the row of cell %d was deleted from %s: %w", from.cell, t.offsets.Sanitize(), err)
+	}
+	return offset, err
+}
+
+// isTransient reports whether repeating the failed transaction can succeed
+// without a change to the database.
+func isTransient(err error) bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	if !isServerError {
+		return !errors.Is(err, pgx.ErrNoRows)
+	}
+	// The SQLSTATE classes for connections, transaction state, rollbacks, resources,
+	// locks, shutdowns and I/O.
+	return slices.ContainsFunc([]string{"08", "25", "40", "53", "55P03", "57", "58"}, func(prefix string) bool {
+		return strings.HasPrefix(serverError.Code, prefix)
+	})
+}

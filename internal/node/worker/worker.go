@@ -1,0 +1,131 @@
+// Package worker is the runtime of one stage replica: it keeps a link to every
+// log node of its cell and runs the leader's batches, one at a time.
+//
+// Invariants:
+//   - A batch starts only while its link is open and its term is the highest
+//     seen. The queue is dropped when either ceases to hold.
+//   - A batch leaves the queue once, under the lock: it runs, or is reported as
+//     revoked, or is dropped. It is never both run and reported as revoked.
+//   - The worker announces itself to a leader while it runs nothing, or with the
+//     batches that it holds from a handover, so the leader's view of it is complete.
+package worker
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	minReadinessInterval = 50 * time.Millisecond
+	maxReadinessInterval = time.Second
+	readinessTimeout     = 5 * time.Second
+)
+
+// The errors with which Run ends the worker.
+var (
+	ErrBatchTimeout = errors.New("batch exceeded the stage timeout")
+	ErrRejected     = errors.New("the cluster rejected this worker")
+)
+
+// State tells whether a worker takes batches, and if not, why.
+type State string
+
+// The states of a worker.
+const (
+	StateHandlerUnavailable State = "handler_unavailable"
+	StateNoLeader           State = "no_leader"
+	StateServing            State = "serving"
+	StateDraining           State = "draining"
+)
+
+// Executor runs batches.
+type Executor interface {
+	// ExecuteBatch returns the columns of the result, or an error if it provably
+	// started no item. The items' budgets count from arrivalTime.
+	ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalTime time.Time) (*wire.BatchResult, error)
+	// CheckReadiness returns nil if the executor can take a batch. It is never
+	// called during ExecuteBatch.
+	CheckReadiness(ctx context.Context) error
+}
+
+// Config describes one worker.
+type Config struct {
+	Hello     *wire.WorkerHello
+	Dialer    transport.Dialer
+	Addresses []string
+	Executor  Executor
+	// AsyncResults starts the next batch before the previous result is encoded.
+	AsyncResults bool
+	// OnStateChange may be nil. It is called under the session's lock.
+	OnStateChange func(State)
+	Logger        *slog.Logger
+}
+
+// membership is what a worker has learned of its cell. It outlives sessions.
+type membership struct {
+	highestTerm uint64
+	addresses   []string
+}
+
+// Run serves batches until ctx is cancelled and the worker has drained. While
+// the executor is not ready, the worker is disconnected from its cell. After
+// ErrBatchTimeout the executor may still be running, so the process must exit.
+func Run(ctx context.Context, config Config) error {
+	cell := &membership{addresses: config.Addresses}
+	if config.OnStateChange == nil {
+		config.OnStateChange = func(State) {}
+	}
+	config.OnStateChange(StateHandlerUnavailable)
+	for waitUntilReady(ctx, config) {
+		if err := newSession(config, cell).run(ctx); err != nil {
+			return err
+		}
+		// An executor that passes its check and refuses every batch must not
+		// cause a tight loop of handshakes.
+		select {
+		case <-ctx.Done():
+		case <-time.After(maxReadinessInterval):
+		}
+	}
+	return nil
+}
+
+// waitUntilReady returns false once ctx is cancelled.
+func waitUntilReady(ctx context.Context, config Config) bool {
+	var lastCause string
+	for interval := minReadinessInterval; ctx.Err() == nil; interval = min(2*interval, maxReadinessInterval) {
+		err := checkReadiness(ctx, config.Executor)
+		if err == nil {
+			return true
+		}
+		// A service that has finished starting may then refuse the token.
+		if cause := describeCause(err); cause != lastCause {
+			lastCause = cause
+			config.Logger.Warn("waiting for the handler to become ready", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(interval):
+		}
+	}
+	return false
+}
+
+// describeCause returns the innermost error, which names no ephemeral port.
+func describeCause(err error) string {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err.Error()
+}
+
+func checkReadiness(ctx context.Context, executor Executor) error {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	return executor.CheckReadiness(ctx)
+}

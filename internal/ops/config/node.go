@@ -1,0 +1,88 @@
+package config
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"example.com/vireo/internal/protocol/pki"
+)
+
+// The files of a role's cluster directory.
+const (
+	TopologyFileName    = "topology.json"
+	CredentialsFileName = "node.pem"
+	// ServerCertificateFileName is the gateways' certificate chain and private
+	// key for serving clients.
+	ServerCertificateFileName = "server.pem"
+	// MetricsTokenFileName has the same content for every role.
+	MetricsTokenFileName = "metrics.token"
+	// HandlerTokenFileName is what workers present to their HTTP services.
+	HandlerTokenFileName = "handler.token"
+)
+
+// Member is one log node of a cell.
+type Member struct {
+	Name    string `json:"name" yaml:"name,required"`
+	Address string `json:"address" yaml:"address,required"`
+}
+
+// Cell is one Raft group.
+type Cell struct {
+	Members []Member `json:"members" yaml:"members,required"`
+}
+
+// ListAddresses returns the address of each member.
+func (cell Cell) ListAddresses() []string {
+	addresses := make([]string, len(cell.Members))
+	for index, member := range cell.Members {
+		addresses[index] = member.Address
+	}
+	return addresses
+}
+
+// Topology tells a node where the log nodes are. The members are seeds: the
+// current membership is in each cell's log.
+type Topology struct {
+	ClusterID string `json:"cluster_id"`
+	Cells     []Cell `json:"cells"`
+}
+
+// FindMember returns the log node called name and the index of its cell.
+func (topology Topology) FindMember(name string) (member Member, cellIndex int, found bool) {
+	for cellIndex, cell := range topology.Cells {
+		for _, member := range cell.Members {
+			if member.Name == name {
+				return member, cellIndex, true
+			}
+		}
+	}
+	return Member{}, 0, false
+}
+
+// Node is what every node of one role needs to join its cluster.
+type Node struct {
+	Topology
+	Credentials *pki.Credentials
+}
+
+// LoadNode reads the directory that `vireo init` wrote for a role.
+func LoadNode(directory string) (*Node, error) {
+	path := filepath.Join(directory, TopologyFileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("expected a role's directory from `vireo init`: %w", err)
+	}
+	node := new(Node)
+	if err := json.Unmarshal(content, &node.Topology); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(node.Cells) == 0 {
+		return nil, fmt.Errorf("%s: cells is empty", path)
+	}
+	if node.Credentials, err = pki.Load(filepath.Join(directory, CredentialsFileName)); err != nil {
+		return nil, err
+	}
+	return node, nil
+}

@@ -1,0 +1,147 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/url"
+	"sync"
+
+	"example.com/vireo/internal/protocol/secret"
+)
+
+const relayBufferBytes = 16 << 10
+
+// relay is a SOCKS5 proxy that can hold a node's traffic. A node names itself in
+// the SOCKS user name, presents the relay's password, and is recognized as a
+// destination by its address. While either end is isolated nothing passes: no
+// data, connect or close.
+type relay struct {
+	listener   net.Listener
+	password   secret.Token
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex sync.RWMutex
+	// isolated maps a node's name, and its address, to a channel that is closed
+	// when the node is reconnected.
+	isolated map[string]chan struct{}
+}
+
+func startRelay() (*relay, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	relay := &relay{listener: listener, password: secret.Generate(), cancel: cancel, isolated: make(map[string]chan struct{})}
+	relay.goroutines.Go(func() {
+		for {
+			connection, err := listener.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			} else if err == nil {
+				relay.goroutines.Go(func() { relay.serveConnection(ctx, connection) })
+			}
+		}
+	})
+	return relay, nil
+}
+
+// formatURL returns the proxy URL for the node called name; "" for a nil relay.
+func (relay *relay) formatURL(name string) string {
+	if relay == nil {
+		return ""
+	}
+	return (&url.URL{Scheme: "socks5", User: url.UserPassword(name, string(relay.password)), Host: relay.listener.Addr().String()}).String()
+}
+
+// GetRelayURL returns the SOCKS5 URL, with its password, through which the node
+// called name connects; "" unless Options.Partitionable is set.
+func (cluster *Cluster) GetRelayURL(name string) string { return cluster.relay.formatURL(name) }
+
+func (relay *relay) close() {
+	relay.cancel()
+	_ = relay.listener.Close()
+	relay.goroutines.Wait()
+}
+
+func (relay *relay) isolate(name, address string) {
+	relay.mutex.Lock()
+	defer relay.mutex.Unlock()
+	if relay.isolated[name] == nil {
+		reconnected := make(chan struct{})
+		relay.isolated[name] = reconnected
+		if address != "" {
+			relay.isolated[address] = reconnected
+		}
+	}
+}
+
+func (relay *relay) reconnect(name, address string) {
+	relay.mutex.Lock()
+	defer relay.mutex.Unlock()
+	if reconnected := relay.isolated[name]; reconnected != nil {
+		close(reconnected)
+		delete(relay.isolated, name)
+		delete(relay.isolated, address)
+	}
+}
+
+// waitForRoute blocks while either end of route is isolated.
+func (relay *relay) waitForRoute(ctx context.Context, route socksRequest) {
+	for ctx.Err() == nil {
+		relay.mutex.RLock()
+		reconnected := relay.isolated[route.user]
+		if reconnected == nil {
+			reconnected = relay.isolated[route.destination]
+		}
+		relay.mutex.RUnlock()
+		if reconnected == nil {
+			return
+		}
+		select {
+		case <-reconnected:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (relay *relay) serveConnection(ctx context.Context, caller net.Conn) {
+	defer caller.Close()
+	defer context.AfterFunc(ctx, func() { _ = caller.Close() })()
+	route, err := readSOCKSRequest(caller, relay.password)
+	if err != nil {
+		return
+	}
+	relay.waitForRoute(ctx, route)
+	callee, err := new(net.Dialer).DialContext(ctx, "tcp", route.destination)
+	writeSOCKSReply(caller, err == nil)
+	if err != nil {
+		return
+	}
+	defer callee.Close()
+	defer context.AfterFunc(ctx, func() { _ = callee.Close() })()
+	var directions sync.WaitGroup
+	directions.Go(func() { relay.forward(ctx, route, callee, caller) })
+	relay.forward(ctx, route, caller, callee)
+	directions.Wait()
+}
+
+// forward copies one direction. When source ends it closes target, which ends
+// the other direction too.
+func (relay *relay) forward(ctx context.Context, route socksRequest, source, target net.Conn) {
+	buffer := make([]byte, relayBufferBytes)
+	for {
+		count, err := source.Read(buffer)
+		relay.waitForRoute(ctx, route)
+		if err != nil {
+			_ = target.Close()
+			return
+		}
+		// After a failed write, the other direction delivers what target had sent.
+		if _, err := target.Write(buffer[:count]); err != nil {
+			return
+		}
+	}
+}

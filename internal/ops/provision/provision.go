@@ -1,0 +1,221 @@
+// Package provision creates everything that a new cluster needs: credentials,
+// tokens and bootstrapped log directories.
+//
+// The output directory appears atomically and is never overwritten, so a
+// cluster is bootstrapped at most once. Every file is private to its owner. The
+// authority's key is not written anywhere: no file can issue a certificate.
+package provision
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/secret"
+)
+
+// The names of the tokens that a new cluster has.
+const (
+	AdminTokenName  = "admin"
+	ClientTokenName = "client"
+)
+
+// Layout is the path of an output directory. Its methods name the contents.
+type Layout string
+
+// GetRoleDirectory returns the --cluster-dir of the nodes that have role.
+func (layout Layout) GetRoleDirectory(role pki.Role) string {
+	return filepath.Join(string(layout), string(role))
+}
+
+// GetDataDirectory returns the --data-dir of the log node called name.
+func (layout Layout) GetDataDirectory(name string) string {
+	return filepath.Join(string(layout), "data", name)
+}
+
+// GetAuthorityPath returns the path of the certificate that clients trust.
+func (layout Layout) GetAuthorityPath() string { return filepath.Join(string(layout), "ca.pem") }
+
+// GetTokenPath returns the path of the secret of the token called name.
+func (layout Layout) GetTokenPath(name string) string {
+	return filepath.Join(string(layout), name+".token")
+}
+
+// ReadToken returns the secret of the token called name.
+func (layout Layout) ReadToken(name string) (string, error) {
+	content, err := os.ReadFile(layout.GetTokenPath(name))
+	return strings.TrimSpace(string(content)), err
+}
+
+// WriteTopology replaces the list of log nodes in each role's directory.
+func (layout Layout) WriteTopology(topology config.Topology) error {
+	content, err := json.MarshalIndent(topology, "", "  ")
+	for _, role := range pki.ListRoles() {
+		if err == nil {
+			err = renameio.WriteFile(filepath.Join(layout.GetRoleDirectory(role), config.TopologyFileName), append(content, '\n'), 0o600)
+		}
+	}
+	return err
+}
+
+// Options describes a new cluster.
+type Options struct {
+	Chain *pb.Chain
+	Cells []config.Cell
+	// GatewayHosts are added to loopback in the gateways' certificate.
+	GatewayHosts []string
+}
+
+// CheckChain reports whether a leader could schedule chain.
+func CheckChain(chain *pb.Chain) error {
+	if err := config.ValidateChain(chain); err != nil {
+		return err
+	}
+	_, err := scheduler.New(scheduler.Config{Chain: chain, CellCount: 1})
+	return err
+}
+
+// Create writes a new cluster to layout, which must be absent or empty.
+func Create(layout Layout, options Options) error {
+	if err := CheckChain(options.Chain); err != nil {
+		return err
+	}
+	return createDirectory(layout, func(staging Layout) error { return writeCluster(staging, options) })
+}
+
+// CreateCertificates writes a new authority's certificates to layout, which must
+// be absent or empty. They replace those of an existing cluster in a rotation.
+func CreateCertificates(layout Layout, gatewayHosts []string) error {
+	return createDirectory(layout, func(staging Layout) error { return writeCertificates(staging, gatewayHosts) })
+}
+
+// createDirectory makes what fill writes private and durable, and then visible.
+func createDirectory(layout Layout, fill func(staging Layout) error) error {
+	target := filepath.Clean(string(layout))
+	if entries, err := os.ReadDir(target); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; existing credentials and data are never overwritten", target)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(target), 0o700); err != nil {
+		return err
+	}
+	staging, err := os.MkdirTemp(filepath.Dir(target), ".vireo-init-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(staging)
+	if err := fill(Layout(staging)); err != nil {
+		return err
+	}
+	if err := filepath.WalkDir(staging, sealEntry); err != nil {
+		return err
+	}
+	// Remove fails on a directory that has gained content since the check.
+	if err := os.Remove(target); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(staging, target); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(target))
+}
+
+func sealEntry(path string, entry fs.DirEntry, err error) error {
+	if err != nil {
+		return err
+	}
+	mode := fs.FileMode(0o600)
+	if entry.IsDir() {
+		mode = 0o700
+	}
+	return errors.Join(os.Chmod(path, mode), syncPath(path))
+}
+
+func writeCluster(layout Layout, options Options) error {
+	if err := writeCertificates(layout, options.GatewayHosts); err != nil {
+		return err
+	}
+	topology := config.Topology{ClusterID: strings.ToLower(rand.Text()[:16]), Cells: options.Cells}
+	metricsToken := secret.Generate()
+	for _, role := range pki.ListRoles() {
+		if err := metricsToken.Save(filepath.Join(layout.GetRoleDirectory(role), config.MetricsTokenFileName)); err != nil {
+			return err
+		}
+	}
+	adminSecret, adminToken := config.GenerateToken(AdminTokenName, nil, true)
+	clientSecret, clientToken := config.GenerateToken(ClientTokenName, []string{config.AllStreams}, false)
+	chain := proto.CloneOf(options.Chain)
+	chain.Version, chain.Tokens = 1, []*pb.Token{adminToken, clientToken}
+	return errors.Join(
+		layout.WriteTopology(topology),
+		secret.Generate().Save(filepath.Join(layout.GetRoleDirectory(pki.RoleWorker), config.HandlerTokenFileName)),
+		writeFile(layout.GetTokenPath(AdminTokenName), []byte(adminSecret+"\n")),
+		writeFile(layout.GetTokenPath(ClientTokenName), []byte(clientSecret+"\n")),
+		bootstrapCells(layout, topology, chain))
+}
+
+func writeCertificates(layout Layout, gatewayHosts []string) error {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return err
+	}
+	for _, role := range pki.ListRoles() {
+		credentials, err := authority.Issue(role)
+		if err != nil {
+			return err
+		}
+		if err := writeFile(filepath.Join(layout.GetRoleDirectory(role), config.CredentialsFileName), credentials.EncodePEM()); err != nil {
+			return err
+		}
+	}
+	server, err := authority.IssueServer(append([]string{"localhost", "127.0.0.1", "::1"}, gatewayHosts...))
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		writeFile(filepath.Join(layout.GetRoleDirectory(pki.RoleGateway), config.ServerCertificateFileName), server),
+		writeFile(layout.GetAuthorityPath(), authority.EncodeCertificate()))
+}
+
+func writeFile(path string, content []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
+}
+
+func bootstrapCells(layout Layout, topology config.Topology, chain *pb.Chain) error {
+	for index, group := range topology.Cells {
+		for _, member := range group.Members {
+			options := cell.BootstrapOptions{
+				ClusterID: topology.ClusterID, Cell: index, CellCount: len(topology.Cells), Name: member.Name, Members: group.Members, Chain: chain,
+			}
+			if err := cell.Bootstrap(layout.GetDataDirectory(member.Name), options); err != nil {
+				return fmt.Errorf("bootstrap %s: %w", member.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

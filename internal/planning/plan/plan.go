@@ -1,0 +1,191 @@
+package plan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/vireo/internal/planning/sim"
+	"example.com/vireo/internal/planning/workload"
+)
+
+// samplingDrift is added to Options.Drift. The smallest fleet that holds a few
+// short runs would fail on any run with slightly slower replicas or commits.
+const samplingDrift = 0.01
+
+// Options configures Build.
+type Options struct {
+	// Policies lists the policy to plan for, and then those to compare it with.
+	Policies  []string
+	CellCount int
+	Platform  sim.Platform
+	// RunCount is the number of seeds that a fleet must hold.
+	RunCount int
+	// RequestsPerRun bounds the length of each simulation; see selectPeak.
+	RequestsPerRun float64
+	Tolerance      float64
+	// Drift is the share by which every stage is taken to be slower than its cost curve.
+	Drift float64
+	// Spare is the share of replicas added to each stage after the search.
+	Spare float64
+	// TunesBaseline is as in Search, and applies to each pool by itself. Without
+	// it, the policies after the first are sized on one seed.
+	TunesBaseline bool
+	// MeasuresCurves fills Sizing.Curve.
+	MeasuresCurves bool
+	// OnTrial is called after each simulated fleet of the first policy. Calls do not overlap.
+	OnTrial func(Trial)
+}
+
+// NewOptions returns the default options.
+func NewOptions() Options {
+	return Options{
+		Policies: []string{"deadline", "tiers", "silo"}, CellCount: 1, Platform: sim.NewLocalPlatform(),
+		RunCount: 3, RequestsPerRun: 1e6, Tolerance: 0.01,
+	}
+}
+
+// Plan is the recommended fleet for a workload.
+type Plan struct {
+	Workload   string   `json:"workload"`
+	StageNames []string `json:"stage_names"`
+	Cells      int      `json:"cells"`
+	LowerBound int      `json:"lower_bound"`
+	Drift      float64  `json:"drift"`
+	Spare      float64  `json:"spare"`
+	Sizing
+	Baselines []Sizing  `json:"baselines"`
+	Resources Resources `json:"platform"`
+}
+
+// Sizing is the fleet that one policy needs.
+type Sizing struct {
+	Policy string `json:"policy"`
+	// Replicas includes the spare ones. It is 0 if the search ended with Problem.
+	Replicas         int          `json:"replicas"`
+	ReplicasPerStage []int        `json:"replicas_per_stage"`
+	Problem          string       `json:"problem,omitempty"`
+	Curve            []CurvePoint `json:"curve,omitempty"`
+
+	// trial holds the runs of the first pool.
+	trial Trial
+}
+
+// Compare builds a plan from one short run per fleet size. For a small workload
+// it takes seconds.
+func Compare(ctx context.Context, w *workload.Workload) (*Plan, error) {
+	options := NewOptions()
+	options.RunCount, options.RequestsPerRun, options.Tolerance = 1, 25_000, 0.03
+	return Build(ctx, w, options)
+}
+
+// Build searches for the fewest replicas under each policy, in parallel. It
+// ignores the workload's seed, events and faults.
+func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, error) {
+	if !(options.Drift >= 0 && options.Drift <= 10 && options.Spare >= 0 && options.Spare <= 10) {
+		return nil, fmt.Errorf("drift %g and spare %g must each be a share between 0 and 10, such as 0.1 for 10%%", options.Drift, options.Spare)
+	}
+	peak := selectPeak(w, options.RequestsPerRun)
+	seeds, err := selectSeeds(peak, options.RunCount)
+	if err != nil {
+		return nil, err
+	}
+	search := Search{
+		Config:    sim.Config{Workload: applyDrift(peak, options.Drift+samplingDrift), Platform: options.Platform},
+		CellCount: options.CellCount, Seeds: seeds, Tolerance: options.Tolerance, TunesBaseline: options.TunesBaseline,
+	}
+	if options.OnTrial != nil {
+		var mutex sync.Mutex
+		search.OnTrial = func(trial Trial) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			options.OnTrial(trial)
+		}
+	}
+	sizings := make([]Sizing, len(options.Policies))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, policy := range options.Policies {
+		search := search
+		search.Config.Policy = policy
+		if i > 0 {
+			search.OnTrial = nil
+			if !options.TunesBaseline {
+				// The comparison would take most of the time. One seed can only flatter a baseline.
+				search.Seeds, search.Tolerance = seeds[:1], 2*search.Tolerance
+			}
+		}
+		group.Go(func() (err error) {
+			sizings[i], err = sizeFleet(ctx, search, &options)
+			if i > 0 && errors.Is(err, ErrInfeasible) {
+				sizings[i].Problem = err.Error()
+				return nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	plan := &Plan{
+		Workload: w.Name, Cells: options.CellCount, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
+		Sizing: sizings[0], Baselines: sizings[1:], Resources: estimateResources(w, options.CellCount),
+	}
+	for _, stage := range w.Stages {
+		plan.StageNames = append(plan.StageNames, stage.Name)
+	}
+	return plan, nil
+}
+
+// sizeFleet sizes each of the policy's pools as a deployment of its own, since pools share no workers.
+func sizeFleet(ctx context.Context, search Search, options *Options) (Sizing, error) {
+	whole := search.Config.Workload
+	sizing := Sizing{Policy: search.Config.Policy}
+	pools, err := newPoolModels(whole, sizing.Policy, search.CellCount)
+	if err != nil {
+		return sizing, err
+	}
+	trials, curves := make([]Trial, len(pools)), make([][]CurvePoint, len(pools))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, pool := range pools {
+		search := search
+		search.Config.Workload = pool.extractWorkload()
+		group.Go(func() (err error) {
+			if trials[i], err = search.FindMinimum(ctx); err == nil && options.MeasuresCurves {
+				curves[i], err = search.MeasureCurve(ctx, trials[i])
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return sizing, err
+	}
+	sizing.trial, sizing.Curve = trials[0], combineCurves(curves)
+	for stage := range whole.Stages {
+		count := 0
+		for _, trial := range trials {
+			count += trial[0].ReplicasPerStage[stage]
+		}
+		count += int(math.Ceil(options.Spare*float64(count) - 1e-9))
+		sizing.ReplicasPerStage = append(sizing.ReplicasPerStage, count)
+		sizing.Replicas += count
+	}
+	return sizing, nil
+}
+
+func applyDrift(w *workload.Workload, drift float64) *workload.Workload {
+	drifted := w.Clone()
+	for i := range drifted.Stages {
+		cost := &drifted.Stages[i].Cost
+		cost.SetupMs *= 1 + drift
+		cost.ItemMs *= 1 + drift
+		cost.SizeMs *= 1 + drift
+	}
+	return drifted
+}
+
+func (p *Plan) listSizings() []Sizing { return slices.Concat([]Sizing{p.Sizing}, p.Baselines) }

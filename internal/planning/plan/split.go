@@ -1,0 +1,141 @@
+// Package plan sizes fleets: it divides a number of replicas between stages,
+// and searches by simulation for the fewest replicas that hold a workload.
+//
+// A split depends on mean rates, deadlines and cost curves, and between the
+// pools of a baseline also on how bursty each pool is. It never depends on a
+// run's seed, events or faults.
+package plan
+
+import (
+	"fmt"
+	"math"
+
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/planning/workload"
+)
+
+// Split divides replicas between cells, the policy's pools and stages.
+func Split(w *workload.Workload, policy string, replicas, cellCount int) (workload.Fleet, error) {
+	pools, err := newPoolModels(w, policy, cellCount)
+	if err != nil {
+		return nil, err
+	}
+	minPerPool := cellCount * len(w.Stages)
+	if minimum := minPerPool * len(pools); replicas < minimum {
+		return nil, fmt.Errorf("%d replicas are too few: %d stages in %d pools and %d cells need at least %d",
+			replicas, len(w.Stages), len(pools), cellCount, minimum)
+	}
+	weights := make([]float64, len(pools))
+	for i, pool := range pools {
+		weights[i] = pool.estimateReplicas()
+	}
+	counts := make([][]int, len(pools))
+	for i, poolReplicas := range apportion(replicas, minPerPool, weights) {
+		counts[i] = apportion(poolReplicas, cellCount, pools[i].fitDemand(float64(poolReplicas)))
+	}
+	return spreadOverCells(counts, cellCount), nil
+}
+
+// SplitStages divides each stage's replicas between cells and the policy's pools.
+func SplitStages(w *workload.Workload, policy string, replicasPerStage []int, cellCount int) (workload.Fleet, error) {
+	pools, err := newPoolModels(w, policy, cellCount)
+	if err != nil {
+		return nil, err
+	}
+	counts, demands := make([][]int, len(pools)), make([][]float64, len(pools))
+	for i, pool := range pools {
+		demands[i] = pool.fitDemand(pool.estimateReplicas())
+	}
+	for stage, replicas := range replicasPerStage {
+		if minimum := len(pools) * cellCount; replicas < minimum {
+			return nil, fmt.Errorf("stage %q has %d replicas, but %d pools in %d cells need at least %d",
+				w.Stages[stage].Name, replicas, len(pools), cellCount, minimum)
+		}
+		weights := make([]float64, len(pools))
+		for i := range pools {
+			weights[i] = demands[i][stage]
+		}
+		for i, count := range apportion(replicas, cellCount, weights) {
+			counts[i] = append(counts[i], count)
+		}
+	}
+	return spreadOverCells(counts, cellCount), nil
+}
+
+// EstimateReplicas returns, without simulating, a fleet size that is likely to
+// hold the workload with room to spare.
+func EstimateReplicas(w *workload.Workload, policy string, cellCount int) (int, error) {
+	pools, err := newPoolModels(w, policy, cellCount)
+	total := 0
+	for _, pool := range pools {
+		total += max(int(math.Ceil(pool.estimateReplicas())), cellCount*len(w.Stages))
+	}
+	if total > maxReplicas {
+		return 0, fmt.Errorf("the workload needs about %d replicas, above the limit of %d", total, maxReplicas)
+	}
+	return total, err
+}
+
+// countMinimumReplicas returns the size of a fleet with one replica for each cell, pool and stage.
+func countMinimumReplicas(w *workload.Workload, policy string, cellCount int) (int, error) {
+	pools, err := newPoolModels(w, policy, cellCount)
+	return len(pools) * cellCount * len(w.Stages), err
+}
+
+func newPoolModels(w *workload.Workload, policy string, cellCount int) ([]*poolModel, error) {
+	if cellCount < 1 {
+		return nil, fmt.Errorf("cells must be at least 1, got %d", cellCount)
+	}
+	poolOfStream, err := scheduler.AssignPools(w.Chain(policy))
+	if err != nil {
+		return nil, err
+	}
+	var pools []*poolModel
+	for stream, pool := range poolOfStream {
+		for len(pools) <= pool {
+			pools = append(pools, &poolModel{workload: w, cellCount: cellCount, isDeadlinePolicy: scheduler.IsDeadlinePolicy(policy)})
+		}
+		pools[pool].addStream(stream)
+	}
+	return pools, nil
+}
+
+// spreadOverCells deals out the replicas of each pool and stage in turn.
+func spreadOverCells(counts [][]int, cellCount int) workload.Fleet {
+	fleet := make(workload.Fleet, cellCount)
+	for cell := range fleet {
+		for _, stages := range counts {
+			fleet[cell] = append(fleet[cell], make([]int, len(stages)))
+		}
+	}
+	assignedCount := 0
+	for pool, stages := range counts {
+		for stage, count := range stages {
+			for range count {
+				fleet[assignedCount%cellCount][pool][stage]++
+				assignedCount++
+			}
+		}
+	}
+	return fleet
+}
+
+// apportion divides total in proportion to weights, with at least minimum for
+// each. Every further unit goes where the weight per unit is highest, which
+// minimizes the highest load.
+func apportion(total, minimum int, weights []float64) []int {
+	counts := make([]int, len(weights))
+	for i := range counts {
+		counts[i] = minimum
+	}
+	for range total - minimum*len(weights) {
+		highest := 0
+		for i := range weights {
+			if weights[i]*float64(counts[highest]) > weights[highest]*float64(counts[i]) {
+				highest = i
+			}
+		}
+		counts[highest]++
+	}
+	return counts
+}

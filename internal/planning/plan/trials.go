@@ -1,0 +1,89 @@
+package plan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/vireo/internal/planning/report"
+	"example.com/vireo/internal/planning/sim"
+)
+
+// Trial is one fleet's reports, one per seed.
+type Trial []*report.Report
+
+// errRunFailed cancels the other runs of a trial.
+var errRunFailed = errors.New("a run did not hold")
+
+// RunTrial simulates config once for each seed, in parallel. If
+// config.StopAtMissRatio is set, the first run that fails ends the trial, which
+// then lacks the unfinished runs.
+func RunTrial(ctx context.Context, config sim.Config, seeds []uint64) (Trial, error) {
+	trial := make(Trial, len(seeds))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, seed := range seeds {
+		seeded := config
+		seeded.Workload = config.Workload.Clone()
+		seeded.Workload.Seed = seed
+		group.Go(func() (err error) {
+			if trial[i], err = sim.Run(ctx, seeded); err == nil && !trial[i].Holds && config.StopAtMissRatio > 0 {
+				return errRunFailed
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil && !errors.Is(err, errRunFailed) {
+		return nil, err
+	}
+	return slices.DeleteFunc(trial, func(r *report.Report) bool { return r == nil }), nil
+}
+
+// Holds reports whether the fleet held the workload on every seed.
+func (t Trial) Holds() bool {
+	return !slices.ContainsFunc(t, func(r *report.Report) bool { return !r.Holds })
+}
+
+// FindWorst returns the report that is furthest from holding.
+func (t Trial) FindWorst() *report.Report {
+	worst := t[0]
+	for _, candidate := range t {
+		if candidate.ComputeMissRatio() > worst.ComputeMissRatio() {
+			worst = candidate
+		}
+	}
+	return worst
+}
+
+// String summarizes the trial in one line.
+func (t Trial) String() string {
+	var worstStreams, largest []string
+	for _, run := range t {
+		worstStreams = append(worstStreams, report.FormatShare(run.FindWorstStream().OnTimeShare()))
+		largest = append(largest, report.FormatShare(run.OnTimeLargestPercent))
+	}
+	verdict := "fails"
+	if t.Holds() {
+		verdict = "holds"
+	}
+	return fmt.Sprintf("%s at %d replicas %v %s: worst stream %s; largest documents %s", t[0].Policy, t[0].Replicas,
+		t[0].ReplicasPerStage, verdict, strings.Join(worstStreams, " "), strings.Join(largest, " "))
+}
+
+// ListSeeds returns count consecutive seeds.
+func ListSeeds(first uint64, count int) ([]uint64, error) {
+	const maxRuns = 1000
+	if count < 1 || count > maxRuns {
+		return nil, fmt.Errorf("the number of runs must be between 1 and %d, got %d", maxRuns, count)
+	}
+	seeds := make([]uint64, count)
+	for i := range seeds {
+		seeds[i] = first + uint64(i)
+	}
+	return seeds, nil
+}

@@ -1,0 +1,210 @@
+package report
+
+import (
+	"maps"
+	"time"
+
+	"example.com/vireo/internal/planning/workload"
+)
+
+// TimelineStep is the interval that one timeline entry covers.
+const TimelineStep = 100 * time.Millisecond
+
+// Verdict is what became of a request, as its client saw it.
+type Verdict uint8
+
+// The verdicts. The first three are those of an accepted request.
+const (
+	OnTime Verdict = iota
+	Late
+	Failed
+	Refused
+	Unknown
+)
+
+// Result is the end of one request.
+type Result struct {
+	// At is the scheduled send time, from the start of warm-up.
+	At        time.Duration
+	Stream    int
+	SizeBytes int64
+	Verdict   Verdict
+	// Latency runs from At to the arrival of the outcome or the refusal.
+	Latency time.Duration
+}
+
+// Collector accumulates a run. It is not safe for concurrent use; give each
+// goroutine its own and Merge them.
+type Collector struct {
+	workload         *workload.Workload
+	warmup, duration time.Duration
+	streams          []streamTotals
+	stages           []stageTotals
+	timeline         []Counts
+	refusals         Latencies
+	cells            map[int]*cellSamples
+}
+
+type streamTotals struct {
+	counts                          Counts
+	sizes                           sizeRanks
+	latencies                       Latencies
+	offeredBySecond, onTimeBySecond histogram
+}
+
+// NewCollector returns an empty collector for one run of w.
+func NewCollector(w *workload.Workload) *Collector {
+	return &Collector{
+		workload: w,
+		warmup:   w.Warmup(),
+		duration: w.Duration(),
+		streams:  make([]streamTotals, len(w.Streams)),
+		stages:   make([]stageTotals, len(w.Stages)),
+		timeline: make([]Counts, (w.Duration()+TimelineStep-1)/TimelineStep),
+		cells:    make(map[int]*cellSamples),
+	}
+}
+
+// IsMeasured reports whether an instant lies between the end of warm-up and the end of traffic.
+func (c *Collector) IsMeasured(at time.Duration) bool {
+	return at >= c.warmup && at < c.warmup+c.duration
+}
+
+// Record counts a request, unless it was scheduled during warm-up.
+func (c *Collector) Record(result Result) {
+	if !c.IsMeasured(result.At) {
+		return
+	}
+	stream := &c.streams[result.Stream]
+	stream.counts.Record(result.Verdict)
+	c.timeline[(result.At-c.warmup)/TimelineStep].Record(result.Verdict)
+	sizeBucket := findBucket(result.SizeBytes)
+	stream.sizes.offered.add(sizeBucket, 1)
+	second := int((result.At - c.warmup) / time.Second)
+	stream.offeredBySecond.add(second, 1)
+	switch result.Verdict {
+	case OnTime:
+		stream.sizes.onTime.add(sizeBucket, 1)
+		stream.onTimeBySecond.add(second, 1)
+		stream.latencies.Add(result.Latency)
+	case Late:
+		stream.latencies.Add(result.Latency)
+	case Refused:
+		c.refusals.Add(result.Latency)
+	case Failed, Unknown:
+	}
+}
+
+// Record counts one request with the given verdict.
+func (c *Counts) Record(verdict Verdict) {
+	c.Offered++
+	switch verdict {
+	case OnTime:
+		c.OnTime++
+	case Late:
+		c.Late++
+	case Failed:
+		c.Failed++
+	case Refused:
+		c.Refused++
+	case Unknown:
+		c.Unknown++
+	}
+	c.Accepted = c.OnTime + c.Late + c.Failed
+}
+
+// Merge adds a collector of the same run to c. At most one of the two may hold
+// the status samples of a given cell.
+func (c *Collector) Merge(other *Collector) {
+	for i := range other.streams {
+		c.streams[i].counts.Add(other.streams[i].counts)
+		c.streams[i].sizes.merge(&other.streams[i].sizes)
+		c.streams[i].offeredBySecond.merge(other.streams[i].offeredBySecond)
+		c.streams[i].onTimeBySecond.merge(other.streams[i].onTimeBySecond)
+		c.streams[i].latencies.merge(&other.streams[i].latencies)
+	}
+	for i := range other.stages {
+		c.stages[i].merge(&other.stages[i])
+	}
+	for i, counts := range other.timeline {
+		c.timeline[i].Add(counts)
+	}
+	c.refusals.merge(&other.refusals)
+	maps.Copy(c.cells, other.cells)
+}
+
+// BuildReport summarizes the run. The fleet is nil if it is unknown; the
+// replicas that the cells last reported stand in for it.
+func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
+	report := &Report{
+		Workload:         c.workload.Name,
+		Seed:             c.workload.Seed,
+		Policy:           policy,
+		DurationSeconds:  c.workload.DurationSeconds,
+		Cells:            len(fleet),
+		ReplicasPerStage: fleet.CountPerStage(),
+		LowerBound:       c.workload.ComputeLowerBound(),
+		RefusalMs:        c.refusals.Summarize(),
+		Violations:       []Violation{},
+	}
+	if fleet == nil {
+		report.Cells, report.ReplicasPerStage = len(c.cells), c.countReportedWorkers()
+	}
+	for i, replicas := range report.ReplicasPerStage {
+		report.Replicas += replicas
+		report.Stages = append(report.Stages, c.stages[i].summarize(c.workload.Stages[i].Name, replicas, c.duration))
+	}
+	for i := range c.streams {
+		totals := &c.streams[i]
+		report.Add(totals.counts)
+		report.Streams = append(report.Streams, Stream{
+			Name:                 c.workload.Streams[i].Name,
+			DeadlineMs:           c.workload.Streams[i].DeadlineMs,
+			Counts:               totals.counts,
+			OnTimeLargestPercent: computeShare(totals.sizes.countBetween(0.99, 1)),
+			LatencyMs:            totals.latencies.Summarize(),
+			OfferedBySecond:      c.listSeconds(totals.offeredBySecond),
+			OnTimeBySecond:       c.listSeconds(totals.onTimeBySecond),
+		})
+	}
+	for decile := range report.OnTimeBySizeDecile {
+		report.OnTimeBySizeDecile[decile] = c.computeOnTimeShareBetween(float64(decile)/10, float64(decile+1)/10)
+	}
+	report.OnTimeLargestPercent = c.computeOnTimeShareBetween(0.99, 1)
+	report.Timeline = c.buildTimeline()
+	report.Holds = report.Offered > 0 && report.FindWorstStream().OnTimeShare() >= RequiredOnTime &&
+		report.OnTimeLargestPercent >= RequiredOnTimeLargest
+	return report
+}
+
+// listSeconds pads counts to the duration of the run.
+func (c *Collector) listSeconds(counts histogram) []int64 {
+	seconds := make([]int64, (c.duration+time.Second-1)/time.Second)
+	copy(seconds, counts)
+	return seconds
+}
+
+func (c *Collector) computeOnTimeShareBetween(lowQuantile, highQuantile float64) float64 {
+	var onTimeSum, offeredSum float64
+	for i := range c.streams {
+		onTime, offered := c.streams[i].sizes.countBetween(lowQuantile, highQuantile)
+		onTimeSum += onTime
+		offeredSum += offered
+	}
+	return computeShare(onTimeSum, offeredSum)
+}
+
+func (c *Collector) buildTimeline() []TimelineEntry {
+	timeline := make([]TimelineEntry, len(c.timeline))
+	for step, counts := range c.timeline {
+		timeline[step] = TimelineEntry{Seconds: (time.Duration(step) * TimelineStep).Seconds(), Counts: counts}
+		timeline[step].Queued, timeline[step].MeanQueued = make([]int, len(c.stages)), make([]float64, len(c.stages))
+		for _, samples := range c.cells {
+			for stage, queue := range samples.queues[step] {
+				timeline[step].Queued[stage] += queue.length
+				timeline[step].MeanQueued[stage] += float64(queue.waitMicros) / float64(TimelineStep.Microseconds())
+			}
+		}
+	}
+	return timeline
+}

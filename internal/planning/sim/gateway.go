@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"time"
+
+	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/planning/report"
+	"example.com/vireo/internal/planning/workload"
+)
+
+// submissionInterval is how long a gateway collects submissions into one message.
+const submissionInterval = 200 * time.Microsecond
+
+// gateway admits requests and forwards them to the leader.
+type gateway struct {
+	cell                 *cell
+	id                   int
+	gate                 *admission.Gate
+	toLeader, fromLeader link
+	// submissions is the message that is being collected.
+	submissions []*request
+	downUntil   time.Duration
+}
+
+func newGateway(c *cell, id int) *gateway {
+	g := &gateway{cell: c, id: id, gate: admission.NewGate(), toLeader: c.newLink(), fromLeader: c.newLink()}
+	c.repeat(admission.DemandInterval, g.requestCredit)
+	return g
+}
+
+// followLeader starts a term. The new leader has already recovered every live
+// request, which stands for the resends of the unanswered ones.
+func (g *gateway) followLeader() {
+	g.submissions = nil
+	g.gate.Reset(g.cell.chain)
+	g.requestCredit()
+}
+
+func (g *gateway) requestCredit() {
+	c, l := g.cell, g.cell.leader
+	if l == nil || g.downUntil > max(c.now, 0) {
+		return
+	}
+	demand := g.gate.NextDemand(c.getNodeTime())
+	l.receive(&g.toLeader, func() {
+		grant := l.grantCredit(g.id, demand)
+		g.fromLeader.send(func() { g.gate.Install(c.getNodeTime(), grant) })
+	})
+}
+
+func (g *gateway) receive(arrival workload.Arrival) {
+	c := g.cell
+	if g.downUntil > c.now || !g.admit(arrival) {
+		c.recordResult(arrival, report.Refused, c.now+c.oneWayDelay.draw())
+		return
+	}
+	r := c.requests.allocate()
+	// The client's round trip is taken to equal the gateway's.
+	r.arrival, r.transit = arrival, 2*g.gate.RoundTrip()
+	r.document = c.workload.NewDocument(arrival.ID, arrival.SizeBytes, arrival.Type)
+	if g.submissions = append(g.submissions, r); len(g.submissions) == 1 {
+		c.schedule(c.now+submissionInterval, g.sendSubmissions)
+	}
+}
+
+func (g *gateway) admit(arrival workload.Arrival) bool {
+	c := g.cell
+	refusalCode := g.gate.Admit(c.getNodeTime(), admission.Request{
+		Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Type: arrival.Type,
+		PayloadBytes: c.workload.PayloadBytes, Remaining: c.workload.Streams[arrival.Stream].Deadline(),
+	})
+	return refusalCode == "" || c.config.AdmitAll
+}
+
+func (g *gateway) sendSubmissions() {
+	l, submissions := g.cell.leader, g.submissions
+	g.submissions = make([]*request, 0, len(submissions)*2)
+	if l == nil {
+		return
+	}
+	l.receive(&g.toLeader, func() {
+		for _, r := range submissions {
+			l.accept(r)
+		}
+	})
+}

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/vireo/internal/planning/workload"
+)
+
+func TestInterferenceCostsOnlyTightDeadlines(t *testing.T) {
+	calm := runAndCheck(t, newDemoConfig(t))
+	for name, interfere := range map[string]func(*Platform){
+		"pauses":     func(p *Platform) { p.MaxPause = 200 * time.Millisecond },
+		"congestion": func(p *Platform) { p.Congestion = 5 },
+	} {
+		config := newDemoConfig(t)
+		config.Platform.InterferenceInterval = time.Second
+		interfere(&config.Platform)
+		result := runAndCheck(t, config)
+		if result.Late < calm.Late+50 {
+			t.Errorf("%s: %d requests are late, expected well above the %d of a calm run", name, result.Late, calm.Late)
+		}
+		for _, stream := range result.Streams {
+			if stream.DeadlineMs >= 500 && stream.Late > stream.Accepted/100 {
+				t.Errorf("%s: stream %s with %v ms has %+v, expected at most 1%% late", name, stream.Name, stream.DeadlineMs, stream.Counts)
+			}
+		}
+	}
+}
+
+func TestHeavyTailedDelaysDoNotOverloadTheFleet(t *testing.T) {
+	skipIfShort(t)
+	w := loadWorkload(t, "reference")
+	w.WarmupSeconds, w.DurationSeconds = 5, 10
+	for index := range w.Streams {
+		w.Streams[index].Rate /= 4
+	}
+	config := Config{Workload: w, Fleet: workload.Fleet{{{22, 28, 39, 27, 27, 23}}}, Platform: NewLocalPlatform()}
+	config.Platform.Jitter = 1.1
+	// Without the price's surcharge for the tail, 6% are refused.
+	if result := runAndCheck(t, config); result.Refused > result.Offered/100 {
+		t.Errorf("counts are %+v, expected at most 1%% refused", result.Counts)
+	}
+}

@@ -1,0 +1,108 @@
+// Package sim runs the production scheduler, predictor and admission control
+// against a workload on a virtual clock. It models what surrounds them: clients,
+// gateways, the network, the replicated log and the workers.
+//
+// A run is a pure function of its Config. Cells share nothing, so each has its
+// own clock and goroutine. The processor time of the platform itself is not
+// modelled, except as part of the delays in Platform.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/vireo/internal/planning/report"
+	"example.com/vireo/internal/planning/workload"
+)
+
+// Platform holds the delays that the cluster adds to the work of the stages.
+type Platform struct {
+	// RoundTrip is the median time of a message and its answer between two processes.
+	RoundTrip time.Duration
+	// Commit is the median time from a proposal to its commit.
+	Commit time.Duration
+	// Jitter is the sigma of the log-normal factor on each of those delays. The
+	// 99th percentile is exp(2.33 * Jitter) times the median.
+	Jitter float64
+	// BatchOverhead is the time that a worker spends on a batch beyond its modelled cost.
+	BatchOverhead time.Duration
+	// Failover is the time from the loss of a leader to the start of its successor.
+	Failover time.Duration
+	// MaxPause, if positive, is the longest pause of the leader's process. Pauses
+	// are log-uniform from a tenth of it.
+	MaxPause time.Duration
+	// Congestion, if positive, is the share by which network and commit delays rise for 3 s at a time.
+	Congestion float64
+	// InterferenceInterval is the mean time between pauses, and between periods of congestion.
+	InterferenceInterval time.Duration
+}
+
+// NewLocalPlatform returns the delays that were measured on one 32-core machine at 60,000 requests/s.
+func NewLocalPlatform() Platform {
+	return Platform{
+		RoundTrip: 550 * time.Microsecond, Commit: 2200 * time.Microsecond, Jitter: 0.7,
+		BatchOverhead: 300 * time.Microsecond, Failover: 400 * time.Millisecond, InterferenceInterval: 15 * time.Second,
+	}
+}
+
+func (p Platform) validate() error {
+	if min(p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover) < 0 || max(p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover) > time.Minute {
+		return fmt.Errorf("round trip %v, commit delay %v, batch overhead %v and failover %v must each be between 0 and 1m",
+			p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover)
+	}
+	if p.MaxPause < 0 || p.MaxPause > time.Minute || !(p.Congestion >= 0 && p.Congestion <= 100) {
+		return fmt.Errorf("max pause %v must be between 0 and 1m, and congestion %g between 0 and 100", p.MaxPause, p.Congestion)
+	}
+	if (p.MaxPause > 0 || p.Congestion > 0) && p.InterferenceInterval < 100*time.Millisecond {
+		return fmt.Errorf("interference interval must be at least 100ms, got %v", p.InterferenceInterval)
+	}
+	if !(p.Jitter >= 0 && p.Jitter <= 2) {
+		return fmt.Errorf("jitter must be between 0 and 2, got %g", p.Jitter)
+	}
+	return nil
+}
+
+// Config describes one run.
+type Config struct {
+	Workload *workload.Workload
+	Policy   string
+	Fleet    workload.Fleet
+	Platform Platform
+	// ScalingInterval, if positive, is how often Fleet is replaced after warm-up by
+	// the scheduler's desired replicas.
+	ScalingInterval time.Duration
+	// AdmitAll disables admission control, to measure a scheduling policy by itself.
+	AdmitAll bool
+	// StopAtMissRatio, if positive, ends the run once a stream has missed this
+	// multiple of the misses that a whole run allows it. The report then covers
+	// only the requests that had ended.
+	StopAtMissRatio float64
+}
+
+// Run simulates the workload and returns its report.
+func Run(ctx context.Context, config Config) (*report.Report, error) {
+	if err := config.Platform.validate(); err != nil {
+		return nil, err
+	}
+	cells := make([]*cell, len(config.Fleet))
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range cells {
+		cells[index] = newCell(&config, index)
+		group.Go(func() error { return cells[index].run(ctx) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	collector := report.NewCollector(config.Workload)
+	isStopped := false
+	for _, finished := range cells {
+		collector.Merge(finished.collector)
+		isStopped = isStopped || finished.isStopped
+	}
+	result := collector.BuildReport(config.Policy, config.Fleet)
+	result.Holds = result.Holds && !isStopped
+	return result, nil
+}

@@ -1,0 +1,91 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"strings"
+
+	"golang.org/x/net/proxy"
+
+	"example.com/vireo/internal/protocol/pki"
+)
+
+// SocketDialFunc has the signature of net.Dialer.DialContext.
+type SocketDialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// DialContext implements proxy.ContextDialer.
+func (dial SocketDialFunc) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	return dial(ctx, network, address)
+}
+
+// Dial implements proxy.Dialer.
+func (dial SocketDialFunc) Dial(network, address string) (net.Conn, error) {
+	return dial(context.Background(), network, address)
+}
+
+// Dialer opens connections to log nodes.
+type Dialer struct {
+	Credentials *pki.Credentials
+	// Proxy is the URL of a SOCKS5 proxy, or "" to connect directly.
+	Proxy string
+	// DialSocket, if set, replaces net.Dialer.DialContext.
+	DialSocket SocketDialFunc
+}
+
+// Dial returns a connection on which both sides have verified each other's
+// role. Cancelling ctx after Dial has returned does not affect the connection.
+func (dialer Dialer) Dial(ctx context.Context, address string, channel Channel) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	connection, err := dialer.DialTCP(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	secure := tls.Client(&corkedConnection{Conn: connection}, &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{dialer.Credentials.Certificate},
+		RootCAs:                     dialer.Credentials.Roots,
+		ServerName:                  pki.RoleLog.DNSName(),
+		NextProtos:                  []string{channel.formatProtocol()},
+		DynamicRecordSizingDisabled: true,
+	})
+	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	// The first read runs the handshake and then yields handshakeAccepted.
+	_, err = io.ReadFull(secure, make([]byte, 1))
+	if !stopClosing() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = connection.Close()
+		// crypto/tls does not export the type of a received alert.
+		if strings.HasSuffix(err.Error(), "no application protocol") {
+			err = fmt.Errorf("peer does not support wire version %d: %w", WireVersion, err)
+		}
+		return nil, fmt.Errorf("open channel %q to %s as role %q: %w", channel, address, dialer.Credentials.Role, err)
+	}
+	return secure, nil
+}
+
+// DialTCP opens an unauthenticated connection, through the proxy if one is set.
+func (dialer Dialer) DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	direct := dialer.DialSocket
+	if direct == nil {
+		direct = new(net.Dialer).DialContext
+	}
+	if dialer.Proxy == "" {
+		return direct.DialContext(ctx, "tcp", address)
+	}
+	proxyURL, err := url.Parse(dialer.Proxy)
+	if err != nil {
+		return nil, fmt.Errorf("proxy URL: %w", err)
+	}
+	proxyDialer, err := proxy.FromURL(proxyURL, direct)
+	if err != nil {
+		return nil, err
+	}
+	return proxyDialer.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
+}

@@ -1,0 +1,167 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/vireo/internal/protocol/pki"
+)
+
+const (
+	// maxPendingConnections bounds the connections that are in their handshake
+	// or waiting for Accept. Further ones wait in the kernel's backlog.
+	maxPendingConnections = 4096
+	acceptRetryDelay      = 50 * time.Millisecond
+)
+
+type channelListener struct {
+	*QueueListener
+	channel Channel
+}
+
+// Mux serves every channel of a log node on one port.
+type Mux struct {
+	listener  net.Listener
+	tlsConfig *tls.Config
+	logger    *slog.Logger
+	// listeners is keyed by ALPN identifier and immutable after Listen.
+	listeners map[string]channelListener
+	// warnings keeps a misconfigured fleet from flooding the log.
+	warnings   rate.Sometimes
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Listen starts to accept connections at address.
+func Listen(address string, credentials *pki.Credentials, logger *slog.Logger) (*Mux, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	mux := &Mux{
+		listener:  listener,
+		logger:    logger,
+		listeners: make(map[string]channelListener),
+		warnings:  rate.Sometimes{Interval: time.Second},
+		cancel:    cancel,
+	}
+	mux.tlsConfig = &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{credentials.Certificate},
+		ClientCAs:                   credentials.Roots,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		VerifyConnection:            mux.verifyRole,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+	for _, channel := range listChannels() {
+		mux.listeners[channel.formatProtocol()] = channelListener{NewQueueListener(ctx, listener.Addr()), channel}
+		mux.tlsConfig.NextProtos = append(mux.tlsConfig.NextProtos, channel.formatProtocol())
+	}
+	mux.goroutines.Go(func() { mux.acceptConnections(ctx) })
+	return mux, nil
+}
+
+// Listener returns the authenticated connections of channel. Closing it closes
+// no other channel.
+func (mux *Mux) Listener(channel Channel) net.Listener {
+	return mux.listeners[channel.formatProtocol()]
+}
+
+// ServeLinks runs serve on a link for each connection of channel, until ctx ends or
+// the mux is closed. It then closes the links, and waits for every call of serve.
+func (mux *Mux) ServeLinks(ctx context.Context, channel Channel, serve func(*Link) error) error {
+	var links sync.WaitGroup
+	defer links.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listener := mux.Listener(channel)
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return fmt.Errorf("accept a %s connection: %w", channel, err)
+		}
+		links.Go(func() {
+			link := NewLink(connection)
+			defer link.Close()
+			defer context.AfterFunc(ctx, func() { _ = link.Close() })()
+			err := serve(link)
+			mux.logger.Debug("a link closed", "channel", channel, "address", connection.RemoteAddr().String(), "error", err)
+		})
+	}
+}
+
+// Addr returns the address that the mux is bound to.
+func (mux *Mux) Addr() net.Addr { return mux.listener.Addr() }
+
+// Close closes the port and every Listener. Accepted connections stay open.
+func (mux *Mux) Close() error {
+	mux.cancel()
+	err := mux.listener.Close()
+	mux.goroutines.Wait()
+	return err
+}
+
+func (mux *Mux) acceptConnections(ctx context.Context) {
+	pending := make(chan struct{}, maxPendingConnections)
+	for ctx.Err() == nil {
+		connection, err := mux.listener.Accept()
+		if err != nil {
+			if ctx.Err() == nil {
+				// Typically the descriptor limit, which clears when connections close.
+				mux.warnings.Do(func() { mux.logger.Warn("accept failed", "error", err) })
+				time.Sleep(acceptRetryDelay)
+			}
+			continue
+		}
+		pending <- struct{}{}
+		mux.goroutines.Go(func() {
+			defer func() { <-pending }()
+			if err := mux.routeConnection(ctx, connection); err != nil {
+				_ = connection.Close()
+				if ctx.Err() == nil {
+					mux.warnings.Do(func() { mux.logger.Warn("connection refused", "peer", connection.RemoteAddr(), "error", err) })
+				}
+			}
+		})
+	}
+}
+
+// routeConnection authenticates connection and hands it to its channel.
+func (mux *Mux) routeConnection(ctx context.Context, connection net.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	secure := tls.Server(&corkedConnection{Conn: connection}, mux.tlsConfig)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	if _, err := secure.Write([]byte{handshakeAccepted}); err != nil {
+		return err
+	}
+	listener := mux.listeners[secure.ConnectionState().NegotiatedProtocol]
+	if !listener.Offer(ctx, secure) {
+		return fmt.Errorf("channel %q is not accepting connections", listener.channel)
+	}
+	return nil
+}
+
+func (mux *Mux) verifyRole(state tls.ConnectionState) error {
+	listener, found := mux.listeners[state.NegotiatedProtocol]
+	if !found {
+		return fmt.Errorf("peer selected no channel of wire version %d", WireVersion)
+	}
+	if role := pki.ReadRole(state.PeerCertificates[0]); role != listener.channel.getCallerRole() {
+		return fmt.Errorf("role %q may not open channel %q", role, listener.channel)
+	}
+	return nil
+}

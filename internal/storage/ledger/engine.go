@@ -1,0 +1,216 @@
+package ledger
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
+
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/recordstore"
+)
+
+// A leader's queue holds about two seconds of peak traffic, because its replies
+// wait while Apply blocks. Any other node's is short, so that Raft sees its backlog
+// and neither promotes it nor leaves it the leadership before it can serve.
+const (
+	maxQueuedTasks = 16384
+	maxQueuedBytes = 384 << 20
+	// followerWeight is how many times a byte counts on a node that does not lead.
+	followerWeight = 32
+	// entryOverheadBytes makes entries without data count against byte limits.
+	entryOverheadBytes = 64
+)
+
+// change is an entry and the position after it.
+type change struct {
+	position position
+	data     []byte
+}
+
+// task is one element of the writer's queue.
+type task struct {
+	changes   []change
+	byteCount int64
+	isLeading bool
+	// inspect, if not nil, is called with the state after every earlier task, once the store holds those.
+	inspect func(*state)
+	// afterFlush, if not nil, makes that state durable; see persistRequest.
+	afterFlush func()
+}
+
+// engine is an open store and the goroutines that maintain it. Restore replaces
+// the whole engine.
+type engine struct {
+	directory string
+	options   Options
+	progress  *progress
+	db        *pebble.DB
+	records   *recordstore.Store
+
+	writer     writer
+	tasks      chan task
+	queueBytes *semaphore.Weighted
+	// urgentSignals ends the writer's pause.
+	urgentSignals chan struct{}
+
+	persistRequests chan persistRequest
+	// persistCount is the number of requests that the persister has not finished.
+	// Only Flush and Snapshot add further ones.
+	persistCount   atomic.Int32
+	stateFileBytes atomic.Int64
+	// manifest is the state file's.
+	manifest atomic.Pointer[wire.RecordManifest]
+	// deletedFeedEnd is the offset before which the persister has deleted the feed.
+	deletedFeedEnd atomic.Uint64
+	mergeSignals   chan struct{}
+
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// openEngine also returns the position of the state file.
+func openEngine(directory string, options Options, progress *progress) (*engine, position, error) {
+	saved, err := readStateFile(options.FS, directory)
+	if err != nil {
+		return nil, position{}, err
+	}
+	state, err := newState(saved)
+	if err != nil {
+		return nil, position{}, err
+	}
+	records, err := recordstore.Open(options.FS, directory, saved.Records)
+	if err != nil {
+		return nil, position{}, err
+	}
+	db, err := openDB(directory, saved.Index, newPebbleOptions(options, progress.fail))
+	if err != nil {
+		return nil, position{}, err
+	}
+	e := &engine{
+		directory: directory, options: options, progress: progress, db: db, records: records,
+		writer:          writer{state: state, encoder: newEncoder(), batch: db.NewBatch(), capturedClockUS: state.clockUS},
+		tasks:           make(chan task, maxQueuedTasks),
+		queueBytes:      semaphore.NewWeighted(maxQueuedBytes),
+		urgentSignals:   make(chan struct{}, 1),
+		persistRequests: make(chan persistRequest, 1),
+		mergeSignals:    make(chan struct{}, 1),
+	}
+	e.manifest.Store(saved.Records)
+	progress.durable.Store(state.getView())
+	progress.publishStored(state.getView())
+	e.checkFreeSpace()
+	e.drawPersistAdvance()
+	head := state.position
+	var ctx context.Context
+	ctx, e.stop = context.WithCancel(context.Background())
+	if !options.Synchronous {
+		e.goroutines.Go(e.runWriter)
+		e.goroutines.Go(e.runPersister)
+		e.goroutines.Go(func() { e.runMerger(ctx) })
+		e.goroutines.Go(func() { e.runScrubber(ctx) })
+		e.goroutines.Go(func() { e.runSpaceTicker(ctx) })
+	}
+	return e, head, nil
+}
+
+// openDB checks that Pebble holds the writes up to stateIndex. Pebble accepts a
+// truncated manifest as a torn write and would open without the newest tables.
+func openDB(directory string, stateIndex uint64, options *pebble.Options) (*pebble.DB, error) {
+	db, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	storeIndex, err := readProgress(db)
+	if err == nil && storeIndex < stateIndex {
+		err = fmt.Errorf("the store is corrupt: its tables end at log index %d and its state file at %d", storeIndex, stateIndex)
+	}
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
+}
+
+func readProgress(db *pebble.DB) (uint64, error) {
+	value, closer, err := db.Get(makeProgressKey())
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	index := binary.BigEndian.Uint64(value)
+	return index, closer.Close()
+}
+
+func (e *engine) close() error {
+	close(e.tasks)
+	e.stop()
+	e.goroutines.Wait()
+	return errors.Join(e.writer.batch.Close(), e.db.Close(), e.records.Close())
+}
+
+func (e *engine) submit(work task) {
+	if e.options.Synchronous {
+		e.runTask(work, true)
+		return
+	}
+	// Acquire fails only if its context ends, and the writer always releases.
+	_ = e.queueBytes.Acquire(context.Background(), work.getQueueWeight())
+	e.tasks <- work
+	if work.inspect != nil || work.afterFlush != nil {
+		sendSignal(e.urgentSignals)
+	}
+}
+
+// sendSignal leaves one signal in a channel of capacity 1.
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}
+
+// getQueueWeight lets a task above the limit pass when it is alone.
+func (t task) getQueueWeight() int64 {
+	if t.isLeading {
+		return min(t.byteCount, maxQueuedBytes)
+	}
+	return min(t.byteCount*followerWeight, maxQueuedBytes)
+}
+
+// inspectState runs inspect on the writer's goroutine, after every submitted task.
+func (e *engine) inspectState(inspect func(*state)) {
+	done := make(chan struct{})
+	e.submit(task{inspect: func(s *state) {
+		inspect(s)
+		close(done)
+	}})
+	<-done
+}
+
+// flush makes the state after every submitted task durable, and then runs use on the
+// persister, so that none of that state's files is replaced or deleted meanwhile.
+func (e *engine) flush(use func() error) error {
+	result := make(chan error, 1)
+	e.submit(task{afterFlush: func() {
+		err := e.progress.getError()
+		if err == nil {
+			err = use()
+		}
+		result <- err
+	}})
+	return <-result
+}
+
+// report records err, if it is not nil, as the ledger's failure.
+func (e *engine) report(action string, err error) {
+	if err != nil {
+		e.progress.fail(fmt.Errorf("%s in %s: %w", action, e.directory, err))
+	}
+}

@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// ErrOffsetOutOfRange reports a read before the start or after the end of the feed.
+var ErrOffsetOutOfRange = errors.New("offset out of range")
+
+// FeedStatus describes the effect feed as of a StoredIndex.
+type FeedStatus struct {
+	// The feed holds the offsets in [StartOffset, EndOffset).
+	StartOffset, EndOffset uint64
+	// Sinks is ordered by name and must not be modified.
+	Sinks []*pb.Sink
+}
+
+// GetFeedStatus returns the bounds of the feed and its sinks.
+func (l *Ledger) GetFeedStatus() FeedStatus {
+	stored := l.progress.stored.Load()
+	return FeedStatus{StartOffset: stored.feedStart, EndOffset: stored.feedEnd, Sinks: stored.sinks}
+}
+
+// WaitForEffect blocks until the feed extends beyond offset.
+func (l *Ledger) WaitForEffect(ctx context.Context, offset uint64) error {
+	return l.progress.waitUntil(ctx, func(v *view) bool { return v.feedEnd > offset })
+}
+
+// ReadFeed returns consecutive effects from offset. It stops at the end of the
+// feed, or with the block in which their encoded size reaches targetBytes.
+func (l *Ledger) ReadFeed(offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
+	err = l.read(func(e *engine) error {
+		effects, err = e.readEffects(offset, targetBytes)
+		return err
+	})
+	return effects, err
+}
+
+func (e *engine) readEffects(offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
+	stored := e.progress.stored.Load()
+	iterator, err := e.db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	// A start that is read after the iterator opened covers every deletion it sees.
+	if start := e.progress.stored.Load().feedStart; offset < start || offset > stored.feedEnd {
+		return nil, fmt.Errorf("%w: the feed holds offsets [%d, %d) and the read starts at %d", ErrOffsetOutOfRange, start, stored.feedEnd, offset)
+	}
+	byteCount := 0
+	for iterator.SeekGE(makeFeedKey(offset)); offset < stored.feedEnd && byteCount < targetBytes; iterator.Next() {
+		block, blockBytes, err := readFeedBlock(iterator, offset)
+		if err != nil {
+			return nil, err
+		}
+		effects = append(effects, block...)
+		offset += uint64(len(block))
+		byteCount += blockBytes
+	}
+	return effects, nil
+}
+
+// readFeedBlock returns the effects from offset to the end of the block at
+// iterator, and the encoded size of the block.
+func readFeedBlock(iterator *pebble.Iterator, offset uint64) ([]*pb.Effect, int, error) {
+	if !iterator.Valid() || iterator.Key()[0] != feedPrefix {
+		return nil, 0, errors.Join(iterator.Error(), fmt.Errorf("the store is corrupt: no feed block holds offset %d", offset))
+	}
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return nil, 0, err
+	}
+	effects, err := decodeFeedBlock(bytes.Clone(value), offset, binary.BigEndian.Uint64(iterator.Key()[1:]))
+	return effects, len(value), err
+}
+
+// decodeFeedBlock returns the effects with offsets in [offset, lastOffset], where
+// lastOffset is that of the block's last effect. They alias value.
+func decodeFeedBlock(value []byte, offset, lastOffset uint64) ([]*pb.Effect, error) {
+	var block wire.FeedBlock
+	if err := block.UnmarshalVTUnsafe(value); err != nil {
+		return nil, fmt.Errorf("decode the feed block that ends at offset %d: %w", lastOffset, err)
+	}
+	if offset > lastOffset || lastOffset-offset >= uint64(len(block.Effects)) {
+		return nil, fmt.Errorf("the store is corrupt: the feed block of %d effects that ends at offset %d lacks offset %d", len(block.Effects), lastOffset, offset)
+	}
+	effects := block.Effects[len(block.Effects)-1-int(lastOffset-offset):]
+	for index, effect := range effects {
+		effect.Offset = offset + uint64(index)
+	}
+	return effects, nil
+}

@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// MaxSinkCount is the number of sinks that a cell registers.
+const MaxSinkCount = 64
+
+// expiriesPerRetention bounds the length of feedState.expiries. In return, an
+// effect may be kept longer than its retention by that fraction of it.
+const expiriesPerRetention = 256
+
+// feedState decides which offsets the feed holds. An effect leaves the feed when
+// every sink has acknowledged it, its stream's retention has ended, and all
+// earlier effects have left.
+type feedState struct {
+	// start <= expired <= end, and start <= the offset of every sink.
+	start, expired, end uint64
+	// expiries covers [expired, end) with increasing offsets and clocks. Its
+	// elements are immutable.
+	expiries []*wire.FeedExpiry
+	// sinks is ordered by name and replaced on every change, because views share it.
+	sinks []*pb.Sink
+}
+
+func (f *feedState) extend(effectCount int, clockUS int64, retention time.Duration) {
+	f.end += uint64(effectCount)
+	expiryUS := clockUS + retention.Microseconds()
+	if last := len(f.expiries) - 1; last >= 0 && f.expiries[last].ClockUs >= expiryUS {
+		f.expiries[last] = &wire.FeedExpiry{EndOffset: f.end, ClockUs: f.expiries[last].ClockUs}
+		return
+	}
+	f.expiries = append(f.expiries, &wire.FeedExpiry{EndOffset: f.end, ClockUs: expiryUS + retention.Microseconds()/expiriesPerRetention})
+}
+
+func (f *feedState) trim(clockUS int64) {
+	for len(f.expiries) > 0 && f.expiries[0].ClockUs <= clockUS {
+		f.expired = f.expiries[0].EndOffset
+		f.expiries = f.expiries[1:]
+	}
+	f.start = f.expired
+	for _, sink := range f.sinks {
+		f.start = min(f.start, sink.Offset)
+	}
+}
+
+func (f *feedState) changeSink(change *wire.SinkChange) {
+	index, exists := slices.BinarySearchFunc(f.sinks, change.Name, func(sink *pb.Sink, name string) int {
+		return strings.Compare(sink.Name, name)
+	})
+	switch change.Kind {
+	case wire.SinkChange_KIND_REGISTER:
+		if !exists && len(f.sinks) < MaxSinkCount {
+			// The name aliases the whole log entry, which the sink would keep in memory.
+			f.sinks = slices.Insert(slices.Clone(f.sinks), index, &pb.Sink{Name: strings.Clone(change.Name), Offset: f.start})
+		}
+	case wire.SinkChange_KIND_ACKNOWLEDGE:
+		if exists && f.sinks[index].Offset < change.Offset && change.Offset <= f.end {
+			f.sinks = slices.Clone(f.sinks)
+			f.sinks[index] = &pb.Sink{Name: f.sinks[index].Name, Offset: change.Offset}
+		}
+	case wire.SinkChange_KIND_REMOVE:
+		if exists {
+			f.sinks = slices.Delete(slices.Clone(f.sinks), index, index+1)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"math"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// HashState returns a hash of everything that reads can observe. Ledgers that
+// have applied the same entries have equal hashes, whatever their history of
+// crashes and snapshots. It reads the whole store.
+func (l *Ledger) HashState() (sum [sha256.Size]byte, err error) {
+	hasher := sha256.New()
+	err = l.read(func(e *engine) error {
+		var captured *wire.LedgerState
+		e.inspectState(func(s *state) { captured = s.capture() })
+		content, err := encodeState(captured)
+		if err != nil {
+			return err
+		}
+		hasher.Write(content)
+		return errors.Join(e.hashRecords(hasher), e.hashEffects(hasher))
+	})
+	return [sha256.Size]byte(hasher.Sum(nil)), err
+}
+
+func (e *engine) hashRecords(hasher hash.Hash) error {
+	records, err := e.records.ListRecords(toDuration(e.progress.stored.Load().clockUS))
+	for _, record := range records {
+		hasher.Write(binary.AppendVarint(binary.AppendVarint(record.Digest[:], int64(record.Expiry)), int64(len(record.Value))))
+		hasher.Write(record.Value)
+	}
+	return err
+}
+
+func (e *engine) hashEffects(hasher hash.Hash) error {
+	effects, err := e.readEffects(e.progress.stored.Load().feedStart, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	encoded, err := (&wire.FeedBlock{Effects: effects}).MarshalVT()
+	hasher.Write(encoded)
+	return err
+}

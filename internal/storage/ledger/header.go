@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// The numbers of the fields of wire.LogEntry that a position depends on.
+const (
+	clockField     = 1
+	chainField     = 2
+	modelField     = 8
+	clockLostField = 11
+	handoverField  = 12
+)
+
+// decodeHeader decodes the fields of an entry that a position depends on. Skipping
+// its records takes a hundredth of the time of decoding them, and replies wait
+// for this step.
+func decodeHeader(data []byte) (*wire.LogEntry, error) {
+	header := &wire.LogEntry{}
+	for len(data) > 0 {
+		number, _, length := protowire.ConsumeField(data)
+		if length < 0 {
+			return nil, protowire.ParseError(length)
+		}
+		switch number {
+		case clockField, chainField, modelField, clockLostField, handoverField:
+			// The copying decoder, because a chain would keep its whole entry in memory.
+			if err := header.UnmarshalVT(data[:length]); err != nil {
+				return nil, err
+			}
+		}
+		data = data[length:]
+	}
+	return header, nil
+}

@@ -1,0 +1,228 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/raftlog"
+)
+
+// ErrClosed is returned by calls on a closed Ledger.
+var ErrClosed = errors.New("the ledger is closed")
+
+// Ledger implements raftlog.StateMachine.
+//
+// Apply, SetLeading, Restore, Clock, ClockLostTerm, Model, GetHandover,
+// HashState and Close must be called by one goroutine at a time. The other methods
+// are safe for concurrent use, except that calls of TakeChanges must not overlap.
+type Ledger struct {
+	directory string
+	options   Options
+	lock      io.Closer
+
+	// head is the last entry passed to Apply. The writer may be behind it.
+	head      position
+	isLeading bool
+	chain     atomic.Pointer[pb.Chain]
+
+	// engineMutex is held for writing only while Restore or Close replaces
+	// engine, which is nil after Close or a failed Restore.
+	engineMutex sync.RWMutex
+	engine      *engine
+
+	progress progress
+}
+
+// position is the part of the state that Apply maintains by itself.
+type position struct {
+	index   uint64
+	term    uint64
+	clockUS int64
+	chain   *pb.Chain
+	model   []byte
+	// clockLostTerm is the term of the last entry with ClockLost.
+	clockLostTerm uint64
+	// handover was logged in handoverTerm. Neither is stored.
+	handover     []byte
+	handoverTerm uint64
+}
+
+func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
+	p.index, p.term = index, term
+	p.clockUS = max(p.clockUS, entry.ClockUs)
+	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1 {
+		p.chain = entry.Chain
+	}
+	if entry.ClockLost {
+		p.clockLostTerm = term
+	}
+	if len(entry.Model) > 0 {
+		p.model = entry.Model
+	}
+	if len(entry.Handover) > 0 {
+		p.handover, p.handoverTerm = entry.Handover, term
+	}
+	return p
+}
+
+// Open opens the ledger in directory, or creates an empty one.
+func Open(directory string, options Options) (*Ledger, error) {
+	l := &Ledger{directory: directory, options: options.withDefaults()}
+	l.progress.failure, l.progress.fail = context.WithCancelCause(context.Background())
+	var err error
+	if l.lock, err = lockDirectory(l.options.FS, directory); err != nil {
+		return nil, fmt.Errorf("lock the ledger in %s: %w", directory, err)
+	}
+	if err = l.prepareStore(); err == nil {
+		err = l.startEngine()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the ledger in %s: %w", directory, err), l.lock.Close())
+	}
+	return l, nil
+}
+
+func (l *Ledger) startEngine() error {
+	engine, head, err := openEngine(l.options.FS.PathJoin(l.directory, storeName), l.options, &l.progress)
+	if err != nil {
+		return err
+	}
+	l.engine, l.head = engine, head
+	l.chain.Store(head.chain)
+	return nil
+}
+
+func (l *Ledger) stopEngine() error {
+	engine := l.engine
+	if engine == nil {
+		return nil
+	}
+	l.engine = nil
+	return engine.close()
+}
+
+// Close releases the ledger without advancing DurablePosition.
+func (l *Ledger) Close() error {
+	l.progress.fail(ErrClosed)
+	l.engineMutex.Lock()
+	defer l.engineMutex.Unlock()
+	if l.lock == nil {
+		return nil
+	}
+	err := errors.Join(l.stopEngine(), l.lock.Close())
+	l.lock = nil
+	return err
+}
+
+// Apply applies consecutive committed entries and retains their Data. It blocks
+// only while the writer's queue is full.
+func (l *Ledger) Apply(entries []raftlog.Entry) error {
+	if err := l.progress.getError(); err != nil {
+		return err
+	}
+	work := task{changes: make([]change, 0, len(entries)), isLeading: l.isLeading}
+	for _, entry := range entries {
+		header, err := l.decodeNextHeader(entry)
+		if err != nil {
+			// head may be ahead of the writer, which can no longer catch up.
+			l.progress.fail(err)
+			return err
+		}
+		l.head = l.head.advance(entry.Index, entry.Term, header)
+		l.chain.Store(l.head.chain)
+		l.options.OnCommit(entry, toDuration(header.ClockUs))
+		work.changes = append(work.changes, change{position: l.head, data: entry.Data})
+		work.byteCount += int64(len(entry.Data)) + entryOverheadBytes
+	}
+	l.engine.submit(work)
+	return l.progress.getError()
+}
+
+// SetLeading lets Apply run far ahead of the writer while isLeading is true.
+func (l *Ledger) SetLeading(isLeading bool) {
+	l.isLeading = isLeading
+}
+
+func (l *Ledger) decodeNextHeader(entry raftlog.Entry) (*wire.LogEntry, error) {
+	if entry.Index != l.head.index+1 {
+		return nil, fmt.Errorf("the ledger expected log index %d and received %d", l.head.index+1, entry.Index)
+	}
+	header, err := decodeHeader(entry.Data)
+	if err != nil {
+		return nil, fmt.Errorf("decode log entry %d: %w", entry.Index, err)
+	}
+	return header, nil
+}
+
+// Flush advances DurablePosition to the last applied index.
+func (l *Ledger) Flush() error {
+	return l.read(func(e *engine) error { return e.flush(func() error { return nil }) })
+}
+
+// Clock returns the log clock of the last applied entry.
+func (l *Ledger) Clock() time.Duration {
+	return toDuration(l.head.clockUS)
+}
+
+// ClockLostTerm returns the last term that began after an outage of unknown length, or 0.
+func (l *Ledger) ClockLostTerm() uint64 {
+	return l.head.clockLostTerm
+}
+
+// Model returns the last logged cost model, or nil.
+func (l *Ledger) Model() []byte {
+	return l.head.model
+}
+
+// GetHandover returns the handover that the leader of term logged, or nil. One
+// from before the ledger was opened or restored may be missing.
+func (l *Ledger) GetHandover(term uint64) []byte {
+	if l.head.handoverTerm != term {
+		return nil
+	}
+	return l.head.handover
+}
+
+// Chain returns the current chain, which the caller must not modify. It is nil
+// until the first chain has been applied.
+func (l *Ledger) Chain() *pb.Chain {
+	return l.chain.Load()
+}
+
+// StoredIndex returns the log index up to which reads see every entry.
+func (l *Ledger) StoredIndex() uint64 {
+	return l.progress.stored.Load().index
+}
+
+// WaitUntilStored blocks until StoredIndex is at least index.
+func (l *Ledger) WaitUntilStored(ctx context.Context, index uint64) error {
+	return l.progress.waitUntil(ctx, func(v *view) bool { return v.index >= index })
+}
+
+// DurablePosition returns the index and term of the entry up to which the state
+// survives power loss.
+func (l *Ledger) DurablePosition() (index, term uint64) {
+	durable := l.progress.durable.Load()
+	return durable.index, durable.term
+}
+
+func toDuration(microseconds int64) time.Duration {
+	return time.Duration(microseconds) * time.Microsecond
+}
+
+// read calls function with an engine that stays open until it returns.
+func (l *Ledger) read(function func(*engine) error) error {
+	l.engineMutex.RLock()
+	defer l.engineMutex.RUnlock()
+	if err := l.progress.getError(); err != nil {
+		return err
+	}
+	return function(l.engine)
+}

@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/recordstore"
+)
+
+// feedErasureInterval limits how often the table at the start of the feed is rewritten.
+const feedErasureInterval = time.Minute
+
+// persistRequest is a state whose writes the writer has committed.
+type persistRequest struct {
+	state      *wire.LedgerState
+	generation *recordstore.Generation
+	// afterFlush, if not nil, runs once the state is durable or the ledger has failed.
+	afterFlush func()
+}
+
+func (e *engine) startPersist(request persistRequest) {
+	e.persistCount.Add(1)
+	if !e.options.Synchronous {
+		e.persistRequests <- request
+		return
+	}
+	e.persist(request)
+	e.report("merge the index", e.records.Merge(e.progress.failure))
+	e.checkFreeSpace()
+}
+
+func (e *engine) runPersister() {
+	for request := range e.persistRequests {
+		e.persist(request)
+		sendSignal(e.mergeSignals)
+	}
+}
+
+// runMerger is a goroutine of its own because a large merge takes minutes.
+func (e *engine) runMerger(ctx context.Context) {
+	var erasedFeedEnd uint64
+	var erasedAt time.Time
+	for {
+		select {
+		case <-e.mergeSignals:
+			err := e.records.Merge(ctx)
+			// Pebble would leave deleted effects in a table of mostly live ones.
+			if end := e.deletedFeedEnd.Load(); err == nil && end > erasedFeedEnd && time.Since(erasedAt) >= feedErasureInterval {
+				err = e.db.Compact(ctx, makeFeedKey(erasedFeedEnd), makeFeedKey(end), false)
+				erasedFeedEnd, erasedAt = end, time.Now()
+			}
+			if ctx.Err() == nil {
+				e.report("merge the index and compact the feed", err)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (e *engine) persist(request persistRequest) {
+	e.report("persist the state", e.writeState(request))
+	e.persistCount.Add(-1)
+	if request.afterFlush != nil {
+		request.afterFlush()
+	}
+}
+
+func (e *engine) writeState(request persistRequest) error {
+	if err := e.flushDB(); err != nil {
+		return errors.Join(err, request.generation.Discard())
+	}
+	state := request.state
+	manifest, obsoleteNames, err := e.records.Persist(request.generation)
+	if err != nil {
+		return err
+	}
+	state.Records = manifest
+	content, err := encodeState(state)
+	if err != nil {
+		return err
+	}
+	if err := writeStateFile(e.options.FS, e.directory, content); err != nil {
+		return err
+	}
+	e.manifest.Store(manifest)
+	e.stateFileBytes.Store(int64(len(content)))
+	e.progress.durable.Store(&view{index: state.Index, term: state.Term})
+	return errors.Join(e.records.RemoveObsolete(obsoleteNames), e.deleteFeedBefore(state.FeedStart))
+}
+
+// flushDB ends with the ledger's failure too, because Pebble retries a failed
+// flush for ever.
+func (e *engine) flushDB() error {
+	if err := e.progress.getError(); err != nil {
+		return err
+	}
+	flushed, err := e.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-e.progress.failure.Done():
+	}
+	return e.progress.getError()
+}
+
+func (e *engine) deleteFeedBefore(offset uint64) error {
+	start := e.deletedFeedEnd.Load()
+	if start == offset {
+		return nil
+	}
+	defer e.deletedFeedEnd.Store(offset)
+	return e.db.DeleteRange(makeFeedKey(start), makeFeedKey(offset), pebble.NoSync)
+}

@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// ContentHash tells a resend from a different request with the same key. It need
+// not resist collisions: only the stream's own clients can construct one.
+type ContentHash [16]byte
+
+// HashContent returns the hash of the request's payload, size and type.
+func HashContent(request *pb.Request) ContentHash {
+	var buffer [96]byte
+	payloadHash := xxh3.Hash128(request.GetPayload()).Bytes()
+	input := binary.BigEndian.AppendUint64(append(buffer[:0], payloadHash[:]...), uint64(request.GetSizeBytes()))
+	return xxh3.Hash128(append(input, request.GetType()...)).Bytes()
+}
+
+// Record is a retained outcome.
+type Record struct {
+	ID          *pb.RequestID
+	ContentHash ContentHash
+	Deadline    time.Duration
+	Outcome     *pb.Outcome
+}
+
+// fillStoredRecord overwrites stored, which then aliases finished.
+func fillStoredRecord(stored *wire.StoredRecord, finished *finishedRequest) {
+	id := finished.completion.Id
+	stored.Cell, stored.Term, stored.Sequence = id.GetCell(), id.GetTerm(), id.GetSequence()
+	stored.ContentHash, stored.DeadlineUs, stored.Outcome = finished.contentHash[:], finished.deadlineUS, finished.completion.Outcome
+}
+
+// decodeRecord returns a Record that aliases value.
+func decodeRecord(value []byte) (*Record, error) {
+	var stored wire.StoredRecord
+	var outcome wire.PackedOutcome
+	err := stored.UnmarshalVTUnsafe(value)
+	if err == nil {
+		err = outcome.UnmarshalVTUnsafe(stored.Outcome)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode a record: %w", err)
+	}
+	if len(stored.ContentHash) != len(ContentHash{}) {
+		return nil, fmt.Errorf("a record has a content hash of %d bytes", len(stored.ContentHash))
+	}
+	return &Record{
+		ID:          &pb.RequestID{Cell: stored.Cell, Term: stored.Term, Sequence: stored.Sequence},
+		ContentHash: ContentHash(stored.ContentHash),
+		Deadline:    toDuration(stored.DeadlineUs),
+		Outcome:     outcome.Unpack(),
+	}, nil
+}

@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/slot"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const requestsPerPage = 16
+
+// request is an unfinished request. What it points to is immutable, so that a
+// capture can share it.
+type request struct {
+	// accept and checkpoint are encoded. accept is nil in an unused element of a page.
+	accept, checkpoint []byte
+	retry              *wire.Retry
+	intentStage        uint32
+	hasIntent          bool
+	// isChanged means that the request is in state.changed.
+	isChanged bool
+	// checkpointStage is the checkpoint's, or 0.
+	checkpointStage uint32
+
+	// These are derived from accept while it is in the CPU cache.
+	stream, key string
+	digest      slot.Digest
+	contentHash ContentHash
+	deadlineUS  int64
+}
+
+func (r *request) save(saved *wire.UnfinishedRequest) {
+	saved.Accept, saved.Checkpoint, saved.Retry = r.accept, r.checkpoint, r.retry
+	saved.HasIntent, saved.IntentStage = r.hasIntent, r.intentStage
+}
+
+// detach copies what the request shares with log entries.
+func (r *request) detach() {
+	r.accept, r.checkpoint = bytes.Clone(r.accept), bytes.Clone(r.checkpoint)
+	r.stream, r.key = strings.Clone(r.stream), strings.Clone(r.key)
+}
+
+// requestTable maps request IDs to unfinished requests. A leader numbers its
+// requests consecutively, so pages of neighbours keep the map small enough for
+// the CPU cache, and listing them in order needs little sorting.
+type requestTable map[pageID]*requestPage
+
+type pageID struct {
+	term, number uint64
+	cell         uint64
+}
+
+type requestPage struct {
+	requestCount int
+	// age counts the calls of detachOldRequests since a message was last added.
+	age      int
+	requests [requestsPerPage]request
+}
+
+func locateRequest(id *pb.RequestID) (pageID, uint64) {
+	return pageID{term: id.GetTerm(), number: id.GetSequence() / requestsPerPage, cell: uint64(id.GetCell())}, id.GetSequence() % requestsPerPage
+}
+
+// requestRef is where a request is if it is unfinished. Making one does not touch
+// the page. It is valid until the next call of requestTable.add.
+type requestRef struct {
+	key   pageID
+	page  *requestPage
+	index uint64
+}
+
+func (t requestTable) find(id *pb.RequestID) requestRef {
+	key, index := locateRequest(id)
+	return requestRef{key: key, page: t[key], index: index}
+}
+
+// get returns nil unless the request is unfinished.
+func (r requestRef) get() *request {
+	if r.page == nil || r.page.requests[r.index].accept == nil {
+		return nil
+	}
+	return &r.page.requests[r.index]
+}
+
+// add returns the element of id, which the caller fills in if it is new.
+func (t requestTable) add(id *pb.RequestID) (ref requestRef, isNew bool) {
+	if ref = t.find(id); ref.get() != nil {
+		return ref, false
+	}
+	if ref.page == nil {
+		ref.page = &requestPage{}
+		t[ref.key] = ref.page
+	}
+	ref.page.requestCount++
+	ref.page.age = 0
+	return ref, true
+}
+
+// remove needs the request to be unfinished.
+func (t requestTable) remove(ref requestRef) {
+	ref.page.requests[ref.index] = request{}
+	if ref.page.requestCount--; ref.page.requestCount == 0 {
+		delete(t, ref.key)
+	}
+}
+
+// detachOldRequests copies the requests that were already there at its previous
+// call. A request aliases its log entry, so a few slow requests would
+// otherwise keep most of the log in memory.
+func (t requestTable) detachOldRequests() {
+	for _, page := range t {
+		if page.age++; page.age != 2 {
+			continue
+		}
+		for index := range page.requests {
+			page.requests[index].detach()
+		}
+	}
+}
+
+// listRequests returns the unfinished requests in the order of their IDs.
+func (t requestTable) listRequests() []requestRef {
+	requestCount := 0
+	for _, page := range t {
+		requestCount += page.requestCount
+	}
+	refs := make([]requestRef, 0, requestCount)
+	for _, key := range slices.SortedFunc(maps.Keys(t), func(a, b pageID) int {
+		return cmp.Or(cmp.Compare(a.cell, b.cell), cmp.Compare(a.term, b.term), cmp.Compare(a.number, b.number))
+	}) {
+		page := t[key]
+		for index := range page.requests {
+			if page.requests[index].accept != nil {
+				refs = append(refs, requestRef{key: key, page: page, index: uint64(index)})
+			}
+		}
+	}
+	return refs
+}
+
+// saveRequests returns the unfinished requests in the order of their IDs.
+func (t requestTable) saveRequests() []*wire.UnfinishedRequest {
+	refs := t.listRequests()
+	storage, requests := make([]wire.UnfinishedRequest, len(refs)), make([]*wire.UnfinishedRequest, len(refs))
+	for index, ref := range refs {
+		requests[index] = &storage[index]
+		ref.get().save(requests[index])
+	}
+	return requests
+}

@@ -1,0 +1,238 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/slot"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/prefetch"
+)
+
+// defaultRetention applies to a stream that the chain gives no retention.
+const defaultRetention = 24 * time.Hour
+
+// maxRetention keeps every expiry within the range of time.Duration.
+const maxRetention = 100 * 365 * 24 * time.Hour
+
+// output is what one entry adds to the store. It points into the decodedEntry.
+type output struct {
+	finished []finishedRequest
+	// firstOffset is the feed offset of effects[0].
+	firstOffset uint64
+	effects     []emittedEffect
+}
+
+type finishedRequest struct {
+	completion  *wire.RawCompletion
+	digest      slot.Digest
+	contentHash ContentHash
+	deadlineUS  int64
+	retention   time.Duration
+}
+
+type emittedEffect struct {
+	id                 *pb.RequestID
+	stream, key, stage string
+	data               []byte
+}
+
+// state is the in-memory state machine. It does no I/O.
+type state struct {
+	position
+	unfinished requestTable
+	feed       feedState
+	// streams holds the chain's streams by name.
+	streams map[string]*pb.Stream
+	// refs is the buffer of findRequests.
+	refs []requestRef
+	// changed lists the requests for the next takeChanges, if tracksChanges is set.
+	changed       []requestRef
+	tracksChanges bool
+}
+
+func newState(saved *wire.LedgerState) (*state, error) {
+	s := &state{
+		position:   position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model, clockLostTerm: saved.ClockLostTerm},
+		unfinished: requestTable{},
+		feed: feedState{
+			start: saved.FeedStart, end: saved.FeedEnd, expired: saved.FeedExpired,
+			expiries: saved.FeedExpiries, sinks: saved.Sinks,
+		},
+	}
+	s.setChain(saved.Chain)
+	var accept decodedAccept
+	var checkpoint decodedCheckpoint
+	for _, logged := range saved.Unfinished {
+		if err := errors.Join(accept.decode(logged.Accept), checkpoint.decode(logged.Checkpoint)); err != nil {
+			return nil, fmt.Errorf("decode an unfinished request: %w", err)
+		}
+		if r := s.addRequest(&accept); r != nil {
+			r.checkpoint, r.checkpointStage, r.retry = logged.Checkpoint, checkpoint.message.Stage, logged.Retry
+			r.hasIntent, r.intentStage = logged.HasIntent, logged.IntentStage
+		}
+	}
+	return s, nil
+}
+
+// capture returns a copy that later entries do not modify.
+func (s *state) capture() *wire.LedgerState {
+	return &wire.LedgerState{
+		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.saveRequests(),
+		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
+		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
+	}
+}
+
+func (s *state) getView() *view {
+	return &view{index: s.index, term: s.term, clockUS: s.clockUS, feedStart: s.feed.start, feedEnd: s.feed.end, sinks: s.feed.sinks}
+}
+
+func (s *state) setChain(chain *pb.Chain) {
+	s.chain = chain
+	s.streams = make(map[string]*pb.Stream, len(chain.GetStreams()))
+	for _, stream := range chain.GetStreams() {
+		s.streams[stream.Name] = stream
+	}
+}
+
+func (s *state) getRetention(r *request) time.Duration {
+	if retentionUS := s.streams[r.stream].GetRetentionUs(); retentionUS > 0 {
+		return toDuration(min(retentionUS, maxRetention.Microseconds()))
+	}
+	return defaultRetention
+}
+
+// apply applies one entry and overwrites out with what the store must add.
+func (s *state) apply(after position, entry *decodedEntry, out *output) {
+	if after.chain != s.chain {
+		s.setChain(after.chain)
+	}
+	s.position = after
+	*out = output{finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0]}
+	for index := range entry.accepts {
+		s.addRequest(&entry.accepts[index])
+	}
+	for index, ref := range s.findRequests(len(entry.checkpoints), func(index int) *pb.RequestID { return &entry.checkpoints[index].id }) {
+		s.applyCheckpoint(ref, &entry.checkpoints[index], out)
+	}
+	for _, intent := range entry.raw.Intents {
+		s.applyIntent(intent)
+	}
+	for _, retry := range entry.raw.Retries {
+		ref := s.unfinished.find(retry.Id)
+		if r := ref.get(); r != nil && retry.Stage >= max(r.checkpointStage, r.retry.GetStage()) {
+			r.retry = retry
+			s.markChanged(ref)
+		}
+	}
+	for index, ref := range s.findRequests(len(entry.completions), func(index int) *pb.RequestID { return &entry.completions[index].id }) {
+		s.applyCompletion(ref, &entry.completions[index], out)
+	}
+	for _, sinkChange := range entry.raw.SinkChanges {
+		s.feed.changeSink(sinkChange)
+	}
+	s.feed.trim(s.clockUS)
+}
+
+// findRequests also loads the requests into the CPU cache, with overlapping misses.
+func (s *state) findRequests(requestCount int, getID func(index int) *pb.RequestID) []requestRef {
+	s.refs = s.refs[:0]
+	for index := range requestCount {
+		s.refs = append(s.refs, s.unfinished.find(getID(index)))
+	}
+	for _, ref := range s.refs {
+		if ref.page != nil {
+			prefetch.Object(&ref.page.requestCount)
+			prefetch.Object(&ref.page.requests[ref.index])
+		}
+	}
+	for _, ref := range s.refs {
+		if r := ref.get(); r != nil {
+			prefetch.String(r.key)
+		}
+	}
+	return s.refs
+}
+
+// addRequest returns nil if the accept is empty or its request is already unfinished.
+func (s *state) addRequest(accept *decodedAccept) *request {
+	if len(accept.data) == 0 {
+		return nil
+	}
+	ref, isNew := s.unfinished.add(accept.message.Id)
+	if !isNew {
+		return nil
+	}
+	s.markChanged(ref)
+	r, content := &ref.page.requests[ref.index], accept.message.Request
+	r.accept, r.deadlineUS, r.stream, r.key = accept.data, accept.message.DeadlineUs, content.Stream, content.Key
+	r.digest, r.contentHash = slot.Hash(r.stream, r.key), HashContent(content)
+	// The chain's copy of the name stays in the CPU cache.
+	if stream := s.streams[r.stream]; stream != nil {
+		r.stream = stream.Name
+	}
+	return r
+}
+
+func (s *state) applyCheckpoint(ref requestRef, checkpoint *decodedCheckpoint, out *output) {
+	r := ref.get()
+	if r == nil || r.checkpoint != nil && checkpoint.message.Stage <= r.checkpointStage {
+		return
+	}
+	s.markChanged(ref)
+	s.emitEffects(&checkpoint.id, r, checkpoint.effects, out)
+	r.checkpoint, r.checkpointStage, ref.page.age = checkpoint.data, checkpoint.message.Stage, 0
+	r.hasIntent, r.intentStage = false, 0
+	// A handover checkpoints a request at the stage whose attempts it is using up.
+	if r.retry.GetStage() < r.checkpointStage {
+		r.retry = nil
+	}
+}
+
+func (s *state) applyIntent(intent *wire.Intent) {
+	for _, id := range intent.Ids {
+		ref := s.unfinished.find(id)
+		switch r := ref.get(); {
+		case r == nil || intent.Stage < r.checkpointStage:
+			continue
+		case !intent.Revoked:
+			r.hasIntent, r.intentStage = true, intent.Stage
+		case r.intentStage == intent.Stage:
+			r.hasIntent, r.intentStage = false, 0
+		}
+		s.markChanged(ref)
+	}
+}
+
+func (s *state) applyCompletion(ref requestRef, completion *decodedCompletion, out *output) {
+	r := ref.get()
+	if r == nil {
+		return
+	}
+	s.emitEffects(&completion.id, r, completion.effects, out)
+	out.finished = append(out.finished, finishedRequest{
+		completion: &completion.message, digest: r.digest, contentHash: r.contentHash, deadlineUS: r.deadlineUS, retention: s.getRetention(r),
+	})
+	s.markChanged(ref)
+	s.unfinished.remove(ref)
+}
+
+func (s *state) emitEffects(id *pb.RequestID, r *request, effects []wire.StageEffect, out *output) {
+	if len(effects) == 0 {
+		return
+	}
+	stages := s.chain.GetStages()
+	for index := range effects {
+		effect := &effects[index]
+		emitted := emittedEffect{id: id, stream: r.stream, key: r.key, data: effect.Data}
+		if int(effect.Stage) < len(stages) {
+			emitted.stage = stages[effect.Stage].Name
+		}
+		out.effects = append(out.effects, emitted)
+	}
+	s.feed.extend(len(effects), s.clockUS, s.getRetention(r))
+}

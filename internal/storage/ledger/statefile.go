@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/pacedfs"
+)
+
+// The state file, with big-endian integers:
+//
+//	"VIREOLDG" | format version (4) | CRC-32C of the rest (4) | wire.LedgerState
+//
+// The format version also covers the keys and values of the store.
+const (
+	stateFileName  = "STATE"
+	stateFileMagic = "VIREOLDG"
+	formatVersion  = 1
+
+	versionOffset   = len(stateFileMagic)
+	checksumOffset  = versionOffset + 4
+	stateHeaderSize = checksumOffset + 4
+)
+
+func computeChecksum(body []byte) uint32 {
+	return crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli))
+}
+
+func encodeState(state *wire.LedgerState) ([]byte, error) {
+	content := make([]byte, stateHeaderSize+state.SizeVT())
+	if _, err := state.MarshalToSizedBufferVT(content[stateHeaderSize:]); err != nil {
+		return nil, err
+	}
+	copy(content, stateFileMagic)
+	binary.BigEndian.PutUint32(content[versionOffset:], formatVersion)
+	binary.BigEndian.PutUint32(content[checksumOffset:], computeChecksum(content[stateHeaderSize:]))
+	return content, nil
+}
+
+func decodeState(content []byte) (*wire.LedgerState, error) {
+	if len(content) < stateHeaderSize || !bytes.HasPrefix(content, []byte(stateFileMagic)) {
+		return nil, errors.New("the state file is corrupt: its header is invalid")
+	}
+	if version := binary.BigEndian.Uint32(content[versionOffset:]); version != formatVersion {
+		return nil, fmt.Errorf("the store has format version %d and this build supports version %d", version, formatVersion)
+	}
+	body := content[stateHeaderSize:]
+	if binary.BigEndian.Uint32(content[checksumOffset:]) != computeChecksum(body) {
+		return nil, errors.New("the state file is corrupt: its checksum does not match")
+	}
+	// The copying decoder, because one request would keep the whole file in memory.
+	state := &wire.LedgerState{}
+	if err := state.UnmarshalVT(body); err != nil {
+		return nil, fmt.Errorf("decode the state file: %w", err)
+	}
+	return state, nil
+}
+
+func readStateFile(fs vfs.FS, directory string) (*wire.LedgerState, error) {
+	file, err := fs.Open(fs.PathJoin(directory, stateFileName))
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	return decodeState(content)
+}
+
+// writeStateFile replaces the file atomically. It never modifies the previous
+// file, to which a snapshot may hold a hard link.
+func writeStateFile(fs vfs.FS, directory string, content []byte) error {
+	path := fs.PathJoin(directory, stateFileName)
+	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = pacedfs.NewWriter(file).Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return renameDurably(fs, path+".new", path)
+}

@@ -1,0 +1,287 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// twin is a naive ledger: it keeps everything in maps and deletes nothing.
+type twin struct {
+	clockUS    int64
+	chain      *pb.Chain
+	unfinished map[uint64]*Unfinished
+	records    map[[2]string]twinRecord
+	effects    []*pb.Effect
+	// effectExpiriesUS is parallel to effects.
+	effectExpiriesUS []int64
+	// followed is what the ledger's changes have added up to.
+	followed map[RequestKey]*wire.UnfinishedRequest
+}
+
+type twinRecord struct {
+	Record
+	expiryUS int64
+}
+
+func newTwin() *twin {
+	return &twin{unfinished: map[uint64]*Unfinished{}, records: map[[2]string]twinRecord{}}
+}
+
+func (w *twin) getExpiryUS(request *pb.Request) int64 {
+	for _, stream := range w.chain.Streams {
+		if stream.Name == request.Stream {
+			return w.clockUS + stream.RetentionUs
+		}
+	}
+	panic("unknown stream " + request.Stream)
+}
+
+func (w *twin) emit(accept *wire.Accept, effects []*wire.StageEffect) {
+	for _, effect := range effects {
+		w.effects = append(w.effects, &pb.Effect{
+			Offset: uint64(len(w.effects)), RequestId: accept.Id, Stream: accept.Request.Stream, Key: accept.Request.Key,
+			Stage: w.chain.Stages[effect.Stage].Name, Data: effect.Data,
+		})
+		w.effectExpiriesUS = append(w.effectExpiriesUS, w.getExpiryUS(accept.Request))
+	}
+}
+
+func (w *twin) apply(entry *wire.LogEntry) {
+	w.clockUS = max(w.clockUS, entry.ClockUs)
+	if entry.Chain.GetVersion() == w.chain.GetVersion()+1 {
+		w.chain = entry.Chain
+	}
+	for _, accept := range entry.Accepts {
+		w.unfinished[accept.Id.Sequence] = &Unfinished{Accept: accept}
+	}
+	for _, checkpoint := range entry.Checkpoints {
+		if request := w.unfinished[checkpoint.Id.Sequence]; request != nil && (request.Checkpoint == nil || checkpoint.Stage > request.Checkpoint.Stage) {
+			w.emit(request.Accept, checkpoint.Effects)
+			request.Checkpoint, request.HasIntent, request.IntentStage = proto.CloneOf(checkpoint), false, 0
+			if request.Retry.GetStage() < checkpoint.Stage {
+				request.Retry = nil
+			}
+			request.Checkpoint.Effects = nil
+		}
+	}
+	for _, intent := range entry.Intents {
+		request := w.unfinished[intent.Ids[0].Sequence]
+		if request != nil && !intent.Revoked && intent.Stage >= request.Checkpoint.GetStage() {
+			request.HasIntent, request.IntentStage = true, intent.Stage
+		}
+		if request != nil && intent.Revoked && request.IntentStage == intent.Stage {
+			request.HasIntent, request.IntentStage = false, 0
+		}
+	}
+	for _, retry := range entry.Retries {
+		if request := w.unfinished[retry.Id.Sequence]; request != nil && retry.Stage >= request.Checkpoint.GetStage() && retry.Stage >= request.Retry.GetStage() {
+			request.Retry = retry
+		}
+	}
+	for _, completion := range entry.Completions {
+		if request := w.unfinished[completion.Id.Sequence]; request != nil {
+			accept := request.Accept
+			w.emit(accept, completion.Effects)
+			w.records[[2]string{accept.Request.Stream, accept.Request.Key}] = twinRecord{
+				Record{accept.Id, HashContent(accept.Request), time.Duration(accept.DeadlineUs) * time.Microsecond, completion.Outcome.Unpack()},
+				w.getExpiryUS(accept.Request),
+			}
+			delete(w.unfinished, completion.Id.Sequence)
+		}
+	}
+}
+
+func (w *twin) lookup(request *pb.Request) *Record {
+	if record, ok := w.records[[2]string{request.Stream, request.Key}]; ok && w.clockUS < record.expiryUS {
+		return &record.Record
+	}
+	return nil
+}
+
+func (w *twin) hasKey(request *pb.Request) bool {
+	for _, other := range w.unfinished {
+		if other.Accept.Request.Stream == request.Stream && other.Accept.Request.Key == request.Key {
+			return true
+		}
+	}
+	return w.lookup(request) != nil
+}
+
+func listAllKeys() (requests []*pb.Request) {
+	for _, stream := range []string{"short", "long"} {
+		for _, key := range makeKeys("k", 12) {
+			requests = append(requests, &pb.Request{Stream: stream, Key: key})
+		}
+	}
+	return requests
+}
+
+// followChanges returns the unfinished requests, as a reader of ledger's changes sees them.
+func (w *twin) followChanges(t failer, ledger *Ledger) (requests []Unfinished) {
+	changes, isComplete, err := ledger.TakeChanges(false)
+	require.NoError(t, err)
+	if isComplete {
+		w.followed = map[RequestKey]*wire.UnfinishedRequest{}
+	}
+	for index := range changes {
+		change := &changes[index]
+		if w.followed[change.Key] = &change.Request; change.Request.Accept == nil {
+			delete(w.followed, change.Key)
+		}
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(w.followed), func(a, b RequestKey) int { return cmp.Compare(a.Sequence, b.Sequence) }) {
+		request, err := new(UnfinishedDecoder).Decode(w.followed[key])
+		require.NoError(t, err)
+		require.Equal(t, RequestKey{request.Accept.Id.Term, request.Accept.Id.Sequence}, key)
+		requests = append(requests, request)
+	}
+	return requests
+}
+
+// compare fails unless every read of ledger agrees with the twin.
+func (w *twin) compare(t failer, ledger *Ledger) {
+	t.Helper()
+	unfinished := w.followChanges(t, ledger)
+	if len(unfinished) != len(w.unfinished) {
+		t.Fatalf("%d unfinished requests, expected %d", len(unfinished), len(w.unfinished))
+	}
+	for index, sequence := range slices.Sorted(maps.Keys(w.unfinished)) {
+		a, b := unfinished[index], w.unfinished[sequence]
+		if !proto.Equal(a.Accept, b.Accept) || !proto.Equal(a.Checkpoint, b.Checkpoint) || !proto.Equal(a.Retry, b.Retry) ||
+			a.HasIntent != b.HasIntent || a.IntentStage != b.IntentStage {
+			t.Fatalf("unfinished request %d = %.2000s, expected %.2000s", sequence, fmt.Sprint(a), fmt.Sprint(*b))
+		}
+	}
+	if ledger.Clock().Microseconds() != w.clockUS || !proto.Equal(ledger.Chain(), w.chain) {
+		t.Fatalf("clock %v and chain %v, expected %d µs and %v", ledger.Clock(), ledger.Chain(), w.clockUS, w.chain)
+	}
+	requests := listAllKeys()
+	records, err := ledger.Lookup(requests)
+	require.NoError(t, err)
+	for index, request := range requests {
+		if actual, expected := records[index], w.lookup(request); !areRecordsEqual(actual, expected) {
+			t.Fatalf("Lookup(%v) = %v, expected %v", request, actual, expected)
+		}
+	}
+	status := ledger.GetFeedStatus()
+	for offset, expiryUS := range w.effectExpiriesUS[:status.StartOffset] {
+		if w.clockUS < expiryUS {
+			t.Fatalf("effect %d was trimmed before its retention ended", offset)
+		}
+	}
+	for _, sink := range status.Sinks {
+		if sink.Offset < status.StartOffset || sink.Offset > status.EndOffset {
+			t.Fatalf("sink %v is outside the feed %+v", sink, status)
+		}
+	}
+	for _, offset := range []uint64{status.StartOffset, (status.StartOffset + status.EndOffset) / 2} {
+		effects, err := ledger.ReadFeed(offset, math.MaxInt)
+		require.NoError(t, err)
+		expectEqualMessages(t, "effects", effects, w.effects[offset:])
+	}
+}
+
+func areRecordsEqual(a, b *Record) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return proto.Equal(a.ID, b.ID) && a.ContentHash == b.ContentHash && a.Deadline == b.Deadline && proto.Equal(a.Outcome, b.Outcome)
+}
+
+func expectEqualMessages[M proto.Message](t failer, description string, actual, expected []M) {
+	t.Helper()
+	if !slices.EqualFunc(actual, expected, func(a, b M) bool { return proto.Equal(a, b) }) {
+		t.Fatalf("%s = %.2000s, expected %.2000s", description, fmt.Sprint(actual), fmt.Sprint(expected))
+	}
+}
+
+// leader draws entries as a correct leader may: it never accepts a key twice,
+// but it may log stale or repeated records of any other kind.
+type leader struct {
+	twin     *twin
+	sequence uint64
+}
+
+func (l *leader) drawID(t *rapid.T) *pb.RequestID {
+	return &pb.RequestID{Cell: 2, Term: 1, Sequence: l.sequence - min(l.sequence, rapid.Uint64Range(0, 6).Draw(t, "age"))}
+}
+
+// drawBytes is sometimes large enough to end a block.
+func drawBytes(t *rapid.T) []byte {
+	return bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")}, rapid.SampledFrom([]int{0, 1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144, 233, 2000, feedBlockTargetBytes}).Draw(t, "size"))
+}
+
+func drawStage(t *rapid.T) uint32 {
+	return rapid.Uint32Range(0, 2).Draw(t, "stage")
+}
+
+func drawSome[T any](t *rapid.T, maxCount int, draw func() T) (values []T) {
+	for range rapid.IntRange(0, maxCount).Draw(t, "count") {
+		values = append(values, draw())
+	}
+	return values
+}
+
+func drawEffects(t *rapid.T) []*wire.StageEffect {
+	return drawSome(t, 2, func() *wire.StageEffect { return &wire.StageEffect{Stage: drawStage(t), Data: drawBytes(t)} })
+}
+
+func drawOutcome(t *rapid.T) *pb.Outcome {
+	outcome := &pb.Outcome{Result: drawBytes(t), CompletedLate: rapid.Bool().Draw(t, "late")}
+	if rapid.Bool().Draw(t, "failed") {
+		outcome.Error = &pb.Error{Code: "code", Message: "message"}
+	}
+	outcome.Stages = drawSome(t, 3, func() *pb.StageTiming {
+		return &pb.StageTiming{BudgetUs: rapid.Uint32().Draw(t, "budget"), QueueUs: 1, RunUs: 2, BatchSize: 3, Attempts: 4}
+	})
+	return outcome
+}
+
+// drawEntry returns the next entry and applies it to the twin.
+func (l *leader) drawEntry(t *rapid.T) *wire.LogEntry {
+	step := rapid.SampledFrom([]time.Duration{0, time.Millisecond, time.Second, 7 * time.Second, -time.Second, 40 * time.Minute}).Draw(t, "step")
+	entry := &wire.LogEntry{ClockUs: l.twin.clockUS + step.Microseconds()}
+	if l.twin.chain == nil {
+		entry.Chain = makeChain(1, 10*time.Second)
+	} else if rapid.IntRange(0, 9).Draw(t, "chain") == 9 {
+		entry.Chain = makeChain(l.twin.chain.Version+rapid.Uint64Range(0, 2).Draw(t, "version"), time.Duration(rapid.IntRange(1, 20).Draw(t, "retention"))*time.Second)
+	}
+	for _, request := range rapid.SliceOfNDistinct(rapid.SampledFrom(listAllKeys()), 0, 4, rapid.ID).Draw(t, "keys") {
+		if !l.twin.hasKey(request) {
+			l.sequence++
+			request.Payload = drawBytes(t)
+			entry.Accepts = append(entry.Accepts, &wire.Accept{Id: &pb.RequestID{Cell: 2, Term: 1, Sequence: l.sequence}, Request: request, DeadlineUs: int64(l.sequence)})
+		}
+	}
+	entry.Checkpoints = drawSome(t, 2, func() *wire.Checkpoint {
+		return &wire.Checkpoint{Id: l.drawID(t), Stage: drawStage(t), Input: drawBytes(t), Effects: drawEffects(t), Timings: wire.PackTimings(drawOutcome(t).Stages)}
+	})
+	entry.Intents = drawSome(t, 2, func() *wire.Intent {
+		return &wire.Intent{Ids: []*pb.RequestID{l.drawID(t)}, Stage: drawStage(t), Revoked: rapid.Bool().Draw(t, "revoked")}
+	})
+	entry.Retries = drawSome(t, 1, func() *wire.Retry { return &wire.Retry{Id: l.drawID(t), Stage: drawStage(t), LostAttempts: 1} })
+	entry.Completions = drawSome(t, 4, func() *wire.Completion {
+		return &wire.Completion{Id: l.drawID(t), Outcome: wire.PackOutcome(drawOutcome(t)), Effects: drawEffects(t)}
+	})
+	entry.SinkChanges = drawSome(t, 1, func() *wire.SinkChange {
+		return &wire.SinkChange{
+			Kind:   wire.SinkChange_Kind(rapid.Int32Range(0, 3).Draw(t, "kind")),
+			Name:   rapid.SampledFrom([]string{"a", "b"}).Draw(t, "sink"),
+			Offset: rapid.Uint64Range(0, uint64(len(l.twin.effects))+2).Draw(t, "offset"),
+		}
+	})
+	l.twin.apply(entry)
+	return entry
+}

@@ -1,0 +1,260 @@
+// Package raftlog is a cell's replicated log. It runs the deterministic core in
+// package replica on real goroutines, links and files.
+//
+// A mutex guards the core, and whichever goroutine has an input runs it, so a
+// commit involves no event-loop hop. Nothing blocks under that mutex: each lane
+// of disk work has a goroutine of its own, and messages are written, without
+// blocking, once the mutex is released.
+package raftlog
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/storage/raftlog/logpb"
+	"example.com/vireo/internal/storage/raftlog/replica"
+	"example.com/vireo/internal/storage/raftlog/wal"
+	"example.com/vireo/internal/sys/pacedfs"
+)
+
+const defaultSegmentBytes = 64 << 20
+
+// Options configures a node.
+type Options struct {
+	Directory string
+	// ClusterID identifies the Raft group. Nodes of other groups are refused.
+	ClusterID string
+	Name      string
+	// Members are the nodes that a recovering node contacts besides those in its log.
+	Members      []Member
+	Mux          *transport.Mux
+	Dialer       transport.Dialer
+	StateMachine StateMachine
+	Observer     Observer
+	Logger       *slog.Logger
+	// FS holds Directory and the state machine's snapshots; nil is the disk.
+	FS vfs.FS
+	// Limits bounds the log's memory and disk space; zero selects the defaults.
+	Limits replica.Limits
+}
+
+// Node is one member of a cell's Raft group. It is safe for concurrent use.
+type Node struct {
+	options Options
+	storage replica.Storage
+	peers   *peerLinks
+	lanes   [replica.LaneCount]chan replica.Task
+	// lifetime ends when the node stops or fails.
+	lifetime   context.Context // methods outside Run must see the node stop
+	stop       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	// receiveMutex admits one incoming snapshot at a time.
+	receiveMutex sync.Mutex
+
+	mutex   sync.Mutex
+	replica *replica.Replica
+	// unflushedLinks have messages from the present holder of mutex.
+	unflushedLinks []*transport.Link
+	// While isApplyClaimed, an urgent task goes to claimedTask instead of its lane.
+	isApplyClaimed bool
+	claimedTask    replica.Task
+	// transfers holds the outgoing snapshots by the receiver's name.
+	transfers map[string]*snapshotTransfer
+}
+
+// Open verifies and locks the log. The caller must call Run, which closes it. An
+// empty directory gives a node that waits to be rebuilt by the other members.
+func Open(options Options) (*Node, error) {
+	options.FS = cmp.Or[vfs.FS](options.FS, pacedfs.New())
+	options.Limits = cmp.Or(options.Limits, replica.Limits{
+		TailBytes: 64 << 20, ReadBytes: 4 << 20, SegmentBytes: defaultSegmentBytes,
+		MinLogBytes: 512 << 20, MaxLogBytes: 32 << 30, ExpiryPeriod: 20 * time.Minute,
+	})
+	log, contents, err := wal.Open(options.FS, options.Directory, options.Limits.SegmentBytes)
+	if err != nil {
+		return nil, addRepairAdvice(err)
+	}
+	n := &Node{
+		options:   options,
+		storage:   replica.Storage{Log: log, StateMachine: options.StateMachine, Observer: options.Observer},
+		transfers: map[string]*snapshotTransfer{},
+	}
+	n.peers = newPeerLinks(n)
+	n.lifetime, n.stop = context.WithCancelCause(context.Background())
+	for lane := range n.lanes {
+		n.lanes[lane] = make(chan replica.Task, 1)
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // documented never to fail
+	index, term := options.StateMachine.DurablePosition()
+	n.replica, err = replica.New(replica.Config{
+		ClusterID: options.ClusterID, Name: options.Name, Seeds: options.Members, Limits: options.Limits,
+		Random: rand.New(rand.NewChaCha8(seed)), Logger: options.Logger,
+	}, environment{n}, contents, &logpb.Position{Index: index, Term: term})
+	if err == nil {
+		err = options.FS.RemoveAll(n.getSnapshotRoot())
+	}
+	if err != nil {
+		return nil, errors.Join(addRepairAdvice(fmt.Errorf("%s: %w", options.Directory, err)), log.Close())
+	}
+	return n, nil
+}
+
+func addRepairAdvice(err error) error {
+	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, replica.ErrSuperseded) {
+		return fmt.Errorf("%w. Move the node's data directory aside and start it again: the other members rebuild it", err)
+	}
+	return err
+}
+
+// Run serves until ctx ends, and then returns nil, or until the node fails. A
+// leader's Observer gets EndLeading before Run returns.
+func (n *Node) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { n.stop(nil) })()
+	observer := &pairedObserver{Observer: n.storage.Observer}
+	n.storage.Observer = observer
+	for _, tasks := range n.lanes {
+		n.goroutines.Go(func() { n.runLane(tasks) })
+	}
+	n.goroutines.Go(n.runTicker)
+	n.goroutines.Go(func() { n.acceptLinks(transport.ChannelSnapshot, n.receiveSnapshot) })
+	n.peers.start()
+	n.goroutines.Wait()
+	observer.endTerm()
+	err := context.Cause(n.lifetime)
+	if errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	return errors.Join(addRepairAdvice(err), n.storage.Log.Close())
+}
+
+// pairedObserver remembers an open term, so that a stopping node can end it.
+type pairedObserver struct {
+	Observer
+	term uint64
+}
+
+func (o *pairedObserver) BeginLeading(term uint64) {
+	o.term = term
+	o.Observer.BeginLeading(term)
+}
+
+func (o *pairedObserver) EndLeading(uint64) { o.endTerm() }
+
+func (o *pairedObserver) endTerm() {
+	if o.term != 0 {
+		o.Observer.EndLeading(o.term)
+		o.term = 0
+	}
+}
+
+// withReplica runs use under the mutex, and then writes the messages that it caused.
+func (n *Node) withReplica(use func(*replica.Replica)) {
+	var storage [8]*transport.Link
+	n.mutex.Lock()
+	use(n.replica)
+	links := append(storage[:0], n.unflushedLinks...)
+	n.unflushedLinks = slices.Delete(n.unflushedLinks, 0, len(links))
+	n.mutex.Unlock()
+	for _, link := range links {
+		link.TryFlush()
+	}
+}
+
+// withReplicaAndApply is withReplica for an input that can commit entries. The caller
+// then applies them itself, since waking the apply lane could take longer. It does
+// so only once, so that a slow state machine cannot occupy it for good.
+func (n *Node) withReplicaAndApply(use func(*replica.Replica)) {
+	var task replica.Task
+	n.withReplica(func(r *replica.Replica) {
+		n.isApplyClaimed = true
+		use(r)
+		task, n.claimedTask, n.isApplyClaimed = n.claimedTask, nil, false
+	})
+	if task != nil && n.runTask(task) {
+		n.withReplica(func(r *replica.Replica) { r.FinishTask(task) })
+	}
+}
+
+// runTask stops the node if task fails.
+func (n *Node) runTask(task replica.Task) (hasSucceeded bool) {
+	if n.lifetime.Err() != nil {
+		return false
+	}
+	err := task.Run(n.storage)
+	if err != nil {
+		n.stop(err)
+	}
+	return err == nil
+}
+
+func (n *Node) runLane(tasks <-chan replica.Task) {
+	for {
+		select {
+		case <-n.lifetime.Done():
+			return
+		case task := <-tasks:
+			if n.runTask(task) {
+				n.withReplicaAndApply(func(r *replica.Replica) { r.FinishTask(task) })
+			}
+		}
+	}
+}
+
+func (n *Node) runTicker() {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for {
+		var contacts []Member
+		select {
+		case <-n.lifetime.Done():
+			return
+		case <-ticker.C:
+			storedIndex := n.options.StateMachine.StoredIndex()
+			n.withReplica(func(r *replica.Replica) {
+				r.Tick(storedIndex)
+				contacts = r.ListContacts()
+			})
+		}
+		n.peers.setContacts(contacts)
+	}
+}
+
+// acceptLinks runs serve for each connection of channel, until the node stops.
+func (n *Node) acceptLinks(channel transport.Channel, serve func(*transport.Link) error) {
+	n.stop(n.options.Mux.ServeLinks(n.lifetime, channel, serve))
+}
+
+// environment connects the replica to its node. It is called under the mutex.
+type environment struct{ node *Node }
+
+// Send drops envelope if there is no link. Raft and the recovery protocol repeat
+// whatever matters.
+func (e environment) Send(name string, envelope *logpb.Envelope) {
+	n := e.node
+	if link := n.peers.findLink(name, envelope); link != nil && link.Queue(envelope) == nil && !slices.Contains(n.unflushedLinks, link) {
+		n.unflushedLinks = append(n.unflushedLinks, link)
+	}
+}
+
+func (e environment) StartTask(task replica.Task) {
+	if n := e.node; n.isApplyClaimed && replica.IsUrgent(task) {
+		n.claimedTask = task
+	} else {
+		n.lanes[task.GetLane()] <- task
+	}
+}
+
+func (e environment) SendSnapshot(member Member, id uint64) { e.node.startSnapshotLocked(member, id) }
+func (e environment) Fail(err error)                        { e.node.stop(err) }

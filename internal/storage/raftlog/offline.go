@@ -1,0 +1,90 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/vireo/internal/storage/raftlog/logpb"
+	"example.com/vireo/internal/storage/raftlog/replica"
+	"example.com/vireo/internal/storage/raftlog/wal"
+)
+
+// Bootstrap creates the log of one member of a new cell. Every member must get
+// the same members and firstEntry, which is committed and applied like any other.
+func Bootstrap(directory, clusterID, name string, members []Member, firstEntry []byte) error {
+	frame, err := replica.BuildBootstrapFrame(clusterID, name, members, firstEntry)
+	if err != nil {
+		return err
+	}
+	return useStoppedLog(directory, func(log *wal.Log, contents *wal.Contents) error {
+		if contents.State != nil {
+			return fmt.Errorf("%s already holds the log of node %q", directory, contents.State.Name)
+		}
+		return log.Append(frame)
+	})
+}
+
+// LogSummary describes the log of a stopped node.
+type LogSummary struct {
+	Name string
+	// Of two logs, the one with the higher LastTerm is more advanced, and at equal
+	// terms the one with the higher LastIndex.
+	LastTerm, LastIndex uint64
+	// IsIncomplete means that the node had not finished rebuilding an empty disk.
+	IsIncomplete bool
+	MemberNames  []string
+}
+
+// InspectLog describes the log in directory without changing it.
+func InspectLog(directory string) (summary LogSummary, err error) {
+	err = useExistingLog(directory, func(_ *wal.Log, contents *wal.Contents) error {
+		lastIndex := contents.Terms.GetLastIndex()
+		summary = LogSummary{
+			Name: contents.State.Name, LastTerm: contents.Terms.GetTerm(lastIndex), LastIndex: lastIndex,
+			IsIncomplete: contents.State.IsIncomplete,
+		}
+		for _, member := range contents.State.Membership.GetMembers() {
+			summary.MemberNames = append(summary.MemberNames, member.Name)
+		}
+		return nil
+	})
+	return summary, err
+}
+
+// ForceRecovery makes a stopped node restart its cell alone. Every committed
+// entry that its log lacks is lost, and the other members must be emptied.
+func ForceRecovery(directory string) error {
+	return useExistingLog(directory, func(log *wal.Log, contents *wal.Contents) error {
+		lastIndex := contents.Terms.GetLastIndex()
+		if lastIndex == 0 {
+			return fmt.Errorf("the log in %s has no entries", directory)
+		}
+		state, err := replica.BuildForcedState(contents.State)
+		if err != nil {
+			return err
+		}
+		return log.Append(&logpb.Frame{State: state, Previous: contents.Terms.GetPosition(lastIndex)})
+	})
+}
+
+func useExistingLog(directory string, use func(*wal.Log, *wal.Contents) error) error {
+	if _, err := vfs.Default.Stat(directory); err != nil {
+		return err
+	}
+	return useStoppedLog(directory, func(log *wal.Log, contents *wal.Contents) error {
+		if contents.State == nil {
+			return fmt.Errorf("%s holds no log", directory)
+		}
+		return use(log, contents)
+	})
+}
+
+func useStoppedLog(directory string, use func(*wal.Log, *wal.Contents) error) error {
+	log, contents, err := wal.Open(vfs.Default, directory, defaultSegmentBytes)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(log, contents), log.Close())
+}

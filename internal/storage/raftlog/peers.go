@@ -1,0 +1,136 @@
+package raftlog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/storage/raftlog/logpb"
+	"example.com/vireo/internal/storage/raftlog/replica"
+)
+
+// peerLinks carries messages between log nodes. Entries have links of their
+// own, so that a 16 MiB entry cannot delay a heartbeat. Both sides dial and
+// either side's link serves both directions, so a restarted node is reachable
+// without waiting for its peers' backoff.
+type peerLinks struct {
+	node     *Node
+	peerSets [2]*transport.PeerSet
+	// contacts belongs to the ticker's goroutine.
+	contacts []Member
+
+	mutex sync.Mutex
+	// links are ordered by age. The newest is used, because an older one may
+	// lead to a machine that lost power.
+	links map[route][]*transport.Link
+}
+
+type route struct {
+	name   string
+	isBulk bool
+}
+
+func newPeerLinks(node *Node) *peerLinks {
+	p := &peerLinks{node: node, links: map[route][]*transport.Link{}}
+	for i, isBulk := range []bool{false, true} {
+		serve := func(_ context.Context, _ string, link *transport.Link) error { return p.serveDialedLink(link, isBulk) }
+		p.peerSets[i] = transport.NewPeerSet(node.options.Dialer, transport.ChannelRaft, nil, serve, node.options.Logger)
+	}
+	return p
+}
+
+func (p *peerLinks) start() {
+	p.node.goroutines.Go(func() { p.node.acceptLinks(transport.ChannelRaft, p.serveAcceptedLink) })
+	for _, peerSet := range p.peerSets {
+		p.node.goroutines.Go(func() { peerSet.Run(p.node.lifetime) })
+	}
+}
+
+func (p *peerLinks) setContacts(contacts []Member) {
+	if slices.Equal(contacts, p.contacts) {
+		return
+	}
+	p.contacts = contacts
+	addresses := make([]string, len(contacts))
+	for i, contact := range contacts {
+		addresses[i] = contact.Address
+	}
+	for _, peerSet := range p.peerSets {
+		peerSet.SetAddresses(addresses)
+	}
+}
+
+// findLink returns the link for envelope, or nil.
+func (p *peerLinks) findLink(name string, envelope *logpb.Envelope) *transport.Link {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if links := p.links[route{name, replica.IsBulk(envelope)}]; len(links) > 0 {
+		return links[len(links)-1]
+	}
+	return nil
+}
+
+func (p *peerLinks) sendHello(link *transport.Link, isBulk bool) error {
+	return link.Write(&logpb.Hello{ClusterId: p.node.options.ClusterID, Name: p.node.options.Name, IsBulk: isBulk})
+}
+
+func (p *peerLinks) serveDialedLink(link *transport.Link, isBulk bool) error {
+	hello := &logpb.Hello{}
+	if err := p.sendHello(link, isBulk); err != nil {
+		return err
+	}
+	if err := link.Receive(hello); err != nil {
+		return err
+	}
+	return p.serveLink(link, hello)
+}
+
+func (p *peerLinks) serveAcceptedLink(link *transport.Link) error {
+	hello := &logpb.Hello{}
+	if err := link.Receive(hello); err != nil {
+		return err
+	}
+	if err := p.sendHello(link, hello.IsBulk); err != nil {
+		return err
+	}
+	return p.serveLink(link, hello)
+}
+
+func (p *peerLinks) serveLink(link *transport.Link, hello *logpb.Hello) error {
+	if expected := p.node.options.ClusterID; hello.ClusterId != expected {
+		return fmt.Errorf("node %q belongs to cluster %q, expected %q", hello.Name, hello.ClusterId, expected)
+	}
+	key := route{strings.Clone(hello.Name), hello.IsBulk}
+	p.mutex.Lock()
+	p.links[key] = append(p.links[key], link)
+	p.mutex.Unlock()
+	defer p.removeLink(key, link)
+	// Heartbeats must not wait for the state machine.
+	withReplica := p.node.withReplica
+	if key.isBulk {
+		withReplica = p.node.withReplicaAndApply
+	}
+	for {
+		envelope := &logpb.Envelope{}
+		if err := link.Receive(envelope); err != nil {
+			return err
+		}
+		withReplica(func(r *replica.Replica) { r.Receive(envelope) })
+	}
+}
+
+func (p *peerLinks) removeLink(key route, link *transport.Link) {
+	p.mutex.Lock()
+	p.links[key] = slices.DeleteFunc(p.links[key], func(other *transport.Link) bool { return other == link })
+	wasLast := len(p.links[key]) == 0
+	if wasLast {
+		delete(p.links, key)
+	}
+	p.mutex.Unlock()
+	if wasLast {
+		p.node.withReplica(func(r *replica.Replica) { r.ReportClosedLink(key.name) })
+	}
+}

@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/vireo/internal/storage/raftlog/logpb"
+)
+
+// ActivityTimeout is how long a leader takes to notice that a member has stopped.
+const ActivityTimeout = activeTicks * TickInterval
+
+const (
+	// activeTicks is how recently a follower must have answered to be active.
+	activeTicks = 30
+	// lagSampleTicks is the period at which the commit index is sampled.
+	lagSampleTicks = 10
+)
+
+// leadership is the state of one term as the leader.
+type leadership struct {
+	term uint64
+	// isAnnounced is set once the term's first entry is committed, unless the node
+	// passes the leadership on instead.
+	isAnnounced bool
+	// isEnding is set by a transfer, after which every proposal is dropped.
+	isEnding bool
+	// membershipIndex is the entry of the last proposed membership.
+	membershipIndex uint64
+	followers       map[uint64]*followerState
+	// overtakenTicks is how long the quorum has been ahead of a stalled write.
+	overtakenTicks int
+	barriers       barrierQueue
+}
+
+type followerState struct {
+	contactTick               int64
+	appliedIndex, storedIndex uint64
+	// promotionTick is when this leader made the learner a voter, or 0 if it did not.
+	promotionTick       int64
+	isReceivingSnapshot bool
+	// snapshotTick is the earliest start of the next transfer.
+	snapshotTick int64
+	// pinnedIndex is 0 except from a snapshot's last round until the follower has
+	// caught up. It needs the entries after this one.
+	pinnedIndex uint64
+	// emptyAppendTick is the earliest time of the next MsgApp without entries.
+	emptyAppendTick int64
+}
+
+func (r *Replica) beginLeadership() {
+	r.leadership = &leadership{term: r.term, followers: map[uint64]*followerState{}}
+	r.config.Logger.Info("elected leader", "term", r.term)
+}
+
+func (r *Replica) announceLeadership() {
+	l := r.leadership
+	if l == nil || l.isAnnounced || l.isEnding || r.log.terms.GetTerm(r.commit) != l.term {
+		return
+	}
+	// Elections compare logs only. A node that has just rejoined can win with
+	// seconds of storage work ahead of it, during which it would serve nothing.
+	recentIndex := r.applier.commitSamples[0]
+	if r.applier.storedIndex < recentIndex {
+		if id := r.findSuccessor(); id != raft.None && l.followers[id].storedIndex >= recentIndex {
+			r.startTransfer(id)
+			r.config.Logger.Info("transferring leadership, because the state machine is behind", "term", l.term)
+			return
+		}
+	}
+	l.isAnnounced = true
+	r.applier.notices = append(r.applier.notices, leadershipNotice{index: r.commit, term: l.term, isBeginning: true})
+}
+
+func (r *Replica) endLeadership() {
+	l := r.leadership
+	if l == nil {
+		return
+	}
+	r.leadership = nil
+	l.barriers.failAll()
+	if l.isAnnounced {
+		r.applier.notices = append(r.applier.notices, leadershipNotice{index: r.commit, term: l.term})
+	}
+	r.resetElectionTimer(voteTicks, r.id)
+	r.config.Logger.Info("no longer the leader", "term", l.term)
+}
+
+// isLeading reports whether the Observer has been, or is about to be, told that
+// this node leads term.
+func (r *Replica) isLeading(term uint64) bool {
+	return r.leadership != nil && r.leadership.term == term && r.leadership.isAnnounced
+}
+
+// Propose appends an entry with a copy of data to the log. It is dropped only if the
+// leadership of term is ending, and then so are all later ones.
+func (r *Replica) Propose(term uint64, data []byte) {
+	if !r.isLeading(term) || r.leadership.isEnding {
+		return
+	}
+	if err := r.raft.Propose(data); err != nil {
+		r.config.Logger.Warn("resigning, because too many bytes are uncommitted", "term", term, "limit_bytes", maxBacklogBytes)
+		r.restartRaft()
+	}
+	r.advance()
+}
+
+func (r *Replica) observeFollower(message *logpb.RaftMessage) {
+	l := r.leadership
+	if l == nil || message.Term != l.term {
+		return
+	}
+	follower := l.followers[message.From]
+	if follower == nil {
+		follower = &followerState{}
+		l.followers[message.From] = follower
+	}
+	follower.contactTick = r.ticks
+	follower.appliedIndex, follower.storedIndex = max(follower.appliedIndex, message.Applied), max(follower.storedIndex, message.Stored)
+}
+
+// throttleEmptyAppend reports whether message is to be dropped. Raft announces each
+// commit with an empty MsgApp, which doubles the messages under load, although the
+// next entry or heartbeat carries the commit index too. One for each heartbeat
+// passes, since it also detects a lost MsgApp, and so does the one that announces
+// a new term's first entry or a membership.
+func (r *Replica) throttleEmptyAppend(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgApp || len(message.Entries) > 0 || !r.canChangeMembership() {
+		return false
+	}
+	follower := r.leadership.followers[message.GetTo()]
+	if follower == nil {
+		return false
+	}
+	if r.ticks < follower.emptyAppendTick {
+		return true
+	}
+	follower.emptyAppendTick = r.ticks + heartbeatTicks
+	return false
+}
+
+// markInactive holds until the member's next response.
+func (r *Replica) markInactive(member *logpb.Member) {
+	for _, id := range []uint64{member.GetVoterId(), member.GetOutgoingId(), member.GetLearnerId()} {
+		if follower := r.leadership.followers[id]; follower != nil {
+			follower.contactTick = min(follower.contactTick, r.ticks-activeTicks)
+		}
+	}
+}
+
+func (r *Replica) isActive(id uint64) bool {
+	follower := r.leadership.followers[id]
+	return id == r.id || follower != nil && r.ticks-follower.contactTick < activeTicks
+}
+
+// isCaughtUp reports whether the node could take part in a quorum, or lead,
+// without delaying anything.
+func (r *Replica) isCaughtUp(id uint64) bool {
+	if id == r.id {
+		return true
+	}
+	recentIndex := r.applier.commitSamples[0]
+	return r.isActive(id) && r.leadership.followers[id].appliedIndex >= recentIndex && r.findMatch(id) >= max(recentIndex, r.membership.Index)
+}
+
+// findMatch returns the last index that the node has made durable.
+func (r *Replica) findMatch(id uint64) (match uint64) {
+	r.raft.WithProgress(func(visitedID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if visitedID == id {
+			match = progress.Match
+		}
+	})
+	return match
+}
+
+// findSlowestMatch returns the index after which some member may need entries.
+func (r *Replica) findSlowestMatch() uint64 {
+	match := r.commit
+	if r.leadership != nil {
+		r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+			match = min(match, progress.Match)
+		})
+	}
+	return match
+}
+
+func (r *Replica) tickLeader() {
+	l := r.leadership
+	r.election.contactTick = r.ticks
+	r.raft.Tick()
+	status := r.raft.BasicStatus()
+	if status.RaftState != raft.StateLeader {
+		return
+	}
+	if l.isEnding && status.LeadTransferee == raft.None {
+		// The transfer timed out. The term cannot go on with a gap in it.
+		r.advance()
+		r.restartRaft()
+		return
+	}
+	r.watchDisk()
+	r.startSnapshots()
+	r.advanceMembership()
+}
+
+// watchDisk hands leadership over if the followers' disks work and this one does
+// not. It need not hurry, since commits do not wait for the leader's disk, and
+// if all disks are slow a transfer only adds to the delay.
+func (r *Replica) watchDisk() {
+	l := r.leadership
+	if l.overtakenTicks++; !r.isDiskStalled() || r.commit <= r.findMatch(r.id) {
+		l.overtakenTicks = 0
+	}
+	if l.overtakenTicks < diskStallTicks || l.isEnding {
+		return
+	}
+	if id := r.findSuccessor(); id != raft.None {
+		r.startTransfer(id)
+		r.config.Logger.Warn("transferring leadership, because the disk is stalled", "term", l.term)
+	}
+}
+
+// Resign ends this node's leadership of term without naming a successor.
+func (r *Replica) Resign(term uint64) {
+	if r.isLeading(term) {
+		r.restartRaft()
+		r.advance()
+	}
+}

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/vireo/internal/storage/raftlog/logpb"
+)
+
+// The leader of term 5 has committed entry 10 of term 3. A deposed leader of term 4 has
+// another entry 10, which it would commit on an acknowledgement of that index in its term.
+func TestSnapshotIsNotAcknowledgedToAnEarlierLeader(t *testing.T) {
+	h := newVoter(t, nil)
+	h.state.snapshotPosition = &logpb.Position{Index: 10, Term: 3}
+	header := &logpb.SnapshotHeader{ClusterId: "cluster", To: h.id, Term: 5, Position: h.state.snapshotPosition, Membership: h.membership}
+	require.NoError(t, h.InstallSnapshot(header, "/snapshot", func() {}))
+	h.runTasks()
+	require.EqualValues(t, 10, h.GetStatus().CommitIndex)
+
+	replies := h.receive(raftpb.MsgApp, &logpb.RaftMessage{From: thirdID, Term: 4, Index: 1, LogTerm: 1, Entries: []*logpb.Entry{{Index: 2, Term: 4}}})
+	require.Len(t, replies, 1)
+	require.Zero(t, replies[0].Index, "the acknowledged index")
+	require.EqualValues(t, 5, replies[0].Term)
+}
+
+func TestLearnerIsAdmittedOnlyIfTheLogHoldsItsCommittedEntry(t *testing.T) {
+	for name, test := range map[string]struct {
+		commit     *logpb.Position
+		isAdmitted bool
+	}{
+		"an entry of the log":      {&logpb.Position{Index: 2, Term: 2}, true},
+		"an entry of another term": {&logpb.Position{Index: 2, Term: 1}, false},
+		"an entry after the log":   {&logpb.Position{Index: 3, Term: 2}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const learnerID = 30
+			h := newLeader(t)
+			h.Receive(&logpb.Envelope{Report: &logpb.Report{Name: "log-3", Id: learnerID, IsRecovering: true, State: &logpb.State{}, Commit: test.commit}})
+			h.receive(raftpb.MsgAppResp, &logpb.RaftMessage{From: secondID, Term: 2, Index: h.log.terms.GetLastIndex()})
+			require.Equal(t, test.isAdmitted, findMemberByID(h.membership, learnerID) != nil)
+		})
+	}
+}
+
+// Both candidates are ahead of the voter, so Raft alone would vote for either.
+func TestCandidateBelowTheRestartFloorGetsNoVote(t *testing.T) {
+	for _, messageType := range []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgVote} {
+		h := newVoter(t, &logpb.Position{Index: 5, Term: 1})
+		require.Empty(t, h.receive(messageType, &logpb.RaftMessage{From: secondID, Term: 2, Index: 4, LogTerm: 1}), messageType)
+		replies := h.receive(messageType, &logpb.RaftMessage{From: thirdID, Term: 2, Index: 5, LogTerm: 1})
+		require.Len(t, replies, 1, messageType)
+		require.False(t, replies[0].Reject, messageType)
+	}
+}
+
+func TestProposalDuringATransferIsDroppedAndTheTransferContinues(t *testing.T) {
+	h := newLeader(t)
+	h.Propose(2, []byte("before"))
+	require.NoError(t, h.TransferLeadership())
+	h.Propose(2, []byte("during"))
+	require.EqualValues(t, 3, h.log.terms.GetLastIndex())
+
+	replies := h.receive(raftpb.MsgAppResp, &logpb.RaftMessage{From: secondID, Term: 2, Index: 3})
+	require.True(t, slices.ContainsFunc(replies, func(reply *logpb.RaftMessage) bool {
+		return raftpb.MessageType(reply.Type) == raftpb.MsgTimeoutNow
+	}), "the successor is told to campaign")
+}
+
+func TestEntryIsLiveOnlyIfItsOwnLeaderSentItBeforeItsCommit(t *testing.T) {
+	h := newVoter(t, nil)
+	h.receive(raftpb.MsgApp, &logpb.RaftMessage{From: secondID, Term: 3, Index: 1, LogTerm: 1, Commit: 1, Entries: []*logpb.Entry{{Index: 2, Term: 2}}})
+	h.receive(raftpb.MsgApp, &logpb.RaftMessage{From: secondID, Term: 3, Index: 2, LogTerm: 2, Commit: 3, Entries: []*logpb.Entry{{Index: 3, Term: 3}, {Index: 4, Term: 3}}})
+	h.receive(raftpb.MsgHeartbeat, &logpb.RaftMessage{From: secondID, Term: 3, Commit: 4})
+	h.tick()
+	require.Equal(t, []Entry{{Index: 2, Term: 2}, {Index: 3, Term: 3}, {Index: 4, Term: 3, Live: true}}, h.state.entries)
+}

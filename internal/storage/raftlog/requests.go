@@ -1,0 +1,108 @@
+package raftlog
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/vireo/internal/storage/raftlog/replica"
+)
+
+// MaxEntryBytes limits a proposal, so that a message with it fits a link's frame.
+const MaxEntryBytes = 48 << 20
+
+const transferPollInterval = 2 * time.Millisecond
+
+// Propose appends a copy of data to the log and sends it, on the caller's goroutine.
+// It waits for neither the disk nor the network. The proposals of one term commit in order
+// without gaps: one is dropped only if that leadership is ending, and then all later
+// ones are, and EndLeading follows. A leader with 512 MiB of uncommitted entries resigns.
+func (n *Node) Propose(term uint64, data []byte) {
+	if len(data) > MaxEntryBytes {
+		panic(fmt.Sprintf("proposal has %d bytes, MaxEntryBytes is %d", len(data), MaxEntryBytes))
+	}
+	if n.lifetime.Err() == nil {
+		n.withReplica(func(r *replica.Replica) { r.Propose(term, data) })
+	}
+}
+
+// ReadBarrier returns nil once the state machine has applied every entry that
+// was committed before the call, or ErrNotLeader if this node does not lead term.
+func (n *Node) ReadBarrier(ctx context.Context, term uint64) error {
+	result := make(chan error, 1)
+	n.withReplica(func(r *replica.Replica) { r.RequestBarrier(term, func(err error) { result <- err }) })
+	select {
+	case err := <-result:
+		return err
+	case <-n.lifetime.Done():
+		return ErrNotLeader
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// TransferLeadership returns once another node leads. Later proposals are dropped.
+func (n *Node) TransferLeadership(ctx context.Context) error {
+	ticker := time.NewTicker(transferPollInterval)
+	defer ticker.Stop()
+	for {
+		var status Status
+		var err error
+		n.withReplica(func(r *replica.Replica) {
+			if status = r.GetStatus(); status.State == StateLeader {
+				err = r.TransferLeadership()
+			}
+		})
+		if err != nil || status.State != StateLeader && status.Leader != "" {
+			return err
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return fmt.Errorf("no other node took over the leadership: %w", ctx.Err())
+		}
+	}
+}
+
+// Resign ends this node's leadership of term without naming a successor.
+func (n *Node) Resign(term uint64) {
+	n.withReplica(func(r *replica.Replica) { r.Resign(term) })
+}
+
+// ReplaceMember proposes that replacement take the place of oldName once it has
+// started, on an empty directory, and caught up. The proposal can be lost; the
+// call is idempotent, and is to be repeated until Status no longer lists oldName.
+// If oldName leads, see Status.NeedsTransfer.
+func (n *Node) ReplaceMember(oldName string, replacement Member) (err error) {
+	n.withReplica(func(r *replica.Replica) { err = r.ReplaceMember(oldName, replacement) })
+	return err
+}
+
+// CancelReplacement removes newName, a replacement that has no vote yet. Repeat
+// the call while it returns ErrChangeInProgress.
+func (n *Node) CancelReplacement(newName string) (err error) {
+	n.withReplica(func(r *replica.Replica) { err = r.CancelReplacement(newName) })
+	return err
+}
+
+// CheckSafeToStop returns nil if the cell keeps a working quorum when the named
+// node stops, and otherwise the reason. Only the leader can tell, and its
+// answer can be up to ActivityTimeout old.
+func (n *Node) CheckSafeToStop(name string) (err error) {
+	n.withReplica(func(r *replica.Replica) { err = r.CheckSafeToStop(name) })
+	return err
+}
+
+// Status returns this node's view of the cell.
+func (n *Node) Status() Status {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	status := n.replica.GetStatus()
+	for i := range status.Members {
+		member := &status.Members[i]
+		if transfer := n.transfers[member.Name]; transfer != nil {
+			member.SnapshotSentBytes, member.SnapshotTotalBytes = transfer.sentBytes.Load(), transfer.totalBytes.Load()
+		}
+	}
+	return status
+}

@@ -1,0 +1,40 @@
+package raftlog
+
+import "example.com/vireo/internal/storage/raftlog/replica"
+
+// The types that a node shares with its deterministic core.
+type (
+	// Entry is a committed log entry.
+	Entry = replica.Entry
+	// StateMachine is the replicated state that the log drives.
+	StateMachine = replica.StateMachine
+	// Observer is told when this node gains and loses leadership.
+	Observer = replica.Observer
+	// Member identifies a log node.
+	Member = replica.Member
+	// State is a node's role in its cell.
+	State = replica.State
+	// Status is a node's view of its cell.
+	Status = replica.Status
+	// MemberStatus describes one member.
+	MemberStatus = replica.MemberStatus
+)
+
+// The states of a node.
+const (
+	StateRecovering = replica.StateRecovering
+	StateLearner    = replica.StateLearner
+	StateFollower   = replica.StateFollower
+	StateCandidate  = replica.StateCandidate
+	StateLeader     = replica.StateLeader
+)
+
+// ActivityTimeout is how long a leader takes to notice that a member has stopped.
+const ActivityTimeout = replica.ActivityTimeout
+
+var (
+	// ErrNotLeader reports that this node does not lead the requested term.
+	ErrNotLeader = replica.ErrNotLeader
+	// ErrChangeInProgress means that the call can be repeated in a moment.
+	ErrChangeInProgress = replica.ErrChangeInProgress
+)

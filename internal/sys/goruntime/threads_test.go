@@ -1,0 +1,86 @@
+package goruntime
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/sys/testwait"
+)
+
+// simulatedProcess uses parallelCores on many threads, and serialCores on one.
+type simulatedProcess struct {
+	*governor
+	sample
+}
+
+// run returns the time spent on one thread.
+func (p *simulatedProcess) run(duration time.Duration, serialCores, parallelCores float64) (serialTime time.Duration) {
+	for end := p.now + duration; p.now < end; p.observe(p.sample) {
+		cores := parallelCores
+		if p.isSerial {
+			cores, serialTime = serialCores, serialTime+sampleInterval
+		}
+		p.now, p.cpuTime = p.now+sampleInterval, p.cpuTime+time.Duration(cores*float64(sampleInterval))
+	}
+	return serialTime
+}
+
+func startSerialProcess(t *testing.T) *simulatedProcess {
+	p := &simulatedProcess{governor: newGovernor(0)}
+	require.Equal(t, time.Minute-minTrialDelay, p.run(time.Minute, 0.5, 1.4))
+	return p
+}
+
+func TestShortBurstStaysOnOneThread(t *testing.T) {
+	p := startSerialProcess(t)
+	for range 10 {
+		p.run(saturationTime/2, 1, 3)
+		require.Equal(t, time.Second, p.run(time.Second, 0.5, 1.4))
+	}
+}
+
+func TestFloodGetsEveryThreadUntilItEnds(t *testing.T) {
+	p := startSerialProcess(t)
+	require.Equal(t, saturationTime, p.run(time.Minute, 1, 4))
+	require.GreaterOrEqual(t, p.run(time.Minute, 0.5, 1.4), time.Minute-2*minTrialDelay)
+}
+
+func TestLoadThatOnlySeemsLightIsRarelyTriedOnOneThread(t *testing.T) {
+	p := startSerialProcess(t)
+	p.run(2*maxTrialDelay, 1, 1.3)
+	require.LessOrEqual(t, p.run(10*maxTrialDelay, 1, 1.3), 10*failedTrialTime)
+}
+
+func TestUrgentWorkGetsEveryThreadAtOnce(t *testing.T) {
+	p := startSerialProcess(t)
+	p.isUrgent = true
+	require.Equal(t, sampleInterval, p.run(time.Minute, 0.5, 1.4))
+	p.isUrgent = false
+	require.Equal(t, time.Minute-minTrialDelay, p.run(time.Minute, 0.5, 1.4))
+}
+
+func TestLongRunQueueGetsEveryThreadAtOnce(t *testing.T) {
+	p := startSerialProcess(t)
+	p.runnableCount = saturatedQueueLength
+	require.Equal(t, sampleInterval, p.run(time.Minute, 1, 4))
+}
+
+func TestFollowLoadSetsTheThreadCount(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var isUrgent atomic.Bool
+	goroutines.Go(func() { FollowLoad(ctx, isUrgent.Load) })
+	testwait.Until(t, "the idle process has one thread", func() bool { return runtime.GOMAXPROCS(0) == 1 })
+	isUrgent.Store(true)
+	testwait.Until(t, "it has both again", func() bool { return runtime.GOMAXPROCS(0) == 2 })
+}
