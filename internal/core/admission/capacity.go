@@ -18,9 +18,9 @@ type workerCount struct {
 	seenAt time.Duration
 }
 
-func (w *workerCount) observe(now time.Duration, count int) {
-	if float64(count) >= w.count || now-w.seenAt > grantLifetime {
-		w.count, w.seenAt = float64(count), now
+func (w *workerCount) observe(now time.Duration, count float64) {
+	if count >= w.count || now-w.seenAt > grantLifetime {
+		w.count, w.seenAt = count, now
 	}
 }
 
@@ -44,7 +44,7 @@ func (c *Controller) updateCosts(elapsed float64) {
 	for stage, work := range c.stageWork {
 		stageRate := itemWorkRate*work/offeredWork + c.batching.getFactor(stage)*batchRate*c.model.SetupCost(stage).Seconds()
 		c.setupFactors[stage] = stageRate / max(itemWorkRate*work/offeredWork, minimumWork)
-		utilization = max(utilization, stageRate/max(c.workers[stage].count, 1))
+		utilization = max(utilization, stageRate/max(c.workers[stage].count, minimumWork))
 	}
 	c.capacity = (itemWorkRate + batchRate*setupTime) / utilization
 	for index := range c.streams {
@@ -57,7 +57,7 @@ func (c *Controller) updateCosts(elapsed float64) {
 // batches and delays no other, so it is counted apart and without setup.
 func (c *Controller) sumQueuedWork(loads []scheduler.StageLoad) (queuedWork, shedWork float64) {
 	for stage, load := range loads {
-		scale := c.capacity / max(c.workers[stage].count, 1)
+		scale := c.capacity / max(c.workers[stage].count, minimumWork)
 		queuedWork += (load.QueuedWork - load.ShedWork).Seconds() * c.setupFactors[stage] * scale
 		shedWork += load.ShedWork.Seconds() * scale
 	}

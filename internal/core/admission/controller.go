@@ -35,7 +35,11 @@ const (
 
 // State is the leader's state at the time of a grant.
 type State struct {
-	Scheduler *scheduler.Scheduler
+	Model predictor.Snapshot
+	// Load describes a whole pool. The Controller keeps it, so the caller must not change it.
+	Load scheduler.Load
+	// PoolCellCount is the number of cells that share that pool equally. 0 means 1.
+	PoolCellCount int
 	// UnfinishedBytes counts the payloads and stage outputs held in memory.
 	UnfinishedBytes int64
 	// CommitDelay is the age of the oldest record that has not yet committed.
@@ -149,15 +153,13 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	c.platform.finishedBytes += float64(ticket.bytes)
 }
 
-// Grant records a gateway's demand and answers it.
+// Grant records a gateway's demand and answers it. The caller reports
+// demand.OverloadedRequests to the scheduler if state.Model is warm.
 func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand, state State) *wire.Grant {
 	gateway := c.recordDemand(now, gatewayID, demand)
-	if c.capacity > 0 { // refusals under a cold model say nothing about the fleet
-		state.Scheduler.RecordOverload(int(demand.OverloadedRequests))
-	}
 	c.platform.observe(now, state.CommitDelay)
 	if c.plannedAt < 0 || now-c.plannedAt >= DemandInterval*3/4 || len(c.allocations) != len(c.streams) {
-		c.updatePlan(now, state.Scheduler)
+		c.updatePlan(now, state)
 	}
 	grant := &wire.Grant{Sequence: demand.Sequence}
 	if now-gateway.modelSentAt >= modelInterval && c.model.IsWarm() {
@@ -207,22 +209,25 @@ func (c *Controller) recordDemand(now time.Duration, gatewayID int, demand *wire
 	return gateway
 }
 
-func (c *Controller) updatePlan(now time.Duration, core *scheduler.Scheduler) {
+func (c *Controller) updatePlan(now time.Duration, state State) {
 	if c.plannedAt < 0 {
 		c.plannedAt, c.sampledAt = now-DemandInterval, now-DemandInterval
 	}
 	elapsed := max(now-c.plannedAt, time.Millisecond).Seconds()
 	c.plannedAt = now
-	c.model = core.CostModel()
-	loads := core.Load(now).Stages
-	for stage, load := range loads {
-		c.workers[stage].observe(now, load.Workers)
+	c.model = state.Model
+	loads := make([]scheduler.StageLoad, len(c.workers))
+	copy(loads, state.Load.Stages)
+	cellCount := max(state.PoolCellCount, 1)
+	for stage := range loads {
+		c.workers[stage].observe(now, float64(loads[stage].Workers)/float64(cellCount))
 	}
 	c.sampleRates(now)
 	floats.Scale(1-getSmoothingWeight(elapsed, costMemory), c.stageWork)
 	c.batching.update(elapsed, loads)
 	c.updateCosts(elapsed)
 	queuedWork, shedWork := c.sumQueuedWork(loads)
+	queuedWork, shedWork = queuedWork/float64(cellCount), shedWork/float64(cellCount)
 	c.backlog.setTotal(now, queuedWork)
 	if c.capacity == 0 {
 		c.allocations = c.allocateCold()

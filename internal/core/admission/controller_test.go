@@ -28,7 +28,7 @@ func TestCellStateDecidesWhetherAGrantAdmits(t *testing.T) {
 			for range test.workerCount {
 				core.AddWorker(0, scheduler.WorkerOptions{})
 			}
-			test.state.Scheduler = core
+			test.state.Model, test.state.Load = core.CostModel(), core.Load(time.Second)
 			gate := newTestGate()
 			gate.Install(time.Second, NewController(newTestChain(), 1).Grant(time.Second, 1, gate.NextDemand(time.Second), test.state))
 			expectVerdict(t, gate, time.Second, Request{Remaining: time.Second}, test.expected)
@@ -48,7 +48,7 @@ func admitFromNewLeader(t *testing.T, duration time.Duration) (refusalCount int)
 	gate, controller := NewGate(), NewController(chain, 1)
 	gate.Reset(chain)
 	for now := time.Second; now < time.Second+duration; now += DemandInterval {
-		gate.Install(now, controller.Grant(now, 1, gate.NextDemand(now), State{Scheduler: core}))
+		gate.Install(now, controller.Grant(now, 1, gate.NextDemand(now), State{Model: core.CostModel(), Load: core.Load(time.Second)}))
 		for range 20 {
 			if gate.Admit(now, Request{SizeBytes: 1000, Remaining: time.Second}) != "" {
 				refusalCount++
@@ -69,13 +69,13 @@ func TestRequestsOfAColdGateDoNotLowerTheCostOfTheirStream(t *testing.T) {
 	core.AddWorker(0, scheduler.WorkerOptions{})
 	gate, controller := newTestGate(), NewController(newTestChain(), 1)
 	installCredit(gate, time.Second, &wire.StreamCredit{BorrowLimit: 1}, nil)
-	controller.Grant(time.Second, 2, &wire.Demand{}, State{Scheduler: core})
+	controller.Grant(time.Second, 2, &wire.Demand{}, State{Model: core.CostModel(), Load: core.Load(time.Second)})
 	for step, count := range []int{50, 1} { // the first grant brings the model
 		now := time.Second + time.Duration(step+1)*DemandInterval
 		for range count {
 			gate.Admit(now, Request{SizeBytes: 1000, Remaining: time.Second})
 		}
-		gate.Install(now, controller.Grant(now, 1, gate.NextDemand(now), State{Scheduler: core}))
+		gate.Install(now, controller.Grant(now, 1, gate.NextDemand(now), State{Model: core.CostModel(), Load: core.Load(time.Second)}))
 	}
 	require.InDelta(t, 0.01, controller.streams[0].itemWork, 0.001)
 }

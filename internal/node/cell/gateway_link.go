@@ -78,13 +78,15 @@ func (n *Node) serveGateway(link *transport.Link) error {
 func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
 	d := l.dispatcher
 	state := admission.State{
-		Scheduler:   d.scheduler,
 		CommitDelay: l.proposals.getCommitDelay(l.now),
 		StorageFull: l.node.ledger.IsStorageFull(),
 	}
 	postedAt := l.now
 	d.post(func() {
-		state.UnfinishedBytes = d.unfinishedBytes
+		state.Model, state.Load, state.UnfinishedBytes = d.scheduler.CostModel(), d.scheduler.Load(d.now), d.unfinishedBytes
+		if state.Model.IsWarm() { // refusals under a cold model say nothing about the fleet
+			d.scheduler.RecordOverload(int(demand.OverloadedRequests))
+		}
 		state.CommitDelay += d.now - postedAt // a saturated dispatcher delays outcomes as a slow log does
 		gateway.send(&wire.ToGateway{Grant: d.admission.Grant(d.now, gateway.id, demand, state)})
 	})

@@ -125,7 +125,10 @@ func (l *leader) wake() {
 
 func (l *leader) grantCredit(gatewayID int, demand *wire.Demand) *wire.Grant {
 	c := l.cell
-	state := admission.State{Scheduler: l.scheduler, UnfinishedBytes: l.unfinishedBytes}
+	state := admission.State{Model: l.scheduler.CostModel(), Load: l.scheduler.Load(c.getNodeTime()), UnfinishedBytes: l.unfinishedBytes}
+	if state.Model.IsWarm() { // refusals under a cold model say nothing about the fleet
+		l.scheduler.RecordOverload(int(demand.OverloadedRequests))
+	}
 	if len(l.uncommitted) > 0 {
 		state.CommitDelay = c.now - l.uncommitted[0].openedAt
 	}
