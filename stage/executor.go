@@ -76,7 +76,7 @@ func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time) ([]Item
 	items := make([]Item, len(batch.Accepts))
 	// All keys of a batch share one allocation, which a Builder only appends to.
 	var keys strings.Builder
-	const typicalIDBytes = 24
+	const typicalIDBytes = 32
 	keys.Grow(len(items) * (len(e.clusterID) + len(e.stageName) + typicalIDBytes))
 	var scratch [64]byte
 	for index, encoded := range batch.Accepts {

@@ -616,7 +616,7 @@ func (x *Reply) GetResent() bool {
 	return false
 }
 
-// RequestID never recurs: a sequence number is used once in a Raft term.
+// RequestID never recurs. Each leader counts its sequences from a random 63-bit number.
 type RequestID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`

@@ -10,6 +10,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
 )
 
 const (
@@ -77,6 +78,7 @@ func newLeader(node *Node, term uint64) (*leader, error) {
 		node: node, term: term, submissionSlots: make(chan struct{}, maxQueuedSubmissions), startedAt: node.getTime(),
 		proposals: newProposals(), clockLostTerm: node.ledger.ClockLostTerm(), storeIsCurrent: make(chan struct{}),
 	}
+	l.lastSequence.Store(ledger.DrawFirstSequence())
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
 	l.timings = make([]pb.StageTiming, len(l.chain.Stages))

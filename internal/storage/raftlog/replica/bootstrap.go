@@ -9,7 +9,7 @@ import (
 )
 
 // forcedTermJump takes a forced recovery past any term that the lost members
-// can have reached, so that no term, and no request ID, is used twice.
+// can have reached, so that gateways and workers, which obey the highest term, follow it.
 const forcedTermJump = 1 << 20
 
 // BuildBootstrapFrame returns the first write of a new cell's member. Its first
