@@ -333,7 +333,7 @@ func FuzzCheck(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var block history.Block
-		if block.UnmarshalVT(input) != nil {
+		if block.UnmarshalVTUnsafe(input) != nil {
 			return
 		}
 		s := &script{document: document{submissions: block.Submissions, replies: block.Replies, effects: block.Effects}}

@@ -128,7 +128,7 @@ func FuzzReader(f *testing.F) {
 		file = append(file, encodeFrame(nil, 0, input)...)
 		file = append(file, encodeFrame(nil, tagTrailer, nil)...)
 		_, _, err := readPartitions(file)
-		if expected := new(Block).UnmarshalVT(input); (err == nil) != (expected == nil) {
+		if expected := new(Block).UnmarshalVTUnsafe(input); (err == nil) != (expected == nil) {
 			t.Errorf("reading the frame gave %v; decoding its body gave %v", err, expected)
 		}
 	})

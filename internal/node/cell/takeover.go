@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -91,7 +92,7 @@ func (l *leader) takeOver() error {
 	}
 	close(l.storeIsCurrent)
 	var handover wire.Handover
-	if err := handover.UnmarshalVT(n.ledger.GetHandover(l.term - 1)); err != nil {
+	if err := handover.UnmarshalVTUnsafe(bytes.Clone(n.ledger.GetHandover(l.term - 1))); err != nil {
 		return err
 	}
 	l.index.byDigest, l.unfinishedCount = inherited.byDigest, len(inherited.byID)

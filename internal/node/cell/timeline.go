@@ -8,6 +8,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/protocol/wire"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -48,7 +49,7 @@ func (l *leader) recordTimeline() {
 }
 
 func (l *leader) logInterval(interval *pb.Interval) {
-	data, err := interval.MarshalVT()
+	data, err := proto.Marshal(interval)
 	if err != nil {
 		l.node.logger.Error("cannot encode a timeline interval", "error", err)
 		return

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"google.golang.org/protobuf/proto"
 )
 
 // ConnectFunc returns the Timeline service of a cell.
@@ -60,7 +61,7 @@ func DecodePage(records [][]byte, maxBytes int) (*pb.TimelinePage, error) {
 	page := &pb.TimelinePage{}
 	for _, record := range records {
 		interval := &pb.Interval{}
-		if err := interval.UnmarshalVTUnsafe(record); err != nil {
+		if err := proto.Unmarshal(record, interval); err != nil {
 			return nil, fmt.Errorf("decode a timeline interval: %w", err)
 		}
 		page.Intervals = append(page.Intervals, interval)

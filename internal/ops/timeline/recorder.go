@@ -8,6 +8,7 @@ package timeline
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -89,6 +90,7 @@ func (r *Recorder) RecordRefusals(refusals *pb.StreamInterval) {
 
 // RecordEvent adds an event, or counts a repetition of one.
 func (r *Recorder) RecordEvent(kind pb.EventKind, message string) {
+	message = strings.ToValidUTF8(message, "") // protobuf refuses other strings
 	if index := slices.IndexFunc(r.events, func(event *pb.Event) bool { return event.Message == message }); index >= 0 {
 		r.events[index].Count++
 	} else if len(r.events) < maxEventCount {

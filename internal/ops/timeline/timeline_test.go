@@ -146,7 +146,7 @@ func TestViewAddsCellsAndAveragesSeconds(t *testing.T) {
 func TestFullPageEndsOnAWholeSecond(t *testing.T) {
 	encodeSeconds := func(seconds ...int64) (records [][]byte) {
 		for _, second := range seconds {
-			record, _ := (&pb.Interval{UnixS: second}).MarshalVT() // 2 bytes
+			record, _ := proto.Marshal(&pb.Interval{UnixS: second}) // 2 bytes
 			records = append(records, record)
 		}
 		return records

@@ -49,7 +49,7 @@ func FuzzStateMachine(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stateData, entryData []byte) {
 		saved, entry := &wire.LedgerState{}, &decodedEntry{}
 		header, headerError := decodeHeader(entryData)
-		if headerError != nil || saved.UnmarshalVT(stateData) != nil || entry.decode(entryData) != nil {
+		if headerError != nil || saved.UnmarshalVTUnsafe(stateData) != nil || entry.decode(entryData) != nil {
 			return
 		}
 		state, err := newState(saved)
@@ -79,7 +79,7 @@ func FuzzDecodeHeader(f *testing.F) {
 	f.Add(marshal(f, &wire.LogEntry{ClockUs: 7, Chain: makeChain(1, 1), Accepts: []*wire.Accept{{}}, Model: []byte("model"), ClockLost: true, Handover: []byte("handover")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		header, err := decodeHeader(data)
-		if entry := (&wire.LogEntry{}); entry.UnmarshalVT(data) == nil && err == nil {
+		if entry := (&wire.LogEntry{}); entry.UnmarshalVTUnsafe(data) == nil && err == nil {
 			expectEqualMessages(t, "header", []*wire.LogEntry{header}, []*wire.LogEntry{{ClockUs: entry.ClockUs, Chain: entry.Chain, Model: entry.Model, ClockLost: entry.ClockLost, Handover: entry.Handover}})
 		}
 	})

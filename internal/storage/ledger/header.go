@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.com/vireo/internal/protocol/wire"
@@ -27,8 +28,8 @@ func decodeHeader(data []byte) (*wire.LogEntry, error) {
 		}
 		switch number {
 		case clockField, chainField, modelField, clockLostField, handoverField:
-			// The copying decoder, because a chain would keep its whole entry in memory.
-			if err := header.UnmarshalVT(data[:length]); err != nil {
+			// A copy, because a chain would keep its whole entry in memory.
+			if err := header.UnmarshalVTUnsafe(bytes.Clone(data[:length])); err != nil {
 				return nil, err
 			}
 		}

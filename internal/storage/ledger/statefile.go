@@ -57,7 +57,7 @@ func decodeState(content []byte) (*wire.LedgerState, error) {
 	}
 	// The copying decoder, because one request would keep the whole file in memory.
 	state := &wire.LedgerState{}
-	if err := state.UnmarshalVT(body); err != nil {
+	if err := state.UnmarshalVTUnsafe(bytes.Clone(body)); err != nil {
 		return nil, fmt.Errorf("decode the state file: %w", err)
 	}
 	return state, nil

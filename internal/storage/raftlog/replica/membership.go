@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -152,7 +153,7 @@ func decodeMembership(entryData []byte) (*logpb.Membership, error) {
 	if err := proto.Unmarshal(entryData, change); err != nil {
 		return nil, fmt.Errorf("decode a membership change: %w", err)
 	}
-	if err := membership.UnmarshalVT(change.Context); err != nil {
+	if err := membership.UnmarshalVTUnsafe(bytes.Clone(change.Context)); err != nil {
 		return nil, fmt.Errorf("decode a membership: %w", err)
 	}
 	return membership, nil

@@ -166,7 +166,7 @@ func (p *process) Apply(entries []replica.Entry) error {
 func (w *world) recordCommit(entry replica.Entry) {
 	h := &w.history
 	decoded := &wire.LogEntry{}
-	w.check(decoded.UnmarshalVT(entry.Data))
+	w.check(decoded.UnmarshalVTUnsafe(entry.Data))
 	for _, accept := range decoded.Accepts {
 		if id := accept.Id; id.Term != entry.Term || id.Sequence != h.sequences[id.Term]+1 {
 			w.fail("gap: proposal %d of term %d committed in term %d after proposal %d", id.Sequence, id.Term, entry.Term, h.sequences[id.Term])

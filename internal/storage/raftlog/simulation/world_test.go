@@ -198,7 +198,7 @@ func (w *world) send(sender *machine, name string, envelope *logpb.Envelope) {
 	w.check(err)
 	deliver := func() {
 		decoded := &logpb.Envelope{}
-		w.check(decoded.UnmarshalVT(encoded))
+		w.check(decoded.UnmarshalVTUnsafe(encoded))
 		// Whichever process runs by then gets the message.
 		if p := receiver.process; p != nil && (w.defects.tamper == nil || w.defects.tamper(decoded)) {
 			p.runOrDefer(func() { p.replica.Receive(decoded) })
