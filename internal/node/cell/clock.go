@@ -7,8 +7,7 @@ const maxClockDrift = 2e-4
 
 // clockAnchor estimates the leader's log clock from the times at which its
 // entries arrive. An entry only ever arrives after it was stamped, so the
-// estimate is never ahead: a failover can expire nothing early. It serves for a
-// gateway's clock too.
+// estimate is never ahead: a failover can expire nothing early.
 type clockAnchor struct {
 	term uint64 // 0 while there is no estimate
 	// clock is the log clock at the local time anchoredAt.
@@ -35,13 +34,38 @@ func (a *clockAnchor) estimate(now time.Duration) (clock time.Duration, known bo
 	return a.clock + elapsed - time.Duration(float64(elapsed)*maxClockDrift), true
 }
 
-// measureDelay returns how much longer than the fastest recent message one that its
-// sender stamped with clock has taken to arrive. It is never too long.
-func (a *clockAnchor) measureDelay(now, clock time.Duration) time.Duration {
-	const onlyTerm = 1 // a sender's clock lasts as long as its link
-	a.observe(now, onlyTerm, clock, true)
-	estimate, _ := a.estimate(now)
-	return estimate - clock
+// delayWindow trades two errors. A step of the sender's clock is mistaken for delay for at
+// most two windows, and a queue that stands for as long is mistaken for the link's latency.
+const delayWindow = 250 * time.Millisecond
+
+// delayEstimator measures how long a link's messages have waited, from their sender's
+// timestamps. The zero value is ready for a new link.
+type delayEstimator struct {
+	hasSample             bool
+	lastNow, lastSentTime time.Duration
+	// An offset is the local time of an arrival minus its timestamp. These are the
+	// least of the current window and of the previous one.
+	minOffset, previousMinOffset time.Duration
+	// windowAge counts only time that passed on both clocks. A pause of this process, and the
+	// backlog that is read after it, therefore do not age the offsets from before the pause.
+	windowAge time.Duration
+}
+
+// measureDelay returns how much longer than the fastest recent message the one with
+// the timestamp sentTime has taken to arrive.
+func (e *delayEstimator) measureDelay(now, sentTime time.Duration) time.Duration {
+	offset := now - sentTime
+	if !e.hasSample {
+		*e = delayEstimator{hasSample: true, lastNow: now, lastSentTime: sentTime, minOffset: offset, previousMinOffset: offset}
+	}
+	// The cap keeps one gap in the messages from ending a window.
+	e.windowAge += min(now-e.lastNow, sentTime-e.lastSentTime, delayWindow/4)
+	e.lastNow, e.lastSentTime = now, sentTime
+	if e.windowAge >= delayWindow {
+		e.windowAge, e.previousMinOffset, e.minOffset = 0, e.minOffset, offset
+	}
+	e.minOffset = min(e.minOffset, offset)
+	return offset - min(e.minOffset, e.previousMinOffset)
 }
 
 func toDuration(microseconds int64) time.Duration {

@@ -35,3 +35,41 @@ func TestClockAnchor(t *testing.T) {
 		})
 	}
 }
+
+func TestDelayEstimator(t *testing.T) {
+	const interval, faultTime = 25 * time.Millisecond, 10 * time.Second
+	// Each function maps the true time of a send to its timestamp or its arrival.
+	identity := func(sentAt time.Duration) time.Duration { return sentAt }
+	for name, test := range map[string]struct {
+		getTimestamp, getArrival func(sentAt time.Duration) time.Duration
+		// From settledAt, the estimate is within tolerance of the true delay.
+		settledAt, tolerance time.Duration
+	}{
+		"a pause of the receiver is delay": {identity, func(sentAt time.Duration) time.Duration {
+			if sentAt >= faultTime && sentAt < faultTime+5*time.Second {
+				return faultTime + 5*time.Second + (sentAt-faultTime)/1000
+			}
+			return sentAt
+		}, 0, 0},
+		"a sender's clock that stood still for 0.5 s is followed": {func(sentAt time.Duration) time.Duration {
+			return sentAt - min(max(sentAt-faultTime, 0), 500*time.Millisecond)
+		}, identity, faultTime + time.Second + interval, 0},
+		"a sender's clock that is slewed by 8% is followed": {func(sentAt time.Duration) time.Duration {
+			return sentAt - max(sentAt-faultTime, 0)*8/100
+		}, identity, 0, 45 * time.Millisecond},
+		"a sender's clock that jumps ahead is followed at once": {func(sentAt time.Duration) time.Duration {
+			return sentAt + min(sentAt/faultTime, 1)*time.Hour
+		}, identity, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var estimator delayEstimator
+			for sentAt := time.Duration(0); sentAt < 2*faultTime; sentAt += interval {
+				arrivedAt := test.getArrival(sentAt)
+				actual, expected := estimator.measureDelay(arrivedAt+time.Minute, test.getTimestamp(sentAt)), arrivedAt-sentAt
+				if sentAt >= test.settledAt && (actual-expected).Abs() > test.tolerance {
+					t.Fatalf("the message sent at %v has a delay of %v, expected %v", sentAt, actual, expected)
+				}
+			}
+		})
+	}
+}

@@ -48,7 +48,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 		})
 	}
 	session := &gatewaySession{}
-	var gatewayClock clockAnchor
+	var gatewayClock delayEstimator
 	for {
 		message := &wire.FromGateway{}
 		if err := link.Receive(message); err != nil {
