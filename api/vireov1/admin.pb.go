@@ -390,6 +390,7 @@ func (x *MemberStatus) GetLagEntries() uint64 {
 	return 0
 }
 
+// StageStatus describes a stage, or a group of fused stages under the group's name.
 type StageStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -407,8 +408,10 @@ type StageStatus struct {
 	RunUs           int64  `protobuf:"varint,10,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	BudgetUs        int64  `protobuf:"varint,11,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
 	DesiredReplicas uint32 `protobuf:"varint,12,opt,name=desired_replicas,json=desiredReplicas,proto3" json:"desired_replicas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The name of the node that dispatches the stage.
+	Dispatcher    string `protobuf:"bytes,20,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageStatus) Reset() {
@@ -525,6 +528,13 @@ func (x *StageStatus) GetDesiredReplicas() uint32 {
 	return 0
 }
 
+func (x *StageStatus) GetDispatcher() string {
+	if x != nil {
+		return x.Dispatcher
+	}
+	return ""
+}
+
 type StreamStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -637,7 +647,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
-	"lagEntries\"\xe8\x02\n" +
+	"lagEntries\"\x88\x03\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x16\n" +
@@ -651,7 +661,10 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x06run_us\x18\n" +
 	" \x01(\x03R\x05runUs\x12\x1b\n" +
 	"\tbudget_us\x18\v \x01(\x03R\bbudgetUs\x12)\n" +
-	"\x10desired_replicas\x18\f \x01(\rR\x0fdesiredReplicas\"\x83\x01\n" +
+	"\x10desired_replicas\x18\f \x01(\rR\x0fdesiredReplicas\x12\x1e\n" +
+	"\n" +
+	"dispatcher\x18\x14 \x01(\tR\n" +
+	"dispatcher\"\x83\x01\n" +
 	"\fStreamStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x04R\baccepted\x12\x17\n" +

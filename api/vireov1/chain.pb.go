@@ -78,7 +78,7 @@ func (EffectMode) EnumDescriptor() ([]byte, []int) {
 	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{0}
 }
 
-// Chain is versioned in each cell's log. The stage names and effects are fixed
+// Chain is versioned in each cell's log. The stage names, effects and groups are fixed
 // at bootstrap. Streams are only appended, so a stream's index is stable.
 type Chain struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -163,8 +163,12 @@ type Stage struct {
 	Effect   EffectMode             `protobuf:"varint,2,opt,name=effect,proto3,enum=vireo.v1.EffectMode" json:"effect,omitempty"`
 	MaxBatch uint32                 `protobuf:"varint,3,opt,name=max_batch,json=maxBatch,proto3" json:"max_batch,omitempty"`
 	// A worker exits when one batch runs longer than this.
-	TimeoutUs     int64  `protobuf:"varint,4,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
-	MaxAttempts   uint32 `protobuf:"varint,5,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
+	TimeoutUs   int64  `protobuf:"varint,4,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
+	MaxAttempts uint32 `protobuf:"varint,5,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
+	// Adjacent stages with the same non-empty group are scheduled as one unit, which
+	// one worker runs in one hop. Only the first may have an external effect, and none
+	// may be at_most_once.
+	Group         string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +236,13 @@ func (x *Stage) GetMaxAttempts() uint32 {
 		return x.MaxAttempts
 	}
 	return 0
+}
+
+func (x *Stage) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 type Stream struct {
@@ -409,14 +420,15 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\x06stages\x18\x02 \x03(\v2\x0f.vireo.v1.StageR\x06stages\x12*\n" +
 	"\astreams\x18\x03 \x03(\v2\x10.vireo.v1.StreamR\astreams\x12'\n" +
 	"\x06tokens\x18\x04 \x03(\v2\x0f.vireo.v1.TokenR\x06tokens\x12\x16\n" +
-	"\x06policy\x18\x05 \x01(\tR\x06policy\"\xa8\x01\n" +
+	"\x06policy\x18\x05 \x01(\tR\x06policy\"\xbe\x01\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x14.vireo.v1.EffectModeR\x06effect\x12\x1b\n" +
 	"\tmax_batch\x18\x03 \x01(\rR\bmaxBatch\x12\x1d\n" +
 	"\n" +
 	"timeout_us\x18\x04 \x01(\x03R\ttimeoutUs\x12!\n" +
-	"\fmax_attempts\x18\x05 \x01(\rR\vmaxAttempts\"\xe0\x01\n" +
+	"\fmax_attempts\x18\x05 \x01(\rR\vmaxAttempts\x12\x14\n" +
+	"\x05group\x18\x06 \x01(\tR\x05group\"\xe0\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\x03R\n" +

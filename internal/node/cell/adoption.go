@@ -59,7 +59,7 @@ func (d *dispatcher) reserveBatch(running *wire.RunningBatch, inherited *inherit
 		entries[index] = inherited.byID[ledger.RequestKey{Term: running.Terms[index], Sequence: sequence}]
 	}
 	if slices.ContainsFunc(entries, func(entry *inheritedRequest) bool {
-		return entry == nil || entry.stage != running.Stage || entry.hasIntent || entry.isTaken
+		return entry == nil || int(entry.stage) != d.units[running.Stage].First || entry.hasIntent || entry.isTaken
 	}) {
 		return
 	}

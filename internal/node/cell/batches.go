@@ -36,13 +36,13 @@ func (d *dispatcher) startBatch(scheduled *scheduler.Batch) {
 	s.batches = append(s.batches, b)
 	message := d.buildBatchMessage(scheduled)
 	switch {
-	case d.stages[scheduled.Stage].Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE:
+	case d.units[scheduled.Stage].Stage.Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE:
 		s.peer.send(message)
 	case d.withholdsIntents:
 		b.state = batchWithheld
 	default:
 		b.state = batchAwaitingIntent
-		b.intent = &wire.Intent{Stage: uint32(scheduled.Stage), WorkerIncarnation: s.hello.Incarnation}
+		b.intent = &wire.Intent{Stage: uint32(d.units[scheduled.Stage].First), WorkerIncarnation: s.hello.Incarnation}
 		for _, item := range scheduled.Items {
 			b.intent.Ids = append(b.intent.Ids, &getRequest(item.Request).id)
 		}
@@ -63,7 +63,7 @@ func (d *dispatcher) reportIntent(intent *wire.Intent, onCommit func()) {
 
 func (d *dispatcher) buildBatchMessage(scheduled *scheduler.Batch) batchMessage {
 	prefetchItems(scheduled.Items)
-	message := wire.NewBatch(d.leader.term, scheduled.ID, toDuration(d.stages[scheduled.Stage].TimeoutUs), len(scheduled.Items))
+	message := wire.NewBatch(d.leader.term, scheduled.ID, toDuration(d.units[scheduled.Stage].Stage.TimeoutUs), len(scheduled.Items))
 	for index := range scheduled.Items {
 		item := &scheduled.Items[index]
 		r := getRequest(item.Request)
@@ -139,7 +139,7 @@ func (d *dispatcher) handleResult(s *workerSession, result *wire.BatchResult) {
 		return
 	}
 	scheduled := s.batches[index].scheduled
-	if !result.HasItemCount(len(scheduled.Items)) {
+	if !result.HasShape(len(scheduled.Items), d.units[scheduled.Stage].Count) {
 		d.leader.node.logger.Error("a worker returned the wrong number of results",
 			"worker", s.peer.name, "expected", len(scheduled.Items), "actual", len(result.Statuses))
 		_ = s.peer.link.Close() // its reader then reports the worker as lost
@@ -170,7 +170,7 @@ func (d *dispatcher) completeBatch(scheduled *scheduler.Batch, result *wire.Batc
 			d.scheduler.Retry(d.now, item.Request)
 		default:
 			timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(item.Budget), toMicroseconds(item.QueueTime), uint32(item.Attempt)
-			r.timings = wire.AppendTiming(r.timings, &timing)
+			r.timings = result.AppendItemTimings(r.timings, index, &timing)
 			r.stageTime += item.QueueTime + runTime
 			d.advance(r, result, index)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/wire"
@@ -20,7 +21,7 @@ func TestBatchInDoubtIsNoSampleOfTheCost(t *testing.T) {
 	for status, isSample := range map[wire.ItemStatus]bool{wire.ItemStatus_ITEM_STATUS_SUCCEEDED: true, wire.ItemStatus_ITEM_STATUS_IN_DOUBT: false} {
 		core, err := scheduler.New(scheduler.Config{Chain: file.Chain(), CellCount: 1})
 		require.NoError(t, err)
-		d := &dispatcher{stages: file.Chain().Stages, scheduler: core}
+		d := &dispatcher{stages: file.Chain().Stages, units: route.ListUnits(file.Chain()), unitIndexes: []int{0}, scheduler: core}
 		r := newRequest(&wire.Accept{Id: &pb.RequestID{}, Request: &pb.Request{}}, nil, 1)
 		r.assignStream(0, time.Second, 0)
 		core.AddWorker(0, scheduler.WorkerOptions{})

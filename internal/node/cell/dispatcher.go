@@ -7,6 +7,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 )
 
@@ -15,10 +16,13 @@ import (
 // leader's loop hears only of the steps that are logged.
 type dispatcher struct {
 	eventLoop
-	leader    *leader
-	stages    []*pb.Stage
-	scheduler *scheduler.Scheduler
-	admission *admission.Controller
+	leader *leader
+	stages []*pb.Stage
+	units  []route.Unit
+	// unitIndexes maps an index in stages to one in units, which the scheduler uses.
+	unitIndexes []int
+	scheduler   *scheduler.Scheduler
+	admission   *admission.Controller
 
 	// reports go to the leader's loop at the end of the pass, in order.
 	reports []func()
@@ -47,12 +51,13 @@ type handoff struct {
 
 func newDispatcher(l *leader, chain *pb.Chain) (*dispatcher, error) {
 	cellCount := l.node.identity.CellCount
-	core, err := scheduler.New(scheduler.Config{Chain: chain, CellCount: cellCount, Model: l.node.ledger.Model()})
+	core, err := scheduler.New(scheduler.Config{Chain: route.FuseChain(chain), CellCount: cellCount, Model: l.node.ledger.Model()})
 	if err != nil {
 		return nil, fmt.Errorf("start the scheduler of term %d: %w", l.term, err)
 	}
 	d := &dispatcher{
-		leader: l, stages: chain.Stages, scheduler: core, admission: admission.NewController(chain, cellCount),
+		leader: l, stages: chain.Stages, scheduler: core, admission: admission.NewController(route.FuseChain(chain), cellCount),
+		units: route.ListUnits(chain), unitIndexes: route.IndexUnits(route.ListUnits(chain)),
 		workers: map[*workerSession]struct{}{}, inheritedBatches: map[uint64][]inheritedBatch{},
 	}
 	d.init(l.now)
@@ -105,9 +110,9 @@ func (d *dispatcher) reportRecords() {
 }
 
 func (d *dispatcher) updateChain(chain *pb.Chain) {
-	d.stages = chain.Stages
-	d.scheduler.UpdateChain(chain)
-	d.admission.UpdateChain(chain)
+	d.stages, d.units = chain.Stages, route.ListUnits(chain)
+	d.scheduler.UpdateChain(route.FuseChain(chain))
+	d.admission.UpdateChain(route.FuseChain(chain))
 }
 
 func (d *dispatcher) receiveHandoff(requests handoff) {
@@ -134,4 +139,10 @@ func (d *dispatcher) addRequest(r *request) {
 	d.scheduler.Add(d.now, &r.scheduled)
 }
 
-func (d *dispatcher) getStageStatus() []*pb.StageStatus { return d.scheduler.Stats() }
+func (d *dispatcher) getStageStatus() []*pb.StageStatus {
+	stages := d.scheduler.Stats()
+	for _, stage := range stages {
+		stage.Dispatcher = d.leader.node.name
+	}
+	return stages
+}

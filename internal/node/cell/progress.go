@@ -49,7 +49,7 @@ func (d *dispatcher) takeRecord(r *request) progressRecord {
 
 func (d *dispatcher) enqueue(r *request) {
 	r.prepareStage()
-	d.scheduler.Enqueue(d.now, &r.scheduled, r.stage)
+	d.scheduler.Enqueue(d.now, &r.scheduled, d.unitIndexes[r.stage])
 }
 
 // prepareStage sets what the scheduler needs to know at the start of each stage.
@@ -62,16 +62,22 @@ func (r *request) prepareStage() {
 
 // advance applies the item of result at index, which decides r's current stage.
 func (d *dispatcher) advance(r *request, result *wire.BatchResult, index int) {
-	stage, effect, failure := d.stages[r.stage], result.Effects[index], result.GetItemError(index)
-	if len(effect) > 0 && stage.Effect != pb.EffectMode_EFFECT_MODE_TRANSACTIONAL {
-		effect, failure = nil, cmp.Or(failure, &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
-			"stage %q returned an effect, but its effect mode is not transactional", stage.Name)})
-	}
+	var stage *pb.Stage
+	failure := result.GetItemError(index)
 	d.unfinishedBytes -= r.countBytes()
-	if len(effect) > 0 {
-		r.effects[r.stage], r.effectBytes = effect, r.effectBytes+len(effect)
+	for member := range result.GetEnteredCount(index) {
+		effect := result.GetEffect(index, member)
+		stage, r.stage = d.stages[r.stage], r.stage+1
+		if len(effect) > 0 && stage.Effect != pb.EffectMode_EFFECT_MODE_TRANSACTIONAL {
+			failure = cmp.Or(failure, &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
+				"stage %q returned an effect, but its effect mode is not transactional", stage.Name)})
+			break
+		}
+		if len(effect) > 0 {
+			r.effects[r.stage-1], r.effectBytes = effect, r.effectBytes+len(effect)
+		}
 	}
-	r.stage, r.input, r.lastError = r.stage+1, result.Outputs[index], nil
+	r.input, r.lastError = result.Outputs[index], nil
 	d.unfinishedBytes += r.countBytes()
 	if failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL || r.stage == len(d.stages) {
 		d.complete(r, failure)
@@ -118,7 +124,7 @@ func (d *dispatcher) failRequest(r *request, code string) {
 	if r.lastError != nil {
 		cause = r.lastError.Message
 	}
-	d.complete(r, &pb.Error{Code: code, Message: fmt.Sprintf("stage %q: %s", d.stages[r.stage].Name, cause)})
+	d.complete(r, &pb.Error{Code: code, Message: fmt.Sprintf("stage %q: %s", d.units[d.unitIndexes[r.stage]].Stage.Name, cause)})
 }
 
 func (d *dispatcher) reportRetry(r *request) {

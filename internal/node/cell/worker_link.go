@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
@@ -60,7 +61,7 @@ func (n *Node) serveWorker(link *transport.Link) error {
 			}
 			session.postIfJoined((*dispatcher).drainWorker)
 		case l != nil && message.ReadyTerm == l.term && session == nil && !hasDrained:
-			stage, err := findStage(l.publishedChain.Load(), hello.GetStage())
+			stage, err := route.FindWorkerUnit(l.publishedChain.Load(), hello.GetStage(), hello.GetMembers())
 			if err != nil {
 				return n.reject(link, &wire.ToWorker{Rejection: err.Error()}, err.Error())
 			}
@@ -76,17 +77,6 @@ func (s *workerSession) postIfJoined(event func(*dispatcher, *workerSession)) {
 		d := s.leader.dispatcher
 		d.post(func() { event(d, s) })
 	}
-}
-
-func findStage(chain *pb.Chain, name string) (int, error) {
-	names := make([]string, len(chain.Stages))
-	for index, stage := range chain.Stages {
-		names[index] = stage.Name
-	}
-	if index := slices.Index(names, name); index >= 0 {
-		return index, nil
-	}
-	return 0, fmt.Errorf("stage %q is not in the chain %q", name, names)
 }
 
 func (d *dispatcher) addWorker(s *workerSession, stage int, held *wire.HeldBatches) {

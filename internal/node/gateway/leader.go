@@ -12,6 +12,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
+	units "example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/grpccodec"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
@@ -127,7 +128,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 		return nil
 	}
 	if message.Chain != nil {
-		r.gate.UpdateChain(message.Chain)
+		r.gate.UpdateChain(units.FuseChain(message.Chain))
 		r.gateway.catalogs.install(message.Chain)
 	}
 	if message.Grant != nil {
@@ -173,7 +174,7 @@ func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uin
 	}
 	r.term, r.leader = term, &leaderSession{link: link, control: control}
 	if !r.isHandingOver {
-		r.gate.Reset(chain)
+		r.gate.Reset(units.FuseChain(chain))
 	}
 	r.sendDemandLocked(now)
 	r.resendCallsLocked(now)

@@ -76,6 +76,7 @@ func ValidateChain(chain *pb.Chain) error {
 	for index, stage := range chain.GetStages() {
 		v.validateStage(fmt.Sprintf("stages[%d]", index), stage, stageNames)
 	}
+	v.validateGroups(chain, stageNames)
 	v.require(len(chain.GetStreams()) > 0, "streams", "needs at least one entry")
 	for index, stream := range chain.GetStreams() {
 		v.validateStream(fmt.Sprintf("streams[%d]", index), stream, streamNames)
@@ -128,6 +129,8 @@ func ValidateChainChange(current, next *pb.Chain) error {
 		v.require(nextStage.GetName() == stage.GetName() && nextStage.GetEffect() == stage.GetEffect(), fmt.Sprintf("stages[%d]", index),
 			"is %q (%s) but the cluster has %q (%s); stage names and effects are fixed when a cluster is created",
 			nextStage.GetName(), FormatEffect(nextStage.GetEffect()), stage.GetName(), FormatEffect(stage.GetEffect()))
+		v.require(nextStage.GetGroup() == stage.GetGroup(), fmt.Sprintf("stages[%d].group", index),
+			"is %q but the cluster has %q; groups are fixed when a cluster is created", nextStage.GetGroup(), stage.GetGroup())
 	}
 	for index, stream := range current.GetStreams() {
 		nextName := next.GetStreams()[index].GetName()

@@ -69,7 +69,7 @@ func (target *sdkTarget) HandleBatch(ctx context.Context, items []stage.Item) ([
 	if err := errors.Join(target.link.Write(&wire.ToWorker{Batch: batch}), target.link.Receive(&message)); err != nil {
 		return nil, err
 	}
-	if !message.Result.HasItemCount(len(items)) {
+	if !message.Result.HasShape(len(items), 1) {
 		return nil, stage.ErrUnavailable
 	}
 	results := make([]stage.Result, len(items))

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -53,28 +52,4 @@ type AcceptDecoder struct {
 func (d *AcceptDecoder) Decode(encoded []byte) (*Accept, error) {
 	*d = AcceptDecoder{accept: Accept{Id: &d.id, Request: &d.request}}
 	return &d.accept, d.accept.UnmarshalVTUnsafe(encoded)
-}
-
-// NewBatchResult returns a result of itemCount items that succeeded without output.
-func NewBatchResult(itemCount int) *BatchResult {
-	columns := make([][]byte, 2*itemCount)
-	return &BatchResult{Statuses: make([]ItemStatus, itemCount), Outputs: columns[:itemCount:itemCount], Effects: columns[itemCount:]}
-}
-
-// HasItemCount reports whether every column has itemCount elements.
-func (r *BatchResult) HasItemCount(itemCount int) bool {
-	return len(r.GetStatuses()) == itemCount && len(r.GetOutputs()) == itemCount && len(r.GetEffects()) == itemCount
-}
-
-// HasItemInDoubt reports whether the attempt at any item was lost.
-func (r *BatchResult) HasItemInDoubt() bool {
-	return slices.Contains(r.Statuses, ItemStatus_ITEM_STATUS_IN_DOUBT)
-}
-
-// GetItemError returns nil if the item at index succeeded.
-func (r *BatchResult) GetItemError(index int) *pb.Error {
-	if status := r.Statuses[index]; status == ItemStatus_ITEM_STATUS_SUCCEEDED || status == ItemStatus_ITEM_STATUS_FINAL {
-		return nil
-	}
-	return &pb.Error{Code: pb.CodeStageError, Message: string(r.Outputs[index])}
 }

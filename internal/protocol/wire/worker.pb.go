@@ -232,11 +232,14 @@ type WorkerHello struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Random for each process start.
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Stage       string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
-	Version     string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
-	Cell        uint32 `protobuf:"varint,5,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The name of the stage, or of the group of fused stages.
+	Stage   string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	Version string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	Cell    uint32 `protobuf:"varint,5,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The scheduling partition, for the baselines that split the fleet.
-	Pool          uint32 `protobuf:"varint,6,opt,name=pool,proto3" json:"pool,omitempty"`
+	Pool uint32 `protobuf:"varint,6,opt,name=pool,proto3" json:"pool,omitempty"`
+	// The stages of the group that the worker runs, in order; empty for a single stage.
+	Members       []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +314,13 @@ func (x *WorkerHello) GetPool() uint32 {
 		return x.Pool
 	}
 	return 0
+}
+
+func (x *WorkerHello) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 // ToWorker has exactly one field set.
@@ -513,8 +523,15 @@ type BatchResult struct {
 	Statuses []ItemStatus `protobuf:"varint,5,rep,packed,name=statuses,proto3,enum=vireo.wire.ItemStatus" json:"statuses,omitempty"`
 	// The output, or the error message of an item that did not succeed.
 	Outputs [][]byte `protobuf:"bytes,6,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	// The effect of a transactional stage; empty means none.
-	Effects       [][]byte `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
+	// The effect of a transactional stage; empty means none. A group has an element per
+	// item and member, item-major.
+	Effects [][]byte `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
+	// Only for a group of several stages: the time spent in each member's handler.
+	StageRunUs []int64 `protobuf:"varint,8,rep,packed,name=stage_run_us,json=stageRunUs,proto3" json:"stage_run_us,omitempty"`
+	// Only for a group of several stages: how many members each item entered. Its status
+	// and output are those of the last one. A retryable or in-doubt item runs the whole
+	// group again, and its effects are dropped.
+	EnteredStages []uint32 `protobuf:"varint,9,rep,packed,name=entered_stages,json=enteredStages,proto3" json:"entered_stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +615,20 @@ func (x *BatchResult) GetEffects() [][]byte {
 	return nil
 }
 
+func (x *BatchResult) GetStageRunUs() []int64 {
+	if x != nil {
+		return x.StageRunUs
+	}
+	return nil
+}
+
+func (x *BatchResult) GetEnteredStages() []uint32 {
+	if x != nil {
+		return x.EnteredStages
+	}
+	return nil
+}
+
 var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
@@ -616,14 +647,15 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\vHeldBatches\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1d\n" +
 	"\n" +
-	"elapsed_us\x18\x02 \x01(\x03R\telapsedUs\"\x9b\x01\n" +
+	"elapsed_us\x18\x02 \x01(\x03R\telapsedUs\"\xb5\x01\n" +
 	"\vWorkerHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x12\n" +
 	"\x04cell\x18\x05 \x01(\rR\x04cell\x12\x12\n" +
-	"\x04pool\x18\x06 \x01(\rR\x04pool\"\xe9\x01\n" +
+	"\x04pool\x18\x06 \x01(\rR\x04pool\x12\x18\n" +
+	"\amembers\x18\a \x03(\tR\amembers\"\xe9\x01\n" +
 	"\bToWorker\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -642,7 +674,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x06inputs\x18\x05 \x03(\fR\x06inputs\x12\x1d\n" +
 	"\n" +
 	"budgets_us\x18\x06 \x03(\x12R\tbudgetsUs\x12\x1a\n" +
-	"\battempts\x18\a \x03(\rR\battempts\"\xc9\x01\n" +
+	"\battempts\x18\a \x03(\rR\battempts\"\x92\x02\n" +
 	"\vBatchResult\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
@@ -650,7 +682,10 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\await_us\x18\x04 \x01(\x03R\x06waitUs\x122\n" +
 	"\bstatuses\x18\x05 \x03(\x0e2\x16.vireo.wire.ItemStatusR\bstatuses\x12\x18\n" +
 	"\aoutputs\x18\x06 \x03(\fR\aoutputs\x12\x18\n" +
-	"\aeffects\x18\a \x03(\fR\aeffects*\x8b\x01\n" +
+	"\aeffects\x18\a \x03(\fR\aeffects\x12 \n" +
+	"\fstage_run_us\x18\b \x03(\x03R\n" +
+	"stageRunUs\x12%\n" +
+	"\x0eentered_stages\x18\t \x03(\rR\renteredStages*\x8b\x01\n" +
 	"\n" +
 	"ItemStatus\x12\x19\n" +
 	"\x15ITEM_STATUS_SUCCEEDED\x10\x00\x12\x15\n" +

@@ -1,0 +1,32 @@
+package config
+
+import (
+	"fmt"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
+)
+
+// validateGroups checks the chain's groups. Workers, status and metrics name a group
+// where they would name a stage, so a group's name must not be in stageNames.
+func (v *validator) validateGroups(chain *pb.Chain, stageNames map[string]bool) {
+	groupNames := map[string]bool{}
+	for _, unit := range route.ListUnits(chain) {
+		group, path := chain.Stages[unit.First].GetGroup(), fmt.Sprintf("stages[%d].group", unit.First)
+		if group == "" {
+			continue
+		}
+		v.require(!groupNames[group], path, "the stages of group %q are not adjacent", group)
+		v.require(!stageNames[group], path, "%q is the name of a stage", group)
+		v.requireName(path, group, groupNames)
+		for member := range unit.Count {
+			index := unit.First + member
+			err := route.CheckMember(chain.Stages[index], member)
+			v.require(err == nil, fmt.Sprintf("stages[%d].group", index), "%v", err)
+		}
+	}
+	for _, unit := range route.ListUnits(chain) {
+		group := chain.Stages[unit.First].GetGroup()
+		v.require(group == "" || unit.Count > 1, fmt.Sprintf("stages[%d].group", unit.First), "group %q has one stage, expected 2 or more adjacent ones", group)
+	}
+}
