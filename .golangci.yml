@@ -9,6 +9,7 @@ linters:
     - errname
     - errorlint
     - exptostd
+    - forbidigo
     - funlen
     - gocheckcompilerdirectives
     - gocritic
@@ -37,6 +38,10 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    forbidigo:
+      forbid:
+        - pattern: '^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|fmt\.(Print|Scan).*)$'
+          msg: internal/core takes the time as an argument and does no I/O
     funlen:
       lines: 70
       statements: -1
@@ -76,7 +81,9 @@ linters:
       - linters: [errcheck]
         source: '^\s*defer .*(\.Close\(|os\.Remove(All)?\()'
       - path: _test\.go
-        linters: [dupl, funlen, unparam]
+        linters: [dupl, forbidigo, funlen, unparam]
+      - path-except: ^internal/core/
+        linters: [forbidigo]
 
 formatters:
   enable: [gofmt, goimports]

@@ -12,6 +12,8 @@ import (
 )
 
 var (
+	repository = os.DirFS("../..")
+
 	linkPattern        = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
 	headingPattern     = regexp.MustCompile(`(?m)^#+ (.*)`)
 	punctuationPattern = regexp.MustCompile(`[^\w -]`)
@@ -49,7 +51,6 @@ func hasAnchor(document, anchor string) bool {
 }
 
 func TestDocumentsLinkOnlyToExistingFilesAndHeadings(t *testing.T) {
-	repository := os.DirFS("../..")
 	documents := readSources(t, repository, ".md")
 	for name, content := range documents {
 		for _, link := range linkPattern.FindAllStringSubmatch(content, -1) {
@@ -66,7 +67,6 @@ func TestDocumentsLinkOnlyToExistingFilesAndHeadings(t *testing.T) {
 
 // The journal describes past versions, so only docs/ is checked.
 func TestManualNamesOnlyExistingTestsAndPackages(t *testing.T) {
-	repository := os.DirFS("../..")
 	var tests strings.Builder
 	for _, content := range readSources(t, repository, "_test.go") {
 		tests.WriteString(content)

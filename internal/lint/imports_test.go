@@ -6,55 +6,96 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 const module = "example.com/vireo/"
 
-// testSidePackages generate load, know the stages' true costs, or check results.
-var testSidePackages = []string{"workloads", "internal/planning/workload", "internal/planning/sim", "internal/bench/simstage", "internal/planning/plan",
-	"internal/planning/report", "internal/bench", "internal/bench/checker", "internal/bench/history", "internal/ops/localcluster", "internal/bench/scenario", "internal/planning/profile",
-	"internal/planning/trace", "internal/planning/profile/stubcell", "internal/sys/testwait"}
+var (
+	// productionGroups run in a node or in a user's program.
+	productionGroups = []string{"api", "client", "stage", "internal/core", "internal/node", "internal/storage",
+		"internal/protocol", "internal/ops", "internal/sys"}
+	// measurementGroups generate load, know the stages' true costs, or check results.
+	measurementGroups = []string{"workloads", "internal/planning", "internal/bench"}
+	// unrestrictedGroups are imported by no other package.
+	unrestrictedGroups = []string{"cmd", "examples", "integration", "internal/lint"}
 
-// productionPackages run in a node or in a user's program. The rule extends to
-// everything that they import.
-var productionPackages = []string{"client", "stage", "internal/node/cell", "internal/node/gateway", "internal/node/httpstage",
-	"internal/node/pgsink", "internal/ops/provision", "internal/ops/control", "internal/ops/metrics"}
+	// coreImports is all that a package of internal/core may import. The message
+	// packages are data to it, although generated gRPC stubs share api/vireov1.
+	coreImports = []string{"internal/core", "api/vireov1", "internal/protocol/wire", "internal/protocol/slot", "internal/sys/prefetch",
+		"bytes", "cmp", "container", "encoding", "errors", "fmt", "hash", "iter", "maps", "math", "slices", "sort", "strconv",
+		"strings", "time", "unicode", "unsafe", "gonum.org/v1/gonum", "google.golang.org/protobuf"}
+)
 
-// listDependencies returns the module's packages that name imports, directly or not.
-func listDependencies(t *testing.T, name string) (dependencies []string) {
+// isInGroups reports whether the package name is one of groups or lies below one.
+func isInGroups(name string, groups []string) bool {
+	return slices.ContainsFunc(groups, func(group string) bool { return strings.HasPrefix(name+"/", group+"/") })
+}
+
+// isTestHelper reports whether the package name exists only for tests, like net/http/httptest.
+func isTestHelper(name string) bool {
+	return strings.Contains(name+"/", "test/") || strings.Contains(name, "/test")
+}
+
+// listPackages returns the field Imports or Deps of each package of the module, without
+// its tests. The module's own packages are named relative to it.
+func listPackages(t *testing.T, field string) map[string][]string {
 	t.Helper()
-	output, err := exec.Command("go", "list", "-f", `{{join .Deps "\n"}}`, module+name).Output()
-	if err != nil {
-		t.Fatalf("go list %s: %v", name, err)
+	readSources(t, repository, ".go") // so that a change of any import invalidates the cached result
+	output, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .`+field+` " "}}`, module+"...").Output()
+	require.NoError(t, err)
+	packages := map[string][]string{}
+	for line := range strings.Lines(strings.ReplaceAll(string(output), module, "")) {
+		names := strings.Fields(line)
+		packages[names[0]] = names[1:]
 	}
-	for dependency := range strings.FieldsSeq(string(output)) {
-		if relative, isOurs := strings.CutPrefix(dependency, module); isOurs {
-			dependencies = append(dependencies, relative)
+	return packages
+}
+
+func TestEveryPackageBelongsToAGroup(t *testing.T) {
+	for name := range listPackages(t, "Imports") {
+		if !isInGroups(name, slices.Concat(productionGroups, measurementGroups, unrestrictedGroups)) {
+			t.Errorf("%s is in no group of docs/architecture.md", name)
 		}
 	}
-	return dependencies
 }
 
-func isTestSide(name string) bool {
-	return slices.ContainsFunc(testSidePackages, func(parent string) bool { return strings.HasPrefix(name+"/", parent+"/") })
-}
-
-func TestProductionPackagesImportNoTestSidePackage(t *testing.T) {
-	for _, name := range productionPackages {
-		for _, dependency := range listDependencies(t, name) {
-			if isTestSide(dependency) {
+func TestProductionPackagesImportNoMeasurementPackage(t *testing.T) {
+	packages := listPackages(t, "Deps")
+	isForbidden := func(name string) bool {
+		_, isOurs := packages[name]
+		return isOurs && (isInGroups(name, measurementGroups) || isTestHelper(name))
+	}
+	for name, dependencies := range packages {
+		if !isInGroups(name, productionGroups) || isTestHelper(name) || name == "internal/ops/localcluster" {
+			continue
+		}
+		for _, dependency := range dependencies {
+			if isForbidden(dependency) {
 				t.Errorf("%s depends on %s", name, dependency)
 			}
 		}
 	}
-	if !slices.ContainsFunc(listDependencies(t, "cmd/vireo"), isTestSide) {
-		t.Error("the check does not detect the test-side imports of cmd/vireo")
+	require.True(t, slices.ContainsFunc(packages["cmd/vireo"], isForbidden), "the check does not detect the imports of cmd/vireo")
+}
+
+// forbidigo in .golangci.yml covers the clock, which package time also holds.
+func TestCoreImportsNoIO(t *testing.T) {
+	for name, imports := range listPackages(t, "Imports") {
+		for _, imported := range imports {
+			if isInGroups(name, []string{"internal/core"}) && !isTestHelper(name) && !isInGroups(imported, coreImports) {
+				t.Errorf("%s imports %s, which is not in coreImports", name, imported)
+			}
+		}
 	}
 }
 
 func TestCheckerSharesNoLogicWithTheSystem(t *testing.T) {
-	for _, dependency := range listDependencies(t, "internal/bench/checker") {
-		if dependency != "api/vireov1" && dependency != "internal/bench/history" {
+	packages := listPackages(t, "Deps")
+	require.Contains(t, packages, "internal/bench/checker")
+	for _, dependency := range packages["internal/bench/checker"] {
+		if _, isOurs := packages[dependency]; isOurs && dependency != "api/vireov1" && dependency != "internal/bench/history" {
 			t.Errorf("internal/bench/checker depends on %s", dependency)
 		}
 	}

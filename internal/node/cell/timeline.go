@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/protocol/wire"
-	"google.golang.org/protobuf/proto"
 )
 
 const (

@@ -11,8 +11,9 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	pb "example.com/vireo/api/vireov1"
 	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
 )
 
 // ConnectFunc returns the Timeline service of a cell.
