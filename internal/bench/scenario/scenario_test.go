@@ -1,9 +1,11 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,8 +15,12 @@ import (
 	"example.com/vireo/internal/planning/workload"
 )
 
-// maxStallMs is half of the lifetime of a gateway's credit.
-const maxStallMs = 100
+const (
+	// maxStallMs is half of the lifetime of a gateway's credit.
+	maxStallMs = 100
+	// maxRefusalTime is half of the tightest deadline in testWorkload.
+	maxRefusalTime = 1500 * time.Millisecond
+)
 
 // The deadlines are long enough for any machine, so a miss means a request was
 // refused, failed or stuck, not that the machine was slow. The at_most_once stage
@@ -52,26 +58,66 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 			require.Empty(t, result.UnexpectedExits)
 			require.Zero(t, result.Unknown)
 			require.Positive(t, result.DuringChange.OnTime)
-			// A pass always means no failure and 99% on time. Only the load generator's lag,
-			// which no change causes, can turn a miss into a skip: an election alone cannot.
-			share, lag := result.DuringChange.OnTimeShare(), result.Generator.LagMs
-			if isOverloaded := lag.P99 > bench.MaxLagMs || lag.Max > maxStallMs; isOverloaded && (result.Failed > 0 || share < report.RequiredOnTime) {
-				require.Zero(t, countUnexplainedFailures(result), result.Elections)
-				t.Skipf("the machine was overloaded: the load generator's lag was %.0f ms at p99 and %.0f ms at most", lag.P99, lag.Max)
+			require.Zero(t, result.Late)
+			require.Zero(t, countUnexplainedFailures(result), result.Elections)
+			require.NoError(t, checkRefusalsAreBrief(result.Timeline))
+			// The checks above hold at any speed. A machine that kept up must also meet the target.
+			if lag := result.Generator.LagMs; lag.P99 <= bench.MaxLagMs && lag.Max <= maxStallMs {
+				require.Zero(t, result.Failed)
+				require.GreaterOrEqual(t, result.DuringChange.OnTimeShare(), report.RequiredOnTime)
 			}
-			require.Zero(t, result.Failed)
-			require.GreaterOrEqual(t, share, report.RequiredOnTime)
 		})
+	}
+}
+
+// checkRefusalsAreBrief judges refusals by when they occur, since their number depends
+// on how long the machine takes to move a leader. They must end soon enough for a retry
+// to meet the deadline, and three quarters of the intervals must have none.
+func checkRefusalsAreBrief(timeline []report.TimelineEntry) error {
+	var consecutiveTime, totalTime time.Duration
+	for _, entry := range timeline {
+		if entry.Refused == 0 {
+			consecutiveTime = 0
+			continue
+		}
+		totalTime += report.TimelineStep
+		if consecutiveTime += report.TimelineStep; consecutiveTime > maxRefusalTime {
+			return fmt.Errorf("requests were refused for %v without a pause, until %.1f s", consecutiveTime, entry.Seconds)
+		}
+	}
+	if duration := time.Duration(len(timeline)) * report.TimelineStep; totalTime > duration/4 {
+		return fmt.Errorf("requests were refused during %v of %v", totalTime, duration)
+	}
+	return nil
+}
+
+func TestLongOrFrequentRefusalsAreDetected(t *testing.T) {
+	for expected, isRefusing := range map[string]func(index int) bool{
+		"":                func(index int) bool { return index < 15 },
+		"without a pause": func(index int) bool { return index < 16 },
+		"during 3.4s":     func(index int) bool { return index%3 == 0 },
+	} {
+		timeline := make([]report.TimelineEntry, 100)
+		for index := range timeline {
+			if isRefusing(index) {
+				timeline[index].Refused = 1
+			}
+		}
+		if err := checkRefusalsAreBrief(timeline); expected == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, expected)
+		}
 	}
 }
 
 // countUnexplainedFailures returns the failed requests that met no unplanned election,
 // which fails at_most_once batches. An election inside a step that stops a leader is the
-// planned one, unless the machine stalled for long enough to depose that leader first.
+// planned one.
 func countUnexplainedFailures(result *Result) int64 {
 	failureCount := result.Failed
 	for _, election := range result.Elections {
-		if result.Generator.LagMs.Max > maxStallMs || !slices.ContainsFunc(result.Steps, func(step Step) bool {
+		if !slices.ContainsFunc(result.Steps, func(step Step) bool {
 			return strings.Contains(step.Action, "leader") && step.StartSeconds <= election.Seconds && election.Seconds <= step.EndSeconds
 		}) {
 			failureCount -= election.Failed
@@ -87,8 +133,6 @@ func TestOnlyAnUnplannedElectionExplainsAFailure(t *testing.T) {
 	}
 	result.Failed = 7
 	require.EqualValues(t, 3, countUnexplainedFailures(result))
-	result.Generator.LagMs.Max = 2 * maxStallMs
-	require.EqualValues(t, 1, countUnexplainedFailures(result))
 }
 
 func TestCheckFailsOnEachKindOfCost(t *testing.T) {
