@@ -50,8 +50,8 @@ var mutants = map[string]mutant{
 	"equal content conflicts": {[]edit{
 		{"internal/node/cell/submissions.go", "ledger.HashContent(submission.Request) != original", "ledger.HashContent(submission.Request) == original"},
 	}, []string{"unexpected_error"}},
-	"request IDs omit the term": {[]edit{
-		{"client/call.go", "c.acceptedID.Store(reply.RequestId)", "reply.RequestId.Term = 1; c.acceptedID.Store(reply.RequestId)"},
+	"request IDs are truncated": {[]edit{
+		{"client/call.go", "c.acceptedID.Store(reply.RequestId)", "reply.RequestId.Sequence %= 256; c.acceptedID.Store(reply.RequestId)"},
 	}, []string{"request_id_reused", "wrong_effect"}},
 	"a batch's results are reversed": {[]edit{
 		{"internal/node/cell/batches.go", "for index, status := range result.Statuses {",
