@@ -12,6 +12,7 @@ import (
 
 	"example.com/vireo/internal/planning/plan"
 	"example.com/vireo/internal/planning/sim"
+	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/sys/goruntime"
 )
 
@@ -103,6 +104,11 @@ func (o *simOptions) buildSearch(progress io.Writer) (plan.Search, error) {
 	w, err := o.loadWorkload()
 	if err != nil {
 		return plan.Search{}, err
+	}
+	for _, fault := range w.Faults {
+		if role, _ := fault.SplitTarget(); fault.Kind == workload.FaultThrottle || role == workload.TargetDispatcher {
+			fmt.Fprintf(progress, "Warning: the simulator ignores the fault %q of %s.\n", fault.Kind, fault.Target)
+		}
 	}
 	search := plan.Search{
 		Config:    sim.Config{Workload: w, Policy: o.policy, Platform: *o.platform, AdmitAll: o.admitAll},

@@ -49,7 +49,7 @@ func (d *Deployment) Create(directory string) error {
 	}
 	var workers strings.Builder
 	for _, replica := range d.Fleet.ListPlacements() {
-		stage := d.Workload.Stages[replica.Stage].Name
+		stage := d.Workload.ListUnits()[replica.Stage].Name
 		fmt.Fprintf(&workers, "--name worker-%s-%d --cell %d --pool %d --stage %s --replica %d\n",
 			stage, replica.Index+1, replica.Cell, replica.Pool, stage, replica.Index)
 	}

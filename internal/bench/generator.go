@@ -189,10 +189,8 @@ func (g *generator) submit(c *client.Client, arrival workload.Arrival, lag time.
 		SizeBytes:   arrival.SizeBytes,
 		LagUs:       lag.Microseconds(),
 	}
-	if stream.Poison != nil {
-		if stage := g.workload.FindStage(stream.Poison.Stage); g.workload.FindPoison(arrival.ID, stage) != workload.PoisonNone {
-			record.PoisonStage = new(uint32(stage))
-		}
+	if stage, _ := g.workload.FindPoisonStage(arrival.ID); stage >= 0 {
+		record.PoisonStage = new(uint32(stage))
 	}
 	g.history.RecordSubmission(&record)
 	g.counters.sent.Add(1)

@@ -177,6 +177,7 @@ func (r *loadRun) createHistory(isPoisonKnown bool) error {
 		ShardCount:   uint32(r.shard.Count),
 		Stages:       w.Chain("").Stages,
 		PayloadBytes: uint32(w.PayloadBytes),
+		OutputBytes:  listOutputBytes(w),
 		Workload:     encodedWorkload,
 		PoisonKnown:  isPoisonKnown,
 	}
@@ -186,6 +187,14 @@ func (r *loadRun) createHistory(isPoisonKnown bool) error {
 		r.recordStatus(0, cellStatus)
 	}
 	return nil
+}
+
+func listOutputBytes(w *workload.Workload) []uint32 {
+	sizes := make([]uint32, len(w.Stages))
+	for stage := range sizes {
+		sizes[stage] = uint32(w.GetOutputBytes(stage))
+	}
+	return sizes
 }
 
 // createUnlinkedFile returns a temporary file that not even SIGKILL leaves behind.

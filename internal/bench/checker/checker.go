@@ -110,6 +110,9 @@ func newRun(files []*history.Reader) (*run, error) {
 	if len(header.Stages) == 0 || len(header.Stages) > pb.MaxStageCount || header.PayloadBytes > pb.MaxPayloadBytes {
 		return nil, fmt.Errorf("invalid header: %d stages, payload_bytes %d", len(header.Stages), header.PayloadBytes)
 	}
+	if sizes := header.OutputBytes; len(sizes) > 0 && (len(sizes) != len(header.Stages) || slices.Max(sizes) > pb.MaxPayloadBytes) {
+		return nil, fmt.Errorf("invalid header: %d stages, output_bytes %v", len(header.Stages), sizes)
+	}
 	r := &run{header: header}
 	for _, stage := range header.Stages {
 		r.complete = append(r.complete, isSourceComplete(files, getSource(stage.Effect)))
@@ -185,7 +188,7 @@ func readDocuments(files []*history.Reader, partition int) ([]document, error) {
 
 func (r *run) checkDocuments(documents []document) (*findings, []Request) {
 	found := &findings{}
-	hashes := newHashChain(len(r.header.Stages), int(r.header.PayloadBytes))
+	hashes := newHashChain(r.header)
 	requests := make([]Request, 0, len(documents))
 	for _, d := range documents {
 		found.evidence.Effects += len(d.effects)

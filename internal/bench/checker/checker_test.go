@@ -70,7 +70,7 @@ func newScript(id uint64) *script {
 }
 
 func (s *script) computeOutput(stage int) (header, output []byte) {
-	chain := newHashChain(stageCount, payloadBytes)
+	chain := newHashChain(newHeader())
 	chain.execute(s.id, s.nonces[:wordBytes*(stage+1)])
 	return chain.output[:wordBytes*(stage+2)], chain.output
 }

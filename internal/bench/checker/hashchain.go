@@ -3,8 +3,11 @@ package checker
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"example.com/vireo/internal/bench/history"
 )
 
 const wordBytes = 8
@@ -16,7 +19,8 @@ const wordBytes = 8
 // It keeps the last execution that it built, because a request's effects are
 // normally prefixes of its result.
 type hashChain struct {
-	stageCount, payloadBytes int
+	payloadBytes int
+	outputBytes  []uint32 // by stage
 
 	documentID uint64
 	nonces     []byte
@@ -25,14 +29,18 @@ type hashChain struct {
 	output     []byte   // the suffix of input
 }
 
-func newHashChain(stageCount, payloadBytes int) *hashChain {
-	return &hashChain{stageCount: stageCount, payloadBytes: payloadBytes}
+func newHashChain(header *history.Header) *hashChain {
+	h := &hashChain{payloadBytes: int(header.PayloadBytes), outputBytes: header.OutputBytes}
+	if len(h.outputBytes) == 0 {
+		h.outputBytes = slices.Repeat([]uint32{header.PayloadBytes}, len(header.Stages))
+	}
+	return h
 }
 
 // isRightResult reports whether the result with this header and XXH64 digest is
 // the output of some execution of the whole chain on the document.
 func (h *hashChain) isRightResult(documentID uint64, header []byte, digest uint64) bool {
-	return h.isRightHeader(documentID, h.stageCount-1, header) && xxhash.Sum64(h.output) == digest
+	return h.isRightHeader(documentID, len(h.outputBytes)-1, header) && xxhash.Sum64(h.output) == digest
 }
 
 // isRightHeader reports whether header starts the stage's output in some execution.
@@ -56,7 +64,7 @@ func (h *hashChain) execute(documentID uint64, nonces []byte) {
 		h.digests = append(h.digests, digest)
 		h.input = binary.LittleEndian.AppendUint64(h.input[:payloadEnd], digest)
 		h.input = append(h.input, nonces[:end]...)
-		h.input = appendPadding(h.input, payloadEnd+h.payloadBytes, digest^binary.LittleEndian.Uint64(nonces[end-wordBytes:]))
+		h.input = appendPadding(h.input, payloadEnd+int(h.outputBytes[len(h.digests)-1]), digest^binary.LittleEndian.Uint64(nonces[end-wordBytes:]))
 	}
 	h.output = h.input[payloadEnd:]
 }

@@ -65,7 +65,7 @@ func followDesiredReplicas(ctx context.Context, operator *operator) error {
 
 func (operator *operator) scaleStage(ctx context.Context, cell, stage, count int) error {
 	workers := operator.listWorkers(func(node *localcluster.Node) bool {
-		return node.Cell == cell && node.Stage == operator.workload.Stages[stage].Name
+		return node.Cell == cell && node.Stage == operator.workload.ListUnits()[stage].Name
 	})
 	for range count - len(workers) {
 		if _, err := operator.cluster.AddWorker(cell, 0, stage, ""); err != nil {

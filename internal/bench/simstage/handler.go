@@ -84,13 +84,13 @@ func (h *handler) drawBatchTime(now time.Time, items []stage.Item) time.Duration
 // executeItems computes the results and queues the external writes. It returns
 // the mode of the first document that makes the whole batch crash or hang.
 func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.PoisonMode) {
-	effectBytes, outputBytes := countEffectBytes(h.stageIndex), countOutputBytes(h.stageIndex, h.workload.PayloadBytes)
+	effectBytes, outputBytes := countEffectBytes(h.stageIndex), countOutputBytes(h.stageIndex, h.workload.GetOutputBytes(h.stageIndex))
 	results, storage := make([]stage.Result, len(items)), make([]byte, len(items)*(effectBytes+outputBytes))
 	batchPoison := workload.PoisonNone
 	h.index.beginWrites()
 	for index := range items {
 		item, result := &items[index], &results[index]
-		if poison := h.workload.FindPoison(readDocumentID(item.Payload), h.stageIndex); poison != workload.PoisonNone {
+		if poisonStage, poison := h.workload.FindPoisonStage(readDocumentID(item.Payload)); poisonStage == h.stageIndex {
 			result.Err = errPoison
 			if poison != workload.PoisonError && batchPoison == workload.PoisonNone {
 				batchPoison = poison

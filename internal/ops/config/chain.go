@@ -76,7 +76,7 @@ func ValidateChain(chain *pb.Chain) error {
 	for index, stage := range chain.GetStages() {
 		v.validateStage(fmt.Sprintf("stages[%d]", index), stage, stageNames)
 	}
-	v.validateGroups(chain, stageNames)
+	v.validateGroups(chain)
 	v.require(len(chain.GetStreams()) > 0, "streams", "needs at least one entry")
 	for index, stream := range chain.GetStreams() {
 		v.validateStream(fmt.Sprintf("streams[%d]", index), stream, streamNames)

@@ -2,14 +2,20 @@ package config
 
 import (
 	"fmt"
+	"slices"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
 )
 
-// validateGroups checks the chain's groups. Workers, status and metrics name a group
-// where they would name a stage, so a group's name must not be in stageNames.
-func (v *validator) validateGroups(chain *pb.Chain, stageNames map[string]bool) {
+// ValidateGroups checks only the groups of chain.
+func ValidateGroups(chain *pb.Chain) error {
+	var v validator
+	v.validateGroups(chain)
+	return v.err
+}
+
+func (v *validator) validateGroups(chain *pb.Chain) {
 	groupNames := map[string]bool{}
 	for _, unit := range route.ListUnits(chain) {
 		group, path := chain.Stages[unit.First].GetGroup(), fmt.Sprintf("stages[%d].group", unit.First)
@@ -17,7 +23,8 @@ func (v *validator) validateGroups(chain *pb.Chain, stageNames map[string]bool) 
 			continue
 		}
 		v.require(!groupNames[group], path, "the stages of group %q are not adjacent", group)
-		v.require(!stageNames[group], path, "%q is the name of a stage", group)
+		// Workers, status and metrics name a group where they would name a stage.
+		v.require(!slices.ContainsFunc(chain.Stages, func(stage *pb.Stage) bool { return stage.GetName() == group }), path, "%q is the name of a stage", group)
 		v.requireName(path, group, groupNames)
 		for member := range unit.Count {
 			index := unit.First + member

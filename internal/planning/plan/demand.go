@@ -35,6 +35,7 @@ const (
 // poolModel estimates the replicas that each stage of one pool needs.
 type poolModel struct {
 	workload         *workload.Workload
+	units            []workload.Unit
 	cellCount        int
 	streams          []streamModel
 	isDeadlinePolicy bool
@@ -42,16 +43,17 @@ type poolModel struct {
 
 type streamModel struct {
 	*workload.Stream
-	// itemMs and typeFactors are means, by stage.
+	// itemMs is the mean by unit, and typeFactors by stage.
 	itemMs, typeFactors []float64
 }
 
 func (p *poolModel) addStream(index int) {
 	model := streamModel{Stream: &p.workload.Streams[index]}
+	for i := range p.units {
+		model.itemMs = append(model.itemMs, max(p.units[i].ComputeMeanItemMs(model.Stream), minItemMs))
+	}
 	for i := range p.workload.Stages {
-		cost := &p.workload.Stages[i].Cost
-		model.itemMs = append(model.itemMs, max(cost.ComputeMeanItemMs(model.Stream), minItemMs))
-		model.typeFactors = append(model.typeFactors, cost.ComputeMeanTypeFactor(model.Stream))
+		model.typeFactors = append(model.typeFactors, p.workload.Stages[i].Cost.ComputeMeanTypeFactor(model.Stream))
 	}
 	p.streams = append(p.streams, model)
 }
@@ -95,11 +97,11 @@ func (p *poolModel) fitDemand(replicas float64) []float64 {
 // computeDemand returns the replicas of each stage if every request spends
 // runShare of its deadline in batches, at rateFactor times the mean rate.
 func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
-	stages := p.workload.Stages
+	stages := p.units
 	demand := make([]float64, len(stages))
 	for _, stream := range p.streams {
 		for i, batchSize := range stream.chooseBatchSizes(stages, runShare*stream.DeadlineMs) {
-			setupMs, paddingMs := getSetupMs(&stages[i])/batchSize, stream.estimatePaddingMs(&stages[i].Cost, i, batchSize)
+			setupMs, paddingMs := getSetupMs(&stages[i])/batchSize, stream.estimatePaddingMs(&stages[i], batchSize)
 			if p.isDeadlinePolicy {
 				paddingMs *= groupedPaddingShare
 				if i == len(stages)-1 {
@@ -116,11 +118,11 @@ func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
 	return demand
 }
 
-func getSetupMs(stage *workload.Stage) float64 { return stage.Cost.SetupMs + batchOverheadMs }
+func getSetupMs(unit *workload.Unit) float64 { return unit.ComputeSetupMs() + batchOverheadMs }
 
 // chooseBatchSizes minimizes the setup cost per request, given the total time
 // of its batches. The optimum makes each size proportional to sqrt(setup / item).
-func (s *streamModel) chooseBatchSizes(stages []workload.Stage, runMs float64) []float64 {
+func (s *streamModel) chooseBatchSizes(stages []workload.Unit, runMs float64) []float64 {
 	weightSum := 0.0
 	for i := range stages {
 		runMs -= getSetupMs(&stages[i])
@@ -134,13 +136,15 @@ func (s *streamModel) chooseBatchSizes(stages []workload.Stage, runMs float64) [
 }
 
 // estimatePaddingMs returns the padding per document in a batch of random sizes.
-func (s *streamModel) estimatePaddingMs(cost *workload.Cost, stage int, batchSize float64) float64 {
-	if cost.Padding == 0 {
-		return 0
+func (s *streamModel) estimatePaddingMs(unit *workload.Unit, batchSize float64) (paddingMs float64) {
+	for member := range unit.Stages {
+		if cost := &unit.Stages[member].Cost; cost.Padding > 0 {
+			// Blom's approximation of the expected largest of batchSize samples.
+			largest := s.SizeKiB.ComputeSizeTermQuantile(cost.SizeExponent, (batchSize-0.375)/(batchSize+0.25))
+			paddingMs += cost.SizeMs * cost.Padding * s.typeFactors[unit.First+member] * max(largest-s.SizeKiB.ComputeMeanSizeTerm(cost.SizeExponent), 0)
+		}
 	}
-	// Blom's approximation of the expected largest of batchSize samples.
-	largest := s.SizeKiB.ComputeSizeTermQuantile(cost.SizeExponent, (batchSize-0.375)/(batchSize+0.25))
-	return cost.SizeMs * cost.Padding * s.typeFactors[stage] * max(largest-s.SizeKiB.ComputeMeanSizeTerm(cost.SizeExponent), 0)
+	return paddingMs
 }
 
 // estimatePeakFactor returns the pool's peak work over its mean work. Bursts

@@ -135,8 +135,8 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		Workload: w.Name, Cells: options.CellCount, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
 		Sizing: sizings[0], Baselines: sizings[1:], Resources: estimateResources(w, options.CellCount),
 	}
-	for _, stage := range w.Stages {
-		plan.StageNames = append(plan.StageNames, stage.Name)
+	for _, unit := range w.ListUnits() {
+		plan.StageNames = append(plan.StageNames, unit.Name)
 	}
 	return plan, nil
 }
@@ -165,7 +165,7 @@ func sizeFleet(ctx context.Context, search Search, options *Options) (Sizing, er
 		return sizing, err
 	}
 	sizing.trial, sizing.Curve = trials[0], combineCurves(curves)
-	for stage := range whole.Stages {
+	for stage := range whole.ListUnits() {
 		count := 0
 		for _, trial := range trials {
 			count += trial[0].ReplicasPerStage[stage]

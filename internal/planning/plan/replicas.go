@@ -33,9 +33,9 @@ func ParseFleet(w *workload.Workload, policy, replicas string, cellCount int) (w
 	switch len(counts) {
 	case 1:
 		return Split(w, policy, counts[0], cellCount)
-	case len(w.Stages):
+	case len(w.ListUnits()):
 		return SplitStages(w, policy, counts, cellCount)
 	default:
-		return nil, fmt.Errorf("replicas %q has %d counts, expected 1 or one for each of the %d stages", replicas, len(counts), len(w.Stages))
+		return nil, fmt.Errorf("replicas %q has %d counts, expected 1 or one for each of the %d stages or groups", replicas, len(counts), len(w.ListUnits()))
 	}
 }

@@ -30,7 +30,7 @@ func estimateResources(w *workload.Workload, cellCount int) Resources {
 	return Resources{
 		LogCores:       busyCells*logCoresPerCell + rate*logMicrosPerRequest/1e6,
 		GatewayCores:   min(busyCells, 1)*gatewayBaseCores + rate*gatewayMicrosPerRequest/1e6,
-		LogDiskBytes:   rate * workload.Retention.Seconds() * float64(retainedOverheadBytes+retainedBytesPerStage*len(w.Stages)+w.PayloadBytes),
+		LogDiskBytes:   rate * workload.Retention.Seconds() * float64(retainedOverheadBytes+retainedBytesPerStage*len(w.Stages)+w.GetOutputBytes(len(w.Stages)-1)),
 		RetentionHours: workload.Retention.Hours(),
 	}
 }

@@ -20,10 +20,10 @@ func Split(w *workload.Workload, policy string, replicas, cellCount int) (worklo
 	if err != nil {
 		return nil, err
 	}
-	minPerPool := cellCount * len(w.Stages)
+	minPerPool := cellCount * len(w.ListUnits())
 	if minimum := minPerPool * len(pools); replicas < minimum {
 		return nil, fmt.Errorf("%d replicas are too few: %d stages in %d pools and %d cells need at least %d",
-			replicas, len(w.Stages), len(pools), cellCount, minimum)
+			replicas, len(w.ListUnits()), len(pools), cellCount, minimum)
 	}
 	weights := make([]float64, len(pools))
 	for i, pool := range pools {
@@ -49,7 +49,7 @@ func SplitStages(w *workload.Workload, policy string, replicasPerStage []int, ce
 	for stage, replicas := range replicasPerStage {
 		if minimum := len(pools) * cellCount; replicas < minimum {
 			return nil, fmt.Errorf("stage %q has %d replicas, but %d pools in %d cells need at least %d",
-				w.Stages[stage].Name, replicas, len(pools), cellCount, minimum)
+				w.ListUnits()[stage].Name, replicas, len(pools), cellCount, minimum)
 		}
 		weights := make([]float64, len(pools))
 		for i := range pools {
@@ -68,7 +68,7 @@ func EstimateReplicas(w *workload.Workload, policy string, cellCount int) (int, 
 	pools, err := newPoolModels(w, policy, cellCount)
 	total := 0
 	for _, pool := range pools {
-		total += max(int(math.Ceil(pool.estimateReplicas())), cellCount*len(w.Stages))
+		total += max(int(math.Ceil(pool.estimateReplicas())), cellCount*len(w.ListUnits()))
 	}
 	if total > maxReplicas {
 		return 0, fmt.Errorf("the workload needs about %d replicas, above the limit of %d", total, maxReplicas)
@@ -79,7 +79,7 @@ func EstimateReplicas(w *workload.Workload, policy string, cellCount int) (int, 
 // countMinimumReplicas returns the size of a fleet with one replica for each cell, pool and stage.
 func countMinimumReplicas(w *workload.Workload, policy string, cellCount int) (int, error) {
 	pools, err := newPoolModels(w, policy, cellCount)
-	return len(pools) * cellCount * len(w.Stages), err
+	return len(pools) * cellCount * len(w.ListUnits()), err
 }
 
 func newPoolModels(w *workload.Workload, policy string, cellCount int) ([]*poolModel, error) {
@@ -93,7 +93,7 @@ func newPoolModels(w *workload.Workload, policy string, cellCount int) ([]*poolM
 	var pools []*poolModel
 	for stream, pool := range poolOfStream {
 		for len(pools) <= pool {
-			pools = append(pools, &poolModel{workload: w, cellCount: cellCount, isDeadlinePolicy: scheduler.IsDeadlinePolicy(policy)})
+			pools = append(pools, &poolModel{workload: w, units: w.ListUnits(), cellCount: cellCount, isDeadlinePolicy: scheduler.IsDeadlinePolicy(policy)})
 		}
 		pools[pool].addStream(stream)
 	}

@@ -59,7 +59,7 @@ func NewCollector(w *workload.Workload) *Collector {
 		warmup:   w.Warmup(),
 		duration: w.Duration(),
 		streams:  make([]streamTotals, len(w.Streams)),
-		stages:   make([]stageTotals, len(w.Stages)),
+		stages:   make([]stageTotals, len(w.ListUnits())),
 		timeline: make([]Counts, (w.Duration()+TimelineStep-1)/TimelineStep),
 		cells:    make(map[int]*cellSamples),
 	}
@@ -152,7 +152,7 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 	}
 	for i, replicas := range report.ReplicasPerStage {
 		report.Replicas += replicas
-		report.Stages = append(report.Stages, c.stages[i].summarize(c.workload.Stages[i].Name, replicas, c.duration))
+		report.Stages = append(report.Stages, c.stages[i].summarize(c.workload.ListUnits()[i].Name, replicas, c.duration))
 	}
 	for i := range c.streams {
 		totals := &c.streams[i]

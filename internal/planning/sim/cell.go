@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/workload"
 )
@@ -49,7 +50,7 @@ func newCell(config *Config, index int) *cell {
 	w, platform := config.Workload, config.Platform
 	c := &cell{
 		clock:  clock{now: -startupTime, congestion: congestion{until: -startupTime}},
-		config: config, workload: w, index: index, chain: w.Chain(config.Policy), collector: report.NewCollector(w),
+		config: config, workload: w, index: index, chain: route.FuseChain(w.Chain(config.Policy)), collector: report.NewCollector(w),
 	}
 	// With a generator each, two policies meet nearly the same slow commits and pauses.
 	seeds := rand.New(rand.NewPCG(w.Seed, uint64(index)))

@@ -14,6 +14,9 @@ const silenceTimeout = 5 * time.Second
 // of a minority of followers delays no commit, so it has no effect.
 func (c *cell) scheduleFaults() {
 	for index, fault := range c.workload.Faults {
+		if fault.Kind == workload.FaultThrottle {
+			continue
+		}
 		start, end := fault.Bounds(c.workload.Warmup())
 		switch role, stageName := fault.SplitTarget(); role {
 		case workload.TargetWorker:
@@ -36,7 +39,7 @@ func (c *cell) scheduleFaults() {
 // drawWorkers draws a fault's targets from the whole fleet, and returns those of this cell.
 func (c *cell) drawWorkers(faultIndex int, stageName string) []*worker {
 	candidates := slices.DeleteFunc(c.config.Fleet.ListPlacements(), func(placement workload.Placement) bool {
-		return stageName != workload.AnyTarget && placement.Stage != c.workload.FindStage(stageName)
+		return stageName != workload.AnyTarget && placement.Stage != c.workload.FindUnit(stageName)
 	})
 	var targets []*worker
 	for _, drawn := range c.workload.DrawFaultTargets(faultIndex, len(candidates)) {

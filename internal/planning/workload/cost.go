@@ -27,18 +27,26 @@ func (w *Workload) NewDocument(id uint64, sizeBytes int64, documentType string) 
 	}
 }
 
-// FindPoison returns what a document does to a stage. An ID that belongs to no
-// stream is never poison.
-func (w *Workload) FindPoison(documentID uint64, stage int) PoisonMode {
+// FindPoisonStage returns the index of the stage that a document breaks, and how, or
+// -1 and PoisonNone. An ID that belongs to no stream is never poison.
+func (w *Workload) FindPoisonStage(documentID uint64) (stage int, mode PoisonMode) {
 	stream := GetStreamIndex(documentID)
 	if stream >= len(w.Streams) {
-		return PoisonNone
+		return -1, PoisonNone
 	}
 	poison := w.Streams[stream].Poison
-	if poison == nil || poison.Stage != w.Stages[stage].Name || drawUniform(w.Seed, drawPoison, documentID) >= poison.Probability {
-		return PoisonNone
+	if poison == nil || drawUniform(w.Seed, drawPoison, documentID) >= poison.Probability {
+		return -1, PoisonNone
 	}
-	return poison.Mode
+	return w.FindStage(poison.Stage), poison.Mode
+}
+
+// FindPoison returns what a document does to the unit with index unit.
+func (w *Workload) FindPoison(documentID uint64, unit int) PoisonMode {
+	if stage, mode := w.FindPoisonStage(documentID); stage >= 0 && w.FindUnit(w.Stages[stage].Name) == unit {
+		return mode
+	}
+	return PoisonNone
 }
 
 // BatchCost is the true time of one batch, by cause.
@@ -54,48 +62,69 @@ type Replica struct {
 	// Slowdown multiplies the batch time. It is 1 except during a FaultSlow.
 	Slowdown float64
 
-	seed        uint64
-	stage       int
-	cost        *Cost
-	noise       *Noise
-	costEvents  eventSchedule
+	seed    uint64
+	members []memberCost
+	noise   *Noise
+	// speedFactor belongs to the machine, so all members share it.
 	speedFactor float64
 	random      *rand.Rand
 }
 
-// NewReplica returns the cost model of one replica; replicaIndex must be unique in its stage.
-func (w *Workload) NewReplica(stage, replicaIndex int) *Replica {
-	counter := uint64(stage)<<32 | uint64(replicaIndex)
-	return &Replica{
+// memberCost is the cost of one of a replica's stages.
+type memberCost struct {
+	*Cost
+	stage  int
+	events eventSchedule
+}
+
+// NewReplica returns the cost model of one replica of the unit with index unit.
+// replicaIndex must be unique in that unit.
+func (w *Workload) NewReplica(unit, replicaIndex int) *Replica {
+	source := w.ListUnits()[unit]
+	counter := uint64(source.First)<<32 | uint64(replicaIndex)
+	r := &Replica{
 		Slowdown:    1,
 		seed:        w.Seed,
-		stage:       stage,
-		cost:        &w.Stages[stage].Cost,
 		noise:       &w.Noise,
-		costEvents:  w.selectEvents(EventCost, w.Stages[stage].Name),
 		speedFactor: math.Exp(computeLogNoise(w.Noise.ReplicaSigma, drawNormal(w.Seed, drawReplicaNoise, counter))),
 		random:      rand.New(rand.NewPCG(w.Seed, hashDraw(w.Seed, drawBatchNoise, counter))),
 	}
+	for member := range source.Stages {
+		stage := &source.Stages[member]
+		r.members = append(r.members, memberCost{Cost: &stage.Cost, stage: source.First + member, events: w.selectEvents(EventCost, stage.Name)})
+	}
+	return r
 }
 
-// DrawBatchCost returns the true time of a batch that starts at the given instant.
-func (r *Replica) DrawBatchCost(at time.Duration, documents []Document) BatchCost {
+// DrawBatchCost returns the true time of a batch that starts at the given instant and
+// passes through each of the unit's stages in turn.
+func (r *Replica) DrawBatchCost(at time.Duration, documents []Document) (total BatchCost) {
+	for member := range r.members {
+		cost := r.DrawMemberCost(member, at+total.Total(), documents)
+		total = BatchCost{Setup: total.Setup + cost.Setup, Items: total.Items + cost.Items, Padding: total.Padding + cost.Padding, Stall: total.Stall + cost.Stall}
+	}
+	return total
+}
+
+// DrawMemberCost is DrawBatchCost for the unit's stage with index member alone.
+func (r *Replica) DrawMemberCost(member int, at time.Duration, documents []Document) BatchCost {
+	curve := &r.members[member]
 	var weightSum, weightedSizeSum, maxSize float64
 	for i := range documents {
 		document := &documents[i]
-		size := math.Exp(r.cost.SizeExponent * document.logSize)
-		itemNoise := computeLogNoise(r.cost.ItemSigma, drawNormal(r.seed, drawItemNoise+drawPurpose(r.stage), document.id))
-		weight := r.cost.lookupTypeFactor(document.documentType) * math.Exp(document.logNoise+itemNoise)
+		size := math.Exp(curve.SizeExponent * document.logSize)
+		itemNoise := computeLogNoise(curve.ItemSigma, drawNormal(r.seed, drawItemNoise+drawPurpose(curve.stage), document.id))
+		weight := curve.lookupTypeFactor(document.documentType) * math.Exp(document.logNoise+itemNoise)
 		weightSum += weight
 		weightedSizeSum += weight * size
 		maxSize = max(maxSize, size)
 	}
-	factor, _ := r.costEvents.evaluate(at)
+	factor, _ := curve.events.evaluate(at)
 	factor *= r.Slowdown * r.speedFactor * math.Exp(computeLogNoise(r.noise.BatchSigma, r.random.NormFloat64()))
 	cost := BatchCost{
-		Setup:   fromMilliseconds(factor * r.cost.SetupMs),
-		Items:   fromMilliseconds(factor * (r.cost.ItemMs*weightSum + r.cost.SizeMs*weightedSizeSum)),
-		Padding: fromMilliseconds(factor * r.cost.SizeMs * r.cost.Padding * (maxSize*weightSum - weightedSizeSum)),
+		Setup:   fromMilliseconds(factor * curve.SetupMs),
+		Items:   fromMilliseconds(factor * (curve.ItemMs*weightSum + curve.SizeMs*weightedSizeSum)),
+		Padding: fromMilliseconds(factor * curve.SizeMs * curve.Padding * (maxSize*weightSum - weightedSizeSum)),
 	}
 	if r.random.Float64() < r.noise.StallProbability {
 		cost.Stall = fromMilliseconds(r.Slowdown * r.noise.StallMs)

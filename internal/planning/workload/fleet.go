@@ -1,11 +1,12 @@
 package workload
 
-// Fleet is the number of replicas in each cell, pool and stage, indexed in that
+// Fleet is the number of replicas in each cell, pool and Unit, indexed in that
 // order. Only the policies that partition their workers have more than one pool.
 type Fleet [][][]int
 
 // Placement identifies one replica of a fleet.
 type Placement struct {
+	// Stage is an index in Workload.ListUnits.
 	Cell, Pool, Stage int
 	// Index is unique within the stage, over all cells and pools.
 	Index int

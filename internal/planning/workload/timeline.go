@@ -57,15 +57,20 @@ const (
 	FaultRollback  FaultKind = "rollback"
 	FaultPause     FaultKind = "pause"
 	FaultPartition FaultKind = "partition"
+	FaultThrottle  FaultKind = "throttle"
 	FaultSlow      FaultKind = "slow"
 )
 
+// ThrottlePeriod is the interval of which a throttled process is stopped for Fault.Factor.
+const ThrottlePeriod = 20 * time.Millisecond
+
 // The roles that a fault can target.
 const (
-	TargetWorker   = "worker"
-	TargetLeader   = "leader"
-	TargetFollower = "follower"
-	TargetGateway  = "gateway"
+	TargetWorker     = "worker"
+	TargetDispatcher = "dispatcher"
+	TargetLeader     = "leader"
+	TargetFollower   = "follower"
+	TargetGateway    = "gateway"
 )
 
 // Fault breaks some nodes for an interval.
@@ -75,11 +80,13 @@ type Fault struct {
 	// Count is the number of targets; 0 means 1.
 	Count int `json:"count,omitempty"`
 	Window
-	// Factor multiplies a worker's batch time under FaultSlow.
+	// Factor multiplies a worker's batch time under FaultSlow. Under FaultThrottle it is
+	// the share of each ThrottlePeriod for which the process is stopped.
 	Factor float64 `json:"factor,omitempty"`
 }
 
-// SplitTarget returns the fault's role and, for workers, a stage name or AnyTarget.
+// SplitTarget returns the fault's role and, for workers and dispatchers, a name for
+// Workload.FindUnit or AnyTarget.
 func (f *Fault) SplitTarget() (role, stage string) {
 	role, stage, _ = strings.Cut(f.Target, ":")
 	return role, stage

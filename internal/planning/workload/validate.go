@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
 )
 
 // Limits of a workload. Those on times keep every sum inside a time.Duration.
@@ -49,6 +50,9 @@ func (w *Workload) Validate() error {
 		v.checkName(w.Stages[i].Name, w.FindStage(w.Stages[i].Name) == i)
 		v.checkStage(&w.Stages[i])
 	}
+	if err := config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}); err != nil {
+		v.problems = append(v.problems, err)
+	}
 	for i := range w.Streams {
 		v.prefix = fmt.Sprintf("streams[%d] (%q): ", i, w.Streams[i].Name)
 		v.checkName(w.Streams[i].Name, w.FindStream(w.Streams[i].Name) == i)
@@ -88,6 +92,9 @@ func (v *validator) checkName(name string, isUnique bool) {
 func (v *validator) checkStage(stage *Stage) {
 	v.require(stage.EffectMode() != pb.EffectMode_EFFECT_MODE_UNSPECIFIED, "effect must be none, transactional, idempotent or at_most_once, got %q", stage.Effect)
 	v.checkRange("max_batch", float64(stage.MaxBatch), 1, maxBatch)
+	if stage.OutputBytes != nil {
+		v.checkRange("output_bytes", float64(*stage.OutputBytes), 0, pb.MaxPayloadBytes)
+	}
 	v.checkRange("cost.setup_ms", stage.Cost.SetupMs, 0, maxMilliseconds)
 	v.checkRange("cost.item_ms", stage.Cost.ItemMs, 0, maxMilliseconds)
 	v.checkRange("cost.size_ms", stage.Cost.SizeMs, 0, maxMilliseconds)
@@ -157,18 +164,23 @@ func (v *validator) checkFault(fault *Fault) {
 	v.checkWindow(fault.Window)
 	v.require(fault.Count >= 0, "count must not be negative, got %d", fault.Count)
 	role, stage := fault.SplitTarget()
-	if role == TargetWorker {
-		v.require(stage == AnyTarget || v.workload.FindStage(stage) >= 0, "target %q must be worker:* or name a stage, as worker:STAGE", fault.Target)
-	} else {
+	switch role {
+	case TargetWorker:
+		v.require(stage == AnyTarget || v.workload.FindUnit(stage) >= 0, "target %q must be worker:* or name a stage, as worker:STAGE", fault.Target)
+	case TargetDispatcher:
+		v.require(v.workload.FindUnit(stage) >= 0, "target %q must name a stage, as dispatcher:STAGE", fault.Target)
+	default:
 		v.require(slices.Contains([]string{TargetLeader, TargetFollower, TargetGateway}, fault.Target),
-			"target must be worker:STAGE, worker:*, leader, follower or gateway, got %q", fault.Target)
+			"target must be worker:STAGE, worker:*, dispatcher:STAGE, leader, follower or gateway, got %q", fault.Target)
 	}
 	switch fault.Kind {
 	case FaultKill, FaultWipe, FaultRollback, FaultPause, FaultPartition:
 	case FaultSlow:
 		v.require(role == TargetWorker, "kind slow applies only to workers, got target %q", fault.Target)
 		v.checkPositive("factor", fault.Factor, maxFactor)
+	case FaultThrottle:
+		v.require(fault.Factor > 0 && fault.Factor < 1, "factor of a throttle must be above 0 and below 1, got %.12g", fault.Factor)
 	default:
-		v.require(false, "kind must be kill, wipe, rollback, pause, partition or slow, got %q", fault.Kind)
+		v.require(false, "kind must be kill, wipe, rollback, pause, partition, throttle or slow, got %q", fault.Kind)
 	}
 }

@@ -46,6 +46,10 @@ type Stage struct {
 	Effect   string `json:"effect"`
 	MaxBatch int    `json:"max_batch"`
 	Cost     Cost   `json:"cost"`
+	// OutputBytes, if not nil, is the size of the stage's output in place of PayloadBytes.
+	OutputBytes *int `json:"output_bytes,omitempty"`
+	// Group fuses the stage with the adjacent ones that have the same value.
+	Group string `json:"group,omitempty"`
 }
 
 // Cost is a stage's true cost curve; Replica evaluates it.
@@ -132,6 +136,14 @@ const (
 // EffectMode returns the stage's effect as the protocol's enumeration.
 func (s *Stage) EffectMode() pb.EffectMode { return config.ParseEffect(s.Effect) }
 
+// GetOutputBytes returns the size of the output of the stage with index stage.
+func (w *Workload) GetOutputBytes(stage int) int {
+	if outputBytes := w.Stages[stage].OutputBytes; outputBytes != nil {
+		return *outputBytes
+	}
+	return w.PayloadBytes
+}
+
 // Deadline returns the time from a request's scheduled send to its due outcome.
 func (s *Stream) Deadline() time.Duration { return fromMilliseconds(s.DeadlineMs) }
 
@@ -184,16 +196,7 @@ func (w *Workload) ScaleTime(factor float64) *Workload {
 
 // Chain returns all that a cluster may know about the workload. It has no tokens.
 func (w *Workload) Chain(policy string) *pb.Chain {
-	chain := &pb.Chain{Version: 1, Policy: policy}
-	for _, stage := range w.Stages {
-		chain.Stages = append(chain.Stages, &pb.Stage{
-			Name:        stage.Name,
-			Effect:      stage.EffectMode(),
-			MaxBatch:    uint32(stage.MaxBatch),
-			TimeoutUs:   StageTimeout.Microseconds(),
-			MaxAttempts: MaxAttempts,
-		})
-	}
+	chain := &pb.Chain{Version: 1, Policy: policy, Stages: w.listChainStages()}
 	for _, stream := range w.Streams {
 		chain.Streams = append(chain.Streams, &pb.Stream{
 			Name:          stream.Name,
@@ -204,6 +207,20 @@ func (w *Workload) Chain(policy string) *pb.Chain {
 		})
 	}
 	return chain
+}
+
+func (w *Workload) listChainStages() (stages []*pb.Stage) {
+	for _, stage := range w.Stages {
+		stages = append(stages, &pb.Stage{
+			Name:        stage.Name,
+			Effect:      stage.EffectMode(),
+			MaxBatch:    uint32(stage.MaxBatch),
+			TimeoutUs:   StageTimeout.Microseconds(),
+			MaxAttempts: MaxAttempts,
+			Group:       stage.Group,
+		})
+	}
+	return stages
 }
 
 func fromSeconds(seconds float64) time.Duration {
