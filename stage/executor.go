@@ -10,40 +10,78 @@ import (
 	"strings"
 	"time"
 
-	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
 
-const (
-	// Error messages are retained with outcomes, which must stay small.
-	maxErrorBytes = 1024
-	// maxResultBytes leaves room in a frame for the errors of the other items.
-	maxResultBytes = transport.MaxFrameBytes / 2
-)
+// member is one stage of what a replica runs.
+type member struct {
+	name    string
+	handler Handler
+}
 
-// executor adapts a Handler to the worker runtime, and enforces its contract.
+// executor adapts the handlers of a stage or a group to the worker runtime, and
+// enforces their contract.
 type executor struct {
-	handler   Handler
+	members   []member
 	clusterID string
-	stageName string
 	logger    *slog.Logger
 	accepts   wire.AcceptDecoder
 }
 
 func (e *executor) CheckReadiness(ctx context.Context) error {
-	if checker, hasCheck := e.handler.(ReadinessChecker); hasCheck {
-		return checker.CheckReadiness(ctx)
+	for _, member := range e.members {
+		if checker, hasCheck := member.handler.(ReadinessChecker); hasCheck {
+			if err := checker.CheckReadiness(ctx); err != nil {
+				return fmt.Errorf("stage %q: %w", member.name, err)
+			}
+		}
 	}
 	return nil
 }
 
+// ExecuteBatch passes the batch through each member in turn. An item leaves it at the
+// first member that does not pass it on.
+//
+// If a later member is unavailable, the batch is returned as if it had not started.
+// That is safe because every stage of a group may run twice.
 func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalTime time.Time) (*wire.BatchResult, error) {
-	items, err := e.decodeItems(batch, arrivalTime)
-	if err != nil {
-		return nil, err
+	if !batch.HasEqualColumns() {
+		return nil, fmt.Errorf("the columns of batch %d differ in length", batch.Id)
 	}
-	results, err := e.callHandler(ctx, items)
+	encoded := wire.NewGroupResult(len(batch.Accepts), len(e.members))
+	// Until an item has left, its output is the next member's input.
+	copy(encoded.Outputs, batch.Inputs)
+	remaining := make([]int, len(batch.Accepts))
+	for index := range remaining {
+		remaining[index] = index
+	}
+	for index := 0; index < len(e.members) && len(remaining) > 0; index++ {
+		startTime := time.Now()
+		items, err := e.decodeItems(batch, arrivalTime, e.members[index].name, remaining, encoded.Outputs)
+		if err != nil {
+			return nil, err
+		}
+		results, err := e.runMember(ctx, e.members[index], items)
+		if err != nil {
+			return nil, err
+		}
+		for position, item := range remaining {
+			e.encodeResult(encoded, item, index, &results[position])
+		}
+		remaining = slices.DeleteFunc(remaining, func(item int) bool { return encoded.Statuses[item] != wire.ItemStatus_ITEM_STATUS_SUCCEEDED })
+		if len(e.members) > 1 {
+			encoded.StageRunUs[index] = time.Since(startTime).Microseconds()
+		}
+	}
+	if droppedCount := limitResultSize(encoded); droppedCount > 0 {
+		e.logger.Warn("results did not fit into one message and will be computed again; lower max_batch", "items", droppedCount, "limit_bytes", maxResultBytes)
+	}
+	return encoded, nil
+}
+
+// runMember returns a result for each item, or ErrUnavailable.
+func (e *executor) runMember(ctx context.Context, member member, items []Item) ([]Result, error) {
+	results, err := e.callHandler(ctx, member.handler, items)
 	if errors.Is(err, ErrUnavailable) {
 		return nil, err
 	}
@@ -51,36 +89,31 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		err = fmt.Errorf("handler returned %d results for %d items", len(results), len(items))
 	}
 	if err != nil {
-		e.logger.Warn("a batch is in doubt", "items", len(items), "error", err)
+		e.logger.Warn("a batch is in doubt", "stage", member.name, "items", len(items), "error", err)
 		// The cause may quote one request, and a batch mixes streams.
 		if len(items) > 1 {
 			err = errors.New("handler failed for the whole batch; see the worker's log")
 		}
-		results = make([]Result, len(items))
-		for index := range results {
-			results[index].Err = InDoubt(err)
-		}
+		results = slices.Repeat([]Result{{Err: InDoubt(err)}}, len(items))
 	}
-	return encodeResults(results), nil
+	return results, nil
 }
 
-func (e *executor) callHandler(ctx context.Context, items []Item) (results []Result, err error) {
+func (e *executor) callHandler(ctx context.Context, handler Handler, items []Item) (results []Result, err error) {
 	defer recoverPanic(e.logger, &err)
-	return e.handler.HandleBatch(ctx, items)
+	return handler.HandleBatch(ctx, items)
 }
 
-func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time) ([]Item, error) {
-	if !batch.HasEqualColumns() {
-		return nil, fmt.Errorf("the columns of batch %d differ in length", batch.Id)
-	}
-	items := make([]Item, len(batch.Accepts))
+// decodeItems returns the items of batch at indexes, as the stage called stageName sees them.
+func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time, stageName string, indexes []int, inputs [][]byte) ([]Item, error) {
+	items := make([]Item, len(indexes))
 	// All keys of a batch share one allocation, which a Builder only appends to.
 	var keys strings.Builder
 	const typicalIDBytes = 32
-	keys.Grow(len(items) * (len(e.clusterID) + len(e.stageName) + typicalIDBytes))
+	keys.Grow(len(items) * (len(e.clusterID) + len(stageName) + typicalIDBytes))
 	var scratch [64]byte
-	for index, encoded := range batch.Accepts {
-		source, err := e.accepts.Decode(encoded)
+	for position, index := range indexes {
+		source, err := e.accepts.Decode(batch.Accepts[index])
 		if err != nil {
 			return nil, fmt.Errorf("decode item %d of batch %d: %w", index, batch.Id, err)
 		}
@@ -92,51 +125,17 @@ func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time) ([]Item
 		keys.WriteByte(':')
 		keys.Write(id)
 		keys.WriteByte(':')
-		keys.WriteString(e.stageName)
+		keys.WriteString(stageName)
 		key, request := keys.String()[keyStart:], source.Request
-		items[index] = Item{
+		items[position] = Item{
 			RequestID: key[len(e.clusterID)+1:][:len(id)], IdempotencyKey: key,
 			Stream: request.GetStream(), Key: request.GetKey(),
 			// The decoder leaves the following items in these slices' spare capacity.
-			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(batch.Inputs[index]),
+			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(inputs[index]),
 			SizeBytes: request.GetSizeBytes(), Type: request.GetType(),
 			Deadline: arrivalTime.Add(time.Duration(batch.BudgetsUs[index]) * time.Microsecond),
 			Attempt:  int(batch.Attempts[index]), Traceparent: request.GetTraceparent(),
 		}
 	}
 	return items, nil
-}
-
-func encodeResults(results []Result) *wire.BatchResult {
-	encoded, totalBytes := wire.NewBatchResult(len(results)), 0
-	for index, result := range results {
-		switch sizeBytes := len(result.Output) + len(result.Effect); {
-		case result.Err != nil:
-			encodeError(encoded, index, result.Err)
-		case max(len(result.Output), len(result.Effect)) > pb.MaxPayloadBytes:
-			encodeError(encoded, index, fmt.Errorf("output has %d bytes and effect has %d, limit is %d each; pass larger data by reference",
-				len(result.Output), len(result.Effect), pb.MaxPayloadBytes))
-		case totalBytes+sizeBytes > maxResultBytes:
-			// The item ran and its result is lost, so it is retried in a smaller batch.
-			encodeError(encoded, index, InDoubt(fmt.Errorf("the batch's results exceed %d bytes; lower max_batch", maxResultBytes)))
-		default:
-			totalBytes += sizeBytes
-			encoded.Outputs[index], encoded.Effects[index] = result.Output, result.Effect
-			if result.Final {
-				encoded.Statuses[index] = wire.ItemStatus_ITEM_STATUS_FINAL
-			}
-		}
-	}
-	return encoded
-}
-
-func encodeError(encoded *wire.BatchResult, index int, err error) {
-	status, message := wire.ItemStatus_ITEM_STATUS_FAILED, err.Error()
-	if _, isInDoubt := errors.AsType[inDoubtError](err); isInDoubt {
-		status = wire.ItemStatus_ITEM_STATUS_IN_DOUBT
-	} else if _, isRetryable := errors.AsType[retryableError](err); isRetryable {
-		status = wire.ItemStatus_ITEM_STATUS_RETRYABLE
-	}
-	encoded.Statuses[index] = status
-	encoded.Outputs[index] = []byte(strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], ""))
 }

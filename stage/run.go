@@ -3,12 +3,16 @@ package stage
 import (
 	"cmp"
 	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 
 	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/ops/config"
@@ -39,8 +43,10 @@ type Options struct {
 	ClusterDirectory string
 	// Name identifies the replica in logs and in `vireo status`.
 	Name string
-	// Stage is the stage's name in the chain.
+	// Stage is the name in the chain of the stage, or of a group of fused stages.
 	Stage string
+	// Members names the stages of the group, in order. It is empty for a single stage.
+	Members []string
 	// Cell is the index of the cell to serve.
 	Cell int
 	// Version names the handler's code. The cluster learns a cost model for each.
@@ -65,8 +71,35 @@ type Options struct {
 // been sent, and returns nil. It reconnects by itself. It returns an error for
 // invalid options, an unknown stage or a batch timeout.
 func Run(ctx context.Context, options Options, handler Handler) error {
+	if len(options.Members) > 0 {
+		return fmt.Errorf("%q is a group of the stages %q; call RunStages with a handler for each", options.Stage, options.Members)
+	}
+	return RunStages(ctx, options, map[string]Handler{options.Stage: handler})
+}
+
+// ListStages returns the names of the stages that the replica runs, in order.
+func (options Options) ListStages() []string {
+	if len(options.Members) > 0 {
+		return options.Members
+	}
+	return []string{options.Stage}
+}
+
+// RunStages is Run for a stage or a group, with the handlers by stage name. It uses those
+// that options.ListStages names, so one program can serve a chain however it is fused.
+//
+// A group runs each batch through its handlers in turn. An item that is retryable or in
+// doubt at any of them runs the whole group again, and the effects of that attempt are dropped.
+func RunStages(ctx context.Context, options Options, handlers map[string]Handler) error {
 	if options.ClusterDirectory == "" || options.Name == "" || options.Stage == "" {
 		return errors.New("ClusterDirectory, Name and Stage are required")
+	}
+	var members []member
+	for _, name := range options.ListStages() {
+		if handlers[name] == nil {
+			return fmt.Errorf("stage %q has no handler; there are handlers for %q", name, slices.Sorted(maps.Keys(handlers)))
+		}
+		members = append(members, member{name: name, handler: handlers[name]})
 	}
 	node, err := config.LoadNode(options.ClusterDirectory)
 	switch {
@@ -82,12 +115,12 @@ func Run(ctx context.Context, options Options, handler Handler) error {
 	logger := cmp.Or(options.Logger, slog.Default())
 	return worker.Run(ctx, worker.Config{
 		Hello: &wire.WorkerHello{
-			Name: options.Name, Incarnation: rand.Uint64(), Stage: options.Stage, Version: options.Version,
+			Name: options.Name, Incarnation: rand.Uint64(), Stage: options.Stage, Members: options.Members, Version: options.Version,
 			Cell: uint32(options.Cell), Pool: uint32(options.Pool),
 		},
 		Dialer:        transport.Dialer{Credentials: node.Credentials, Proxy: options.DialProxy, DialSocket: rawio.Dial},
 		Addresses:     node.Cells[options.Cell].ListAddresses(),
-		Executor:      &executor{handler: handler, clusterID: node.ClusterID, stageName: options.Stage, logger: logger},
+		Executor:      &executor{members: members, clusterID: node.ClusterID, logger: logger},
 		AsyncResults:  options.AsyncResults,
 		OnStateChange: options.OnStateChange,
 		Logger:        logger,
@@ -95,8 +128,9 @@ func Run(ctx context.Context, options Options, handler Handler) error {
 }
 
 // LoadOptions returns the options that `vireo up` passes to a stage's command in
-// VIREO_CLUSTER_DIR, VIREO_NAME, VIREO_STAGE, VIREO_CELL, VIREO_VERSION and
-// VIREO_DIAL_PROXY. The first three are required.
+// VIREO_CLUSTER_DIR, VIREO_NAME, VIREO_STAGE, VIREO_MEMBERS, VIREO_CELL,
+// VIREO_VERSION and VIREO_DIAL_PROXY. The first three are required. VIREO_MEMBERS
+// is comma-separated, with the quoting of CSV.
 func LoadOptions() (Options, error) {
 	options := Options{
 		ClusterDirectory: os.Getenv("VIREO_CLUSTER_DIR"),
@@ -109,6 +143,11 @@ func LoadOptions() (Options, error) {
 		return options, errors.New("VIREO_CLUSTER_DIR, VIREO_NAME and VIREO_STAGE must be set")
 	}
 	var err error
+	if members := os.Getenv("VIREO_MEMBERS"); members != "" {
+		if options.Members, err = csv.NewReader(strings.NewReader(members)).Read(); err != nil {
+			return options, fmt.Errorf("VIREO_MEMBERS: %w", err)
+		}
+	}
 	if options.Cell, err = strconv.Atoi(cmp.Or(os.Getenv("VIREO_CELL"), "0")); err != nil {
 		return options, fmt.Errorf("VIREO_CELL: %w", err)
 	}

@@ -32,6 +32,11 @@ type fixture struct {
 
 func startReplica(t *testing.T, handler stage.Handler) *fixture {
 	t.Helper()
+	return startStages(t, nil, map[string]stage.Handler{"scan": handler})
+}
+
+func startStages(t *testing.T, members []string, handlers map[string]stage.Handler) *fixture {
+	t.Helper()
 	t.Parallel()
 	logger, directory := slog.New(slog.DiscardHandler), t.TempDir()
 	cell, err := stubcell.Start(directory, 2, logger)
@@ -39,9 +44,9 @@ func startReplica(t *testing.T, handler stage.Handler) *fixture {
 	t.Cleanup(cell.Close)
 	ctx, drain := context.WithCancel(t.Context())
 	f := &fixture{T: t, cell: cell, drain: drain, exit: make(chan error, 1)}
-	options := stage.Options{ClusterDirectory: directory, Name: "w", Stage: "scan", Version: "v2", Logger: logger}
+	options := stage.Options{ClusterDirectory: directory, Name: "w", Stage: "scan", Members: members, Version: "v2", Logger: logger}
 	options.OnStateChange = func(state stage.State) { f.state.Store(state) }
-	go func() { f.exit <- stage.Run(ctx, options, handler) }()
+	go func() { f.exit <- stage.RunStages(ctx, options, handlers) }()
 	f.acceptLink(1)
 	f.acceptLink(0)
 	require.Equal(t, stage.StateNoLeader, f.state.Load())

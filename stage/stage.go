@@ -1,4 +1,5 @@
-// Package stage turns a Go function into one replica of a Vireo stage.
+// Package stage turns a Go function into one replica of a Vireo stage, or several
+// functions into one replica of a group of fused stages.
 //
 // A replica receives batches from its cell's leader and runs them one at a
 // time. What happens to an item depends on how its attempt ends:
@@ -35,7 +36,7 @@ type Item struct {
 	// SizeBytes and Type describe the document that Payload refers to.
 	SizeBytes int64
 	Type      string
-	// Deadline is the end of this stage's share of the request's deadline. It is
+	// Deadline is the end of this stage's or its group's share of the request's deadline. It is
 	// advice: an item that is past it must still be processed.
 	Deadline time.Time
 	// Attempt counts this request's attempts at this stage, from 1.

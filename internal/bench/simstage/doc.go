@@ -8,8 +8,9 @@
 //
 // # Padding
 //
-// pad(prefix, seed) extends prefix to payload_bytes with the SplitMix64 words
-// of seed, truncating the last word; a longer prefix is left as it is. The
+// pad(prefix, seed) extends prefix to payload_bytes, or an output to its stage's
+// output_bytes, with the SplitMix64 words of seed,
+// truncating the last word; a longer prefix is left as it is. The
 // padding is incompressible, so that storage measurements are not flattered.
 //
 //	seed += 0x9e3779b97f4a7c15

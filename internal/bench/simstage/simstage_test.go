@@ -49,8 +49,9 @@ func startHandler(t *testing.T, stageName string, options WorkerOptions) *handle
 	var err error
 	options.Workload, err = workload.Parse([]byte(testWorkload))
 	require.NoError(t, err)
-	h, err := newHandler(stageName, "w", options)
+	handlers, err := newHandlers(stageName, "w", options)
 	require.NoError(t, err)
+	h := handlers[0]
 	t.Cleanup(func() { require.NoError(t, h.close()) })
 	go h.subscription.run(t.Context())
 	require.NoError(t, h.CheckReadiness(t.Context()))

@@ -21,44 +21,58 @@ type WorkerOptions struct {
 	Crash func()
 }
 
-// RunWorker serves the stage that replica names, as stage.Run does.
+// RunWorker serves the stage or group that replica names, as stage.RunStages does.
 func RunWorker(ctx context.Context, replica stage.Options, options WorkerOptions) error {
-	h, err := newHandler(replica.Stage, replica.Name, options)
+	members, err := newHandlers(replica.Stage, replica.Name, options)
 	if err != nil {
 		return err
+	}
+	handlers := map[string]stage.Handler{}
+	for _, h := range members {
+		name := options.Workload.Stages[h.stageIndex].Name
+		if handlers[name] = h; len(members) > 1 {
+			replica.Members = append(replica.Members, name)
+		}
 	}
 	// The subscription outlives a drain, whose batches are reported too.
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	go h.subscription.run(background)
-	if err := stage.Run(ctx, replica, h); err != nil {
-		return err // the handler may still be running
+	go members[0].subscription.run(background)
+	if err := stage.RunStages(ctx, replica, handlers); err != nil {
+		return err // a handler may still be running
 	}
-	h.subscription.reportTimes(0)
-	return h.close()
+	members[0].subscription.reportTimes(0)
+	return members[0].close()
 }
 
-func newHandler(stageName, workerName string, options WorkerOptions) (*handler, error) {
-	stageIndex := options.Workload.FindStage(stageName)
-	if stageIndex < 0 {
-		return nil, fmt.Errorf("stage %q is not in workload %q", stageName, options.Workload.Name)
+// newHandlers returns a handler for each stage of a unit. They run one at a time, and share
+// the replica's speed, timer and connections.
+func newHandlers(unitName, workerName string, options WorkerOptions) (handlers []*handler, err error) {
+	w := options.Workload
+	unitIndex := w.FindUnit(unitName)
+	if unitIndex < 0 {
+		return nil, fmt.Errorf("stage %q is not in workload %q", unitName, w.Name)
 	}
-	h := &handler{
-		workload:     options.Workload,
-		stageIndex:   stageIndex,
-		effectMode:   options.Workload.Stages[stageIndex].EffectMode(),
-		replica:      options.Workload.NewReplica(stageIndex, options.ReplicaIndex),
+	shared := handler{
+		workload:     w,
+		replica:      w.NewReplica(unitIndex, options.ReplicaIndex),
 		subscription: &subscription{endpoint: options.Index, workerName: workerName},
 		index:        &indexClient{endpoint: options.Index},
 		crash:        options.Crash,
 	}
-	var err error
 	if !options.BurnsCPU {
-		h.timer, err = rawio.NewTimer()
+		shared.timer, err = rawio.NewTimer()
 	}
-	return h, err
+	unit := w.ListUnits()[unitIndex]
+	for member := range unit.Stages {
+		h := shared
+		h.member, h.stageIndex, h.effectMode = member, unit.First+member, unit.Stages[member].EffectMode()
+		handlers = append(handlers, &h)
+	}
+	return handlers, err
 }
 
+// close releases what the handlers of a unit share.
 func (h *handler) close() error {
 	h.index.disconnect()
 	if h.timer == nil {

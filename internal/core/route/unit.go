@@ -9,8 +9,15 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "example.com/vireo/api/vireov1"
 )
+
+// MaxAtMostOnceBatch limits the batches of an at_most_once stage, so that their results fit
+// one message even if every output has pb.MaxPayloadBytes. Any other stage can compute the
+// results that did not fit again.
+const MaxAtMostOnceBatch = 192
 
 // Unit is a stage without a group, or a run of adjacent stages with the same group.
 type Unit struct {
@@ -27,6 +34,10 @@ func ListUnits(chain *pb.Chain) []Unit {
 	var units []Unit
 	for index, stage := range chain.GetStages() {
 		switch group := stage.GetGroup(); {
+		case group == "" && exceedsBatchLimit(stage):
+			limited := proto.CloneOf(stage)
+			limited.MaxBatch = MaxAtMostOnceBatch
+			units = append(units, Unit{Stage: limited, First: index, Count: 1})
 		case group == "":
 			units = append(units, Unit{Stage: stage, First: index, Count: 1})
 		case index > 0 && chain.Stages[index-1].GetGroup() == group:
@@ -38,6 +49,10 @@ func ListUnits(chain *pb.Chain) []Unit {
 		}
 	}
 	return units
+}
+
+func exceedsBatchLimit(stage *pb.Stage) bool {
+	return stage.GetEffect() == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE && stage.GetMaxBatch() > MaxAtMostOnceBatch
 }
 
 func (u *Unit) addMember(member *pb.Stage) {
@@ -62,7 +77,7 @@ func (u Unit) ListMemberNames(chain *pb.Chain) []string {
 // FuseChain returns chain with a stage for each unit, as the scheduler and admission
 // see it. It shares everything else with chain. Fusing the result changes nothing.
 func FuseChain(chain *pb.Chain) *pb.Chain {
-	if !slices.ContainsFunc(chain.GetStages(), func(stage *pb.Stage) bool { return stage.GetGroup() != "" }) {
+	if !slices.ContainsFunc(chain.GetStages(), func(stage *pb.Stage) bool { return stage.GetGroup() != "" || exceedsBatchLimit(stage) }) {
 		return chain
 	}
 	fused := &pb.Chain{Version: chain.Version, Streams: chain.Streams, Tokens: chain.Tokens, Policy: chain.Policy}

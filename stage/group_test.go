@@ -1,0 +1,135 @@
+package stage_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/stage"
+)
+
+var memberNames = []string{"a", "b", "c"}
+
+func startGroup(t *testing.T, newHandler func(name string) stage.Handler) *fixture {
+	t.Helper()
+	handlers := map[string]stage.Handler{"unused": nil}
+	for _, name := range memberNames {
+		handlers[name] = newHandler(name)
+	}
+	return startStages(t, memberNames, handlers)
+}
+
+// newAppender appends its name to the input, unless the payload scripts another end at this stage.
+func newAppender(name string) stage.Handler {
+	return stage.PerItem(1, func(_ context.Context, item stage.Item) stage.Result {
+		result := stage.Result{Output: append(item.Input, name...), Effect: []byte(item.IdempotencyKey[strings.LastIndex(item.IdempotencyKey, ":"):])}
+		switch string(item.Payload) {
+		case "final at " + name:
+			result.Final = true
+		case "fails at " + name:
+			result.Err = errors.New("cause")
+		case "retries at " + name:
+			result.Err = stage.Retryable(errors.New("cause"))
+		case "panics at " + name:
+			panic("deliberate")
+		case "sleeps at " + name:
+			time.Sleep(20 * time.Millisecond)
+		}
+		return result
+	})
+}
+
+func TestGroupReportsEachItemAtTheMemberWhereItEnded(t *testing.T) {
+	f := startGroup(t, newAppender)
+	f.send(0, newBatch(1, 1, "fails at a", "sleeps at b", "final at b", "fails at c", "retries at b", "panics at c"))
+	result := f.expectResult(0, 1)
+	require.True(t, result.HasShape(6, 3))
+	var actual []string
+	for item, status := range result.Statuses {
+		actual = append(actual, fmt.Sprintf("%d %s %q %s", result.GetEnteredCount(item), strings.TrimPrefix(status.String(), "ITEM_STATUS_"),
+			slices.Concat(result.GetEffect(item, 0), result.GetEffect(item, 1), result.GetEffect(item, 2)), result.Outputs[item]))
+	}
+	require.Equal(t, []string{
+		`1 FAILED "" cause`,
+		`3 SUCCEEDED ":a:b:c" abc`,
+		`2 FINAL ":a:b" ab`,
+		`3 FAILED ":a:b" cause`,
+		`2 RETRYABLE "" in stage "b": cause`,
+		`3 IN_DOUBT "" in stage "c": handler panicked: string`,
+	}, actual)
+	require.GreaterOrEqual(t, result.GetMemberRunUs(1), int64(20_000))
+	require.LessOrEqual(t, result.GetMemberRunUs(0)+result.GetMemberRunUs(1)+result.GetMemberRunUs(2), result.RunUs)
+}
+
+func TestGroupSkipsMembersThatNoItemReaches(t *testing.T) {
+	f := startGroup(t, func(name string) stage.Handler {
+		return stage.HandlerFunc(func(context.Context, []stage.Item) ([]stage.Result, error) {
+			if name != "a" {
+				t.Errorf("stage %q was called", name)
+			}
+			return []stage.Result{{Final: true}}, nil
+		})
+	})
+	f.send(0, newBatch(1, 1, "x"))
+	require.True(t, f.expectResult(0, 1).HasShape(1, 3))
+}
+
+func TestUnavailableMemberReturnsTheWholeBatch(t *testing.T) {
+	f := startGroup(t, func(name string) stage.Handler {
+		if name != "c" {
+			return newAppender(name)
+		}
+		return stage.HandlerFunc(func(context.Context, []stage.Item) ([]stage.Result, error) { return nil, stage.ErrUnavailable })
+	})
+	f.send(0, newBatch(1, 1, "x"))
+	f.expectRevoked(0, 1)
+}
+
+func TestGroupNeedsAHandlerForEachMember(t *testing.T) {
+	t.Setenv("VIREO_CLUSTER_DIR", t.TempDir())
+	t.Setenv("VIREO_NAME", "w")
+	t.Setenv("VIREO_STAGE", "parse")
+	t.Setenv("VIREO_MEMBERS", `a,"b,c"`)
+	options, err := stage.LoadOptions()
+	require.NoError(t, err)
+	require.ErrorContains(t, stage.Run(t.Context(), options, newAppender("a")), "call RunStages")
+	require.ErrorContains(t, stage.RunStages(t.Context(), options, map[string]stage.Handler{"a": newAppender("a")}), `stage "b,c" has no handler`)
+}
+
+func TestLargestBatchOfLongErrorsIsDelivered(t *testing.T) {
+	failure := stage.Result{Err: errors.New(strings.Repeat("x", 2000))}
+	f := startReplica(t, stage.HandlerFunc(func(_ context.Context, items []stage.Item) ([]stage.Result, error) {
+		return slices.Repeat([]stage.Result{failure}, len(items)), nil
+	}))
+	f.send(0, newBatch(1, 1, make([]string, 1<<16)...))
+	statuses := f.expectResult(0, 1).Statuses
+	require.Equal(t, []wire.ItemStatus{failed, inDoubt}, slices.Compact(statuses))
+}
+
+func TestGroupWithLargeEffectsIsDelivered(t *testing.T) {
+	data := make([]byte, pb.MaxPayloadBytes)
+	f := startGroup(t, func(string) stage.Handler {
+		return stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: data, Effect: data} })
+	})
+	f.send(0, newBatch(1, 1, make([]string, 100)...))
+	result := f.expectResult(0, 1)
+	require.True(t, result.HasShape(100, 3))
+	require.Equal(t, []wire.ItemStatus{succeeded, inDoubt}, slices.Compact(result.Statuses))
+}
+
+func TestAtMostOnceBatchNeverLosesAResult(t *testing.T) {
+	chain := &pb.Chain{Stages: []*pb.Stage{{Effect: pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE, MaxBatch: 1000}}}
+	output := make([]byte, pb.MaxPayloadBytes)
+	f := startReplica(t, stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: output} }))
+	f.send(0, newBatch(1, 1, make([]string, route.FuseChain(chain).Stages[0].MaxBatch)...))
+	require.Equal(t, []wire.ItemStatus{succeeded}, slices.Compact(f.expectResult(0, 1).Statuses))
+}

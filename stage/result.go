@@ -1,0 +1,89 @@
+package stage
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	// Error messages are retained with outcomes, which must stay small.
+	maxErrorBytes = 1024
+	// maxResultBytes limits a result's outputs, effects and error messages. The rest of a
+	// frame holds the field headers of the largest batch, and oversizeMessage for each item.
+	maxResultBytes  = transport.MaxFrameBytes / 4 * 3
+	oversizeMessage = "the batch's results are too large; lower max_batch"
+)
+
+// encodeResult stores what the member with index member returned for item.
+func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, result *Result) {
+	if len(e.members) > 1 {
+		encoded.EnteredStages[item]++
+	}
+	err := result.Err
+	if err == nil && max(len(result.Output), len(result.Effect)) > pb.MaxPayloadBytes {
+		err = fmt.Errorf("output has %d bytes and effect has %d, limit is %d each; pass larger data by reference",
+			len(result.Output), len(result.Effect), pb.MaxPayloadBytes)
+	}
+	if err == nil {
+		encoded.Outputs[item], getEffects(encoded, item)[member] = result.Output, result.Effect
+		if result.Final {
+			encoded.Statuses[item] = wire.ItemStatus_ITEM_STATUS_FINAL
+		}
+		return
+	}
+	status, message := classifyError(err), err.Error()
+	if status != wire.ItemStatus_ITEM_STATUS_FAILED && len(e.members) > 1 {
+		// The cluster reports exhausted attempts under the group's name.
+		message = fmt.Sprintf("in stage %q: %s", e.members[member].name, message)
+	}
+	encodeError(encoded, item, status, message)
+}
+
+func getEffects(encoded *wire.BatchResult, item int) [][]byte {
+	memberCount := encoded.GetMemberCount()
+	return encoded.Effects[item*memberCount:][:memberCount]
+}
+
+func classifyError(err error) wire.ItemStatus {
+	if _, isInDoubt := errors.AsType[inDoubtError](err); isInDoubt {
+		return wire.ItemStatus_ITEM_STATUS_IN_DOUBT
+	}
+	if _, isRetryable := errors.AsType[retryableError](err); isRetryable {
+		return wire.ItemStatus_ITEM_STATUS_RETRYABLE
+	}
+	return wire.ItemStatus_ITEM_STATUS_FAILED
+}
+
+// encodeError keeps the effects of earlier members only if the failure is final.
+func encodeError(encoded *wire.BatchResult, item int, status wire.ItemStatus, message string) {
+	encoded.Statuses[item] = status
+	encoded.Outputs[item] = []byte(strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], ""))
+	if status != wire.ItemStatus_ITEM_STATUS_FAILED {
+		clear(getEffects(encoded, item))
+	}
+}
+
+// limitResultSize makes encoded fit a frame, and returns the number of items whose results
+// it dropped. They are in doubt, so they run again in smaller batches. One item always fits,
+// and so does a batch of an at_most_once stage, which route.MaxAtMostOnceBatch limits.
+func limitResultSize(encoded *wire.BatchResult) (droppedCount int) {
+	totalBytes := 0
+	for item, output := range encoded.Outputs {
+		sizeBytes := len(output)
+		for _, effect := range getEffects(encoded, item) {
+			sizeBytes += len(effect)
+		}
+		if totalBytes+sizeBytes <= maxResultBytes {
+			totalBytes += sizeBytes
+			continue
+		}
+		encodeError(encoded, item, wire.ItemStatus_ITEM_STATUS_IN_DOUBT, oversizeMessage)
+		droppedCount++
+	}
+	return droppedCount
+}
