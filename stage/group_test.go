@@ -91,6 +91,7 @@ func TestUnavailableMemberReturnsTheWholeBatch(t *testing.T) {
 		return stage.HandlerFunc(func(context.Context, []stage.Item) ([]stage.Result, error) { return nil, stage.ErrUnavailable })
 	})
 	f.send(0, newBatch(1, 1, "x"))
+	f.expectDrain(0)
 	f.expectRevoked(0, 1)
 }
 
