@@ -13,7 +13,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/control"
-	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/planning/baseline"
 )
 
 // adminTimeout is long enough for a leader election in every cell.
@@ -46,7 +46,7 @@ func loadChain(path string) (*pb.Chain, error) {
 		return nil, err
 	}
 	chain := file.Chain()
-	if err := provision.CheckChain(chain); err != nil {
+	if _, err := baseline.ParsePolicy(chain.Policy); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return chain, nil

@@ -8,6 +8,7 @@ import (
 
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/planning/baseline"
 )
 
 const initSummary = `Created the cluster in %s. Copy each part to where it is used:
@@ -34,6 +35,9 @@ cluster file that lists its cells. It never overwrites an existing cluster.`,
 	return attachProvisioning(command, func(file *config.File, layout provision.Layout) error {
 		if len(file.Cells) == 0 {
 			return errors.New(`the key cells is required, with the name and address of each log node; "vireo up" runs a local cluster without it`)
+		}
+		if _, err := baseline.ParsePolicy(file.Policy); err != nil {
+			return err
 		}
 		if err := provision.Create(layout, provision.Options{Chain: file.Chain(), Cells: file.Cells, GatewayHosts: file.Gateways.Hosts}); err != nil {
 			return err

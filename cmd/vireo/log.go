@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/goruntime"
 )
@@ -18,7 +19,7 @@ const (
 )
 
 func newLogCommand() *cobra.Command {
-	var options cell.Options
+	options := cell.Options{ParsePolicy: baseline.ParsePolicy}
 	command := &cobra.Command{
 		Use:   "log --cluster-dir DIR --name NAME --data-dir DIR",
 		Short: "Run one log node",

@@ -26,7 +26,8 @@ func TestCellStateDecidesWhetherAGrantAdmits(t *testing.T) {
 			core, err := scheduler.New(scheduler.Config{Chain: newTestChain()})
 			require.NoError(t, err)
 			for range test.workerCount {
-				core.AddWorker(0, scheduler.WorkerOptions{})
+				core.Stage(0).AddWorker(0, scheduler.WorkerOptions{})
+				core.Schedule(0)
 			}
 			test.state.Model, test.state.Load = core.CostModel(), core.Load(time.Second)
 			gate := newTestGate()
@@ -44,7 +45,8 @@ func admitFromNewLeader(t *testing.T, duration time.Duration) (refusalCount int)
 	chain.Streams[0].DeadlineUs = 200_000
 	core, err := scheduler.New(scheduler.Config{Chain: chain, Model: encodeModel(t)})
 	require.NoError(t, err)
-	core.AddWorker(0, scheduler.WorkerOptions{})
+	core.Stage(0).AddWorker(0, scheduler.WorkerOptions{})
+	core.Schedule(0)
 	gate, controller := NewGate(), NewController(chain, 1)
 	gate.Reset(chain)
 	for now := time.Second; now < time.Second+duration; now += DemandInterval {
@@ -66,7 +68,8 @@ func TestNewLeaderAdmitsReservedTrafficWhileItsWorkersJoin(t *testing.T) {
 func TestRequestsOfAColdGateDoNotLowerTheCostOfTheirStream(t *testing.T) {
 	core, err := scheduler.New(scheduler.Config{Chain: newTestChain(), Model: encodeModel(t)})
 	require.NoError(t, err)
-	core.AddWorker(0, scheduler.WorkerOptions{})
+	core.Stage(0).AddWorker(0, scheduler.WorkerOptions{})
+	core.Schedule(0)
 	gate, controller := newTestGate(), NewController(newTestChain(), 1)
 	installCredit(gate, time.Second, &wire.StreamCredit{BorrowLimit: 1}, nil)
 	controller.Grant(time.Second, 2, &wire.Demand{}, State{Model: core.CostModel(), Load: core.Load(time.Second)})

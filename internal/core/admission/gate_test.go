@@ -21,16 +21,16 @@ func newTestChain() *pb.Chain {
 // encodeModel returns a warm model whose batches take 40 ms plus 10 ms an item.
 func encodeModel(t *testing.T) []byte {
 	t.Helper()
-	model := predictor.NewModel(1)
+	model := predictor.NewModel()
 	document := model.DescribeDocument(1000, "")
 	for index := range 200 {
 		documents := make([]predictor.Document, 1+index%8)
 		for item := range documents {
 			documents[item] = document
 		}
-		model.Primary(0).Observe(documents, &predictor.Replica{}, time.Duration(40+10*len(documents))*time.Millisecond)
+		model.Primary().Observe(documents, &predictor.Replica{}, time.Duration(40+10*len(documents))*time.Millisecond)
 	}
-	data, err := model.TakeSnapshot().MarshalBinary()
+	data, err := predictor.NewSnapshot(model.TakeSnapshot()).MarshalBinary()
 	require.NoError(t, err)
 	return data
 }

@@ -12,18 +12,17 @@
 // except for Snapshot, which is immutable.
 package predictor
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // maxVersions bounds the profiles kept per stage.
 const maxVersions = 8
 
-// Model holds the cost profiles of one chain.
+// Model holds the cost profiles of one stage.
 type Model struct {
-	types  typeTable
-	stages []stageProfiles
-}
-
-type stageProfiles struct {
+	types typeTable
 	// primary is the profile that describes the stage as a whole. It is never nil.
 	primary *Profile
 	// versions is ordered from the least to the most recently requested.
@@ -31,74 +30,85 @@ type stageProfiles struct {
 }
 
 // NewModel returns a model without observations.
-func NewModel(stageCount int) *Model {
-	model := &Model{types: newTypeTable(), stages: make([]stageProfiles, stageCount)}
-	for i := range model.stages {
-		model.stages[i].primary = newProfile(newPriorCurve(), 0)
-	}
-	return model
+func NewModel() *Model {
+	return &Model{types: newTypeTable(), primary: newProfile(newPriorCurve(), 0)}
 }
 
-// RestoreModel returns a model that starts from the curves of snapshot.
-func RestoreModel(snapshot Snapshot) *Model {
-	model := NewModel(len(snapshot.stages))
+// Restore replaces the type names, the primary profile and every other profile
+// that is not warm by snapshot. Pointers to profiles stay valid.
+func (m *Model) Restore(snapshot *StageSnapshot) {
+	m.types = newTypeTable()
 	for slot, name := range snapshot.typeNames {
-		model.types.assign(uint8(slot), name)
+		m.types.assign(uint8(slot), name)
 	}
-	for i, stage := range snapshot.stages {
-		model.stages[i].primary = restoreProfile(stage)
+	m.primary.restore(&snapshot.record)
+	for _, profile := range m.versions {
+		if !profile.IsWarm() {
+			profile.restore(&snapshot.record)
+		}
 	}
-	return model
 }
 
-// DescribeDocument reduces a document to the features that profiles use.
+// DescribeDocument reduces a document to the features that this model's profiles use.
 func (m *Model) DescribeDocument(sizeBytes int64, documentType string) Document {
 	slot, reassigned := m.types.recordUse(documentType)
 	if reassigned {
-		for _, stage := range m.stages {
-			for _, profile := range stage.versions {
-				profile.resetType(slot)
-			}
+		for _, profile := range m.versions {
+			profile.resetType(slot)
 		}
 	}
 	return newDocument(sizeBytes, slot)
 }
 
-// Primary returns the profile that describes stage as a whole.
-func (m *Model) Primary(stage int) *Profile { return m.stages[stage].primary }
+// Primary returns the profile that describes the stage as a whole.
+func (m *Model) Primary() *Profile { return m.primary }
 
-// SetPrimary selects the profile that describes stage as a whole.
-func (m *Model) SetPrimary(stage int, profile *Profile) { m.stages[stage].primary = profile }
+// SetPrimary selects the profile that describes the stage as a whole.
+func (m *Model) SetPrimary(profile *Profile) { m.primary = profile }
 
-// ProfileOf returns the profile of the workers of stage that run version. A
-// new version starts from the primary curve, with the uncertainty reset.
-func (m *Model) ProfileOf(stage int, version string) *Profile {
-	profiles := &m.stages[stage]
-	profile := profiles.primary
-	index := slices.IndexFunc(profiles.versions, func(p *Profile) bool { return p.version == version })
+// ProfileOf returns the profile of the workers that run version. A new version
+// starts from the primary curve, with the uncertainty reset.
+func (m *Model) ProfileOf(version string) *Profile {
+	profile := m.primary
+	index := slices.IndexFunc(m.versions, func(p *Profile) bool { return p.version == version })
 	switch {
 	case index >= 0:
-		profile = profiles.versions[index]
-		profiles.versions = slices.Delete(profiles.versions, index, index+1)
-	case len(profiles.versions) > 0:
+		profile = m.versions[index]
+		m.versions = slices.Delete(m.versions, index, index+1)
+	case len(m.versions) > 0:
 		profile = newProfile(profile.curve, 0)
 	}
-	if len(profiles.versions) == maxVersions {
-		profiles.versions = slices.Delete(profiles.versions, 0, 1)
+	if len(m.versions) == maxVersions {
+		m.versions = slices.Delete(m.versions, 0, 1)
 	}
 	profile.version = version
-	profiles.versions = append(profiles.versions, profile)
+	m.versions = append(m.versions, profile)
 	return profile
 }
 
-// TakeSnapshot copies the primary curve of every stage.
-func (m *Model) TakeSnapshot() Snapshot {
-	snapshot := Snapshot{typeNames: m.types.names, stages: make([]stageSnapshot, len(m.stages))}
-	for i, stage := range m.stages {
-		profile := stage.primary
-		snapshot.stages[i] = stageSnapshot{
-			Curve: profile.curve, Noise: profile.noise, Observations: profile.observations,
+// TakeSnapshot copies the primary profile.
+func (m *Model) TakeSnapshot() *StageSnapshot {
+	return &StageSnapshot{m.types.names, profileRecord{m.primary.curve, m.primary.noise, m.primary.observations}}
+}
+
+// RouteCosts holds the item cost of a document at several other stages together.
+type RouteCosts [typeSlotCount][knotCount]float64
+
+// SumRouteCosts returns the costs at stages, for documents that m describes.
+func (m *Model) SumRouteCosts(stages []*StageSnapshot) (costs RouteCosts) {
+	for _, stage := range stages {
+		for slot, name := range m.types.names {
+			factor := stage.record.Curve.TypeFactor[stage.findTypeSlot(name)]
+			for knot, cost := range stage.record.Curve.SizeCost {
+				costs[slot][knot] += factor * cost
+			}
 		}
 	}
-	return snapshot
+	return costs
+}
+
+// ItemCost takes the input of document at each stage to be typical.
+func (c *RouteCosts) ItemCost(document Document) time.Duration {
+	costs := &c[document.typeSlot]
+	return time.Duration(costs[document.knot] + float64(document.weight)*(costs[document.knot+1]-costs[document.knot]))
 }

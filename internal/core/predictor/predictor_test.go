@@ -26,9 +26,9 @@ type trueStage struct {
 var typeFactors = map[string]float64{"pdf": 1, "office": 0.7, "scan": 2.5}
 
 func newTrueStage() *trueStage {
-	model := NewModel(1)
+	model := NewModel()
 	return &trueStage{
-		model: model, profile: model.ProfileOf(0, "v1"), random: rand.New(rand.NewPCG(1, 2)),
+		model: model, profile: model.ProfileOf("v1"), random: rand.New(rand.NewPCG(1, 2)),
 		setupMs: 7, itemMs: 0.5, sizeMs: 0.7, exponent: 1.1, itemSigma: 0.3, batchSigma: 0.04, scale: 1,
 	}
 }
@@ -177,7 +177,7 @@ func TestVersionsHaveSeparateProfiles(t *testing.T) {
 	stage.train(replicas, 2000)
 	old := stage.profile
 	oldSetup := old.SetupCost()
-	stage.profile, stage.scale = stage.model.ProfileOf(0, "v2"), 3
+	stage.profile, stage.scale = stage.model.ProfileOf("v2"), 3
 	if stage.profile.IsWarm() || stage.profile.SetupCost() != oldSetup {
 		t.Error("a new version must start cold, from the primary curve")
 	}
@@ -185,13 +185,13 @@ func TestVersionsHaveSeparateProfiles(t *testing.T) {
 	if got := stage.measureError(&replicas[0]); got > 0.05 {
 		t.Errorf("error of the new version is %.3f, expected at most 0.05", got)
 	}
-	if old.SetupCost() != oldSetup || stage.model.ProfileOf(0, "v1") != old {
+	if old.SetupCost() != oldSetup || stage.model.ProfileOf("v1") != old {
 		t.Error("the old version's profile changed")
 	}
 	for i := range 100 {
-		stage.model.ProfileOf(0, fmt.Sprint(i))
+		stage.model.ProfileOf(fmt.Sprint(i))
 	}
-	if got := len(stage.model.stages[0].versions); got != maxVersions {
+	if got := len(stage.model.versions); got != maxVersions {
 		t.Errorf("%d profiles are kept, expected %d", got, maxVersions)
 	}
 }
@@ -201,8 +201,8 @@ func TestPredictionsAreFiniteAndPositiveOnDegenerateSamples(t *testing.T) {
 	runTimes := []time.Duration{math.MinInt64, 0, 1, time.Millisecond, math.MaxInt64}
 	sizes := []int64{math.MinInt64, 0, 1, 1 << 20, math.MaxInt64}
 	for trial := range 50 {
-		model := NewModel(1)
-		profile, replica := model.ProfileOf(0, ""), &Replica{}
+		model := NewModel()
+		profile, replica := model.ProfileOf(""), &Replica{}
 		for range 1000 {
 			// Low trial numbers repeat one sample; high ones mix all extremes.
 			documents := make([]Document, 1+random.IntN(1+trial))
@@ -219,7 +219,7 @@ func TestPredictionsAreFiniteAndPositiveOnDegenerateSamples(t *testing.T) {
 }
 
 func TestFrequentTypesDisplaceRareOnesInBoundedMemory(t *testing.T) {
-	model := NewModel(1)
+	model := NewModel()
 	for i := range 20 * typeEpochUses {
 		model.DescribeDocument(0, fmt.Sprint("rare-", i/minTypeUses))
 	}
@@ -241,22 +241,23 @@ func TestSnapshotSurvivesEncoding(t *testing.T) {
 		t.Error("a snapshot without observations is warm")
 	}
 	stage.train(make([]Replica, 5), 500)
-	encoded, err := stage.model.TakeSnapshot().MarshalBinary()
+	encoded, err := NewSnapshot(stage.model.TakeSnapshot()).MarshalBinary()
 	require.NoError(t, err)
 	var decoded Snapshot
 	require.NoError(t, decoded.UnmarshalBinary(encoded))
-	restored := RestoreModel(decoded)
+	restored := NewModel()
+	restored.Restore(decoded.Stage(0))
 	expected := stage.profile.ItemCost(stage.model.DescribeDocument(300<<10, "scan"))
 	if got := decoded.ItemCost(0, 300<<10, "scan"); got != expected || !decoded.IsWarm() {
 		t.Errorf("decoded ItemCost = %v, IsWarm = %v, expected %v and true", got, decoded.IsWarm(), expected)
 	}
-	if got := restored.ProfileOf(0, "v1").ItemCost(restored.DescribeDocument(300<<10, "scan")); got != expected {
+	if got := restored.ProfileOf("v1").ItemCost(restored.DescribeDocument(300<<10, "scan")); got != expected {
 		t.Errorf("restored ItemCost = %v, expected %v", got, expected)
 	}
 }
 
 func FuzzUnmarshalBinary(f *testing.F) {
-	encoded, _ := NewModel(2).TakeSnapshot().MarshalBinary()
+	encoded, _ := NewSnapshot(NewModel().TakeSnapshot(), NewModel().TakeSnapshot()).MarshalBinary()
 	f.Add(encoded)
 	f.Add(encoded[:len(encoded)-1])
 	f.Add([]byte{encodingVersion, 200})

@@ -57,10 +57,10 @@ func newProfile(start curve, observations uint64) *Profile {
 	return profile
 }
 
-func restoreProfile(stage stageSnapshot) *Profile {
-	profile := newProfile(stage.Curve, stage.Observations)
-	profile.noise = stage.Noise
-	return profile
+func (p *Profile) restore(record *profileRecord) {
+	version := p.version
+	*p = *newProfile(record.Curve, record.Observations)
+	p.version, p.noise = version, record.Noise
 }
 
 // IsWarm reports whether the profile has enough observations to be trusted.
@@ -72,12 +72,6 @@ func (p *Profile) SetupCost() time.Duration { return time.Duration(p.curve.Setup
 // ItemCost returns the run time that document adds to a batch, without padding.
 func (p *Profile) ItemCost(document Document) time.Duration {
 	return time.Duration(clamp(p.curve.itemCost(document), 1, maxCost))
-}
-
-// TypicalItemCost is ItemCost for a stage that the document has not reached, so
-// that its input is unknown.
-func (p *Profile) TypicalItemCost(document Document) time.Duration {
-	return time.Duration(p.curve.sizeCost(document) * p.curve.TypeFactor[document.typeSlot])
 }
 
 // SizeCost returns ItemCost without the factors of the document's type and input.

@@ -27,6 +27,15 @@ type movingAverage struct {
 	decayedAt              time.Duration
 }
 
+// newMovingAverage continues from the mean and the deviation of another one.
+func newMovingAverage(now, mean, deviation time.Duration) movingAverage {
+	if mean == 0 {
+		return movingAverage{}
+	}
+	square := float64(mean)*float64(mean) + float64(deviation)*float64(deviation)
+	return movingAverage{minAverageWeight, minAverageWeight * float64(mean), minAverageWeight * square, now}
+}
+
 func (a *movingAverage) add(now, sample time.Duration) {
 	if now-a.decayedAt >= averageDecayInterval && a.weight >= minAverageWeight {
 		*a = movingAverage{a.weight * averageDecay, a.sum * averageDecay, a.squareSum * averageDecay, now}
@@ -58,6 +67,14 @@ func (a *movingAverage) deviation() time.Duration {
 type movingQuantile struct {
 	estimate    float64
 	sampleCount int
+}
+
+// newMovingQuantile continues from the value of another one.
+func newMovingQuantile(value time.Duration) movingQuantile {
+	if value == 0 {
+		return movingQuantile{}
+	}
+	return movingQuantile{float64(value), minAverageWeight}
 }
 
 func (q *movingQuantile) add(sample time.Duration, share float64) {

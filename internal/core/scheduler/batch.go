@@ -11,28 +11,26 @@ const maxBatchBytes = 16 << 20
 
 // Batch is one dispatch to one worker.
 type Batch struct {
-	// ID is unique for one Scheduler and never 0.
+	// ID is unique for one Stage and never 0.
 	ID     uint64
 	Stage  int
 	Worker *Worker
-	// Items is reused, and set to nil, by the first Schedule after Complete.
+	// Items is reused, and set to nil, by the first Schedule after CompleteBatch.
 	Items     []Item
 	Predicted time.Duration
 	Owner     any
 
 	deviation time.Duration
 	sentAt    time.Duration
-	// expectedAt is the predicted time of the call of Complete.
+	// expectedAt is the predicted time of the call of CompleteBatch.
 	expectedAt time.Duration
 	escalation escalation
 	hedgeAt    time.Duration
-	// The batch does not escalate before excusedUntil, which is 0 unless the caller has stalled.
-	excusedUntil time.Duration
+	// The batch does not escalate before graceDeadline, which is 0 unless the caller has stalled.
+	graceDeadline time.Duration
 	// isReleased means that the batch no longer counts as a live attempt.
-	isReleased             bool
-	isRevoked, hasSuspects bool
-	// isAdopted means that sentAt is the time of Adopt, not of the dispatch.
-	isAdopted bool
+	isReleased            bool
+	isRevoked, isIsolated bool
 }
 
 // Item is one request's part in a batch.
@@ -43,13 +41,13 @@ type Item struct {
 	Budget, QueueTime time.Duration
 	// Attempt is 1 for the first dispatch to the stage.
 	Attempt int
-	// Superseded is set by Complete if another attempt or a failure came first.
+	// Superseded is set by CompleteBatch if another attempt or a failure came first.
 	// The caller drops the item's result.
 	Superseded bool
 
 	// A superseded request may be reused by the caller, so the item keeps what
 	// it needs of it.
-	visit    uint64
+	visit    visitID
 	document predictor.Document
 }
 
@@ -67,14 +65,14 @@ type batchShape struct {
 	itemSum, sizeCostSum, largestSizeCost time.Duration
 }
 
-// hasRoomFor reports whether request fits the count and byte limits. An empty
+// HasRoomFor reports whether request fits the count and byte limits. An empty
 // batch has room for any request.
-func (s *batchShape) hasRoomFor(request *Request) bool {
+func (s *batchShape) HasRoomFor(request *Request) bool {
 	return s.count == 0 || (s.count < s.maxCount && s.bytes+request.Bytes <= maxBatchBytes)
 }
 
-// predictWith returns the run time of the batch if request were included.
-func (s *batchShape) predictWith(request *Request) time.Duration {
+// PredictWith returns the run time of the batch if request were included.
+func (s *batchShape) PredictWith(request *Request) time.Duration {
 	padded := max(s.largestSizeCost, request.sizeCost)*time.Duration(s.count+1) - s.sizeCostSum - request.sizeCost
 	return time.Duration((float64(s.setup+s.itemSum+request.cost) + float64(padded)*s.padding) * s.slowdown)
 }
@@ -92,20 +90,21 @@ func (s *batchShape) include(request *Request) {
 	s.largestSizeCost = max(s.largestSizeCost, request.sizeCost)
 }
 
-// batchBuilder collects the requests of the next batch of one worker.
-type batchBuilder struct {
+// BatchBuilder collects the requests of the next batch of one worker.
+type BatchBuilder struct {
 	batchShape
 	worker *Worker
 	// isStraggler means that the queue should give the worker only requests with time to spare.
 	isStraggler bool
-	// resultBase is the predicted time of Complete for a batch that takes no
+	// resultBase is the predicted time of CompleteBatch for a batch that takes no
 	// time: it includes the worker's running batch and the dispatch latency.
 	// startDeviation is its standard deviation.
 	resultBase, startDeviation time.Duration
 	requests                   []*Request
 }
 
-func (b *batchBuilder) begin(now time.Duration, worker *Worker) {
+// Begin empties the builder and selects worker, which must be ready.
+func (b *BatchBuilder) Begin(now time.Duration, worker *Worker) {
 	stage := worker.pool.stage
 	b.batchShape = batchShape{
 		maxCount: worker.health.limitBatchSize(stage.maxBatch),
@@ -123,7 +122,23 @@ func (b *batchBuilder) begin(now time.Duration, worker *Worker) {
 	}
 }
 
-func (b *batchBuilder) add(request *Request) {
+// Len returns the number of requests added.
+func (b *BatchBuilder) Len() int { return b.count }
+
+// LimitCount lowers the most requests of the batch to maxCount, and returns the resulting limit.
+func (b *BatchBuilder) LimitCount(maxCount int) int {
+	b.maxCount = min(b.maxCount, maxCount)
+	return b.maxCount
+}
+
+// SetupCost returns the run time that the batch takes regardless of its items.
+func (b *BatchBuilder) SetupCost() time.Duration { return b.setup }
+
+// ResultBase returns the predicted time of CompleteBatch for a batch that takes no time.
+func (b *BatchBuilder) ResultBase() time.Duration { return b.resultBase }
+
+// Add appends request to the batch.
+func (b *BatchBuilder) Add(request *Request) {
 	b.include(request)
 	b.requests = append(b.requests, request)
 }

@@ -14,7 +14,7 @@ import (
 // timeline is a ring of time steps, each with the batches that end in it.
 type timeline [1 << 14][]*Batch
 
-// BenchmarkStageVisit measures Enqueue, Schedule and Complete per request and
+// BenchmarkStageVisit measures Enqueue, Schedule and CompleteBatch per request and
 // stage, with six stages at 150,000 requests/s and a Schedule every 50µs.
 func BenchmarkStageVisit(b *testing.B) {
 	b.Run("1500 workers", func(b *testing.B) {
@@ -64,18 +64,18 @@ func measureStageVisits(b *testing.B, stage testStage) {
 			free = free[:len(free)-1]
 			*request = Request{Deadline: now + deadlines[random.IntN(len(deadlines))], SizeBytes: random.Int64N(200 << 10), Type: "pdf"}
 			s.Add(now, request)
-			s.Enqueue(now, request, 0)
+			s.Stage(0).Enqueue(now, request)
 		}
 		ending := &ends[int(now/step)%len(ends)]
 		for _, batch := range *ending {
 			for i := range batch.Items {
 				prefetch.Object(batch.Items[i].Request) // as the log node does
 			}
-			s.Complete(now, batch, computeRunTime(batch), 0)
+			s.Stage(batch.Stage).CompleteBatch(now, batch, computeRunTime(batch), 0)
 			visits, batches = visits+len(batch.Items), batches+1
 			for _, item := range batch.Items {
 				if batch.Stage < len(stages)-1 {
-					s.Enqueue(now, item.Request, batch.Stage+1)
+					s.Stage(batch.Stage+1).Enqueue(now, item.Request)
 				} else {
 					s.Finish(now, item.Request)
 					free = append(free, item.Request)

@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"time"
+
+	pb "example.com/vireo/api/vireov1"
 )
 
 // deadlinePolicy is the default policy. docs/scheduling.md explains it as a whole.
@@ -17,20 +19,14 @@ import (
 //   - deadline_margin.go corrects the result for a class that still misses too often.
 //   - deadline_queue.go and deadline_candidate.go group requests with similar slack.
 //   - deadline_late.go moves requests that would only delay others out of the way.
-//   - deadline_shortage.go asks for more workers where waits for them cause misses.
 type deadlinePolicy struct {
-	scheduler *Scheduler
-	tuning    deadlineTuning
-	plan      chainPlan
-	load      chainLoad
-	shortage  workerShortage
-	classes   [classCount]deadlineClass
+	tuning Tuning
 }
 
-// deadlineTuning holds the strength of each mechanism. The defaults are meant
+// Tuning holds the strength of each mechanism. The defaults are meant
 // for every workload. The parameters exist to measure one mechanism by itself
 // (journal/slack-budgets.md), and 0 turns each of them off.
-type deadlineTuning struct {
+type Tuning struct {
 	// readyScore is the candidate score from which a batch is worth its setup.
 	readyScore float64
 	// keptItemTime is the share of its batch time that a request keeps however
@@ -53,51 +49,31 @@ type deadlineTuning struct {
 	reservedWorkers float64
 }
 
-func newDeadlinePolicy(s *Scheduler, parameters policyParameters) *deadlinePolicy {
-	p := &deadlinePolicy{scheduler: s, plan: newChainPlan(len(s.stages)), load: newChainLoad(len(s.stages))}
-	p.tuning = deadlineTuning{
-		readyScore:      parameters.take("ready_score", 0.9),
-		keptItemTime:    parameters.take("kept_item_time", 0.7),
-		dispatchGap:     scaleDuration(time.Millisecond, parameters.take("dispatch_gap_ms", 1)),
-		regroupGain:     parameters.take("regroup_gain", 2),
-		priceGain:       parameters.take("price_gain", 10),
-		limitGain:       parameters.take("limit_gain", 1),
-		drainGain:       parameters.take("drain_gain", 1),
-		marginGain:      parameters.take("margin_gain", 0.012),
-		reservedWorkers: parameters.take("reserved_workers", 1),
+func newDeadlinePolicy(parameters PolicyParameters) *deadlinePolicy {
+	p := &deadlinePolicy{}
+	p.tuning = Tuning{
+		readyScore:      parameters.Take("ready_score", 0.9),
+		keptItemTime:    parameters.Take("kept_item_time", 0.7),
+		dispatchGap:     scaleDuration(time.Millisecond, parameters.Take("dispatch_gap_ms", 1)),
+		regroupGain:     parameters.Take("regroup_gain", 2),
+		priceGain:       parameters.Take("price_gain", 10),
+		limitGain:       parameters.Take("limit_gain", 1),
+		drainGain:       parameters.Take("drain_gain", 1),
+		marginGain:      parameters.Take("margin_gain", 0.012),
+		reservedWorkers: parameters.Take("reserved_workers", 1),
 	}
 	// A stored chain may name the parameters of mechanisms that no longer exist.
-	parameters.take("spare_margin", 0)
-	parameters.take("pressure_gain", 0)
+	parameters.Take("spare_margin", 0)
+	parameters.Take("pressure_gain", 0)
 	return p
 }
 
-func (p *deadlinePolicy) selectPool(int) int { return 0 }
-
-func (p *deadlinePolicy) newQueue(pool *pool) queue {
-	return &deadlineQueue{policy: p, pool: pool, plan: &p.plan.stages[pool.stage.index]}
+func (p *deadlinePolicy) AssignPools(chain *pb.Chain) []int {
+	return make([]int, len(chain.GetStreams()))
 }
 
-func (p *deadlinePolicy) observeOutcome(now time.Duration, request *Request) {
-	if request.totalTime() < p.getNominalDeadline(request)/4*3 {
-		return // a failover or a pause took more of its time than any margin covers
-	}
-	p.recordDelay(request, now)
-	class := &p.classes[request.class]
-	if class.countOutcome(now, now > request.Deadline) {
-		if int(request.class) == p.plan.urgentClass {
-			p.load.limit.observeOutcomes(now-class.adjustedAt, class.outcomes, class.misses, p.tuning.limitGain)
-			p.shortage.observeOutcomes(now-class.adjustedAt, class.outcomes, class.misses)
-			p.shortage.divideAmongStages(&p.plan, p.scheduler.stages)
-		}
-		class.adjustMargin(now, p.tuning.marginGain, p.load.computeHeadroom(), p.load.isOverloaded(now))
-	}
-}
+func (p *deadlinePolicy) GetTuning() Tuning { return p.tuning }
 
-// recordDelay ends, at endAt, the delay that followed the last batch of request.
-// It counts only for the tightest class: the others wait because they can afford to.
-func (p *deadlinePolicy) recordDelay(request *Request, endAt time.Duration) {
-	if request.plannedAt > 0 && int(request.class) == p.plan.urgentClass {
-		p.plan.stages[request.plannedStage].delays.add(endAt - request.plannedAt)
-	}
+func (p *deadlinePolicy) NewQueue(pool *Pool) Queue {
+	return &deadlineQueue{tuning: p.tuning, pool: pool, plan: &pool.stage.plan}
 }

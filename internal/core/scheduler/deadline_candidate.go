@@ -20,8 +20,8 @@ const (
 	errorDeviations = 2.5
 	// maxDrainItemTimeShare times the setup cost bounds candidate.drainItemTime.
 	maxDrainItemTimeShare = 2
-	// A request with less slack than lastChanceGaps worker gaps is never passed over.
-	lastChanceGaps = 4
+	// A request with less slack than minPassOverGaps worker gaps is never passed over.
+	minPassOverGaps = 4
 	// A document larger than the anchor pads the whole batch, a smaller one only itself.
 	largerDocumentWeight = 3
 )
@@ -36,7 +36,7 @@ const (
 // dispatched when the cost of the wait so far has reached the waste.
 type candidate struct {
 	queue   *deadlineQueue
-	builder *batchBuilder
+	builder *BatchBuilder
 	// workerGap is the mean time from now until another worker is free.
 	now, workerGap time.Duration
 	// maxRunTime applies whatever the members allow.
@@ -74,16 +74,16 @@ func computeNeed(cost, itemTime time.Duration, maxCount int) float64 {
 	return float64(cost) / float64(max(itemTime, cost, 1))
 }
 
-func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *batchBuilder) {
+func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *BatchBuilder) {
 	stage := queue.pool.stage
 	c.queue, c.builder, c.anchor, c.prefetchedEnd = queue, builder, -1, 0
-	c.now, c.workerGap = now, queue.plan.urgentRunTime/time.Duration(max(stage.usableWorkers, 1))
+	c.now, c.workerGap = now, queue.plan.UrgentRunTime/time.Duration(max(stage.usableWorkers, 1))
 	c.maxRunTime = stage.timeout / timeoutDivisor
 	c.batchVariance, c.itemVariance = stage.profile().Variances()
 	// With urgent work w and a free worker every g, batches of item time x end
 	// the last of them after x + g*w/x, which is least at the square root of g*w.
-	urgentWork := queue.waiting.sumWindowCostBefore(builder.resultBase + queue.plan.urgentSlack)
-	drainItemTime := time.Duration(queue.policy.tuning.drainGain * math.Sqrt(float64(urgentWork)*float64(c.workerGap)))
+	urgentWork := queue.waiting.sumWindowCostBefore(builder.resultBase + queue.plan.UrgentSlack)
+	drainItemTime := time.Duration(queue.tuning.drainGain * math.Sqrt(float64(urgentWork)*float64(c.workerGap)))
 	c.drainItemTime = min(drainItemTime, maxDrainItemTimeShare*queue.plan.setup)
 }
 
@@ -95,7 +95,7 @@ func (c *candidate) clear() {
 	slack, itemTime := anchor.key-c.builder.resultBase, c.allotItemTime(c.anchor)
 	c.groupItemTime = scaleDuration(itemTime, anchorStep)
 	c.topUpLimit = plan.setup + anchor.cost + max(plan.allotItemTime(slack), min(c.drainItemTime, slack/2))
-	c.leftSlack, c.maxAllowance = float64(max(slack-itemTime, 0)), itemTime-max(plan.minItemTime, min(c.drainItemTime, slack/2), c.getRequest(c.anchor).keptItemTime)
+	c.leftSlack, c.maxAllowance = float64(max(slack-itemTime, 0)), itemTime-max(plan.MinItemTime, min(c.drainItemTime, slack/2), c.getRequest(c.anchor).keptItemTime)
 	c.indexes, c.shape = c.indexes[:0], c.builder.batchShape
 	c.runTime, c.limit, c.score, c.costSquares = 0, c.maxRunTime, 0, 0
 }
@@ -114,7 +114,7 @@ func (c *candidate) findFirstAnchor() int {
 		return 0
 	}
 	plan, index := c.queue.plan, 0
-	minRunTime := scaleDuration(plan.urgentRunTime, c.builder.slowdown)
+	minRunTime := scaleDuration(plan.UrgentRunTime, c.builder.slowdown)
 	for index < len(c.queue.waiting.window) && plan.setup+c.allotItemTime(index) < minRunTime {
 		index++
 	}
@@ -131,7 +131,7 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 		if index >= c.prefetchedEnd {
 			c.prefetchFrom(index)
 		}
-		if !c.shape.hasRoomFor(c.getRequest(index)) {
+		if !c.shape.HasRoomFor(c.getRequest(index)) {
 			if c.shape.count < c.shape.maxCount {
 				c.score = max(c.score, 1) // full by bytes, which the needs do not count
 			}
@@ -164,7 +164,7 @@ func (c *candidate) prefetchFrom(index int) {
 // it or for a member. The first request is always added.
 func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
 	plan, request := c.queue.plan, c.getRequest(index)
-	runTime := c.shape.predictWith(request)
+	runTime := c.shape.PredictWith(request)
 	ownLimit := min(plan.setup+request.cost+itemTime, c.maxRunTime)
 	costSquares := c.costSquares + float64(request.cost)*float64(request.cost)
 	allowance := c.computeAllowance(runTime, costSquares)
@@ -190,17 +190,17 @@ func (c *candidate) computeVariance(runTime time.Duration, costSquares float64) 
 // predictable than an urgent one. Independent errors add in quadrature, so it is
 // near 0 while much slack is left, and matters at the end of the chain.
 func (c *candidate) computeAllowance(runTime time.Duration, costSquares float64) time.Duration {
-	excess := c.computeVariance(runTime, costSquares) - c.queue.plan.urgentVariance
+	excess := c.computeVariance(runTime, costSquares) - c.queue.pool.stage.urgentVariance
 	if excess <= 0 {
 		return 0
 	}
 	return min(time.Duration(math.Sqrt(c.leftSlack*c.leftSlack+errorDeviations*errorDeviations*excess)-c.leftSlack), c.maxAllowance)
 }
 
-// isLastChance reports whether the anchor could not afford to be passed over,
+// mustDispatchNow reports whether the anchor could not afford to be passed over,
 // which happens in small pools, where workers are seldom free.
-func (c *candidate) isLastChance() bool {
-	return c.queue.waiting.window[c.anchor].key-c.queue.plan.reserve-c.builder.resultBase < lastChanceGaps*c.workerGap
+func (c *candidate) mustDispatchNow() bool {
+	return c.queue.waiting.window[c.anchor].key-c.queue.plan.getReserve(c.getRequest(c.anchor))-c.builder.resultBase < minPassOverGaps*c.workerGap
 }
 
 // toleratesStart reports whether the candidate may be queued behind the
@@ -215,8 +215,8 @@ func (c *candidate) toleratesStart() bool {
 // would cost elsewhere. The anchor stays, so no request is passed over for ever.
 func (c *candidate) regroupBySize() {
 	q, window := c.queue, c.queue.waiting.window
-	setup := float64(q.plan.setup + batchOverhead)
-	if float64(c.shape.predictPadding())*q.policy.tuning.regroupGain < setup || len(window)-c.anchor == len(c.indexes) {
+	setup := float64(q.plan.setup + BatchOverhead)
+	if float64(c.shape.predictPadding())*q.tuning.regroupGain < setup || len(window)-c.anchor == len(c.indexes) {
 		return
 	}
 	anchorCost, meanCost := c.getRequest(c.anchor).sizeCost, q.pool.stage.meanItemCost.value()
@@ -234,7 +234,7 @@ func (c *candidate) regroupBySize() {
 	skips := 0
 	for _, rank := range c.ranking {
 		index := int(uint32(rank))
-		if skips == maxSkips || !c.shape.hasRoomFor(c.getRequest(index)) {
+		if skips == maxSkips || !c.shape.HasRoomFor(c.getRequest(index)) {
 			break
 		}
 		if !c.tryAdd(index, c.allotItemTime(index)) {

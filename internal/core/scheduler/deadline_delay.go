@@ -3,6 +3,8 @@ package scheduler
 import (
 	"math"
 	"time"
+
+	"gonum.org/v1/gonum/floats"
 )
 
 const (
@@ -12,9 +14,9 @@ const (
 	gridSize = 16 << gridBits
 	gridUnit = 1 << 21
 
-	// delayMemory is the time constant with which a delayHistogram forgets, if it
+	// delayTimeConstant is the time constant with which a delayHistogram forgets, if it
 	// has minDelayWeight samples. A bin below minBinWeight is emptied.
-	delayMemory                  = 8 * time.Second
+	delayTimeConstant            = 8 * time.Second
 	minDelayWeight, minBinWeight = 4000, 1e-3
 	// unseenDelayRisk is the prior probability of a delay in each doubling of its length.
 	unseenDelayRisk = 2e-4
@@ -49,6 +51,27 @@ func (c *gridCurve) evaluate(nanoseconds float64) float64 {
 	return c[index] + fraction*(c[index+1]-c[index])
 }
 
+// packedCurve is a gridCurve for transmission. Each value, from 0 to 2^64, is the
+// floating-point form of 1 plus the value, with packedMantissaBits and 6 bits of exponent.
+type packedCurve [gridSize]uint16
+
+const packedMantissaBits = 10
+
+func (c *gridCurve) pack() (packed packedCurve) {
+	const shift = 52 - packedMantissaBits
+	for index, value := range c {
+		packed[index] = uint16(min((math.Float64bits(1+value)-math.Float64bits(1)+1<<(shift-1))>>shift, math.MaxUint16))
+	}
+	return packed
+}
+
+func (c *packedCurve) unpack() (curve gridCurve) {
+	for index, value := range c {
+		curve[index] = math.Float64frombits(math.Float64bits(1)+uint64(value)<<(52-packedMantissaBits)) - 1
+	}
+	return curve
+}
+
 // delayHistogram is the recent distribution of a delay. Unlike a mean and a
 // variance, it tells a delay that a reserve could cover from one that none can.
 type delayHistogram struct {
@@ -63,12 +86,25 @@ func (h *delayHistogram) add(delay time.Duration) {
 	h.total++
 }
 
+func unpackHistogram(packed *packedCurve) delayHistogram {
+	weights := packed.unpack()
+	return delayHistogram{weights, floats.Sum(weights[:])}
+}
+
+// addSincePlan adds the delay from the predicted result of a request's last batch
+// to the instant at which it has timeLeft.
+func (h *delayHistogram) addSincePlan(timeLeft time.Duration, history History) {
+	if history.PlannedSlack != 0 {
+		h.add(history.PlannedSlack - timeLeft)
+	}
+}
+
 func (h *delayHistogram) decay(elapsed time.Duration) {
 	if h.total < minDelayWeight {
 		return
 	}
 	// The limit keeps the distribution through a time without traffic.
-	factor := 1 - float64(min(elapsed, time.Second))/float64(delayMemory)
+	factor := 1 - float64(min(elapsed, time.Second))/float64(delayTimeConstant)
 	h.total = 0
 	for index, weight := range h.weights {
 		if weight *= factor; weight < minBinWeight {

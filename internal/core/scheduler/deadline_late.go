@@ -21,9 +21,9 @@ const (
 	shedWaitDivisor = 4
 )
 
-// lateLane holds the requests that are no longer planned to be on time. They
+// lateQueue holds the requests that are no longer planned to be on time. They
 // run in full batches, in deadline order, when nothing else is ready.
-type lateLane struct {
+type lateQueue struct {
 	requests orderedQueue
 	work     time.Duration
 	// While credit is positive, the next batch is a late one.
@@ -34,27 +34,27 @@ type lateLane struct {
 	indexes                 []int
 }
 
-func (l *lateLane) isReady(now time.Duration, maxCount int) bool {
+func (l *lateQueue) isReady(now time.Duration, maxCount int) bool {
 	l.requests.refillWindow(maxCount)
 	window := l.requests.window
 	return len(window) >= maxCount || (len(window) > 0 && now-l.requests.getRequest(0).enqueuedAt >= lateLinger)
 }
 
-func (l *lateLane) earnCredit(runTime time.Duration) {
+func (l *lateQueue) earnCredit(runTime time.Duration) {
 	l.credit = min(l.credit+scaleDuration(runTime, lateShare), 1)
 }
 
 // fillBatch is called after isReady, which fills the window.
-func (l *lateLane) fillBatch(builder *batchBuilder, maxRunTime time.Duration) (runTime time.Duration) {
+func (l *lateQueue) fillBatch(builder *BatchBuilder, maxRunTime time.Duration) (runTime time.Duration) {
 	l.indexes = l.indexes[:0]
 	for index := range l.requests.window {
 		request := l.requests.getRequest(index)
-		longer := builder.predictWith(request)
-		if !builder.hasRoomFor(request) || (index > 0 && longer > maxRunTime) {
+		longer := builder.PredictWith(request)
+		if !builder.HasRoomFor(request) || (index > 0 && longer > maxRunTime) {
 			break
 		}
 		runTime = longer
-		builder.add(request)
+		builder.Add(request)
 		l.indexes = append(l.indexes, index)
 	}
 	l.requests.removeAll(l.indexes)
@@ -63,7 +63,7 @@ func (l *lateLane) fillBatch(builder *batchBuilder, maxRunTime time.Duration) (r
 }
 
 // demote moves the requests with a latest start before limit that match to the
-// late lane, and leaves the window full.
+// late queue, and leaves the window full.
 func (q *deadlineQueue) demote(limit time.Duration, matches func(windowEntry, *Request) bool) {
 	for late := &q.late; ; {
 		q.waiting.refillWindow(q.windowSize())
@@ -84,19 +84,19 @@ func (q *deadlineQueue) demote(limit time.Duration, matches func(windowEntry, *R
 	}
 }
 
-func (l *lateLane) push(request *Request) {
-	request.plannedAt = 0
+func (l *lateQueue) push(request *Request) {
+	request.History.PlannedSlack = 0
 	l.requests.push(request.Deadline, request, minWindowSize)
 	l.work += request.cost
 }
 
-// demoteHopeless removes the requests that would be late even if they started
+// demoteInfeasible removes the requests that would be late even if they started
 // at startAt and ran alone. They would force small batches for no gain.
-func (q *deadlineQueue) demoteHopeless(startAt time.Duration) {
-	q.demote(startAt, func(_ windowEntry, request *Request) bool { return request.hopelessAt < startAt })
+func (q *deadlineQueue) demoteInfeasible(startAt time.Duration) {
+	q.demote(startAt, func(_ windowEntry, request *Request) bool { return request.infeasibleAt < startAt })
 }
 
-// shedOverload gives up on requests that a backlog has aged. Under a lasting
+// shedOverload moves requests that waited for most of their slack to the late queue. Under a lasting
 // overload every request would otherwise reach the front without slack, get a
 // small batch, and so deepen the overload until nothing is on time.
 func (q *deadlineQueue) shedOverload(now time.Duration) {
@@ -104,8 +104,8 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 		return
 	}
 	q.late.checkedAt = now
-	limit, workerCount := now+q.plan.efficientSlack, float64(q.pool.stage.usableWorkers)
-	batchTime := min(q.plan.urgentRunTime, q.plan.efficientSlack)
+	limit, workerCount := now+q.plan.EfficientSlack, float64(q.pool.stage.usableWorkers)
+	batchTime := min(q.plan.UrgentRunTime, q.plan.EfficientSlack)
 	allowedWork := scaleDuration(batchTime, overloadWorkerShare*workerCount+2*math.Sqrt(workerCount))
 	excess := q.waiting.sumCostBefore(limit) - allowedWork
 	// The threshold for ending an episode is lower than the one for starting it.
@@ -113,29 +113,19 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 		q.late.noOverloadAt = now
 	}
 	if now-q.late.noOverloadAt < shedDelay {
-		if !q.policy.load.isOverloaded(now) {
+		if !q.pool.stage.isChainOverloaded(now) {
 			return
 		}
 		excess = 0 // behind an overloaded stage, shed only what cannot afford its batch
 	}
 	q.demote(limit, func(entry windowEntry, request *Request) bool {
-		wait := request.earlierWait + now - request.enqueuedAt
+		wait := request.History.EarlierWait + now - request.enqueuedAt
 		canAffordBatch := q.plan.allotItemTime(entry.key-now) >= request.keptItemTime
-		if (excess <= 0 && canAffordBatch) || wait <= max(entry.key-now, request.totalTime()/shedWaitDivisor) {
+		if (excess <= 0 && canAffordBatch) || wait <= max(entry.key-now, request.History.TotalTime/shedWaitDivisor) {
 			return false
 		}
 		excess -= entry.cost
-		q.policy.load.overloadedAt = now
+		q.pool.stage.overloadedAt = now
 		return true
 	})
-}
-
-// sumShedWork returns the cost of the requests in the late lanes of the stage.
-func (s *stage) sumShedWork() (sum time.Duration) {
-	for _, pool := range s.pools {
-		if queue, hasLateLane := pool.queue.(*deadlineQueue); hasLateLane {
-			sum += queue.late.work
-		}
-	}
-	return sum
 }

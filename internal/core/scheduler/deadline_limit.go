@@ -27,17 +27,15 @@ const (
 type priceLimit struct {
 	// strength, in [0, 1], is the integral of the miss rate above toleratedMissRate.
 	strength float64
-	// offeredRate is per second. sampledOffers is the scheduler's last count of offered requests.
-	offeredRate   float64
-	sampledOffers int
-	isSurging     bool
+	// offeredRate is per second. offerCount is the number of offered requests since it was updated.
+	offeredRate float64
+	offerCount  int
+	isSurging   bool
 }
 
-func (l *priceLimit) measureSurge(elapsed time.Duration, s *Scheduler) {
-	offers := s.addedCount + s.refusedCount
-	l.offeredRate = smooth(l.offeredRate, float64(offers-l.sampledOffers)/elapsed.Seconds(), elapsed, demandMemory)
-	l.sampledOffers = offers
-	l.isSurging = s.reservedRate > 0 && l.offeredRate > surgeFactor*s.reservedRate
+func (l *priceLimit) measureSurge(elapsed time.Duration, reservedRate float64) {
+	l.offeredRate, l.offerCount = smooth(l.offeredRate, float64(l.offerCount)/elapsed.Seconds(), elapsed, demandTimeConstant), 0
+	l.isSurging = reservedRate > 0 && l.offeredRate > surgeFactor*reservedRate
 }
 
 // observeOutcomes takes the outcomes of the tightest class in the last elapsed time.
@@ -51,7 +49,9 @@ func (l *priceLimit) observeOutcomes(elapsed time.Duration, outcomes, misses int
 
 // release reports that urgent requests are queued behind each other. Their
 // misses then come from that backlog, which only larger batches clear.
-func (l *priceLimit) release() { l.strength *= 1 - backlogRelease }
+func (l *priceLimit) release(batchCount uint64) {
+	l.strength *= math.Pow(1-backlogRelease, float64(batchCount))
+}
 
 // computeLogPrice returns the limit, relative to saturatedPrice.
 func (l *priceLimit) computeLogPrice() float64 {

@@ -21,10 +21,9 @@ func TestPriceLimitFallsOnlyWhileASurgeCausesMisses(t *testing.T) {
 		{"misses without reservations", 0, 2000, 50, maxPrice},
 	} {
 		var limit priceLimit
-		core := &Scheduler{reservedRate: test.reservedRate}
 		for range 3 {
-			core.addedCount += int(test.offeredRate)
-			limit.measureSurge(time.Second, core)
+			limit.offerCount += int(test.offeredRate)
+			limit.measureSurge(time.Second, test.reservedRate)
 			limit.observeOutcomes(time.Second, 1000, test.missesPerThousand, 1)
 		}
 		require.InEpsilon(t, test.expectedLimit, saturatedPrice*math.Exp(limit.computeLogPrice()), 1e-6, test.name)

@@ -1,8 +1,11 @@
 package scheduler
 
 import (
+	"math"
 	"math/bits"
 	"time"
+
+	pb "example.com/vireo/api/vireov1"
 )
 
 const (
@@ -32,20 +35,19 @@ const (
 // integral of the class's miss rate above the target, and usually 0.
 type deadlineClass struct {
 	margin float64
-	// deadline is the mean time from Add to the deadline, last sampled at activeAt.
-	deadline movingAverage
-	activeAt time.Duration
-
 	// outcomes and misses are counted since adjustedAt.
 	outcomes, misses int
 	adjustedAt       time.Duration
 }
 
 // getNominalDeadline returns the deadline that request was submitted with, as far
-// as it is known. One that was delayed before Add has less time than its stream allows.
-func (p *deadlinePolicy) getNominalDeadline(request *Request) time.Duration {
-	tightest := time.Duration(p.scheduler.chain.Streams[request.Stream].GetMinDeadlineUs()) * time.Microsecond
-	return max(request.totalTime(), tightest, time.Millisecond)
+// as it is known. One that was delayed on its way to the leader has less time than its stream allows.
+func getNominalDeadline(chain *pb.Chain, stream int, totalTime time.Duration) time.Duration {
+	var tightest time.Duration
+	if stream < len(chain.GetStreams()) { // a stage may learn of a new stream after its first request
+		tightest = time.Duration(chain.Streams[stream].GetMinDeadlineUs()) * time.Microsecond
+	}
+	return max(totalTime, tightest, time.Millisecond)
 }
 
 func computeClassIndex(deadline time.Duration) uint8 {
@@ -54,19 +56,8 @@ func computeClassIndex(deadline time.Duration) uint8 {
 }
 
 // computeMargin returns the slack that a request of class keeps out of its budgets.
-func (p *deadlinePolicy) computeMargin(class *deadlineClass, deadline time.Duration) time.Duration {
-	return scaleDuration(max(deadline-p.plan.fixedTime, 0), class.margin)
-}
-
-// findTightestClass returns the active class with the shortest deadline above
-// minDeadline, or -1.
-func (p *deadlinePolicy) findTightestClass(now, minDeadline time.Duration) int {
-	for i := range p.classes {
-		if class := &p.classes[i]; class.deadline.value() > minDeadline && now-class.activeAt < classIdleTimeout {
-			return i
-		}
-	}
-	return -1
+func (c *chainBudget) computeMargin(class uint8, deadline time.Duration) time.Duration {
+	return scaleDuration(max(deadline-c.FixedTime, 0), float64(c.Margins[class])*(maxMargin/math.MaxUint8))
 }
 
 // countOutcome reports whether an adjustment is due.

@@ -13,9 +13,9 @@ const (
 	// maxKeptItemTimeShare times the setup cost bounds the item time that a
 	// request keeps while it waits.
 	maxKeptItemTimeShare = 5
-	// A request is hopeless once it would be late even if the rest of the chain
-	// took 1/hopelessTolerance less than predicted for it alone.
-	hopelessTolerance = 16
+	// A request is infeasible once it would be late even if the rest of the chain
+	// took 1/infeasibilityTolerance less than predicted for it alone.
+	infeasibilityTolerance = 16
 	// A partial batch is held for at most 1/maxGapDivisor of its slack.
 	maxGapDivisor = 16
 	// A batch is prefetched only if the uncertainty of its start is at most
@@ -25,7 +25,7 @@ const (
 	// a small pool, up to recordedWaitGaps times the gap between two free workers. A
 	// longer one is a backlog, and a reserve for it would shrink the batches that clear it.
 	recordedWaitDivisor, recordedWaitGaps = 4, 3
-	// varianceGain is the weight of one batch in stagePlan.urgentVariance.
+	// varianceGain is the weight of one batch in stageMeters.urgentVariance.
 	varianceGain = 0.02
 	// A batch is planned to take at most 1/timeoutDivisor of the batch timeout.
 	timeoutDivisor = 4
@@ -38,11 +38,11 @@ const (
 // every batch short. Instead the front is passed over until it fills a batch or
 // has waited for about as long as that is worth.
 type deadlineQueue struct {
-	policy  *deadlinePolicy
-	pool    *pool
+	tuning  Tuning
+	pool    *Pool
 	plan    *stagePlan
 	waiting orderedQueue
-	late    lateLane
+	late    lateQueue
 
 	dispatchedAt time.Duration
 	// Until heldUntil, no candidate is ready unless requests with a total need
@@ -53,57 +53,47 @@ type deadlineQueue struct {
 	candidate candidate
 }
 
-func (q *deadlineQueue) length() int { return q.waiting.length() + q.late.requests.length() }
+func (q *deadlineQueue) Len() int { return q.waiting.length() + q.late.requests.length() }
 
 func (q *deadlineQueue) windowSize() int {
 	return max(windowBatches*q.pool.stage.maxBatch, minWindowSize)
 }
 
-func (q *deadlineQueue) sumLateWork(now time.Duration) time.Duration {
-	return q.late.work + q.waiting.sumCostBefore(now)
+func (q *deadlineQueue) SumLateWork(now time.Duration) (late, shed time.Duration) {
+	return q.late.work + q.waiting.sumCostBefore(now), q.late.work
 }
 
-// push divides what is left of the deadline anew, so time saved or lost at one
-// stage is spread over all later ones.
-func (q *deadlineQueue) push(now time.Duration, request *Request) {
-	p, plan := q.policy, q.plan
-	if request.class == 0 {
-		request.class = computeClassIndex(p.getNominalDeadline(request))
-	}
-	class := &p.classes[request.class]
-	if request.stage == 0 {
-		class.activeAt = now
-		class.deadline.add(now, max(request.totalTime(), 0))
-		p.load.observeArrival(request.cost, request.totalTime()-p.plan.fixedTime)
-	}
-	if p.plan.countPush(now) {
-		p.updatePlan(now)
-	}
-	aloneTime := plan.setup + request.cost + plan.laterFixedTime
-	for i := int(request.stage) + 1; i < len(p.plan.stages); i++ {
-		aloneTime += p.plan.stages[i].profile.TypicalItemCost(request.document)
-	}
-	latestStart := request.Deadline - aloneTime - p.computeMargin(class, request.totalTime())
-	itemTime := plan.allotItemTime(latestStart - now)
-	undelayedItemTime := min(plan.allotItemTime(latestStart-now+request.earlierWait), maxKeptItemTimeShare*plan.setup)
+func (q *deadlineQueue) TakeAll() []*Request {
+	q.late.work = 0
+	return append(q.waiting.takeAll(), q.late.requests.takeAll()...)
+}
 
-	request.hopelessAt = request.Deadline - aloneTime + aloneTime/hopelessTolerance
-	request.keptItemTime = scaleDuration(undelayedItemTime, p.tuning.keptItemTime)
-	request.stageDeadline = now + plan.setup + request.cost + itemTime
+// Push divides what is left of the deadline anew, so time saved or lost at one
+// stage is spread over all later ones.
+func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline time.Duration) {
+	stage, plan := q.pool.stage, q.plan
+	aloneTime := plan.setup + request.cost + plan.LaterFixedTime + plan.laterCosts.ItemCost(request.document)
+	latestStart := request.Deadline - aloneTime - plan.chain.computeMargin(request.class, request.History.TotalTime)
+	itemTime := plan.allotItemTime(latestStart - now)
+	undelayedItemTime := min(plan.allotItemTime(latestStart-now+request.History.EarlierWait), maxKeptItemTimeShare*plan.setup)
+
+	request.infeasibleAt = request.Deadline - aloneTime + aloneTime/infeasibilityTolerance
+	request.keptItemTime = scaleDuration(undelayedItemTime, q.tuning.keptItemTime)
 	need := computeNeed(request.cost, request.cost+itemTime, q.pool.stage.maxBatch)
 	q.missingNeed -= need
-	if int(request.class) == p.plan.urgentClass {
-		p.load.stages[request.stage].urgentNeed += need
+	if request.class == plan.chain.UrgentClass {
+		stage.urgentNeed += need
 	}
 	q.waiting.push(latestStart, request, q.windowSize())
+	return now + plan.setup + request.cost + itemTime
 }
 
-func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) (retryAt time.Duration) {
+func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (retryAt time.Duration) {
 	if now < q.heldUntil && q.missingNeed > 0 {
 		return q.heldUntil
 	}
 	q.heldUntil = 0
-	q.demoteHopeless(builder.resultBase)
+	q.demoteInfeasible(builder.resultBase)
 	q.shedOverload(now)
 	q.candidate.begin(now, q, builder)
 
@@ -114,7 +104,7 @@ func (q *deadlineQueue) fillBatch(now time.Duration, builder *batchBuilder) (ret
 	}
 	bestScore := q.findReadyCandidate()
 	switch isIdle := len(builder.worker.batches) == 0; {
-	case bestScore >= q.policy.tuning.readyScore:
+	case bestScore >= q.tuning.readyScore:
 		if q.candidate.toleratesStart() {
 			q.commitCandidate(now)
 		}
@@ -132,21 +122,21 @@ func (q *deadlineQueue) findReadyCandidate() (bestScore float64) {
 	c := &q.candidate
 	for anchor := c.findFirstAnchor(); anchor < len(q.waiting.window); {
 		anchor = c.build(anchor)
-		if c.score >= q.policy.tuning.readyScore || c.isLastChance() {
-			return max(c.score, q.policy.tuning.readyScore)
+		if c.score >= q.tuning.readyScore || c.mustDispatchNow() {
+			return max(c.score, q.tuning.readyScore)
 		}
 		bestScore = max(bestScore, c.score)
 	}
-	return min(bestScore, q.policy.tuning.readyScore) - 1e-9
+	return min(bestScore, q.tuning.readyScore) - 1e-9
 }
 
 // fillPartialBatch gives an idle worker the most urgent requests. With many
 // idle workers that would send each request alone, at a cost to the platform
 // and with no worker left for a burst, so partial batches are spaced out.
 func (q *deadlineQueue) fillPartialBatch(now time.Duration, bestScore float64) (retryAt time.Duration) {
-	gap := min(q.policy.tuning.dispatchGap, (q.waiting.window[0].key-q.plan.reserve-q.dispatchedAt)/maxGapDivisor)
+	gap := min(q.tuning.dispatchGap, (q.waiting.window[0].key-q.plan.getReserve(q.waiting.getRequest(0))-q.dispatchedAt)/maxGapDivisor)
 	if now < q.dispatchedAt+gap {
-		q.heldUntil, q.missingNeed = q.dispatchedAt+gap, q.policy.tuning.readyScore-bestScore
+		q.heldUntil, q.missingNeed = q.dispatchedAt+gap, q.tuning.readyScore-bestScore
 		return q.heldUntil
 	}
 	if q.candidate.anchor != 0 {
@@ -158,26 +148,28 @@ func (q *deadlineQueue) fillPartialBatch(now time.Duration, bestScore float64) (
 
 // commitCandidate moves the candidate's requests from the window to the builder.
 func (q *deadlineQueue) commitCandidate(now time.Duration) {
-	c := &q.candidate
-	if c.runTime > q.plan.maxBlockingTime {
+	c, stage := &q.candidate, q.pool.stage
+	if c.runTime > q.plan.MaxBlockingTime {
 		if c.maxRunTime = q.limitBlocking(c.builder); c.runTime > c.maxRunTime {
 			c.build(c.anchor)
 		}
 	}
-	q.policy.load.observeWait(now, c.getRequest(c.anchor), q.waiting.window[c.anchor].key, q.plan)
+	stage.observeWait(now, c.getRequest(c.anchor), q.waiting.window[c.anchor].key)
 	c.regroupBySize()
-	if anchor := c.getRequest(c.anchor); int(anchor.class) == q.policy.plan.urgentClass {
-		q.plan.urgentWait.add(now, now-anchor.enqueuedAt)
-		q.plan.urgentVariance += varianceGain * (c.computeVariance(c.runTime, c.costSquares) - q.plan.urgentVariance)
+	if anchor := c.getRequest(c.anchor); anchor.class == q.plan.chain.UrgentClass {
+		stage.urgentWait.add(now, now-anchor.enqueuedAt)
+		stage.urgentVariance += varianceGain * (c.computeVariance(c.runTime, c.costSquares) - stage.urgentVariance)
 	}
-	maxRecordedWait := max(q.plan.urgentRunTime/recordedWaitDivisor, recordedWaitGaps*c.workerGap)
+	maxRecordedWait := max(q.plan.UrgentRunTime/recordedWaitDivisor, recordedWaitGaps*c.workerGap)
 	for _, index := range c.indexes {
 		request := c.getRequest(index)
-		c.builder.add(request)
+		c.builder.Add(request)
 		wait := now - request.enqueuedAt
-		request.earlierWait += wait
-		q.policy.recordDelay(request, c.builder.resultBase-max(wait-maxRecordedWait, 0))
-		request.plannedStage, request.plannedAt = uint8(request.stage), c.builder.resultBase+c.runTime
+		request.History.EarlierWait += wait
+		if request.class == q.plan.chain.UrgentClass {
+			stage.delays.addSincePlan(request.Deadline-c.builder.resultBase+max(wait-maxRecordedWait, 0), request.History)
+		}
+		request.History.PlannedSlack = request.Deadline - c.builder.resultBase - c.runTime
 	}
 	q.waiting.removeAll(c.indexes)
 	q.dispatchedAt = now
@@ -188,10 +180,10 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 // In a small pool, long batches on every worker would block an urgent arrival,
 // so enough workers for the tightest class, plus their square root, stay on
 // short batches.
-func (q *deadlineQueue) limitBlocking(builder *batchBuilder) time.Duration {
-	urgentWorkers := q.policy.load.stages[q.pool.stage.index].urgentBatchRate * float64(q.plan.maxBlockingTime)
-	missing := q.policy.tuning.reservedWorkers * max(urgentWorkers+math.Sqrt(urgentWorkers), 1)
-	soon := builder.resultBase + q.plan.maxBlockingTime
+func (q *deadlineQueue) limitBlocking(builder *BatchBuilder) time.Duration {
+	urgentWorkers := q.pool.stage.urgentBatchRate * float64(q.plan.MaxBlockingTime)
+	missing := q.tuning.reservedWorkers * max(urgentWorkers+math.Sqrt(urgentWorkers), 1)
+	soon := builder.resultBase + q.plan.MaxBlockingTime
 	for _, worker := range q.pool.workers {
 		if missing <= 0 {
 			break
@@ -201,7 +193,7 @@ func (q *deadlineQueue) limitBlocking(builder *batchBuilder) time.Duration {
 		}
 	}
 	if missing > 0 {
-		return min(q.plan.maxBlockingTime, q.pool.stage.timeout/timeoutDivisor)
+		return min(q.plan.MaxBlockingTime, q.pool.stage.timeout/timeoutDivisor)
 	}
 	return q.pool.stage.timeout / timeoutDivisor
 }

@@ -61,7 +61,7 @@ func TestMechanismDecidesWhetherALoadHolds(t *testing.T) {
 	}{
 		{"grouping by slack", "ready_score=0", []testStage{newTestStage(40)}, 33600, []time.Duration{32 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms}},
 		{"grouping by size", "regroup_gain=0", []testStage{padded}, 13500, []time.Duration{500 * ms}},
-		{"a worker reserved for short batches", "reserved_workers=0", []testStage{newTestStage(2)}, 1200, append(slices.Repeat([]time.Duration{2 * time.Second}, 99), 50*ms)},
+		{"a worker reserved for short batches", "reserved_workers=0", []testStage{newTestStage(2)}, 1400, append(slices.Repeat([]time.Duration{2 * time.Second}, 99), 50*ms)},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			measure := func(policy string) float64 {
@@ -84,7 +84,7 @@ func TestMechanismDecidesWhetherALoadHolds(t *testing.T) {
 }
 
 func selectByDeadline(requests []*testRequest, deadline time.Duration) []*testRequest {
-	return slices.DeleteFunc(slices.Clone(requests), func(r *testRequest) bool { return r.totalTime() != deadline })
+	return slices.DeleteFunc(slices.Clone(requests), func(r *testRequest) bool { return r.History.TotalTime != deadline })
 }
 
 func TestUrgentRequestsPassAGiantDocument(t *testing.T) {
@@ -175,7 +175,7 @@ func TestDesiredReplicasFollowTheLoadAndNotTheFleet(t *testing.T) {
 	}
 	large := newWarmCell(t, "", newTestStage(60))
 	high := measure(large, 8000, 2*time.Second)
-	low := measure(large, 1000, demandIntervals*demandInterval+2*time.Second)
+	low := measure(large, 1000, 32*time.Second)
 	fromSmallFleet := measure(newWarmCell(t, "", newTestStage(4)), 8000, 2*time.Second)
 	if high < 9 || high > 14 || low > 4 || fromSmallFleet < high {
 		t.Errorf("desired replicas are %d at 8000/s, %d at 1000/s and %d at 8000/s on too few, expected about 12, 3 and at least 12",

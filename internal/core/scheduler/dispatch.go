@@ -8,7 +8,7 @@ import (
 )
 
 // dispatchPool offers a batch to the ready workers of pool, best first.
-func (s *Scheduler) dispatchPool(now time.Duration, pool *pool) {
+func (s *Stage) dispatchPool(now time.Duration, pool *Pool) {
 	retryAt := s.offerBatches(now, pool, &pool.idle)
 	if len(pool.idle) == 0 {
 		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.prefetchable), s.offerBatches(now, pool, &pool.stragglers))
@@ -18,68 +18,53 @@ func (s *Scheduler) dispatchPool(now time.Duration, pool *pool) {
 
 // offerBatches dispatches to the members of workers until one gets no batch. It
 // returns the time at which the queue asked to be offered a worker again.
-func (s *Scheduler) offerBatches(now time.Duration, pool *pool, workers *workerSet) time.Duration {
+func (s *Stage) offerBatches(now time.Duration, pool *Pool, workers *workerSet) time.Duration {
 	builder := &s.builder
-	for len(*workers) > 0 && (pool.queue.length() > 0 || len(pool.suspects.entries) > 0) {
-		builder.begin(now, (*workers)[0])
-		if workers == &pool.idle && pool.suspects.fillBatch(builder) {
-			s.sendBatch(now, builder).hasSuspects = true
+	for len(*workers) > 0 && (pool.queue.Len() > 0 || len(pool.isolation.entries) > 0) {
+		builder.Begin(now, (*workers)[0])
+		if workers == &pool.idle && pool.isolation.fillBatch(builder) {
+			s.sendBatch(now, builder).isIsolated = true
 			continue
 		}
-		// A suspect takes the next idle worker: prefetching would leave none.
-		if pool.queue.length() == 0 || (workers == &pool.prefetchable && pool.suspects.canDispatch(pool)) {
+		// An isolated request takes the next idle worker: prefetching would leave none.
+		if pool.queue.Len() == 0 || (workers == &pool.prefetchable && pool.isolation.canDispatch(pool)) {
 			break
 		}
-		if retryAt := pool.queue.fillBatch(now, builder); len(builder.requests) == 0 {
+		if retryAt := pool.queue.FillBatch(now, builder); len(builder.requests) == 0 {
 			return retryAt
 		}
-		pool.stage.recordDequeue(len(builder.requests), builder.itemSum)
+		s.recordDequeue(len(builder.requests), builder.itemSum)
 		s.sendBatch(now, builder)
 	}
 	return Never
 }
 
 // sendBatch turns the content of builder into a decision.
-func (s *Scheduler) sendBatch(now time.Duration, builder *batchBuilder) *Batch {
+func (s *Stage) sendBatch(now time.Duration, builder *BatchBuilder) *Batch {
 	batch := s.createBatch(now, builder)
 	s.updateWorker(now, batch.Worker)
 	s.pending.Batches = append(s.pending.Batches, batch)
 	return batch
 }
 
-// Adopt takes the place of Enqueue for requests that an earlier scheduler sent to
-// worker as one batch. The worker began the first of its adopted batches elapsed ago.
-func (s *Scheduler) Adopt(now time.Duration, worker *Worker, requests []*Request, elapsed time.Duration) *Batch {
-	builder := &s.builder
-	builder.begin(now-elapsed, worker)
-	for _, request := range requests {
-		s.enterStage(now, request, worker.pool.stage)
-		builder.add(request)
-	}
-	batch := s.createBatch(now, builder)
-	batch.isAdopted, batch.expectedAt = true, max(batch.expectedAt, now)
-	s.updateWorker(now, worker)
-	return batch
-}
-
 // createBatch appends the content of builder to its worker's batches.
-func (s *Scheduler) createBatch(now time.Duration, builder *batchBuilder) *Batch {
+func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 	worker := builder.worker
 	s.documents = s.documents[:0]
 	for _, request := range builder.requests {
 		prefetch.Object(request)
 	}
 	for _, request := range builder.requests {
-		s.documents = append(s.documents, request.describeInput())
+		s.documents = append(s.documents, request.document)
 	}
 	prediction := worker.profile.PredictBatch(s.documents, &worker.replica)
 	worker.versionFactor = 1
-	if primary := worker.pool.stage.profile(); worker.profile != primary {
+	if primary := s.profile(); worker.profile != primary {
 		worker.versionFactor = float64(prediction.Mean) / float64(primary.PredictBatch(s.documents, &worker.replica).Mean)
 	}
 	s.lastBatchID++
 	batch := &Batch{
-		ID: s.lastBatchID, Stage: worker.Stage, Worker: worker, Predicted: prediction.Mean,
+		ID: s.lastBatchID, Stage: s.index, Worker: worker, Predicted: prediction.Mean,
 		Items:     slices.Grow(s.buffers.take(), len(builder.requests)),
 		deviation: prediction.Deviation, sentAt: now, expectedAt: builder.resultBase + prediction.Mean,
 	}
@@ -91,25 +76,25 @@ func (s *Scheduler) createBatch(now time.Duration, builder *batchBuilder) *Batch
 			Budget: request.stageDeadline - request.enqueuedAt, QueueTime: now - request.enqueuedAt,
 		})
 	}
-	worker.pool.stage.demand.totalWork += float64(builder.predictPadding())
+	s.totals.PaddingWork += builder.predictPadding()
 	clear(builder.requests)
-	worker.pool.stage.runningCount += len(batch.Items)
+	s.runningCount += len(batch.Items)
 	worker.batches = append(worker.batches, batch)
 	return batch
 }
 
-// Complete reports the result of batch, also if it was hedged or given up.
+// CompleteBatch reports the result of batch, also if it was hedged or given up.
 // runTime is the time in the handler, or 0 if the handler did not finish, and
 // waitTime the time at the worker before that. For each item that is not
-// Superseded, the caller then calls Enqueue, Finish, Retry or Lose.
-func (s *Scheduler) Complete(now time.Duration, batch *Batch, runTime, waitTime time.Duration) {
+// Superseded, the caller then forwards the request, or calls Retry or MarkInDoubt.
+func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime time.Duration) {
 	worker := batch.Worker
 	isLive := s.releaseBatch(batch)
 	for i := range batch.Items {
 		item := &batch.Items[i]
 		if item.Superseded = !isLive || !item.isCurrent(); !item.Superseded {
 			request := item.Request
-			request.visit, request.completedAt, request.lastWorker = 0, now, worker
+			request.visit, request.History.ResultSlack, request.lastWorker = visitID{}, request.Deadline-now, worker
 		}
 	}
 	if !worker.detachBatch(batch) {
@@ -118,32 +103,30 @@ func (s *Scheduler) Complete(now time.Duration, batch *Batch, runTime, waitTime 
 	s.learnFromBatch(now, batch, runTime, waitTime)
 	previousAt := now
 	for _, next := range worker.batches {
-		next.expectedAt = max(previousAt, next.sentAt+worker.pool.stage.medianLatency.value()) + next.Predicted
+		next.expectedAt = max(previousAt, next.sentAt+s.medianLatency.value()) + next.Predicted
 		previousAt = next.expectedAt
 	}
 	s.updateWorker(now, worker)
 	s.buffers.completed = append(s.buffers.completed, batch)
 }
 
-func (s *Scheduler) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTime time.Duration) {
+func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTime time.Duration) {
 	worker := batch.Worker
-	stage := worker.pool.stage
 	if runTime > 0 {
 		s.documents = s.documents[:0]
 		for i := range batch.Items {
 			s.documents = append(s.documents, batch.Items[i].document)
 		}
 		worker.profile.Observe(s.documents, &worker.replica, runTime)
-		if !batch.isAdopted {
-			stage.observeLatency(now, now-batch.sentAt-waitTime-runTime)
-		}
+		s.plan.setup = s.profile().SetupCost()
+		s.observeLatency(now, now-batch.sentAt-waitTime-runTime)
 	}
 	worker.health.observeResult(now, batch)
-	if now-stage.reviewedAt >= reviewInterval {
-		s.reviewWorkers(now, stage)
+	if now-s.reviewedAt >= reviewInterval {
+		s.reviewWorkers(now)
 	}
 	worker.pool.earnHedgeCredit()
-	stage.counters.recordBatch(batch, runTime)
+	s.totals.recordBatch(batch, runTime)
 }
 
 // detachBatch removes batch from the worker's list and reports whether it was there.
@@ -157,15 +140,15 @@ func (w *Worker) detachBatch(batch *Batch) bool {
 
 // releaseBatch ends the accounting of batch as a live attempt. It reports
 // whether this call did so.
-func (s *Scheduler) releaseBatch(batch *Batch) bool {
+func (s *Stage) releaseBatch(batch *Batch) bool {
 	if batch.isReleased {
 		return false
 	}
 	batch.isReleased = true
 	pool := batch.Worker.pool
-	pool.stage.runningCount -= len(batch.Items)
-	if batch.hasSuspects {
-		pool.suspects.runningBatches--
+	s.runningCount -= len(batch.Items)
+	if batch.isIsolated {
+		pool.isolation.runningBatches--
 		pool.requestDispatch()
 	}
 	return true

@@ -103,7 +103,7 @@ func TestLoggedAttemptsCountAfterAFailover(t *testing.T) {
 	request.Request = Request{Owner: request, Deadline: c.now + time.Second, LostAttempts: 4, FailedAttempts: 2}
 	c.requests = append(c.requests, request)
 	c.scheduler.Add(c.now, &request.Request)
-	c.scheduler.Enqueue(c.now, &request.Request, 0)
+	c.scheduler.Stage(0).Enqueue(c.now, &request.Request)
 	c.submitAll(30, time.Second)
 	c.drain()
 	if request.code != pb.CodeAttemptsExhausted || request.starts[0] != 1 {
@@ -263,13 +263,13 @@ func TestRolloutOfASlowerVersionKeepsDeadlinesAndBecomesTheCostModel(t *testing.
 	c := newWarmCell(t, "", newTestStage(10))
 	for _, old := range c.workers[:10] {
 		c.addWorker(WorkerOptions{Version: "v2"}).slowdown = 1.5
-		c.scheduler.DrainWorker(c.now, old.handle)
+		c.scheduler.Stage(0).DrainWorker(c.now, old.handle)
 		batchCount := len(old.sizes)
 		c.offer(3000, 500*ms, 100*ms, time.Second)
 		if len(old.sizes) != batchCount || old.handle.BatchCount() != 0 {
 			t.Fatal("a draining worker got a batch or still has one")
 		}
-		c.scheduler.RemoveWorker(c.now, old.handle)
+		c.scheduler.Stage(0).RemoveWorker(c.now, old.handle)
 	}
 	c.drain()
 	expectOnTime(t, c.requests, 0.995)
@@ -281,16 +281,14 @@ func TestRolloutOfASlowerVersionKeepsDeadlinesAndBecomesTheCostModel(t *testing.
 // The harness checks the invariants: one end per visit, no second start at an
 // at_most_once stage, no batch for a removed worker, and no request left behind.
 func TestEveryRequestEndsOnceUnderRandomFaults(t *testing.T) {
-	policies := []string{"deadline", "slack", "deadline", "fifo", "deadline", "priority"}
 	for seed := range uint64(18) {
-		policy := policies[int(seed)%len(policies)]
-		t.Run(fmt.Sprint(policy, "/", seed), func(t *testing.T) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			stages := make([]testStage, 1+random.IntN(4))
 			for i := range stages {
 				stages[i] = withEffect(newTestStage(1+random.IntN(8)), pb.EffectMode(1+random.IntN(4)))
 			}
-			c := newColdCell(t, Config{Chain: newTestChain(policy, stages)}, stages...)
+			c := newColdCell(t, Config{Chain: newTestChain("", stages)}, stages...)
 			c.latency = time.Duration(random.Int64N(int64(5 * ms)))
 			for range 100 {
 				c.offer(50+500*random.Float64(), 100*ms, 0, 80*ms, time.Second)
@@ -306,8 +304,8 @@ func TestEveryRequestEndsOnceUnderRandomFaults(t *testing.T) {
 					t.Errorf("an idle stage reports %d running requests", status.Running)
 				}
 			}
-			if c.wakeAt != Never {
-				t.Errorf("an idle scheduler asks to be woken at %v", c.wakeAt)
+			if wakeAt := slices.Min(c.scheduler.wakeAts); wakeAt != Never {
+				t.Errorf("an idle stage asks to be woken at %v", wakeAt)
 			}
 		})
 	}

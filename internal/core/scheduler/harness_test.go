@@ -127,7 +127,7 @@ func newWarmCell(tb testing.TB, policy string, stages ...testStage) *testCell {
 func (c *testCell) addWorker(options WorkerOptions) *testWorker {
 	worker := &testWorker{options: options, slowdown: 1, endsAt: Never}
 	worker.options.Owner = worker
-	worker.handle = c.scheduler.AddWorker(c.now, worker.options)
+	worker.handle = c.scheduler.Stage(worker.options.Stage).AddWorker(c.now, worker.options)
 	c.workers = append(c.workers, worker)
 	return worker
 }
@@ -138,7 +138,7 @@ func (c *testCell) enqueue(deadline time.Duration, sizeBytes int64) *testRequest
 	request.Request = Request{Owner: request, Deadline: c.now + deadline, SizeBytes: sizeBytes}
 	c.requests = append(c.requests, request)
 	c.scheduler.Add(c.now, &request.Request)
-	c.scheduler.Enqueue(c.now, &request.Request, 0)
+	c.scheduler.Stage(0).Enqueue(c.now, &request.Request)
 	return request
 }
 
@@ -186,6 +186,7 @@ func (c *testCell) drain() {
 			}
 		}
 	}
+	c.advance(2 * ExchangeInterval)
 	for index, load := range c.scheduler.Load(c.now).Stages {
 		if load.Queued != 0 || load.QueuedWork != 0 || load.LateWork != 0 {
 			c.tb.Fatalf("stage %d has no requests but reports %+v", index, load)
@@ -223,7 +224,7 @@ func (c *testCell) schedule() {
 		worker := batch.Worker.Owner.(*testWorker)
 		if index := slices.Index(worker.batches, batch); index > 0 && !worker.isSilent {
 			worker.batches, isChanged = slices.Delete(worker.batches, index, index+1), true
-			c.scheduler.ConfirmRevocation(c.now, batch)
+			c.scheduler.Stage(batch.Stage).ConfirmRevocation(c.now, batch)
 		}
 	}
 	if isChanged {
@@ -260,7 +261,7 @@ func (c *testCell) startBatch(worker *testWorker, at time.Duration) {
 func (c *testCell) handleEvent(worker *testWorker) {
 	switch {
 	case worker.handle == nil:
-		worker.handle, worker.endsAt = c.scheduler.AddWorker(c.now, worker.options), Never
+		worker.handle, worker.endsAt = c.scheduler.Stage(worker.options.Stage).AddWorker(c.now, worker.options), Never
 	case worker.isFatal:
 		c.kill(worker)
 	default:
@@ -271,7 +272,7 @@ func (c *testCell) handleEvent(worker *testWorker) {
 // kill closes the worker's connection. It restarts after restartDelay.
 func (c *testCell) kill(worker *testWorker) {
 	if worker.handle != nil {
-		c.scheduler.RemoveWorker(c.now, worker.handle)
+		c.scheduler.Stage(worker.options.Stage).RemoveWorker(c.now, worker.handle)
 		worker.handle, worker.batches, worker.isSilent, worker.endsAt = nil, nil, false, c.now+restartDelay
 	}
 }
@@ -281,7 +282,7 @@ func (c *testCell) completeBatch(worker *testWorker) {
 	if worker.isBroken {
 		runTime = 0
 	}
-	c.scheduler.Complete(c.now, batch, runTime, max(worker.startedAt-batch.sentAt-c.latency, 0))
+	c.scheduler.Stage(batch.Stage).CompleteBatch(c.now, batch, runTime, max(worker.startedAt-batch.sentAt-c.latency, 0))
 	if worker.batches, worker.endsAt = worker.batches[1:], Never; len(worker.batches) > 0 {
 		c.startBatch(worker, max(c.now, worker.batches[0].sentAt+c.latency))
 	}
@@ -292,15 +293,15 @@ func (c *testCell) completeBatch(worker *testWorker) {
 		case request.isFinished || request.nextStage != batch.Stage:
 			c.tb.Fatalf("a second result of stage %d is not superseded", batch.Stage)
 		case request.poison == poisonRetryable || worker.isBroken:
-			c.scheduler.Retry(c.now, item.Request)
+			c.scheduler.Stage(batch.Stage).Retry(c.now, item.Request)
 		case request.poison == poisonPanic:
-			c.scheduler.Lose(c.now, item.Request)
+			c.scheduler.Stage(batch.Stage).MarkInDoubt(c.now, item.Request)
 		case batch.Stage == len(c.stages)-1:
 			c.finish(request, "")
 		default:
 			request.nextStage++
 			request.LostAttempts, request.FailedAttempts = 0, 0
-			c.scheduler.Enqueue(c.now, item.Request, request.nextStage)
+			c.scheduler.Stage(request.nextStage).Enqueue(c.now, item.Request)
 		}
 	}
 }

@@ -20,7 +20,7 @@ const (
 	probeInterval = time.Second
 
 	// establishedAge separates a worker that joins a running pool from a fleet
-	// that joins a new leader, which must be at full capacity at once.
+	// that joins a new Stage, which must be at full capacity at once.
 	establishedAge = 3 * time.Second
 	// fullRamp is the ramp step at which no batch size limit remains.
 	fullRamp = 20
@@ -46,7 +46,7 @@ type workerHealth struct {
 	backoff, suspendedUntil    time.Duration
 }
 
-func newWorkerHealth(now time.Duration, pool *pool, profile *predictor.Profile) workerHealth {
+func newWorkerHealth(now time.Duration, pool *Pool, profile *predictor.Profile) workerHealth {
 	health := workerHealth{joinedAt: now}
 	joinsRunningPool := len(pool.workers) > 0 && now-pool.workers[0].health.joinedAt >= establishedAge
 	if profile.IsWarm() && !joinsRunningPool {
@@ -67,7 +67,7 @@ func (h *workerHealth) observeResult(now time.Duration, batch *Batch) {
 }
 
 // recordItemFailure counts one item of the last completed batch of worker as failed.
-func (s *Scheduler) recordItemFailure(now time.Duration, worker *Worker) {
+func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
 	health := &worker.health
 	if health.failedItems++; health.failedItems == health.lastBatchSize {
 		health.backoff = min(max(2*health.backoff, minFailureBackoff), maxFailureBackoff)
@@ -76,14 +76,14 @@ func (s *Scheduler) recordItemFailure(now time.Duration, worker *Worker) {
 	}
 }
 
-// reviewWorkers compares the workers of stage with each other.
-func (s *Scheduler) reviewWorkers(now time.Duration, stage *stage) {
-	stage.reviewedAt = now
-	for _, version := range stage.versions {
+// reviewWorkers compares the workers with each other.
+func (s *Stage) reviewWorkers(now time.Duration) {
+	s.reviewedAt = now
+	for _, version := range s.versions {
 		version.profile.Recenter(version.replicas)
 	}
-	stage.selectPrimaryProfile()
-	for _, pool := range stage.pools {
+	s.selectPrimaryProfile()
+	for _, pool := range s.pools {
 		// Fewer than half of a pool can be stragglers, so that others always remain.
 		allowed := (len(pool.workers) - 1) / 2
 		for _, worker := range pool.workers {
@@ -114,11 +114,11 @@ type stageVersion struct {
 	replicas []*predictor.Replica
 }
 
-func (s *stage) findVersion(profile *predictor.Profile) int {
+func (s *Stage) findVersion(profile *predictor.Profile) int {
 	return slices.IndexFunc(s.versions, func(version stageVersion) bool { return version.profile == profile })
 }
 
-func (s *stage) addReplica(worker *Worker) {
+func (s *Stage) addReplica(worker *Worker) {
 	index := s.findVersion(worker.profile)
 	if index < 0 {
 		index = len(s.versions)
@@ -127,7 +127,7 @@ func (s *stage) addReplica(worker *Worker) {
 	s.versions[index].replicas = append(s.versions[index].replicas, &worker.replica)
 }
 
-func (s *stage) removeReplica(worker *Worker) {
+func (s *Stage) removeReplica(worker *Worker) {
 	index := s.findVersion(worker.profile)
 	version := &s.versions[index]
 	version.replicas = slices.DeleteFunc(version.replicas, func(other *predictor.Replica) bool { return other == &worker.replica })
@@ -137,7 +137,7 @@ func (s *stage) removeReplica(worker *Worker) {
 }
 
 // selectPrimaryProfile makes the warm profile with the most workers describe the stage.
-func (s *stage) selectPrimaryProfile() {
+func (s *Stage) selectPrimaryProfile() {
 	mostWorkers := 0
 	if index := s.findVersion(s.profile()); index >= 0 {
 		mostWorkers = len(s.versions[index].replicas)
@@ -145,7 +145,17 @@ func (s *stage) selectPrimaryProfile() {
 	for _, version := range s.versions {
 		if len(version.replicas) > mostWorkers && (version.profile.IsWarm() || !s.profile().IsWarm()) {
 			mostWorkers = len(version.replicas)
-			s.model.SetPrimary(s.index, version.profile)
+			s.model.SetPrimary(version.profile)
+		}
+	}
+}
+
+// endRampUp lets the workers that joined before the stage had a cost model take full batches.
+func (s *Stage) endRampUp(now time.Duration) {
+	for _, pool := range s.pools {
+		for _, worker := range pool.workers {
+			worker.health.rampStep = fullRamp
+			s.updateWorker(now, worker)
 		}
 	}
 }

@@ -9,13 +9,14 @@ type heapEntry struct {
 	request   *Request
 }
 
-// requestHeap is a 4-ary min-heap. container/heap would allocate for each
+// RequestHeap is a 4-ary min-heap. container/heap would allocate for each
 // entry and call through an interface for each comparison.
-type requestHeap []heapEntry
+type RequestHeap []heapEntry
 
 const heapArity = 4
 
-func (h *requestHeap) push(key time.Duration, request *Request) {
+// Push adds request under key.
+func (h *RequestHeap) Push(key time.Duration, request *Request) {
 	*h = append(*h, heapEntry{})
 	entries := *h
 	index := len(entries) - 1
@@ -30,8 +31,23 @@ func (h *requestHeap) push(key time.Duration, request *Request) {
 	entries[index] = heapEntry{key, request.cost, request}
 }
 
+// Peek returns the request with the smallest key.
+func (h RequestHeap) Peek() *Request { return h[0].request }
+
+// Pop removes and returns the request with the smallest key.
+func (h *RequestHeap) Pop() *Request { return h.pop().request }
+
+// TakeAll removes and returns every request.
+func (h *RequestHeap) TakeAll() (requests []*Request) {
+	for _, entry := range *h {
+		requests = append(requests, entry.request)
+	}
+	*h = nil
+	return requests
+}
+
 // pop removes the entry with the smallest key, which is h[0].
-func (h *requestHeap) pop() heapEntry {
+func (h *RequestHeap) pop() heapEntry {
 	entries := *h
 	count := len(entries) - 1
 	top, moved := entries[0], entries[count]
@@ -58,11 +74,11 @@ func (h *requestHeap) pop() heapEntry {
 	return top
 }
 
-// sumCostBefore returns the cost of the requests whose key is below limit. It
+// SumCostBefore returns the cost of the requests whose key is below limit. It
 // visits only those requests and their children.
-func (h requestHeap) sumCostBefore(limit time.Duration) time.Duration { return h.sumSubtree(0, limit) }
+func (h RequestHeap) SumCostBefore(limit time.Duration) time.Duration { return h.sumSubtree(0, limit) }
 
-func (h requestHeap) sumSubtree(index int, limit time.Duration) time.Duration {
+func (h RequestHeap) sumSubtree(index int, limit time.Duration) time.Duration {
 	if index >= len(h) || h[index].key >= limit {
 		return 0
 	}

@@ -16,7 +16,7 @@ type orderedQueue struct {
 	window  []windowEntry
 	buffer  []windowEntry
 	start   int
-	backlog requestHeap
+	backlog RequestHeap
 	// slots holds the window's requests, and freeSlots the indexes of its nil elements.
 	slots     []*Request
 	freeSlots []int
@@ -53,7 +53,7 @@ func (q *orderedQueue) length() int { return len(q.window) + len(q.backlog) }
 func (q *orderedQueue) push(key time.Duration, request *Request, windowSize int) {
 	count := len(q.window)
 	if (len(q.backlog) > 0 && key >= q.backlog[0].key) || (count >= windowSize && key >= q.window[count-1].key) {
-		q.backlog.push(key, request)
+		q.backlog.Push(key, request)
 		return
 	}
 	low, high := 0, count
@@ -66,7 +66,7 @@ func (q *orderedQueue) push(key time.Duration, request *Request, windowSize int)
 	}
 	q.insert(low, heapEntry{key, request.cost, request})
 	if count+1 >= 2*windowSize {
-		q.backlog.push(q.window[count].key, q.getRequest(count))
+		q.backlog.Push(q.window[count].key, q.getRequest(count))
 		q.releaseSlot(q.window[count].slot)
 		q.window = q.window[:count]
 	}
@@ -129,9 +129,18 @@ func (q *orderedQueue) removeAll(indexes []int) {
 	q.window = q.window[removedCount:]
 }
 
+func (q *orderedQueue) takeAll() (requests []*Request) {
+	for index := range q.window {
+		requests = append(requests, q.getRequest(index))
+	}
+	requests = append(requests, q.backlog.TakeAll()...)
+	*q = orderedQueue{}
+	return requests
+}
+
 // sumCostBefore returns the cost of the requests whose key is below limit.
 func (q *orderedQueue) sumCostBefore(limit time.Duration) time.Duration {
-	return q.backlog.sumCostBefore(limit) + q.sumWindowCostBefore(limit)
+	return q.backlog.SumCostBefore(limit) + q.sumWindowCostBefore(limit)
 }
 
 func (q *orderedQueue) sumWindowCostBefore(limit time.Duration) (sum time.Duration) {

@@ -49,9 +49,9 @@ func nextEscalationAt(batch *Batch) time.Duration {
 	switch batch.escalation {
 	case escalationNone:
 		delay := overdueDeviations*(batch.deviation+stage.dispatchLatency.deviation()) + minOverdueDelay
-		return max(min(batch.expectedAt+delay, abandonAt), batch.excusedUntil)
+		return max(min(batch.expectedAt+delay, abandonAt), batch.graceDeadline)
 	case escalationRevoked:
-		return max(min(batch.hedgeAt, abandonAt), batch.excusedUntil)
+		return max(min(batch.hedgeAt, abandonAt), batch.graceDeadline)
 	case escalationHedged:
 		return abandonAt
 	default:
@@ -63,21 +63,21 @@ func nextEscalationAt(batch *Batch) time.Duration {
 // late. The caller has stalled, so results may wait unread, and hedging them all
 // would add to the backlog. Each batch is excused once, so that a caller that is
 // always late still finds a silent worker.
-func (s *Scheduler) allowForStall(now time.Duration) {
+func (s *Stage) allowForStall(now time.Duration) {
 	stallTime := now - s.timers.earliest()
 	if stallTime <= minOverdueDelay {
 		return
 	}
 	for _, worker := range slices.Clone(s.timers) {
-		if len(worker.batches) > 0 && worker.batches[0].excusedUntil == 0 {
-			worker.batches[0].excusedUntil = now + min(stallTime, maxStallAllowance)
+		if len(worker.batches) > 0 && worker.batches[0].graceDeadline == 0 {
+			worker.batches[0].graceDeadline = now + min(stallTime, maxStallAllowance)
 			s.updateWorker(now, worker)
 		}
 	}
 }
 
 // escalate takes the next step for the running batch of worker.
-func (s *Scheduler) escalate(now time.Duration, worker *Worker) {
+func (s *Stage) escalate(now time.Duration, worker *Worker) {
 	batch, pool := worker.batches[0], worker.pool
 	switch batch.escalation {
 	case escalationNone:
@@ -129,7 +129,7 @@ func planHedge(batch *Batch) time.Duration {
 }
 
 // requeuePrefetched stops waiting for a silent worker to confirm its revocations.
-func (s *Scheduler) requeuePrefetched(now time.Duration, worker *Worker) {
+func (s *Stage) requeuePrefetched(now time.Duration, worker *Worker) {
 	for _, batch := range worker.batches[1:] {
 		s.withdrawAttempts(batch, func(request *Request) { s.requeueUnlessLive(now, request) })
 	}
@@ -141,13 +141,13 @@ func hedgeBatch(batch *Batch) {
 		item := &batch.Items[i]
 		if !batch.isReleased && item.isCurrent() && (len(batch.Items) > 1 || item.Request.liveAttempts < maxLiveAttempts) {
 			item.Request.hedgeCount++
-			pool.suspects.push(item.Request, true)
+			pool.isolation.push(item.Request, true)
 		}
 	}
 	pool.requestDispatch()
 }
 
-func (p *pool) takeHedgeCredit() bool {
+func (p *Pool) takeHedgeCredit() bool {
 	if p.hedgeDebt+1 > max(hedgeCreditPerWorker*float64(len(p.workers)), minHedgeCredit) {
 		return false
 	}
@@ -155,4 +155,4 @@ func (p *pool) takeHedgeCredit() bool {
 	return true
 }
 
-func (p *pool) earnHedgeCredit() { p.hedgeDebt = max(p.hedgeDebt-hedgeCreditPerBatch, 0) }
+func (p *Pool) earnHedgeCredit() { p.hedgeDebt = max(p.hedgeDebt-hedgeCreditPerBatch, 0) }

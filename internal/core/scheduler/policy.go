@@ -8,68 +8,83 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	pb "example.com/vireo/api/vireov1"
 )
 
-// A policy decides queue order and batch content. It may read the Scheduler
-// that it was created for, but changes only its own state.
-type policy interface {
-	// selectPool returns the index of the worker pool that serves stream.
-	selectPool(stream int) int
-	// newQueue returns the queue of one pool of one stage.
-	newQueue(pool *pool) queue
-	// observeOutcome reports that request finished after running a stage.
-	observeOutcome(now time.Duration, request *Request)
+// A Policy decides queue order and batch content. It is immutable.
+type Policy interface {
+	// AssignPools returns, for each stream of chain, the worker pool that serves
+	// it. Pools are numbered from 0, without gaps.
+	AssignPools(chain *pb.Chain) []int
+	// NewQueue returns the queue of one pool of one stage.
+	NewQueue(pool *Pool) Queue
+	// GetTuning returns the gains of the Planner, which are 0 for a policy that ignores its budgets.
+	GetTuning() Tuning
 }
 
-// A queue holds the requests that wait for one pool.
-type queue interface {
-	// push adds request and sets its stageDeadline.
-	push(now time.Duration, request *Request)
-	// fillBatch moves the next batch into the empty builder. A queue that holds
+// A Queue holds the requests that wait for one pool.
+type Queue interface {
+	// Push adds request and returns the end of its stage budget.
+	Push(now time.Duration, request *Request) (stageDeadline time.Duration)
+	// FillBatch moves the next batch into the empty builder. A queue that holds
 	// its requests back adds none and returns the time, after now, at which to
-	// ask again; it is also asked again after every push and for every other
+	// ask again; it is also asked again after every Push and for every other
 	// worker that becomes ready. It is not called on an empty queue.
-	fillBatch(now time.Duration, builder *batchBuilder) (retryAt time.Duration)
-	length() int
-	// sumLateWork returns the cost of the requests whose stageDeadline is before now.
-	sumLateWork(now time.Duration) time.Duration
+	FillBatch(now time.Duration, builder *BatchBuilder) (retryAt time.Duration)
+	// TakeAll removes and returns every request.
+	TakeAll() []*Request
+	Len() int
+	// SumLateWork returns the cost of the requests that are past their stage
+	// budget, and the part of it that runs only after requests that can be on time.
+	SumLateWork(now time.Duration) (late, shed time.Duration)
 }
+
+// PolicyParser returns the policy that a Chain.Policy names: "NAME" or "NAME:key=value,...".
+type PolicyParser func(specification string) (Policy, error)
 
 // IsDeadlinePolicy reports whether specification selects the default policy.
 func IsDeadlinePolicy(specification string) bool {
 	name, _, _ := strings.Cut(specification, ":")
-	return name == "" || name == "deadline"
+	return name == "" || name == pb.DefaultPolicy
 }
 
-// newPolicy parses "NAME" or "NAME:key=value,...".
-func newPolicy(s *Scheduler, specification string) (policy, error) {
+// ParsePolicy is the PolicyParser that knows only the deadline policy.
+func ParsePolicy(specification string) (Policy, error) {
+	return BuildPolicy(specification, func(name string, parameters PolicyParameters) (Policy, error) {
+		if !IsDeadlinePolicy(name) {
+			return nil, fmt.Errorf("unknown policy %q: expected %s", name, pb.DefaultPolicy)
+		}
+		return newDeadlinePolicy(parameters), nil
+	})
+}
+
+// BuildPolicy splits specification for build, and refuses the parameters that build does not take.
+func BuildPolicy(specification string, build func(name string, parameters PolicyParameters) (Policy, error)) (Policy, error) {
 	name, parameterList, _ := strings.Cut(specification, ":")
 	parameters, err := parseParameters(parameterList)
 	if err != nil {
 		return nil, fmt.Errorf("policy %q: %w", specification, err)
 	}
-	var selected policy
-	switch name {
-	case "", "deadline":
-		selected = newDeadlinePolicy(s, parameters)
-	case "slack":
-		selected = newSlackPolicy(s, parameters)
-	case "fifo", "priority", "tiers", "silo":
-		selected = newFIFOPolicy(s, name, parameters)
-	default:
-		return nil, fmt.Errorf("unknown policy %q: expected deadline, slack, tiers, priority, fifo or silo", name)
-	}
-	if len(parameters) > 0 {
+	policy, err := build(name, parameters)
+	if err == nil && len(parameters) > 0 {
 		return nil, fmt.Errorf("policy %q has no parameter %q", name, slices.Sorted(maps.Keys(parameters))[0])
 	}
-	return selected, nil
+	return policy, err
 }
 
-// policyParameters holds the parameters that no policy has taken yet.
-type policyParameters map[string]float64
+func applyDefaultPolicy(policy Policy) Policy {
+	if policy == nil {
+		return newDeadlinePolicy(nil)
+	}
+	return policy
+}
 
-func parseParameters(list string) (policyParameters, error) {
-	parameters := policyParameters{}
+// PolicyParameters holds the parameters that no policy has taken yet.
+type PolicyParameters map[string]float64
+
+func parseParameters(list string) (PolicyParameters, error) {
+	parameters := PolicyParameters{}
 	if list == "" {
 		return parameters, nil
 	}
@@ -84,8 +99,8 @@ func parseParameters(list string) (policyParameters, error) {
 	return parameters, nil
 }
 
-// take removes and returns the parameter key, or returns defaultValue.
-func (p policyParameters) take(key string, defaultValue float64) float64 {
+// Take removes and returns the parameter key, or returns defaultValue.
+func (p PolicyParameters) Take(key string, defaultValue float64) float64 {
 	value, found := p[key]
 	if !found {
 		return defaultValue

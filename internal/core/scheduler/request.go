@@ -12,7 +12,7 @@ type Request struct {
 	Stream    int
 	SizeBytes int64
 	Type      string
-	// Deadline is the time by which Finish should be called.
+	// Deadline is the time, on the stage's clock, by which the outcome should commit.
 	Deadline time.Duration
 	// Bytes is the size of the payload and the current input. The caller sets
 	// it before each Enqueue.
@@ -21,105 +21,107 @@ type Request struct {
 	// crash or a timeout, and FailedAttempts those that count against
 	// Stage.max_attempts. The caller sets both before each Enqueue.
 	LostAttempts, FailedAttempts int
+	// History comes from the previous stage, and goes to the next one after CompleteBatch.
+	History History
 
-	// visit identifies the current stay at a stage, or is 0 between stages.
-	// Values never recur, so an item of an old batch cannot match.
-	visit uint64
+	// visit is the zero value between stages.
+	visit visitID
 	// lastWorker ran the batch that ended the last visit; it is nil during a visit.
 	lastWorker *Worker
 	document   predictor.Document
-	stage      int32
 	// attempts counts the dispatches of this visit, liveAttempts those that can
 	// still end it, and hedgeCount those that became overdue.
 	attempts, liveAttempts, hedgeCount int32
+	// class is the deadline class.
+	class uint8
 
-	// enqueuedAt is the start of the visit, and completedAt the end of the previous one.
-	addedAt, enqueuedAt, completedAt time.Duration
+	enqueuedAt time.Duration
 	// cost is the predicted run time that the request adds to a batch of its
 	// stage. sizeCost leaves out the document's type, and determines padding.
 	cost, sizeCost time.Duration
-	// stageDeadline is the end of the stage budget. The policy's queue sets it.
+	// stageDeadline is the end of the stage budget.
 	stageDeadline time.Duration
 
 	// The remaining fields belong to the deadline policy.
 
-	// class indexes deadlinePolicy.classes, and is 0 until the first push.
-	class uint8
-	// plannedAt is the predicted result of the last batch, at plannedStage. It is
-	// 0 if there was none, or if the request has since been in the late lane.
-	plannedStage uint8
-	plannedAt    time.Duration
-	// earlierWait is the queue time before the current visit.
-	earlierWait time.Duration
 	// keptItemTime is the least item time that the request allows its batch.
 	keptItemTime time.Duration
-	// hopelessAt is the start time from which the request cannot be on time.
-	hopelessAt time.Duration
+	// infeasibleAt is the start time from which the request cannot be on time.
+	infeasibleAt time.Duration
 }
 
-// totalTime returns the time that the request had left when it was added.
-func (r *Request) totalTime() time.Duration { return r.Deadline - r.addedAt }
-
-func (r *Request) describeInput() predictor.Document { return r.document.WithInput(r.Bytes) }
-
-// Add registers a new or recovered request.
-func (s *Scheduler) Add(now time.Duration, request *Request) {
-	request.document = s.model.DescribeDocument(request.SizeBytes, request.Type)
-	request.addedAt, request.earlierWait, request.class, request.plannedAt = now, 0, 0, 0
-	request.lastWorker = nil
-	s.addedCount++
-	s.intake.addedCount++
+// History is what a request carries from stage to stage. It refers to no clock.
+type History struct {
+	// TotalTime is the time that the request had left when its cell's leader
+	// received it. The leader sets it, and the stages set the other fields.
+	TotalTime time.Duration
+	// EarlierWait is the queue time before the current visit.
+	EarlierWait time.Duration
+	// PlannedSlack is the time from the predicted result of the last batch to the
+	// deadline. It is 0 if there was none, or if the request has since been in the late queue.
+	PlannedSlack time.Duration
+	// ResultSlack is the time from the last batch's result to the deadline, or 0 if there was none.
+	ResultSlack time.Duration
 }
 
-// Enqueue makes request ready for the stage with index stageIndex.
-func (s *Scheduler) Enqueue(now time.Duration, request *Request, stageIndex int) {
-	stage := s.stages[stageIndex]
-	s.enterStage(now, request, stage)
-	s.pushRequest(now, request)
-	stage.demand.addRequest(request, stage)
-	s.demandStartedAt = min(s.demandStartedAt, now)
+// visitID identifies one stay of a request at a stage. Values never recur, so an
+// item of an old batch cannot match, even if the caller reuses the request.
+type visitID struct {
+	stage    *Stage
+	sequence uint64
 }
 
-func (s *Scheduler) enterStage(now time.Duration, request *Request, stage *stage) {
-	if request.lastWorker != nil {
-		stage.entryDelay.addDelay(now, now-request.completedAt)
-	}
-	request.stage = int32(stage.index)
+// Cost returns the predicted run time that the request adds to a batch.
+func (r *Request) Cost() time.Duration { return r.cost }
+
+// EnqueuedAt returns the time of Enqueue.
+func (r *Request) EnqueuedAt() time.Duration { return r.enqueuedAt }
+
+// StageDeadline returns the last result of Queue.Push.
+func (r *Request) StageDeadline() time.Duration { return r.stageDeadline }
+
+// Enqueue makes request ready for the stage.
+func (s *Stage) Enqueue(now time.Duration, request *Request) {
+	request.document = s.model.DescribeDocument(request.SizeBytes, request.Type).WithInput(request.Bytes)
+	request.cost, request.sizeCost = s.profile().ItemCost(request.document), s.profile().SizeCost(request.document)
+	request.class = computeClassIndex(getNominalDeadline(s.chain, request.Stream, request.History.TotalTime))
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
-	request.enqueuedAt = now
-	profile := stage.profile()
-	request.cost, request.sizeCost = profile.ItemCost(request.describeInput()), profile.SizeCost(request.document)
-	stage.meanItemCost.add(now, request.cost)
+	request.enqueuedAt, request.stageDeadline = now, request.Deadline
 	s.beginVisit(request)
-	request.stageDeadline = request.Deadline
+	s.pushRequest(now, request)
+	s.measureArrival(now, request)
 }
 
-// Finish reports that the outcome of request has committed.
-func (s *Scheduler) Finish(now time.Duration, request *Request) {
-	if request.lastWorker != nil {
-		s.outcomeDelay.addDelay(now, now-request.completedAt)
-		s.policy.observeOutcome(now, request)
+// TakeQueued removes and returns every request that is in no batch.
+func (s *Stage) TakeQueued(now time.Duration) []*Request {
+	var requests []*Request
+	for _, pool := range s.pools {
+		requests = append(append(requests, pool.queue.TakeAll()...), pool.isolation.takeAll()...)
 	}
-	request.visit = 0
+	for _, request := range requests {
+		request.visit = visitID{}
+		request.History.EarlierWait += now - request.enqueuedAt
+	}
+	s.queuedCount, s.queuedWork = 0, 0
+	return requests
 }
 
-func (s *Scheduler) beginVisit(request *Request) {
+func (s *Stage) beginVisit(request *Request) {
 	s.lastVisit++
-	request.visit = s.lastVisit
+	request.visit = visitID{s, s.lastVisit}
 	request.liveAttempts, request.hedgeCount = 0, 0
 	request.lastWorker = nil
 }
 
 // pushRequest puts request in the queue that its attempt counts call for.
-func (s *Scheduler) pushRequest(now time.Duration, request *Request) {
-	stage := s.stages[request.stage]
-	pool := s.getPool(stage, s.policy.selectPool(request.Stream))
-	stage.queuedCount++
-	stage.queuedWork += request.cost
+func (s *Stage) pushRequest(now time.Duration, request *Request) {
+	pool := s.getPool(s.SelectPool(request.Stream))
+	s.queuedCount++
+	s.queuedWork += request.cost
 	if request.LostAttempts > 0 {
-		pool.suspects.push(request, false)
+		pool.isolation.push(request, false)
 	} else {
-		pool.queue.push(now, request)
+		request.stageDeadline = pool.queue.Push(now, request)
 	}
 	pool.requestDispatch()
 }

@@ -6,18 +6,18 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
-// Retry reports, after Complete, that the handler returned a retryable error
+// Retry reports, after CompleteBatch, that the handler returned a retryable error
 // for request.
-func (s *Scheduler) Retry(now time.Duration, request *Request) {
+func (s *Stage) Retry(now time.Duration, request *Request) {
 	s.recordItemFailure(now, request.lastWorker)
 	s.beginVisit(request)
 	request.FailedAttempts++
 	s.retryOrFail(now, request)
 }
 
-// Lose reports, after Complete, that the attempt of request is in doubt
+// MarkInDoubt reports, after CompleteBatch, that the attempt of request is in doubt
 // although its worker is still connected, as after a panic in the handler.
-func (s *Scheduler) Lose(now time.Duration, request *Request) {
+func (s *Stage) MarkInDoubt(now time.Duration, request *Request) {
 	s.recordItemFailure(now, request.lastWorker)
 	batchSize := request.lastWorker.health.lastBatchSize
 	s.beginVisit(request)
@@ -26,7 +26,7 @@ func (s *Scheduler) Lose(now time.Duration, request *Request) {
 
 // ConfirmRevocation reports that batch has not started and never will. A
 // worker may return a batch without having been asked to.
-func (s *Scheduler) ConfirmRevocation(now time.Duration, batch *Batch) {
+func (s *Stage) ConfirmRevocation(now time.Duration, batch *Batch) {
 	if !batch.Worker.detachBatch(batch) {
 		return
 	}
@@ -39,8 +39,8 @@ func (s *Scheduler) ConfirmRevocation(now time.Duration, batch *Batch) {
 
 // abandonBatches handles the batches of a worker that closed its connection or
 // exceeded the batch timeout.
-func (s *Scheduler) abandonBatches(now time.Duration, worker *Worker) {
-	isAtMostOnce := worker.pool.stage.isAtMostOnce()
+func (s *Stage) abandonBatches(now time.Duration, worker *Worker) {
+	isAtMostOnce := s.isAtMostOnce()
 	for position, batch := range worker.batches {
 		s.withdrawAttempts(batch, func(request *Request) {
 			// A prefetched batch did not cause the loss, but it may have started.
@@ -55,7 +55,7 @@ func (s *Scheduler) abandonBatches(now time.Duration, worker *Worker) {
 
 // withdrawAttempts ends the attempts in batch, and calls handle for each
 // request whose visit has not ended.
-func (s *Scheduler) withdrawAttempts(batch *Batch, handle func(*Request)) {
+func (s *Stage) withdrawAttempts(batch *Batch, handle func(*Request)) {
 	if !s.releaseBatch(batch) {
 		return
 	}
@@ -69,7 +69,7 @@ func (s *Scheduler) withdrawAttempts(batch *Batch, handle func(*Request)) {
 
 // loseAttempt counts the loss against Stage.max_attempts only if request ran
 // alone, so the neighbours of a poison document use up no attempts.
-func (s *Scheduler) loseAttempt(now time.Duration, request *Request, batchSize int) {
+func (s *Stage) loseAttempt(now time.Duration, request *Request, batchSize int) {
 	request.LostAttempts++
 	if batchSize == 1 {
 		request.FailedAttempts++
@@ -77,22 +77,21 @@ func (s *Scheduler) loseAttempt(now time.Duration, request *Request, batchSize i
 	s.retryOrFail(now, request)
 }
 
-func (s *Scheduler) retryOrFail(now time.Duration, request *Request) {
-	stage := s.stages[request.stage]
-	if !stage.isAtMostOnce() && request.FailedAttempts < stage.maxAttempts {
+func (s *Stage) retryOrFail(now time.Duration, request *Request) {
+	if !s.isAtMostOnce() && request.FailedAttempts < s.maxAttempts {
 		s.pending.Retried = append(s.pending.Retried, request)
 		s.requeueUnlessLive(now, request)
 		return
 	}
 	code := pb.CodeAttemptsExhausted
-	if stage.isAtMostOnce() || stage.effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT {
+	if s.isAtMostOnce() || s.effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT {
 		code = pb.CodeEffectUnknown
 	}
-	request.visit = 0
+	request.visit = visitID{}
 	s.pending.Failures = append(s.pending.Failures, Failure{Request: request, Code: code})
 }
 
-func (s *Scheduler) requeueUnlessLive(now time.Duration, request *Request) {
+func (s *Stage) requeueUnlessLive(now time.Duration, request *Request) {
 	if request.liveAttempts == 0 {
 		s.pushRequest(now, request)
 	}

@@ -13,94 +13,115 @@ const (
 	defaultBatchTimeout = 30 * time.Second
 )
 
-// stage is the state of one stage that all policies share.
-type stage struct {
-	index       int
-	name        string
-	effect      pb.EffectMode
-	maxBatch    int
-	maxAttempts int
-	timeout     time.Duration
-	model       *predictor.Model
-	pools       []*pool
+// Stage schedules one stage of the chain.
+type Stage struct {
+	chain *pb.Chain
+	index int
+	stageLimits
+	policy Policy
+	model  *predictor.Model
+	plan   stagePlan
+
+	pools []*Pool
+	// poolOfStream covers the streams that existed at NewStage. Later ones use pool 0.
+	poolOfStream []int
 	// usableWorkers counts the workers for which isUsable holds.
 	usableWorkers int
 	versions      []stageVersion
 	reviewedAt    time.Duration
+	timers        workerTimers
 
 	// queuedCount and queuedWork cover every request that waits for a batch.
 	queuedCount  int
 	queuedWork   time.Duration
 	runningCount int
+	stageMeters
 
-	meanItemCost movingAverage
-	// entryDelay is the time from the previous stage's result to Enqueue.
-	entryDelay movingAverage
-	// dispatchLatency is the time that a batch and its result spend in transit.
-	// Dispatch is timed by two of its quantiles, because one pause inflates its
-	// mean and deviation for seconds.
-	dispatchLatency             movingAverage
-	medianLatency, prefetchLead movingQuantile
-	demand                      demandMeter
-	counters                    stageCounters
+	// pending collects decisions between calls of Schedule; the two are swapped.
+	pending, returned *Decisions
+	builder           BatchBuilder
+	documents         []predictor.Document
+	buffers           itemBuffers
+	lastBatchID       uint64
+	lastVisit         uint64
 }
 
-func newStage(index int, config *pb.Stage, model *predictor.Model) *stage {
-	created := &stage{
-		index: index, name: config.GetName(), effect: config.GetEffect(), model: model,
-	}
-	created.configure(config)
-	return created
+// stageLimits is a stage's configuration, with the defaults applied.
+type stageLimits struct {
+	effect      pb.EffectMode
+	maxBatch    int
+	maxAttempts int
+	timeout     time.Duration
 }
 
-func (s *stage) configure(config *pb.Stage) {
-	s.maxBatch = max(int(config.GetMaxBatch()), 1)
-	s.maxAttempts, s.timeout = defaultMaxAttempts, defaultBatchTimeout
+func newStageLimits(config *pb.Stage) stageLimits {
+	limits := stageLimits{config.GetEffect(), max(int(config.GetMaxBatch()), 1), defaultMaxAttempts, defaultBatchTimeout}
 	if attempts := config.GetMaxAttempts(); attempts > 0 {
-		s.maxAttempts = int(attempts)
+		limits.maxAttempts = int(attempts)
 	}
 	if timeout := config.GetTimeoutUs(); timeout > 0 {
-		s.timeout = time.Duration(timeout) * time.Microsecond
+		limits.timeout = time.Duration(timeout) * time.Microsecond
 	}
+	return limits
+}
+
+// NewStage returns the scheduler of chain.Stages[index], without workers or
+// requests. A nil policy selects the deadline policy.
+func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
+	s := &Stage{
+		index: index, policy: applyDefaultPolicy(policy), model: predictor.NewModel(), stageMeters: newStageMeters(),
+		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
+	}
+	s.UpdateChain(chain)
+	s.poolOfStream = s.policy.AssignPools(chain)
+	s.plan.initialize(len(chain.GetStages())-index, s.profile().SetupCost())
+	return s
+}
+
+// UpdateChain applies new streams and stage limits. The stage's index and the
+// policy stay as they were at NewStage.
+func (s *Stage) UpdateChain(chain *pb.Chain) {
+	s.chain, s.stageLimits = chain, newStageLimits(chain.GetStages()[s.index])
+}
+
+// Chain returns the argument of the last UpdateChain.
+func (s *Stage) Chain() *pb.Chain { return s.chain }
+
+// Index returns the position of the stage in the chain.
+func (s *Stage) Index() int { return s.index }
+
+// SelectPool returns the index of the worker pool that serves stream.
+func (s *Stage) SelectPool(stream int) int {
+	if stream < len(s.poolOfStream) {
+		return s.poolOfStream[stream]
+	}
+	return 0
 }
 
 // profile returns the learned cost of the stage.
-func (s *stage) profile() *predictor.Profile { return s.model.Primary(s.index) }
+func (s *Stage) profile() *predictor.Profile { return s.model.Primary() }
 
 // estimateBatchOverhead returns the worker time that a batch costs beyond its
 // run time. Prefetching hides about half of the dispatch latency.
-func (s *stage) estimateBatchOverhead() time.Duration {
-	return batchOverhead + s.medianLatency.value()/2
+func estimateBatchOverhead(medianLatency time.Duration) time.Duration {
+	return BatchOverhead + medianLatency/2
 }
 
-func (s *stage) observeLatency(now, latency time.Duration) {
-	s.dispatchLatency.addDelay(now, latency)
-	s.medianLatency.add(latency, 0.5)
-	s.prefetchLead.add(latency, prefetchQuantile)
-}
+func (s *Stage) isAtMostOnce() bool { return s.effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE }
 
-func (s *stage) isAtMostOnce() bool { return s.effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE }
-
-func (s *stage) recordDequeue(count int, work time.Duration) {
+func (s *Stage) recordDequeue(count int, work time.Duration) {
 	s.queuedCount -= count
 	s.queuedWork -= work
 }
 
-func (s *stage) sumLateWork(now time.Duration) (sum time.Duration) {
-	for _, pool := range s.pools {
-		sum += pool.queue.sumLateWork(now)
-	}
-	return sum
-}
-
-// pool is a set of interchangeable workers of one stage, with their queue.
+// Pool is a set of interchangeable workers of one stage, with their queue.
 // Only the baselines that split the fleet have several pools per stage.
-type pool struct {
-	stage    *stage
-	index    int
-	queue    queue
-	suspects suspectQueue
-	workers  []*Worker
+type Pool struct {
+	stage     *Stage
+	index     int
+	queue     Queue
+	isolation isolationQueue
+	workers   []*Worker
 	// idle workers have no batch, and each prefetchable worker has one that is
 	// about to end. stragglers are idle too, but get only what the others leave.
 	idle, prefetchable, stragglers workerSet
@@ -110,15 +131,24 @@ type pool struct {
 	wakeAt time.Duration
 }
 
-// getPool returns the pool of stage with the given index, creating it if needed.
-func (s *Scheduler) getPool(stage *stage, index int) *pool {
-	for len(stage.pools) <= index {
-		created := &pool{stage: stage, index: len(stage.pools), wakeAt: Never}
-		created.queue = s.policy.newQueue(created)
-		stage.pools = append(stage.pools, created)
+// Stage returns the stage that the pool belongs to.
+func (p *Pool) Stage() *Stage { return p.stage }
+
+// Index returns the value of WorkerOptions.Pool that selects the pool.
+func (p *Pool) Index() int { return p.index }
+
+// Workers returns the connected workers. The caller must not modify the slice.
+func (p *Pool) Workers() []*Worker { return p.workers }
+
+// getPool returns the pool with the given index, creating it if needed.
+func (s *Stage) getPool(index int) *Pool {
+	for len(s.pools) <= index {
+		created := &Pool{stage: s, index: len(s.pools), wakeAt: Never}
+		created.queue = s.policy.NewQueue(created)
+		s.pools = append(s.pools, created)
 	}
-	return stage.pools[index]
+	return s.pools[index]
 }
 
 // requestDispatch makes the next Schedule examine the pool.
-func (p *pool) requestDispatch() { p.wakeAt = -Never }
+func (p *Pool) requestDispatch() { p.wakeAt = -Never }

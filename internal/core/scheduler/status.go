@@ -7,13 +7,6 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
-const (
-	// predictionErrorBuckets are 1% wide; the last has no upper limit.
-	predictionErrorBuckets = 101
-	// utilizationInterval is the shortest time over which utilization is measured.
-	utilizationInterval = 200 * time.Millisecond
-)
-
 // Load is the state of the queues, for admission.
 type Load struct {
 	Stages []StageLoad
@@ -33,7 +26,7 @@ type StageLoad struct {
 	LateWork time.Duration
 	// ShedWork is the part of LateWork that the policy runs only after requests that can be on time.
 	ShedWork time.Duration
-	// Requests counts the requests that have been queued since New, and
+	// Requests counts the requests that have been queued since NewPlanner, and
 	// PlannedBatches the batches that their stage budgets call for.
 	Requests, PlannedBatches float64
 	// SurgeProtection, in [0, 1], is how far the policy keeps batches small despite
@@ -41,67 +34,30 @@ type StageLoad struct {
 	SurgeProtection float64
 }
 
-type stageCounters struct {
-	batches, items           uint64
-	busy, queue, run, budget time.Duration
-	predictionErrors         [predictionErrorBuckets]uint64
-
-	// utilization covers the interval that ended at sampledAt, when busy was sampledBusy.
-	utilization            float64
-	sampledAt, sampledBusy time.Duration
-}
-
-func (c *stageCounters) recordBatch(batch *Batch, runTime time.Duration) {
-	c.batches++
-	c.items += uint64(len(batch.Items))
-	c.busy += runTime
-	c.run += runTime * time.Duration(len(batch.Items))
-	for i := range batch.Items {
-		c.queue += batch.Items[i].QueueTime
-		c.budget += batch.Items[i].Budget
-	}
-	percent := 100 * float64((runTime - batch.Predicted).Abs()) / float64(batch.Predicted)
-	c.predictionErrors[int(min(percent, predictionErrorBuckets-1))]++
-}
-
-func (c *stageCounters) sampleUtilization(now time.Duration, workerCount int) float64 {
-	if elapsed := now - c.sampledAt; elapsed >= utilizationInterval {
-		c.utilization = min(float64(c.busy-c.sampledBusy)/float64(elapsed)/float64(max(workerCount, 1)), 1)
-		c.sampledAt, c.sampledBusy = now, c.busy
-	}
-	return c.utilization
-}
-
-// Load returns the state of every stage.
-func (s *Scheduler) Load(now time.Duration) Load {
-	load := Load{Stages: make([]StageLoad, len(s.stages))}
-	var surgeProtection float64
-	if policy, hasPrices := s.policy.(*deadlinePolicy); hasPrices {
-		surgeProtection = policy.load.limit.strength
-	}
-	for index, stage := range s.stages {
-		workerCount := stage.usableWorkers
+// Load returns the state of every stage, for all cells together, as of its last Summary.
+func (p *Planner) Load(time.Duration) Load {
+	load := Load{Stages: make([]StageLoad, len(p.stages))}
+	for index, stage := range p.stages {
 		load.Stages[index] = StageLoad{
-			Workers: workerCount, Utilization: stage.counters.sampleUtilization(now, workerCount),
-			Queued: stage.queuedCount, QueuedWork: stage.queuedWork, LateWork: stage.sumLateWork(now), ShedWork: stage.sumShedWork(),
-			Requests: stage.demand.requestCount, PlannedBatches: stage.demand.plannedBatches, SurgeProtection: surgeProtection,
+			Workers: stage.workerCount, Utilization: stage.measured.Utilization,
+			Queued: int(stage.queue.Count), QueuedWork: stage.queue.Work, LateWork: stage.queue.LateWork, ShedWork: stage.queue.ShedWork,
+			Requests: float64(stage.totals.Requests), PlannedBatches: stage.totals.PlannedBatches, SurgeProtection: p.limit.strength,
 		}
 	}
 	return load
 }
 
-// Stats returns the counters of every stage since New.
-func (s *Scheduler) Stats() []*pb.StageStatus {
-	statuses := make([]*pb.StageStatus, len(s.stages))
-	for index, stage := range s.stages {
-		counters := &stage.counters
+// Stats returns the counters of every stage, for all cells together. They never decrease.
+func (p *Planner) Stats() []*pb.StageStatus {
+	statuses := make([]*pb.StageStatus, len(p.stages))
+	for index, stage := range p.stages {
+		totals := &stage.totals
 		statuses[index] = &pb.StageStatus{
-			Name: stage.name, Workers: uint32(stage.usableWorkers),
-			Queued: uint32(stage.queuedCount), Running: uint32(stage.runningCount),
-			Batches: counters.batches, Items: counters.items, BusyUs: counters.busy.Microseconds(),
-			PredictionErrorCounts: slices.Clone(counters.predictionErrors[:]),
-			QueueUs:               counters.queue.Microseconds(), RunUs: counters.run.Microseconds(),
-			BudgetUs: counters.budget.Microseconds(), DesiredReplicas: uint32(stage.demand.estimateReplicas()),
+			Name: p.chain.GetStages()[index].GetName(), Workers: stage.queue.Workers, Queued: stage.queue.Count, Running: stage.queue.Running,
+			Batches: totals.Batches, Items: totals.Items, BusyUs: totals.BusyTime.Microseconds(),
+			PredictionErrorCounts: slices.Clone(totals.PredictionErrors[:]),
+			QueueUs:               totals.QueueTime.Microseconds(), RunUs: totals.RunTime.Microseconds(),
+			BudgetUs: totals.BudgetTime.Microseconds(), DesiredReplicas: uint32(p.replicas.EstimateReplicas(index)),
 		}
 	}
 	return statuses

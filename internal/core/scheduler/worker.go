@@ -22,6 +22,7 @@ const (
 
 // WorkerOptions describes a worker.
 type WorkerOptions struct {
+	// Stage is set by AddWorker.
 	Stage, Pool int
 	Version     string
 	Owner       any
@@ -31,7 +32,7 @@ type WorkerOptions struct {
 type Worker struct {
 	WorkerOptions
 
-	pool    *pool
+	pool    *Pool
 	profile *predictor.Profile
 	replica predictor.Replica
 	// versionFactor is the run time under profile over that under the stage's primary profile.
@@ -47,7 +48,7 @@ type Worker struct {
 
 	// set is the workerSet that contains the worker, or nil.
 	set *workerSet
-	// timerIndex is the position in Scheduler.timers, or -1.
+	// timerIndex is the position in Stage.timers, or -1.
 	timerIndex int
 	timerAt    time.Duration
 }
@@ -55,33 +56,48 @@ type Worker struct {
 // BatchCount returns the number of dispatched batches that the worker has not answered.
 func (w *Worker) BatchCount() int { return len(w.batches) }
 
+// ItemCount returns the number of requests in those batches.
+func (w *Worker) ItemCount() (count int) {
+	for _, batch := range w.batches {
+		count += len(batch.Items)
+	}
+	return count
+}
+
+// IsUsable reports whether the worker is expected to take further batches.
+func (w *Worker) IsUsable() bool { return w.isUsable }
+
+// IsReady reports whether the worker can take a batch now.
+func (w *Worker) IsReady() bool { return w.set != nil }
+
 // slowdown returns the worker's run time over that of the stage's primary profile.
 func (w *Worker) slowdown() float64 { return w.replica.Slowdown() * w.versionFactor }
 
 // AddWorker makes a worker available for batches.
-func (s *Scheduler) AddWorker(now time.Duration, options WorkerOptions) *Worker {
-	pool := s.getPool(s.stages[options.Stage], min(max(options.Pool, 0), maxPoolIndex))
+func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
+	options.Stage = s.index
+	pool := s.getPool(min(max(options.Pool, 0), maxPoolIndex))
 	worker := &Worker{
 		WorkerOptions: options, pool: pool, timerIndex: -1, versionFactor: 1,
-		profile: s.model.ProfileOf(options.Stage, options.Version),
+		profile: s.model.ProfileOf(options.Version),
 	}
 	worker.health = newWorkerHealth(now, pool, worker.profile)
 	pool.workers = append(pool.workers, worker)
-	pool.stage.addReplica(worker)
+	s.addReplica(worker)
 	s.updateWorker(now, worker)
 	return worker
 }
 
 // DrainWorker stops dispatch to worker. Its batches complete as usual.
-func (s *Scheduler) DrainWorker(now time.Duration, worker *Worker) {
+func (s *Stage) DrainWorker(now time.Duration, worker *Worker) {
 	worker.isDraining = true
 	s.updateWorker(now, worker)
 }
 
 // RemoveWorker reports that the connection to worker has closed. Its batches
 // are requeued or failed by the stage's effect mode, and must not be passed to
-// Complete or ConfirmRevocation afterwards.
-func (s *Scheduler) RemoveWorker(now time.Duration, worker *Worker) {
+// CompleteBatch or ConfirmRevocation afterwards.
+func (s *Stage) RemoveWorker(now time.Duration, worker *Worker) {
 	if worker.isRemoved {
 		return
 	}
@@ -90,12 +106,12 @@ func (s *Scheduler) RemoveWorker(now time.Duration, worker *Worker) {
 	worker.batches = nil
 	pool := worker.pool
 	pool.workers = slices.DeleteFunc(pool.workers, func(other *Worker) bool { return other == worker })
-	pool.stage.removeReplica(worker)
+	s.removeReplica(worker)
 	s.updateWorker(now, worker)
 }
 
 // updateWorker derives the set and the timer of worker from its batches.
-func (s *Scheduler) updateWorker(now time.Duration, worker *Worker) {
+func (s *Stage) updateWorker(now time.Duration, worker *Worker) {
 	set, timerAt := worker.selectSet(now)
 	if len(worker.batches) > 0 {
 		timerAt = min(timerAt, nextEscalationAt(worker.batches[0]))
@@ -158,14 +174,14 @@ func (w *Worker) canPrefetch() bool {
 	if stage.isAtMostOnce() {
 		depth = 2 // every batch in flight is in doubt if the worker is lost
 	}
-	return len(w.batches) < depth && running.escalation == escalationNone && !running.hasSuspects &&
+	return len(w.batches) < depth && running.escalation == escalationNone && !running.isIsolated &&
 		w.startDeviation() <= maxPrefetchDeviation*stage.medianLatency.value() &&
 		!w.health.isStraggler && w.health.limitBatchSize(stage.maxBatch) == stage.maxBatch
 }
 
 func (w *Worker) lastBatch() *Batch { return w.batches[len(w.batches)-1] }
 
-func (s *Scheduler) expireWorkerTimers(now time.Duration) {
+func (s *Stage) expireWorkerTimers(now time.Duration) {
 	for s.timers.earliest() <= now {
 		worker := s.timers[0]
 		if len(worker.batches) > 0 && nextEscalationAt(worker.batches[0]) <= now {

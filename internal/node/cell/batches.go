@@ -125,7 +125,7 @@ func (d *dispatcher) confirmRevocation(s *workerSession, id uint64) {
 			Stage: b.intent.Stage, WorkerIncarnation: b.intent.WorkerIncarnation, Ids: b.intent.Ids, Revoked: true,
 		}, func() {})
 	}
-	d.scheduler.ConfirmRevocation(d.now, b.scheduled)
+	d.scheduler.Stage(b.scheduled.Stage).ConfirmRevocation(d.now, b.scheduled)
 }
 
 func (d *dispatcher) handleResult(s *workerSession, result *wire.BatchResult) {
@@ -156,7 +156,7 @@ func (d *dispatcher) completeBatch(scheduled *scheduler.Batch, result *wire.Batc
 	if result.HasItemInDoubt() {
 		costSample = 0 // the handler did not finish
 	}
-	d.scheduler.Complete(d.now, scheduled, costSample, toDuration(result.WaitUs))
+	d.scheduler.Stage(scheduled.Stage).CompleteBatch(d.now, scheduled, costSample, toDuration(result.WaitUs))
 	timing := pb.StageTiming{RunUs: toMicroseconds(runTime), BatchSize: uint32(len(scheduled.Items))}
 	for index, status := range result.Statuses {
 		item := &scheduled.Items[index]
@@ -164,10 +164,10 @@ func (d *dispatcher) completeBatch(scheduled *scheduler.Batch, result *wire.Batc
 		case item.Superseded:
 		case status == wire.ItemStatus_ITEM_STATUS_IN_DOUBT:
 			r.lastError = result.GetItemError(index)
-			d.scheduler.Lose(d.now, item.Request)
+			d.scheduler.Stage(scheduled.Stage).MarkInDoubt(d.now, item.Request)
 		case status == wire.ItemStatus_ITEM_STATUS_RETRYABLE:
 			r.lastError = result.GetItemError(index)
-			d.scheduler.Retry(d.now, item.Request)
+			d.scheduler.Stage(scheduled.Stage).Retry(d.now, item.Request)
 		default:
 			timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(item.Budget), toMicroseconds(item.QueueTime), uint32(item.Attempt)
 			r.timings = result.AppendItemTimings(r.timings, index, &timing)

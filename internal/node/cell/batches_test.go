@@ -24,7 +24,7 @@ func TestBatchInDoubtIsNoSampleOfTheCost(t *testing.T) {
 		d := &dispatcher{stages: file.Chain().Stages, units: route.ListUnits(file.Chain()), unitIndexes: []int{0}, scheduler: core}
 		r := newRequest(&wire.Accept{Id: &pb.RequestID{}, Request: &pb.Request{}}, nil, 1)
 		r.assignStream(0, time.Second, 0)
-		core.AddWorker(0, scheduler.WorkerOptions{})
+		core.Stage(0).AddWorker(0, scheduler.WorkerOptions{})
 		core.Add(0, &r.scheduled)
 		d.enqueue(r)
 		batches, modelBefore := core.Schedule(0).Batches, core.EncodeModel()
@@ -33,6 +33,7 @@ func TestBatchInDoubtIsNoSampleOfTheCost(t *testing.T) {
 		result := wire.NewBatchResult(1)
 		result.Statuses[0], result.RunUs = status, 100
 		d.completeBatch(batches[0], result)
+		core.Schedule(time.Second)
 		require.Equal(t, isSample, !bytes.Equal(modelBefore, core.EncodeModel()), status)
 	}
 }

@@ -36,9 +36,6 @@ type dispatcher struct {
 	checkpointsEveryStage, withholdsIntents, hasStopped bool
 
 	workers map[*workerSession]struct{}
-	// inheritedBatches holds, by worker incarnation, the previous term's batches
-	// whose worker has not joined yet.
-	inheritedBatches map[uint64][]inheritedBatch
 }
 
 // handoff is what one pass of the leader's loop gives to the dispatcher.
@@ -51,14 +48,14 @@ type handoff struct {
 
 func newDispatcher(l *leader, chain *pb.Chain) (*dispatcher, error) {
 	cellCount := l.node.identity.CellCount
-	core, err := scheduler.New(scheduler.Config{Chain: route.FuseChain(chain), CellCount: cellCount, Model: l.node.ledger.Model()})
+	core, err := scheduler.New(scheduler.Config{Chain: route.FuseChain(chain), CellCount: cellCount, Model: l.node.ledger.Model(), ParsePolicy: l.node.parsePolicy})
 	if err != nil {
 		return nil, fmt.Errorf("start the scheduler of term %d: %w", l.term, err)
 	}
 	d := &dispatcher{
 		leader: l, stages: chain.Stages, scheduler: core, admission: admission.NewController(route.FuseChain(chain), cellCount),
 		units: route.ListUnits(chain), unitIndexes: route.IndexUnits(route.ListUnits(chain)),
-		workers: map[*workerSession]struct{}{}, inheritedBatches: map[uint64][]inheritedBatch{},
+		workers: map[*workerSession]struct{}{},
 	}
 	d.init(l.now)
 	return d, nil

@@ -115,10 +115,6 @@ func (d *dispatcher) stopDispatching() []byte {
 			}
 		}
 	}
-	var err error
-	if handover.Measurements, err = d.scheduler.EncodeMeasurements(d.now); err != nil {
-		d.leader.node.logger.Warn("handing over without the scheduler's measurements", "error", err)
-	}
 	return encodeHandover(handover)
 }
 

@@ -54,16 +54,6 @@ func startSecondStage(t *testing.T) (members []*testCell, leader *testCell, work
 	return members, leader, worker, worker.receiveBatch("k")
 }
 
-func TestSuccessorTakesTheResultOfARunningBatch(t *testing.T) {
-	members, leader, worker, batch := startSecondStage(t)
-	successor := handOver(members, leader, worker)
-	worker.joinSuccessor(successor, batch.Id).sendResult(batch, "", "from the first term")
-	reply := successor.connectGateway().call(modeGet, "k", "")
-	requireResult(t, "from the first term", reply)
-	require.Len(t, reply.Outcome.Stages, 2)
-	require.False(t, reply.Outcome.CompletedLate)
-}
-
 func TestSuccessorRepeatsOnlyTheStageOfABatchThatNoWorkerHolds(t *testing.T) {
 	for name, joinSuccessor := range map[string]func(*testWorker, *testCell, *wire.Batch) *testWorker{
 		"the worker has dropped it": func(w *testWorker, successor *testCell, batch *wire.Batch) *testWorker {

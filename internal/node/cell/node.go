@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/grpccodec"
 	"example.com/vireo/internal/protocol/transport"
@@ -41,13 +42,16 @@ type Options struct {
 	MemoryLimitBytes uint64
 	Dialer           transport.Dialer
 	Logger           *slog.Logger
+	// ParsePolicy defaults to scheduler.ParsePolicy.
+	ParsePolicy scheduler.PolicyParser
 }
 
 // Node is a running log node.
 type Node struct {
-	name     string
-	identity identity
-	logger   *slog.Logger
+	name        string
+	identity    identity
+	logger      *slog.Logger
+	parsePolicy scheduler.PolicyParser
 	// openedAt is the origin of the node's clock.
 	openedAt time.Time
 
@@ -76,7 +80,7 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		name: options.Name, identity: id, logger: options.Logger, openedAt: time.Now(),
+		name: options.Name, identity: id, logger: options.Logger, parsePolicy: options.ParsePolicy, openedAt: time.Now(),
 		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}},
 	}
 	n.mux, err = transport.Listen(cmp.Or(options.ListenAddress, member.Address), options.Cluster.Credentials, n.logger)

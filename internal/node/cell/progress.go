@@ -49,7 +49,7 @@ func (d *dispatcher) takeRecord(r *request) progressRecord {
 
 func (d *dispatcher) enqueue(r *request) {
 	r.prepareStage()
-	d.scheduler.Enqueue(d.now, &r.scheduled, d.unitIndexes[r.stage])
+	d.scheduler.Stage(d.unitIndexes[r.stage]).Enqueue(d.now, &r.scheduled)
 }
 
 // prepareStage sets what the scheduler needs to know at the start of each stage.

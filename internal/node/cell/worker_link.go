@@ -79,10 +79,9 @@ func (s *workerSession) postIfJoined(event func(*dispatcher, *workerSession)) {
 	}
 }
 
-func (d *dispatcher) addWorker(s *workerSession, stage int, held *wire.HeldBatches) {
-	s.scheduled = d.scheduler.AddWorker(d.now, scheduler.WorkerOptions{Stage: stage, Pool: int(s.hello.Pool), Version: s.hello.Version, Owner: s})
+func (d *dispatcher) addWorker(s *workerSession, stage int, _ *wire.HeldBatches) {
+	s.scheduled = d.scheduler.Stage(stage).AddWorker(d.now, scheduler.WorkerOptions{Pool: int(s.hello.Pool), Version: s.hello.Version, Owner: s})
 	d.workers[s] = struct{}{}
-	d.adoptBatches(s, held)
 	d.reportWorkerEvent(s, pb.EventKind_EVENT_KIND_DEPLOY, "joined")
 }
 
@@ -90,7 +89,7 @@ func (d *dispatcher) removeWorker(s *workerSession) {
 	for len(s.batches) > 0 {
 		d.takeBatch(s, s.batches[0].scheduled.ID)
 	}
-	d.scheduler.RemoveWorker(d.now, s.scheduled)
+	d.scheduler.Stage(s.scheduled.Stage).RemoveWorker(d.now, s.scheduled)
 	s.scheduled = nil
 	delete(d.workers, s)
 	if !s.hasDrained {
@@ -99,7 +98,7 @@ func (d *dispatcher) removeWorker(s *workerSession) {
 }
 
 func (d *dispatcher) drainWorker(s *workerSession) {
-	d.scheduler.DrainWorker(d.now, s.scheduled)
+	d.scheduler.Stage(s.scheduled.Stage).DrainWorker(d.now, s.scheduled)
 	s.isDraining, s.hasDrained = true, true
 	d.reportWorkerEvent(s, pb.EventKind_EVENT_KIND_DEPLOY, "drained")
 	d.confirmDrain(s)

@@ -11,9 +11,8 @@ import (
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/ops/config"
-	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -67,7 +66,7 @@ func NewWorkloadOptions(simulated *workload.Workload, policy string, fleet workl
 // to one in each.
 func NewFileOptions(file *config.File, cellCount int) (Options, error) {
 	options := Options{Chain: file.Chain(), File: file}
-	poolOfStream, err := scheduler.AssignPools(options.Chain)
+	poolOfStream, err := baseline.AssignPools(options.Chain)
 	if err != nil {
 		return Options{}, err
 	}
@@ -87,7 +86,10 @@ func NewFileOptions(file *config.File, cellCount int) (Options, error) {
 }
 
 func (options *Options) normalize() (err error) {
-	if err := provision.CheckChain(options.Chain); err != nil {
+	if _, err := baseline.ParsePolicy(options.Chain.GetPolicy()); err != nil {
+		return err
+	}
+	if err := config.ValidateChain(options.Chain); err != nil {
 		return err
 	}
 	if len(options.Replicas) == 0 {

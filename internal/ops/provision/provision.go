@@ -20,7 +20,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/node/cell"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
@@ -79,18 +78,9 @@ type Options struct {
 	GatewayHosts []string
 }
 
-// CheckChain reports whether a leader could schedule chain.
-func CheckChain(chain *pb.Chain) error {
-	if err := config.ValidateChain(chain); err != nil {
-		return err
-	}
-	_, err := scheduler.New(scheduler.Config{Chain: chain, CellCount: 1})
-	return err
-}
-
 // Create writes a new cluster to layout, which must be absent or empty.
 func Create(layout Layout, options Options) error {
-	if err := CheckChain(options.Chain); err != nil {
+	if err := config.ValidateChain(options.Chain); err != nil {
 		return err
 	}
 	return createDirectory(layout, func(staging Layout) error { return writeCluster(staging, options) })

@@ -11,6 +11,7 @@ import (
 	"math"
 
 	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -86,7 +87,7 @@ func newPoolModels(w *workload.Workload, policy string, cellCount int) ([]*poolM
 	if cellCount < 1 {
 		return nil, fmt.Errorf("cells must be at least 1, got %d", cellCount)
 	}
-	poolOfStream, err := scheduler.AssignPools(w.Chain(policy))
+	poolOfStream, err := baseline.AssignPools(w.Chain(policy))
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ func (c *cell) followDesiredReplicas() {
 			c.workers = slices.DeleteFunc(c.workers, func(w *worker) bool { return w == removed })
 			removed.outageCount++ // it never reconnects
 			if s := removed.session; s != nil && s.scheduled != nil {
-				s.leader.scheduler.DrainWorker(c.getNodeTime(), s.scheduled)
+				s.leader.scheduler.Stage(stage).DrainWorker(c.getNodeTime(), s.scheduled)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/sys/prefetch"
@@ -50,7 +51,7 @@ type checkpoint struct {
 
 // electLeader starts a term from what the log holds.
 func (c *cell) electLeader() {
-	core, err := scheduler.New(scheduler.Config{Chain: c.chain, CellCount: len(c.config.Fleet), Model: c.model})
+	core, err := scheduler.New(scheduler.Config{Chain: c.chain, CellCount: len(c.config.Fleet), Model: c.model, ParsePolicy: baseline.ParsePolicy})
 	if err != nil {
 		c.err = err
 		return
@@ -169,7 +170,7 @@ func (l *leader) enqueue(r *request) {
 	if r.stage == r.logged.stage {
 		r.scheduled.LostAttempts, r.scheduled.FailedAttempts = r.logged.lostAttempts, r.logged.failedAttempts
 	}
-	l.scheduler.Enqueue(l.cell.getNodeTime(), &r.scheduled, r.stage)
+	l.scheduler.Stage(r.stage).Enqueue(l.cell.getNodeTime(), &r.scheduled)
 }
 
 // advance moves a request past the stage at which it succeeded.

@@ -36,7 +36,7 @@ func getSession(batch *scheduler.Batch) *session {
 func newSession(w *worker, l *leader) *session {
 	s := &session{worker: w, leader: l, toWorker: w.cell.newLink(), toLeader: w.cell.newLink()}
 	l.receive(&s.toLeader, func() {
-		s.scheduled = l.scheduler.AddWorker(w.cell.getNodeTime(), scheduler.WorkerOptions{Stage: w.placement.Stage, Pool: w.placement.Pool, Owner: s})
+		s.scheduled = l.scheduler.Stage(w.placement.Stage).AddWorker(w.cell.getNodeTime(), scheduler.WorkerOptions{Pool: w.placement.Pool, Owner: s})
 	})
 	return s
 }
@@ -48,7 +48,7 @@ func (s *session) close() {
 
 func (s *session) removeWorker() {
 	if s.scheduled != nil {
-		s.leader.scheduler.RemoveWorker(s.worker.cell.getNodeTime(), s.scheduled)
+		s.leader.scheduler.Stage(s.scheduled.Stage).RemoveWorker(s.worker.cell.getNodeTime(), s.scheduled)
 		s.scheduled, s.awaitingIntent = nil, nil
 	}
 }
@@ -103,7 +103,7 @@ func (s *session) revokeBatch(batch *scheduler.Batch) {
 			if s.leader.getEffect(batch.Stage) == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE {
 				setIntent(batch, false)
 			}
-			s.leader.scheduler.ConfirmRevocation(s.worker.cell.getNodeTime(), batch)
+			s.leader.scheduler.Stage(batch.Stage).ConfirmRevocation(s.worker.cell.getNodeTime(), batch)
 		})
 	})
 }
@@ -120,7 +120,7 @@ func (s *session) sendToLeader(handle func()) {
 func (s *session) sendResult(t *task, runTime, waitTime time.Duration) {
 	s.sendToLeader(func() {
 		prefetchRequests(t.batch)
-		s.leader.scheduler.Complete(s.worker.cell.getNodeTime(), t.batch, runTime, waitTime)
+		s.leader.scheduler.Stage(t.batch.Stage).CompleteBatch(s.worker.cell.getNodeTime(), t.batch, runTime, waitTime)
 		for i := range t.batch.Items {
 			switch item := &t.batch.Items[i]; {
 			case item.Superseded:

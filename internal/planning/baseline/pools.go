@@ -1,24 +1,10 @@
-package scheduler
+package baseline
 
 import (
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
 )
-
-// AssignPools returns, for each stream of chain, the worker pool that serves it
-// under the chain's policy. Pools are numbered from 0, without gaps.
-func AssignPools(chain *pb.Chain) ([]int, error) {
-	s, err := New(Config{Chain: chain})
-	if err != nil {
-		return nil, err
-	}
-	pools := make([]int, len(chain.GetStreams()))
-	for stream := range pools {
-		pools[stream] = s.policy.selectPool(stream)
-	}
-	return pools, nil
-}
 
 func assignSilos(chain *pb.Chain) []int {
 	pools := make([]int, len(chain.GetStreams()))
@@ -28,10 +14,9 @@ func assignSilos(chain *pb.Chain) []int {
 	return pools
 }
 
-// assignTiers groups streams by the first limit that their deadline does not
+// assignTiers groups streams by the first of the ascending limits that their deadline does not
 // exceed. A tier without streams gets no pool.
-func assignTiers(chain *pb.Chain, limitsMs ...float64) []int {
-	slices.Sort(limitsMs)
+func assignTiers(chain *pb.Chain, limitsMs []float64) []int {
 	pools := make([]int, len(chain.GetStreams()))
 	for index, stream := range chain.GetStreams() {
 		pools[index], _ = slices.BinarySearch(limitsMs, float64(stream.GetDeadlineUs())/1000)

@@ -1,0 +1,168 @@
+// Package autoscale estimates the replicas that each stage needs. Utilization cannot
+// tell that, because batches shrink until they keep all workers busy. The estimate
+// instead starts from the planned work, which depends little on the fleet.
+package autoscale
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	demandInterval = 100 * time.Millisecond
+	// The peak of demandIntervals is held, so that a fleet does not shrink between
+	// bursts. Three windows of trendIntervals show whether the load is rising.
+	trendIntervals  = 100
+	demandIntervals = 3 * trendIntervals
+	// Queues absorb a short burst, so demand is smoothed over bufferedDeadlineShare
+	// of the mean deadline, between these limits.
+	bufferedDeadlineShare        = 0.5
+	minBufferTime, maxBufferTime = 200 * time.Millisecond, 2 * time.Second
+	// setupTimeConstant smooths the share of setup in the work.
+	setupTimeConstant = 3 * time.Second
+	// A smoothed demand below idleDemand, in workers, is 0.
+	idleDemand = 1e-3
+
+	// baseQuantile of a window is its demand between bursts.
+	baseQuantile = 0.3
+	// A rising load is extrapolated to scalingDelay from now, from samples that
+	// are taken to be at most maxTrendAge old. The measured growth lags the true
+	// one by growthHeadroom, mostly at the start of a rise.
+	scalingDelay, maxTrendAge = 3 * time.Second, 15 * time.Second
+	growthHeadroom            = 1.5
+
+	// The desired fleet is demandHeadroom times the peak demand, plus some square
+	// roots of it, because small pools queue longer at the same utilization. Up to
+	// tightnessHeadroom more are added where budgets leave no time for such waits, which
+	// shows as a large share of setup, or a buffer time below minBufferTime.
+	// journal/planned-changes.md compares other values.
+	demandHeadroom                     = 1.05
+	poolingHeadroom, tightnessHeadroom = 0.2, 0.9
+	// shortageHeadroom square roots are added where such waits still cause misses.
+	shortageHeadroom = 6
+	// backlogDrainTime is how fast the desired fleet would clear late work.
+	backlogDrainTime = 2 * time.Second
+	// maxOfferedRatio bounds the extrapolation from admitted to refused requests.
+	// A larger shortfall takes more than one scaling step.
+	maxOfferedRatio = 4
+)
+
+// Sample is the state of one stage.
+type Sample struct {
+	// IsWarm means that the stage's costs have been learned.
+	IsWarm bool
+	// Work and SetupWork are running totals. Work charges each request its item cost and
+	// its SetupWork: its share of the setup of the largest batch that its budget allows.
+	Work, SetupWork time.Duration
+	// LateWork is the cost of the queued requests that are past their stage budget.
+	LateWork time.Duration
+	// MeanDeadline is weighted by item cost.
+	MeanDeadline time.Duration
+	// UrgentWait is the queue time of the requests with the tightest deadlines.
+	UrgentWait time.Duration
+}
+
+// Estimator follows the demand of one chain. It reads no clock.
+type Estimator struct {
+	meters []demandMeter
+	// The current interval has lasted for elapsed. Without its refused requests, a
+	// fleet that is too small would ask only for what it already has.
+	elapsed                     time.Duration
+	admittedCount, refusedCount int
+	// shortage, in [0, 1], is the integral of the tightest class's miss rate above shortageMissRate.
+	shortage float64
+}
+
+// NewEstimator returns an estimator that has seen no demand.
+func NewEstimator(stageCount int) *Estimator {
+	return &Estimator{meters: make([]demandMeter, stageCount)}
+}
+
+// RecordAdmitted counts one admitted request.
+func (e *Estimator) RecordAdmitted() { e.admittedCount++ }
+
+// RecordRefused counts requests that were refused for lack of capacity.
+func (e *Estimator) RecordRefused(requestCount int) { e.refusedCount += requestCount }
+
+// Update takes one sample per stage, elapsed after the previous ones. urgentSlack
+// is the slack of a new request with the tightest deadline.
+func (e *Estimator) Update(elapsed time.Duration, samples []Sample, urgentSlack time.Duration) {
+	if e.elapsed += elapsed; e.elapsed < demandInterval {
+		return
+	}
+	offeredRatio := min(1+float64(e.refusedCount)/float64(max(e.admittedCount, 1)), maxOfferedRatio)
+	for index, sample := range samples {
+		e.meters[index].closeInterval(e.elapsed, sample, offeredRatio)
+	}
+	e.divideShortage(samples, urgentSlack)
+	e.elapsed, e.admittedCount, e.refusedCount = 0, 0, 0
+}
+
+// EstimateReplicas returns the desired replicas of the stage at index, at least 1.
+func (e *Estimator) EstimateReplicas(index int) int { return e.meters[index].estimateReplicas() }
+
+type demandMeter struct {
+	// last is the sample at the start of the interval.
+	last       Sample
+	setupShare float64
+	// shortage, in [0, 1], is how far waits at this stage explain missed deadlines.
+	shortage float64
+	// history holds the smoothed demand of the last intervals, in workers, newest first.
+	history [demandIntervals]float64
+}
+
+func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample, offeredRatio float64) {
+	previous := m.last
+	if m.last = sample; !previous.IsWarm {
+		return // the totals include guessed costs, or the time before the first sample
+	}
+	work := float64(sample.Work - previous.Work)
+	demand := offeredRatio*work/float64(elapsed) + float64(sample.LateWork)/float64(backlogDrainTime)
+	bufferTime := min(max(m.estimateBufferTime(), minBufferTime), maxBufferTime)
+	copy(m.history[1:], m.history[:])
+	if m.history[0] = smooth(m.history[0], demand, elapsed, bufferTime); m.history[0] < idleDemand {
+		m.history[0] = 0
+	}
+	if work > 0 {
+		m.setupShare = smooth(m.setupShare, float64(sample.SetupWork-previous.SetupWork)/work, elapsed, setupTimeConstant)
+	}
+}
+
+// estimateBufferTime returns the length of a burst that the queues absorb.
+func (m *demandMeter) estimateBufferTime() time.Duration {
+	return time.Duration(bufferedDeadlineShare * float64(m.last.MeanDeadline))
+}
+
+// estimateGrowth returns the share by which the demand between bursts rises per
+// second. It is the lesser of two successive rises, so a step or a burst gives 0.
+func (m *demandMeter) estimateGrowth() float64 {
+	sorted := m.history
+	var bases [demandIntervals / trendIntervals]float64
+	for index := range bases {
+		window := sorted[index*trendIntervals:][:trendIntervals]
+		slices.Sort(window)
+		bases[index] = window[int(baseQuantile*trendIntervals)]
+	}
+	rise := min(bases[0]-bases[1], bases[1]-bases[2])
+	if rise <= 0 {
+		return 0
+	}
+	return rise / bases[0] / (trendIntervals * demandInterval).Seconds()
+}
+
+// estimateReplicas sizes the stage for the highest recent burst, as it would be at the present load.
+func (m *demandMeter) estimateReplicas() int {
+	peak, growth := 0.0, m.estimateGrowth()
+	for index, demand := range m.history {
+		age := min(time.Duration(index)*demandInterval, maxTrendAge)
+		peak = max(peak, demand*(1+growthHeadroom*growth*(age+scalingDelay).Seconds()))
+	}
+	unbufferedShare := 1 - float64(m.estimateBufferTime())/float64(minBufferTime)
+	rootCount := poolingHeadroom + tightnessHeadroom*max(m.setupShare, unbufferedShare) + shortageHeadroom*m.shortage
+	return max(int(math.Ceil(demandHeadroom*peak+rootCount*math.Sqrt(peak))), 1)
+}
+
+func smooth(mean, sample float64, elapsed, timeConstant time.Duration) float64 {
+	return mean + min(float64(elapsed)/float64(timeConstant), 1)*(sample-mean)
+}

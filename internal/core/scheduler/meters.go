@@ -1,0 +1,212 @@
+package scheduler
+
+import "time"
+
+const (
+	// predictionErrorBuckets are 1% wide; the last has no upper limit.
+	predictionErrorBuckets = 101
+	// utilizationInterval is the shortest time over which utilization is measured.
+	utilizationInterval = 200 * time.Millisecond
+	// noClass is above every deadline class.
+	noClass = classCount
+)
+
+// stageTotals holds counters that only grow. Durations may wrap around, which
+// their differences survive. The fields are exported for encoding/binary.
+type stageTotals struct {
+	// Requests counts the calls of Enqueue. Each request is charged its ItemWork, and the
+	// share of a batch that it takes within its budget, in PlannedBatches and SetupWork.
+	Requests                         uint64
+	PlannedBatches                   float64
+	ItemWork, SetupWork, PaddingWork time.Duration
+	// DelayedBatches counts the urgent batches that were queued behind others.
+	DelayedBatches uint64
+
+	// The remaining counters cover completed batches. RunTime, QueueTime and BudgetTime are sums over items.
+	Batches, Items                           uint64
+	BusyTime, RunTime, QueueTime, BudgetTime time.Duration
+	PredictionErrors                         [predictionErrorBuckets]uint64
+}
+
+func (t *stageTotals) recordBatch(batch *Batch, runTime time.Duration) {
+	t.Batches++
+	t.Items += uint64(len(batch.Items))
+	t.BusyTime += runTime
+	t.RunTime += runTime * time.Duration(len(batch.Items))
+	for i := range batch.Items {
+		t.QueueTime += batch.Items[i].QueueTime
+		t.BudgetTime += batch.Items[i].Budget
+	}
+	percent := 100 * float64((runTime - batch.Predicted).Abs()) / float64(batch.Predicted)
+	t.PredictionErrors[int(min(percent, predictionErrorBuckets-1))]++
+}
+
+// addDifference adds what a stage counted between previous and current.
+func (t *stageTotals) addDifference(previous, current *stageTotals) {
+	t.Requests += current.Requests - previous.Requests
+	t.PlannedBatches += current.PlannedBatches - previous.PlannedBatches
+	t.ItemWork += current.ItemWork - previous.ItemWork
+	t.SetupWork += current.SetupWork - previous.SetupWork
+	t.PaddingWork += current.PaddingWork - previous.PaddingWork
+	t.DelayedBatches += current.DelayedBatches - previous.DelayedBatches
+	t.Batches += current.Batches - previous.Batches
+	t.Items += current.Items - previous.Items
+	t.BusyTime += current.BusyTime - previous.BusyTime
+	t.RunTime += current.RunTime - previous.RunTime
+	t.QueueTime += current.QueueTime - previous.QueueTime
+	t.BudgetTime += current.BudgetTime - previous.BudgetTime
+	for index := range t.PredictionErrors {
+		t.PredictionErrors[index] += current.PredictionErrors[index] - previous.PredictionErrors[index]
+	}
+}
+
+func (t *stageTotals) sumWork() time.Duration { return t.ItemWork + t.SetupWork + t.PaddingWork }
+
+// Measurements is what a stage has learned besides its cost model. It goes to the
+// planners in a Summary, and from there to a successor in a Plan.
+type Measurements struct {
+	MeanItemCost time.Duration
+	// MeanDeadline is the mean History.TotalTime, weighted by item cost.
+	MeanDeadline time.Duration
+	// These describe the dispatch latency: the time that a batch and its result spend in transit.
+	MedianLatency, PrefetchLead, MeanLatency, LatencyDeviation time.Duration
+	// EntryDelay is the mean time from the previous stage's result to Enqueue.
+	EntryDelay time.Duration
+	// Demand is the rate of work, in workers, and BatchRate is per second.
+	Demand, BatchRate float64
+	// Utilization is the share of time that the workers ran batches.
+	Utilization float64
+
+	// UrgentClass is the tightest deadline class in use that can be on time, or
+	// noClass. The remaining fields describe it; see stageMeters.
+	UrgentClass                     uint8
+	UrgentDeadline, UrgentWait      time.Duration
+	UrgentBatchRate, UrgentVariance float64
+	Delays                          packedCurve
+}
+
+// stageMeters is the state behind a stage's Measurements.
+type stageMeters struct {
+	totals                   stageTotals
+	meanItemCost, entryDelay movingAverage
+	// Dispatch is timed by two quantiles of its latency, because one pause
+	// inflates the mean and the deviation for seconds.
+	dispatchLatency             movingAverage
+	medianLatency, prefetchLead movingQuantile
+	// workSum and deadlineWorkSum decay alike, and their ratio is MeanDeadline.
+	workSum, deadlineWorkSum float64
+	classes                  [classCount]classActivity
+	// arrivedAt is the time of the last Enqueue. Classes expire by it, so a plan outlasts a time without traffic.
+	arrivedAt time.Duration
+	// overloadedAt is when a request was last shed or had waited for half of its deadline.
+	overloadedAt time.Duration
+
+	// The rates were updated at sampledAt, from the counters beside them.
+	firstSampledAt, sampledAt time.Duration
+	demand, batchRate         float64
+	sampledWork               time.Duration
+	sampledBatchID            uint64
+	// utilization covers the interval that ended at busySampledAt.
+	utilization                    float64
+	busySampledAt, sampledBusyTime time.Duration
+
+	// urgentBatchRate, per nanosecond, is the smoothed sum of the needs of the
+	// tightest class. urgentNeed is that sum since sampledAt.
+	urgentBatchRate, urgentNeed float64
+	// urgentVariance is the mean variance of the run time of that class's batches.
+	urgentVariance float64
+	// urgentWait is the queue time of those requests of that class that lead a batch.
+	urgentWait movingAverage
+	// delays holds, for that class, the time from the predicted result of the
+	// previous stage to the start of its batch here. Other classes wait because they can afford to.
+	delays delayHistogram
+}
+
+// classActivity holds the mean History.TotalTime of a deadline class, last sampled at activeAt.
+type classActivity struct {
+	deadline movingAverage
+	activeAt time.Duration
+}
+
+func newStageMeters() stageMeters {
+	return stageMeters{overloadedAt: -Never, firstSampledAt: Never}
+}
+
+func (s *Stage) measureArrival(now time.Duration, request *Request) {
+	s.meanItemCost.add(now, request.cost)
+	if request.History.ResultSlack != 0 {
+		s.entryDelay.addDelay(now, request.History.ResultSlack-(request.Deadline-now))
+	}
+	totalTime, class := max(request.History.TotalTime, 0), &s.classes[request.class]
+	class.activeAt, s.arrivedAt = now, now
+	class.deadline.add(now, totalTime)
+	s.workSum += float64(request.cost)
+	s.deadlineWorkSum += float64(request.cost) * float64(totalTime)
+
+	need := computeNeed(request.cost, request.stageDeadline-now-s.plan.setup, s.maxBatch)
+	s.totals.Requests++
+	s.totals.PlannedBatches += need
+	s.totals.ItemWork += request.cost
+	s.totals.SetupWork += scaleDuration(s.plan.setup+estimateBatchOverhead(s.medianLatency.value()), need)
+}
+
+func (m *stageMeters) observeLatency(now, latency time.Duration) {
+	m.dispatchLatency.addDelay(now, latency)
+	m.medianLatency.add(latency, 0.5)
+	m.prefetchLead.add(latency, prefetchQuantile)
+}
+
+// updateRates brings the smoothed values up to now.
+func (s *Stage) updateRates(now time.Duration) {
+	if s.firstSampledAt == Never {
+		s.firstSampledAt, s.sampledAt, s.busySampledAt = now, now-ExchangeInterval, now
+	}
+	elapsed := now - s.sampledAt
+	if elapsed <= 0 {
+		return
+	}
+	s.demand = smooth(s.demand, float64(s.totals.sumWork()-s.sampledWork)/float64(elapsed), elapsed, demandTimeConstant)
+	s.batchRate = smooth(s.batchRate, float64(s.lastBatchID-s.sampledBatchID)/elapsed.Seconds(), elapsed, demandTimeConstant)
+	s.urgentBatchRate = smooth(s.urgentBatchRate, s.urgentNeed/float64(elapsed), elapsed, demandTimeConstant)
+	s.sampledAt, s.sampledWork, s.sampledBatchID, s.urgentNeed = now, s.totals.sumWork(), s.lastBatchID, 0
+	kept := smooth(1, 0, elapsed, trafficTimeConstant)
+	s.workSum, s.deadlineWorkSum = kept*s.workSum, kept*s.deadlineWorkSum
+	s.delays.decay(elapsed)
+	if interval := now - s.busySampledAt; interval >= utilizationInterval {
+		s.utilization = min(float64(s.totals.BusyTime-s.sampledBusyTime)/float64(interval)/float64(max(s.usableWorkers, 1)), 1)
+		s.busySampledAt, s.sampledBusyTime = now, s.totals.BusyTime
+	}
+}
+
+func (s *Stage) takeMeasurements() Measurements {
+	measured := Measurements{
+		MeanItemCost: s.meanItemCost.value(), MeanDeadline: time.Duration(s.deadlineWorkSum / max(s.workSum, 1)),
+		MedianLatency: s.medianLatency.value(), PrefetchLead: s.prefetchLead.value(),
+		MeanLatency: s.dispatchLatency.value(), LatencyDeviation: s.dispatchLatency.deviation(), EntryDelay: s.entryDelay.value(),
+		Demand: s.demand, BatchRate: s.batchRate, Utilization: s.utilization,
+		UrgentClass: noClass, UrgentWait: s.urgentWait.value(), UrgentBatchRate: s.urgentBatchRate, UrgentVariance: s.urgentVariance,
+		Delays: s.delays.weights.pack(),
+	}
+	for index := range s.classes {
+		if class := &s.classes[index]; s.arrivedAt-class.activeAt < classIdleTimeout && class.deadline.value() > s.plan.chain.FixedTime {
+			measured.UrgentClass, measured.UrgentDeadline = uint8(index), class.deadline.value()
+			break
+		}
+	}
+	return measured
+}
+
+// restoreMeasurements continues from those of a predecessor.
+func (m *stageMeters) restoreMeasurements(now time.Duration, saved *Measurements) {
+	m.meanItemCost, m.entryDelay = newMovingAverage(now, saved.MeanItemCost, 0), newMovingAverage(now, saved.EntryDelay, 0)
+	m.dispatchLatency = newMovingAverage(now, saved.MeanLatency, saved.LatencyDeviation)
+	m.medianLatency, m.prefetchLead = newMovingQuantile(saved.MedianLatency), newMovingQuantile(saved.PrefetchLead)
+	m.workSum = saved.Demand * float64(trafficTimeConstant)
+	m.deadlineWorkSum = m.workSum * float64(saved.MeanDeadline)
+	m.demand, m.batchRate, m.utilization = saved.Demand, saved.BatchRate, saved.Utilization
+	if saved.UrgentClass < noClass {
+		m.classes[saved.UrgentClass] = classActivity{newMovingAverage(now, saved.UrgentDeadline, 0), now}
+	}
+	m.urgentBatchRate, m.urgentVariance, m.urgentWait = saved.UrgentBatchRate, saved.UrgentVariance, newMovingAverage(now, saved.UrgentWait, 0)
+	m.delays = unpackHistogram(&saved.Delays)
+}

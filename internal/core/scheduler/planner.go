@@ -1,0 +1,249 @@
+package scheduler
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/autoscale"
+	"example.com/vireo/internal/core/predictor"
+)
+
+const (
+	// The budgets are solved again once the stages have queued solveRequestCount
+	// requests, or after maxBudgetAge.
+	solveRequestCount = 128
+	maxBudgetAge      = 200 * time.Millisecond
+	// workerJoinTime is how long a new instance of a stage is taken to have at least its predecessor's workers.
+	workerJoinTime = 200 * time.Millisecond
+)
+
+// Planner turns the stages' summaries into a Plan. The summaries cover all cells,
+// and the arrivals, outcomes and refusals one cell.
+type Planner struct {
+	chain     *pb.Chain
+	tuning    Tuning
+	cellCount int
+	// reservedRate is the sum of the streams' reservations, in requests per second.
+	reservedRate float64
+	stages       []*plannedStage
+
+	budget        chainBudget
+	outcomeDelay  movingAverage
+	outcomeDelays delayHistogram
+	tailRisk      float64
+	classes       [classCount]deadlineClass
+	limit         priceLimit
+	replicas      *autoscale.Estimator
+
+	// isRefusing means that RecordOverload has reported requests since updatedAt.
+	isRefusing                                   bool
+	updatedAt, solvedAt, refusedAt, overloadedAt time.Duration
+	// newRequestCount counts the requests that the stages have queued since solvedAt.
+	newRequestCount uint64
+}
+
+// plannedStage is what a Planner knows of one stage, over all its instances.
+type plannedStage struct {
+	stageLimits
+	// last is nil until the first Summary. Its instance replaced another at replacedAt.
+	last        *Summary
+	replacedAt  time.Duration
+	costs       *predictor.StageSnapshot
+	measured    Measurements
+	queue       queueState
+	totals      stageTotals
+	workerCount int
+
+	stageLoad
+	budget    stageBudget
+	itemTimes gridCurve
+}
+
+// NewPlanner returns a planner for one cell. A nil policy selects the deadline
+// policy. saved is optional and comes from EncodeModel.
+func NewPlanner(chain *pb.Chain, policy Policy, saved []byte) (*Planner, error) {
+	stageCount := len(chain.GetStages())
+	model := predictor.NewSnapshot(slices.Repeat([]*predictor.StageSnapshot{predictor.NewModel().TakeSnapshot()}, stageCount)...)
+	if len(saved) > 0 {
+		if err := model.UnmarshalBinary(saved); err != nil {
+			return nil, err
+		}
+	}
+	if model.StageCount() != stageCount {
+		return nil, fmt.Errorf("cost model has %d stages, expected %d", model.StageCount(), stageCount)
+	}
+	p := &Planner{
+		tuning: applyDefaultPolicy(policy).GetTuning(), cellCount: 1, replicas: autoscale.NewEstimator(stageCount),
+		updatedAt: -Never, solvedAt: -Never, refusedAt: -Never, overloadedAt: -Never,
+	}
+	for index := range stageCount {
+		p.stages = append(p.stages, &plannedStage{costs: model.Stage(index), replacedAt: -Never, measured: Measurements{UrgentClass: noClass}})
+	}
+	p.UpdateChain(chain)
+	return p, nil
+}
+
+// UpdateChain applies new streams and stage limits. The stage list and the
+// policy stay as they were at NewPlanner.
+func (p *Planner) UpdateChain(chain *pb.Chain) {
+	p.chain, p.reservedRate = chain, 0
+	for _, stream := range chain.GetStreams() {
+		p.reservedRate += stream.GetReservedRate()
+	}
+	for index, stage := range p.stages {
+		stage.stageLimits = newStageLimits(chain.GetStages()[index])
+	}
+}
+
+// SetCellCount sets the number of cells that share the stages. It is 1 at first.
+func (p *Planner) SetCellCount(cellCount int) { p.cellCount = max(cellCount, 1) }
+
+// ObserveSummary takes the summaries of each stage's current instance, in order.
+// One for a stage outside the chain is ignored.
+func (p *Planner) ObserveSummary(now time.Duration, summary *Summary) {
+	if summary.Stage >= len(p.stages) {
+		return
+	}
+	stage, record, previous := p.stages[summary.Stage], &summary.record, &stageTotals{}
+	switch last := stage.last; {
+	case last == nil:
+		stage.logPrice = record.LogPrice
+		if p.outcomeDelays.total == 0 {
+			p.outcomeDelays = unpackHistogram(&record.OutcomeDelays)
+		}
+	case last.record.InstanceID != record.InstanceID || last.record.Totals.Requests > record.Totals.Requests:
+		stage.replacedAt = now
+	default:
+		previous = &last.record.Totals
+	}
+	// An instance that has had no Plan must not erase what that Plan will tell it.
+	if record.HasPlan || stage.measured.MeanItemCost == 0 {
+		stage.measured = record.Measured
+	}
+	if summary.costs.IsWarm() || !stage.costs.IsWarm() {
+		stage.costs = summary.costs
+	}
+	if workerCount := int(record.Queue.Workers); workerCount > stage.workerCount || now-stage.replacedAt >= workerJoinTime {
+		stage.workerCount = workerCount
+	}
+	stage.totals.addDifference(previous, &record.Totals)
+	p.newRequestCount += record.Totals.Requests - previous.Requests
+	p.limit.release(record.Totals.DelayedBatches - previous.DelayedBatches)
+	p.overloadedAt = max(p.overloadedAt, now-record.SinceOverload)
+	stage.last, stage.queue = summary, record.Queue
+}
+
+// ObserveArrival reports a request that the cell has admitted.
+func (p *Planner) ObserveArrival(_ time.Duration, _ int, _ time.Duration) {
+	p.limit.offerCount++
+	p.replicas.RecordAdmitted()
+}
+
+// RecordOverload reports requests that were refused for lack of capacity. They
+// count toward the desired replicas and the price of worker time.
+func (p *Planner) RecordOverload(requestCount int) {
+	p.isRefusing = p.isRefusing || requestCount > 0
+	p.limit.offerCount += requestCount
+	p.replicas.RecordRefused(requestCount)
+}
+
+// ObserveOutcome reports that the outcome of a request has committed. deadline is on the planner's clock.
+func (p *Planner) ObserveOutcome(now time.Duration, stream int, deadline time.Duration, history History) {
+	if history.ResultSlack == 0 {
+		return
+	}
+	p.outcomeDelay.addDelay(now, history.ResultSlack-(deadline-now))
+	nominalDeadline := getNominalDeadline(p.chain, stream, history.TotalTime)
+	if history.TotalTime < nominalDeadline/4*3 {
+		return // a failover or a pause took more of its time than any margin covers
+	}
+	classIndex := computeClassIndex(nominalDeadline)
+	class, isUrgent := &p.classes[classIndex], classIndex == p.budget.UrgentClass
+	if isUrgent {
+		p.outcomeDelays.addSincePlan(deadline-now, history)
+	}
+	if !class.countOutcome(now, now > deadline) {
+		return
+	}
+	if elapsed := now - class.adjustedAt; isUrgent {
+		p.limit.observeOutcomes(elapsed, class.outcomes, class.misses, p.tuning.limitGain)
+		p.replicas.ObserveOutcomes(elapsed, class.outcomes, class.misses)
+	}
+	class.adjustMargin(now, p.tuning.marginGain, p.computeHeadroom(), now-p.overloadedAt < overloadHoldTime)
+	p.budget.Margins[classIndex] = uint8(math.Round(class.margin / maxMargin * math.MaxUint8))
+}
+
+// Update returns the current Plan, which is never nil. Call it every
+// ExchangeInterval, also where the Plan is not used.
+func (p *Planner) Update(now time.Duration) *Plan {
+	elapsed := max(now-p.updatedAt, time.Microsecond)
+	if p.updatedAt == -Never {
+		elapsed = ExchangeInterval
+	}
+	p.budget.IsComplete = !slices.ContainsFunc(p.stages, func(stage *plannedStage) bool { return stage.last == nil })
+	if p.updatedAt = now; p.isRefusing {
+		p.refusedAt, p.isRefusing = now, false
+	}
+	if p.budget.IsComplete {
+		p.outcomeDelays.decay(elapsed)
+		p.updatePrices(now, elapsed)
+		p.solveIfDue(now)
+		p.updateReplicaEstimates(elapsed)
+	}
+	p.budget.SinceOverload = min(now-p.overloadedAt, maxReportedAge)
+	p.budget.OutcomeDelay, p.budget.OutcomeDelays = p.outcomeDelay.value(), p.outcomeDelays.weights.pack()
+	plan := &Plan{chain: p.budget, stages: make([]planRecord, len(p.stages)), costs: p.listCosts()}
+	for index, stage := range p.stages {
+		stage.budget.LogPrice = stage.logPrice
+		plan.stages[index] = planRecord{stage.budget, stage.measured}
+	}
+	return plan
+}
+
+func (p *Planner) solveIfDue(now time.Duration) {
+	urgentClass, _ := p.findUrgentClass()
+	if p.newRequestCount < solveRequestCount && now-p.solvedAt < maxBudgetAge && urgentClass == p.budget.UrgentClass {
+		return
+	}
+	p.solvedAt, p.newRequestCount = now, 0
+	p.planItemTimes()
+	p.planUrgentBatches()
+	p.tailRisk = p.computeTailRisk()
+}
+
+func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
+	samples := make([]autoscale.Sample, len(p.stages))
+	for index, stage := range p.stages {
+		samples[index] = autoscale.Sample{
+			IsWarm: stage.costs.IsWarm(), Work: stage.totals.sumWork(), SetupWork: stage.totals.SetupWork,
+			MeanDeadline: stage.measured.MeanDeadline, UrgentWait: stage.measured.UrgentWait,
+		}
+		if stage.workerCount > 0 {
+			samples[index].LateWork = stage.queue.LateWork
+		}
+	}
+	p.replicas.Update(elapsed, samples, p.stages[0].budget.UrgentSlack)
+}
+
+func (p *Planner) listCosts() []*predictor.StageSnapshot {
+	costs := make([]*predictor.StageSnapshot, len(p.stages))
+	for index, stage := range p.stages {
+		costs[index] = stage.costs
+	}
+	return costs
+}
+
+// CostModel returns an immutable copy of the learned costs.
+func (p *Planner) CostModel() predictor.Snapshot { return predictor.NewSnapshot(p.listCosts()...) }
+
+// EncodeModel returns the learned costs for NewPlanner.
+func (p *Planner) EncodeModel() []byte {
+	encoded, err := p.CostModel().MarshalBinary()
+	if err != nil {
+		panic(fmt.Sprintf("scheduler: cost model records are not of fixed size: %v", err))
+	}
+	return encoded
+}

@@ -1,0 +1,82 @@
+package scheduler
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/vireo/internal/core/predictor"
+)
+
+// ExchangeInterval is how often a Stage publishes a Summary, and a Planner a Plan.
+const ExchangeInterval = 25 * time.Millisecond
+
+// Summary is the state of one Stage. It is immutable. It holds levels and totals,
+// never increments, so a lost one costs nothing.
+type Summary struct {
+	// Stage is the index in the chain.
+	Stage  int
+	record summaryRecord
+	costs  *predictor.StageSnapshot
+}
+
+// summaryRecord has exported fields for encoding/binary.
+type summaryRecord struct {
+	Stage uint32
+	// InstanceID is the time of the instance's first Summary on its own clock.
+	InstanceID uint64
+	// HasPlan means that the instance has taken over its predecessor's Measurements.
+	HasPlan  bool
+	Measured Measurements
+	Queue    queueState
+	Totals   stageTotals
+	// SinceOverload is the age of stageMeters.overloadedAt, up to maxReportedAge.
+	SinceOverload time.Duration
+	// LogPrice and OutcomeDelays are from the last Plan. A new Planner starts from them.
+	LogPrice      float64
+	OutcomeDelays packedCurve
+}
+
+// queueState is explained at StageLoad.
+type queueState struct {
+	Workers, Count, Running  uint32
+	Work, LateWork, ShedWork time.Duration
+}
+
+const maxReportedAge = time.Hour
+
+// Summarize returns the state of the stage. Call it every ExchangeInterval.
+func (s *Stage) Summarize(now time.Duration) *Summary {
+	s.updateRates(now)
+	queue := queueState{Workers: uint32(s.usableWorkers), Count: uint32(s.queuedCount), Running: uint32(s.runningCount), Work: s.queuedWork}
+	for _, pool := range s.pools {
+		late, shed := pool.queue.SumLateWork(now)
+		queue.LateWork, queue.ShedWork = queue.LateWork+late, queue.ShedWork+shed
+	}
+	return &Summary{Stage: s.index, costs: s.model.TakeSnapshot(), record: summaryRecord{
+		Stage: uint32(s.index), InstanceID: uint64(s.firstSampledAt), HasPlan: s.plan.source != nil,
+		Measured: s.takeMeasurements(), Queue: queue, Totals: s.totals, SinceOverload: min(now-s.overloadedAt, maxReportedAge),
+		LogPrice: s.plan.LogPrice, OutcomeDelays: s.plan.chain.OutcomeDelays,
+	}}
+}
+
+// MarshalBinary encodes a version byte, a fixed-size record and the cost model.
+func (s *Summary) MarshalBinary() ([]byte, error) {
+	data, err := appendRecord([]byte{encodingVersion}, &s.record)
+	if err != nil {
+		return nil, err
+	}
+	return s.costs.AppendBinary(data)
+}
+
+// UnmarshalBinary replaces s by the decoded data, or leaves it unchanged on an error.
+func (s *Summary) UnmarshalBinary(data []byte) error {
+	var decoded Summary
+	input := newDecoder(data)
+	input.readRecord(&decoded.record)
+	decoded.Stage, decoded.costs = int(decoded.record.Stage), input.readCosts()
+	if err := input.finish(); err != nil {
+		return fmt.Errorf("decode a stage summary: %w", err)
+	}
+	*s = decoded
+	return nil
+}
