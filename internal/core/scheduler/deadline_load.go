@@ -27,7 +27,7 @@ const (
 	chainWeight = 0.5
 	// maxBatchRate, per second, saturates a stage's dispatcher. Near it smaller
 	// batches are not free, however many workers are idle.
-	maxBatchRate = 4000
+	maxBatchRate = 5000
 
 	// Admission keeps a backlog too short to raise the price as far as heavy-tailed
 	// delays require. So for shortageHoldTime after a refusal, the price also rises

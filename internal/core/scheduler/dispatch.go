@@ -71,6 +71,7 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 	for i, request := range builder.requests {
 		request.attempts++
 		request.liveAttempts++
+		request.History.ResultSlack = request.Deadline - batch.expectedAt
 		batch.Items = append(batch.Items, Item{
 			Request: request, Attempt: int(request.attempts), visit: request.visit, document: s.documents[i],
 			Budget: request.stageDeadline - request.enqueuedAt, QueueTime: now - request.enqueuedAt,
@@ -94,7 +95,7 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 		item := &batch.Items[i]
 		if item.Superseded = !isLive || !item.isCurrent(); !item.Superseded {
 			request := item.Request
-			request.visit, request.History.ResultSlack, request.lastWorker = visitID{}, request.Deadline-now, worker
+			request.visit, request.lastWorker = visitID{}, worker
 		}
 	}
 	if !worker.detachBatch(batch) {

@@ -70,7 +70,7 @@ type Measurements struct {
 	MeanDeadline time.Duration
 	// These describe the dispatch latency: the time that a batch and its result spend in transit.
 	MedianLatency, PrefetchLead, MeanLatency, LatencyDeviation time.Duration
-	// EntryDelay is the mean time from the previous stage's result to Enqueue.
+	// EntryDelay is the mean time from the previous stage's predicted result to Enqueue.
 	EntryDelay time.Duration
 	// Demand is the rate of work, in workers, and BatchRate is per second.
 	Demand, BatchRate float64

@@ -21,7 +21,7 @@ type Request struct {
 	// crash or a timeout, and FailedAttempts those that count against
 	// Stage.max_attempts. The caller sets both before each Enqueue.
 	LostAttempts, FailedAttempts int
-	// History comes from the previous stage, and goes to the next one after CompleteBatch.
+	// History comes from the previous stage, and is ready for the next one once the request is in a batch.
 	History History
 
 	// visit is the zero value between stages.
@@ -57,11 +57,10 @@ type History struct {
 	TotalTime time.Duration
 	// EarlierWait is the queue time before the current visit.
 	EarlierWait time.Duration
-	// PlannedSlack is the time from the predicted result of the last batch to the
-	// deadline. It is 0 if there was none, or if the request has since been in the late queue.
-	PlannedSlack time.Duration
-	// ResultSlack is the time from the last batch's result to the deadline, or 0 if there was none.
+	// ResultSlack is the time from the predicted result of the last batch to the deadline, or 0 if there was none.
 	ResultSlack time.Duration
+	// PlannedSlack is the same, but 0 unless the deadline policy planned that batch to be on time.
+	PlannedSlack time.Duration
 }
 
 // visitID identifies one stay of a request at a stage. Values never recur, so an
