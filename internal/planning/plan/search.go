@@ -61,7 +61,7 @@ func (s Search) FindMinimum(ctx context.Context) (Trial, error) {
 	}
 	policies := []string{s.Config.Policy}
 	if s.TunesBaseline {
-		policies = listParameterSets(s.Config.Policy)
+		policies = ListParameterSets(s.Config.Policy)
 	}
 	s.Config.StopAtMissRatio = stopAtMissRatio
 	var best Trial
@@ -107,9 +107,9 @@ func (s Search) runSize(ctx context.Context, replicas int) (trial Trial, err err
 	return RunTrial(ctx, s.Config, s.Seeds)
 }
 
-// listParameterSets returns a policy with its defaults, and with the
+// ListParameterSets returns a policy with its defaults, and with the
 // neighbouring values that were best on some workload.
-func listParameterSets(policy string) []string {
+func ListParameterSets(policy string) []string {
 	var parameterSets []string
 	switch {
 	case policy == "slack":

@@ -127,7 +127,7 @@ func (l *leader) wake() {
 func (l *leader) grantCredit(gatewayID int, demand *wire.Demand) *wire.Grant {
 	c := l.cell
 	state := admission.State{Model: l.scheduler.CostModel(), Load: l.scheduler.Load(c.getNodeTime()), UnfinishedBytes: l.unfinishedBytes}
-	if state.Model.IsWarm() { // refusals under a cold model say nothing about the fleet
+	if state.Model.IsWarm() && !c.config.AdmitAll { // refusals under a cold model say nothing about the fleet
 		l.scheduler.RecordOverload(int(demand.OverloadedRequests))
 	}
 	if len(l.uncommitted) > 0 {

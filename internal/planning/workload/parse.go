@@ -46,11 +46,12 @@ func listBuiltinNames() (names []string) {
 }
 
 // LoadBuiltin returns the embedded workload with the given name, such as "demo".
-// The name "random-N" selects Generate(N).
+// The name "random-N" selects Generate(N), and "varied-N" GenerateVaried(N).
 func LoadBuiltin(name string) (*Workload, error) {
-	if digits, ok := strings.CutPrefix(name, "random-"); ok {
-		if seed, err := strconv.ParseUint(digits, 10, 64); err == nil {
-			return Generate(seed), nil
+	if prefix, digits, ok := strings.Cut(name, "-"); ok {
+		generate := map[string]func(uint64) *Workload{"random": Generate, "varied": GenerateVaried}[prefix]
+		if seed, err := strconv.ParseUint(digits, 10, 64); err == nil && generate != nil {
+			return generate(seed), nil
 		}
 	}
 	data, err := workloads.Files.ReadFile(name + ".json")

@@ -170,8 +170,10 @@ func TestPoisonHasItsProbability(t *testing.T) {
 
 func TestGeneratedWorkloadsAreValid(t *testing.T) {
 	for seed := range uint64(200) {
-		if err := Generate(seed).Validate(); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
+		for _, w := range []*Workload{Generate(seed), GenerateVaried(seed)} {
+			if err := w.Validate(); err != nil {
+				t.Errorf("%s: %v", w.Name, err)
+			}
 		}
 	}
 }

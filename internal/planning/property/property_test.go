@@ -1,0 +1,85 @@
+package property
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"example.com/vireo/internal/planning/workload"
+)
+
+var (
+	firstSeed = flag.Uint64("property.first", 1001, "seed of the first workload of TestPropertiesOnManyWorkloads")
+	seedCount = flag.Uint64("property.count", 0, "number of workloads in TestPropertiesOnManyWorkloads; each takes about 30 s of CPU")
+	selected  = flag.String("property.names", "", "comma-separated properties to check; empty selects all")
+)
+
+// requiredShare of the workloads must have each property.
+const requiredShare = 0.98
+
+// properties maps a name to a check, which describes the violation or returns "".
+var properties = map[string]func(*subject) string{
+	"free":      checkAdmissionIsFree,
+	"on-time":   checkAcceptedAreOnTime,
+	"goodput":   checkGoodput,
+	"monotonic": checkMonotonicity,
+	"unbeaten":  checkBaselines,
+	"isolated":  checkIsolation,
+}
+
+func TestPropertiesOnManyWorkloads(t *testing.T) {
+	if *seedCount == 0 {
+		t.Skip("set -property.count to run")
+	}
+	names := slices.Sorted(maps.Keys(properties))
+	if *selected != "" {
+		names = strings.Split(*selected, ",")
+	}
+	var mutex sync.Mutex
+	feasibleCount, violationCounts := 0, map[string]int{}
+	t.Cleanup(func() {
+		for _, name := range names {
+			passedCount := feasibleCount - violationCounts[name]
+			t.Logf("%s holds on %d of %d workloads", name, passedCount, feasibleCount)
+			if float64(passedCount) < requiredShare*float64(feasibleCount) {
+				t.Errorf("%s holds on fewer than %g%% of the workloads", name, 100*requiredShare)
+			}
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
+			t.Parallel()
+			violations := listViolations(t, seed, names)
+			mutex.Lock()
+			defer mutex.Unlock()
+			feasibleCount++
+			for name, violation := range violations {
+				violationCounts[name]++
+				t.Logf("varied-%d violates %s: %s", seed, name, violation)
+			}
+		})
+	}
+}
+
+// listViolations skips the test if no fleet holds the workload even without admission.
+func listViolations(t *testing.T, seed uint64, names []string) map[string]string {
+	s := newSubject(t, workload.GenerateVaried(seed))
+	if s.findMinimum(); s.minimum == 0 {
+		t.Skip("no fleet holds the workload without admission")
+	}
+	violations := map[string]string{}
+	for _, name := range names {
+		check, isKnown := properties[name]
+		if !isKnown {
+			t.Fatalf("unknown property %q", name)
+		}
+		if violation := check(s); violation != "" {
+			violations[name] = fmt.Sprintf("%s (minimum %d)", violation, s.minimum)
+		}
+	}
+	return violations
+}
