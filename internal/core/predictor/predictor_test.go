@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -273,4 +274,23 @@ func FuzzUnmarshalBinary(f *testing.F) {
 			}
 		}
 	})
+}
+
+// In the file, stage n has a setup of 5n ms, and items of n ms for "pdf" and 3n ms for "scan".
+func TestVersion1EncodingStillOpens(t *testing.T) {
+	encoded, err := os.ReadFile("testdata/version-1.bin")
+	require.NoError(t, err)
+	var snapshot Snapshot
+	require.NoError(t, snapshot.UnmarshalBinary(encoded))
+	require.True(t, snapshot.IsWarm())
+	require.InEpsilon(t, 10*time.Millisecond, snapshot.SetupCost(1), 0.05)
+	require.InEpsilon(t, 6*time.Millisecond, snapshot.ItemCost(1, 100<<10, "scan"), 0.05)
+
+	// This model gives "scan" another slot than the file does.
+	model := NewModel()
+	for range minTypeUses {
+		model.DescribeDocument(0, "scan")
+	}
+	costs := model.SumRouteCosts([]*StageSnapshot{snapshot.Stage(0), snapshot.Stage(1)})
+	require.InEpsilon(t, 9*time.Millisecond, costs.ItemCost(model.DescribeDocument(100<<10, "scan")), 0.05)
 }

@@ -42,7 +42,7 @@ func collectContinuously(ctx context.Context) {
 func measureStageVisits(b *testing.B, stage testStage) {
 	const step, requestsPerSecond, warmUp = 50 * time.Microsecond, 150_000, 3 * time.Second
 	stages := []testStage{stage, stage, stage, stage, stage, stage}
-	s := newColdCell(b, Config{Chain: newTestChain("", stages)}, stages...).scheduler
+	s := newColdCell(b, newTestChain("", stages), nil, stages...).scheduler
 	deadlines := []time.Duration{150 * ms, 500 * ms, 2 * time.Second, 2 * time.Second}
 	random := rand.New(rand.NewPCG(1, 2))
 	computeRunTime := func(batch *Batch) time.Duration {

@@ -212,7 +212,7 @@ func TestAdjustMargin(t *testing.T) {
 }
 
 func TestStoredChainWithARetiredParameterStillOpens(t *testing.T) {
-	if _, err := New(Config{Chain: newTestChain("deadline:spare_margin=0,pressure_gain=0", []testStage{newTestStage(1)})}); err != nil {
+	if _, err := ParsePolicy("deadline:spare_margin=0,pressure_gain=0"); err != nil {
 		t.Error(err)
 	}
 }

@@ -251,7 +251,7 @@ func TestNewWorkerRampsUpButAFleetJoinsANewLeaderAtFullCapacity(t *testing.T) {
 		t.Errorf("a new worker's batches are %v, expected %v first", joined.sizes, expected)
 	}
 
-	successor := newColdCell(t, Config{Chain: old.scheduler.chain, Model: old.scheduler.EncodeModel()}, newTestStage(8))
+	successor := newColdCell(t, old.scheduler.chain, old.scheduler.EncodeModel(), newTestStage(8))
 	successor.submitAll(8*64, time.Minute)
 	successor.advance(0)
 	if sizes := successor.listBatchSizes(); !slices.Equal(sizes, slices.Repeat([]int{64}, 8)) {
@@ -288,7 +288,7 @@ func TestEveryRequestEndsOnceUnderRandomFaults(t *testing.T) {
 			for i := range stages {
 				stages[i] = withEffect(newTestStage(1+random.IntN(8)), pb.EffectMode(1+random.IntN(4)))
 			}
-			c := newColdCell(t, Config{Chain: newTestChain("", stages)}, stages...)
+			c := newColdCell(t, newTestChain("", stages), nil, stages...)
 			c.latency = time.Duration(random.Int64N(int64(5 * ms)))
 			for range 100 {
 				c.offer(50+500*random.Float64(), 100*ms, 0, 80*ms, time.Second)
@@ -347,7 +347,7 @@ func TestStallOfTheCallerHedgesOnlyTheWorkerThatStaysSilent(t *testing.T) {
 
 func TestBatchOfUnknownCostIsNotHedgedOnTheLastWorker(t *testing.T) {
 	stages := []testStage{newTestStage(2)}
-	c := newColdCell(t, Config{Chain: newTestChain("", stages)}, stages...)
+	c := newColdCell(t, newTestChain("", stages), nil, stages...)
 	request := c.submitAll(1, 150*ms)[0]
 	request.poison = poisonHang
 	c.advance(testTimeout - ms)

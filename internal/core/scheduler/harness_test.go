@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	pb "example.com/vireo/api/vireov1"
 )
 
@@ -77,7 +75,7 @@ type testWorker struct {
 // test if the scheduler breaks an invariant of the package.
 type testCell struct {
 	tb        testing.TB
-	scheduler *Scheduler
+	scheduler *testScheduler
 	stages    []testStage
 	workers   []*testWorker
 	random    *rand.Rand
@@ -97,10 +95,8 @@ func newTestChain(policy string, stages []testStage) *pb.Chain {
 	return chain
 }
 
-func newColdCell(tb testing.TB, config Config, stages ...testStage) *testCell {
-	core, err := New(config)
-	require.NoError(tb, err)
-	c := &testCell{tb: tb, scheduler: core, stages: stages, random: rand.New(rand.NewPCG(1, 2)), latency: ms / 4}
+func newColdCell(tb testing.TB, chain *pb.Chain, model []byte, stages ...testStage) *testCell {
+	c := &testCell{tb: tb, scheduler: newTestScheduler(tb, chain, model), stages: stages, random: rand.New(rand.NewPCG(1, 2)), latency: ms / 4}
 	for index, stage := range stages {
 		for range stage.workers {
 			c.addWorker(WorkerOptions{Stage: index})
@@ -111,7 +107,7 @@ func newColdCell(tb testing.TB, config Config, stages ...testStage) *testCell {
 
 // newWarmCell returns an idle cell that has learned its costs.
 func newWarmCell(tb testing.TB, policy string, stages ...testStage) *testCell {
-	c := newColdCell(tb, Config{Chain: newTestChain(policy, stages)}, stages...)
+	c := newColdCell(tb, newTestChain(policy, stages), nil, stages...)
 	for round := range 60 {
 		c.submitAll(1+round*stages[0].workers%200, time.Minute)
 		c.drain()

@@ -3,32 +3,36 @@ package scheduler
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
-func TestNewNamesTheCauseOfAnError(t *testing.T) {
-	oneStage, twoStages := []testStage{newTestStage(1)}, []testStage{newTestStage(1), newTestStage(1)}
-	oneStageModel := newColdCell(t, Config{Chain: newTestChain("", oneStage)}, oneStage...).scheduler.EncodeModel()
-	for expected, config := range map[string]Config{
-		`unknown policy "lottery"`: {Chain: newTestChain("lottery", oneStage)},
-		`no parameter "speed"`:     {Chain: newTestChain("deadline:speed=2", oneStage)},
-		`"ready_score=NaN" is not`: {Chain: newTestChain("deadline:ready_score=NaN", oneStage)},
-		"encoding version":         {Chain: newTestChain("", oneStage), Model: []byte{99}},
-		"has 1 stages, expected 2": {Chain: newTestChain("", twoStages), Model: oneStageModel},
+func TestParsePolicyNamesTheCauseOfAnError(t *testing.T) {
+	for specification, expected := range map[string]string{
+		"lottery":                  `unknown policy "lottery"`,
+		"deadline:speed=2":         `no parameter "speed"`,
+		"deadline:ready_score=NaN": `"ready_score=NaN" is not`,
 	} {
-		if _, err := New(config); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("New returned the error %v, expected one with %q", err, expected)
-		}
+		_, err := ParsePolicy(specification)
+		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestNewPlannerRefusesAModelOfAnotherChain(t *testing.T) {
+	oneStage, twoStages := newTestChain("", make([]testStage, 1)), newTestChain("", make([]testStage, 2))
+	_, err := NewPlanner(twoStages, nil, newTestScheduler(t, oneStage, nil).EncodeModel())
+	require.ErrorContains(t, err, "has 1 stages, expected 2")
+	_, err = NewPlanner(oneStage, nil, []byte{99})
+	require.ErrorContains(t, err, "encoding version")
 }
 
 func TestUpdateChainAppliesANewBatchLimit(t *testing.T) {
 	c := newWarmCell(t, "", newTestStage(4))
 	chain := newTestChain("", c.stages)
 	chain.Stages[0].MaxBatch = 5
-	c.scheduler.UpdateChain(chain)
+	c.scheduler.Stage(0).UpdateChain(chain)
 	c.submitAll(20, time.Minute)
 	c.drain()
 	if sizes := c.listBatchSizes(); !slices.Equal(sizes, []int{5, 5, 5, 5}) {
