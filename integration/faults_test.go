@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/bench"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -35,7 +35,7 @@ func newFault(kind workload.FaultKind, target string, atSeconds, forSeconds floa
 }
 
 func newFleet(w *workload.Workload, cellCount int) workload.Fleet {
-	return slices.Repeat(workload.Fleet{{slices.Repeat([]int{replicasPerStage}, len(w.Stages))}}, cellCount)
+	return slices.Repeat(workload.Fleet{{slices.Repeat([]int{replicasPerStage}, len(w.ListUnits()))}}, cellCount)
 }
 
 func skipIfShort(t *testing.T) {

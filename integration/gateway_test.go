@@ -39,7 +39,7 @@ func dialCluster(tb testing.TB, cluster *localcluster.Cluster) *client.Client {
 
 func TestCommandLineAndTimelineSurviveAFailover(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, loadWorkload(t, 1), 1)
+	cluster, _ := startCluster(t, loadWorkload(t, 1), 1)
 	directory := filepath.Dir(string(cluster.Layout))
 	run := func(arguments ...string) (string, error) {
 		return runVireo(t, t.TempDir(), append(arguments, "--cluster", directory)...)
@@ -86,7 +86,7 @@ func TestCommandLineAndTimelineSurviveAFailover(t *testing.T) {
 func TestRequestThatWaitedInAPausedGatewayIsLate(t *testing.T) {
 	t.Parallel()
 	const deadline = time.Second
-	cluster := startCluster(t, loadWorkload(t, 1), 1)
+	cluster, _ := startCluster(t, loadWorkload(t, 1), 1)
 	sdk := dialCluster(t, cluster)
 	testwait.Until(t, "a request succeeds", func() bool {
 		_, err := sdk.Submit(t.Context(), client.Request{Stream: "previews", Key: "k", Deadline: deadline})
@@ -115,7 +115,7 @@ func TestRequestThatWaitedInAPausedGatewayIsLate(t *testing.T) {
 
 func TestAlertRulesAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, loadWorkload(t, 1), 1)
+	cluster, _ := startCluster(t, loadWorkload(t, 1), 1)
 	admin, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.AdminToken))
 	require.NoError(t, err)
 	defer admin.Close()

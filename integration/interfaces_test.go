@@ -18,9 +18,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/bench/simstage"
 	"example.com/vireo/internal/ops/localcluster"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
 	"example.com/vireo/internal/planning/workload"
 )
 

@@ -13,16 +13,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/internal/bench"
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/bench/testbed"
 	"example.com/vireo/internal/ops/localcluster"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
 	"example.com/vireo/internal/planning/workload"
 )
 
-func startCluster(t *testing.T, w *workload.Workload, cellCount int) *localcluster.Cluster {
+// startCluster also returns the path of the index service's record file.
+func startCluster(t *testing.T, w *workload.Workload, cellCount int) (*localcluster.Cluster, string) {
 	t.Helper()
-	options, err := localcluster.NewWorkloadOptions(w, "", newFleet(w, cellCount), "sleep")
+	options, simulation, err := testbed.NewOptions(w, "", newFleet(w, cellCount), "sleep")
 	require.NoError(t, err)
-	return clustertest.Start(t, options)
+	cluster := clustertest.Start(t, options)
+	return cluster, simulation.RecordFile
 }
 
 // runShards sends w from shardCount load generators, calls disturb one second
@@ -71,7 +74,7 @@ func TestWholeClusterRestartUnderLoad(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	w := loadWorkload(t, 4)
-	cluster := startCluster(t, w, 1)
+	cluster, recordFile := startCluster(t, w, 1)
 	nodes := cluster.ListNodes(localcluster.RoleLog, localcluster.RoleGateway, localcluster.RoleWorker)
 	paths := runShards(t, cluster, w, 1, func() error {
 		var err error
@@ -83,7 +86,7 @@ func TestWholeClusterRestartUnderLoad(t *testing.T) {
 		}
 		return err
 	})
-	result := analyze(t, paths[0], cluster.RecordFile)
+	result := analyze(t, paths[0], recordFile)
 	requirePromisesKept(t, result)
 	if result.Refused == 0 {
 		t.Error("nothing was refused, so the load never met the outage")
@@ -94,13 +97,13 @@ func TestShardsMergeIntoOneReport(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	w := loadWorkload(t, 1.5)
-	cluster := startCluster(t, w, 2)
+	cluster, recordFile := startCluster(t, w, 2)
 	doNothing := func() error { return nil }
 	earlier := runShards(t, cluster, w, 1, doNothing)
 	paths := runShards(t, cluster, w, 3, doNothing)
 
 	// The record file holds both runs, which have the same document IDs.
-	whole, merged := analyze(t, earlier[0], cluster.RecordFile), analyze(t, append(paths, cluster.RecordFile)...)
+	whole, merged := analyze(t, earlier[0], recordFile), analyze(t, append(paths, recordFile)...)
 	requirePromisesKept(t, whole)
 	requirePromisesKept(t, merged)
 	if merged.Offered != whole.Offered || merged.Cells != 2 {

@@ -37,7 +37,7 @@ No cluster is needed. Measure on the hardware that the replicas will use.`,
 	flags.BoolVar(&options.AllowEffects, "allow-effects", false, "also run idempotent and at_most_once stages, which write to outside systems")
 	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
 	flags.StringVar(&single.HandlerURL, "handler-url", "", "`URL` of one running stage to measure")
-	addHandlerTokenFlag(command, &options.TokenPath)
+	flags.StringVar(&options.TokenPath, "handler-token-file", "", handlerTokenUsage)
 	flags.StringVar(&single.Name, "stage", "stage", "with --handler-url: the stage's `name`")
 	flags.Var(newChoiceValue(&single.Effect, "none", "transactional", "idempotent", "at_most_once"), "effect", "with --handler-url: the stage's effect mode")
 	flags.Uint32Var(&single.MaxBatch, "max-batch", config.DefaultMaxBatch, "with --handler-url: the largest batch")

@@ -6,13 +6,17 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"example.com/vireo/internal/bench/testbed"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/planning/baseline"
 )
 
 type upFlags struct {
@@ -74,7 +78,8 @@ func (up *upFlags) buildOptions() (localcluster.Options, error) {
 	if err != nil {
 		return localcluster.Options{}, err
 	}
-	return localcluster.NewWorkloadOptions(simulated, up.workload.policy, fleet, up.work)
+	options, _, err := testbed.NewOptions(simulated, up.workload.policy, fleet, up.work)
+	return options, err
 }
 
 func (up *upFlags) buildFileOptions() (localcluster.Options, error) {
@@ -87,7 +92,7 @@ func (up *upFlags) buildFileOptions() (localcluster.Options, error) {
 		file.Policy = shared.policy
 	}
 	if shared.replicas != "" {
-		if err := overrideReplicas(file.Stages, shared.replicas); err != nil {
+		if err := overrideReplicas(file, shared.replicas); err != nil {
 			return localcluster.Options{}, fmt.Errorf("--replicas: %w", err)
 		}
 	}
@@ -95,25 +100,32 @@ func (up *upFlags) buildFileOptions() (localcluster.Options, error) {
 	if !shared.flags.Changed("cells") {
 		cellCount = max(1, len(file.Cells))
 	}
-	return localcluster.NewFileOptions(file, cellCount)
+	poolOfStream, err := baseline.AssignPools(file.Chain())
+	if err != nil {
+		return localcluster.Options{}, err
+	}
+	options, err := localcluster.NewFileOptions(file, cellCount)
+	options.Replicas = localcluster.DistributeReplicas(file, cellCount, slices.Max(poolOfStream)+1)
+	return options, err
 }
 
-// overrideReplicas applies a count per stage, or a total. A cluster file has no
+// overrideReplicas applies a count per stage or group, or a total. A cluster file has no
 // cost curves, so a total is split evenly.
-func overrideReplicas(stages []config.Stage, value string) error {
+func overrideReplicas(file *config.File, value string) error {
+	units := route.ListUnits(file.Chain())
 	fields := strings.Split(value, ",")
-	if len(fields) != 1 && len(fields) != len(stages) {
-		return fmt.Errorf("has %d values, expected a total or one for each of the %d stages", len(fields), len(stages))
+	if len(fields) != 1 && len(fields) != len(units) {
+		return fmt.Errorf("has %d values, expected a total or one for each of the %d stages or groups", len(fields), len(units))
 	}
-	for index := range stages {
+	for index, unit := range units {
 		count, err := strconv.Atoi(strings.TrimSpace(fields[index%len(fields)]))
 		if len(fields) == 1 {
-			count = (count + len(stages) - 1 - index) / len(stages)
+			count = (count + len(units) - 1 - index) / len(units)
 		}
 		if err != nil || count < 1 {
-			return fmt.Errorf("%q gives stage %q no replica", value, stages[index].Name)
+			return fmt.Errorf("%q gives stage %q no replica", value, unit.Stage.Name)
 		}
-		stages[index].Replicas = count
+		file.Stages[unit.First].Replicas = count
 	}
 	return nil
 }

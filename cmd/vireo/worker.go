@@ -2,13 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/internal/bench/simstage"
-	"example.com/vireo/internal/node/httpstage"
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/stage"
@@ -27,40 +27,39 @@ type simulatedStageFlags struct {
 func newWorkerCommand() *cobra.Command {
 	var replica stage.Options
 	var simulated simulatedStageFlags
-	var service httpstage.Options
 	command := &cobra.Command{
 		Use:   "worker --cluster-dir DIR --name NAME --stage STAGE --handler-url URL",
 		Short: "Run one replica of a stage",
-		Long: `Run one replica of a stage: an HTTP service that speaks the batch protocol of
-docs/stages.md, or a simulated stage of a workload file.
+		Long: `Run one replica of a stage by calling its HTTP service, as docs/stages.md describes.
+For a group of fused stages, give --stage the group's name, and --member before the
+service flags of each of its stages.
 
 SIGTERM finishes the batches that the replica holds and then exits. The replica
 exits with status 1 when a batch exceeds the stage's timeout, so run it under a
 supervisor that restarts it.`,
 		Example: `  vireo worker --cluster-dir cluster/worker --name classify-1 --stage classify \
-    --handler-url http://127.0.0.1:8000/batch`,
+    --handler-url http://127.0.0.1:8000/batch
+  vireo worker --cluster-dir cluster/worker --name extract-1 --stage extract \
+    --handler-url http://127.0.0.1:9998/text --protocol document --send payload --concurrency 8
+  vireo worker --cluster-dir cluster/worker --name parse-1 --stage parse \
+    --member decode --handler-url http://127.0.0.1:8000/decode \
+    --member scan --handler-url http://127.0.0.1:8001/scan`,
 		Args: cobra.NoArgs,
 	}
-	node, flags := addNodeFlags(command), command.Flags()
-	flags.StringVar(&replica.Stage, "stage", "", "`name` of the stage in the chain")
+	node, services, flags := addNodeFlags(command), addServiceFlags(command), command.Flags()
+	flags.StringVar(&replica.Stage, "stage", "", "`name` of the stage or group in the chain")
 	flags.IntVar(&replica.Cell, "cell", 0, "`index` of the cell to serve")
 	flags.IntVar(&replica.Pool, "pool", 0, "`index` of the partition, under the silo and tiers policies")
 	flags.StringVar(&replica.Version, "version", "", "`version` of the stage's code; each has its own cost model")
-	flags.StringVar(&service.URL, "handler-url", "", "`URL` of the service that handles the batches")
-	flags.StringVar(&service.ReadinessURL, "ready-url", "", "`URL` that answers 2xx when the service is ready (default: any answer from --handler-url but 401 and 502 to 504)")
-	addHandlerTokenFlag(command, &service.TokenPath)
-	flags.IntVar(&service.Concurrency, "concurrency", 1, "above 1, send each item in a call of its own, this many at a time")
-	flags.BoolVar(&service.AllowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
-	flags.StringVar(&simulated.workloadPath, "workload", "", "simulate the stage as this workload `file` describes it")
-	flags.Uint64Var(&simulated.seed, "seed", 0, "with --workload: replaces the file's seed")
-	addWorkFlag(command, &simulated.work)
-	flags.IntVar(&simulated.options.ReplicaIndex, "replica", 0, "with --workload: `index` of the replica within its stage")
-	simulated.index.register(command, "--workload")
+	simulated.register(command)
 	requireFlags(command, "stage")
-	command.MarkFlagsOneRequired("handler-url", "workload")
 	command.MarkFlagsMutuallyExclusive("handler-url", "workload")
+	command.MarkFlagsMutuallyExclusive("member", "workload")
 	command.MarkFlagsRequiredTogether("workload", "index-address")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if simulated.workloadPath == "" && !flags.Changed("handler-url") {
+			return errors.New("--handler-url is required")
+		}
 		simulated.hasSeed = flags.Changed("seed")
 		return node.runNode(command.Context(), pki.RoleWorker, func(environment nodeEnvironment) error {
 			replica.ClusterDirectory, replica.DialProxy = node.clusterDirectory, environment.Dialer.Proxy
@@ -68,8 +67,8 @@ supervisor that restarts it.`,
 			replica.OnStateChange = func(state stage.State) {
 				environment.Readiness.SetCheck(func() (string, bool) { return string(state), state == stage.StateServing })
 			}
-			if service.URL != "" {
-				return runServiceWorker(command.Context(), replica, service)
+			if simulated.workloadPath == "" {
+				return services.runWorker(command.Context(), replica)
 			}
 			return simulated.runWorker(command.Context(), replica)
 		})
@@ -77,19 +76,17 @@ supervisor that restarts it.`,
 	return command
 }
 
-func addHandlerTokenFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "handler-token-file", "", "`file` with the token that the service requires (default: $"+
-		httpstage.TokenFileVariable+", or else ~/"+httpstage.UserTokenFile+" for a loopback URL)")
-}
-
-func runServiceWorker(ctx context.Context, replica stage.Options, service httpstage.Options) error {
-	service.Logger, replica.AsyncResults = replica.Logger, true
-	handler, err := httpstage.NewHandler(service)
-	if err != nil {
-		return err
+// register hides its flags and --pool, which only docs/benchmarking.md needs, from the help.
+func (simulated *simulatedStageFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&simulated.workloadPath, "workload", "", "simulate the stage as this workload `file` describes it")
+	flags.Uint64Var(&simulated.seed, "seed", 0, "with --workload: replaces the file's seed")
+	addWorkFlag(command, &simulated.work)
+	flags.IntVar(&simulated.options.ReplicaIndex, "replica", 0, "with --workload: `index` of the replica within its stage")
+	simulated.index.register(command, "--workload")
+	for _, name := range []string{"workload", "seed", "work", "replica", "index-address", "index-token-file", "pool"} {
+		cobra.CheckErr(flags.MarkHidden(name))
 	}
-	defer handler.Close()
-	return stage.Run(ctx, replica, handler)
 }
 
 func (simulated *simulatedStageFlags) runWorker(ctx context.Context, replica stage.Options) (err error) {

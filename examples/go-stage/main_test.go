@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
 	"example.com/vireo/internal/planning/profile"
 )
 
@@ -28,7 +28,9 @@ func buildExample(t *testing.T) *config.File {
 
 func TestExampleServesAClusterAndCanBeProfiled(t *testing.T) {
 	file := buildExample(t)
-	cluster := clustertest.Start(t, localcluster.Options{Chain: file.Chain(), File: file, Replicas: [][][]int{{{2}}}})
+	options, err := localcluster.NewFileOptions(file, 1)
+	require.NoError(t, err)
+	cluster := clustertest.Start(t, options)
 	c, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.Token))
 	require.NoError(t, err)
 	defer c.Close()

@@ -13,9 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/bench/fault"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
 )
 
 const (
@@ -62,6 +63,7 @@ type setup struct {
 type harness struct {
 	t       *testing.T
 	cluster *localcluster.Cluster
+	relay   *fault.Relay
 	*recorder
 	httpClient   *http.Client
 	attemptCount atomic.Uint64
@@ -87,7 +89,7 @@ func startHarness(t *testing.T, s setup) *harness {
 	require.NoError(t, err)
 	options, err := localcluster.NewFileOptions(file, s.cellCount)
 	require.NoError(t, err)
-	options.Binary, options.Partitionable = s.binary, true
+	options.Binary, h.relay = s.binary, clustertest.AddRelay(t, &options)
 	h.cluster = clustertest.Start(t, options)
 	return h
 }

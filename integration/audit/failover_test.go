@@ -17,7 +17,7 @@ import (
 // several ways, and returns once another term serves. isPlanned is set for a handover.
 func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*harness), isPlanned bool)) {
 	t.Parallel()
-	for _, f := range []fault{{"kill", killNode}, {"drain", drainNode}, {"restart the cell", killEveryLogNode}} {
+	for _, f := range []nodeFault{{"kill", killNode}, {"drain", drainNode}, {"restart the cell", killEveryLogNode}} {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
 			test(t, func(h *harness) {

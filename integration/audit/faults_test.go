@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/bench/fault"
 	"example.com/vireo/internal/ops/localcluster"
 )
 
@@ -16,8 +17,8 @@ import (
 // to stop reporting a stopped member as active.
 const minFaultTime = 600 * time.Millisecond
 
-// fault applies itself to node, calls hold, and is then undone.
-type fault struct {
+// nodeFault applies itself to node, calls hold, and is then undone.
+type nodeFault struct {
 	name   string
 	inject func(h *harness, node *localcluster.Node, hold func()) error
 }
@@ -34,10 +35,11 @@ func pauseNode(_ *harness, node *localcluster.Node, hold func()) error {
 	return errors.Join(err, node.Resume())
 }
 
-func partitionNode(_ *harness, node *localcluster.Node, hold func()) error {
-	defer node.Heal()
-	defer hold()
-	return node.Partition()
+func partitionNode(h *harness, node *localcluster.Node, hold func()) error {
+	h.relay.Partition(node)
+	hold()
+	h.relay.Heal(node)
+	return nil
 }
 
 func drainNode(h *harness, node *localcluster.Node, hold func()) error {
@@ -47,15 +49,15 @@ func drainNode(h *harness, node *localcluster.Node, hold func()) error {
 }
 
 func wipeNode(_ *harness, node *localcluster.Node, hold func()) error {
-	err := node.Wipe()
+	err := fault.Wipe(node)
 	hold()
 	return errors.Join(err, node.Start())
 }
 
 func rollBackNode(_ *harness, node *localcluster.Node, hold func()) error {
-	err := node.CopyData()
+	err := fault.CopyData(node)
 	hold()
-	err = errors.Join(err, node.Rollback())
+	err = errors.Join(err, fault.Rollback(node))
 	hold()
 	return errors.Join(err, node.Start())
 }
@@ -77,23 +79,23 @@ func killNodes(h *harness, nodes []*localcluster.Node, hold func()) error {
 // wipeAndKillEveryNode is the worst case that must lose nothing: the one node that
 // is sure to have every commit loses its disk, and no running node can report the lost commits.
 func wipeAndKillEveryNode(h *harness, node *localcluster.Node, hold func()) error {
-	err := node.Wipe()
+	err := fault.Wipe(node)
 	return errors.Join(err, killEveryNode(h, node, hold))
 }
 
-func listProcessFaults() []fault {
-	return []fault{{"kill", killNode}, {"pause", pauseNode}, {"partition", partitionNode}, {"drain", drainNode}}
+func listProcessFaults() []nodeFault {
+	return []nodeFault{{"kill", killNode}, {"pause", pauseNode}, {"partition", partitionNode}, {"drain", drainNode}}
 }
 
 // injectFaults applies each fault once to a leader, in a random order. A fault of
 // a gateway or a worker overlaps each one that leaves other nodes running.
 func (h *harness) injectFaults(random *rand.Rand) {
-	faults := append(listProcessFaults(), fault{"wipe", wipeNode}, fault{"roll back", rollBackNode})
+	faults := append(listProcessFaults(), nodeFault{"wipe", wipeNode}, nodeFault{"roll back", rollBackNode})
 	singleNodeCount := len(faults)
-	faults = append(faults, fault{"kill every node with", killEveryNode}, fault{"kill every node and wipe", wipeAndKillEveryNode})
+	faults = append(faults, nodeFault{"kill every node with", killEveryNode}, nodeFault{"kill every node and wipe", wipeAndKillEveryNode})
 	for _, index := range random.Perm(len(faults)) {
 		var overlapping sync.WaitGroup
-		start := func(f fault, node *localcluster.Node) {
+		start := func(f nodeFault, node *localcluster.Node) {
 			delay, duration := time.Duration(random.Int64N(int64(minFaultTime/2))), minFaultTime+time.Duration(random.Int64N(int64(*maxExtraFaultTime)))
 			h.t.Logf("%v: %s %s for %v", (h.getTime() + delay).Round(time.Millisecond), f.name, node.Name, duration.Round(time.Millisecond))
 			overlapping.Go(func() {

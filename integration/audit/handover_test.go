@@ -32,7 +32,7 @@ func delayItem(int, item) { time.Sleep(rand.N(maxItemTime)) }
 
 // interruption is a fault that begins while leader hands over.
 type interruption struct {
-	fault
+	nodeFault
 	target        string
 	selectTargets func(leader *localcluster.Node) []*localcluster.Node
 }
@@ -54,7 +54,7 @@ func (h *harness) listInterruptions(random *rand.Rand) []interruption {
 		random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 		return func(*localcluster.Node) []*localcluster.Node { return nodes[:(len(nodes)+2)/3] }
 	}
-	kill, pause, partition, drain := fault{"kill", killNode}, fault{"pause", pauseNode}, fault{"partition", partitionNode}, fault{"drain", drainNode}
+	kill, pause, partition, drain := nodeFault{"kill", killNode}, nodeFault{"pause", pauseNode}, nodeFault{"partition", partitionNode}, nodeFault{"drain", drainNode}
 	return []interruption{
 		{pause, "nothing", func(*localcluster.Node) []*localcluster.Node { return nil }},
 		{kill, "the leader", selectLeader},

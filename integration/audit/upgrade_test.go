@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/localcluster"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
 )
 
 var previousBinary = flag.String("previous-binary", "", "absolute path of an earlier vireo with the same wire version")

@@ -19,8 +19,8 @@ import (
 	osprocess "github.com/shirou/gopsutil/v4/process"
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/localcluster"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
 	"example.com/vireo/internal/sys/testwait"
 )
 

@@ -18,10 +18,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/bench/testbed"
 	"example.com/vireo/internal/node/httpstage"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
 	"example.com/vireo/internal/planning/profile/stubcell"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/secret"
@@ -187,14 +188,15 @@ func buildSimulationTable(t *testing.T) *listenerTable {
 	content, err := os.ReadFile("../testdata/small.json")
 	require.NoError(t, err)
 	options := clustertest.NewSimulationOptions(t, content, 1)
-	options.Partitionable = true
+	relay := clustertest.AddRelay(t, &options)
 	table := newListenerTable(t, options)
 	cluster := table.cluster
 
-	table.tokens["index"] = string(cluster.Index.Token)
-	table.add("the index service", cluster.Index.Address, probeIndexService, "index")
+	index := options.Stages.(*testbed.Simulation).Index
+	table.tokens["index"] = string(index.Token)
+	table.add("the index service", index.Address, probeIndexService, "index")
 
-	relayURL := parseURL(t, cluster.GetRelayURL("test"))
+	relayURL := parseURL(t, relay.FormatURL("test"))
 	table.tokens["relay"], _ = relayURL.User.Password()
 	table.add("the partition relay", relayURL.Host, probeRelay, "relay")
 

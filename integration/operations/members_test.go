@@ -17,10 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/bench/fault"
 	"example.com/vireo/internal/bench/simstage"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
 )
@@ -120,7 +121,7 @@ func TestLostMemberIsReplaced(t *testing.T) {
 	o.submit("before")
 	leader, followers := o.findLogNodes()
 	lost := followers[0]
-	require.NoError(t, lost.Wipe())
+	require.NoError(t, fault.Wipe(lost))
 	reservation, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	member := config.Member{Name: "log-new", Address: reservation.Addr().String()}
@@ -190,11 +191,11 @@ func TestRecoverRestartsCellFromOneNode(t *testing.T) {
 	t.Parallel()
 	o := startOperator(t)
 	survivor, others := o.findLogNodes()
-	require.NoError(t, others[0].Wipe())
+	require.NoError(t, fault.Wipe(others[0]))
 	// With one follower gone, the leader's own log holds every committed entry.
 	o.submit("before")
 	o.expectOutput(1, "another process", "recover", "--data-dir", survivor.DataDirectory)
-	require.NoError(t, errors.Join(others[1].Wipe(), survivor.Kill()))
+	require.NoError(t, errors.Join(fault.Wipe(others[1]), survivor.Kill()))
 	o.expectOutput(0, "Nothing was changed", "recover", "--data-dir", survivor.DataDirectory)
 	o.expectOutput(0, "only voter", "recover", "--data-dir", survivor.DataDirectory, "--accept-data-loss")
 	require.NoError(t, survivor.Start())

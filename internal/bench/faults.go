@@ -9,6 +9,8 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/bench/fault"
+	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/planning/workload"
 )
@@ -22,7 +24,7 @@ const (
 // faultInjector applies a workload's faults to a local cluster, at their times.
 type faultInjector struct {
 	run     *loadRun
-	cluster *localcluster.Cluster
+	cluster *localCluster
 	// pendingFaults counts the faults that have neither begun nor been given up.
 	pendingFaults sync.WaitGroup
 
@@ -31,7 +33,7 @@ type faultInjector struct {
 	isFaulty map[*localcluster.Node]bool
 }
 
-func newFaultInjector(run *loadRun, cluster *localcluster.Cluster) *faultInjector {
+func newFaultInjector(run *loadRun, cluster *localCluster) *faultInjector {
 	f := &faultInjector{run: run, cluster: cluster, isFaulty: map[*localcluster.Node]bool{}}
 	f.pendingFaults.Add(len(run.workload.Faults))
 	return f
@@ -60,7 +62,7 @@ func (f *faultInjector) copyDataDirectories(ctx context.Context) {
 		return
 	}
 	for _, node := range f.cluster.ListNodes(localcluster.RoleLog) {
-		if err := node.CopyData(); err != nil {
+		if err := fault.CopyData(node); err != nil {
 			f.run.measurements.addWarning("The data of %s could not be copied for a rollback: %v.", node.Name, err)
 		}
 	}
@@ -80,7 +82,7 @@ func (f *faultInjector) injectFault(ctx context.Context, index int) error {
 		return err
 	}
 	defer f.releaseTargets(nodes)
-	apply, undo := getFaultActions(ctx, fault)
+	apply, undo := f.newActions(ctx, fault)
 	appliedAt := run.getElapsed()
 	if err := applyToNodes(nodes, apply); err != nil {
 		return err
@@ -135,35 +137,6 @@ func (f *faultInjector) haveRejoined(ctx context.Context, nodes []*localcluster.
 		}
 	}
 	return true
-}
-
-type nodeAction func(*localcluster.Node) error
-
-func getFaultActions(ctx context.Context, fault *workload.Fault) (apply, undo nodeAction) {
-	type node = localcluster.Node
-	setSlowdown := func(factor float64) nodeAction {
-		return func(n *node) error { return n.SetSlowdown(ctx, factor) }
-	}
-	actions := map[workload.FaultKind][2]nodeAction{
-		workload.FaultKill:      {(*node).Kill, (*node).Start},
-		workload.FaultWipe:      {(*node).Wipe, (*node).Start},
-		workload.FaultRollback:  {(*node).Rollback, (*node).Start},
-		workload.FaultPause:     {(*node).Pause, (*node).Resume},
-		workload.FaultPartition: {(*node).Partition, func(n *node) error { n.Heal(); return nil }},
-		workload.FaultSlow:      {setSlowdown(fault.Factor), setSlowdown(1)},
-	}[fault.Kind]
-	return actions[0], actions[1]
-}
-
-// applyToNodes acts on all nodes at once, as a correlated failure does.
-func applyToNodes(nodes []*localcluster.Node, action nodeAction) error {
-	errs := make([]error, len(nodes))
-	var actions sync.WaitGroup
-	for index, node := range nodes {
-		actions.Go(func() { errs[index] = action(node) })
-	}
-	actions.Wait()
-	return errors.Join(errs...)
 }
 
 // waitForTargets delays a fault while every candidate is already faulty or is
@@ -222,7 +195,12 @@ func (f *faultInjector) canFailLocked(candidate *localcluster.Node) bool {
 // listCandidates returns no log nodes if ctx ends while a cell has no leader.
 func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Fault) []*localcluster.Node {
 	role, stage := fault.SplitTarget()
+	if unit := f.run.workload.FindUnit(stage); unit >= 0 {
+		stage = f.run.workload.ListUnits()[unit].Name
+	}
 	switch role {
+	case workload.TargetDispatcher:
+		return f.listDispatchers(ctx, stage)
 	case workload.TargetWorker:
 		return f.listNodes(func(node *localcluster.Node) bool {
 			return node.Role == localcluster.RoleWorker && (stage == workload.AnyTarget || stage == node.Stage)
@@ -241,6 +219,25 @@ func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Faul
 	return f.listNodes(func(node *localcluster.Node) bool {
 		return node.Role == localcluster.RoleLog && slices.Contains(leaders, node) == (role == workload.TargetLeader)
 	})
+}
+
+// listDispatchers returns the nodes that the cells name as the dispatcher of a stage or group.
+func (f *faultInjector) listDispatchers(ctx context.Context, unitName string) []*localcluster.Node {
+	ctx, cancel := context.WithTimeout(ctx, rejoinCheckTimeout)
+	defer cancel()
+	cells, err := control.ReadCells(ctx, f.cluster.Admin, f.run.admin.CountCells())
+	if err != nil {
+		return nil
+	}
+	isDispatcher := map[string]bool{}
+	for _, cell := range cells {
+		for _, stage := range cell.GetStages() {
+			if stage.GetName() == unitName {
+				isDispatcher[stage.GetDispatcher()] = true
+			}
+		}
+	}
+	return f.listNodes(func(node *localcluster.Node) bool { return isDispatcher[node.Name] })
 }
 
 func (f *faultInjector) listNodes(isSelected func(*localcluster.Node) bool) []*localcluster.Node {

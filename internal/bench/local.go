@@ -12,6 +12,8 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/bench/fault"
+	"example.com/vireo/internal/bench/testbed"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/planning/workload"
 )
@@ -66,11 +68,11 @@ func RunLocal(ctx context.Context, options Options, local Local) (*Report, error
 	if err != nil {
 		return nil, fmt.Errorf("start the cluster: %w", err)
 	}
-	defer cluster.Stop()
+	defer cluster.stop()
 	target := Target{
 		Client:     cluster.NewClientConfig(cluster.Token),
 		AdminToken: cluster.AdminToken,
-		Index:      cluster.Index,
+		Index:      cluster.simulation.Index,
 	}
 	run, err := startLoadRun(ctx, options, target, true)
 	if err != nil {
@@ -80,30 +82,58 @@ func RunLocal(ctx context.Context, options Options, local Local) (*Report, error
 	if err := run.executeOnCluster(ctx, cluster, local); err != nil {
 		return nil, err
 	}
-	cluster.Stop()
-	if err := importServiceRecords(cluster.RecordFile, func(*pb.RequestID) bool { return true }, run.history); err != nil {
+	cluster.stop()
+	if err := importServiceRecords(cluster.simulation.RecordFile, func(*pb.RequestID) bool { return true }, run.history); err != nil {
 		return nil, fmt.Errorf("read the index service's records: %w", err)
 	}
 	run.sources = append(run.sources, serviceSources...)
 	return run.finish()
 }
 
-func startCluster(ctx context.Context, w *workload.Workload, local Local) (*localcluster.Cluster, error) {
-	options, err := localcluster.NewWorkloadOptions(w, local.Policy, local.Fleet, local.Work)
+// localCluster is a cluster with the means to disturb it.
+type localCluster struct {
+	*localcluster.Cluster
+	simulation *testbed.Simulation
+	// relay is nil unless the workload has a partition.
+	relay *fault.Relay
+}
+
+func startCluster(ctx context.Context, w *workload.Workload, local Local) (*localCluster, error) {
+	options, simulation, err := testbed.NewOptions(w, local.Policy, local.Fleet, local.Work)
 	if err != nil {
 		return nil, err
 	}
-	options.Binary, options.DataDirectory = local.Binary, local.DataDirectory
-	options.Chain, options.Partitionable = cmp.Or(local.Chain, options.Chain), hasFault(w, workload.FaultPartition)
-	return localcluster.Start(ctx, options)
+	options.Binary, options.DataDirectory, options.Chain = local.Binary, local.DataDirectory, cmp.Or(local.Chain, options.Chain)
+	cluster := &localCluster{simulation: simulation}
+	if hasFault(w, workload.FaultPartition) {
+		if cluster.relay, err = fault.StartRelay(); err != nil {
+			return nil, err
+		}
+		options.FormatProxyURL = cluster.relay.FormatURL
+	}
+	if cluster.Cluster, err = localcluster.Start(ctx, options); err != nil && cluster.relay != nil {
+		cluster.relay.Close()
+	}
+	return cluster, err
+}
+
+// stop heals every partition first, so that the nodes can drain.
+func (cluster *localCluster) stop() {
+	if cluster.relay != nil {
+		defer cluster.relay.Close()
+		for _, node := range cluster.ListNodes() {
+			cluster.relay.Heal(node)
+		}
+	}
+	cluster.Stop()
 }
 
 func hasFault(w *workload.Workload, kind workload.FaultKind) bool {
-	return slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Kind == kind })
+	return slices.ContainsFunc(w.Faults, func(other workload.Fault) bool { return other.Kind == kind })
 }
 
-func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localcluster.Cluster, local Local) error {
-	if err := cluster.SetMeasurementStart(ctx, r.getMeasurementStart()); err != nil {
+func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localCluster, local Local) error {
+	if err := cluster.simulation.SetMeasurementStart(ctx, r.getMeasurementStart()); err != nil {
 		return err
 	}
 	r.extended, r.lastStreamStart = r.workload.Clone(), local.LastStreamStart
@@ -111,10 +141,10 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localcluster.Cl
 	injector := newFaultInjector(r, cluster)
 	tasks := []func(context.Context){
 		injector.injectFaults,
-		func(ctx context.Context) { r.measureUsage(ctx, cluster) },
+		func(ctx context.Context) { r.measureUsage(ctx, cluster.Cluster) },
 		func(ctx context.Context) {
 			if local.Operate != nil {
-				local.Operate(ctx, cluster, r.getMeasurementStart())
+				local.Operate(ctx, cluster.Cluster, r.getMeasurementStart())
 			}
 			injector.pendingFaults.Wait()
 			r.waitForAccept(ctx)
@@ -122,13 +152,13 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localcluster.Cl
 		},
 	}
 	if local.Profile {
-		tasks = append(tasks, func(ctx context.Context) { r.collectProfiles(ctx, cluster, local.DataDirectory) })
+		tasks = append(tasks, func(ctx context.Context) { r.collectProfiles(ctx, cluster.Cluster, local.DataDirectory) })
 	}
 	if err := r.execute(ctx, tasks...); err != nil {
 		return err
 	}
 	r.measurements.Fleet, r.measurements.Overtime = local.Fleet, max(0, r.endOfOvertime.end-r.workload.End())
-	r.measurements.Exits = listExits(cluster, r.getMeasurementStart())
+	r.measurements.Exits = listExits(cluster.Cluster, r.getMeasurementStart())
 	return nil
 }
 

@@ -68,7 +68,7 @@ func TestProductionPackagesImportNoMeasurementPackage(t *testing.T) {
 		return isOurs && (isInGroups(name, measurementGroups) || isTestHelper(name))
 	}
 	for name, dependencies := range packages {
-		if !isInGroups(name, productionGroups) || isTestHelper(name) || name == "internal/ops/localcluster" {
+		if !isInGroups(name, productionGroups) || isTestHelper(name) {
 			continue
 		}
 		for _, dependency := range dependencies {

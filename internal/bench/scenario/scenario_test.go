@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/bench"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/workload"
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/bench/clustertest"
 )
 
 // markupName stands for any text that an operator or a worker can choose.

@@ -2,12 +2,12 @@
 //
 // A call is made at most once: it follows no redirect and is never replayed.
 // Only a failure to connect proves that the service saw nothing. Every other
-// failure leaves the call's items in doubt, whatever its status code, because a
-// proxy may answer 503 for a request that its upstream has already processed.
+// failure leaves the call's items in doubt, because a proxy may answer 503 for a
+// request that its upstream has already processed. Only the document protocol gives
+// the 4xx status codes a meaning.
 package httpstage
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -17,12 +17,11 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/secret"
 	"example.com/vireo/stage"
@@ -33,57 +32,75 @@ const (
 	// A service that closes an idle connection just as a call is sent leaves that
 	// call in doubt. Common servers wait 2 s or more, so this side closes first.
 	idleConnectionTimeout = time.Second
-	// An output and an effect in base64, with room for escaping and the other keys.
-	maxResponseBytesPerItem = 4 * pb.MaxPayloadBytes
 )
 
 // Options describes the service.
 type Options struct {
-	// URL receives the batches.
-	URL string
-	// ReadinessURL answers a GET with 2xx when the service is ready. If it is
-	// empty, the service is ready when a GET of URL gets any answer but 401
-	// and 502 to 504.
-	ReadinessURL string
-	// TokenPath is the file with the token that every call carries. The default is
-	// the file that TokenFileVariable names, or else UserTokenFile if it exists.
+	// Without ReadyURL, a model server is asked about its model, and any other service is
+	// ready when a GET of HandlerURL gets any answer but 401 and 502 to 504.
+	config.Service
+	// TokenPath is the file with the token that every call carries. For the batch protocol the
+	// default is the file that TokenFileVariable names, or else UserTokenFile if it exists.
 	TokenPath string
-	// Concurrency above 1 sends each item in a call of its own, that many at a time.
-	Concurrency int
 	// AllowPlaintext permits an http URL whose host is not loopback.
 	AllowPlaintext bool
 	Logger         *slog.Logger
 }
 
-// Handler implements stage.Handler and stage.ReadinessChecker.
+// protocol translates between items and the messages of one kind of service.
+type protocol interface {
+	// configure completes a readiness check that got the given response.
+	configure(ctx context.Context, h *Handler, readiness *response) error
+	// encodeCalls returns the calls that serve items, with pointers into results. It fails an
+	// item that cannot be sent.
+	encodeCalls(ctx context.Context, items []stage.Item, results []stage.Result) ([]call, error)
+	// decodeResponse fills the results of one call. An error leaves them all in doubt.
+	decodeResponse(received *response, results []*stage.Result) error
+}
+
+// Handler implements stage.Handler and stage.ReadinessChecker. A readiness check must
+// succeed before the first batch.
 type Handler struct {
 	options   Options
+	protocol  protocol
+	header    http.Header
 	transport *http.Transport
 	// isLoopback is true if both URLs are on this machine.
 	isLoopback bool
-	// The last readiness check chose encoding and read token. The service may have
-	// created the token's file after this process started.
-	encoding mediaType
-	token    secret.Token
+	// The last readiness check read token. The service may have created its file after
+	// this process started.
+	token secret.Token
 }
 
 // NewHandler validates options. It does not contact the service.
-func NewHandler(options Options) (*Handler, error) {
-	if options.Concurrency < 1 {
-		return nil, fmt.Errorf("concurrency is %d, expected 1 or more", options.Concurrency)
+func NewHandler(options Options) (_ *Handler, err error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
 	}
-	h := &Handler{options: options, isLoopback: true, encoding: mediaTypeJSON, transport: &http.Transport{
+	options.Concurrency, options.Method = max(options.Concurrency, 1), cmp.Or(options.Method, http.MethodPost)
+	h := &Handler{options: options, isLoopback: true, transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		MaxIdleConnsPerHost: options.Concurrency,
 		IdleConnTimeout:     idleConnectionTimeout,
 		DisableCompression:  true,
 	}}
-	for _, address := range []string{options.URL, cmp.Or(options.ReadinessURL, options.URL)} {
+	switch options.Protocol {
+	case config.ProtocolDocument:
+		h.protocol = documentProtocol{send: options.Send}
+	case config.ProtocolInference:
+		h.protocol, h.options.ReadyURL = &inferenceProtocol{send: options.Send}, cmp.Or(options.ReadyURL, getModelURL(options.HandlerURL)+"/ready")
+	default:
+		h.protocol = &batchProtocol{encoding: mediaTypeJSON}
+	}
+	for _, address := range []string{options.HandlerURL, cmp.Or(options.ReadyURL, options.HandlerURL)} {
 		host, err := parseHost(address, options.AllowPlaintext)
 		if err != nil {
 			return nil, err
 		}
 		h.isLoopback = h.isLoopback && pki.IsLoopbackHost(host)
+	}
+	if h.header, err = expandHeaders(options.Headers); err != nil {
+		return nil, err
 	}
 	return h, h.reloadToken()
 }
@@ -110,32 +127,26 @@ func parseHost(address string, allowPlaintext bool) (string, error) {
 // Close releases the idle connections.
 func (h *Handler) Close() { h.transport.CloseIdleConnections() }
 
-// CheckReadiness asks the service as Options.ReadinessURL describes, and selects
-// MessagePack if the response's Accept-Post header lists it.
+// CheckReadiness asks the service as Options describes, and learns how to call it.
 func (h *Handler) CheckReadiness(ctx context.Context) error {
 	if err := h.reloadToken(); err != nil {
 		return err
 	}
-	response, err := h.sendRequest(ctx, http.MethodGet, cmp.Or(h.options.ReadinessURL, h.options.URL), nil)
+	received, err := h.sendRequest(ctx, http.MethodGet, cmp.Or(h.options.ReadyURL, h.options.HandlerURL), call{})
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusUnauthorized {
-		return errors.New("the readiness check got status 401; --handler-token-file must hold the service's token")
+	if received.status == http.StatusUnauthorized {
+		return errors.New("the readiness check got status 401; --handler-token-file or --header must hold the service's credential")
 	}
-	isReady := response.StatusCode/100 == 2
-	if h.options.ReadinessURL == "" {
-		isReady = !slices.Contains([]int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode)
+	isReady := received.status/100 == 2
+	if h.options.ReadyURL == "" {
+		isReady = !slices.Contains([]int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, received.status)
 	}
 	if !isReady {
-		return fmt.Errorf("the readiness check got status %d", response.StatusCode)
+		return fmt.Errorf("the readiness check got status %d", received.status)
 	}
-	h.encoding = mediaTypeJSON
-	if strings.Contains(response.Header.Get("Accept-Post"), string(mediaTypeMessagePack)) {
-		h.encoding = mediaTypeMessagePack
-	}
-	return nil
+	return h.protocol.configure(ctx, h, received)
 }
 
 // HandleBatch reports a failed call in the results of that call's items.
@@ -162,56 +173,37 @@ func (h *Handler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.
 }
 
 func (h *Handler) handleItems(ctx context.Context, items []stage.Item, results []stage.Result) {
-	err := h.callService(ctx, items, results)
-	if err == nil {
-		return
+	calls, err := h.protocol.encodeCalls(ctx, items, results)
+	if err != nil {
+		h.failCall(listPointers(results), err)
 	}
+	for _, c := range calls {
+		received, err := h.sendRequest(ctx, h.options.Method, h.options.HandlerURL, c)
+		if err == nil {
+			err = h.protocol.decodeResponse(received, c.results)
+		}
+		if err != nil {
+			h.failCall(c.results, err)
+		}
+	}
+}
+
+func (h *Handler) failCall(results []*stage.Result, err error) {
 	if cause, isNetwork := errors.AsType[*net.OpError](err); isNetwork && cause.Op == "dial" {
 		err = stage.Retryable(fmt.Errorf("%w: %w", stage.ErrUnavailable, err))
 	} else {
-		h.options.Logger.Warn("a call to the handler failed; its items are in doubt", "items", len(items), "error", err)
+		h.options.Logger.Warn("a call to the handler failed; its items are in doubt", "items", len(results), "error", err)
 		err = stage.InDoubt(fmt.Errorf("call the handler: %w", err))
 	}
+	for _, result := range results {
+		*result = stage.Result{Err: err}
+	}
+}
+
+func listPointers(results []stage.Result) []*stage.Result {
+	pointers := make([]*stage.Result, len(results))
 	for index := range results {
-		results[index] = stage.Result{Err: err}
+		pointers[index] = &results[index]
 	}
-}
-
-func (h *Handler) callService(ctx context.Context, items []stage.Item, results []stage.Result) error {
-	body, err := encodeRequest(ctx, h.encoding, items)
-	if err != nil {
-		return err
-	}
-	response, err := h.sendRequest(ctx, http.MethodPost, h.options.URL, body)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		// The body may quote a payload, so it is not reported.
-		return fmt.Errorf("status %d, expected 200", response.StatusCode)
-	}
-	maxBytes := int64(len(items)) * maxResponseBytesPerItem
-	received := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxBytes)+bytes.MinRead))
-	if _, err := received.ReadFrom(http.MaxBytesReader(nil, response.Body, maxBytes)); err != nil {
-		return fmt.Errorf("read the response: %w", err)
-	}
-	return decodeResponse(h.encoding, received.Bytes(), results)
-}
-
-func (h *Handler) sendRequest(ctx context.Context, method, address string, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	// An Idempotency-Key header would make net/http replay the call by itself.
-	request.Header.Set("Content-Type", string(h.encoding))
-	if h.token != "" {
-		request.Header.Set(TokenHeader, string(h.token))
-	}
-	if user := request.URL.User; user != nil {
-		password, _ := user.Password()
-		request.SetBasicAuth(user.Username(), password)
-	}
-	return h.transport.RoundTrip(request)
+	return pointers
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/vmihailenco/msgpack/v5"
 
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/stage"
 )
 
@@ -26,7 +27,7 @@ func startService(tb testing.TB, concurrency int, serve http.HandlerFunc) (*Hand
 	tb.Helper()
 	server := httptest.NewServer(serve)
 	tb.Cleanup(server.Close)
-	handler, err := NewHandler(Options{URL: server.URL, Concurrency: concurrency, Logger: slog.New(slog.DiscardHandler)})
+	handler, err := NewHandler(Options{Service: config.Service{HandlerURL: server.URL, Concurrency: concurrency}, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(tb, err)
 	tb.Cleanup(handler.Close)
 	return handler, server
@@ -163,12 +164,12 @@ func TestConcurrencyCallsItemsInParallelAndKeepsTheirOrder(t *testing.T) {
 
 func TestReadiness(t *testing.T) {
 	for _, c := range []struct {
-		status                   int
-		hasReadinessURL, isReady bool
+		status               int
+		hasReadyURL, isReady bool
 	}{{405, false, true}, {401, false, false}, {501, false, true}, {503, false, false}, {204, true, true}, {404, true, false}} {
 		handler, server := startService(t, 1, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(c.status) })
-		if c.hasReadinessURL {
-			handler.options.ReadinessURL = server.URL + "/ready"
+		if c.hasReadyURL {
+			handler.options.ReadyURL = server.URL + "/ready"
 		}
 		if err := handler.CheckReadiness(t.Context()); (err == nil) != c.isReady {
 			t.Errorf("%+v: error = %v", c, err)
@@ -181,7 +182,7 @@ func TestURLValidation(t *testing.T) {
 		"http://localhost:1/": true, "http://[::1]:1": true, "https://model.invalid": true,
 		"http://model.invalid": false, "localhost:8000": false, "ftp://localhost": false,
 	} {
-		if _, err := NewHandler(Options{URL: address, Concurrency: 1}); (err == nil) != isValid {
+		if _, err := NewHandler(Options{Service: config.Service{HandlerURL: address}}); (err == nil) != isValid {
 			t.Errorf("%s: error = %v", address, err)
 		}
 	}
@@ -215,7 +216,7 @@ func FuzzDecodeResponse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		for _, encoding := range []mediaType{mediaTypeJSON, mediaTypeMessagePack} {
 			results := make([]stage.Result, 1)
-			if decodeResponse(encoding, body, results) == nil && results[0].Output == nil && results[0].Err == nil {
+			if (&batchProtocol{encoding}).decodeResponse(&response{status: http.StatusOK, body: body}, listPointers(results)) == nil && results[0].Output == nil && results[0].Err == nil {
 				t.Errorf("%s: a result has neither an output nor an error", encoding)
 			}
 		}

@@ -40,13 +40,13 @@ func startPythonStage(b *testing.B) stage.Handler {
 	if err := exec.CommandContext(b.Context(), "python3", "-c", "import aiohttp, msgspec, urllib3").Run(); err != nil {
 		b.Skip("python3 lacks the dependencies:", err)
 	}
-	description := config.Stage{Command: []string{"python3", "benchmarks/echo_stage.py"}, HandlerURL: "http://127.0.0.1:$PORT/"}
+	description := config.Stage{Command: []string{"python3", "benchmarks/echo_stage.py"}, Service: config.Service{HandlerURL: "http://127.0.0.1:$PORT/"}}
 	program, err := localcluster.StartProgram(description, "../../../python", []string{"PYTHONPATH=src"}, os.Stderr, func(error) {})
 	if err != nil {
 		b.Fatal(err)
 	}
 	b.Cleanup(program.Stop)
-	handler, err := httpstage.NewHandler(httpstage.Options{URL: program.HandlerURL, Concurrency: 1, Logger: slog.Default()})
+	handler, err := httpstage.NewHandler(httpstage.Options{Service: program.Service, Logger: slog.Default()})
 	if err != nil {
 		b.Fatal(err)
 	}

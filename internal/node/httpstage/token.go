@@ -23,6 +23,10 @@ const (
 
 // loadToken returns the token for the service, or none if no file applies.
 func (h *Handler) loadToken() (secret.Token, error) {
+	// Another kind of service is not ours, and gets no token that opens other stages.
+	if h.options.TokenPath == "" && !h.options.IsBatchProtocol() {
+		return "", nil
+	}
 	if path := cmp.Or(h.options.TokenPath, os.Getenv(TokenFileVariable)); path != "" {
 		return secret.Load(path)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/secret"
 )
 
@@ -44,11 +45,11 @@ func TestTokenFileIsChosenByFlagThenVariableThenHome(t *testing.T) {
 		variable string
 		expected secret.Token
 	}{
-		"flag":                 {Options{URL: remote, TokenPath: flagPath}, variablePath, flagToken},
-		"variable":             {Options{URL: remote}, variablePath, variableToken},
-		"home":                 {Options{URL: local}, "", userToken},
-		"remote handler":       {Options{URL: remote}, "", ""},
-		"remote readiness URL": {Options{URL: local, ReadinessURL: remote}, "", ""},
+		"flag":                 {Options{Service: config.Service{HandlerURL: remote}, TokenPath: flagPath}, variablePath, flagToken},
+		"variable":             {Options{Service: config.Service{HandlerURL: remote}}, variablePath, variableToken},
+		"home":                 {Options{Service: config.Service{HandlerURL: local}}, "", userToken},
+		"remote handler":       {Options{Service: config.Service{HandlerURL: remote}}, "", ""},
+		"remote readiness URL": {Options{Service: config.Service{HandlerURL: local, ReadyURL: remote}}, "", ""},
 	} {
 		t.Setenv(TokenFileVariable, c.variable)
 		c.options.Concurrency = 1
@@ -58,8 +59,8 @@ func TestTokenFileIsChosenByFlagThenVariableThenHome(t *testing.T) {
 	}
 	t.Setenv(TokenFileVariable, "")
 	t.Setenv("HOME", os.DevNull)
-	_, err := NewHandler(Options{URL: local, Concurrency: 1})
+	_, err := NewHandler(Options{Service: config.Service{HandlerURL: local}})
 	require.NoError(t, err, "a service account's home need not be a directory")
-	_, err = NewHandler(Options{URL: local, Concurrency: 1, TokenPath: filepath.Join(home, "absent")})
+	_, err = NewHandler(Options{Service: config.Service{HandlerURL: local}, TokenPath: filepath.Join(home, "absent")})
 	require.ErrorIs(t, err, os.ErrNotExist)
 }

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/client"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
 	"example.com/vireo/stage"

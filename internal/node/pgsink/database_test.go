@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/sys/testwait"
 )
 

@@ -17,9 +17,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/bench/simstage"
 	"example.com/vireo/internal/ops/localcluster"
-	"example.com/vireo/internal/ops/localcluster/clustertest"
 	"example.com/vireo/internal/sys/testwait"
 )
 

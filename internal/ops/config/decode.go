@@ -71,6 +71,8 @@ func (lines lineIndex) decodeValue(node *yaml.Node, target reflect.Value, path s
 		return &fieldError{path, "has no value"}
 	case target.Kind() == reflect.Struct:
 		return lines.decodeMapping(node, target, path)
+	case target.Kind() == reflect.Map:
+		return decodeTextMap(node, target, path)
 	case target.Kind() != reflect.Slice:
 		return decodeScalar(node, target, path)
 	case node.Kind != yaml.SequenceNode:
@@ -116,7 +118,7 @@ func (lines lineIndex) decodeMapping(node *yaml.Node, target reflect.Value, path
 			}
 			continue
 		}
-		field := target.Field(index)
+		field := target.FieldByIndex(listFields(target.Type())[index].Index)
 		if err := lines.decodeValue(&value, field, joinPath(key)); err != nil {
 			return err
 		}
@@ -127,16 +129,27 @@ func (lines lineIndex) decodeMapping(node *yaml.Node, target reflect.Value, path
 	return nil
 }
 
-// listKeys returns the key and option of each field before the first "-".
+// listFields returns the fields that have a key, with those of embedded structs.
+func listFields(structType reflect.Type) []reflect.StructField {
+	return slices.DeleteFunc(reflect.VisibleFields(structType), func(field reflect.StructField) bool {
+		return field.Anonymous || field.Tag.Get("yaml") == "-"
+	})
+}
+
+// listKeys returns the key and option of each of listFields.
 func listKeys(structType reflect.Type) (keys, options []string) {
-	for field := range structType.Fields() {
+	for _, field := range listFields(structType) {
 		key, option, _ := strings.Cut(field.Tag.Get("yaml"), ",")
-		if key == "-" {
-			break
-		}
 		keys, options = append(keys, key), append(options, option)
 	}
 	return keys, options
+}
+
+func decodeTextMap(node *yaml.Node, target reflect.Value, path string) error {
+	if node.Kind != yaml.MappingNode || node.Decode(target.Addr().Interface()) != nil {
+		return &fieldError{path, "expected a mapping of distinct names to text, such as {Accept: text/plain}"}
+	}
+	return nil
 }
 
 // octalPattern matches what YAML 1.1 reads as octal and YAML 1.2 as decimal.

@@ -68,12 +68,16 @@ func listChainSettings(chain *pb.Chain) []setting {
 }
 
 func listStageSettings(stage *pb.Stage) []setting {
-	return []setting{
+	settings := []setting{
 		{"effect", FormatEffect(stage.GetEffect())},
 		{"max_batch", stage.GetMaxBatch()},
 		{"timeout", time.Duration(stage.GetTimeoutUs()) * time.Microsecond},
 		{"max_attempts", stage.GetMaxAttempts()},
 	}
+	if stage.GetGroup() != "" {
+		settings = append(settings, setting{"group", stage.GetGroup()})
+	}
+	return settings
 }
 
 func listStreamSettings(stream *pb.Stream) []setting {

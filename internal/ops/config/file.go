@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
@@ -44,12 +45,12 @@ type Stage struct {
 	MaxBatch    uint32        `yaml:"max_batch,positive"`
 	Timeout     time.Duration `yaml:"timeout,positive"`
 	MaxAttempts uint32        `yaml:"max_attempts,positive"`
+	Group       string        `yaml:"group"`
 
 	// The remaining keys tell `vireo up` how to run the stage.
-	Replicas    int      `yaml:"replicas,positive"`
-	HandlerURL  string   `yaml:"handler_url"`
-	Concurrency int      `yaml:"concurrency,positive"`
-	Command     []string `yaml:"command"`
+	Replicas int      `yaml:"replicas,positive"`
+	Command  []string `yaml:"command"`
+	Service
 }
 
 // Stream is one team's traffic class.
@@ -107,7 +108,12 @@ func (file *File) fillDefaults() {
 		stage.MaxBatch = cmp.Or(stage.MaxBatch, DefaultMaxBatch)
 		stage.Timeout = cmp.Or(stage.Timeout, DefaultTimeout)
 		stage.MaxAttempts = cmp.Or(stage.MaxAttempts, DefaultMaxAttempts)
-		stage.Replicas = cmp.Or(stage.Replicas, defaultReplicas)
+		stage.Replicas = cmp.Or(stage.Replicas, file.findGroupReplicas(stage.Group), defaultReplicas)
+		if !stage.IsBatchProtocol() && index == 0 {
+			stage.Send = cmp.Or(stage.Send, SendPayload)
+		} else if !stage.IsBatchProtocol() {
+			stage.Send = cmp.Or(stage.Send, SendInput)
+		}
 	}
 	for index := range file.Streams {
 		stream := &file.Streams[index]
@@ -126,6 +132,7 @@ func (file *File) Chain() *pb.Chain {
 			MaxBatch:    stage.MaxBatch,
 			TimeoutUs:   stage.Timeout.Microseconds(),
 			MaxAttempts: stage.MaxAttempts,
+			Group:       stage.Group,
 		})
 	}
 	for _, stream := range file.Streams {
@@ -145,7 +152,11 @@ func (file *File) Chain() *pb.Chain {
 func (file *File) validate() error {
 	v := validator{err: ValidateChain(file.Chain())}
 	for index, stage := range file.Stages {
-		v.validateHandler(fmt.Sprintf("stages[%d]", index), stage)
+		path := fmt.Sprintf("stages[%d]", index)
+		v.validateHandler(path, stage)
+		v.require(index > 0 || stage.Send != SendInput, path+".send", "is input, but the first stage has none; use payload")
+		v.require(stage.Group == "" || stage.Replicas == file.findGroupReplicas(stage.Group), path+".replicas",
+			"is %d, but another stage of group %q has %d; each replica runs all of them", stage.Replicas, stage.Group, file.findGroupReplicas(stage.Group))
 	}
 	v.validateCells(file.Cells)
 	for index, host := range file.Gateways.Hosts {
@@ -157,9 +168,15 @@ func (file *File) validate() error {
 
 func (v *validator) validateHandler(path string, stage Stage) {
 	if stage.HandlerURL == "" {
-		v.require(stage.Concurrency == 0, path+".concurrency", "applies only to a stage with a handler_url")
+		keys, _ := listKeys(reflect.TypeFor[Service]())
+		for index, key := range keys {
+			v.require(reflect.ValueOf(stage.Service).Field(index).IsZero(), path+"."+key, "applies only to a stage with a handler_url")
+		}
 		return
 	}
+	v.validateService(path+".", &stage.Service)
+	v.require(stage.IsBatchProtocol() || ParseEffect(stage.Effect) != pb.EffectMode_EFFECT_MODE_TRANSACTIONAL, path+".effect",
+		"is transactional, but the protocol %s cannot return an effect", stage.Protocol)
 	expanded := ExpandPort(stage.HandlerURL, 1)
 	parsed, err := url.Parse(expanded)
 	v.require(err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != "", path+".handler_url",

@@ -37,3 +37,13 @@ func (v *validator) validateGroups(chain *pb.Chain) {
 		v.require(group == "" || unit.Count > 1, fmt.Sprintf("stages[%d].group", unit.First), "group %q has one stage, expected 2 or more adjacent ones", group)
 	}
 }
+
+// findGroupReplicas returns the first replica count that a stage of group has, or 0.
+func (file *File) findGroupReplicas(group string) int {
+	for _, stage := range file.Stages {
+		if group != "" && stage.Group == group && stage.Replicas > 0 {
+			return stage.Replicas
+		}
+	}
+	return 0
+}

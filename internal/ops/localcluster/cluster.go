@@ -1,6 +1,6 @@
 // Package localcluster runs a whole cluster on one machine, each node in its own
-// process, and injects faults into it. It backs `vireo up`, `vireo bench` and
-// the integration tests.
+// process. It backs `vireo up`; the benchmark adds its simulated stages and its
+// faults through Options.
 //
 // Invariants:
 //   - No child outlives the process that called Start, however that one ends.
@@ -26,7 +26,6 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
-	"example.com/vireo/internal/bench/simstage"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/secret"
@@ -52,9 +51,6 @@ type Cluster struct {
 	// ServiceToken opens the metrics listeners, and HandlerToken the services that
 	// stages' commands start. Each Start draws new ones.
 	ServiceToken, HandlerToken secret.Token
-	// Index and RecordFile belong to a Simulation's index service.
-	Index      simstage.Endpoint
-	RecordFile string
 
 	options     Options
 	lock        *os.File
@@ -63,23 +59,17 @@ type Cluster struct {
 	topology    config.Topology
 	roots       *x509.CertPool
 	group       *processGroup
-	relay       *relay
 	adminClient *client.Client
 	members     pb.MembersClient
 	manifest    manifestWriter
 	stopOnce    sync.Once
-	// deletions counts the directories that Wipe is still deleting.
-	deletions sync.WaitGroup
 
 	mutex sync.Mutex
 	nodes []*Node
-	// replicaCounts holds, by stage, the next replica index.
+	// replicaCounts holds, by unit, the next replica index.
 	replicaCounts []int
 	exits         []Exit
 	exitedCPU     map[Role]time.Duration
-
-	conditionsMutex sync.Mutex
-	conditions      simstage.Conditions
 }
 
 // Start creates or reopens a cluster, and returns once it is serving with every
@@ -116,7 +106,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return cluster, nil
 }
 
-func (cluster *Cluster) getPath(elements ...string) string {
+// GetBinary returns the path of the vireo that the nodes run.
+func (cluster *Cluster) GetBinary() string { return cluster.options.Binary }
+
+// GetPath returns a path in the data directory.
+func (cluster *Cluster) GetPath(elements ...string) string {
 	return filepath.Join(append([]string{cluster.options.DataDirectory}, elements...)...)
 }
 
@@ -145,7 +139,6 @@ func (cluster *Cluster) Stop() {
 		cluster.closeClients()
 		for _, node := range cluster.ListNodes() {
 			node.disableRestart()
-			node.Heal()
 			_ = node.Resume() // a node that stays paused is killed below
 		}
 		for _, role := range []Role{RoleGateway, RoleWorker, RoleLog, RoleService} {
@@ -158,7 +151,6 @@ func (cluster *Cluster) Stop() {
 			stopping.Wait()
 			cancel()
 		}
-		cluster.deletions.Wait()
 		cluster.releaseResources()
 	})
 }
@@ -182,9 +174,6 @@ func (cluster *Cluster) releaseResources() {
 	}
 	for _, node := range cluster.ListNodes() {
 		_ = node.Kill() // waits until the process has been reaped
-	}
-	if cluster.relay != nil {
-		cluster.relay.close()
 	}
 	cluster.ports.ReleaseAll()
 	if cluster.lock != nil {

@@ -38,7 +38,7 @@ type localState struct {
 }
 
 func (cluster *Cluster) lockDirectory(context.Context) (err error) {
-	if err := os.MkdirAll(cluster.getPath("logs"), 0o700); err != nil {
+	if err := os.MkdirAll(cluster.GetPath("logs"), 0o700); err != nil {
 		return err
 	}
 	if cluster.lock, err = os.Open(cluster.options.DataDirectory); err != nil {
@@ -48,7 +48,7 @@ func (cluster *Cluster) lockDirectory(context.Context) (err error) {
 		return fmt.Errorf("%s is in use by a running cluster: %w", cluster.options.DataDirectory, err)
 	}
 	// A manifest left by a killed cluster must not announce this one early.
-	return os.RemoveAll(cluster.getPath(ManifestFileName))
+	return os.RemoveAll(cluster.GetPath(ManifestFileName))
 }
 
 func (cluster *Cluster) openData(ctx context.Context) error {
@@ -104,9 +104,7 @@ func (cluster *Cluster) createData() error {
 			options.Cells[cellIndex].Members = append(options.Cells[cellIndex].Members, member)
 		}
 	}
-	if cluster.options.File != nil {
-		options.GatewayHosts = append(options.GatewayHosts, cluster.options.File.Gateways.Hosts...)
-	}
+	options.GatewayHosts = slices.Clone(cluster.options.GatewayHosts)
 	if host, _, _ := net.SplitHostPort(cluster.options.ListenAddress); host != "" {
 		options.GatewayHosts = append(options.GatewayHosts, host)
 	}
@@ -118,7 +116,7 @@ func (cluster *Cluster) createData() error {
 }
 
 func (cluster *Cluster) reopenData() error {
-	path := cluster.getPath(stateFileName)
+	path := cluster.GetPath(stateFileName)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -138,7 +136,7 @@ func (cluster *Cluster) reopenData() error {
 }
 
 func (cluster *Cluster) saveState() error {
-	return writeJSON(cluster.getPath(stateFileName), cluster.state)
+	return writeJSON(cluster.GetPath(stateFileName), cluster.state)
 }
 
 func writeJSON(path string, value any) error {
@@ -149,9 +147,9 @@ func writeJSON(path string, value any) error {
 	return renameio.WriteFile(path, append(content, '\n'), 0o600)
 }
 
-// reserveStableAddress returns the address that the listener called name had in
-// the previous run if it is free, and otherwise a new one.
-func (cluster *Cluster) reserveStableAddress(name string) (address string, err error) {
+// ReserveStableAddress returns the address that the listener called name had in
+// the previous run if it is free, and otherwise a new one. Calls must not overlap.
+func (cluster *Cluster) ReserveStableAddress(name string) (address string, err error) {
 	if address = cluster.state.Addresses[name]; address == "" || cluster.ports.hold(address) != nil {
 		address, err = cluster.ports.ReserveAny()
 	}

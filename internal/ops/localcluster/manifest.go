@@ -66,7 +66,7 @@ func (cluster *Cluster) publishManifest(context.Context) error {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	writer.cluster = cluster
-	return writeJSON(cluster.getPath(ManifestFileName), cluster.buildManifest())
+	return writeJSON(cluster.GetPath(ManifestFileName), cluster.buildManifest())
 }
 
 // manifestWriter keeps cluster.json current between publishManifest and remove.
@@ -88,7 +88,7 @@ func (writer *manifestWriter) rewrite() {
 	defer writer.mutex.Unlock()
 	writer.isScheduled.Store(false)
 	if cluster := writer.cluster; cluster != nil {
-		if err := writeJSON(cluster.getPath(ManifestFileName), cluster.buildManifest()); err != nil {
+		if err := writeJSON(cluster.GetPath(ManifestFileName), cluster.buildManifest()); err != nil {
 			cluster.options.Logger.Error("cannot update the manifest", "error", err)
 		}
 	}
@@ -98,7 +98,7 @@ func (writer *manifestWriter) remove() {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	if writer.cluster != nil {
-		_ = os.Remove(writer.cluster.getPath(ManifestFileName)) // the next Start removes a stale one
+		_ = os.Remove(writer.cluster.GetPath(ManifestFileName)) // the next Start removes a stale one
 		writer.cluster = nil
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	osprocess "github.com/shirou/gopsutil/v4/process"
 )
 
 const restartDelay = time.Second
@@ -42,12 +44,12 @@ type Node struct {
 	Address, MetricsAddress string
 	// Command restarts the node.
 	Command []string
+	// Environment holds tuning and the proxy's URL: Command works without it.
+	Environment []string
 
 	cluster *Cluster
-	// environment holds tuning and the relay's URL: Command works without it.
-	environment []string
-	// handler is the service that belongs to this worker, if any.
-	handler *Node
+	// handlers are the services that belong to this worker.
+	handlers []*Node
 	// lastPID stays set while the node is down: a reader of the manifest that
 	// passed 0 to kill would signal its own process group.
 	lastPID atomic.Int64
@@ -99,7 +101,7 @@ func (node *Node) PID() int {
 
 // GetLogPath returns the file that receives the node's output.
 func (node *Node) GetLogPath() string {
-	return node.cluster.getPath("logs", url.PathEscape(node.Name)+".log")
+	return node.cluster.GetPath("logs", url.PathEscape(node.Name)+".log")
 }
 
 // ReadLogTail returns the last lines of the node's output, for error messages.
@@ -112,8 +114,8 @@ func (node *Node) ReadLogTail(lineCount int) string {
 	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
 }
 
-// Start runs the node unless it is running. It undoes Kill, Terminate, Wipe and
-// Rollback, and does not wait for the node to join.
+// Start runs the node unless it is running. It undoes Kill and Terminate, and
+// does not wait for the node to join.
 func (node *Node) Start() error {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
@@ -132,7 +134,7 @@ func (node *Node) startLocked() error {
 	defer output.Close()
 	command := exec.Command(node.Command[0], node.Command[1:]...)
 	command.Stdout, command.Stderr = output, output
-	command.Env = append(command.Environ(), node.environment...)
+	command.Env = append(command.Environ(), node.Environment...)
 	if err := node.cluster.group.startMember(command); err != nil {
 		return fmt.Errorf("start %s: %w", node.Name, err)
 	}
@@ -210,7 +212,30 @@ func (node *Node) Terminate(ctx context.Context) error {
 	return nil
 }
 
-func (node *Node) sendSignal(signal syscall.Signal) error {
+// Pause sends SIGSTOP and returns once the process has stopped, which on a busy
+// machine can be milliseconds later. It does nothing to a node that is down.
+func (node *Node) Pause() error {
+	for node.IsRunning() {
+		if err := node.SendSignal(syscall.SIGSTOP); err != nil {
+			return err
+		}
+		time.Sleep(100 * time.Microsecond)
+	}
+	return nil
+}
+
+// Resume undoes Pause.
+func (node *Node) Resume() error { return node.SendSignal(syscall.SIGCONT) }
+
+// IsRunning is false for a node that is down or paused.
+func (node *Node) IsRunning() bool {
+	process := osprocess.Process{Pid: int32(node.PID())}
+	states, err := process.Status()
+	return process.Pid != 0 && err == nil && !slices.Contains(states, osprocess.Stop)
+}
+
+// SendSignal does nothing to a node that is down.
+func (node *Node) SendSignal(signal syscall.Signal) error {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	if node.process == nil {

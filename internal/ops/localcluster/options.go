@@ -2,37 +2,32 @@ package localcluster
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/config"
-	"example.com/vireo/internal/planning/baseline"
-	"example.com/vireo/internal/planning/workload"
 )
 
-// Options describes a cluster. Exactly one of Simulation and File is set.
+// Options describes a cluster.
 type Options struct {
 	// Binary is the path of vireo; "" selects the running executable.
 	Binary        string
 	DataDirectory string
 	Chain         *pb.Chain
-	// Replicas is the number of workers by cell, pool and stage.
+	// Replicas is the number of workers by cell, pool and unit of route.ListUnits.
 	Replicas [][][]int
-	// Simulation runs simulated stages.
-	Simulation *Simulation
-	// File runs each stage's handler_url or command.
-	File *config.File
+	Stages   Stages
+	// GatewayHosts are added to the gateways' certificate.
+	GatewayHosts []string
 	// ListenAddress is the first gateway's; "" selects a loopback port.
 	ListenAddress string
-	// Partitionable routes node-to-node traffic through a relay in this process,
-	// which Node.Partition needs. It adds two system calls to every message.
-	Partitionable bool
+	// FormatProxyURL, if set, returns the SOCKS5 URL through which the node called name
+	// connects to other nodes.
+	FormatProxyURL func(name string) string
 	// NoRestart leaves a node down after it exits by itself.
 	NoRestart bool
 	// LogLevel is the nodes' --log-level.
@@ -41,66 +36,35 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Simulation selects simulated stages.
-type Simulation struct {
-	// Workload is the content of a workload file.
-	Workload []byte
-	Seed     uint64
-	// Work is "sleep" or "burn"; "" selects "sleep".
-	Work string
-}
-
-// NewWorkloadOptions returns the options that run fleet on simulated stages.
-func NewWorkloadOptions(simulated *workload.Workload, policy string, fleet workload.Fleet, work string) (Options, error) {
-	// Every worker parses the file when it starts, and needs no arrival rates.
-	withoutSeries := simulated.Clone()
-	for index := range withoutSeries.Streams {
-		withoutSeries.Streams[index].RateSeries = nil
-	}
-	content, err := json.Marshal(withoutSeries)
-	return Options{Chain: simulated.Chain(policy), Replicas: fleet, Simulation: &Simulation{Workload: content, Seed: simulated.Seed, Work: work}}, err
-}
-
-// NewFileOptions returns the options that run the stages of file. Each stage's
-// replicas are distributed over the cells and the policy's pools, and rounded up
-// to one in each.
+// NewFileOptions returns the options that run the stages of file in one pool per cell.
 func NewFileOptions(file *config.File, cellCount int) (Options, error) {
-	options := Options{Chain: file.Chain(), File: file}
-	poolOfStream, err := baseline.AssignPools(options.Chain)
-	if err != nil {
-		return Options{}, err
-	}
-	poolCount := slices.Max(poolOfStream) + 1
+	options := Options{Chain: file.Chain(), Replicas: DistributeReplicas(file, cellCount, 1), Stages: fileStages{file}, GatewayHosts: file.Gateways.Hosts}
+	return options, checkRunnable(file)
+}
+
+// DistributeReplicas returns Options.Replicas for file. Each stage's replicas are divided
+// between the cells and pools, and rounded up to one in each.
+func DistributeReplicas(file *config.File, cellCount, poolCount int) (replicas [][][]int) {
 	groupCount := cellCount * poolCount
 	for cell := range cellCount {
 		pools := make([][]int, poolCount)
 		for pool := range pools {
 			groupIndex := pool*cellCount + cell
-			for _, stage := range file.Stages {
-				pools[pool] = append(pools[pool], max(1, (stage.Replicas+groupCount-1-groupIndex)/groupCount))
+			for _, unit := range route.ListUnits(file.Chain()) {
+				pools[pool] = append(pools[pool], max(1, (file.Stages[unit.First].Replicas+groupCount-1-groupIndex)/groupCount))
 			}
 		}
-		options.Replicas = append(options.Replicas, pools)
+		replicas = append(replicas, pools)
 	}
-	return options, nil
+	return replicas
 }
 
 func (options *Options) normalize() (err error) {
-	if _, err := baseline.ParsePolicy(options.Chain.GetPolicy()); err != nil {
-		return err
-	}
 	if err := config.ValidateChain(options.Chain); err != nil {
 		return err
 	}
 	if len(options.Replicas) == 0 {
 		return errors.New("the cell count is 0, expected 1 or more")
-	}
-	if options.File != nil {
-		for _, stage := range options.File.Stages {
-			if stage.HandlerURL == "" && len(stage.Command) == 0 {
-				return fmt.Errorf("stage %q needs a handler_url or a command to run locally", stage.Name)
-			}
-		}
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.Binary == "" {

@@ -13,8 +13,8 @@ import (
 // Program is one copy of a stage's command, running outside any cluster. Like a
 // node, it does not outlive this process.
 type Program struct {
-	// HandlerURL is the stage's handler_url with $PORT replaced.
-	HandlerURL string
+	// Service is the stage's, with $PORT replaced.
+	Service config.Service
 
 	group *processGroup
 	ports PortSet
@@ -27,12 +27,12 @@ func StartProgram(stage config.Stage, directory string, environment []string, ou
 	if program.group, err = newProcessGroup(); err != nil {
 		return nil, err
 	}
-	arguments, handlerURL, err := program.ports.assignStagePort(stage, environment...)
+	arguments, port, err := program.ports.assignPort(stage.Command, environment...)
 	if err != nil {
 		program.Stop()
 		return nil, err
 	}
-	program.HandlerURL = handlerURL
+	program.Service = stage.ExpandPort(port)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir, command.Stdout, command.Stderr, command.WaitDelay = directory, output, output, time.Second
 	if err := program.group.startMember(command); err != nil {
@@ -52,17 +52,17 @@ func (program *Program) Stop() {
 	program.ports.ReleaseAll()
 }
 
-// assignStagePort returns the command and the handler URL of one copy of stage,
-// on a port of its own and with the variables of environment.
-func (ports *PortSet) assignStagePort(stage config.Stage, environment ...string) (command []string, handlerURL string, err error) {
+// assignPort returns one copy of a stage's command, on a port of its own and with the
+// variables of environment.
+func (ports *PortSet) assignPort(template []string, environment ...string) (command []string, port int, err error) {
 	address, err := ports.ReserveAny()
 	if err != nil {
-		return nil, "", err
+		return nil, 0, err
 	}
-	port := parsePort(address)
+	port = parsePort(address)
 	command = append([]string{"env", "PORT=" + strconv.Itoa(port)}, environment...)
-	for _, argument := range stage.Command {
+	for _, argument := range template {
 		command = append(command, config.ExpandPort(argument, port))
 	}
-	return command, config.ExpandPort(stage.HandlerURL, port), nil
+	return command, port, nil
 }

@@ -154,7 +154,7 @@ func (cluster *Cluster) checkCell(cell int, status *pb.CellStatus) error {
 	}
 	for _, stage := range status.GetStages() {
 		if expected := expectedCounts[stage.GetName()]; stage.GetWorkers() < expected {
-			return fmt.Errorf("%d of %d workers of stage %q have joined; their logs are in %s", stage.GetWorkers(), expected, stage.GetName(), cluster.getPath("logs"))
+			return fmt.Errorf("%d of %d workers of stage %q have joined; their logs are in %s", stage.GetWorkers(), expected, stage.GetName(), cluster.GetPath("logs"))
 		}
 	}
 	return nil

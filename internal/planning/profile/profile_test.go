@@ -111,8 +111,8 @@ func TestLaterStageReceivesTheOutputsOfSurvivingSamples(t *testing.T) {
 		Samples: []Sample{{Payload: []byte("clean")}, {Payload: []byte("infected")}, {Payload: []byte("corrupt")}},
 		Output:  io.Discard, Logger: slog.New(slog.DiscardHandler),
 		Stages: []config.Stage{
-			{Name: "first", Effect: "none", MaxBatch: 4, Timeout: time.Minute, HandlerURL: server.URL},
-			{Name: "second", Effect: "at_most_once", MaxBatch: 4, Timeout: time.Minute, HandlerURL: server.URL + "/second"},
+			{Name: "first", Effect: "none", MaxBatch: 4, Timeout: time.Minute, Service: config.Service{HandlerURL: server.URL}},
+			{Name: "second", Effect: "at_most_once", MaxBatch: 4, Timeout: time.Minute, Service: config.Service{HandlerURL: server.URL + "/second"}},
 		},
 	}
 	if _, err := Measure(t.Context(), options); err == nil || !strings.Contains(err.Error(), "--allow-effects") {
@@ -133,7 +133,7 @@ func TestLaterStageReceivesTheOutputsOfSurvivingSamples(t *testing.T) {
 func TestCommandThatExitsIsReported(t *testing.T) {
 	for _, handlerURL := range []string{"", "http://127.0.0.1:$PORT"} {
 		_, err := Measure(t.Context(), Options{
-			Stages:  []config.Stage{{Name: "s", Effect: "none", HandlerURL: handlerURL, Command: []string{"sh", "-c", "exit 3"}}},
+			Stages:  []config.Stage{{Name: "s", Effect: "none", Service: config.Service{HandlerURL: handlerURL}, Command: []string{"sh", "-c", "exit 3"}}},
 			Samples: make([]Sample, 1), Output: io.Discard, Logger: slog.New(slog.DiscardHandler),
 		})
 		if err == nil || !strings.Contains(err.Error(), "exit status 3") {

@@ -28,7 +28,7 @@ func startTarget(ctx context.Context, options Options, description config.Stage,
 	case len(description.Command) == 0 && description.HandlerURL == "":
 		return nil, nil, errors.New("the stage has neither a handler_url nor a command")
 	case len(description.Command) == 0:
-		handler, err := newServiceHandler(options, description, description.HandlerURL)
+		handler, err := newServiceHandler(options, description.Service)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -61,7 +61,7 @@ func startServiceProgram(ctx context.Context, options Options, description confi
 	if err != nil {
 		return nil, nil, err
 	}
-	handler, err := newServiceHandler(options, description, program.HandlerURL)
+	handler, err := newServiceHandler(options, program.Service)
 	if err == nil {
 		err = waitUntilReady(ctx, handler)
 	}
@@ -72,9 +72,9 @@ func startServiceProgram(ctx context.Context, options Options, description confi
 	return handler, func() { handler.Close(); program.Stop(); _ = os.RemoveAll(directory) }, nil
 }
 
-func newServiceHandler(options Options, description config.Stage, url string) (*httpstage.Handler, error) {
+func newServiceHandler(options Options, service config.Service) (*httpstage.Handler, error) {
 	return httpstage.NewHandler(httpstage.Options{
-		URL: url, TokenPath: options.TokenPath, Concurrency: max(description.Concurrency, 1), AllowPlaintext: options.AllowPlaintext, Logger: options.Logger,
+		Service: service, TokenPath: options.TokenPath, AllowPlaintext: options.AllowPlaintext, Logger: options.Logger,
 	})
 }
 

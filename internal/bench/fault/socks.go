@@ -1,4 +1,4 @@
-package localcluster
+package fault
 
 import (
 	"encoding/binary"

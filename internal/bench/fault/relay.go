@@ -1,4 +1,4 @@
-package localcluster
+package fault
 
 import (
 	"context"
@@ -7,16 +7,17 @@ import (
 	"net/url"
 	"sync"
 
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/protocol/secret"
 )
 
 const relayBufferBytes = 16 << 10
 
-// relay is a SOCKS5 proxy that can hold a node's traffic. A node names itself in
+// Relay is a SOCKS5 proxy that can hold a node's traffic. A node names itself in
 // the SOCKS user name, presents the relay's password, and is recognized as a
 // destination by its address. While either end is isolated nothing passes: no
 // data, connect or close.
-type relay struct {
+type Relay struct {
 	listener   net.Listener
 	password   secret.Token
 	cancel     context.CancelFunc
@@ -28,13 +29,15 @@ type relay struct {
 	isolated map[string]chan struct{}
 }
 
-func startRelay() (*relay, error) {
+// StartRelay listens on loopback. Set localcluster.Options.FormatProxyURL to its FormatURL.
+// It adds two system calls to every message.
+func StartRelay() (*Relay, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	relay := &relay{listener: listener, password: secret.Generate(), cancel: cancel, isolated: make(map[string]chan struct{})}
+	relay := &Relay{listener: listener, password: secret.Generate(), cancel: cancel, isolated: make(map[string]chan struct{})}
 	relay.goroutines.Go(func() {
 		for {
 			connection, err := listener.Accept()
@@ -48,25 +51,22 @@ func startRelay() (*relay, error) {
 	return relay, nil
 }
 
-// formatURL returns the proxy URL for the node called name; "" for a nil relay.
-func (relay *relay) formatURL(name string) string {
-	if relay == nil {
-		return ""
-	}
+// FormatURL returns the SOCKS5 URL, with its password, through which the node called name connects.
+func (relay *Relay) FormatURL(name string) string {
 	return (&url.URL{Scheme: "socks5", User: url.UserPassword(name, string(relay.password)), Host: relay.listener.Addr().String()}).String()
 }
 
-// GetRelayURL returns the SOCKS5 URL, with its password, through which the node
-// called name connects; "" unless Options.Partitionable is set.
-func (cluster *Cluster) GetRelayURL(name string) string { return cluster.relay.formatURL(name) }
-
-func (relay *relay) close() {
+// Close ends every connection.
+func (relay *Relay) Close() {
 	relay.cancel()
 	_ = relay.listener.Close()
 	relay.goroutines.Wait()
 }
 
-func (relay *relay) isolate(name, address string) {
+// Partition silently holds all traffic between node and the other nodes. Clients
+// still reach a partitioned gateway.
+func (relay *Relay) Partition(node *localcluster.Node) {
+	name, address := node.Name, node.Address
 	relay.mutex.Lock()
 	defer relay.mutex.Unlock()
 	if relay.isolated[name] == nil {
@@ -78,7 +78,9 @@ func (relay *relay) isolate(name, address string) {
 	}
 }
 
-func (relay *relay) reconnect(name, address string) {
+// Heal undoes Partition. Held traffic is delivered, as TCP would retransmit it.
+func (relay *Relay) Heal(node *localcluster.Node) {
+	name, address := node.Name, node.Address
 	relay.mutex.Lock()
 	defer relay.mutex.Unlock()
 	if reconnected := relay.isolated[name]; reconnected != nil {
@@ -89,7 +91,7 @@ func (relay *relay) reconnect(name, address string) {
 }
 
 // waitForRoute blocks while either end of route is isolated.
-func (relay *relay) waitForRoute(ctx context.Context, route socksRequest) {
+func (relay *Relay) waitForRoute(ctx context.Context, route socksRequest) {
 	for ctx.Err() == nil {
 		relay.mutex.RLock()
 		reconnected := relay.isolated[route.user]
@@ -107,7 +109,7 @@ func (relay *relay) waitForRoute(ctx context.Context, route socksRequest) {
 	}
 }
 
-func (relay *relay) serveConnection(ctx context.Context, caller net.Conn) {
+func (relay *Relay) serveConnection(ctx context.Context, caller net.Conn) {
 	defer caller.Close()
 	defer context.AfterFunc(ctx, func() { _ = caller.Close() })()
 	route, err := readSOCKSRequest(caller, relay.password)
@@ -130,7 +132,7 @@ func (relay *relay) serveConnection(ctx context.Context, caller net.Conn) {
 
 // forward copies one direction. When source ends it closes target, which ends
 // the other direction too.
-func (relay *relay) forward(ctx context.Context, route socksRequest, source, target net.Conn) {
+func (relay *Relay) forward(ctx context.Context, route socksRequest, source, target net.Conn) {
 	buffer := make([]byte, relayBufferBytes)
 	for {
 		count, err := source.Read(buffer)

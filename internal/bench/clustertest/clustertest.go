@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/bench/fault"
+	"example.com/vireo/internal/bench/testbed"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/planning/workload"
 )
@@ -62,11 +64,20 @@ func NewSimulationOptions(tb testing.TB, workloadJSON []byte, replicasPerStage i
 	tb.Helper()
 	parsed, err := workload.Parse(workloadJSON)
 	require.NoError(tb, err)
-	return localcluster.Options{
-		Chain:      parsed.Chain(""),
-		Replicas:   [][][]int{{slices.Repeat([]int{replicasPerStage}, len(parsed.Stages))}},
-		Simulation: &localcluster.Simulation{Workload: workloadJSON, Seed: parsed.Seed},
-	}
+	options, _, err := testbed.NewOptions(parsed, "", workload.Fleet{{slices.Repeat([]int{replicasPerStage}, len(parsed.ListUnits()))}}, "")
+	require.NoError(tb, err)
+	return options
+}
+
+// AddRelay routes the nodes' traffic through a relay that can partition them, until the test
+// ends. Call it before Start.
+func AddRelay(tb testing.TB, options *localcluster.Options) *fault.Relay {
+	tb.Helper()
+	relay, err := fault.StartRelay()
+	require.NoError(tb, err)
+	tb.Cleanup(relay.Close)
+	options.FormatProxyURL = relay.FormatURL
+	return relay
 }
 
 // Start runs a cluster until the test ends. It fills in Binary and DataDirectory

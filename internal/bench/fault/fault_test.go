@@ -1,6 +1,7 @@
-package localcluster
+package fault
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -8,53 +9,39 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"reflect"
+	"slices"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/ops/config"
-	"example.com/vireo/internal/planning/workload"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/protocol/transport"
 )
 
-func TestReservedPortIsFreeForTheChildButNotForAnotherCluster(t *testing.T) {
-	var first, second PortSet
-	defer first.ReleaseAll()
-	address, err := first.ReserveAny()
-	require.NoError(t, err)
-	if second.reserve(address) == nil {
-		t.Errorf("%s was reserved twice", address)
-	}
-	listener, err := net.Listen("tcp", address)
-	require.NoError(t, err)
-	defer listener.Close()
-	if first.ReleaseAll(); second.reserve(address) == nil {
-		t.Errorf("%s was reserved while a program listens on it", address)
-	}
-}
-
 func TestRelayHoldsDataAndCloseUntilHealed(t *testing.T) {
 	for _, isolatedEnd := range []string{"caller", "callee"} {
-		relay, err := startRelay()
+		relay, err := StartRelay()
 		require.NoError(t, err)
-		t.Cleanup(relay.close)
+		t.Cleanup(relay.Close)
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		caller, err := transport.Dialer{Proxy: relay.formatURL("caller")}.DialTCP(t.Context(), listener.Addr().String())
+		caller, err := transport.Dialer{Proxy: relay.FormatURL("caller")}.DialTCP(t.Context(), listener.Addr().String())
 		require.NoError(t, err)
 		callee, err := listener.Accept()
 		require.NoError(t, errors.Join(err, listener.Close()))
 
 		address := map[string]string{"callee": listener.Addr().String()}[isolatedEnd]
-		relay.isolate(isolatedEnd, address)
+		node := &localcluster.Node{Name: isolatedEnd, Address: address}
+		relay.Partition(node)
 		_, err = caller.Write([]byte("held"))
 		require.NoError(t, errors.Join(err, caller.Close(), callee.SetReadDeadline(time.Now().Add(100*time.Millisecond))))
 		if count, err := callee.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("%s isolated: Read = %d, %v; expected silence", isolatedEnd, count, err)
 		}
-		relay.reconnect(isolatedEnd, address)
+		relay.Heal(node)
 		require.NoError(t, callee.SetReadDeadline(time.Time{}))
 		if data, err := io.ReadAll(callee); err != nil || string(data) != "held" {
 			t.Errorf("%s healed: read %q, %v", isolatedEnd, data, err)
@@ -92,23 +79,26 @@ func TestMirrorFollowsEveryKindOfChange(t *testing.T) {
 	}
 }
 
-func TestFileReplicasAreDistributedOverCells(t *testing.T) {
-	file, err := config.Parse([]byte("stages: [{name: a, effect: none, replicas: 5}, {name: b, effect: none}]\nstreams: [{name: s, deadline: 1s}]"))
-	require.NoError(t, err)
-	options, err := NewFileOptions(file, 2)
-	if expected := [][][]int{{{3, 1}}, {{2, 1}}}; err != nil || !reflect.DeepEqual(options.Replicas, expected) {
-		t.Errorf("replicas = %v, error = %v; expected %v", options.Replicas, err, expected)
-	}
+// signalLog records when a process would be stopped and continued.
+type signalLog struct {
+	signals []syscall.Signal
+	times   []time.Time
 }
 
-func TestWorkersGetTheWorkloadWithoutItsRateSeries(t *testing.T) {
-	ramp, err := workload.LoadBuiltin("demo")
-	require.NoError(t, err)
-	require.NoError(t, ramp.RampUp(0.2))
-	options, err := NewWorkloadOptions(ramp, "", workload.Fleet{{{1, 1, 1, 1, 1, 1}}}, "")
-	require.NoError(t, err)
-	parsed, err := workload.Parse(options.Simulation.Workload)
-	require.NoError(t, err)
-	require.Nil(t, parsed.Streams[0].RateSeries)
-	require.NotNil(t, ramp.Streams[0].RateSeries)
+func (log *signalLog) SendSignal(signal syscall.Signal) error {
+	log.signals, log.times = append(log.signals, signal), append(log.times, time.Now())
+	return nil
+}
+
+func TestThrottleStopsAProcessForItsShareAndLeavesItRunning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 42*time.Millisecond)
+		defer cancel()
+		var log signalLog
+		require.NoError(t, Throttle(ctx, &log, 20*time.Millisecond, 0.25))
+		require.Equal(t, slices.Repeat([]syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT}, 3), log.signals)
+		for index, expectedMs := range []int64{0, 5, 20, 25, 40, 45} {
+			require.Equal(t, expectedMs, log.times[index].Sub(log.times[0]).Milliseconds())
+		}
+	})
 }

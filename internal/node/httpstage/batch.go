@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"time"
 
@@ -50,7 +51,19 @@ type (
 // itemOverheadBytes approximates an encoded item without its payload and input.
 const itemOverheadBytes = 512
 
-func encodeRequest(ctx context.Context, encoding mediaType, items []stage.Item) ([]byte, error) {
+// batchProtocol is Vireo's own: one call carries all that is known about several items.
+type batchProtocol struct{ encoding mediaType }
+
+// configure selects MessagePack if the Accept-Post header lists it.
+func (p *batchProtocol) configure(_ context.Context, _ *Handler, readiness *response) error {
+	p.encoding = mediaTypeJSON
+	if strings.Contains(readiness.header.Get("Accept-Post"), string(mediaTypeMessagePack)) {
+		p.encoding = mediaTypeMessagePack
+	}
+	return nil
+}
+
+func (p *batchProtocol) encodeCalls(ctx context.Context, items []stage.Item, results []stage.Result) ([]call, error) {
 	now := time.Now()
 	getMillisecondsUntil := func(end time.Time) float64 { return float64(end.Sub(now).Microseconds()) / 1000 }
 	request := batchRequest{Items: make([]requestItem, len(items))}
@@ -66,7 +79,11 @@ func encodeRequest(ctx context.Context, encoding mediaType, items []stage.Item) 
 			DeadlineMs: getMillisecondsUntil(item.Deadline), Attempt: item.Attempt, Traceparent: repairText(item.Traceparent),
 		}
 	}
-	return encoding.encodeMessage(request, sizeBytes)
+	body, err := p.encoding.encodeMessage(request, sizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	return []call{{header: http.Header{"Content-Type": {string(p.encoding)}}, body: body, results: listPointers(results)}}, nil
 }
 
 // repairText keeps one client's invalid UTF-8 from making a whole batch undecodable.
@@ -80,17 +97,19 @@ func replaceNil(data []byte) []byte {
 	return data
 }
 
-// decodeResponse fills results.
-func decodeResponse(encoding mediaType, body []byte, results []stage.Result) error {
-	var response batchResponse
-	if err := encoding.decodeMessage(body, &response); err != nil {
+func (p *batchProtocol) decodeResponse(received *response, results []*stage.Result) error {
+	if err := received.checkSuccess(); err != nil {
+		return err
+	}
+	var decoded batchResponse
+	if err := p.encoding.decodeMessage(received.body, &decoded); err != nil {
 		return fmt.Errorf("invalid response: %w", err)
 	}
-	if len(response.Results) != len(results) {
-		return fmt.Errorf("invalid response: %d results for %d items", len(response.Results), len(results))
+	if len(decoded.Results) != len(results) {
+		return fmt.Errorf("invalid response: %d results for %d items", len(decoded.Results), len(results))
 	}
-	for index, item := range response.Results {
-		results[index] = item.convert()
+	for index, item := range decoded.Results {
+		*results[index] = item.convert()
 	}
 	return nil
 }

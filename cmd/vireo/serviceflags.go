@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/node/httpstage"
+	"example.com/vireo/stage"
+)
+
+const handlerTokenUsage = "`file` with the token that the service requires (default for the batch protocol: $" +
+	httpstage.TokenFileVariable + ", or else ~/" + httpstage.UserTokenFile + " for a loopback URL)"
+
+// serviceFlags describe the HTTP service of a worker's stage, or of each member of its group.
+type serviceFlags struct {
+	members []string
+	// services has an element for each member. A flag applies to the last one.
+	services       []httpstage.Options
+	allowPlaintext bool
+}
+
+func addServiceFlags(command *cobra.Command) *serviceFlags {
+	f, flags := new(serviceFlags), command.Flags()
+	addText := func(name, usage string, getField func(*httpstage.Options) *string) {
+		flags.Func(name, usage, func(value string) error { *getField(f.getCurrent()) = value; return nil })
+	}
+	flags.Func("member", "`name` of the next stage of the group; the service flags after it describe that stage", f.addMember)
+	addText("handler-url", "`URL` of the service", func(o *httpstage.Options) *string { return &o.HandlerURL })
+	addText("ready-url", "`URL` that answers 2xx when the service is ready (default: the model's, or any answer from --handler-url but 401 and 502 to 504)",
+		func(o *httpstage.Options) *string { return &o.ReadyURL })
+	addText("protocol", "`name` of the service's protocol: batch, document (one document per call) or inference (Open Inference Protocol) (default batch)",
+		func(o *httpstage.Options) *string { return &o.Protocol })
+	addText("send", "`part` that the protocols document and inference send: payload, or input for the previous stage's output",
+		func(o *httpstage.Options) *string { return &o.Send })
+	addText("method", "HTTP `method` of the protocol document: POST or PUT (default POST)", func(o *httpstage.Options) *string { return &o.Method })
+	addText("handler-token-file", handlerTokenUsage, func(o *httpstage.Options) *string { return &o.TokenPath })
+	flags.Func("header", "add `\"Name: value\"` to every call, with ${NAME} replaced from the environment; repeatable", f.addHeader)
+	flags.Func("concurrency", "`number` of calls at a time; above 1, each item has a call of its own (default 1)", f.setConcurrency)
+	flags.BoolVar(&f.allowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
+	return f
+}
+
+func (f *serviceFlags) getCurrent() *httpstage.Options {
+	if len(f.services) == 0 {
+		f.services = make([]httpstage.Options, 1)
+	}
+	return &f.services[len(f.services)-1]
+}
+
+func (f *serviceFlags) addMember(name string) error {
+	if len(f.services) > len(f.members) {
+		return errors.New("it must come before the flags that describe its service")
+	}
+	f.members, f.services = append(f.members, name), append(f.services, httpstage.Options{})
+	return nil
+}
+
+func (f *serviceFlags) addHeader(line string) error {
+	name, value, hasColon := strings.Cut(line, ":")
+	if !hasColon {
+		return errors.New(`expected "Name: value"`)
+	}
+	service := f.getCurrent()
+	if service.Headers == nil {
+		service.Headers = map[string]string{}
+	}
+	service.Headers[name] = strings.TrimSpace(value)
+	return nil
+}
+
+func (f *serviceFlags) setConcurrency(text string) error {
+	concurrency, err := strconv.Atoi(text)
+	if err != nil || concurrency < 1 {
+		return errors.New("expected a whole number, 1 or more")
+	}
+	f.getCurrent().Concurrency = concurrency
+	return nil
+}
+
+func (f *serviceFlags) runWorker(ctx context.Context, replica stage.Options) error {
+	replica.Members, replica.AsyncResults = f.members, true
+	handlers := map[string]stage.Handler{}
+	for index, name := range replica.ListStages() {
+		service := f.services[index]
+		service.AllowPlaintext, service.Logger = f.allowPlaintext, replica.Logger.With("stage", name)
+		handler, err := httpstage.NewHandler(service)
+		if err != nil {
+			return fmt.Errorf("stage %q: %w", name, err)
+		}
+		defer handler.Close()
+		handlers[name] = handler
+	}
+	return stage.RunStages(ctx, replica, handlers)
+}

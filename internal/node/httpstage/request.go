@@ -1,0 +1,93 @@
+package httpstage
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"regexp"
+
+	"golang.org/x/net/http/httpguts"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/stage"
+)
+
+// An output and an effect in base64, with room for escaping and the other keys.
+const maxResponseBytesPerItem = 4 * pb.MaxPayloadBytes
+
+// call is one request to the service.
+type call struct {
+	header http.Header
+	body   []byte
+	// results has an element for each of the call's items.
+	results []*stage.Result
+}
+
+// response is an answer of the service, with its body read.
+type response struct {
+	status int
+	header http.Header
+	body   []byte
+	// isTruncated is set if the body exceeded maxResponseBytesPerItem for each item.
+	isTruncated bool
+}
+
+// checkSuccess does not report the body, which may quote any payload of the call.
+func (r *response) checkSuccess() error {
+	switch {
+	case r.status != http.StatusOK:
+		return fmt.Errorf("status %d, expected 200", r.status)
+	case r.isTruncated:
+		return fmt.Errorf("the response exceeds %d bytes per item", maxResponseBytesPerItem)
+	}
+	return nil
+}
+
+func (h *Handler) sendRequest(ctx context.Context, method, address string, c call) (*response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(c.body))
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(request.Header, c.header)
+	maps.Copy(request.Header, h.header)
+	if h.token != "" {
+		request.Header.Set(TokenHeader, string(h.token))
+	}
+	if user := request.URL.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+	}
+	received, err := h.transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer received.Body.Close()
+	maxBytes := int64(max(len(c.results), 1)) * maxResponseBytesPerItem
+	body := bytes.NewBuffer(make([]byte, 0, min(max(received.ContentLength, 0), maxBytes)+bytes.MinRead))
+	sizeBytes, err := body.ReadFrom(io.LimitReader(received.Body, maxBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("read the response: %w", err)
+	}
+	return &response{status: received.StatusCode, header: received.Header, body: body.Bytes(), isTruncated: sizeBytes > maxBytes}, nil
+}
+
+var variablePattern = regexp.MustCompile(`\$\{\w+\}`)
+
+// expandHeaders replaces ${NAME} in each value, which keeps a secret out of files and arguments.
+func expandHeaders(values map[string]string) (_ http.Header, err error) {
+	header := http.Header{}
+	for name, value := range values {
+		header.Set(name, variablePattern.ReplaceAllStringFunc(value, func(reference string) string {
+			expanded := os.ExpandEnv(reference)
+			if expanded == "" || !httpguts.ValidHeaderFieldValue(expanded) {
+				err = fmt.Errorf("header %q uses %s, which is not set or has a control character", name, reference)
+			}
+			return expanded
+		}))
+	}
+	return header, err
+}

@@ -1,0 +1,83 @@
+package config
+
+import (
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// The protocols that a stage's HTTP service may speak. docs/stages.md describes them.
+const (
+	ProtocolBatch     = "batch"
+	ProtocolDocument  = "document"
+	ProtocolInference = "inference"
+)
+
+// What a service that takes one value per request receives.
+const (
+	SendPayload = "payload"
+	SendInput   = "input"
+)
+
+// Service describes how a worker calls the HTTP service of a stage. Each key is also a
+// flag of `vireo worker`. Zero values select the defaults.
+type Service struct {
+	HandlerURL string `yaml:"handler_url"`
+	// ReadyURL answers a GET with 2xx when the service is ready.
+	ReadyURL string `yaml:"ready_url"`
+	// Concurrency is the number of calls at a time. Above 1, each call has one item.
+	Concurrency int    `yaml:"concurrency,positive"`
+	Protocol    string `yaml:"protocol"`
+	// Send is required unless the protocol is ProtocolBatch, which sends both.
+	Send   string `yaml:"send"`
+	Method string `yaml:"method"`
+	// Headers are added to every call. A worker replaces ${NAME} in their values from its environment.
+	Headers map[string]string `yaml:"headers"`
+}
+
+// IsBatchProtocol reports whether the service speaks Vireo's own protocol.
+func (service *Service) IsBatchProtocol() bool {
+	return service.Protocol == "" || service.Protocol == ProtocolBatch
+}
+
+// ExpandPort returns service with $PORT replaced in its URLs.
+func (service *Service) ExpandPort(port int) Service {
+	expanded := *service
+	expanded.HandlerURL, expanded.ReadyURL = ExpandPort(service.HandlerURL, port), ExpandPort(service.ReadyURL, port)
+	return expanded
+}
+
+// Validate checks every setting but the syntax of the URLs.
+func (service *Service) Validate() error {
+	var v validator
+	v.validateService("", service)
+	return v.err
+}
+
+var inferencePathPattern = regexp.MustCompile(`/v2/models/[^/]+(/versions/[^/]+)?/infer$`)
+
+func (v *validator) validateService(prefix string, service *Service) {
+	v.require(service.Concurrency >= 0, prefix+"concurrency", "is %d, expected 1 or more", service.Concurrency)
+	v.require(service.IsBatchProtocol() || service.Protocol == ProtocolDocument || service.Protocol == ProtocolInference, prefix+"protocol",
+		"is %q, expected batch, document or inference", service.Protocol)
+	if service.IsBatchProtocol() {
+		v.require(service.Send == "", prefix+"send", "applies only to the protocols document and inference")
+	} else {
+		v.require(service.Send == SendPayload || service.Send == SendInput, prefix+"send",
+			"is %q, expected payload (the request's own) or input (the previous stage's output)", service.Send)
+	}
+	v.require(service.Method == "" || service.Protocol == ProtocolDocument, prefix+"method", "applies only to the protocol document")
+	v.require(slices.Contains([]string{"", http.MethodPost, http.MethodPut}, service.Method), prefix+"method", "is %q, expected POST or PUT", service.Method)
+	v.require(service.Protocol != ProtocolInference || inferencePathPattern.MatchString(service.HandlerURL), prefix+"handler_url",
+		"must end with /v2/models/NAME/infer or /v2/models/NAME/versions/VERSION/infer under the protocol inference")
+	for _, name := range slices.Sorted(maps.Keys(service.Headers)) {
+		v.require(httpguts.ValidHeaderFieldName(name), prefix+"headers", "%q is not a header name", name)
+		v.require(httpguts.ValidHeaderFieldValue(service.Headers[name]), prefix+"headers", "the value of %q has a control character", name)
+		v.require(!slices.Contains([]string{"idempotency-key", "x-idempotency-key", "content-length", "host"}, strings.ToLower(name)), prefix+"headers",
+			"%q cannot have a fixed value", name)
+	}
+}

@@ -1,0 +1,109 @@
+package localcluster
+
+import (
+	"encoding/csv"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.com/vireo/internal/node/httpstage"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/pki"
+)
+
+// fileStages runs the handler_url or command of each stage of a cluster file.
+type fileStages struct{ file *config.File }
+
+func (fileStages) DescribeServices(*Cluster) ([]*Node, error) { return nil, nil }
+
+func (s fileStages) CompleteWorker(cluster *Cluster, worker *Node, replica Replica) (handlers []*Node, err error) {
+	members := s.file.Stages[replica.Unit.First:][:replica.Unit.Count]
+	if members[0].HandlerURL == "" {
+		worker.Command = s.runInDirectory(formatSDKCommand(cluster, worker, replica.Version, members))
+		return nil, nil
+	}
+	// Members with the same command share one copy of it.
+	ports := make([]int, len(members))
+	for index, member := range members {
+		if first := slices.IndexFunc(members, func(other config.Stage) bool { return slices.Equal(other.Command, member.Command) }); first < index {
+			ports[index] = ports[first]
+		} else if len(member.Command) > 0 {
+			var command []string
+			if command, ports[index], err = cluster.ports.assignPort(member.Command, httpstage.TokenFileVariable+"="+cluster.getHandlerTokenPath()); err != nil {
+				return nil, err
+			}
+			handler := &Node{Name: worker.Name + "-handler", Role: RoleService, Cell: worker.Cell, Stage: worker.Stage, Command: s.runInDirectory(command)}
+			if len(members) > 1 {
+				handler.Name += "-" + member.Name
+			}
+			handlers = append(handlers, handler)
+		}
+		if len(members) > 1 {
+			worker.Command = append(worker.Command, "--member", member.Name)
+		}
+		if len(member.Command) > 0 && member.IsBatchProtocol() {
+			worker.Command = append(worker.Command, "--handler-token-file", cluster.getHandlerTokenPath())
+		}
+		worker.Command = append(worker.Command, formatServiceFlags(member.ExpandPort(ports[index]))...)
+	}
+	return handlers, nil
+}
+
+// runInDirectory makes the file's directory part of command, so that cluster.json's works anywhere.
+func (s fileStages) runInDirectory(command []string) []string {
+	return slices.Concat([]string{"/bin/sh", "-c", `cd "$0" && exec "$@"`, s.file.Directory}, command)
+}
+
+// formatSDKCommand sets the variables that stage.LoadOptions reads.
+func formatSDKCommand(cluster *Cluster, worker *Node, version string, members []config.Stage) []string {
+	var names []string
+	for _, member := range members {
+		if member.Group != "" {
+			names = append(names, member.Name)
+		}
+	}
+	var record strings.Builder
+	_ = csv.NewWriter(&record).WriteAll([][]string{names}) // a Builder cannot fail
+	return append([]string{
+		"env", "VIREO_CLUSTER_DIR=" + cluster.Layout.GetRoleDirectory(pki.RoleWorker), "VIREO_NAME=" + worker.Name, "VIREO_CELL=" + strconv.Itoa(worker.Cell),
+		"VIREO_STAGE=" + worker.Stage, "VIREO_MEMBERS=" + strings.TrimSuffix(record.String(), "\n"), "VIREO_VERSION=" + version,
+	}, members[0].Command...)
+}
+
+func formatServiceFlags(service config.Service) (flags []string) {
+	for _, flag := range [][]string{
+		{"--handler-url", service.HandlerURL}, {"--ready-url", service.ReadyURL},
+		{"--protocol", service.Protocol}, {"--send", service.Send}, {"--method", service.Method},
+	} {
+		if flag[1] != "" {
+			flags = append(flags, flag...)
+		}
+	}
+	if service.Concurrency > 0 {
+		flags = append(flags, "--concurrency", strconv.Itoa(service.Concurrency))
+	}
+	for _, name := range slices.Sorted(maps.Keys(service.Headers)) {
+		flags = append(flags, "--header", name+": "+service.Headers[name])
+	}
+	return flags
+}
+
+// checkRunnable returns the first reason why a stage of file cannot run locally.
+func checkRunnable(file *config.File) error {
+	for index, stage := range file.Stages {
+		if stage.HandlerURL == "" && len(stage.Command) == 0 {
+			return fmt.Errorf("stage %q needs a handler_url or a command to run locally", stage.Name)
+		}
+		if index == 0 || stage.Group == "" || stage.Group != file.Stages[index-1].Group {
+			continue
+		}
+		previous := file.Stages[index-1]
+		if (stage.HandlerURL == "") != (previous.HandlerURL == "") || (stage.HandlerURL == "" && !slices.Equal(stage.Command, previous.Command)) {
+			return fmt.Errorf("stages %q and %q are in group %q, so both need a handler_url, or neither has one and their command is the same",
+				previous.Name, stage.Name, stage.Group)
+		}
+	}
+	return nil
+}

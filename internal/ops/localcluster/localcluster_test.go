@@ -1,0 +1,52 @@
+package localcluster
+
+import (
+	"fmt"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/ops/config"
+)
+
+func TestReservedPortIsFreeForTheChildButNotForAnotherCluster(t *testing.T) {
+	var first, second PortSet
+	defer first.ReleaseAll()
+	address, err := first.ReserveAny()
+	require.NoError(t, err)
+	if second.reserve(address) == nil {
+		t.Errorf("%s was reserved twice", address)
+	}
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	defer listener.Close()
+	if first.ReleaseAll(); second.reserve(address) == nil {
+		t.Errorf("%s was reserved while a program listens on it", address)
+	}
+}
+
+func TestFileReplicasAreDistributedOverCells(t *testing.T) {
+	file, err := config.Parse([]byte("stages: [{name: a, effect: none, replicas: 5}, {name: b, effect: none}]\nstreams: [{name: s, deadline: 1s}]"))
+	require.NoError(t, err)
+	require.Equal(t, [][][]int{{{3, 1}}, {{2, 1}}}, DistributeReplicas(file, 2, 1))
+}
+
+func TestGroupMustRunAsServicesOrAsOneProgram(t *testing.T) {
+	for handlers, expectedError := range map[[2]string]string{
+		{"command: [x]", "command: [x]"}:                           "",
+		{"handler_url: 'http://a/1'", "handler_url: 'http://a/2'"}: "",
+		{"command: [x]", "command: [y]"}:                           "their command is the same",
+		{"command: [x]", "command: [x], handler_url: 'http://a/'"}: "both need a handler_url",
+		{"command: [x]", "max_batch: 1"}:                           "needs a handler_url or a command",
+	} {
+		file, err := config.Parse(fmt.Appendf(nil, "stages: [{name: a, effect: none, group: g, %s}, {name: b, effect: none, group: g, %s}]\n"+
+			"streams: [{name: s, deadline: 1s}]", handlers[0], handlers[1]))
+		require.NoError(t, err)
+		if _, err = NewFileOptions(file, 1); expectedError == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, expectedError)
+		}
+	}
+}
