@@ -3,12 +3,13 @@ package config
 import (
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 )
@@ -20,6 +21,17 @@ const (
 	maxDeadline  = time.Hour
 	maxTimeout   = 24 * time.Hour
 	maxRetention = 10 * 365 * 24 * time.Hour
+	// minRetention leaves a resend the time to reach the leader; see the gateway's mayHaveExpired.
+	minRetention = time.Second
+	// A worker exits when a batch exceeds its timeout, which a shorter one makes certain.
+	minTimeout  = time.Millisecond
+	maxAttempts = 1000
+	// The range of a rate keeps sums and quotients of rates finite, in float32 too.
+	minRate, maxRate = 1e-6, 1e9
+	// Every credit grant and timeline record has an entry for each stream.
+	maxStreamCount = 10_000
+	// maxChainBytes keeps a chain within one log entry and gRPC's default limit for a message.
+	maxChainBytes = 2 << 20
 
 	// AllStreams in a token's stream list matches every stream.
 	AllStreams = "*"
@@ -54,13 +66,19 @@ func (v *validator) requireName(path, name string, seen map[string]bool) {
 	seen[name] = true
 }
 
-func (v *validator) requireDuration(path string, microseconds int64, limit time.Duration) {
+func (v *validator) requireDuration(path string, microseconds int64, least, limit time.Duration) {
 	v.require(microseconds > 0 && microseconds <= limit.Microseconds(), path,
 		"is %v, expected more than 0 and at most %v", toDuration(microseconds), limit)
+	v.require(microseconds >= least.Microseconds(), path, "is %v, expected at least %v", toDuration(microseconds), least)
 }
 
 func (v *validator) requireRate(path string, rate float64) {
-	v.require(rate >= 0 && !math.IsInf(rate, 0), path, "is %v, expected a finite number of requests per second, 0 or more", rate)
+	v.require(rate == 0 || rate >= minRate && rate <= maxRate, path, "is %v, expected 0, or %f to %.0f requests per second", rate, minRate, maxRate)
+}
+
+// requireKnownFields refuses the settings of a newer release, which this one would store and ignore.
+func (v *validator) requireKnownFields(path string, message proto.Message) {
+	v.require(len(message.ProtoReflect().GetUnknown()) == 0, path, "has a field that this release does not know")
 }
 
 func toDuration(microseconds int64) time.Duration {
@@ -70,6 +88,8 @@ func toDuration(microseconds int64) time.Duration {
 // ValidateChain checks a chain by itself. The scheduler checks its policy.
 func ValidateChain(chain *pb.Chain) error {
 	var v validator
+	v.requireKnownFields("chain", chain)
+	v.require(proto.Size(chain) <= maxChainBytes, "chain", "has %d bytes, limit is %d; revoke unused tokens", proto.Size(chain), maxChainBytes)
 	stageCount := len(chain.GetStages())
 	v.require(stageCount >= 1 && stageCount <= pb.MaxStageCount, "stages", "has %d entries, expected 1 to %d", stageCount, pb.MaxStageCount)
 	stageNames, streamNames, tokenNames := map[string]bool{}, map[string]bool{}, map[string]bool{}
@@ -78,13 +98,19 @@ func ValidateChain(chain *pb.Chain) error {
 	}
 	v.validateGroups(chain)
 	v.require(len(chain.GetStreams()) > 0, "streams", "needs at least one entry")
+	v.require(len(chain.GetStreams()) <= maxStreamCount, "streams", "has %d entries, limit is %d", len(chain.GetStreams()), maxStreamCount)
 	for index, stream := range chain.GetStreams() {
 		v.validateStream(fmt.Sprintf("streams[%d]", index), stream, streamNames)
 	}
+	digests := map[string]bool{}
 	for index, token := range chain.GetTokens() {
 		path := fmt.Sprintf("tokens[%d]", index)
 		v.requireName(path+".name", token.GetName(), tokenNames)
 		v.require(len(token.GetSha256()) == sha256.Size, path+".sha256", "has %d bytes, expected %d", len(token.GetSha256()), sha256.Size)
+		// A second entry would shadow the first, which may be the only admin token.
+		v.require(!digests[string(token.GetSha256())], path+".sha256", "is that of an earlier token")
+		digests[string(token.GetSha256())] = true
+		v.requireKnownFields(path, token)
 		for _, name := range token.GetStreams() {
 			v.require(name == AllStreams || streamNames[name], path+".streams", "stream %q does not exist", name)
 		}
@@ -93,20 +119,22 @@ func ValidateChain(chain *pb.Chain) error {
 }
 
 func (v *validator) validateStage(path string, stage *pb.Stage, names map[string]bool) {
+	v.requireKnownFields(path, stage)
 	v.requireName(path+".name", stage.GetName(), names)
 	_, isKnown := pb.EffectMode_name[int32(stage.GetEffect())]
 	v.require(isKnown && stage.GetEffect() != pb.EffectMode_EFFECT_MODE_UNSPECIFIED, path+".effect",
 		"must be none, transactional, idempotent or at_most_once")
 	v.require(stage.GetMaxBatch() >= 1 && stage.GetMaxBatch() <= maxBatchSize, path+".max_batch", "is %d, expected 1 to %d", stage.GetMaxBatch(), maxBatchSize)
-	v.requireDuration(path+".timeout", stage.GetTimeoutUs(), maxTimeout)
-	v.require(stage.GetMaxAttempts() >= 1, path+".max_attempts", "is 0, expected 1 or more")
+	v.requireDuration(path+".timeout", stage.GetTimeoutUs(), minTimeout, maxTimeout)
+	v.require(stage.GetMaxAttempts() >= 1 && stage.GetMaxAttempts() <= maxAttempts, path+".max_attempts", "is %d, expected 1 to %d", stage.GetMaxAttempts(), maxAttempts)
 }
 
 func (v *validator) validateStream(path string, stream *pb.Stream, names map[string]bool) {
+	v.requireKnownFields(path, stream)
 	v.requireName(path+".name", stream.GetName(), names)
-	v.requireDuration(path+".deadline", stream.GetDeadlineUs(), maxDeadline)
-	v.requireDuration(path+".min_deadline", stream.GetMinDeadlineUs(), toDuration(stream.GetDeadlineUs()))
-	v.requireDuration(path+".retention", stream.GetRetentionUs(), maxRetention)
+	v.requireDuration(path+".deadline", stream.GetDeadlineUs(), 0, maxDeadline)
+	v.requireDuration(path+".min_deadline", stream.GetMinDeadlineUs(), 0, toDuration(stream.GetDeadlineUs()))
+	v.requireDuration(path+".retention", stream.GetRetentionUs(), minRetention, maxRetention)
 	v.requireRate(path+".reserved_rate", stream.GetReservedRate())
 	v.requireRate(path+".max_rate", stream.GetMaxRate())
 	v.require(stream.GetMaxRate() == 0 || stream.GetMaxRate() >= stream.GetReservedRate(), path+".max_rate",

@@ -15,6 +15,8 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
+const unlimited = "unlimited"
+
 // lineIndex maps the path of each decoded value to its line.
 type lineIndex map[string]int
 
@@ -31,7 +33,8 @@ func (lines lineIndex) findLine(path string) int {
 // The library's own decoder names Go types in its errors, truncates 1.5 to an
 // integer, reads 010 as 8, and keeps no lines for later validation. So the
 // library parses, and this walk assigns. A field's tag is "KEY" or
-// "KEY,OPTION", where OPTION is required or positive.
+// "KEY,OPTION", where OPTION is required, positive or limit. A limit is
+// positive or the word "unlimited", which leaves the field zero.
 func decodeStrict(content []byte, target any) (lineIndex, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	var root *yaml.Node
@@ -118,11 +121,14 @@ func (lines lineIndex) decodeMapping(node *yaml.Node, target reflect.Value, path
 			}
 			continue
 		}
+		if options[index] == "limit" && strings.EqualFold(value.Value, unlimited) {
+			continue
+		}
 		field := target.FieldByIndex(listFields(target.Type())[index].Index)
 		if err := lines.decodeValue(&value, field, joinPath(key)); err != nil {
 			return err
 		}
-		if options[index] == "positive" && !(field.Convert(reflect.TypeFor[float64]()).Float() > 0) {
+		if (options[index] == "positive" || options[index] == "limit") && !(field.Convert(reflect.TypeFor[float64]()).Float() > 0) {
 			return &fieldError{joinPath(key), fmt.Sprintf("is %v, expected more than 0", field)}
 		}
 	}

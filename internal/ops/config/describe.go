@@ -81,15 +81,15 @@ func listStageSettings(stage *pb.Stage) []setting {
 }
 
 func listStreamSettings(stream *pb.Stream) []setting {
-	var maxRate any = "unlimited"
+	var rateLimit any = unlimited
 	if stream.GetMaxRate() > 0 {
-		maxRate = stream.GetMaxRate()
+		rateLimit = stream.GetMaxRate()
 	}
 	return []setting{
 		{"deadline", time.Duration(stream.GetDeadlineUs()) * time.Microsecond},
 		{"min_deadline", time.Duration(stream.GetMinDeadlineUs()) * time.Microsecond},
 		{"reserved_rate", stream.GetReservedRate()},
-		{"max_rate", maxRate},
+		{"max_rate", rateLimit},
 		{"retention", time.Duration(stream.GetRetentionUs()) * time.Microsecond},
 		{"paused", stream.GetPaused()},
 	}

@@ -59,7 +59,7 @@ type Stream struct {
 	Deadline     time.Duration `yaml:"deadline,required"`
 	MinDeadline  time.Duration `yaml:"min_deadline,positive"`
 	ReservedRate float64       `yaml:"reserved_rate"`
-	MaxRate      float64       `yaml:"max_rate,positive"`
+	MaxRate      float64       `yaml:"max_rate,limit"`
 	Retention    time.Duration `yaml:"retention,positive"`
 	Paused       bool          `yaml:"paused"`
 }

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +54,7 @@ func TestEquivalentSpellingsGiveTheSameChain(t *testing.T) {
 		"letter case":      strings.Replace(sampleFile, "idempotent", "Idempotent", 1),
 		"merge key":        strings.Replace(sampleFile, "max_batch: 8", "<<: {max_batch: 8, effect: at_most_once}", 1),
 		"quoted number":    strings.Replace(sampleFile, "8", `"8"`, 1),
+		"unlimited":        strings.Replace(sampleFile, "rate: 100", "rate: 100\n    max_rate: unlimited", 1),
 		"seconds":          strings.Replace(sampleFile, "150ms", "0.15s", 1),
 	} {
 		if chain := parseChain(t, content); !proto.Equal(chain, expected) {
@@ -81,6 +84,11 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		{"150ms", "-1s", "line 10: streams[0].deadline: is -1s, expected more than 0"},
 		{"reserved_rate: 100", "min_deadline: 1s", "line 11: streams[0].min_deadline: is 1s, expected more than 0 and at most 150ms"},
 		{"rate: 100", "rate: 1,000", `line 11: streams[0].reserved_rate: is "1,000", expected a number`},
+		{"reserved_rate: 100", "retention: 1ms", "line 11: streams[0].retention: is 1ms, expected at least 1s"},
+		{"reserved_rate: 100", "max_rate: 0", "line 11: streams[0].max_rate: is 0, expected more than 0"},
+		{"rate: 100", "rate: 1e300", "line 11: streams[0].reserved_rate: is 1e+300, expected 0, or 0.000001 to 1000000000"},
+		{"max_batch: 8", "timeout: 1us", "line 4: stages[0].timeout: is 1µs, expected at least 1ms"},
+		{"max_batch: 8", "max_attempts: 4294967295", "line 4: stages[0].max_attempts: is 4294967295, expected 1 to 1000"},
 		{"rate: 100", "rate: .nan", "line 11: streams[0].reserved_rate: is NaN"},
 		{"rate: 100", "rate: 100\n    max_rate: 50", "line 12: streams[0].max_rate: 50 is below reserved_rate 100"},
 		{"      - {name: c, address: \"c.example:7400\"}\n", "", "line 13: cells[0].members: has 2 entries, expected 3 or 5"},
@@ -115,6 +123,11 @@ func TestValidateChainChange(t *testing.T) {
 		{func(chain *pb.Chain) { chain.Stages = chain.Stages[:1] }, "stages are fixed"},
 		{func(chain *pb.Chain) { chain.Stages[1].Effect = pb.EffectMode_EFFECT_MODE_NONE }, "effects are fixed"},
 		{func(chain *pb.Chain) { chain.Tokens = nil }, "last admin token"},
+		{func(chain *pb.Chain) {
+			chain.Tokens = append(chain.Tokens, &pb.Token{Name: "copy", Sha256: admin.Sha256})
+		}, "that of an earlier token"},
+		{func(chain *pb.Chain) { chain.Tokens[0].Streams = slices.Repeat([]string{AllStreams}, maxChainBytes) }, "bytes, limit is"},
+		{func(chain *pb.Chain) { chain.Streams[0].ProtoReflect().SetUnknown([]byte{0xf8, 0x07, 1}) }, "does not know"},
 		{func(chain *pb.Chain) { chain.Tokens = append(chain.Tokens, orphan) }, `stream "absent" does not exist`},
 	}
 	for index, test := range cases {
@@ -124,6 +137,17 @@ func TestValidateChainChange(t *testing.T) {
 		if (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("case %d: error = %v, expected %q", index, err, test.expected)
 		}
+	}
+}
+
+func TestDescribedSettingsAreValidInAFile(t *testing.T) {
+	expected := parseChain(t, sampleFile)
+	var content strings.Builder
+	for _, setting := range listStreamSettings(expected.Streams[0]) {
+		fmt.Fprintf(&content, "    %s: %v\n", setting.key, setting.value)
+	}
+	if chain := parseChain(t, strings.Replace(sampleFile, "    deadline: 150ms\n    reserved_rate: 100\n", content.String(), 1)); !proto.Equal(chain, expected) {
+		t.Errorf("chain = %v, expected %v", chain, expected)
 	}
 }
 
