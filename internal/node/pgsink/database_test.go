@@ -2,13 +2,17 @@ package pgsink
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -230,4 +234,69 @@ func TestDatabaseSettings(t *testing.T) {
 		_, err = table.loadOffset(t.Context(), position{})
 		require.NoError(t, err)
 	})
+}
+
+func TestPageThatExceedsTheStatementTimeoutIsStoredInParts(t *testing.T) {
+	t.Parallel()
+	d := startDatabase(t)
+	copier := cellCopier{table: d.openAuditedTable(), logger: slog.New(slog.DiscardHandler), rowLimit: 1000}
+	// The trigger stands for one that takes 3 s for each row.
+	require.NoError(t, d.run(`CREATE FUNCTION time_out() RETURNS trigger LANGUAGE plpgsql AS
+		$$ BEGIN IF (SELECT count(*) FROM added) > 20 THEN RAISE query_canceled; END IF; RETURN NULL; END $$;
+		CREATE TRIGGER time_out AFTER INSERT ON vireo_effects REFERENCING NEW TABLE AS added EXECUTE FUNCTION time_out()`))
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	require.NoError(t, copier.loadOffset(ctx))
+	for copier.position.offset < 40 {
+		require.NoError(t, copier.updateOffset(ctx, func() (uint64, error) { return copier.appendEffects(ctx, makeEffects(copier.position.offset, 40)) }))
+	}
+	d.expectOffsets(40)
+}
+
+func TestRowLimitSettlesNearTheTargetTime(t *testing.T) {
+	for _, cost := range []struct{ commit, row time.Duration }{{time.Millisecond, 5 * time.Millisecond}, {3 * time.Second, time.Millisecond}, {0, 2 * time.Second}} {
+		var limit rowLimit
+		var duration time.Duration
+		for range 30 {
+			duration = cost.commit + time.Duration(limit.get())*cost.row
+			require.Less(t, duration, 2*targetTransactionTime)
+			limit.update(limit.get(), duration)
+		}
+		require.Greater(t, duration, targetTransactionTime*3/4, "costs %+v", cost)
+	}
+}
+
+func TestTableWorksBehindPgBouncerInTransactionMode(t *testing.T) {
+	t.Parallel()
+	clustertest.RequireProgram(t, "pgbouncer")
+	d := startDatabase(t)
+	d.openAuditedTable()
+	path := filepath.Join(d.directory, "pgbouncer.ini")
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `[databases]
+postgres = host=%[1]s user=vireo
+[pgbouncer]
+unix_socket_dir = %[1]s
+listen_port = 6432
+auth_type = any
+pool_mode = transaction
+default_pool_size = 1
+`, d.directory), 0o644))
+	pooler := exec.CommandContext(t.Context(), "pgbouncer", "--quiet", path)
+	if os.Geteuid() == 0 {
+		pooler.Args = append(pooler.Args, "--user", "nobody")
+	}
+	require.NoError(t, pooler.Start())
+	t.Cleanup(func() { _ = pooler.Wait() }) // the test's context has killed it
+	pooled := database{url: d.url + "&port=6432"}
+	testwait.Until(t, "PgBouncer accepts connections", func() bool { return pooled.run("SELECT 1") == nil })
+	for start := range uint64(3) {
+		table, err := openTable(t.Context(), pooled.url, "vireo_effects", 1)
+		require.NoError(t, err)
+		offset, err := table.loadOffset(t.Context(), position{})
+		require.NoError(t, err)
+		_, err = table.appendEffects(t.Context(), position{offset: offset}, makeEffects(offset, 10*(start+1)))
+		require.NoError(t, err)
+		table.close()
+	}
+	d.expectOffsets(30)
 }

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 )
 
@@ -28,6 +29,9 @@ const (
 	// acknowledgeInterval limits the log entries that acknowledgements cost.
 	acknowledgeInterval = time.Second
 	databaseRetryDelay  = 500 * time.Millisecond
+	// targetTransactionTime is far below the statement timeout, and far above the time of a commit.
+	targetTransactionTime = 5 * time.Second
+	maxRowLimitGrowth     = 4
 )
 
 // Options configures a sink.
@@ -74,6 +78,7 @@ type cellCopier struct {
 	position           position
 	acknowledgedOffset uint64
 	acknowledgedAt     time.Time
+	rowLimit           rowLimit
 }
 
 // run returns only with an error.
@@ -118,7 +123,34 @@ func (c *cellCopier) copyPage(ctx context.Context) error {
 	case len(page.Effects) == 0:
 		return nil
 	default:
-		return c.updateOffset(ctx, func() (uint64, error) { return c.table.appendEffects(ctx, c.position, page.Effects) })
+		return c.updateOffset(ctx, func() (uint64, error) { return c.appendEffects(ctx, page.Effects) })
+	}
+}
+
+// appendEffects stores as many of the first effects as one transaction has time for.
+func (c *cellCopier) appendEffects(ctx context.Context, effects []*pb.Effect) (offset uint64, err error) {
+	startedAt, rowCount := time.Now(), min(len(effects), c.rowLimit.get())
+	if offset, err = c.table.appendEffects(ctx, c.position, effects[:rowCount]); err != nil {
+		c.rowLimit = 0
+	} else {
+		c.rowLimit.update(rowCount, time.Since(startedAt))
+	}
+	return offset, err
+}
+
+// rowLimit is the most effects for one transaction. It is learned, because triggers can
+// make a row cost anything. It starts from one row, as it does after a failure.
+type rowLimit int
+
+func (limit *rowLimit) get() int { return max(int(*limit), 1) }
+
+func (limit *rowLimit) update(rowCount int, duration time.Duration) {
+	fittingCount := int(float64(rowCount) * targetTransactionTime.Seconds() / max(duration, time.Microsecond).Seconds())
+	switch {
+	case duration > targetTransactionTime:
+		*limit = rowLimit(fittingCount)
+	case rowCount == limit.get():
+		*limit = rowLimit(min(fittingCount+1, rowCount*maxRowLimitGrowth))
 	}
 }
 

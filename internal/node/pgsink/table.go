@@ -95,6 +95,9 @@ func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A named prepared statement would outlive its transaction, and a pooler such as
+	// PgBouncer gives the next transaction another server connection.
+	config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeExec
 	first := &config.ConnConfig.Config
 	first.RuntimeParams["client_encoding"] = "UTF8" // pgx sends UTF-8, but does not say so
 	attempts := append([]*pgconn.FallbackConfig{{Host: first.Host, Port: first.Port, TLSConfig: first.TLSConfig}}, first.Fallbacks...)
