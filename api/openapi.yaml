@@ -19,8 +19,8 @@ paths:
         - $ref: "#/components/parameters/stream"
         - name: Idempotency-Key
           in: header
-          description: Unique within the stream; at most 256 bytes of UTF-8. Generated if absent, but then a lost response cannot be resent safely.
-          schema: {type: string, maxLength: 256}
+          description: Unique within the stream; at most 256 bytes of UTF-8, bare or as a quoted string. Generated if absent, but then a lost response cannot be resent safely.
+          schema: {type: string}
         - name: traceparent
           in: header
           description: W3C trace context, which the stages receive.
@@ -45,7 +45,7 @@ paths:
           description: The time since the first attempt. It marks a resend, which is never refused.
           schema: {type: number, minimum: 0}
       requestBody:
-        description: The payload, at most 262,144 bytes. Its content type is ignored.
+        description: The payload, at most 262,144 bytes. Its content type is ignored, and a Content-Encoding is refused.
         content:
           application/octet-stream:
             schema: {type: string, format: binary, maxLength: 262144}
@@ -58,6 +58,7 @@ paths:
         "404": {$ref: "#/components/responses/Error"}
         "409": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
+        "415": {$ref: "#/components/responses/Error"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
@@ -152,8 +153,7 @@ components:
       schema: {type: string}
   headers:
     RetryAfter:
-      description: Seconds to wait before the next attempt.
-      required: true
+      description: Seconds to wait before the next attempt. Absent with deadline_infeasible and resend_expired, which no wait changes.
       schema: {type: integer}
   responses:
     Outcome:
@@ -261,7 +261,7 @@ components:
         error: {$ref: "#/components/schemas/Error"}
     Reason:
       type: string
-      enum: [overloaded, deadline_infeasible, rate_limited, unavailable, stream_paused, storage_full]
+      enum: [overloaded, deadline_infeasible, rate_limited, unavailable, stream_paused, storage_full, resend_expired]
     Error:
       type: object
       additionalProperties: false
@@ -269,5 +269,5 @@ components:
       properties:
         code:
           type: string
-          description: A Reason, or one of invalid_request, unauthenticated, forbidden, unknown_stream, not_found, conflict and payload_too_large.
+          description: A Reason, or one of invalid_request, unauthenticated, forbidden, unknown_stream, not_found, conflict, payload_too_large and unsupported_encoding.
         message: {type: string, description: Names the cause.}

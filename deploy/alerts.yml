@@ -122,6 +122,13 @@ groups:
           summary: "Retained outcomes take {{ $value | humanizePercentage }} of their memory on log node {{ $labels.instance }}"
           runbook: docs/monitoring.md#vireomemoryfilling
 
+      - alert: VireoCertificateExpiring
+        expr: vireo_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          runbook: docs/monitoring.md#vireocertificateexpiring
+
       - alert: VireoSinkFallingBehind
         expr: max by (cell, sink) (min_over_time(vireo_sink_lag_effects[5m])) > 1e6
         labels: {severity: ticket}

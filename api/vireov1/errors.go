@@ -10,6 +10,9 @@ const (
 	CodeStorageFull        = "storage_full"
 )
 
+// CodeResendExpired comes with a STATUS_UNKNOWN that no further resend can resolve.
+const CodeResendExpired = "resend_expired"
+
 // Error codes of STATUS_ERROR.
 const (
 	CodeInvalidRequest  = "invalid_request"
@@ -19,6 +22,8 @@ const (
 	CodeNotFound        = "not_found"
 	CodeConflict        = "conflict"
 	CodePayloadTooLarge = "payload_too_large"
+	// CodeUnsupportedEncoding occurs only over HTTP.
+	CodeUnsupportedEncoding = "unsupported_encoding"
 )
 
 // Error codes of a failed outcome.

@@ -525,7 +525,10 @@ type Reply struct {
 	Duplicate bool `protobuf:"varint,7,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// The gateway resent the call after a leader change, so the original of a
 	// duplicate may be this call itself.
-	Resent        bool `protobuf:"varint,8,opt,name=resent,proto3" json:"resent,omitempty"`
+	Resent bool `protobuf:"varint,8,opt,name=resent,proto3" json:"resent,omitempty"`
+	// The name of the request, set with request_id. A caller checks it against its call.
+	Stream        string `protobuf:"bytes,9,opt,name=stream,proto3" json:"stream,omitempty"`
+	Key           string `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +617,20 @@ func (x *Reply) GetResent() bool {
 		return x.Resent
 	}
 	return false
+}
+
+func (x *Reply) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *Reply) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 // RequestID never recurs. Each leader counts its sequences from a random 63-bit number.
@@ -913,7 +930,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vstage_names\x18\x01 \x03(\tR\n" +
 	"stageNames\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xa2\x02\n" +
+	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xcc\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x122\n" +
@@ -924,7 +941,10 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vdeadline_us\x18\x06 \x01(\x03R\n" +
 	"deadlineUs\x12\x1c\n" +
 	"\tduplicate\x18\a \x01(\bR\tduplicate\x12\x16\n" +
-	"\x06resent\x18\b \x01(\bR\x06resent\"O\n" +
+	"\x06resent\x18\b \x01(\bR\x06resent\x12\x16\n" +
+	"\x06stream\x18\t \x01(\tR\x06stream\x12\x10\n" +
+	"\x03key\x18\n" +
+	" \x01(\tR\x03key\"O\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +

@@ -1,11 +1,14 @@
 package main
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +34,8 @@ func newGatewayCommand() *cobra.Command {
 		Short: "Run a gateway, which serves HTTP and gRPC to clients on one port",
 		Long: "Run a gateway, which serves HTTP and gRPC to clients on one port.\n\n" +
 			"A loopback address is served without TLS, and any other with TLS.\n" +
-			"SIGTERM drains the gateway: it finishes its open calls and then exits.",
+			"SIGTERM drains the gateway: it finishes its open calls and then exits.\n" +
+			"The TLS certificate is reloaded on SIGHUP, and within 5 s of a change to its file.",
 		Example: "  vireo gateway --cluster-dir /etc/vireo/gateway --name gateway-1 --listen :8443",
 		Args:    cobra.NoArgs,
 	}
@@ -43,7 +47,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "serve a non-loopback address without TLS, for use behind a TLS proxy")
 	flags.DurationVar(&options.CommitTimeout, "commit-timeout", gateway.DefaultCommitTimeout, "time until a call without a reply from a leader is answered as unknown")
 	flags.DurationVar(&options.LateMargin, "late-margin", gateway.DefaultLateMargin, "network round trip to HTTP clients; an outcome with less time left is late")
-	flags.DurationVar(&options.DrainDelay, "drain-delay", gateway.DefaultDrainDelay, "time after SIGTERM in which /readyz fails but new calls are still served")
+	flags.DurationVar(&options.DrainDelay, "drain-delay", gateway.DefaultDrainDelay, "time after SIGTERM in which /readyz fails but new connections are still accepted")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout, "time to wait for open calls after --drain-delay")
 	command.MarkFlagsMutuallyExclusive("tls-certificate", "allow-plaintext")
 
@@ -51,7 +55,9 @@ func newGatewayCommand() *cobra.Command {
 		if min(options.CommitTimeout, options.LateMargin, options.DrainDelay, options.DrainTimeout) <= 0 {
 			return errors.New("--commit-timeout, --late-margin, --drain-delay and --drain-timeout must be positive")
 		}
-		ctx := command.Context()
+		ctx, reloadSignals := command.Context(), make(chan os.Signal, 1)
+		signal.Ignore(syscall.SIGHUP) // undoes main's use of it
+		signal.Notify(reloadSignals, syscall.SIGHUP)
 		return node.runNode(ctx, pki.RoleGateway, func(environment nodeEnvironment) error {
 			goruntime.Tune(gatewayThreads, gatewayHugePageBytes)
 			heap.reserve(ctx)
@@ -63,11 +69,13 @@ func newGatewayCommand() *cobra.Command {
 				*certificatePath = filepath.Join(node.clusterDirectory, config.ServerCertificateFileName)
 			}
 			if *certificatePath != "" {
-				certificate, err := tls.LoadX509KeyPair(*certificatePath, *certificatePath)
+				certificate, err := pki.LoadServerCertificate(*certificatePath)
 				if err != nil {
 					return fmt.Errorf("load the TLS certificate for %s: %w", *address, err)
 				}
-				options.Certificate = &certificate
+				options.GetCertificate = certificate.Get
+				registerExpiry(environment.Registry, "server", func() time.Time { return certificate.Get().Leaf.NotAfter })
+				go certificate.Watch(ctx, reloadSignals, environment.Logger)
 			}
 			options.Name, options.Cells, options.Dialer = environment.Name, environment.Cells, environment.Dialer
 			options.Dialer.DialSocket = rawio.Dial

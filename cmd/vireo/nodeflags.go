@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -78,6 +79,8 @@ func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(node
 		Registry:  prometheus.NewRegistry(),
 		Readiness: new(metrics.Readiness),
 	}
+	registerExpiry(environment.Registry, "node", func() time.Time { return loaded.Credentials.Certificate.Leaf.NotAfter })
+	registerExpiry(environment.Registry, "authority", func() time.Time { return loaded.Credentials.AuthorityExpiry })
 	if node.metrics.Address != "" {
 		server, err := node.startMetricsServer(ctx, environment)
 		if err != nil {
@@ -104,4 +107,11 @@ func (node *nodeFlags) startMetricsServer(ctx context.Context, environment nodeE
 		return nil, fmt.Errorf("--metrics-listen: %w", err)
 	}
 	return server, nil
+}
+
+func registerExpiry(registry *prometheus.Registry, certificateName string, getExpiry func() time.Time) {
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "vireo_certificate_expiry_timestamp_seconds", Help: "When a certificate that this node uses expires, in Unix time.",
+		ConstLabels: prometheus.Labels{"certificate": certificateName},
+	}, func() float64 { return float64(getExpiry().Unix()) }))
 }

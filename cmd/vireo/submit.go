@@ -101,6 +101,10 @@ func (call *callFlags) run(command *cobra.Command, send func(*client.Client, con
 		encoder := json.NewEncoder(command.OutOrStdout())
 		encoder.SetIndent("", "  ")
 		err = encoder.Encode(convertAnswer(call.request.Stream, answer, cluster.ListStageNames()))
+		if answer.Late && !answer.CompletedLate && answer.Duplicate {
+			fmt.Fprintln(command.ErrOrStderr(), `The request completed on time ("completed_late": false). "late" describes this delivery, `+
+				"which is not known to be within the deadline of the key's first submission.")
+		}
 	case answer.Status == client.StatusAccepted && callError == nil:
 		return fmt.Errorf("request %q is accepted and has no result yet", answer.Key)
 	default:

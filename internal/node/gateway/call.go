@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/slot"
 )
 
@@ -38,7 +40,9 @@ type call struct {
 	deadline time.Duration
 	// startedAt is when the deadline began, on the gateway's clock.
 	startedAt time.Duration
-	transit   time.Duration
+	// receivedAt is when this attempt reached the gateway's machine.
+	receivedAt time.Duration
+	transit    time.Duration
 
 	tag uint64
 	// isAdmitted means that the call has been charged to the admission gate.
@@ -49,11 +53,13 @@ type call struct {
 	isAccepted, isDuplicate bool
 	holdsLookupSlot         bool
 	isFinished              bool
+	// isRetryFutile means that the same call would get the same refusal, or unknown, at any later time.
+	isRetryFutile bool
 	// acceptedID is set with isAccepted.
 	acceptedID *pb.RequestID
 }
 
-// newCall validates message, which the gateway read at receivedAt.
+// newCall validates message, which arrived at receivedAt.
 func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Duration) (*call, *pb.Error) {
 	request := message.GetRequest()
 	if cause := pb.CheckRequestLimits(request.GetStream(), request.GetKey(), request.GetType(), len(request.GetPayload())); cause != nil {
@@ -70,7 +76,7 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 		clientTag: message.Tag, route: g.routes[0], stream: stream, key: request.Key,
 		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend,
 		deadline:  fromMicroseconds(stream.DeadlineUs),
-		startedAt: receivedAt - fromMicroseconds(message.ElapsedUs),
+		startedAt: receivedAt - fromMicroseconds(message.ElapsedUs), receivedAt: receivedAt,
 	}
 	if len(g.routes) > 1 {
 		c.route = g.routes[slot.Hash(request.Stream, request.Key).FindCell(len(g.routes))]
@@ -123,6 +129,22 @@ func (c *call) canBeRefused() bool { return c.isSubmission && !c.isResend && !c.
 
 func (c *call) isTighterThanAllowed() bool {
 	return c.deadline < fromMicroseconds(c.stream.MinDeadlineUs)
+}
+
+// mayHaveExpired reports whether an earlier attempt can have finished and left the store
+// by the time that this one reaches the leader. Accepting it then would run the request
+// twice. Half of the retention is the margin for the way to the leader.
+func (c *call) mayHaveExpired(now time.Duration) bool {
+	return !c.canBeRefused() && now-c.startedAt >= c.getRetention()/2
+}
+
+func (c *call) getRetention() time.Duration {
+	return cmp.Or(fromMicroseconds(c.stream.RetentionUs), config.DefaultRetention)
+}
+
+func (c *call) describeExpiry() *pb.Error {
+	return &pb.Error{Code: pb.CodeResendExpired, Message: fmt.Sprintf(
+		"the key is not stored, but more than half of the stream's retention of %v has passed since the first attempt, which may have run and expired", c.getRetention())}
 }
 
 // describeRefusal returns the message for a refusal code.

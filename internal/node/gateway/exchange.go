@@ -130,7 +130,7 @@ func (e *exchange) receiveCalls() error {
 			}
 		}
 		if batch.Ping != 0 {
-			e.ping.Store(batch.Ping)
+			e.ping.CompareAndSwap(0, batch.Ping) // the oldest one shows how long the gateway was slow
 			e.replies.Wake()
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -31,6 +30,7 @@ import (
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/grpccodec"
 	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/sys/rawio"
 )
 
 // The defaults of the durations in Options.
@@ -50,9 +50,10 @@ const (
 	// response or answer a keepalive.
 	clientTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
-	// finalReplyTimeout is how long a drain that has timed out waits for its
-	// last replies to be written.
-	finalReplyTimeout = 500 * time.Millisecond
+	maxStartDelay = 250 * time.Millisecond
+	// minPingInterval is below any usual keepalive setting. gRPC's default of
+	// 5 minutes disconnects clients that ping more often.
+	minPingInterval = 100 * time.Millisecond
 )
 
 // Options configures a Gateway. A duration of 0 selects its default.
@@ -60,9 +61,9 @@ type Options struct {
 	Name   string
 	Cells  []config.Cell
 	Dialer transport.Dialer
-	// Certificate turns TLS on. Without it, Serve accepts only a loopback
-	// listener, unless AllowPlaintext is set.
-	Certificate    *tls.Certificate
+	// GetCertificate turns TLS on, and is called for each handshake. Without it,
+	// Serve accepts only a loopback listener, unless AllowPlaintext is set.
+	GetCertificate func() *tls.Certificate
 	AllowPlaintext bool
 	// CommitTimeout is how long a call waits for a leader's first reply before
 	// it is answered as unknown.
@@ -70,7 +71,7 @@ type Options struct {
 	// LateMargin is the time allowed for the network between an HTTP client and
 	// the gateway, both ways.
 	LateMargin time.Duration
-	// DrainDelay is how long a draining gateway still takes new calls, so that
+	// DrainDelay is how long a draining gateway still accepts connections, so that
 	// clients and load balancers can move away first.
 	DrainDelay time.Duration
 	// DrainTimeout is how long it then waits for the outcomes of open calls.
@@ -87,12 +88,13 @@ type Gateway struct {
 	routes   []*route
 	metrics  *gatewayMetrics
 	catalogs *catalogStore
-	stalls   stallMonitor
 	timeline timelineCache
 
 	bufferedBytes atomic.Int64
 	refusalCount  atomic.Int64
 	isDraining    atomic.Bool
+	// hasRecentRequest is set by each HTTP request during a drain.
+	hasRecentRequest atomic.Bool
 	// closing is closed when the gateway stops taking new calls, and expired
 	// when it stops waiting for open ones.
 	closing, expired chan struct{}
@@ -125,7 +127,7 @@ func IsLoopback(listener net.Listener) bool {
 // Serve serves clients on listener until ctx is cancelled, then drains.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer func() { _ = listener.Close() }()
-	if g.options.Certificate == nil && !g.options.AllowPlaintext && !IsLoopback(listener) {
+	if g.options.GetCertificate == nil && !g.options.AllowPlaintext && !IsLoopback(listener) {
 		return fmt.Errorf("%s is not a loopback address, so it needs TLS", listener.Addr())
 	}
 	// The links to the cells outlive ctx, because the drain needs them.
@@ -133,50 +135,42 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer closeLinks()
-	tasks.Go(func() { g.stalls.run(linkContext, g.getTime) })
 	for _, route := range g.routes {
 		tasks.Go(func() { route.run(linkContext) })
 	}
 
-	splitter := newSplitter(linkContext, listener, g.options.Certificate)
+	rawio.ReserveDescriptors(maxConnections)
+	if err := rawio.EnableTimestamps(listener); err != nil {
+		g.options.Logger.Warn("the late flag of HTTP responses will omit the time that requests wait in their sockets", "error", err)
+	}
+	g.waitForLeaders(ctx)
+	splitter := g.newSplitter(linkContext, listener)
 	httpServer, grpcServer := g.newHTTPServer(), g.newGRPCServer()
 	tasks.Go(func() { _ = httpServer.Serve(splitter.http) })
 	tasks.Go(func() { _ = grpcServer.Serve(splitter.grpc) })
 	tasks.Go(func() { splitter.run(linkContext) })
-	g.options.Logger.Info("serving clients", "address", listener.Addr(), "tls", g.options.Certificate != nil)
+	g.options.Logger.Info("serving clients", "address", listener.Addr(), "tls", g.options.GetCertificate != nil)
 
 	<-ctx.Done()
-	g.options.Logger.Info("draining")
-	g.isDraining.Store(true)
-	httpServer.SetKeepAlivesEnabled(false)
-	time.Sleep(g.options.DrainDelay)
-	close(g.closing)
-	_ = listener.Close()
-	g.stopServers(linkContext, httpServer, grpcServer)
+	g.drain(linkContext, listener, httpServer, grpcServer)
 	return nil
 }
 
-// stopServers waits for the open calls, for at most DrainTimeout.
-func (g *Gateway) stopServers(ctx context.Context, httpServer *http.Server, grpcServer *grpc.Server) {
-	expiry := time.AfterFunc(g.options.DrainTimeout, func() {
-		g.options.Logger.Warn("the drain timed out; clients read the remaining outcomes from another gateway")
-		close(g.expired)
-	})
-	defer expiry.Stop()
-	ctx, cancel := context.WithTimeout(ctx, g.options.DrainTimeout+finalReplyTimeout)
+// waitForLeaders leaves the first connections in the listen queue until their calls can be
+// admitted, because a proxy without health checks sends them as soon as the port is open.
+func (g *Gateway) waitForLeaders(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxStartDelay)
 	defer cancel()
-	defer context.AfterFunc(ctx, grpcServer.Stop)()
-	var servers sync.WaitGroup
-	servers.Go(grpcServer.GracefulStop)
-	if errors.Is(httpServer.Shutdown(ctx), context.DeadlineExceeded) {
-		_ = httpServer.Close()
+	for ctx.Err() == nil && g.getState() != pb.GatewayState_GATEWAY_STATE_SERVING {
+		time.Sleep(time.Millisecond)
 	}
-	servers.Wait()
 }
 
 func (g *Gateway) newHTTPServer() *http.Server {
 	return &http.Server{
 		Handler:           g.newHTTPHandler(),
+		ConnContext:       addConnection,
+		ConnState:         observeConnectionState,
 		ReadHeaderTimeout: clientTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    16 << 10,
@@ -192,6 +186,7 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 		grpc.StaticConnWindowSize(4*grpcWindowBytes),
 		grpc.MaxConcurrentStreams(256),
 		grpc.ConnectionTimeout(clientTimeout),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: clientTimeout, Timeout: clientTimeout, MaxConnectionIdle: idleTimeout}),
 	)
 	pb.RegisterRequestsServer(server, requestsService{gateway: g})

@@ -121,7 +121,7 @@ func newStallFreeClock() func() time.Duration {
 		mutex.Lock()
 		defer mutex.Unlock()
 		now := time.Now()
-		elapsed, readAt = elapsed+min(now.Sub(readAt), stallThreshold), now
+		elapsed, readAt = elapsed+min(now.Sub(readAt), 20*time.Millisecond), now
 		return elapsed
 	}
 }

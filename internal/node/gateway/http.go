@@ -45,6 +45,10 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 		g.writeError(response, http.StatusNotFound, newInvalidError("no such endpoint; submit with POST /v1/streams/{stream}/requests"))
 	})
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if g.isDraining.Load() {
+			g.hasRecentRequest.Store(true)
+		}
+		g.closeIfDraining(response)
 		// The server reads a body even if the handler does not.
 		if request.ContentLength != 0 {
 			_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(clientTimeout))

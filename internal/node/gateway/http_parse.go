@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -27,6 +28,8 @@ type httpCall struct {
 	// the request turns out to be a duplicate.
 	isTimed      bool
 	hasSizeBytes bool
+	// writtenKey is the key as the client wrote it, which may be quoted.
+	writtenKey string
 }
 
 // parseHTTPCall reads everything but the body. The message has its stream, key
@@ -37,17 +40,22 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 	parsed := httpCall{message: message, isTimed: message.Resend, hasSizeBytes: query.Has("size_bytes")}
 	allowed := listGetParameters()
 	if isGet {
-		message.Request.Key = request.PathValue("key")
+		parsed.writtenKey = request.PathValue("key")
 	} else {
 		allowed = listSubmitParameters()
-		message.Request.Key = request.Header.Get("Idempotency-Key")
+		parsed.writtenKey = request.Header.Get("Idempotency-Key")
 		message.Request.Traceparent = request.Header.Get("Traceparent")
 	}
-	if message.Request.Key == "" && !isGet {
+	message.Request.Key = unquoteKey(parsed.writtenKey)
+	if parsed.writtenKey == "" && !isGet {
 		if message.Resend {
 			return parsed, newInvalidError("elapsed_ms marks a resend, which needs the Idempotency-Key of the first attempt")
 		}
-		message.Request.Key, parsed.isTimed = rand.Text(), true
+		parsed.writtenKey, parsed.isTimed = rand.Text(), true
+		message.Request.Key = parsed.writtenKey
+	}
+	if cause := checkHeaders(request.Header); cause != nil && !isGet {
+		return parsed, cause
 	}
 	if err != nil {
 		return parsed, newInvalidError("the query is malformed: %v", err)
@@ -64,6 +72,19 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 		}
 	}
 	return parsed, nil
+}
+
+func checkHeaders(header http.Header) *pb.Error {
+	if count := len(header["Idempotency-Key"]); count > 1 {
+		return newInvalidError("header Idempotency-Key is given %d times", count)
+	}
+	for _, encoding := range header["Content-Encoding"] {
+		if encoding != "" && !strings.EqualFold(encoding, "identity") {
+			return &pb.Error{Code: pb.CodeUnsupportedEncoding, Message: fmt.Sprintf(
+				"Content-Encoding is %.40q, but the stages receive the body as it is; send it unencoded, or omit the header", encoding)}
+		}
+	}
+	return nil
 }
 
 // setParameter returns "", or a description of the values that name accepts.

@@ -29,8 +29,8 @@ func (g *Gateway) serveGet(response http.ResponseWriter, request *http.Request) 
 }
 
 func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request, isGet bool) {
-	readAt := g.getTime()
-	arrivedAt := g.stalls.getEarliestArrival(readAt)
+	connection := getConnection(request)
+	arrivedAt := connection.getArrivalTime()
 	parsed, parseError := parseHTTPCall(request, isGet)
 	message := parsed.message
 	message.TransitUs = g.options.LateMargin.Microseconds()
@@ -43,29 +43,34 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	if cause == nil && !isGet {
 		cause = g.receivePayload(response, request, parsed)
 	}
+	if cause == nil {
+		cause = g.findStoredKey(request, token, parsed)
+	}
 	var c *call
 	if cause == nil {
-		c, cause = g.newCall(token, message, readAt)
+		c, cause = g.newCall(token, message, arrivedAt)
 	}
 	if cause.GetCode() == pb.CodePayloadTooLarge && request.Header.Get("Expect") == "" {
 		// Many clients read no response until they have sent the whole body.
 		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
 	}
 	if cause != nil {
-		g.writeReply(response, message.Request, newLocalReply(message, cause), nil)
+		g.writeReply(response, message.Request, newLocalReply(message, cause), delivery{})
 		return
 	}
 
 	name := &pb.Request{Stream: message.Request.Stream, Key: message.Request.Key}
-	startedAt := arrivedAt - fromMicroseconds(message.ElapsedUs)
 	isTimed := parsed.isTimed
 	reply := g.waitForReply(request, c)
 	if cause := g.checkAccess(authorization, name.Stream); cause != nil && reply.Outcome != nil {
 		reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause} // revoked while the call waited
 	}
 	isTimed = isTimed || !isGet && !reply.Duplicate
-	g.writeReply(response, name, reply, func() (isLate bool) {
-		return !isTimed || g.getTime()-startedAt+g.options.LateMargin > fromMicroseconds(reply.DeadlineUs)
+	g.writeReply(response, name, reply, delivery{
+		connection: connection, isRetryFutile: c.isRetryFutile,
+		isLate: func() bool {
+			return !isTimed || g.getTime()-c.startedAt+g.options.LateMargin > fromMicroseconds(reply.DeadlineUs)
+		},
 	})
 }
 

@@ -18,15 +18,22 @@ type errorDocument struct {
 	Error answerjson.Error `json:"error"`
 }
 
-// writeReply answers an HTTP call. isLate judges an outcome by the time at
-// which it is called.
-func (g *Gateway) writeReply(response http.ResponseWriter, name *pb.Request, reply *pb.Reply, isLate func() bool) {
+// delivery is what a response says beyond its reply. It is zero for a call that did not reach its route.
+type delivery struct {
+	connection *clientConn
+	// isLate judges an outcome by the time at which it is called.
+	isLate        func() bool
+	isRetryFutile bool
+}
+
+// writeReply answers an HTTP call.
+func (g *Gateway) writeReply(response http.ResponseWriter, name *pb.Request, reply *pb.Reply, delivery delivery) {
 	statusCode := getStatusCode(reply)
 	if reply.Status == pb.Status_STATUS_ERROR {
 		g.writeError(response, statusCode, reply.Error)
 		return
 	}
-	if reply.Status == pb.Status_STATUS_REFUSED || reply.Status == pb.Status_STATUS_UNKNOWN {
+	if (reply.Status == pb.Status_STATUS_REFUSED || reply.Status == pb.Status_STATUS_UNKNOWN) && !delivery.isRetryFutile {
 		response.Header().Set("Retry-After", "1")
 	}
 	var stageNames []string
@@ -34,19 +41,12 @@ func (g *Gateway) writeReply(response http.ResponseWriter, name *pb.Request, rep
 		stageNames = current.stageNames
 	}
 	document := answerjson.NewDocument(name.Stream, name.Key, reply, stageNames)
-	markLate := func() (hasChanged bool) {
-		if hasChanged = document.Outcome != nil && !document.Late && isLate(); hasChanged {
-			document.Late = true
+	if document.Outcome != nil && !document.Late {
+		if document.Late = delivery.isLate(); !document.Late {
+			delivery.connection.isLate = delivery.isLate
 		}
-		return hasChanged
 	}
-	markLate()
-	body := encodeJSON(document)
-	// The verdict must hold at the write, and encoding a large result takes time.
-	if markLate() {
-		body = encodeJSON(document)
-	}
-	g.writeBody(response, statusCode, body)
+	g.writeBody(response, statusCode, encodeJSON(document))
 }
 
 func getStatusCode(reply *pb.Reply) int {
@@ -79,6 +79,8 @@ func getErrorStatusCode(cause *pb.Error) int {
 		return http.StatusConflict
 	case pb.CodePayloadTooLarge:
 		return http.StatusRequestEntityTooLarge
+	case pb.CodeUnsupportedEncoding:
+		return http.StatusUnsupportedMediaType
 	case pb.CodeUnavailable:
 		return http.StatusServiceUnavailable
 	default:
@@ -87,8 +89,11 @@ func getErrorStatusCode(cause *pb.Error) int {
 }
 
 func (g *Gateway) writeError(response http.ResponseWriter, statusCode int, cause *pb.Error) {
-	if statusCode == http.StatusUnauthorized {
+	switch statusCode {
+	case http.StatusUnauthorized:
 		response.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusUnsupportedMediaType:
+		response.Header().Set("Accept-Encoding", "identity")
 	}
 	g.writeBody(response, statusCode, encodeJSON(errorDocument{answerjson.Error{Code: cause.GetCode(), Message: cause.GetMessage()}}))
 }
@@ -107,6 +112,7 @@ func (g *Gateway) writeBody(response http.ResponseWriter, statusCode int, body [
 		timeout = congestedWriteTimeout
 	}
 	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(timeout))
+	g.closeIfDraining(response)
 	header := response.Header()
 	header.Set("Content-Type", "application/json")
 	header.Set("Content-Length", strconv.Itoa(len(body)))

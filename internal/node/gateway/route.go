@@ -22,6 +22,8 @@ const (
 	maxWaitingLookupBytes  = 64 << 20
 	submissionOverheadSize = 512
 	maxFrameBytes          = 1 << 20
+	// A call that has waited in the gateway for its deadline over backlogDivisor is in a backlog.
+	backlogDivisor = 10
 )
 
 // route holds the open calls of one cell, and sends them to its leader.
@@ -139,6 +141,9 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 		PayloadBytes: len(c.request.Payload), Remaining: remaining, IsResend: c.isResend,
 	})
 	c.isAdmitted = refusalCode == ""
+	if refusalCode == pb.CodeDeadlineInfeasible && now-c.receivedAt > c.deadline/backlogDivisor {
+		return pb.CodeOverloaded // the cause is the gateway's backlog, not the document
+	}
 	return refusalCode
 }
 
@@ -146,7 +151,7 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 func (r *route) declineLocked(c *call, code string, now time.Duration) {
 	reply := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: code, Message: c.describeRefusal(code)}}
 	if c.canBeRefused() {
-		reply.Status = pb.Status_STATUS_REFUSED
+		reply.Status, c.isRetryFutile = pb.Status_STATUS_REFUSED, code == pb.CodeDeadlineInfeasible
 		r.gateway.refusalCount.Add(1)
 		r.refusals.recordRefusal(now, c.stream.index, code)
 	}
@@ -193,7 +198,7 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	case c.request == nil:
 		submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_GET
 		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
-	case c.isAdmitted:
+	case c.isAdmitted && !c.mayHaveExpired(now):
 		submission.DeadlineUs = c.deadline.Microseconds()
 		submission.RemainingUs = (c.startedAt + c.deadline - now).Microseconds()
 		submission.TransitUs = (c.transit + r.gate.RoundTrip()).Microseconds()
@@ -269,6 +274,12 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 		reply.Duplicate, reply.Resent = c.isDuplicate, c.isResent
 		if reply.Status == pb.Status_STATUS_REFUSED && (c.isResend || c.isResent) {
 			reply.Status = pb.Status_STATUS_UNKNOWN
+		}
+		if reply.Status == pb.Status_STATUS_UNKNOWN && c.request != nil && c.mayHaveExpired(now) {
+			reply.Error, c.isRetryFutile = c.describeExpiry(), true
+		}
+		if reply.RequestId != nil {
+			reply.Stream, reply.Key = c.stream.Name, c.key
 		}
 		if reply.Status != pb.Status_STATUS_ACCEPTED || !c.waitForOutcome {
 			r.finishLocked(c, reply, now)

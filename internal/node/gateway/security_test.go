@@ -84,7 +84,7 @@ func TestTLSServesBothProtocolsAndRejectsPlaintext(t *testing.T) {
 	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(bundle, bundle)
 	require.NoError(t, err)
-	g := cluster.startGateway(Options{Certificate: &certificate})
+	g := cluster.startGateway(Options{GetCertificate: func() *tls.Certificate { return &certificate }})
 	if answer := g.post("", "k", "x"); answer.statusCode != http.StatusBadRequest || !strings.Contains(answer.body, "https://") {
 		t.Errorf("plaintext got %d %s", answer.statusCode, answer.body)
 	}

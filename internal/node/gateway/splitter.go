@@ -9,10 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"example.com/vireo/internal/protocol/transport"
-	"example.com/vireo/internal/sys/rawio"
 )
 
 const (
@@ -27,57 +24,83 @@ const (
 // than its net/http adapter.
 type splitter struct {
 	listener   net.Listener
+	tlsConfig  *tls.Config // nil for plaintext
+	getTime    func() time.Duration
 	http, grpc *transport.QueueListener
 }
 
-func newSplitter(ctx context.Context, listener net.Listener, certificate *tls.Certificate) *splitter {
-	listener = netutil.LimitListener(rawio.Listener{Listener: listener}, maxConnections)
-	if certificate != nil {
-		listener = tls.NewListener(listener, &tls.Config{
-			MinVersion:   tls.VersionTLS12,
-			Certificates: []tls.Certificate{*certificate},
+func (g *Gateway) newSplitter(ctx context.Context, listener net.Listener) *splitter {
+	s := &splitter{
+		listener: listener, getTime: g.getTime,
+		http: transport.NewQueueListener(ctx, listener.Addr()), grpc: transport.NewQueueListener(ctx, listener.Addr()),
+	}
+	if getCertificate := g.options.GetCertificate; getCertificate != nil {
+		s.tlsConfig = &tls.Config{
+			MinVersion:     tls.VersionTLS12,
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil },
 			// The server's order decides: browsers and curl offer both protocols
 			// and get HTTP/1.1, while gRPC clients offer only h2.
 			NextProtos: []string{"http/1.1", "h2"},
-		})
+		}
 	}
-	return &splitter{listener: listener, http: transport.NewQueueListener(ctx, listener.Addr()), grpc: transport.NewQueueListener(ctx, listener.Addr())}
+	return s
 }
 
 // run returns once the listener is closed and ctx is cancelled.
 func (s *splitter) run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	slots := make(chan struct{}, maxConnections)
 	for {
-		connection, err := s.listener.Accept()
-		switch {
-		case errors.Is(err, net.ErrClosed):
+		select {
+		case slots <- struct{}{}:
+		case <-ctx.Done():
 			return
-		case err != nil:
-			time.Sleep(acceptRetryDelay) // for example, out of file descriptors
-		default:
-			tasks.Go(func() { s.routeConnection(ctx, connection) })
 		}
+		connection, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			<-slots
+			time.Sleep(acceptRetryDelay) // for example, out of file descriptors
+			continue
+		}
+		tasks.Go(func() { s.routeConnection(ctx, newTimedSocket(connection, s.getTime, func() { <-slots })) })
 	}
 }
 
-func (s *splitter) routeConnection(ctx context.Context, connection net.Conn) {
-	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	prefix := make([]byte, len(http2Prefix))
-	_ = connection.SetDeadline(time.Now().Add(clientTimeout))
-	if _, err := io.ReadFull(connection, prefix); err != nil {
+func (s *splitter) routeConnection(ctx context.Context, socket *timedSocket) {
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	connection, err := s.readPrefix(ctx, socket)
+	if err != nil {
 		rejectPlaintext(err)
-		_ = connection.Close()
+		_ = socket.Close()
 		return
 	}
-	_ = connection.SetDeadline(time.Time{})
 	destination := s.http
-	if string(prefix) == http2Prefix {
+	if string(connection.prefix) == http2Prefix {
 		destination = s.grpc
 	}
-	if !destination.Offer(ctx, &prefixedConn{Conn: connection, prefix: prefix}) {
+	if !destination.Offer(ctx, connection) {
 		_ = connection.Close()
 	}
+}
+
+func (s *splitter) readPrefix(ctx context.Context, socket *timedSocket) (*clientConn, error) {
+	connection := &clientConn{Conn: socket, socket: socket, prefix: make([]byte, len(http2Prefix))}
+	_ = socket.SetDeadline(time.Now().Add(clientTimeout))
+	if s.tlsConfig != nil {
+		secured := tls.Server(socket, s.tlsConfig)
+		if err := secured.HandshakeContext(ctx); err != nil {
+			return nil, err
+		}
+		socket.endHandshake()
+		connection.Conn = secured
+	}
+	if _, err := io.ReadFull(connection.Conn, connection.prefix); err != nil {
+		return nil, err
+	}
+	return connection, socket.SetDeadline(time.Time{})
 }
 
 // rejectPlaintext names the cause to a client that spoke plaintext to a TLS port.
@@ -86,19 +109,4 @@ func rejectPlaintext(handshakeError error) {
 		_, _ = io.WriteString(header.Conn, "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\n\r\n"+
 			`{"error":{"code":"invalid_request","message":"this gateway serves TLS; use an https:// URL"}}`+"\n")
 	}
-}
-
-// prefixedConn replays the bytes that the splitter has read.
-type prefixedConn struct {
-	net.Conn
-	prefix []byte
-}
-
-func (c *prefixedConn) Read(buffer []byte) (int, error) {
-	if len(c.prefix) == 0 {
-		return c.Conn.Read(buffer)
-	}
-	count := copy(buffer, c.prefix)
-	c.prefix = c.prefix[count:]
-	return count, nil
 }

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 )
 
 // Role is what a node may do in its cluster.
@@ -40,6 +41,8 @@ type Credentials struct {
 	Certificate tls.Certificate
 	// Roots holds the cluster's authority, and a second one during a rotation.
 	Roots *x509.CertPool
+	// AuthorityExpiry is that of the authority that signed Certificate.
+	AuthorityExpiry time.Time
 
 	bundle []byte
 }
@@ -78,7 +81,8 @@ func parseCredentials(bundle []byte) (*Credentials, error) {
 		}
 		roots.AddCert(root)
 	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots})
+	if err != nil {
 		return nil, err
 	}
 	role := ReadRole(certificate.Leaf)
@@ -86,7 +90,7 @@ func parseCredentials(bundle []byte) (*Credentials, error) {
 		return nil, fmt.Errorf("certificate %q names no role", certificate.Leaf.Subject.CommonName)
 	}
 	certificate.Certificate = certificate.Certificate[:1]
-	return &Credentials{Role: role, Certificate: certificate, Roots: roots, bundle: bundle}, nil
+	return &Credentials{Role: role, Certificate: certificate, Roots: roots, AuthorityExpiry: chains[0][len(chains[0])-1].NotAfter, bundle: bundle}, nil
 }
 
 // ReadRole returns the role in a node certificate, or "" if it has none.

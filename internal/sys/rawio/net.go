@@ -13,15 +13,3 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	}
 	return Wrap(connection), nil
 }
-
-// Listener applies Wrap to the connections that it accepts.
-type Listener struct{ net.Listener }
-
-// Accept implements net.Listener.
-func (listener Listener) Accept() (net.Conn, error) {
-	connection, err := listener.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return Wrap(connection), nil
-}

@@ -81,7 +81,7 @@ func (connection *rawConnection) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	count, err := transferBytes(connection.raw.Read, unix.SYS_READ, buffer)
+	count, err := transferBytes(connection.raw.Read, unix.SYS_READ, unsafe.Pointer(&buffer[0]), len(buffer))
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -91,7 +91,7 @@ func (connection *rawConnection) Read(buffer []byte) (int, error) {
 func (connection *rawConnection) Write(buffer []byte) (int, error) {
 	written := 0
 	for written < len(buffer) {
-		count, err := transferBytes(connection.raw.Write, unix.SYS_WRITE, buffer[written:])
+		count, err := transferBytes(connection.raw.Write, unix.SYS_WRITE, unsafe.Pointer(&buffer[written]), len(buffer)-written)
 		if err != nil {
 			return written, err
 		}
@@ -102,12 +102,12 @@ func (connection *rawConnection) Write(buffer []byte) (int, error) {
 
 // transferBytes repeats one read or write system call until it makes progress.
 // poll waits in the network poller each time that its argument returns false.
-func transferBytes(poll func(func(uintptr) bool) error, call uintptr, buffer []byte) (int, error) {
+func transferBytes(poll func(func(uintptr) bool) error, call uintptr, pointer unsafe.Pointer, lengthOrFlags int) (int, error) {
 	var count uintptr
 	var errno syscall.Errno
 	err := poll(func(descriptor uintptr) (isDone bool) {
 		for errno = unix.EINTR; errno == unix.EINTR; {
-			count, _, errno = unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+			count, _, errno = unix.RawSyscall(call, descriptor, uintptr(pointer), uintptr(lengthOrFlags))
 		}
 		return errno != unix.EAGAIN
 	})

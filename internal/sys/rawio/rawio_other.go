@@ -3,6 +3,7 @@
 package rawio
 
 import (
+	"errors"
 	"net"
 	"time"
 
@@ -33,3 +34,18 @@ func ReadThreadCPUTime() (time.Duration, error) {
 
 // Wrap returns connection.
 func Wrap(connection net.Conn) net.Conn { return connection }
+
+// EnableTimestamps is not supported.
+func EnableTimestamps(net.Listener) error { return errors.ErrUnsupported }
+
+// RefuseConnections is not supported.
+func RefuseConnections(net.Listener) error { return errors.ErrUnsupported }
+
+// ReadTimed is connection.Read, with a wait of 0.
+func ReadTimed(connection net.Conn, buffer []byte) (count int, waited time.Duration, err error) {
+	count, err = connection.Read(buffer)
+	return count, 0, err
+}
+
+// ReserveDescriptors does nothing.
+func ReserveDescriptors(int) {}

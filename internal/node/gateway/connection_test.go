@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/answerjson"
+	"example.com/vireo/internal/sys/rawio"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+func requireLinux(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs Linux socket options")
+	}
+}
+
+func dialAddress(t *testing.T, address string) net.Conn {
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(address, "http://"))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+// postOnConnection submits an empty payload without the retries of http.Client.
+func postOnConnection(t *testing.T, connection net.Conn, query, headers string) (http.Response, answerjson.Document) {
+	_, err := fmt.Fprintf(connection, "POST /v1/streams/team-a/requests?%s HTTP/1.1\r\nHost: vireo\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n%s\r\n", query, teamToken, headers)
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var document answerjson.Document
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&document))
+	return *response, document
+}
+
+func TestArrivalTimeIncludesTheWaitInTheListenQueueAndTheSocket(t *testing.T) {
+	requireLinux(t)
+	const wait = 100 * time.Millisecond
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	require.NoError(t, rawio.EnableTimestamps(listener))
+	startedAt := time.Now()
+	getTime := func() time.Duration { return time.Since(startedAt) }
+	sender := dialAddress(t, listener.Addr().String())
+	var receiver *clientConn
+	for _, location := range []string{"listen queue", "socket"} {
+		time.Sleep(wait) // the kernel also takes a moment to start its timestamps
+		sentAfter := getTime()
+		_, err = sender.Write([]byte("x"))
+		require.NoError(t, err)
+		sentBefore := getTime()
+		time.Sleep(wait)
+		if receiver == nil {
+			accepted, err := listener.Accept()
+			require.NoError(t, err)
+			socket := newTimedSocket(accepted, getTime, func() {})
+			defer socket.Close()
+			receiver = &clientConn{Conn: socket, socket: socket}
+		}
+		_, err = receiver.Read(make([]byte, 1))
+		require.NoError(t, err)
+		if arrivedAt := receiver.getArrivalTime(); arrivedAt < sentAfter-time.Millisecond || arrivedAt > sentBefore+wait/2 {
+			t.Errorf("%s: the arrival time is %v, expected %v to %v", location, arrivedAt, sentAfter, sentBefore)
+		}
+		observeConnectionState(receiver, http.StateIdle)
+	}
+}
+
+func TestIdleTimeOfAConnectionIsNotPartOfItsRequest(t *testing.T) {
+	cluster := startCluster(t, 1)
+	bundle, err := cluster.authority.IssueServer([]string{"127.0.0.1"})
+	require.NoError(t, err)
+	certificate, err := tls.X509KeyPair(bundle, bundle)
+	require.NoError(t, err)
+	g := cluster.startGateway(Options{GetCertificate: func() *tls.Certificate { return &certificate }})
+	connection := tls.Client(dialAddress(t, g.url), &tls.Config{InsecureSkipVerify: true})
+	require.NoError(t, connection.HandshakeContext(t.Context()))
+	for range 2 {
+		g.waitForDuration(time.Second)
+		_, document := postOnConnection(t, connection, "deadline_ms=1000", "")
+		require.Equal(t, "succeeded", document.Status)
+		require.False(t, document.Late)
+	}
+}
+
+func TestOutcomeThatBecomesLateBeforeItsWriteIsFlagged(t *testing.T) {
+	reply := &pb.Reply{Status: pb.Status_STATUS_FINISHED, Outcome: &pb.Outcome{}}
+	const key = `,"late":false`
+	body := encodeJSON(answerjson.NewDocument("team-a", key, reply, nil))
+	near, far := net.Pipe()
+	go func() {
+		_, _ = (&clientConn{Conn: near, isLate: func() bool { return true }}).Write(body)
+		_ = near.Close()
+	}()
+	received, err := io.ReadAll(far)
+	require.NoError(t, err)
+	require.Len(t, received, len(body))
+	var document answerjson.Document
+	require.NoError(t, json.Unmarshal(received, &document))
+	require.True(t, document.Late && !document.CompletedLate && document.Key == key, "got %s", received)
+}
+
+func TestDrainServesARequestOnAnIdleConnectionAndThenClosesIt(t *testing.T) {
+	requireLinux(t)
+	g := startCluster(t, 1).startGateway(Options{DrainDelay: time.Second, DrainTimeout: testTimeout})
+	connections := []net.Conn{dialAddress(t, g.url), dialAddress(t, g.url)}
+	expectSuccess := func(connection net.Conn, isLast bool) {
+		response, document := postOnConnection(t, connection, "", "")
+		require.Equal(t, "succeeded", document.Status)
+		require.Equal(t, isLast, response.Close)
+	}
+	expectSuccess(connections[0], false)
+	expectSuccess(connections[1], false)
+	g.drain()
+	g.waitForState(pb.GatewayState_GATEWAY_STATE_DRAINING)
+	expectSuccess(connections[0], true)
+	testwait.Until(t, "new connections are refused", func() bool {
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(g.url, "http://"))
+		return err != nil || connection.Close() != nil
+	})
+	expectSuccess(connections[1], true)
+	<-g.stopped
+}
+
+func TestRetryAfterIsSentOnlyWhereARetryCanSucceed(t *testing.T) {
+	cluster := startCluster(t, 1)
+	g := cluster.startGateway(Options{})
+	g.setRefusal(cluster.cell, pb.CodeOverloaded)
+	for query, expected := range map[string][2]string{
+		"":                    {pb.CodeOverloaded, "1"},
+		"elapsed_ms=1":        {pb.CodeOverloaded, "1"},
+		"deadline_ms=1":       {pb.CodeDeadlineInfeasible, ""},
+		"elapsed_ms=86400000": {pb.CodeResendExpired, ""},
+	} {
+		response, document := postOnConnection(t, dialAddress(t, g.url), query, "Idempotency-Key: k\r\n")
+		require.Equal(t, expected, [2]string{document.Reason, response.Header.Get("Retry-After")}, query)
+	}
+}
+
+func TestAmbiguousHeadersAreRefused(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	for headers, expected := range map[string]int{
+		"Content-Encoding: gzip\r\n":                   http.StatusUnsupportedMediaType,
+		"Content-Encoding: Identity\r\n":               http.StatusOK,
+		"Idempotency-Key: a\r\nIdempotency-Key: b\r\n": http.StatusBadRequest,
+		"Idempotency-Key: \"\"\r\n":                    http.StatusBadRequest,
+	} {
+		response, _ := postOnConnection(t, dialAddress(t, g.url), "", headers)
+		require.Equal(t, expected, response.StatusCode, headers)
+	}
+}

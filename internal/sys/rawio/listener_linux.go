@@ -1,0 +1,89 @@
+package rawio
+
+import (
+	"errors"
+	"io"
+	"math"
+	"net"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// EnableTimestamps makes the kernel record when data arrives on listener's connections,
+// including those that wait to be accepted.
+func EnableTimestamps(listener net.Listener) error {
+	return setListenerOption(listener, unix.SO_TIMESTAMPNS, 1)
+}
+
+// RefuseConnections makes the kernel refuse new connections to listener, while Accept still
+// returns the established ones. Closing a listener resets those, after their clients have
+// sent a request. It binds the listener to an interface that does not exist.
+func RefuseConnections(listener net.Listener) error {
+	return setListenerOption(listener, unix.SO_BINDTOIFINDEX, math.MaxInt32)
+}
+
+func setListenerOption(listener net.Listener, option, value int) error {
+	socket, isSocket := listener.(syscall.Conn)
+	if !isSocket {
+		return errors.ErrUnsupported
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var optionError error
+	err = raw.Control(func(descriptor uintptr) {
+		optionError = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, option, value)
+	})
+	return errors.Join(err, optionError)
+}
+
+// timestampMessage is the argument of one recvmsg call, with the buffers that it points to.
+type timestampMessage struct {
+	header  unix.Msghdr
+	vector  unix.Iovec
+	control struct {
+		header    unix.Cmsghdr
+		arrivedAt unix.Timespec
+	}
+}
+
+// ReadTimed is connection.Read, and also returns how long the data waited in the socket.
+// That is 0 unless connection comes from Wrap, and its listener had EnableTimestamps.
+func ReadTimed(connection net.Conn, buffer []byte) (count int, waited time.Duration, err error) {
+	socket, isRaw := connection.(*rawConnection)
+	if !isRaw || len(buffer) == 0 {
+		count, err = connection.Read(buffer)
+		return count, 0, err
+	}
+	message := &timestampMessage{vector: unix.Iovec{Base: &buffer[0]}}
+	message.vector.SetLen(len(buffer))
+	message.header.Iov, message.header.Control = &message.vector, (*byte)(unsafe.Pointer(&message.control))
+	message.header.SetIovlen(1)
+	message.header.SetControllen(int(unsafe.Sizeof(message.control)))
+	count, err = transferBytes(socket.raw.Read, unix.SYS_RECVMSG, unsafe.Pointer(&message.header), 0)
+	if count == 0 && err == nil {
+		return 0, 0, io.EOF
+	}
+	if message.control.header.Type == unix.SCM_TIMESTAMPNS {
+		// The kernel offers only the system time, so a step of it distorts the reads that span the step.
+		waited = max(time.Since(time.Unix(message.control.arrivedAt.Unix())), 0)
+	}
+	return count, waited, err
+}
+
+// ReserveDescriptors grows the process's descriptor table to count entries, if its limit allows.
+// Otherwise the kernel doubles it during a burst of connections, and each time Accept
+// waits for an RCU grace period, which takes tens of milliseconds.
+func ReserveDescriptors(count int) {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(uint64(count), limit.Cur))-1); err == nil {
+		_ = unix.Close(descriptor)
+	}
+}
