@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import json
+import multiprocessing
 import os
 import signal
 import urllib.error
@@ -50,7 +51,7 @@ def test_stage_that_vireo_up_starts_needs_its_token(data_directory: Path) -> Non
         urllib.request.urlopen(command[command.index("--handler-url") + 1])
 
 
-@pytest.mark.parametrize("key", ["plain", "a/b?c#d %2F", "..", "résumé 履歴書"])
+@pytest.mark.parametrize("key", ["plain", "a/b?c#d %2F", "..", "résumé 履歴書", '"a\\b"', '"q"'])
 def test_key_names_one_request_in_both_clients(
     config: vireo.Config, client: vireo.Client, key: str
 ) -> None:
@@ -63,6 +64,42 @@ def test_key_names_one_request_in_both_clients(
     assert (timed.status, timed.late, timed.request_id) == ("succeeded", False, first.request_id)
     for untimed in asyncio.run(repeat_calls()):
         assert (untimed.request_id, untimed.late) == (first.request_id, True)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_children_of_a_fork_get_their_own_answers(
+    client: vireo.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def submit_in_child(number: int) -> None:
+        for index in range(20):
+            name = f"child-{number}-{index}"
+            answer = client.submit("team", b"", type=name)
+            assert name.encode() in answer.result
+
+    # A resend would hide that an attempt got another process's answer.
+    monkeypatch.delattr("vireo._call.Call._retry")
+    client.submit("team", b"")  # leaves an idle connection
+    context = multiprocessing.get_context("fork")
+    children = [context.Process(target=submit_in_child, args=[number]) for number in range(4)]
+    for child in children:
+        child.start()
+    for child in children:
+        child.join()
+    assert [child.exitcode for child in children] == [0] * 4
+    assert client.submit("team", b"").status == "succeeded"
+
+
+def test_async_client_raises_after_a_fork(
+    config: vireo.Config, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def submit_as_child() -> None:
+        async with vireo.AsyncClient(config) as client:
+            with monkeypatch.context() as patch:
+                patch.setattr(os, "getpid", lambda: -1)
+                await client.submit("team", b"")
+
+    with pytest.raises(RuntimeError, match="fork"):
+        asyncio.run(submit_as_child())
 
 
 def test_invalid_calls_name_their_cause(config: vireo.Config, client: vireo.Client) -> None:

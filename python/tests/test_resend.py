@@ -50,6 +50,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         requests.append((self.command, self.headers["Idempotency-Key"], query))
         time.sleep(delay_s)
         if status_code:
+            key = self.headers["Idempotency-Key"] or urlsplit(self.path).path.rpartition("/")[2]
+            body = {"stream": "team", "key": key} | body
             self.send_response(status_code)
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
@@ -120,6 +122,21 @@ def test_wait_never_gets_a_later_request_with_its_key(
     gateway.steps = [ACCEPTED, create_outcome(request_id="0-2-1")]
     with pytest.raises(vireo.RequestError, match="expired"):
         submit(gateway.url)
+
+
+@pytest.mark.parametrize("name", [{"key": "other"}, {"stream": "other"}])
+def test_answer_for_another_request_is_never_returned(
+    gateway: ScriptedGateway, submit: Submit, name: dict[str, Any]
+) -> None:
+    gateway.steps = [create_outcome(result="b3RoZXI=", **name), create_outcome(result="b3du")]
+    assert submit(gateway.url).result == b"own"
+    assert "elapsed_ms" in gateway.requests[1][2]
+
+
+def test_expired_resend_ends_the_call(gateway: ScriptedGateway, submit: Submit) -> None:
+    error = {"code": "resend_expired", "message": ""}
+    gateway.steps = [DISCONNECT, (504, {"status": "unknown", "error": error}, 0)]
+    assert (submit(gateway.url).status, len(gateway.requests)) == ("unknown", 2)
 
 
 def test_refusal_for_overload_is_not_retried(gateway: ScriptedGateway, submit: Submit) -> None:

@@ -1,6 +1,7 @@
 """The asyncio client."""
 
 import asyncio
+import os
 from typing import Self, Unpack
 
 import aiohttp
@@ -12,13 +13,14 @@ from vireo._config import Config
 
 
 class AsyncClient:
-    """A client for one running event loop. Each open call uses one connection.
+    """A client for one event loop of one process. Each open call uses one connection.
 
     Cancelling a call does not withdraw its request, so pass a key if you may cancel.
     """
 
     def __init__(self, config: Config) -> None:
         self._gateways = Gateways(config)
+        self._process_id = os.getpid()
         self._urls = [url.rstrip("/") for url in config.urls]
         # With a connection limit, calls would use up their deadlines in a hidden queue.
         self._session = aiohttp.ClientSession(
@@ -36,6 +38,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Close the connections."""
+        self._check_process()
         await self._session.close()
 
     async def __aenter__(self) -> Self:
@@ -44,7 +47,13 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
+    def _check_process(self) -> None:
+        # The child shares the sockets and the event loop's selector with its parent.
+        if os.getpid() != self._process_id:
+            raise RuntimeError("this AsyncClient was created before a fork; create a new one")
+
     async def _run_call(self, call: Call) -> Answer:
+        self._check_process()
         while not isinstance(step := await self._send_attempt(call), Answer):  # noqa: ASYNC110
             await asyncio.sleep(step)
         return step

@@ -49,6 +49,8 @@ def add_key(options: GetOptions, key: str) -> SubmitOptions:
 class _Document(msgspec.Struct):
     """A gateway's response."""
 
+    stream: str | None = None
+    key: str | None = None
     status: Status | None = None
     request_id: str | None = None
     error: Error | None = None
@@ -100,6 +102,7 @@ class Call:
         _validate_arguments(payload, options)
         now = time.monotonic()
         self._gateways = gateways
+        self._stream = stream
         self._path = f"/v1/streams/{_quote_segment(stream)}/requests"
         self._payload = payload
         self._options = options
@@ -129,11 +132,12 @@ class Call:
             query["wait"] = "accept"
         if self._is_timed if self._is_read() else self._is_in_doubt:
             query["elapsed_ms"] = f"{(now - self._started_at) * 1000:.3f}"
+        written_key = _escape_key(self._key)
         if self._is_read():
-            method, path, body = "GET", f"{self._path}/{_quote_segment(self._key)}", None
+            method, path, body = "GET", f"{self._path}/{_quote_segment(written_key)}", None
         else:
             method, path, body = "POST", self._path, self._payload
-            headers["Idempotency-Key"] = self._key
+            headers["Idempotency-Key"] = written_key
             if "traceparent" in self._options:
                 headers["Traceparent"] = self._options["traceparent"]
             for name in ("size_bytes", "type", "deadline_ms"):
@@ -156,6 +160,9 @@ class Call:
         except msgspec.DecodeError:
             document = _Document()
         error = document.error or Error("unavailable", f"unexpected status {status_code}")
+        if document.status and (document.stream, document.key) != (self._stream, self._key):
+            self._is_in_doubt = True
+            return self._retry(Error("unavailable", "an answer names another stream or key"))
         if self._request_id and document.request_id not in (None, self._request_id):
             raise RequestError("not_found", "the request has expired, and its key names another")
         match document.status:
@@ -167,6 +174,8 @@ class Call:
                 return self._create_answer("refused", error)
             case "refused":
                 return self._retry(error)
+            case "unknown" if error.code == "resend_expired":
+                return self._create_answer("unknown", error)
             case None if document.error and status_code < HTTPStatus.INTERNAL_SERVER_ERROR:
                 return self._handle_request_error(error)
             case _:  # "unknown", or the response of a proxy
@@ -219,6 +228,13 @@ class Call:
             completed_late=document.completed_late,
             stages=document.stages,
         )
+
+
+def _escape_key(key: str) -> str:
+    # The gateway removes one level of quotes.
+    if not key.startswith('"'):
+        return key
+    return '"' + key.replace("\\", "\\\\").replace('"', '\\"') + '"'
 
 
 def _quote_segment(text: str) -> str:

@@ -1,5 +1,6 @@
 """The blocking client."""
 
+import os
 import ssl
 import time
 from typing import Self, Unpack
@@ -15,14 +16,13 @@ MAX_IDLE_CONNECTIONS = 64
 
 
 class Client:
-    """A blocking client that any number of threads may share."""
+    """A blocking client that any number of threads may share, and that survives a fork."""
 
     def __init__(self, config: Config) -> None:
         self._gateways = Gateways(config)
-        self._manager = urllib3.PoolManager(
-            len(config.urls), maxsize=MAX_IDLE_CONNECTIONS, ssl_context=config.create_ssl_context()
-        )
-        self._pools = [self._manager.connection_from_url(url) for url in config.urls]
+        self._ssl_context = config.create_ssl_context()
+        self._is_closed = False
+        self._pools_by_process_id: dict[int, list[urllib3.HTTPConnectionPool]] = {}
 
     def submit(self, stream: str, payload: bytes, **options: Unpack[SubmitOptions]) -> Answer:
         """Submit a request and return its answer, or raise RequestError."""
@@ -34,7 +34,8 @@ class Client:
 
     def close(self) -> None:
         """Close the connections."""
-        for pool in self._pools:
+        self._is_closed = True
+        for pool in self._pools_by_process_id.get(os.getpid(), []):
             pool.close()
 
     def __enter__(self) -> Self:
@@ -42,6 +43,20 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _get_pools(self) -> list[urllib3.HTTPConnectionPool]:
+        """Return this process's pools. A socket shared with a parent would mix their answers."""
+        if self._is_closed:
+            raise RuntimeError("the client is closed")
+        if pools := self._pools_by_process_id.get(os.getpid()):
+            return pools
+        urls = self._gateways.config.urls
+        manager = urllib3.PoolManager(
+            len(urls), maxsize=MAX_IDLE_CONNECTIONS, ssl_context=self._ssl_context
+        )
+        pools = [manager.connection_from_url(url) for url in urls]
+        # An ancestor's pools stay referenced, since closing one takes a lock that it may have held.
+        return self._pools_by_process_id.setdefault(os.getpid(), pools)
 
     def _run_call(self, call: Call) -> Answer:
         while not isinstance(step := self._send_attempt(call), Answer):
@@ -51,7 +66,7 @@ class Client:
     def _send_attempt(self, call: Call) -> Answer | float:
         attempt = call.create_attempt()
         try:
-            response = self._pools[attempt.gateway_index].urlopen(
+            response = self._get_pools()[attempt.gateway_index].urlopen(
                 attempt.method,
                 attempt.target,
                 body=attempt.body,
