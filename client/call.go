@@ -9,8 +9,11 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
-// callOverheadBytes approximates the encoded size of a call without its payload.
-const callOverheadBytes = 128
+// Upper bounds of the encoded size of a call without its strings and payload, and of a batch without its calls.
+const (
+	callOverheadBytes  = 80
+	batchOverheadBytes = 16
+)
 
 // call is one Submit or Get, over all of its attempts. It has one owner at a
 // time: the caller, a session or the resend queue. Only the owner touches the
@@ -70,10 +73,11 @@ func (c *call) copyBorrowedPayload() (hasCopied bool) {
 func (c *call) isRead() bool { return c.isGet || c.acceptedID.Load() != nil }
 
 func (c *call) getSizeBytes() int {
+	sizeBytes := callOverheadBytes + len(c.request.Stream) + len(c.request.Key)
 	if c.isRead() {
-		return callOverheadBytes
+		return sizeBytes
 	}
-	return callOverheadBytes + len(c.request.Payload)
+	return sizeBytes + len(c.request.Type) + len(c.request.Traceparent) + len(c.request.Payload)
 }
 
 // encode fills message, whose Request is allocated, with the next attempt.

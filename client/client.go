@@ -1,6 +1,6 @@
 // Package client is the Go SDK for submitting requests to a Vireo cluster.
 //
-// A Client keeps one gRPC stream to each gateway and sends concurrent calls in
+// A Client keeps one gRPC connection to each gateway and sends concurrent calls in
 // batches. It maintains these invariants:
 //
 //   - Every call gets exactly one Answer.
@@ -8,6 +8,7 @@
 //     and is never reported as refused.
 //   - A refusal for overload is never retried, and resends after an unknown
 //     draw on one budget, so the client does not amplify an overload.
+//   - An answer that names another stream or key than its call is never returned.
 //   - An outcome is late unless this process's monotonic clock proves otherwise.
 package client
 
@@ -202,33 +203,6 @@ func (c *Client) handleUndeliverable(call *call, cause *Error) {
 	default:
 		call.finish(Answer{Status: StatusRefused, Error: cause})
 	}
-}
-
-// pickSession rotates over the serving gateways. Without one it returns any
-// open session, or nil.
-func (c *Client) pickSession() *session {
-	var fallback *session
-	first := c.nextIndex.Add(1)
-	for offset := range uint64(len(c.gateways)) {
-		session := c.gateways[(first+offset)%uint64(len(c.gateways))].session.Load()
-		if session == nil {
-			continue
-		}
-		if session.isServing() {
-			return session
-		}
-		fallback = session
-	}
-	return fallback
-}
-
-func (c *Client) hasServingSession(except *session) bool {
-	for _, gateway := range c.gateways {
-		if session := gateway.session.Load(); session != nil && session != except && session.isServing() {
-			return true
-		}
-	}
-	return false
 }
 
 // describeOutage explains why no session is open.

@@ -326,7 +326,7 @@ func TestBusyGatewayMayBeSilentForLongerThanAnIdleOne(t *testing.T) {
 }
 
 func TestSlowSendQueueRefusesLargeCallsSooner(t *testing.T) {
-	s := newSession(nil, nil, nil, nil)
+	s := newSession(nil, nil, nil)
 	newLargeCall := func() *call { return newCall(Request{Payload: make([]byte, 256<<10)}, false, nil) }
 	first := newLargeCall()
 	s.add(first)
@@ -340,4 +340,20 @@ func TestSlowSendQueueRefusesLargeCallsSooner(t *testing.T) {
 	require.True(t, s.hasRoom(newCall(Request{}, false, nil)), "room for a small call")
 	s.observeQueueDelay(s.queue.TakeAll())
 	require.False(t, s.isSlow.Load())
+}
+
+func TestAnswerForAnotherRequestIsNeverReturned(t *testing.T) {
+	for _, wrong := range []*pb.Request{{Stream: "s", Key: "other"}, {Stream: "other", Key: "k"}} {
+		g := startGateway(t, func(call *pb.Call) *pb.Reply {
+			reply, name := newOutcomeReply(call), wrong
+			if call.Resend {
+				reply.Outcome.Result, name = []byte("own"), call.Request
+			}
+			reply.Stream, reply.Key = name.Stream, name.Key
+			return reply
+		})
+		answer, err := dialGateways(t, 0, g).Submit(t.Context(), Request{Stream: "s", Key: "k"})
+		require.NoError(t, err)
+		require.Equal(t, "own", string(answer.Result))
+	}
 }

@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/protocol/grpccodec"
 	"example.com/vireo/internal/protocol/pki"
 )
 
@@ -37,6 +36,8 @@ type gateway struct {
 	// session is nil unless the gateway has answered on an open stream.
 	session     atomic.Pointer[session]
 	lastFailure atomic.Pointer[Error]
+	// maxStreamBytes is how much one stream may carry; 0 until a proxy has reset one.
+	maxStreamBytes atomic.Int64
 }
 
 func newGateway(address string, config Config) (*gateway, error) {
@@ -103,13 +104,7 @@ func (g *gateway) runSession(ctx context.Context, client *Client) error {
 		return err
 	}
 	defer func() { _ = conn.Close() }()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stream, err := pb.NewRequestsClient(conn).Exchange(ctx, grpc.ForceCodecV2(grpccodec.Codec{}))
-	if err != nil {
-		return err
-	}
-	return newSession(client, g, conn, stream).run(ctx, cancel)
+	return newSession(client, g, conn).run(ctx)
 }
 
 func (g *gateway) describeFailure(err error) *Error {

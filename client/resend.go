@@ -27,6 +27,8 @@ type resendQueue struct {
 	timeout time.Duration
 	// newCallCount counts the calls that have not yet been added to the budget.
 	newCallCount atomic.Int64
+	// isActive means that the last tick saw a new call.
+	isActive atomic.Bool
 
 	mutex    sync.Mutex
 	calls    []*call
@@ -77,7 +79,9 @@ func (q *resendQueue) run(ctx context.Context, dispatch func(*call)) {
 			return
 		case <-ticker.C:
 		}
-		budget = min(maxBudget, budget+resendsPerTick+float64(q.newCallCount.Swap(0))/callsPerResend)
+		newCallCount := q.newCallCount.Swap(0)
+		q.isActive.Store(newCallCount > 0)
+		budget = min(maxBudget, budget+resendsPerTick+float64(newCallCount)/callsPerResend)
 		waiting = append(waiting, q.takeCalls(false)...)
 		now, remaining := time.Now(), waiting[:0]
 		for _, call := range waiting {

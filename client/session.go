@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,15 +35,18 @@ const (
 	maxFailoverTicks            = 25
 )
 
-// session is one Exchange stream and the calls that are open on it.
+// session is one connection to a gateway, and the calls that wait to be sent on it.
 type session struct {
 	client   *Client
 	gateway  *gateway
 	conn     *grpc.ClientConn
-	stream   pb.Requests_ExchangeClient
 	openedAt time.Time
 	// queue holds the calls that are certainly unsent.
 	queue *coalesce.Queue[*call]
+	// ctx ends with the session.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	tasks  sync.WaitGroup
 
 	state       atomic.Int32 // pb.GatewayState
 	silentTicks atomic.Int32
@@ -49,20 +54,14 @@ type session struct {
 	// isSlow means that a large call waited for maxQueueDelay since the queue was last empty.
 	isSlow      atomic.Bool
 	roundTripUs atomic.Int64
+	balance     balance
 
 	mutex    sync.Mutex
 	isClosed bool
-	lastTag  uint64
-	// sent holds the calls that the gateway may have received.
-	sent map[uint64]*call
 }
 
-func newSession(client *Client, gateway *gateway, conn *grpc.ClientConn, stream pb.Requests_ExchangeClient) *session {
-	return &session{
-		client: client, gateway: gateway, conn: conn, stream: stream, openedAt: time.Now(),
-		queue: coalesce.NewQueue[*call](batchInterval),
-		sent:  make(map[uint64]*call),
-	}
+func newSession(client *Client, gateway *gateway, conn *grpc.ClientConn) *session {
+	return &session{client: client, gateway: gateway, conn: conn, openedAt: time.Now(), queue: coalesce.NewQueue[*call](batchInterval)}
 }
 
 func (s *session) isServing() bool {
@@ -100,40 +99,29 @@ func (s *session) add(call *call) bool {
 	return !s.isClosed
 }
 
-// run serves the stream until it fails, then passes its open calls on.
-func (s *session) run(ctx context.Context, cancel context.CancelCauseFunc) error {
-	var tasks sync.WaitGroup
-	tasks.Go(func() { cancel(s.receiveReplies()) })
-	tasks.Go(func() { cancel(s.monitorGateway(ctx)) })
-	tasks.Go(func() {
-		// After io.EOF, the receiver gets the stream's status.
-		if err := s.sendCalls(ctx); !errors.Is(err, io.EOF) {
-			cancel(err)
-		}
-	})
-	tasks.Wait()
+// run serves the connection until it fails, and passes its calls on.
+func (s *session) run(ctx context.Context) error {
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	s.tasks.Go(func() { s.end(s.monitorGateway(s.ctx)) })
+	unsent, err := s.sendCalls(s.ctx)
+	s.end(err)
+	for _, call := range append(unsent, s.queue.TakeAll()...) {
+		s.client.dispatch(call)
+	}
+	s.tasks.Wait()
+	return context.Cause(s.ctx)
+}
 
-	err := context.Cause(ctx)
-	cause := s.gateway.describeFailure(err)
-	s.gateway.lastFailure.Store(cause)
-	s.gateway.session.Store(nil)
+// end takes the session out of use. The first cause counts.
+func (s *session) end(cause error) {
+	s.cancel(cause)
 	s.mutex.Lock()
-	s.isClosed = true
-	s.mutex.Unlock()
-	for _, call := range s.queue.TakeAll() {
-		s.client.dispatch(call)
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		s.isClosed = true
+		s.gateway.lastFailure.Store(s.gateway.describeFailure(context.Cause(s.ctx)))
+		s.gateway.session.Store(nil)
 	}
-	for _, call := range s.sent {
-		call.isInDoubt = true
-		if call.failureCount > 0 || call.isAbandoned.Load() {
-			s.client.resends.add(call, cause)
-			continue
-		}
-		// The first move needs no budget: it replaces load instead of adding to it.
-		call.failureCount, call.firstFailureAt = 1, time.Now()
-		s.client.dispatch(call)
-	}
-	return err
 }
 
 // silenceHistory remembers how long a gateway has been silent without having failed.
@@ -159,15 +147,16 @@ func (s *session) monitorGateway(ctx context.Context) error {
 	isolatedTicks := 0
 	var silence silenceHistory
 	for {
-		s.isPingDue.Store(true)
-		s.queue.Wake()
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticker.C:
+		if err := s.probeUntil(ctx, ticker.C); err != nil {
+			return err
 		}
 		silentTicks := s.silentTicks.Add(1)
-		canMove := s.gateway.session.Load() == s && s.client.hasServingSession(s)
+		other, otherDelay := s.client.findFastestSession(s), time.Duration(0)
+		if other != nil {
+			otherDelay = time.Duration(other.balance.delay.Load())
+		}
+		s.balance.updateWeight(otherDelay)
+		canMove := s.gateway.session.Load() == s && other != nil
 		if isUnusual := silence.observe(silentTicks); silentTicks > closeTicks || canMove && isUnusual {
 			return fmt.Errorf("no reply for %v", time.Duration(silentTicks-1)*pingInterval)
 		}
@@ -181,28 +170,56 @@ func (s *session) monitorGateway(ctx context.Context) error {
 	}
 }
 
-func (s *session) sendCalls(ctx context.Context) error {
+// probeUntil sends a ping, and further ones until the next tick if there are calls to balance.
+func (s *session) probeUntil(ctx context.Context, ticks <-chan time.Time) error {
+	for {
+		s.isPingDue.Store(true)
+		s.queue.Wake()
+		var nextProbe <-chan time.Time
+		if len(s.client.gateways) > 1 && s.client.resends.isActive.Load() {
+			nextProbe = time.After(rand.N(2 * probeInterval))
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticks:
+			return nil
+		case <-nextProbe:
+		}
+	}
+}
+
+// sendCalls returns the calls that it has taken from the queue and not sent.
+func (s *session) sendCalls(ctx context.Context) (unsent []*call, _ error) {
 	// Send encodes before it returns, so the messages are reused.
 	var messages []*pb.Call
+	var current *exchange
 	for {
 		calls, err := s.queue.Take(ctx, maxBatchBytes)
 		if err != nil {
-			return err
+			return calls, err
 		}
 		s.observeQueueDelay(calls)
+		hasPing := s.isPingDue.Swap(false)
+		if len(calls) == 0 && !hasPing {
+			continue
+		}
 		for len(messages) < len(calls) {
 			messages = append(messages, &pb.Call{Request: &pb.Request{}})
 		}
 		batch := &pb.CallBatch{Calls: messages[:len(calls)]}
-		s.encodeCalls(calls, batch.Calls)
-		if s.isPingDue.Swap(false) {
+		for current == nil || !current.addCalls(calls, batch.Calls, s.roundTripUs.Load(), cmp.Or(s.gateway.maxStreamBytes.Load(), math.MaxInt64)) {
+			if current != nil {
+				_ = current.stream.CloseSend() // never fails
+			}
+			if current, err = s.openExchange(ctx); err != nil {
+				return calls, err
+			}
+		}
+		if hasPing {
 			batch.Ping = uint64(time.Since(s.openedAt)) + 1
-		} else if len(calls) == 0 {
-			continue
 		}
-		if err := s.stream.Send(batch); err != nil {
-			return err
-		}
+		_ = current.stream.Send(batch) // a failure ends the stream, whose receiver passes the calls on
 		for _, message := range batch.Calls {
 			*message.Request = pb.Request{}
 			*message = pb.Call{Request: message.Request}
@@ -210,42 +227,23 @@ func (s *session) sendCalls(ctx context.Context) error {
 	}
 }
 
-func (s *session) encodeCalls(calls []*call, messages []*pb.Call) {
-	now, roundTripUs := time.Now(), s.roundTripUs.Load()
+// observeBatch records what a batch of replies says about the gateway.
+func (s *session) observeBatch(batch *pb.ReplyBatch) {
+	s.silentTicks.Store(0)
+	s.state.Store(int32(batch.State))
+	if batch.Layout != nil {
+		s.client.layout.Store(batch.Layout)
+	}
+	if batch.Pong == 0 {
+		return
+	}
+	roundTrip := time.Since(s.openedAt) - time.Duration(batch.Pong-1)
+	s.recordRoundTrip(roundTrip)
+	s.balance.recordRoundTrip(roundTrip)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for index, call := range calls {
-		s.lastTag++
-		s.sent[s.lastTag] = call
-		call.attemptCount++
-		call.encode(messages[index], now)
-		messages[index].Tag, messages[index].TransitUs = s.lastTag, roundTripUs
-	}
-}
-
-func (s *session) receiveReplies() error {
-	var calls []*call
-	for {
-		batch, err := s.stream.Recv()
-		if err != nil {
-			return err
-		}
-		s.silentTicks.Store(0)
-		s.state.Store(int32(batch.State))
-		if batch.Layout != nil {
-			s.client.layout.Store(batch.Layout)
-		}
-		if batch.Pong != 0 {
-			s.recordRoundTrip(time.Since(s.openedAt) - time.Duration(batch.Pong-1))
-			s.gateway.session.Store(s)
-		}
-		calls = s.matchReplies(batch.Replies, calls[:0])
-		for index, call := range calls {
-			if call != nil {
-				s.handleReply(call, batch.Replies[index])
-			}
-		}
-		clear(calls)
+	if !s.isClosed {
+		s.gateway.session.Store(s)
 	}
 }
 
@@ -255,20 +253,6 @@ func (s *session) recordRoundTrip(sample time.Duration) {
 	estimateUs := s.roundTripUs.Load()
 	stepUs := estimateUs/8 + 50
 	s.roundTripUs.Store(min(max(sample.Microseconds(), estimateUs-stepUs), estimateUs+stepUs))
-}
-
-// matchReplies appends each reply's call, or nil, and releases those that end.
-func (s *session) matchReplies(replies []*pb.Reply, calls []*call) []*call {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, reply := range replies {
-		call := s.sent[reply.Tag]
-		if call != nil && (reply.Status != pb.Status_STATUS_ACCEPTED || call.request.NoWait) {
-			delete(s.sent, reply.Tag)
-		}
-		calls = append(calls, call)
-	}
-	return calls
 }
 
 func (s *session) handleReply(call *call, reply *pb.Reply) {
@@ -294,8 +278,11 @@ func (s *session) handleReply(call *call, reply *pb.Reply) {
 			call.finishUnresolved(StatusError, cause)
 		}
 	default:
-		call.isInDoubt = true
-		s.client.resends.add(call, cause)
+		if call.isInDoubt = true; reply.Error.GetCode() == pb.CodeResendExpired {
+			call.finishUnresolved(StatusUnknown, cause)
+		} else {
+			s.client.resends.add(call, cause)
+		}
 	}
 }
 
@@ -303,7 +290,7 @@ func (s *session) handleRefusal(call *call, cause *Error) {
 	switch {
 	case call.isInDoubt || call.isRead():
 		s.client.resends.add(call, cause)
-	case cause != nil && cause.Code == pb.CodeUnavailable && !call.isRedirected && !s.isServing() && s.client.hasServingSession(s):
+	case cause != nil && cause.Code == pb.CodeUnavailable && !call.isRedirected && !s.isServing() && s.client.findFastestSession(s) != nil:
 		call.isRedirected = true
 		s.client.dispatch(call)
 	default:

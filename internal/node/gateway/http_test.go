@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/sys/testwait"
 )
@@ -194,32 +196,52 @@ func TestSurpriseOverrunIsMarkedLate(t *testing.T) {
 	}
 }
 
-func TestRequestReadAfterAPauseCountsFromTheStartOfThePause(t *testing.T) {
-	const millisecond = time.Millisecond
-	var monitor stallMonitor
-	for _, step := range []struct{ now, expected time.Duration }{
-		{5 * millisecond, 5 * millisecond},
-		{15 * millisecond, 15 * millisecond},
-		{45 * millisecond, 15 * millisecond}, // after a pause of 30 ms
-		{55 * millisecond, 15 * millisecond}, // while its backlog is read
-		{95 * millisecond, 15 * millisecond}, // a second pause interrupted the backlog
-		{108 * millisecond, 15 * millisecond},
-		{121 * millisecond, 15 * millisecond},
-		{135 * millisecond, 135 * millisecond},
-	} {
-		if arrival := monitor.getEarliestArrival(step.now); arrival != step.expected {
-			t.Errorf("read at %v: the earliest arrival is %v, expected %v", step.now, arrival, step.expected)
+func TestQuotedKeyNamesTheSameRequestAsTheBareOne(t *testing.T) {
+	cluster := startCluster(t, 2)
+	g := cluster.startGateway(Options{})
+	longest := strings.Repeat("k", pb.MaxKeyBytes)
+	for written, key := range map[string]string{`"abc"`: "abc", `"a\"b\\c"`: `a"b\c`, `"` + longest + `"`: longest, `"unclosed`: `"unclosed`} {
+		first := g.post("", written, "x").expect(t, 200, "succeeded")
+		for _, answer := range []httpAnswer{first, g.post("", key, "x"), g.post("", written, "x"), g.get(url.PathEscape(key)), g.get(url.PathEscape(written))} {
+			if answer.Key != key || answer.RequestID != first.RequestID {
+				t.Errorf("%s: got %s, expected request %s", written, answer.body, first.RequestID)
+			}
 		}
 	}
 
-	cluster := startCluster(t, 1)
-	g := cluster.startGateway(Options{})
-	g.stalls.mutex.Lock()
-	g.stalls.stalledAt, g.stalls.backlogEndsAt = -slowDeadline, time.Hour
-	g.stalls.mutex.Unlock()
-	if answer := g.post("", "k", "x").expect(t, 200, "succeeded"); !answer.Late {
-		t.Errorf("after a pause as long as the deadline, got %s, expected late", answer.body)
+	stored, err := dialClient(t, teamToken, g).Submit(t.Context(), client.Request{Stream: "team-a", Key: `"stored"`, Payload: []byte("x")})
+	require.NoError(t, err)
+	for _, answer := range []httpAnswer{g.post("", `"stored"`, "x"), g.get("%22stored%22")} {
+		require.Equal(t, stored.RequestID.Format(), answer.RequestID, "a key that is stored with its quotes")
 	}
+	for _, cell := range cluster.cells {
+		cell.electLeader(-1)
+	}
+	testwait.Until(t, "no cell is live", func() bool { _, isReady := g.CheckReadiness(); return !isReady })
+	g.post("", `"new"`, "x").expect(t, 503, "refused")
+}
+
+func TestResendIsNotAcceptedOnceItsFirstAttemptMayHaveExpired(t *testing.T) {
+	const retention = time.Second
+	cluster := startCluster(t, 1)
+	cell := cluster.cell
+	cell.changeChain(func(chain *pb.Chain) { chain.Streams[0].RetentionUs = retention.Microseconds() })
+	g := cluster.startGateway(Options{})
+	g.post("", "stored", "x").expect(t, 200, "succeeded")
+	g.post("elapsed_ms=1000", "stored", "x").expect(t, 200, "succeeded")
+	require.Equal(t, pb.CodeResendExpired, g.post("elapsed_ms=1000", "expired", "x").expect(t, 504, "unknown").Reason)
+	answer, _ := dialClient(t, teamToken, g).Submit(t.Context(), client.Request{Stream: "team-a", Key: "expired", Resend: true, StartedAt: time.Now().Add(-retention)})
+	require.True(t, answer.Status == client.StatusUnknown && answer.Attempts == 1, "the SDK got %+v", answer)
+
+	// The gateway's own resend to a new leader follows the same rule.
+	cell.update(func() { cell.dropsSubmissions = true })
+	submissionCount := cell.countSubmissions()
+	waitForAnswer := g.postAsync("", "in doubt", "x")
+	testwait.Until(t, "the call is sent", func() bool { return cell.countSubmissions() > submissionCount })
+	g.waitForDuration(retention)
+	cell.electLeader(1)
+	require.Equal(t, pb.CodeResendExpired, waitForAnswer().expect(t, 504, "unknown").Reason)
+	require.Equal(t, 1, cell.countRequests())
 }
 
 func TestOpenAPIFileListsEveryOperationAndParameter(t *testing.T) {

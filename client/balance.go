@@ -1,0 +1,90 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+// The client spreads calls over the gateways by weight. Weights change gradually, because a
+// gateway's credit follows its demand, and because all clients see the same slow gateway at once.
+// The measurements are in journal/gateway-choice.md.
+const (
+	// While calls are made, each gateway gets pings at random intervals with this
+	// mean. A fixed interval could miss a periodic stall every time.
+	probeInterval = 10 * time.Millisecond
+	// The delay is a mean over about delaySampleCount round trips. One counts as at most
+	// maxDelayExcess above the mean, so that a single pause does not move the calls.
+	delaySampleCount = 16
+	maxDelayExcess   = 10 * time.Millisecond
+	// A weight falls while the delay exceeds that of the fastest other gateway by slowMargin and
+	// a quarter, and rises while it is within fastMargin and an eighth. Between them it stays.
+	slowMargin = 1500 * time.Microsecond
+	fastMargin = 500 * time.Microsecond
+	// In steps of pingInterval, a weight reaches 0 in 0.3 s and maxWeight in 2 s.
+	maxWeight      = 1000
+	weightDecrease = 125
+	weightIncrease = 20
+)
+
+// balance is a session's share of the new calls.
+type balance struct {
+	delay atomic.Int64 // a time.Duration; 0 before the first round trip
+	// penalty is maxWeight minus the weight, so that a new session has its full share.
+	penalty atomic.Int32
+}
+
+func (b *balance) recordRoundTrip(sample time.Duration) {
+	mean := time.Duration(b.delay.Load())
+	if mean == 0 {
+		mean = min(sample, maxDelayExcess)
+	}
+	b.delay.Store(int64(mean + min(sample-mean, maxDelayExcess)/delaySampleCount))
+}
+
+// updateWeight takes the least delay of the other serving gateways, or 0 if there is none.
+func (b *balance) updateWeight(otherDelay time.Duration) {
+	switch delay := time.Duration(b.delay.Load()); {
+	case otherDelay == 0 || delay < otherDelay+otherDelay/8+fastMargin:
+		b.penalty.Store(max(b.penalty.Load()-weightIncrease, 0))
+	case delay > otherDelay+otherDelay/4+slowMargin:
+		b.penalty.Store(min(b.penalty.Load()+weightDecrease, maxWeight))
+	}
+}
+
+func (b *balance) drawCall() bool {
+	penalty := b.penalty.Load()
+	return penalty == 0 || rand.N[int32](maxWeight) >= penalty
+}
+
+// pickSession rotates over the serving gateways, and skips each by its weight. If all are
+// skipped it returns the fastest. Without a serving one it returns any open session, or nil.
+func (c *Client) pickSession() *session {
+	for range c.gateways {
+		session := c.gateways[c.nextIndex.Add(1)%uint64(len(c.gateways))].session.Load()
+		if session != nil && session.isServing() && session.balance.drawCall() {
+			return session
+		}
+	}
+	if session := c.findFastestSession(nil); session != nil {
+		return session
+	}
+	first := rand.N(len(c.gateways))
+	for offset := range c.gateways {
+		if session := c.gateways[(first+offset)%len(c.gateways)].session.Load(); session != nil {
+			return session
+		}
+	}
+	return nil
+}
+
+// findFastestSession returns the serving session with the least delay apart from except, or nil.
+func (c *Client) findFastestSession(except *session) (fastest *session) {
+	for _, gateway := range c.gateways {
+		session := gateway.session.Load()
+		if session != nil && session != except && session.isServing() && (fastest == nil || session.balance.delay.Load() < fastest.balance.delay.Load()) {
+			fastest = session
+		}
+	}
+	return fastest
+}

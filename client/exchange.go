@@ -1,0 +1,147 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/grpccodec"
+)
+
+// A proxy takes a stream for one request, and resets it at its limit for a body, which is
+// 1 MiB in nginx. After such a reset, streams are replaced at half of the size that failed,
+// and at minStreamBytes at the earliest.
+const minStreamBytes = 900 << 10
+
+// exchange is one gRPC stream of a session, and the calls that are open on it.
+type exchange struct {
+	stream pb.Requests_ExchangeClient
+	cancel context.CancelFunc
+
+	mutex sync.Mutex
+	// isEnded means that the receiver has taken the open calls.
+	isEnded bool
+	// isRetired means that the stream gets no more calls, and ends after its open ones.
+	isRetired bool
+	sentBytes int64
+	lastTag   uint64
+	// sent holds the calls that the gateway may have received.
+	sent map[uint64]*call
+}
+
+// openExchange does not wait for the gateway.
+func (s *session) openExchange(ctx context.Context) (*exchange, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	stream, err := pb.NewRequestsClient(s.conn).Exchange(ctx, grpc.ForceCodecV2(grpccodec.Codec{}))
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	e := &exchange{stream: stream, cancel: cancel, sent: make(map[uint64]*call)}
+	s.tasks.Go(func() { s.serveExchange(ctx, e) })
+	return e, nil
+}
+
+// addCalls takes ownership of calls and encodes them into messages, unless the stream has
+// ended or would exceed maxBytes. In that case the caller must use a new one.
+func (e *exchange) addCalls(calls []*call, messages []*pb.Call, roundTripUs, maxBytes int64) (isAdded bool) {
+	now, sizeBytes := time.Now(), int64(batchOverheadBytes)
+	for _, call := range calls {
+		sizeBytes += int64(call.getSizeBytes())
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isEnded || e.sentBytes > 0 && e.sentBytes+sizeBytes > maxBytes {
+		e.isRetired = true
+		return false
+	}
+	e.sentBytes += sizeBytes
+	for index, call := range calls {
+		e.lastTag++
+		e.sent[e.lastTag] = call
+		call.attemptCount++
+		call.encode(messages[index], now)
+		messages[index].Tag, messages[index].TransitUs = e.lastTag, roundTripUs
+	}
+	return true
+}
+
+// serveExchange receives replies until the stream ends, and then passes its open calls on.
+// The session outlives a stream that had answered and that ended on a working connection.
+func (s *session) serveExchange(ctx context.Context, e *exchange) {
+	hasAnswered, err := s.receiveReplies(e)
+	isConnected := ctx.Err() == nil && s.conn.GetState() == connectivity.Ready
+	e.cancel()
+	e.mutex.Lock()
+	e.isEnded = true
+	open, sentBytes, isRetired := e.sent, e.sentBytes, e.isRetired
+	e.mutex.Unlock()
+
+	switch code := status.Code(err); {
+	case isRetired && errors.Is(err, io.EOF):
+	case !hasAnswered || !isConnected || code == codes.Unauthenticated || errors.Is(err, errWrongAnswer):
+		s.end(err)
+	case code == codes.Internal && !isRetired && sentBytes >= minStreamBytes:
+		s.gateway.maxStreamBytes.Store(max(sentBytes/2, minStreamBytes))
+	}
+	cause := s.gateway.describeFailure(cmp.Or(context.Cause(s.ctx), err))
+	for _, call := range open {
+		call.isInDoubt = true
+		if call.failureCount > 0 || call.isAbandoned.Load() {
+			s.client.resends.add(call, cause)
+			continue
+		}
+		// The first move needs no budget: it replaces load instead of adding to it.
+		call.failureCount, call.firstFailureAt = 1, time.Now()
+		s.client.dispatch(call)
+	}
+}
+
+func (s *session) receiveReplies(e *exchange) (hasAnswered bool, _ error) {
+	var calls []*call
+	for ; ; hasAnswered = true {
+		batch, err := e.stream.Recv()
+		if err != nil {
+			return hasAnswered, err
+		}
+		s.observeBatch(batch)
+		calls, err = e.matchReplies(batch.Replies, calls[:0])
+		for index, call := range calls {
+			if call != nil {
+				s.handleReply(call, batch.Replies[index])
+			}
+		}
+		if clear(calls); err != nil {
+			return true, err
+		}
+	}
+}
+
+var errWrongAnswer = errors.New("an answer names another stream or key than its call")
+
+// matchReplies appends each reply's call, or nil, and releases those that end. It stops at
+// a reply that names another request than its call, since the stream cannot be trusted then.
+func (e *exchange) matchReplies(replies []*pb.Reply, calls []*call) ([]*call, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, reply := range replies {
+		call := e.sent[reply.Tag]
+		if call != nil && reply.Key != "" && (reply.Key != call.request.Key || reply.Stream != call.request.Stream) {
+			return calls, errWrongAnswer
+		}
+		if call != nil && (reply.Status != pb.Status_STATUS_ACCEPTED || call.request.NoWait) {
+			delete(e.sent, reply.Tag)
+		}
+		calls = append(calls, call)
+	}
+	return calls, nil
+}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+
+	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+// startNginx runs nginx with its default limits in front of gateways, and returns a copy of the first with the proxy's URL.
+func startNginx(t *testing.T, listenOptions, location string, gateways ...*testGateway) *testGateway {
+	clustertest.RequireProgram(t, "nginx")
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	var settings, servers strings.Builder
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		fmt.Fprintf(&settings, "%s_temp_path temp;", kind)
+	}
+	for _, g := range gateways {
+		fmt.Fprintf(&servers, "server %s max_fails=0;", strings.TrimPrefix(g.url, "http://"))
+	}
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), fmt.Appendf(nil,
+		`daemon off; master_process off; pid nginx.pid; error_log nginx.log; events {}
+		http { access_log off; %s upstream gateways { %s keepalive 32; } server { listen %s %s; location / { %s } } }`,
+		&settings, &servers, listener.Addr(), listenOptions, location), 0o600))
+	command := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-e", "nginx.log", "-c", "nginx.conf")
+	command.Stderr = t.Output()
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // the test's context has killed it
+	testwait.Until(t, "nginx listens", func() bool {
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+		return err == nil && connection.Close() == nil
+	})
+	proxy := *gateways[0]
+	proxy.url = "http://" + listener.Addr().String()
+	return &proxy
+}
+
+func TestSDKLosesNoCallToTheBodyLimitOfNginx(t *testing.T) {
+	const callerCount, callsPerCaller = 8, 200
+	cluster := startCluster(t, 1)
+	sdk := dialClient(t, teamToken, startNginx(t, "http2", "grpc_pass grpc://gateways;", cluster.startGateway(Options{})))
+	var callers sync.WaitGroup
+	var resendCount atomic.Int64
+	for caller := range callerCount {
+		callers.Go(func() {
+			for index := range callsPerCaller {
+				payload := fmt.Appendf(make([]byte, 10<<10), "%d/%d", caller, index)
+				answer, err := sdk.Submit(t.Context(), client.Request{Stream: "team-a", Payload: payload})
+				if err != nil || answer.Late || string(answer.Result) != string(payload) {
+					t.Errorf("call %d/%d is %s, late = %t: %v", caller, index, answer.Status, answer.Late, err)
+					return
+				}
+				resendCount.Add(int64(answer.Attempts - 1))
+			}
+		})
+	}
+	callers.Wait()
+	require.Equal(t, callerCount*callsPerCaller, cluster.cell.countRequests())
+	require.Positive(t, resendCount.Load(), "nginx reset no stream")
+	require.LessOrEqual(t, resendCount.Load(), int64(2*callerCount), "the client did not learn the limit")
+}
+
+func TestDrainFailsNoRequestBehindNginx(t *testing.T) {
+	requireLinux(t)
+	cluster := startCluster(t, 1)
+	var gateways []*testGateway
+	for range 4 {
+		gateways = append(gateways, cluster.startGateway(Options{DrainDelay: DefaultDrainDelay, DrainTimeout: testTimeout}))
+	}
+	proxy := startNginx(t, "", `proxy_pass http://gateways; proxy_http_version 1.1; proxy_set_header Connection "";`, gateways...)
+	var callers sync.WaitGroup
+	var isDone atomic.Bool
+	for range 8 {
+		callers.Go(func() {
+			for !isDone.Load() {
+				if answer := proxy.post("", "", "x"); answer.statusCode != 200 {
+					t.Errorf("got %d %s", answer.statusCode, answer.body)
+					return
+				}
+			}
+		})
+	}
+	testwait.Until(t, "requests flow", func() bool { return cluster.cell.countRequests() > 100 })
+	for _, g := range gateways[1:] {
+		g.drain()
+	}
+	for _, g := range gateways[1:] {
+		<-g.stopped
+	}
+	isDone.Store(true)
+	callers.Wait()
+}
+
+func TestKeepalivePingsAreAllowedOnAnIdleConnection(t *testing.T) {
+	connection := dialAddress(t, startCluster(t, 1).startGateway(Options{}).url)
+	_, err := connection.Write([]byte(http2.ClientPreface))
+	require.NoError(t, err)
+	framer := http2.NewFramer(connection, connection)
+	require.NoError(t, framer.WriteSettings())
+	// With gRPC's default policy, the fourth ping ends the connection.
+	for index := range 6 {
+		require.NoError(t, framer.WritePing(false, [8]byte{}))
+		for isAnswered := false; !isAnswered; {
+			frame, err := framer.ReadFrame()
+			require.NoError(t, err, "ping "+strconv.Itoa(index))
+			require.NotEqual(t, http2.FrameGoAway, frame.Header().Type)
+			isAnswered = frame.Header().Type == http2.FramePing
+		}
+		time.Sleep(2 * minPingInterval)
+	}
+}

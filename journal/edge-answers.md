@@ -1,0 +1,56 @@
+# Wrong answers and outages between a client and the log
+
+Independent tests of 16da6b6 found these. All figures are from one shared 32-core machine, at load averages of 4 to 60.
+
+## Time in the gateway's sockets
+
+4,000 HTTP requests at once gave results up to 135 ms late with `late: false`. The gateway counted from its read, and a monitor
+guessed at earlier arrival only after the whole process had stalled for 20 ms. In a burst the process never stalls; it is merely behind.
+
+| option | verdict |
+| --- | --- |
+| Extend the monitor to measure the run queue | Another guess, and blind to the listen queue |
+| `TCP_INFO`'s time since the last data | Monotonic, but in jiffies of up to 10 ms, and it dates the last segment rather than the first |
+| `SO_TIMESTAMPNS` on the listener, and `recvmsg` for a request's first read | Chosen. Exact, covers the listen queue, and works below TLS. It reads the system time, for the length of one wait |
+
+The monitor and its 100 Hz ticker are deleted. Admission now uses the same arrival time, so a request that has waited too long is refused
+instead of accepted. The same run went from 16 violations to none. A goroutine can also be preempted between the verdict and the write, and
+then waits behind thousands, so the connection repeats the verdict in `Write` and swaps the field for one of the same length.
+Closing the connection instead would have been simpler, but is a 502 behind a proxy.
+
+## A gateway's clock
+
+The leader kept the least offset between a link's timestamps and their arrival, and forgot it at 0.02%: 40 minutes for half a second.
+A window in local time would forget a pause of the leader, which must count, and a window in the sender's time would expire inside the
+backlog that follows. The window therefore advances by the lesser of the two. Recovery takes at most 0.5 s, and slewing at 8% costs up
+to 40 ms while it lasts. An echoed leader timestamp would remove that too, at the price of a wire field; it was not built.
+
+## Retention against resends
+
+A minimum `retention` above the SDKs' 30 and 60 s would not do: both periods are settings, HTTP clients have their own, and tests of expiry
+need seconds. A resend states its age, and a key lives at least one retention from its first attempt, so the gateway turns a
+resend older than half of it into a lookup. That covers its own resends to a new leader. The minimum of 1 s only keeps the other half useful.
+
+## Quoted keys
+
+Removing the quotes alone would run every stored `"abc"` again. Keys are stored as hashes, so they cannot be rewritten. A quoted key is first
+read as written, which costs a read barrier; bare keys cost nothing.
+
+## Draining behind nginx
+
+The release gave 14 to 24 502s in 40 restarts, because it closed idle connections while nginx was writing to them. Each response now ends its
+connection, and the rest close after a quiet period. Closing the listener has the same race, since it resets the connections in its queue.
+A socket filter that drops SYNs would cost those clients a second. Binding the listener to an interface that does not exist
+makes the kernel refuse at once and keeps the queue. That gave no 502 in 17,886 requests, but 47 503s from restarted gateways that had
+no leader yet, so a gateway now leaves its first connections in the listen queue for up to 250 ms.
+
+## A stream through nginx
+
+nginx counts a gRPC stream as one body, and resets it after 1 MiB. The client then had no session for 100 to 200 ms. Now a session outlives
+its stream. Resending is not free, since a call in doubt cannot be refused and an untimed one becomes late, so after one such reset the
+client replaces its streams in time. Always doing so would split the gateway's reply batches over dozens of streams for everyone.
+
+## The PostgreSQL sink
+
+A fixed smaller page only moves the threshold. The sink learns a row limit for 5 s transactions, from one row upward by a factor of four, and
+starts again after any failure. A target of 1 s would have collapsed to one row behind a slow synchronous replica. PgBouncer needed only unnamed statements.
