@@ -1,7 +1,7 @@
 // Command pdf is a chain that extracts the text of PDF files, redacts it and
 // indexes it in PostgreSQL. README.md explains how to run it.
 //
-//	vireo-pdf stage                serves the stage that `vireo up` names in the environment
+//	vireo-pdf stage                serves the stage or group that `vireo up` names in the environment
 //	vireo-pdf submit CLUSTER_JSON  submits every PDF file under $PDF_DIRECTORY
 package main
 
@@ -12,6 +12,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"example.com/vireo/stage"
@@ -47,19 +48,17 @@ func runStage(ctx context.Context, documents *os.Root) error {
 	if err != nil {
 		return err
 	}
-	switch options.Stage {
-	case "extract":
-		return stage.Run(ctx, options, stage.PerItem(1, extractor{documents}.extractText))
-	case "redact":
-		return stage.Run(ctx, options, stage.PerItem(1, redactText))
-	case "index":
+	handlers := map[string]stage.Handler{
+		"extract": stage.PerItem(1, extractor{documents}.extractText),
+		"redact":  stage.PerItem(1, redactText),
+	}
+	if slices.Contains(options.ListStages(), "index") {
 		index, err := openIndex(ctx, os.Getenv("VIREO_DATABASE_URL"))
 		if err != nil {
 			return err
 		}
 		defer index.pool.Close()
-		return stage.Run(ctx, options, index)
-	default:
-		return fmt.Errorf("unknown stage %q", options.Stage)
+		handlers["index"] = index
 	}
+	return stage.RunStages(ctx, options, handlers)
 }

@@ -2,6 +2,8 @@
 stages:
   - name: extract
     effect: none
+    # One worker runs both stages, so the extracted text never crosses the network.
+    group: clean
     replicas: 4
     # Each document starts a process, so a batch saves little.
     max_batch: 8
@@ -9,6 +11,7 @@ stages:
     command: [vireo-pdf, stage]
   - name: redact
     effect: transactional
+    group: clean
     command: [vireo-pdf, stage]
   - name: index
     effect: idempotent

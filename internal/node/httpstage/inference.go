@@ -151,7 +151,7 @@ func encodeRow(outputs []tensor, index int) ([]byte, error) {
 		}
 		return json.Marshal(values)
 	}
-	if output := outputs[0]; output.isText() {
+	if output := outputs[0]; output.isText() && len(output.Data) > 0 {
 		if text, isString := output.Data[index].(string); isString {
 			return []byte(text), nil
 		}

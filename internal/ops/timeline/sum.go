@@ -2,10 +2,11 @@ package timeline
 
 import (
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 )
 
-// total is the sum of some seconds, with an entry for every stream and stage of
-// a chain.
+// total is the sum of some seconds, with an entry for every stream of a chain, and for
+// every stage or group of fused stages.
 type total struct {
 	secondCount int
 	// sampleCount counts the seconds that have stage records.
@@ -20,7 +21,8 @@ func sumIntervals(chain *pb.Chain, intervals []*pb.Interval) total {
 	for range chain.Streams {
 		sum.streams = append(sum.streams, &pb.StreamInterval{})
 	}
-	for range chain.Stages {
+	units := route.ListUnits(chain)
+	for range units {
 		sum.stages = append(sum.stages, &pb.StageInterval{})
 	}
 	for _, second := range groupBySecond(intervals) {
@@ -41,7 +43,25 @@ func sumIntervals(chain *pb.Chain, intervals []*pb.Interval) total {
 			sum.sampleCount++
 		}
 	}
+	for _, stream := range sum.streams {
+		for _, requests := range []*pb.RequestSums{stream.OnTime, stream.Late} {
+			if requests != nil {
+				requests.QueueUs, requests.RunUs = sumByUnit(units, requests.QueueUs), sumByUnit(units, requests.RunUs)
+			}
+		}
+	}
 	return sum
+}
+
+// sumByUnit adds up the requests' times, which are recorded by stage.
+func sumByUnit(units []route.Unit, stageTimes []uint64) []uint64 {
+	sums := make([]uint64, len(units))
+	for stage, unit := range route.IndexUnits(units) {
+		if stage < len(stageTimes) {
+			sums[unit] += stageTimes[stage]
+		}
+	}
+	return sums
 }
 
 // groupBySecond splits intervals, which are in order of time.
@@ -162,7 +182,7 @@ func (t total) summarizeStages(chain *pb.Chain) []StageSummary {
 	sampleCount := uint64(t.sampleCount)
 	for index, stage := range t.stages {
 		summaries[index] = StageSummary{
-			Name:    chain.Stages[index].Name,
+			Name:    route.ListUnits(chain)[index].Stage.Name,
 			Workers: divide(stage.Workers, sampleCount), DesiredReplicas: divide(stage.DesiredReplicas, sampleCount),
 			Queued: divide(stage.Queued, sampleCount), Utilization: min(divide(stage.BusyUs, stage.Workers)/1e6, 1),
 			BatchSize: divide(stage.Items, stage.Batches), QueueMs: divide(stage.QueueUs, stage.Items) / 1000,

@@ -70,7 +70,7 @@ func NewView(chain *pb.Chain, token *pb.Token, intervals []*pb.Interval, toSecon
 	intervals = selectRange(intervals, view.FromUnixSecond, toSecond)
 	for _, second := range groupBySecond(intervals) {
 		view.Series = append(view.Series, ViewSecond{
-			UnixSecond: second[0].UnixS, Queued: sumQueued(second, len(chain.Stages)),
+			UnixSecond: second[0].UnixS, Queued: sumQueued(second, len(recent.stages)),
 			Counts: countAnswers(second, func(stream int) bool { return stream < len(visibility) && visibility[stream] }),
 		})
 	}

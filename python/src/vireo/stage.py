@@ -13,7 +13,7 @@ import inspect
 import logging
 import os
 import traceback
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeAlias
 
@@ -152,8 +152,13 @@ def _exit_on_timeout() -> None:
     os._exit(1)
 
 
-def create_app(handler: Handler, *, token: str | None = None) -> web.Application:
-    """Return an application that answers batches and readiness checks on every path.
+def create_app(
+    handler: Handler | Mapping[str, Handler], *, token: str | None = None
+) -> web.Application:
+    """Return an application that answers batches and readiness checks.
+
+    One handler answers on every path. A mapping serves several stages, such as a fused group,
+    each on the path /NAME.
 
     A plain function runs in a thread, so readiness checks are answered meanwhile. The process
     exits when a batch exceeds the stage's timeout. Every call must present token, which
@@ -162,16 +167,26 @@ def create_app(handler: Handler, *, token: str | None = None) -> web.Application
     # Threads are created on demand: one for whole batches, or one per unit of --concurrency.
     threads = ThreadPoolExecutor(MAX_THREADS, "vireo-stage")
 
-    def call_in_thread(items: list[Item]) -> Sequence[ItemResult] | Awaitable[Sequence[ItemResult]]:
+    def find_handler(request: web.Request) -> Handler:
+        if not isinstance(handler, Mapping):
+            return handler
+        if (found := handler.get(request.match_info["path"])) is None:
+            # A worker takes 404 for a service that is ready, and would send it batches.
+            raise web.HTTPServiceUnavailable(text=f"expected a path among {sorted(handler)}\n")
+        return found
+
+    def call_in_thread(
+        handle_batch: Handler, items: list[Item]
+    ) -> Sequence[ItemResult] | Awaitable[Sequence[ItemResult]]:
         try:
-            return handler(items)
+            return handle_batch(items)
         except StopIteration as error:  # a future cannot hold it, and in Python 3.11 never ends
             return [_convert_exception(error)] * len(items)
 
-    async def call_handler(items: list[Item]) -> Sequence[ItemResult]:
+    async def call_handler(handle_batch: Handler, items: list[Item]) -> Sequence[ItemResult]:
         try:
             loop = asyncio.get_running_loop()
-            results = await loop.run_in_executor(threads, call_in_thread, items)
+            results = await loop.run_in_executor(threads, call_in_thread, handle_batch, items)
             return list(await results if inspect.isawaitable(results) else results)
         except Exception as error:
             return [_convert_exception(error)] * len(items)
@@ -188,13 +203,14 @@ def create_app(handler: Handler, *, token: str | None = None) -> web.Application
         timeout_s = batch.timeout_ms / 1000 or float("inf")
         watchdog = asyncio.get_running_loop().call_later(timeout_s, _exit_on_timeout)
         try:
-            results = await call_handler(batch.items)
+            results = await call_handler(find_handler(request), batch.items)
         finally:
             watchdog.cancel()
         body = encode_response({"results": [_encode_result(result) for result in results]})
         return web.Response(body=body, content_type=request.content_type)
 
-    async def serve_readiness(_: web.Request) -> web.Response:
+    async def serve_readiness(request: web.Request) -> web.Response:
+        find_handler(request)
         return web.Response(text="ready\n", headers=_ACCEPT_POST)
 
     check_token = require_token(load_token() if token is None else token)
@@ -204,13 +220,15 @@ def create_app(handler: Handler, *, token: str | None = None) -> web.Application
 
 
 def serve(
-    handler: Handler,
+    handler: Handler | Mapping[str, Handler],
     *,
     port: int | None = None,
     host: str = "127.0.0.1",
     allow_remote: bool = False,
 ) -> None:
     """Serve handler until SIGTERM, on port, the environment's PORT or 8000.
+
+    A mapping of stage names to handlers serves each on the path /NAME.
 
     Every call must present the token in the file that VIREO_HANDLER_TOKEN_FILE names, or else in
     ~/.vireo/handler.token, which is created if it is missing. `vireo worker` reads the same files.

@@ -1,0 +1,84 @@
+package integration
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/planning/workload"
+)
+
+func TestFusedStagesKeepThePromisesUnderFaults(t *testing.T) {
+	t.Parallel()
+	throttle := newFault(workload.FaultThrottle, "dispatcher:scan", 0.2, 0.5)
+	throttle.Factor = 0.5
+	w := loadWorkload(t, 4, throttle, newFault(workload.FaultKill, "worker:scan", 1, 0.5),
+		newFault(workload.FaultKill, "leader", 1.5, 0), newFault(workload.FaultKill, "worker:index", 2.5, 0))
+	// The poison stage follows an external effect in its group.
+	w.Stages[2].Effect, w.Stages[3].Effect, w.Streams[1].Poison.Stage = "idempotent", "transactional", "index"
+	w.Stages[0].OutputBytes, w.Stages[3].OutputBytes = new(4096), new(0)
+	require.NoError(t, w.Fuse(workload.FuseMax))
+	result := runLocal(t, w)
+	requirePromisesKept(t, result)
+	require.Equal(t, []string{"decode..scan", "redact..index"}, []string{result.Stages[0].Name, result.Stages[1].Name})
+	require.Positive(t, result.FailureCodes["stage_error"])
+}
+
+// newExistingServices returns a service that knows nothing of Vireo, beside a model server.
+func newExistingServices() http.Handler {
+	routes := http.NewServeMux()
+	routes.HandleFunc("PUT /upper", func(response http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); len(body) == 0 || r.Header.Get("Accept") != "text/plain" {
+			http.Error(response, "no text", http.StatusUnprocessableEntity)
+		} else {
+			_, _ = io.WriteString(response, strings.ToUpper(string(body)))
+		}
+	})
+	routes.HandleFunc("GET /v2/models/m/ready", func(http.ResponseWriter, *http.Request) {})
+	routes.HandleFunc("GET /v2/models/m", func(response http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(response, `{"name": "m", "inputs": [{"name": "text", "datatype": "BYTES", "shape": [-1, 1]}]}`)
+	})
+	routes.HandleFunc("POST /v2/models/m/infer", func(response http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		_, _ = strings.NewReplacer(`"inputs"`, `"outputs"`, "SECRET", "[redacted]").WriteString(response, string(body))
+	})
+	return routes
+}
+
+func TestGroupOfExistingServicesReportsEachStage(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(newExistingServices())
+	t.Cleanup(server.Close)
+	file, err := config.Parse(fmt.Appendf(nil, `streams: [{name: team, deadline: 30s}]
+stages:
+  - {name: upper, effect: none, group: clean, handler_url: "%[1]s/upper", protocol: document, method: PUT, concurrency: 4, headers: {Accept: text/plain}}
+  - {name: redact, effect: none, group: clean, handler_url: "%[1]s/v2/models/m/infer", protocol: inference}
+`, server.URL))
+	require.NoError(t, err)
+	options, err := localcluster.NewFileOptions(file, 1)
+	require.NoError(t, err)
+	cluster := clustertest.Start(t, options)
+	sdk, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.Token))
+	require.NoError(t, err)
+	defer sdk.Close()
+
+	answer, err := sdk.Submit(t.Context(), client.Request{Stream: "team", Payload: []byte("a secret")})
+	require.NoError(t, err)
+	require.Equal(t, "A [redacted]", string(answer.Result))
+	require.Len(t, answer.Stages, 2)
+	require.Positive(t, answer.Stages[1].RunUs)
+
+	answer, _ = sdk.Submit(t.Context(), client.Request{Stream: "team"})
+	require.Equal(t, client.StatusFailed, answer.Status)
+	require.Contains(t, answer.Error.Message, "status 422: no text")
+	require.Len(t, answer.Stages, 1)
+}

@@ -1,0 +1,50 @@
+package config
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const groupedFile = `streams: [{name: team, deadline: 1s}]
+stages:
+  - {name: a, effect: idempotent, group: parse, protocol: document, handler_url: "http://a/", headers: {Accept: text/plain}}
+  - {name: b, effect: transactional, group: parse, replicas: 4}
+  - {name: c, effect: none, protocol: inference, handler_url: "http://c/v2/models/m/infer"}
+  - {name: d, effect: at_most_once}
+`
+
+func TestGroupSharesItsReplicasAndServicesGetThePreviousOutput(t *testing.T) {
+	file, err := Parse([]byte(groupedFile))
+	require.NoError(t, err)
+	require.Equal(t, []int{4, 4, 1}, []int{file.Stages[0].Replicas, file.Stages[1].Replicas, file.Stages[2].Replicas})
+	require.Equal(t, []string{SendPayload, SendInput}, []string{file.Stages[0].Send, file.Stages[2].Send})
+	require.Equal(t, map[string]string{"Accept": "text/plain"}, file.Stages[0].Headers)
+
+	unfused := file.Chain()
+	unfused.Stages[0].Group, unfused.Stages[1].Group = "", ""
+	require.ErrorContains(t, ValidateChainChange(file.Chain(), unfused), "groups are fixed when a cluster is created")
+}
+
+func TestInvalidGroupsAndServicesNameTheLineAndTheCause(t *testing.T) {
+	for _, test := range []struct{ old, replacement, expected string }{
+		{"transactional", "idempotent", `line 4: stages[1].group: stage "b" has an external effect, so it can only be first`},
+		{"idempotent", "at_most_once", `line 3: stages[0].group: stage "a" is at_most_once`},
+		{"at_most_once", "none, group: parse", `line 6: stages[3].group: the stages of group "parse" are not adjacent`},
+		{"group: parse, replicas", "group: prase, replicas", `line 3: stages[0].group: group "parse" has one stage`},
+		{"name: c", "name: parse", `line 3: stages[0].group: "parse" is the name of a stage`},
+		{"name: a,", "name: a, replicas: 2,", `line 4: stages[1].replicas: is 4, but another stage of group "parse" has 2`},
+		{"document", "documents", `line 3: stages[0].protocol: is "documents", expected batch, document or inference`},
+		{"name: a,", "name: a, send: input,", "line 3: stages[0].send: is input, but the first stage has none"},
+		{"name: a,", "name: a, method: GET,", `line 3: stages[0].method: is "GET", expected POST or PUT`},
+		{"idempotent", "transactional", "line 3: stages[0].effect: is transactional, but the protocol document cannot return an effect"},
+		{"{Accept: text/plain}", "[Accept]", "line 3: stages[0].headers: expected a mapping"},
+		{"Accept:", "Idempotency-Key:", `line 3: stages[0].headers: "Idempotency-Key" cannot have a fixed value`},
+		{"m/infer", "m", "line 5: stages[2].handler_url: must end with /v2/models/NAME/infer"},
+		{"name: d,", "name: d, protocol: document,", "line 6: stages[3].protocol: applies only to a stage with a handler_url"},
+	} {
+		_, err := Parse([]byte(strings.Replace(groupedFile, test.old, test.replacement, 1)))
+		require.ErrorContains(t, err, test.expected)
+	}
+}
