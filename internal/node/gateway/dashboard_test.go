@@ -13,6 +13,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/sys/browsertest"
 )
 
 // markupName stands for any text that an operator or a worker can choose.
@@ -47,24 +48,9 @@ func TestOverviewShowsATeamOnlyItsOwnStreams(t *testing.T) {
 	}
 }
 
-func startBrowser(t *testing.T) context.Context {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(clustertest.RequireProgram(t, "chromium")),
-		chromedp.DisableGPU, chromedp.WindowSize(1400, 900), chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
-	if os.Geteuid() == 0 {
-		options = append(options, chromedp.NoSandbox) // Chromium's sandbox refuses to run as root
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
-	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewExecAllocator(ctx, options...)
-	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewContext(ctx)
-	t.Cleanup(cancel)
-	return ctx
-}
-
 // With -artifacts, the test keeps a screenshot.
 func TestDashboardInABrowser(t *testing.T) {
-	browser := startBrowser(t)
+	browser := browsertest.StartBrowser(t, clustertest.RequireProgram(t, "chromium"))
 	cluster := startCluster(t, 1)
 	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Streams[1].Name, chain.Stages[0].Name = markupName, markupName })
 	g := cluster.startGateway(Options{})
