@@ -23,7 +23,7 @@ type benchOptions struct {
 
 func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "bench --workload FILE",
+		Use:   "bench (--workload FILE | --trace FILE --profile FILE)",
 		Short: "Measure a real cluster under a workload, and check its promises",
 		Long: "Starts a cluster on this machine, sends the workload's arrivals on an open loop, injects its faults,\n" +
 			"checks the history and prints the report. With --target it only sends load, to a running cluster.\n" +
@@ -34,13 +34,14 @@ func newBenchCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	o := &benchOptions{workloadFlags: addWorkloadFlags(command).addReplicasFlag()}
+	o.trace = addTraceFlags(command)
 	files := addReportFileFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&o.run.HistoryPath, "history", "", "keep the history in `file`, for \"vireo check\"")
 	flags.DurationVar(&o.run.DrainTimeout, "drain-timeout", bench.DefaultDrainTimeout, "longest wait for outcomes after the last arrival")
 	addWorkFlag(command, &o.local.Work)
 	flags.StringVar(&o.local.DataDirectory, "data-dir", "", "keep the cluster's data and logs in this new `directory` (default: a temporary one)")
-	flags.BoolVar(&o.local.Profile, "profile", false, "write CPU profiles to the profiles directory of --data-dir")
+	flags.BoolVar(&o.local.Profile, "cpu-profile", false, "write CPU profiles to the profiles directory of --data-dir")
 	flags.StringVar(&o.connection.urls, "target", "", "comma-separated gateway `addresses` of a running cluster")
 	flags.StringVar(&o.connection.token, "token", "", "with --target: a token for every stream (default: $VIREO_TOKEN)")
 	flags.StringVar(&o.adminToken, "admin-token", "", "with --target: a token for the status and the effect feed (default: $VIREO_ADMIN_TOKEN)")
@@ -49,13 +50,13 @@ func newBenchCommand() *cobra.Command {
 	o.index.register(command, "--target")
 	flags.StringVar(&o.shard, "shard", "0/1", "with --target: send only part `I/N` of the arrivals, where I counts from 0")
 	flags.StringVar(&o.startAt, "start-at", "", "with --target: start `time` of warm-up, in Unix seconds or RFC 3339; all shards need the same")
-	for _, name := range []string{"replicas", "cells", "policy", "work", "data-dir", "profile"} {
+	for _, name := range []string{"replicas", "cells", "policy", "work", "data-dir", "cpu-profile"} {
 		command.MarkFlagsMutuallyExclusive("target", name)
 	}
 	command.AddCommand(newBenchInitCommand(), newBenchScenarioCommand())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var err error
-		if o.run.Workload, err = o.loadWorkload(); err != nil {
+		if o.run.Workload, o.run.Warnings, err = o.loadInput(command.OutOrStdout()); err != nil {
 			return err
 		}
 		o.run.Progress = command.ErrOrStderr()
@@ -79,7 +80,7 @@ func (o *benchOptions) runLocal(command *cobra.Command) (*bench.Report, error) {
 		}
 	}
 	if o.local.Profile && o.local.DataDirectory == "" {
-		return nil, errors.New("--profile needs --data-dir")
+		return nil, errors.New("--cpu-profile needs --data-dir")
 	}
 	var err error
 	o.local.Policy = o.policy

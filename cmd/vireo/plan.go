@@ -4,17 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/internal/planning/plan"
-	"example.com/vireo/internal/planning/trace"
-	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/sys/goruntime"
 )
 
@@ -23,9 +18,6 @@ type planOptions struct {
 	search    plan.Options
 	baselines []string
 	files     *reportFiles
-
-	tracePath, profilePath string
-	deadline               time.Duration
 }
 
 func newPlanCommand() *cobra.Command {
@@ -45,19 +37,13 @@ func newPlanCommand() *cobra.Command {
 	flags.Lookup("seed").Hidden = true
 	flags.StringSliceVar(&options.baselines, "compare", search.Policies[1:], "policies to compare with; empty for none")
 	flags.IntVar(&search.RunCount, "runs", search.RunCount, "number of seeds that a fleet must hold")
-	flags.Float64Var(&search.RequestsPerRun, "requests-per-run", search.RequestsPerRun, "simulate only the busiest part of the workload with about this many requests")
-	flags.BoolVar(&search.TunesBaseline, "tune", false, "also search the parameters of the baselines, which takes several times as long")
+	flags.Float64Var(&search.RequestsPerRun, "requests-per-run", search.RequestsPerRun, "search on the busiest part of the workload with about this many requests")
+	flags.BoolVar(&search.TunesBaseline, "tune", search.TunesBaseline, "also search the parameters of the baselines")
+	flags.BoolVar(&search.AdmitAll, "admit-all", false, "disable admission control, to see what it costs")
 	flags.Float64Var(&search.Drift, "drift", 0, "plan for stages that are slower than their cost curves by this `share`, such as 0.1")
 	flags.Float64Var(&search.Spare, "spare", 0, "add this `share` of replicas to each stage, such as 0.05, rounded up")
-	flags.StringVar(&options.tracePath, "trace", "", "CSV `file` with one request per row: time and, optionally, stream, size_bytes, type and deadline_ms")
-	flags.StringVar(&options.profilePath, "profile", "", "`file` with the stages' cost curves, as written by vireo profile")
-	flags.DurationVar(&options.deadline, "deadline", 0, "deadline of the trace's requests that state none")
-	command.MarkFlagsOneRequired("workload", "trace")
-	command.MarkFlagsRequiredTogether("trace", "profile")
-	for _, name := range []string{"workload", "warmup", "duration"} {
-		command.MarkFlagsMutuallyExclusive("trace", name)
-	}
-	command.MarkFlagsMutuallyExclusive("workload", "deadline")
+	options.trace = addTraceFlags(command)
+	command.MarkFlagsMutuallyExclusive("trace", "duration")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
 	}
@@ -66,7 +52,7 @@ func newPlanCommand() *cobra.Command {
 
 func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error {
 	goruntime.Tune(runtime.GOMAXPROCS(0), simulatorHeapBytes)
-	w, err := o.loadInput(output)
+	w, warnings, err := o.loadInput(output)
 	if err != nil {
 		return err
 	}
@@ -77,34 +63,9 @@ func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error
 	if err != nil {
 		return err
 	}
+	result.Warnings = warnings
 	if err := result.WriteText(output); err != nil {
 		return err
 	}
 	return o.files.write(result, result.BuildPage())
-}
-
-// loadInput returns the workload file, or the workload of a trace, which it describes on output.
-func (o *planOptions) loadInput(output io.Writer) (*workload.Workload, error) {
-	if o.tracePath == "" {
-		return o.loadWorkload()
-	}
-	profile, err := workload.LoadProfile(o.profilePath)
-	if err != nil {
-		return nil, err
-	}
-	file, err := os.Open(o.tracePath)
-	if err != nil {
-		return nil, fmt.Errorf("read trace: %w", err)
-	}
-	defer file.Close()
-	requests, err := trace.Read(file, o.deadline)
-	if err != nil {
-		return nil, fmt.Errorf("trace %s: %w", o.tracePath, err)
-	}
-	w, err := requests.BuildWorkload(filepath.Base(o.tracePath), profile)
-	if err != nil {
-		return nil, fmt.Errorf("trace %s with profile %s: %w", o.tracePath, o.profilePath, err)
-	}
-	_, err = fmt.Fprintln(output, requests.Describe(w))
-	return w, err
 }

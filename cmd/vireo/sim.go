@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/vireo/internal/planning/plan"
+	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/sim"
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/sys/goruntime"
@@ -34,11 +35,12 @@ type simOptions struct {
 
 func newSimCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "sim --workload FILE",
+		Use:   "sim (--workload FILE | --trace FILE --profile FILE)",
 		Short: "Run a workload in the simulator",
 		Long: "Runs the production scheduler and admission control on a virtual clock, and prints the report that bench would.\n" +
 			"The same flags give the same report.",
 		Example: "  vireo sim --workload reference --replicas 700\n" +
+			"  vireo sim --trace arrivals.csv --profile profile.json --deadline 500ms --replicas 4,12\n" +
 			"  vireo sim --workload demo --policy slack --runs 3 --find-minimum",
 		Args: cobra.NoArgs,
 	}
@@ -46,9 +48,10 @@ func newSimCommand() *cobra.Command {
 	platform := sim.NewLocalPlatform()
 	addPlatformFlags(flags, &platform)
 	options := &simOptions{workloadFlags: addWorkloadFlags(command).addReplicasFlag(), platform: &platform, files: addReportFileFlags(command)}
+	options.trace = addTraceFlags(command)
 	flags.IntVar(&options.runCount, "runs", 1, "number of consecutive seeds to run in parallel; the worst run is reported")
 	flags.BoolVar(&options.findMinimum, "find-minimum", false, "search for the fewest replicas that hold in every run, starting at --replicas")
-	flags.BoolVar(&options.tunesBaseline, "tune", false, "with --find-minimum, also search the parameters of a baseline")
+	flags.BoolVar(&options.tunesBaseline, "tune", true, "with --find-minimum, also search the parameters of a baseline")
 	flags.BoolVar(&options.admitAll, "admit-all", false, "disable admission control")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
@@ -69,7 +72,11 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) {
 
 func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error {
 	goruntime.Tune(runtime.GOMAXPROCS(0), simulatorHeapBytes)
-	search, err := o.buildSearch(progress)
+	w, warnings, err := o.loadInput(output)
+	if err != nil {
+		return err
+	}
+	search, err := o.buildSearch(w, progress)
 	if err != nil {
 		return err
 	}
@@ -83,6 +90,7 @@ func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error 
 		return err
 	}
 	worst := trial.FindWorst()
+	worst.Warnings = append(warnings, worst.Warnings...)
 	if err := worst.WriteText(output); err != nil {
 		return err
 	}
@@ -95,22 +103,14 @@ func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error 
 		if err != nil {
 			return err
 		}
-		page.Charts = slices.Insert(page.Charts, 0, plan.PlotCurves(plan.Sizing{Policy: o.policy, Curve: curve}))
+		chart := plan.PlotCurves(plan.Sizing{Policy: o.policy, Curve: curve})
+		page.Sections = slices.Insert(page.Sections, 0, report.Section{Heading: "Other fleets", Charts: []report.Chart{chart}})
 	}
 	return o.files.write(worst, page)
 }
 
-func (o *simOptions) buildSearch(progress io.Writer) (plan.Search, error) {
-	w, err := o.loadWorkload()
-	if err != nil {
-		return plan.Search{}, err
-	}
-	for _, fault := range w.Faults {
-		if role, _ := fault.SplitTarget(); fault.Kind == workload.FaultThrottle || role == workload.TargetDispatcher {
-			fmt.Fprintf(progress, "Warning: the simulator ignores the fault %q of %s.\n", fault.Kind, fault.Target)
-		}
-	}
-	search := plan.Search{
+func (o *simOptions) buildSearch(w *workload.Workload, progress io.Writer) (search plan.Search, err error) {
+	search = plan.Search{
 		Config:    sim.Config{Workload: w, Policy: o.policy, Platform: *o.platform, AdmitAll: o.admitAll},
 		CellCount: o.cellCount, Tolerance: defaultTolerance, TunesBaseline: o.tunesBaseline,
 		OnTrial: func(trial plan.Trial) { fmt.Fprintln(progress, trial) },

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,8 @@ type workloadFlags struct {
 	groups           string
 	seed             uint64
 	warmup, duration time.Duration
+	// trace is nil for a command that takes no trace.
+	trace *traceFlags
 }
 
 // addWorkloadFlags adds every flag but --replicas; see addReplicasFlag.
@@ -53,6 +56,22 @@ func (f *workloadFlags) loadWorkload() (*workload.Workload, error) {
 		return nil, err
 	}
 	return w, f.applyOverrides(w)
+}
+
+// loadInput is loadWorkload for a command that also takes a trace. It describes
+// a trace on output, and returns the warnings about it.
+func (f *workloadFlags) loadInput(output io.Writer) (w *workload.Workload, warnings []string, err error) {
+	if f.path == "" && f.trace.path == "" {
+		return nil, nil, errors.New("--workload is required, or else --trace and --profile")
+	} else if f.path != "" {
+		w, err = f.loadWorkload()
+		return w, nil, err
+	}
+	replay, err := f.trace.loadReplay(output)
+	if err != nil {
+		return nil, nil, err
+	}
+	return replay.Workload, replay.Warnings, f.applyOverrides(replay.Workload)
 }
 
 func (f *workloadFlags) applyOverrides(w *workload.Workload) error {

@@ -90,6 +90,7 @@ func mergeMeasurements(readers []*history.Reader) (*measurements, error) {
 		}
 		total.GeneratorCPU += part.GeneratorCPU
 		total.ServiceTimeRatio = cmp.Or(total.ServiceTimeRatio, part.ServiceTimeRatio)
+		total.TraceLowerBound = cmp.Or(total.TraceLowerBound, part.TraceLowerBound)
 		total.Exits = append(total.Exits, part.Exits...)
 		total.Faults = append(total.Faults, part.Faults...)
 		total.Warnings = append(total.Warnings, part.Warnings...)
@@ -104,6 +105,7 @@ func mergeMeasurements(readers []*history.Reader) (*measurements, error) {
 // analysis accumulates a run's requests and status samples.
 type analysis struct {
 	workload  *workload.Workload
+	units     []workload.Unit
 	measured  *measurements
 	collector *report.Collector
 	result    *Report
@@ -131,10 +133,9 @@ func analyzeHistories(readers []*history.Reader) (*Report, error) {
 	extended := w.Clone()
 	extended.DurationSeconds += measured.Overtime.Seconds()
 	a := &analysis{
-		workload: w, measured: measured, collector: report.NewCollector(extended), lastSamples: map[uint32]*history.StatusSample{},
-		result: &Report{RunID: readers[0].Header.RunId, Faults: measured.Faults, FailureCodes: map[string]int{}, RefusalCodes: map[string]int{}},
+		workload: w, units: w.ListUnits(), measured: measured, collector: report.NewCollector(extended), lastSamples: map[uint32]*history.StatusSample{},
+		result: &Report{RunID: readers[0].Header.RunId, FailureCodes: map[string]int{}, RefusalCodes: map[string]int{}},
 	}
-	slices.SortFunc(a.result.Faults, func(x, y Fault) int { return cmp.Compare(x.Seconds, y.Seconds) })
 	// Every shard samples the same cells.
 	if err := readers[0].VisitStatuses(a.recordStatus); err != nil {
 		return nil, err
@@ -185,6 +186,7 @@ func (a *analysis) recordRequest(request checker.Request) {
 	switch request.Verdict {
 	case checker.OnTime, checker.Late:
 		a.overheads.Add(request.Latency - request.StageTime)
+		a.recordBatchSizes(at, request.BatchSizes)
 	case checker.Refused:
 		a.result.RefusalCodes[request.Code]++
 	case checker.Failed:
@@ -195,8 +197,17 @@ func (a *analysis) recordRequest(request checker.Request) {
 		return
 	}
 	a.acceptDelays.Add(request.AcceptLatency)
-	for index := range a.result.Faults {
-		a.result.Faults[index].recordAccept(request.ID.Cell, a.toSeconds(at), a.toSeconds(at+request.AcceptLatency))
+	for index := range a.measured.Faults {
+		a.measured.Faults[index].RecordAccept(request.ID.Cell, a.toSeconds(at), a.toSeconds(at+request.AcceptLatency))
+	}
+}
+
+// recordBatchSizes takes a request's batch size at each stage. A group's stages share one batch.
+func (a *analysis) recordBatchSizes(at time.Duration, batchSizes []uint32) {
+	for index, unit := range a.units {
+		if unit.First < len(batchSizes) && batchSizes[unit.First] > 0 {
+			a.collector.RecordBatchSize(at, index, min(int(batchSizes[unit.First]), unit.MaxBatch), 1)
+		}
 	}
 }
 
@@ -220,10 +231,12 @@ func (a *analysis) buildReport(verdict *checker.Result) *Report {
 		}
 		r.CPUMicrosPerRequest = &report.CPUUsage{Log: perRequest("log"), Gateway: perRequest("gateway"), Worker: perRequest("worker")}
 	}
-	r.WorstSecond = findWorstSecond(r.Timeline)
-	for index := range r.Faults {
-		r.Faults[index].OnTimeAgainMs = findRecoveryMs(r.Timeline, r.Faults[index].Seconds)
+	if measured.TraceLowerBound != nil {
+		r.LowerBound = *measured.TraceLowerBound
 	}
+	r.WorstSecond = report.FindWorstSecond(r.Timeline)
+	r.SetFaults(measured.Faults)
+	r.Holds = r.Holds && r.IsValid() && len(r.Violations) == 0
 	r.addValidityWarnings()
 	return r
 }

@@ -2,64 +2,11 @@ package bench
 
 import (
 	"fmt"
-	"math"
 	"testing"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/planning/report"
 )
-
-// newTimeline returns one step of 100 requests for each number of misses.
-func newTimeline(missCounts ...int64) []report.TimelineEntry {
-	var timeline []report.TimelineEntry
-	for index, missCount := range missCounts {
-		timeline = append(timeline, report.TimelineEntry{
-			Seconds: float64(index) / 10, Counts: report.Counts{Offered: 100, OnTime: 100 - missCount},
-		})
-	}
-	return timeline
-}
-
-func TestWorstSecondIsASlidingWindow(t *testing.T) {
-	missCounts := make([]int64, 30)
-	missCounts[9], missCounts[18], missCounts[29] = 30, 30, 50
-	if worst := findWorstSecond(newTimeline(missCounts...)); worst != (Window{0.9, 0.94}) {
-		t.Errorf("worst second = %+v, expected 94%% at 0.9 s", worst)
-	}
-}
-
-func TestRecoveryTime(t *testing.T) {
-	for name, test := range map[string]struct {
-		missCounts []int64
-		expectedMs float64
-	}{
-		"no effect":                     {[]int64{0, 0, 0, 0}, 0},
-		"outage":                        {[]int64{0, 50, 100, 5, 0, 0, 0, 0, 0, 0, 0, 0, 0}, 250},
-		"one good step does not end it": {[]int64{0, 50, 0, 100, 0, 0}, 250},
-		"earlier misses do not count":   {[]int64{100, 0, 0}, 0},
-		"never":                         {[]int64{0, 50, 2, 2}, math.Inf(1)},
-	} {
-		actualMs := math.Inf(1)
-		if recovery := findRecoveryMs(newTimeline(test.missCounts...), 0.15); recovery != nil {
-			actualMs = math.Round(*recovery)
-		}
-		if actualMs != test.expectedMs {
-			t.Errorf("%s: recovery = %v ms, expected %v", name, actualMs, test.expectedMs)
-		}
-	}
-}
-
-func TestAcceptsResumeWithARequestSentToTheCellAfterTheFault(t *testing.T) {
-	fault := Fault{Seconds: 10, LeaderCells: []uint32{1}}
-	fault.recordAccept(1, 9.5, 10.125) // in flight at the fault
-	fault.recordAccept(0, 10.125, 10.125)
-	fault.recordAccept(1, 10.125, 10.5)
-	fault.recordAccept(1, 10.25, 10.25)
-	if len(fault.AcceptsResumeMs) != 1 || fault.AcceptsResumeMs[1] != 250 {
-		t.Errorf("AcceptsResumeMs = %v, expected 250 ms for cell 1", fault.AcceptsResumeMs)
-	}
-}
 
 func TestFailureCountsAtTheLastElectionThatItsRequestMayHaveMet(t *testing.T) {
 	elections := []Election{{Term: 3, earliestAt: 2 * time.Second}, {Term: 5, earliestAt: 6 * time.Second}}

@@ -42,7 +42,9 @@ func (c *call) recordAnswer(answer client.Answer) time.Duration {
 		reply.ResultHeader = answer.Result[:min(len(answer.Result), headerBytes)]
 		reply.ResultDigest = xxhash.Sum64(answer.Result)
 		reply.StagesReached = uint32(len(answer.Stages))
-		for _, timing := range answer.Stages {
+		reply.BatchSizes = make([]uint32, len(answer.Stages))
+		for index, timing := range answer.Stages {
+			reply.BatchSizes[index] = timing.BatchSize
 			reply.StageTimeUs += int64(timing.QueueUs) + int64(timing.RunUs)
 		}
 		reply.CompletedLate, reply.Late = answer.CompletedLate, answer.Late

@@ -12,6 +12,7 @@ import (
 	"example.com/vireo/internal/bench/fault"
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -112,8 +113,8 @@ func (f *faultInjector) injectFault(ctx context.Context, index int) error {
 	return nil
 }
 
-func newFaultRecord(fault *workload.Fault, nodes []*localcluster.Node, at time.Duration) Fault {
-	record := Fault{Kind: fault.Kind, Target: fault.Target, Seconds: at.Seconds()}
+func newFaultRecord(fault *workload.Fault, nodes []*localcluster.Node, at time.Duration) report.Fault {
+	record := report.Fault{Kind: fault.Kind, Target: fault.Target, Seconds: at.Seconds(), ForSeconds: fault.ForSeconds}
 	for _, node := range nodes {
 		record.Nodes = append(record.Nodes, node.Name)
 		if fault.Target == workload.TargetLeader {

@@ -49,6 +49,8 @@ type Options struct {
 	// DrainTimeout limits the wait for outcomes after the last arrival, and then
 	// the probes; 0 selects DefaultDrainTimeout.
 	DrainTimeout time.Duration
+	// Warnings about the input start those of the report.
+	Warnings []string
 	// Progress receives a line about once a second.
 	Progress io.Writer
 }
@@ -108,6 +110,9 @@ func startLoadRun(ctx context.Context, options Options, target Target, isPoisonK
 	r := &loadRun{Options: options, target: target, generator: &generator{
 		workload: w, extended: w, shard: target.Shard, disturbances: newDisturbances(w.End()), idRanges: idRanges{},
 	}}
+	if r.measurements.Warnings = options.Warnings; w.IsRecorded() {
+		r.measurements.TraceLowerBound = new(w.ComputeLowerBound())
+	}
 	var err error
 	if r.clients, err = dialClients(ctx, target.Client, w, target.Shard); err != nil {
 		return nil, err

@@ -26,12 +26,14 @@ type measurements struct {
 	ServiceTimeRatio *float64             `json:"service_time_ratio,omitempty"`
 	Exits            []Exit               `json:"exits,omitempty"`
 	IDRanges         idRanges             `json:"id_ranges"`
+	// TraceLowerBound is set for a trace, whose requests the history's workload lacks.
+	TraceLowerBound *int `json:"trace_lower_bound,omitempty"`
 	// Overtime is how long the load continued beyond the workload's duration.
 	Overtime time.Duration `json:"overtime_ns,omitempty"`
 
 	mutex    sync.Mutex
-	Faults   []Fault  `json:"faults,omitempty"`
-	Warnings []string `json:"warnings,omitempty"`
+	Faults   []report.Fault `json:"faults,omitempty"`
+	Warnings []string       `json:"warnings,omitempty"`
 }
 
 func (m *measurements) addWarning(format string, arguments ...any) {
@@ -40,7 +42,7 @@ func (m *measurements) addWarning(format string, arguments ...any) {
 	m.Warnings = append(m.Warnings, fmt.Sprintf(format, arguments...))
 }
 
-func (m *measurements) addFault(fault Fault) {
+func (m *measurements) addFault(fault report.Fault) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.Faults = append(m.Faults, fault)

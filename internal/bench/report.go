@@ -11,16 +11,14 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench/checker"
 	"example.com/vireo/internal/planning/report"
-	"example.com/vireo/internal/planning/workload"
 )
 
 const (
-	stepsPerSecond = int(time.Second / report.TimelineStep)
 	// MaxLagMs is the generator lag, at the 99th percentile, beyond which it
 	// would decide whether a refusal meets its 10 ms.
 	MaxLagMs = 5
-	// maxListedItems limits the exits and examples that the text report lists.
-	maxListedItems = 5
+	// maxListedExits limits the exits that a report lists.
+	maxListedExits = 5
 )
 
 // Report adds what only a real cluster has to the report that the simulator
@@ -32,16 +30,14 @@ type Report struct {
 	AcceptMs report.Quantiles `json:"accept_ms"`
 	// OverheadMs is the latency of a result less its time in queues and handlers.
 	OverheadMs      report.Quantiles     `json:"overhead_ms"`
-	WorstSecond     Window               `json:"worst_second"`
+	WorstSecond     report.Window        `json:"worst_second"`
 	RefusalCodes    map[string]int       `json:"refusal_codes"`
 	FailureCodes    map[string]int       `json:"failure_codes"`
 	Generator       Generator            `json:"generator"`
 	Usage           map[string]RoleUsage `json:"usage,omitempty"`
-	Faults          []Fault              `json:"faults,omitempty"`
 	Elections       []Election           `json:"elections,omitempty"`
 	UnexpectedExits []Exit               `json:"unexpected_exits,omitempty"`
 	Checked         checker.Evidence     `json:"checked"`
-	Warnings        []string             `json:"warnings,omitempty"`
 	*report.Report
 }
 
@@ -51,31 +47,6 @@ type Generator struct {
 	// every latency in the report.
 	LagMs report.Quantiles `json:"lag_ms"`
 	Cores float64          `json:"cores"`
-}
-
-// Window is the on-time share of the requests offered in one second.
-type Window struct {
-	Seconds float64 `json:"t_s"`
-	OnTime  float64 `json:"on_time"`
-}
-
-// Fault is an injected fault and the cluster's recovery from it.
-type Fault struct {
-	Seconds float64            `json:"t_s"`
-	Kind    workload.FaultKind `json:"kind"`
-	Target  string             `json:"target"`
-	Nodes   []string           `json:"nodes"`
-	// LeaderCells lists the cells that lost their leader.
-	LeaderCells []uint32 `json:"leader_cells,omitempty"`
-	// AcceptsResumeMs holds, for each of LeaderCells, the time until a client saw
-	// it accept a request that was sent after the fault.
-	AcceptsResumeMs map[uint32]float64 `json:"accepts_resume_ms,omitempty"`
-	// OnTimeAgainMs is the time until 99% of new requests were on time for a
-	// whole second. It is null if that never happened.
-	OnTimeAgainMs *float64 `json:"on_time_again_ms"`
-	// RejoinMs is the time from the undo of a log node's fault until its cell
-	// confirmed that it could lose another member.
-	RejoinMs float64 `json:"rejoin_ms,omitempty"`
 }
 
 // Election is a new term, as status polling saw it.
@@ -110,56 +81,9 @@ type Exit struct {
 	Message string `json:"message,omitempty"`
 }
 
-func (f *Fault) recordAccept(cell uint32, sentSeconds, acceptedSeconds float64) {
-	if sentSeconds < f.Seconds || !slices.Contains(f.LeaderCells, cell) {
-		return
-	}
-	if f.AcceptsResumeMs == nil {
-		f.AcceptsResumeMs = map[uint32]float64{}
-	}
-	delayMs := 1000 * (acceptedSeconds - f.Seconds)
-	if earliest, exists := f.AcceptsResumeMs[cell]; !exists || delayMs < earliest {
-		f.AcceptsResumeMs[cell] = delayMs
-	}
-}
-
-// computeWindow covers up to one second from the start of entries.
-func computeWindow(entries []report.TimelineEntry) Window {
-	var counts report.Counts
-	for _, entry := range entries[:min(len(entries), stepsPerSecond)] {
-		counts.Add(entry.Counts)
-	}
-	return Window{entries[0].Seconds, counts.OnTimeShare()}
-}
-
-func findWorstSecond(timeline []report.TimelineEntry) Window {
-	worst := computeWindow(timeline)
-	for start := 1; start+stepsPerSecond <= len(timeline); start++ {
-		if window := computeWindow(timeline[start:]); window.OnTime < worst.OnTime {
-			worst = window
-		}
-	}
-	return worst
-}
-
-// findRecoveryMs returns the time from a fault to the first timeline step that
-// is 99% on time, by itself and with the second that it starts.
-func findRecoveryMs(timeline []report.TimelineEntry, faultSeconds float64) *float64 {
-	for index, entry := range timeline {
-		isAfterFault := entry.Seconds+report.TimelineStep.Seconds() > faultSeconds
-		if isAfterFault && min(entry.OnTimeShare(), computeWindow(timeline[index:]).OnTime) >= report.RequiredOnTime {
-			return new(1000 * max(0, entry.Seconds-faultSeconds))
-		}
-	}
-	return nil
-}
-
 func (r *Report) addValidityWarnings() {
 	if lag := r.Generator.LagMs.P99; lag > MaxLagMs {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("The load generator ran %.1f ms behind at p99: its machine was overloaded, which inflates every latency.", lag))
-	}
-	if ratio := r.ServiceTimeRatio; ratio != nil && *ratio < 1 {
-		r.Warnings = append(r.Warnings, "The run is invalid: the simulated stages were faster than their model.")
 	}
 	if stages := r.Checked.UncheckedStages; len(stages) > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("The history holds no complete record of the effects of: %s.", strings.Join(stages, ", ")))
@@ -170,9 +94,6 @@ func (r *Report) addValidityWarnings() {
 func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
 	text.WriteString("\n")
-	if len(r.Faults) > 0 {
-		text.WriteString(report.FormatTable(r.listFaultRows()) + "\n")
-	}
 	if len(r.Usage) > 0 {
 		text.WriteString(report.FormatTable(r.listUsageRows()) + "\n")
 	}
@@ -185,24 +106,14 @@ func (r *Report) WriteText(output io.Writer) error {
 	return r.Report.WriteText(output)
 }
 
-func (r *Report) listFaultRows() [][]string {
-	rows := [][]string{{"at", "fault", "nodes", "accepts resume", "99% on time again", "rejoined"}}
-	for _, fault := range r.Faults {
-		resume, recovery, rejoin := "", "never", ""
-		if len(fault.AcceptsResumeMs) < len(fault.LeaderCells) {
-			resume = "never"
-		} else if len(fault.LeaderCells) > 0 {
-			resume = fmt.Sprintf("%.0f ms", slices.Max(slices.Collect(maps.Values(fault.AcceptsResumeMs))))
-		}
-		if fault.OnTimeAgainMs != nil {
-			recovery = fmt.Sprintf("%.0f ms", *fault.OnTimeAgainMs)
-		}
-		if fault.RejoinMs > 0 {
-			rejoin = fmt.Sprintf("%.0f ms", fault.RejoinMs)
-		}
-		rows = append(rows, []string{fmt.Sprintf("%.1f s", fault.Seconds), fmt.Sprintf("%s %s", fault.Kind, fault.Target), fmt.Sprint(len(fault.Nodes)), resume, recovery, rejoin})
+// BuildPage returns the shared page with a section on the cluster.
+func (r *Report) BuildPage() report.Page {
+	page, section := r.Report.BuildPage(), report.Section{Heading: "Cluster and checks", Paragraphs: r.listFindings()}
+	if len(r.Usage) > 0 {
+		section.Tables = []report.Table{{Caption: "Resources of each role.", Rows: r.listUsageRows()}}
 	}
-	return rows
+	page.Sections = slices.Insert(page.Sections, 1, section)
+	return page
 }
 
 func (r *Report) listUsageRows() [][]string {
@@ -230,21 +141,12 @@ func (r *Report) listFindings() []string {
 	}
 	if count := len(r.UnexpectedExits); count > 0 {
 		lines = append(lines, fmt.Sprintf("Exits that no fault caused: %d.", count))
-		for _, exit := range r.UnexpectedExits[:min(count, maxListedItems)] {
+		for _, exit := range r.UnexpectedExits[:min(count, maxListedExits)] {
 			lines = append(lines, fmt.Sprintf("  %s at %.1f s (%s): %s", exit.Node, exit.Seconds, exit.Status, exit.Message))
 		}
 	}
 	lines = append(lines, fmt.Sprintf("Checked %d requests, %d reads, %d duplicates and %d effects: %d rules violated.",
 		checked.Requests, checked.Reads, checked.Duplicates, checked.Effects, len(r.Violations)))
-	for _, violation := range r.Violations {
-		lines = append(lines, "  "+violation.Description)
-		for _, example := range violation.Requests[:min(len(violation.Requests), maxListedItems)] {
-			lines = append(lines, "    "+example)
-		}
-	}
-	for _, warning := range r.Warnings {
-		lines = append(lines, "WARNING: "+warning)
-	}
 	return lines
 }
 

@@ -30,6 +30,8 @@ type Request struct {
 	AcceptLatency time.Duration
 	// StageTime is the part of Latency that the outcome attributes to queues and handlers.
 	StageTime time.Duration
+	// BatchSizes holds the size of its batch at each stage that the outcome lists.
+	BatchSizes []uint32
 	// Code is the cause of a refusal or a failure.
 	Code string
 	// ID is nil unless the request was accepted.
@@ -182,7 +184,7 @@ func (c *requestCheck) getVerdict() Request {
 	request.Verdict, request.AcceptLatency, request.ID = Failed, getLatency(c.accept), c.accept.RequestId
 	if c.outcome != nil {
 		request.Latency, request.Code = getLatency(c.outcome), c.outcome.Code
-		request.StageTime = toDuration(c.outcome.StageTimeUs)
+		request.StageTime, request.BatchSizes = toDuration(c.outcome.StageTimeUs), c.outcome.BatchSizes
 	}
 	if c.hasRightResult {
 		request.Verdict = Late

@@ -530,7 +530,9 @@ type Reply struct {
 	// How long before received_us the SDK read its clock to decide late.
 	HandoverUs int64 `protobuf:"varint,13,opt,name=handover_us,json=handoverUs,proto3" json:"handover_us,omitempty"`
 	// The sum of the queue and run times in Outcome.stages.
-	StageTimeUs   int64 `protobuf:"varint,14,opt,name=stage_time_us,json=stageTimeUs,proto3" json:"stage_time_us,omitempty"`
+	StageTimeUs int64 `protobuf:"varint,14,opt,name=stage_time_us,json=stageTimeUs,proto3" json:"stage_time_us,omitempty"`
+	// The batch size of each of Outcome.stages.
+	BatchSizes    []uint32 `protobuf:"varint,15,rep,packed,name=batch_sizes,json=batchSizes,proto3" json:"batch_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +665,13 @@ func (x *Reply) GetStageTimeUs() int64 {
 	return 0
 }
 
+func (x *Reply) GetBatchSizes() []uint32 {
+	if x != nil {
+		return x.BatchSizes
+	}
+	return nil
+}
+
 // Effect is a side effect as the system outside the cluster saw it.
 type Effect struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -788,7 +797,7 @@ const file_internal_bench_history_history_proto_rawDesc = "" +
 	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x12&\n" +
 	"\fpoison_stage\x18\x06 \x01(\rH\x00R\vpoisonStage\x88\x01\x01\x12\x15\n" +
 	"\x06lag_us\x18\a \x01(\x03R\x05lagUsB\x0f\n" +
-	"\r_poison_stage\"\xf8\x03\n" +
+	"\r_poison_stage\"\x99\x04\n" +
 	"\x05Reply\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
 	"documentId\x12+\n" +
@@ -809,7 +818,9 @@ const file_internal_bench_history_history_proto_rawDesc = "" +
 	"\x04late\x18\f \x01(\bR\x04late\x12\x1f\n" +
 	"\vhandover_us\x18\r \x01(\x03R\n" +
 	"handoverUs\x12\"\n" +
-	"\rstage_time_us\x18\x0e \x01(\x03R\vstageTimeUs\"\xd8\x01\n" +
+	"\rstage_time_us\x18\x0e \x01(\x03R\vstageTimeUs\x12\x1f\n" +
+	"\vbatch_sizes\x18\x0f \x03(\rR\n" +
+	"batchSizes\"\xd8\x01\n" +
 	"\x06Effect\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
 	"documentId\x12-\n" +

@@ -167,5 +167,9 @@ func (p *poolModel) estimatePeakFactor() float64 {
 	if mean == 0 {
 		return 1
 	}
+	if p.workload.IsRecorded() {
+		peakReplicas, _ := findPeakLoad(p.extractWorkload())
+		return max(1000*peakReplicas/mean, 1)
+	}
 	return (seriesPeak + min(burstDeviations*math.Sqrt(burstVariance), burstLimit)) / mean
 }

@@ -1,89 +1,100 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/planning/report"
 )
 
-// lowestPlottedShare keeps fleets that are far too small from flattening the curves.
-const lowestPlottedShare = 0.9
+// policyDescriptions names each policy for a reader who does not know it.
+var policyDescriptions = map[string]string{
+	pb.DefaultPolicy: "one shared chain with Vireo's deadline scheduler",
+	"slack":          "one shared chain with fixed time budgets per stage",
+	"fifo":           "one shared chain in arrival order",
+	"priority":       "one shared chain that serves the shortest deadlines first",
+	"tiers":          "a separate chain for each class of deadline",
+	"silo":           "a separate chain for each stream",
+}
+
+func describePolicy(policy string) string {
+	name, _, _ := strings.Cut(policy, ":")
+	return fmt.Sprintf("%s (%s)", cmp.Or(policyDescriptions[name], "the policy"), policy)
+}
 
 // WriteText writes the plan for a terminal.
 func (p *Plan) WriteText(output io.Writer) error {
-	_, err := fmt.Fprintf(output, "%s\n\n%s\n%s\n", p.formatTitle(), report.FormatTable(p.listRows()), strings.Join(p.listFindings(), "\n"))
+	lines := slices.Concat(p.listSavings(), p.listConditions(), []string{p.describePlatform()}, report.FormatWarnings(p.Warnings), []string{p.formatUsage()})
+	_, err := fmt.Fprintf(output, "Fewest replicas that hold workload %s, by simulation (lower bound %d)\n\n%s\n%s\n",
+		p.Workload, p.LowerBound, report.FormatTable(p.listPolicyRows()), strings.Join(lines, "\n"))
 	return err
 }
 
-// BuildPage returns the plan, followed by the worst simulated run of its fleet without spares.
-func (p *Plan) BuildPage() report.Page {
-	page := p.trial.FindWorst().BuildPage()
-	page.Title, page.Findings = p.formatTitle(), p.listFindings()
-	page.Charts = slices.Insert(page.Charts, 0, PlotCurves(p.listSizings()...))
-	page.Tables = slices.Insert(page.Tables, 0, p.listRows())
-	return page
-}
-
-// PlotCurves plots the on-time share against the fleet size, for each policy.
-func PlotCurves(sizings ...Sizing) report.Chart {
-	chart := report.Chart{Title: "On-time share against replicas", XLabel: "replicas", YLabel: "worst stream, % on time (clipped at 90)"}
-	var sizes []float64
-	for _, sizing := range sizings {
-		series := report.Series{Name: sizing.Policy, HasLine: true, HasDots: true}
-		for _, point := range sizing.Curve {
-			series.Points = append(series.Points, report.Point{X: float64(point.Replicas), Y: 100 * max(point.WorstStreamOnTime, lowestPlottedShare)})
-			sizes = append(sizes, float64(point.Replicas))
-		}
-		chart.Series = append(chart.Series, series)
-	}
-	if len(sizes) == 0 {
-		return chart
-	}
-	target := []report.Point{{X: slices.Min(sizes), Y: 100 * report.RequiredOnTime}, {X: slices.Max(sizes), Y: 100 * report.RequiredOnTime}}
-	chart.Series = append(chart.Series, report.Series{Name: "target", Points: target, IsReference: true})
-	return chart
-}
-
-func (p *Plan) formatTitle() string {
-	return fmt.Sprintf("Fewest replicas that hold workload %s, by simulation (lower bound %d)", p.Workload, p.LowerBound)
-}
-
-func (p *Plan) listRows() [][]string {
+func (p *Plan) listPolicyRows() [][]string {
 	rows := [][]string{append([]string{"policy", "replicas"}, p.StageNames...)}
 	for _, sizing := range p.listSizings() {
-		if sizing.Problem != "" {
-			continue
+		if sizing.Problem == "" {
+			rows = append(rows, append([]string{sizing.Policy, strconv.Itoa(sizing.Replicas)}, formatCounts(sizing.ReplicasPerStage)...))
 		}
-		row := []string{sizing.Policy, strconv.Itoa(sizing.Replicas)}
-		for _, count := range sizing.ReplicasPerStage {
-			row = append(row, strconv.Itoa(count))
-		}
-		rows = append(rows, row)
 	}
 	return rows
 }
 
-func (p *Plan) listFindings() []string {
-	var lines []string
-	for _, baseline := range p.Baselines {
-		if baseline.Problem != "" {
-			lines = append(lines, "Baseline: "+baseline.Problem+".")
-			continue
-		}
-		lines = append(lines, fmt.Sprintf("%s needs %.0f%% of the replicas of %s.", p.Policy, 100*float64(p.Replicas)/float64(baseline.Replicas), baseline.Policy))
+func formatCounts(counts []int) (texts []string) {
+	for _, count := range counts {
+		texts = append(texts, strconv.Itoa(count))
 	}
+	return texts
+}
+
+// listSavings compares the fleet with that of each baseline.
+func (p *Plan) listSavings() (lines []string) {
+	for _, baseline := range p.Baselines {
+		other, difference := describePolicy(baseline.Policy), baseline.Replicas-p.Replicas
+		percent := 100 * math.Abs(float64(difference)) / float64(baseline.Replicas)
+		switch {
+		case baseline.Problem != "":
+			lines = append(lines, fmt.Sprintf("There is no comparison with %s: %s.", other, baseline.Problem))
+		case difference > 0:
+			lines = append(lines, fmt.Sprintf("%d replicas are %.0f%% fewer than the %d for %s.", p.Replicas, percent, baseline.Replicas, other))
+		case difference < 0:
+			lines = append(lines, fmt.Sprintf("%d replicas are %.0f%% more than the %d for %s.", p.Replicas, percent, baseline.Replicas, other))
+		default:
+			lines = append(lines, fmt.Sprintf("%d replicas are as many as for %s.", p.Replicas, other))
+		}
+	}
+	return lines
+}
+
+// listConditions states what the counts include, and how they were found.
+func (p *Plan) listConditions() (lines []string) {
 	if p.Drift > 0 {
 		lines = append(lines, fmt.Sprintf("The counts allow for stages that are %.4g%% slower.", 100*p.Drift))
 	}
 	if p.Spare > 0 {
 		lines = append(lines, fmt.Sprintf("The counts include %.4g%% spare replicas.", 100*p.Spare))
 	}
-	return append(lines,
-		fmt.Sprintf("Platform: about %.1f cores for log nodes and %.1f for gateways; %.1f GB of disk per log node for %g h of outcomes at this rate.",
-			p.Resources.LogCores, p.Resources.GatewayCores, p.Resources.LogDiskBytes/float64(p.Cells)/1e9, p.Resources.RetentionHours),
-		"Use this fleet with --replicas "+strings.Join(p.listRows()[1][2:], ","))
+	if len(p.Baselines) > 0 && !p.IsTuned {
+		lines = append(lines, "The other policies were not tuned, and may need fewer replicas.")
+	}
+	if p.SearchedTraceSeconds > 0 {
+		lines = append(lines, fmt.Sprintf("The counts are for the %.0f s around the trace's highest load. The fleet of %s also holds the whole trace.",
+			p.SearchedTraceSeconds, p.Policy))
+	}
+	return lines
+}
+
+func (p *Plan) describePlatform() string {
+	return fmt.Sprintf("Platform: about %.1f cores for log nodes and %.1f for gateways; %.1f GB of disk per log node for %g h of outcomes at this rate.",
+		p.Resources.LogCores, p.Resources.GatewayCores, p.Resources.LogDiskBytes/float64(p.Cells)/1e9, p.Resources.RetentionHours)
+}
+
+func (p *Plan) formatUsage() string {
+	return "Use this fleet with --replicas " + strings.Join(formatCounts(p.ReplicasPerStage), ",")
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -24,17 +23,18 @@ type Options struct {
 	Policies  []string
 	CellCount int
 	Platform  sim.Platform
+	// AdmitAll is as in sim.Config.
+	AdmitAll bool
 	// RunCount is the number of seeds that a fleet must hold.
 	RunCount int
-	// RequestsPerRun bounds the length of each simulation; see selectPeak.
+	// RequestsPerRun bounds the length of each simulation; see chooseRunSeconds.
 	RequestsPerRun float64
 	Tolerance      float64
 	// Drift is the share by which every stage is taken to be slower than its cost curve.
 	Drift float64
 	// Spare is the share of replicas added to each stage after the search.
 	Spare float64
-	// TunesBaseline is as in Search, and applies to each pool by itself. Without
-	// it, the policies after the first are sized on one seed.
+	// TunesBaseline is as in Search, and applies to each pool by itself.
 	TunesBaseline bool
 	// MeasuresCurves fills Sizing.Curve.
 	MeasuresCurves bool
@@ -46,7 +46,7 @@ type Options struct {
 func NewOptions() Options {
 	return Options{
 		Policies: []string{"deadline", "tiers", "silo"}, CellCount: 1, Platform: sim.NewLocalPlatform(),
-		RunCount: 3, RequestsPerRun: 1e6, Tolerance: 0.01,
+		RunCount: 3, RequestsPerRun: 1e6, Tolerance: 0.01, TunesBaseline: true,
 	}
 }
 
@@ -61,19 +61,11 @@ type Plan struct {
 	Sizing
 	Baselines []Sizing  `json:"baselines"`
 	Resources Resources `json:"platform"`
-}
-
-// Sizing is the fleet that one policy needs.
-type Sizing struct {
-	Policy string `json:"policy"`
-	// Replicas includes the spare ones. It is 0 if the search ended with Problem.
-	Replicas         int          `json:"replicas"`
-	ReplicasPerStage []int        `json:"replicas_per_stage"`
-	Problem          string       `json:"problem,omitempty"`
-	Curve            []CurvePoint `json:"curve,omitempty"`
-
-	// trial holds the runs of the first pool.
-	trial Trial
+	IsTuned   bool      `json:"tuned"`
+	// SearchedTraceSeconds is the part of a trace that the fleets were sized for, or 0 for all of it.
+	SearchedTraceSeconds float64 `json:"searched_trace_s,omitempty"`
+	// Warnings is for the caller to fill.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Compare builds a plan from one short run per fleet size. For a small workload
@@ -90,13 +82,15 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	if !(options.Drift >= 0 && options.Drift <= 10 && options.Spare >= 0 && options.Spare <= 10) {
 		return nil, fmt.Errorf("drift %g and spare %g must each be a share between 0 and 10, such as 0.1 for 10%%", options.Drift, options.Spare)
 	}
-	peak := selectPeak(w, options.RequestsPerRun)
-	seeds, err := selectSeeds(peak, options.RunCount)
+	planned := applyDrift(w, options.Drift+samplingDrift)
+	planned.Events, planned.Faults = nil, nil
+	runSeconds := chooseRunSeconds(planned, options.RequestsPerRun)
+	seeds, err := selectSeeds(selectPeak(planned, runSeconds), options.RunCount)
 	if err != nil {
 		return nil, err
 	}
 	search := Search{
-		Config:    sim.Config{Workload: applyDrift(peak, options.Drift+samplingDrift), Platform: options.Platform},
+		Config:    sim.Config{Workload: planned, Platform: options.Platform, AdmitAll: options.AdmitAll},
 		CellCount: options.CellCount, Seeds: seeds, Tolerance: options.Tolerance, TunesBaseline: options.TunesBaseline,
 	}
 	if options.OnTrial != nil {
@@ -110,17 +104,12 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	sizings := make([]Sizing, len(options.Policies))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, policy := range options.Policies {
-		search := search
-		search.Config.Policy = policy
-		if i > 0 {
-			search.OnTrial = nil
-			if !options.TunesBaseline {
-				// The comparison would take most of the time. One seed can only flatter a baseline.
-				search.Seeds, search.Tolerance = seeds[:1], 2*search.Tolerance
-			}
+		policySizer := sizer{search: search, options: &options, runSeconds: runSeconds, checksWholeTrace: i == 0 && w.IsRecorded()}
+		if policySizer.search.Config.Policy = policy; i > 0 {
+			policySizer.search.OnTrial = nil
 		}
 		group.Go(func() (err error) {
-			sizings[i], err = sizeFleet(ctx, search, &options)
+			sizings[i], err = policySizer.sizeFleet(ctx)
 			if i > 0 && errors.Is(err, ErrInfeasible) {
 				sizings[i].Problem = err.Error()
 				return nil
@@ -133,48 +122,15 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	}
 	plan := &Plan{
 		Workload: w.Name, Cells: options.CellCount, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
-		Sizing: sizings[0], Baselines: sizings[1:], Resources: estimateResources(w, options.CellCount),
+		Sizing: sizings[0], Baselines: sizings[1:], Resources: estimateResources(w, options.CellCount), IsTuned: options.TunesBaseline,
+	}
+	if w.IsRecorded() && runSeconds < w.DurationSeconds {
+		plan.SearchedTraceSeconds = runSeconds
 	}
 	for _, unit := range w.ListUnits() {
 		plan.StageNames = append(plan.StageNames, unit.Name)
 	}
 	return plan, nil
-}
-
-// sizeFleet sizes each of the policy's pools as a deployment of its own, since pools share no workers.
-func sizeFleet(ctx context.Context, search Search, options *Options) (Sizing, error) {
-	whole := search.Config.Workload
-	sizing := Sizing{Policy: search.Config.Policy}
-	pools, err := newPoolModels(whole, sizing.Policy, search.CellCount)
-	if err != nil {
-		return sizing, err
-	}
-	trials, curves := make([]Trial, len(pools)), make([][]CurvePoint, len(pools))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, pool := range pools {
-		search := search
-		search.Config.Workload = pool.extractWorkload()
-		group.Go(func() (err error) {
-			if trials[i], err = search.FindMinimum(ctx); err == nil && options.MeasuresCurves {
-				curves[i], err = search.MeasureCurve(ctx, trials[i])
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return sizing, err
-	}
-	sizing.trial, sizing.Curve = trials[0], combineCurves(curves)
-	for stage := range whole.ListUnits() {
-		count := 0
-		for _, trial := range trials {
-			count += trial[0].ReplicasPerStage[stage]
-		}
-		count += int(math.Ceil(options.Spare*float64(count) - 1e-9))
-		sizing.ReplicasPerStage = append(sizing.ReplicasPerStage, count)
-		sizing.Replicas += count
-	}
-	return sizing, nil
 }
 
 func applyDrift(w *workload.Workload, drift float64) *workload.Workload {

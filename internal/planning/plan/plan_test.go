@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,13 +125,9 @@ func TestSelectPeakKeepsTheBusiestPart(t *testing.T) {
 	w.DurationSeconds = 600
 	w.Streams[0].Burst, w.Streams[1].Burst = nil, nil
 	w.Streams[0].RateSeries = &workload.RateSeries{StepSeconds: 100, Factors: []float64{1, 1, 1, 5, 1, 1, 1}}
-	w.Streams[1].Recorded = []workload.RecordedRequest{{At: time.Second}, {At: 590 * time.Second}}
-	peak := selectPeak(w, 1000)
+	peak := selectPeak(w, chooseRunSeconds(w, 1000))
 	count := countRequests(&peak.Streams[0], peak.WarmupSeconds, peak.End().Seconds())
 	if expected := 5 * w.Streams[0].Rate * peak.DurationSeconds; peak.DurationSeconds > 20 || math.Abs(count-expected) > 0.01*expected {
 		t.Errorf("%g requests in %g s, expected %g in a short run", count, peak.DurationSeconds, expected)
-	}
-	if recorded := peak.Streams[1].Recorded; recorded == nil || len(recorded) > 0 {
-		t.Errorf("recorded = %v, expected an empty trace", recorded)
 	}
 }

@@ -47,7 +47,7 @@ func computePeakBacklog(w *workload.Workload) (peak float64) {
 	itemMs := make([]float64, len(w.Streams))
 	var servedMsPerSecond float64
 	for i := range w.Streams {
-		itemMs[i] = computeChainItemMs(w, &w.Streams[i])
+		itemMs[i] = computeMeanChainItemMs(w, &w.Streams[i])
 		servedMsPerSecond += sustainableLoad * itemMs[i] * w.Streams[i].ComputeMeanRate()
 	}
 	var backlog, previousSeconds float64

@@ -11,7 +11,7 @@ import (
 func TestPlanningSeedsHaveHigherPeaksThanMostOthers(t *testing.T) {
 	w, err := workload.LoadBuiltin("noisy")
 	require.NoError(t, err)
-	w = selectPeak(w, 1)
+	w = selectPeak(w, chooseRunSeconds(w, 1))
 	seeds, err := selectSeeds(w, 3)
 	require.NoError(t, err)
 	require.Len(t, seeds, 3)

@@ -44,7 +44,8 @@ type timedBatch struct {
 type curveFit struct {
 	batches   []timedBatch
 	documents [][]workload.Document
-	// extraTypes have a factor relative to the most frequent type.
+	// extraTypes have a factor relative to baseType, which is the most frequent.
+	baseType   string
 	extraTypes []string
 	// The scales make the search start near the answer, whatever the units.
 	timeScaleMs, sizeScale float64
@@ -68,7 +69,7 @@ func newCurveFit(batches []timedBatch) *curveFit {
 	types := slices.SortedFunc(maps.Keys(typeCounts), func(a, b string) int {
 		return cmp.Or(typeCounts[b]-typeCounts[a], cmp.Compare(a, b))
 	})
-	fit.extraTypes = types[1:min(len(types), maxTypeCount)]
+	fit.baseType, fit.extraTypes = types[0], types[1:min(len(types), maxTypeCount)]
 	return fit
 }
 
@@ -81,7 +82,7 @@ func (fit *curveFit) convertParameters(parameters []float64) workload.Cost {
 		SizeMs:       fit.timeScaleMs / 4 * math.Exp(parameters[parameterSize]) / math.Pow(fit.sizeScale, exponent),
 		SizeExponent: exponent,
 		Padding:      computeLogistic(parameters[parameterPadding] + paddingOffset),
-		TypeFactor:   make(map[string]float64),
+		TypeFactor:   map[string]float64{fit.baseType: 1},
 	}
 	for index, name := range fit.extraTypes {
 		cost.TypeFactor[name] = math.Exp(parameters[fixedParameterCount+index])

@@ -12,6 +12,8 @@ const (
 	plotLeft, plotRight = 56, 548
 	plotTop, plotBottom = 10, 250
 	targetTickCount     = 5
+	// labelSize is the width and height of a marker's label.
+	labelSize = 14
 )
 
 // Point is one datum of a chart.
@@ -26,10 +28,19 @@ type Series struct {
 	IsReference bool
 }
 
+// Marker shades an interval of the X axis, and draws a line with a short label at its start.
+type Marker struct {
+	Label, Description string
+	From, To           float64
+}
+
 // Chart plots series on linear axes that span their points.
 type Chart struct {
 	Title, XLabel, YLabel string
 	Series                []Series
+	Markers               []Marker
+	// StartsAtZero extends the Y axis to 0.
+	StartsAtZero bool
 }
 
 type axis struct {
@@ -80,6 +91,13 @@ type chartLayout struct {
 	Chart
 	XTicks, YTicks []tick
 	Shapes         []shape
+	Bands          []band
+	HasPoints      bool
+}
+
+type band struct {
+	Marker
+	X, Width, LabelY float64
 }
 
 type shape struct {
@@ -90,15 +108,22 @@ type shape struct {
 // seriesColorCount is the number of series classes in page.html.
 const seriesColorCount = 12
 
-func (c Chart) layOut() chartLayout {
+func (c Chart) computeLayout() chartLayout {
 	low, high := Point{math.Inf(1), math.Inf(1)}, Point{math.Inf(-1), math.Inf(-1)}
 	for _, series := range c.Series {
 		for _, point := range series.Points {
 			low, high = Point{min(low.X, point.X), min(low.Y, point.Y)}, Point{max(high.X, point.X), max(high.Y, point.Y)}
 		}
 	}
+	hasPoints := low.X <= high.X
+	if c.StartsAtZero {
+		low.Y = min(low.Y, 0)
+	}
+	for _, marker := range c.Markers {
+		low.X, high.X = min(low.X, marker.From), max(high.X, marker.To)
+	}
 	x, y := newAxis(low.X, high.X, plotLeft, plotRight), newAxis(low.Y, high.Y, plotBottom, plotTop)
-	layout := chartLayout{Chart: c, XTicks: x.listTicks(), YTicks: y.listTicks()}
+	layout := chartLayout{Chart: c, XTicks: x.listTicks(), YTicks: y.listTicks(), Bands: projectMarkers(c.Markers, x), HasPoints: hasPoints}
 	for index, series := range c.Series {
 		drawn := shape{Name: series.Name, Class: fmt.Sprint("series", index%seriesColorCount)}
 		if series.IsReference {
@@ -118,4 +143,16 @@ func (c Chart) layOut() chartLayout {
 		layout.Shapes = append(layout.Shapes, drawn)
 	}
 	return layout
+}
+
+// projectMarkers moves a label down if it would cover that of the marker before.
+func projectMarkers(markers []Marker, x axis) (bands []band) {
+	for index, marker := range markers {
+		next := band{marker, x.project(marker.From), x.project(marker.To) - x.project(marker.From), plotTop + labelSize}
+		if index > 0 && next.X-bands[index-1].X < labelSize && bands[index-1].LabelY+labelSize < plotBottom {
+			next.LabelY = bands[index-1].LabelY + labelSize
+		}
+		bands = append(bands, next)
+	}
+	return bands
 }

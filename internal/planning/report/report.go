@@ -9,12 +9,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+
+	"example.com/vireo/internal/planning/workload"
 )
 
 // A fleet holds a workload if both shares are reached.
 const (
 	// RequiredOnTime applies to the offered requests of each stream.
-	RequiredOnTime = 0.99
+	RequiredOnTime = workload.RequiredOnTime
 	// RequiredOnTimeLargest applies to the requests that are among the largest 1% of their stream.
 	RequiredOnTimeLargest = 0.90
 )
@@ -29,7 +31,8 @@ type Report struct {
 	Replicas         int     `json:"replicas"`
 	ReplicasPerStage []int   `json:"replicas_per_stage"`
 	LowerBound       int     `json:"lower_bound"`
-	Holds            bool    `json:"holds"`
+	// Holds is false for a run that is invalid or has violations.
+	Holds bool `json:"holds"`
 	Counts
 	// OnTimeBySizeDecile ranks each document within its own stream.
 	OnTimeBySizeDecile   [10]float64 `json:"on_time_by_size_decile"`
@@ -39,6 +42,8 @@ type Report struct {
 	CPUMicrosPerRequest *CPUUsage       `json:"cpu_us_per_request,omitempty"`
 	ServiceTimeRatio    *float64        `json:"service_time_ratio,omitempty"`
 	Violations          []Violation     `json:"violations"`
+	Warnings            []string        `json:"warnings,omitempty"`
+	Faults              []Fault         `json:"faults,omitempty"`
 	Stages              []Stage         `json:"stages"`
 	Streams             []Stream        `json:"streams"`
 	Timeline            []TimelineEntry `json:"timeline"`
@@ -92,6 +97,9 @@ type Stage struct {
 	ReplicaTime  *ReplicaTime  `json:"replica_time,omitempty"`
 	BatchSamples []BatchSample `json:"batch_samples,omitempty"`
 }
+
+// isMeasured reports whether the cluster's status showed a batch of the stage.
+func (s *Stage) isMeasured() bool { return s.MeanBatch > 0 }
 
 // PredictionError holds quantiles of |actual - predicted| / predicted over batches.
 type PredictionError struct {
@@ -156,6 +164,9 @@ func (c *Counts) Add(other Counts) {
 	c.Late += other.Late
 	c.Failed += other.Failed
 }
+
+// IsValid reports whether the simulated stages took at least their modelled time.
+func (r *Report) IsValid() bool { return r.ServiceTimeRatio == nil || *r.ServiceTimeRatio >= 1 }
 
 // FindWorstStream returns the stream with the lowest on-time share.
 func (r *Report) FindWorstStream() *Stream {

@@ -6,12 +6,17 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 )
 
-// maxListedStreams bounds the streams that the text report lists, worst first.
-const maxListedStreams = 6
+const (
+	// maxListedStreams bounds the streams that the text report lists, worst first.
+	maxListedStreams = 6
+	// maxListedExamples bounds the requests that are listed for one violation.
+	maxListedExamples = 5
+)
 
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(output io.Writer) error {
@@ -19,11 +24,32 @@ func (r *Report) WriteText(output io.Writer) error {
 	text.WriteString(r.formatTitle() + "\n\n")
 	text.WriteString(FormatTable(r.listStageRows()) + "\n")
 	text.WriteString(FormatTable(r.listStreamRows(maxListedStreams)) + "\n")
-	for _, line := range r.listFindings() {
-		text.WriteString(line + "\n")
+	if len(r.Faults) > 0 {
+		text.WriteString(FormatTable(r.listFaultRows()) + "\n")
 	}
+	lines := r.listMeasurements()
+	for _, violation := range r.Violations {
+		lines = append(lines, fmt.Sprintf("VIOLATION of %s (%d requests): %s", violation.Promise, violation.Count, violation.Description))
+		for _, example := range violation.listExamples() {
+			lines = append(lines, "  "+example)
+		}
+	}
+	lines = append(lines, FormatWarnings(r.Warnings)...)
+	text.WriteString(strings.Join(append(lines, r.formatVerdict()+": "+r.formatShares()), "\n") + "\n")
 	_, err := io.WriteString(output, text.String())
 	return err
+}
+
+// FormatWarnings returns one line for each warning.
+func FormatWarnings(warnings []string) (lines []string) {
+	for _, warning := range warnings {
+		lines = append(lines, "WARNING: "+warning)
+	}
+	return lines
+}
+
+func (v Violation) listExamples() []string {
+	return v.Requests[:min(len(v.Requests), maxListedExamples)]
 }
 
 func (r *Report) formatTitle() string {
@@ -55,9 +81,21 @@ func formatRow(name, format string, values ...any) []string {
 	return append([]string{name}, strings.Split(fmt.Sprintf(format, values...), "|")...)
 }
 
+// formatKnownCount takes 0 to mean unknown.
+func formatKnownCount(count int) string {
+	if count == 0 {
+		return "?"
+	}
+	return strconv.Itoa(count)
+}
+
 func (r *Report) listStageRows() [][]string {
 	rows := [][]string{{"stage", "replicas", "utilization", "mean batch", "queue ms", "run ms", "error p50", "error p99"}}
 	for i, stage := range r.Stages {
+		if !stage.isMeasured() {
+			rows = append(rows, formatRow(stage.Name, "%s|?|?|?|?|?|?", formatKnownCount(r.ReplicasPerStage[i])))
+			continue
+		}
 		rows = append(rows, formatRow(stage.Name, "%d|%.1f%%|%.1f|%.1f|%.1f|%.0f%%|%.0f%%", r.ReplicasPerStage[i], 100*stage.Utilization,
 			stage.MeanBatch, stage.MeanQueueMs, stage.MeanRunMs, 100*stage.PredictionError.P50, 100*stage.PredictionError.P99))
 	}
@@ -77,8 +115,8 @@ func (r *Report) listStreamRows(limit int) [][]string {
 	return append(rows, formatCounts(fmt.Sprintf("all %d", len(streams)), r.Counts))
 }
 
-// listFindings returns the sentences that end a report; the verdict is last.
-func (r *Report) listFindings() []string {
+// listMeasurements returns one sentence for each optional figure that the run has.
+func (r *Report) listMeasurements() []string {
 	var lines []string
 	if total, ok := r.SumReplicaTime(); ok {
 		lines = append(lines, fmt.Sprintf("Replica time: %.1f items, %.1f setup, %.1f padding, %.1f stalls, %.1f idle.",
@@ -94,15 +132,27 @@ func (r *Report) listFindings() []string {
 	if r.ServiceTimeRatio != nil {
 		lines = append(lines, fmt.Sprintf("Measured over modelled service time: %.3f.", *r.ServiceTimeRatio))
 	}
-	for _, violation := range r.Violations {
-		lines = append(lines, fmt.Sprintf("VIOLATION of %s (%d requests): %s", violation.Promise, violation.Count, violation.Description))
+	return lines
+}
+
+// formatVerdict never says "holds" of a run that is invalid or has violations.
+func (r *Report) formatVerdict() string {
+	switch {
+	case len(r.Violations) > 0:
+		return fmt.Sprintf("The run VIOLATED safety promise %s", r.Violations[0].Promise)
+	case !r.IsValid():
+		return "The run is INVALID, because the simulated stages were faster than their model"
+	case r.Offered == 0:
+		return "The run measured no request"
+	case !r.Holds:
+		return "The fleet does NOT hold the workload"
 	}
-	verdict := "holds"
-	if !r.Holds {
-		verdict = "does NOT hold"
-	}
-	return append(lines, fmt.Sprintf("The fleet %s the workload: worst stream %s on time (%.0f%% required), largest documents %s (%.0f%% required).",
-		verdict, FormatShare(r.FindWorstStream().OnTimeShare()), 100*RequiredOnTime, FormatShare(r.OnTimeLargestPercent), 100*RequiredOnTimeLargest))
+	return "The fleet holds the workload"
+}
+
+func (r *Report) formatShares() string {
+	return fmt.Sprintf("worst stream %s on time (%.0f%% required), largest documents %s (%.0f%% required).",
+		FormatShare(r.FindWorstStream().OnTimeShare()), 100*RequiredOnTime, FormatShare(r.OnTimeLargestPercent), 100*RequiredOnTimeLargest)
 }
 
 // SumReplicaTime returns the replica time of all stages, or false if the run was not simulated.

@@ -104,5 +104,6 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	}
 	result := collector.BuildReport(config.Policy, config.Fleet)
 	result.Holds = result.Holds && !isStopped
+	addFaults(result, config.Workload)
 	return result, nil
 }

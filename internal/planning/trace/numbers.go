@@ -26,6 +26,8 @@ var (
 type numberParser struct {
 	// decimalMark is the one that the file's unambiguous numbers use, or 0.
 	decimalMark byte
+	// isJSON is set for a format without thousands separators.
+	isJSON bool
 }
 
 // findDecimalMark returns the only mark under which text is a number, or 0.
@@ -57,7 +59,7 @@ func (p *numberParser) parse(text string, isWhole bool) (float64, error) {
 		if mark = findDecimalMark(text); mark == 0 {
 			return 0, errNotNumber
 		}
-	case isWhole && (mark == 0 || !strings.HasSuffix(text, "000")):
+	case isWhole && !p.isJSON && (mark == 0 || !strings.HasSuffix(text, "000")):
 		text, mark = strings.Map(dropMarks, text), '.'
 	case mark == 0:
 		return 0, errors.New("the mark may separate either decimals or thousands; write the column without thousands separators, or with 4 decimals")

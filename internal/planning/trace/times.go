@@ -2,6 +2,7 @@ package trace
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"regexp"
 	"strconv"
@@ -10,12 +11,16 @@ import (
 )
 
 // maxSpan bounds the distance of a row from the first. A larger one is a typing error or a mix of notations.
-const maxSpan = 366 * 24 * time.Hour
+const maxSpan = 366 * day
 
 var (
 	// numericDate is a date that starts with either the day or the month.
 	numericDate = regexp.MustCompile(`^(\d{1,2})([./-])(\d{1,2})[./-](\d{4}|\d{2})\b`)
-	dateLayouts = []string{
+	// scientificNumber captures the decimals and the exponent.
+	scientificNumber = regexp.MustCompile(`^[+-]?\d+(?:[.,](\d*))?[eE]\+?(\d+)$`)
+	// minutesAndSeconds is how a spreadsheet shows a time with fractions of a second.
+	minutesAndSeconds = regexp.MustCompile(`^\d\d:\d\d[.,]\d+$`)
+	dateLayouts       = []string{
 		"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "2006.1.2 ", "2 Jan 2006 ", "2 January 2006 ", "2-Jan-2006 ", "2-Jan-06 ",
 		"Jan 2, 2006 ", "January 2, 2006 ", "Mon, 2 Jan 2006 ", "2/Jan/2006:", "",
 	}
@@ -32,8 +37,9 @@ type timeParser struct {
 	// layout is that of the previous row.
 	layout string
 
-	hasOrigin bool
-	origin    time.Time
+	// originText is empty before the first row.
+	originText string
+	origin     time.Time
 	// isNumeric and unit describe the first row, which all others must match.
 	isNumeric bool
 	unit      float64
@@ -61,14 +67,17 @@ func (p *timeParser) parse(text string, unit float64, numbers *numberParser) (ti
 	if err != nil {
 		return 0, err
 	}
-	if !p.hasOrigin {
-		p.hasOrigin, p.origin, p.isNumeric = true, instant, isNumeric
+	if p.originText == "" {
+		p.originText, p.origin, p.isNumeric = text, instant, isNumeric
 	}
 	if isNumeric != p.isNumeric || instant.Sub(p.origin).Abs() > maxSpan {
-		return 0, errors.New("the time is in another notation than the first row's, or more than a year from it")
+		return 0, fmt.Errorf("the time is in another notation than the first row's %.60q, or more than a year from it", p.originText)
 	}
 	return instant.Sub(p.origin), nil
 }
+
+// lacksDates reports whether the column holds times of day, which time.Parse puts in the year 0.
+func (p *timeParser) lacksDates() bool { return p.origin.Year() == 0 }
 
 func (p *timeParser) parseNumber(text string, unit float64, numbers *numberParser) (time.Time, error) {
 	value, err := numbers.parse(text, false)
@@ -78,7 +87,7 @@ func (p *timeParser) parseNumber(text string, unit float64, numbers *numberParse
 	if err != nil {
 		return time.Time{}, err
 	}
-	if !p.hasOrigin {
+	if p.originText == "" {
 		if p.unit = unit; unit == 0 {
 			if p.unit, err = inferTimeUnit(value); err != nil {
 				return time.Time{}, err
@@ -88,15 +97,28 @@ func (p *timeParser) parseNumber(text string, unit float64, numbers *numberParse
 	if math.Abs(value*p.unit) > math.MaxInt64/2 {
 		return time.Time{}, errors.New("the time is out of range")
 	}
+	if p.originText == "" && value*p.unit > float64(maxSpan) && hasLostSeconds(text, p.unit) {
+		return time.Time{}, errors.New("the time has lost digits to rounding, as a spreadsheet does to long numbers; export the column as text or with all digits")
+	}
 	whole, fraction := math.Modf(value)
 	return time.Unix(0, int64(whole)*int64(p.unit)+int64(math.Round(fraction*p.unit))), nil
+}
+
+// hasLostSeconds reports whether text is in scientific notation, with a last digit that is worth over a second.
+func hasLostSeconds(text string, unit float64) bool {
+	match := scientificNumber.FindStringSubmatch(text)
+	if match == nil {
+		return false
+	}
+	exponent, _ := strconv.Atoi(match[2]) // the number has been parsed
+	return math.Pow10(exponent-len(match[1]))*unit > float64(time.Second)
 }
 
 // inferTimeUnit takes a Unix time by its magnitude, and a smaller number as seconds.
 func inferTimeUnit(first float64) (float64, error) {
 	const firstSerialDate, lastSerialDate = 36526, 55153 // the years 2000 to 2050
 	if first >= firstSerialDate && first < lastSerialDate {
-		return 0, errors.New("this may be a spreadsheet's serial date; format the column as a date and time, or name it time_s or time_ms")
+		return 0, errors.New("this may be a spreadsheet's serial date; format the column as a date and time, or pass --time-unit")
 	}
 	unit := float64(time.Second)
 	for ; first >= 1e11 && unit > 1; first /= 1000 {
@@ -123,6 +145,9 @@ func (p *timeParser) parseDate(text string) (time.Time, error) {
 			}
 		}
 	}
+	if minutesAndSeconds.MatchString(text) {
+		return time.Time{}, errors.New("the time has only minutes and seconds, as a spreadsheet rounds it; format the column as yyyy-mm-dd hh:mm:ss.000")
+	}
 	return time.Time{}, errors.New("expected a valid date with a time of day, such as 2027-01-08T14:03:07.250Z")
 }
 
@@ -132,7 +157,7 @@ func (p *timeParser) reorderDate(text string) (string, error) {
 	if match == nil {
 		return text, nil
 	}
-	day, month, year := match[1], match[3], match[4]
+	dayOfMonth, month, year := match[1], match[3], match[4]
 	if p.isDayFirst == p.isMonthFirst {
 		if p.ambiguousDate == "" {
 			p.ambiguousDate = match[0]
@@ -141,10 +166,10 @@ func (p *timeParser) reorderDate(text string) (string, error) {
 			return "", errors.New("the date may start with either the day or the month; write dates as 2027-01-08")
 		}
 	} else if p.isMonthFirst {
-		day, month = month, day
+		dayOfMonth, month = month, dayOfMonth
 	}
 	if len(year) == 2 {
 		year = "20" + year
 	}
-	return year + "-" + month + "-" + day + strings.TrimPrefix(text[len(match[0]):], ","), nil
+	return year + "-" + month + "-" + dayOfMonth + strings.TrimPrefix(text[len(match[0]):], ","), nil
 }

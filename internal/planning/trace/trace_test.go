@@ -1,15 +1,12 @@
 package trace
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
-
-	"example.com/vireo/internal/planning/workload"
 )
 
 func TestSpellingsGiveTheSameRequests(t *testing.T) {
@@ -18,7 +15,7 @@ func TestSpellingsGiveTheSameRequests(t *testing.T) {
 	withTimes := func(first, second string) string {
 		return strings.NewReplacer("0.25", first, "1.75", second).Replace(plain)
 	}
-	expected := []request{{0, 150 * time.Millisecond, 2048, "a", "pdf"}, {1500 * time.Millisecond, 2 * time.Second, 1024, "b", "scan"}}
+	expected := []request{{0, 150 * time.Millisecond, 2048, "a", "pdf", 0}, {1500 * time.Millisecond, 2 * time.Second, 1024, "b", "scan", 0}}
 	for name, text := range map[string]string{
 		"plain":                  plain,
 		"BOM and CRLF":           "\ufeff" + strings.ReplaceAll(plain, "\n", "\r\n"),
@@ -32,15 +29,32 @@ func TestSpellingsGiveTheSameRequests(t *testing.T) {
 		"ISO dates with offsets": withTimes("2027-01-08T23:59:59.25Z", "2027-01-09T01:00:00.75+01:00"),
 		"month first":            withTimes("1/12/2027 11:59:59.25 pm", "1/13/2027 12:00:00.75 am"),
 		"day first":              withTimes("31.01.2027 23:59:59.25", "01.02.2027 00:00:00.75"),
-		"one ambiguous date":     withTimes("01/02/2027 10:00:00.25", "01/02/2027 10:00:01.75"),
+		"JSON Lines": `{"time": 0.250, "stream": "a", "size_bytes": 2048.000, "type": "pdf", "deadline_ms": 150, "tags": [1], "note": null}` + "\r\n\n" +
+			`{"deadline_ms": "2000", "type": "scan", "size_bytes": 1024, "stream": "b", "time": 1.750}`,
+		"one ambiguous date": withTimes("01/02/2027 10:00:00.25", "01/02/2027 10:00:01.75"),
 	} {
-		trace, err := Read(strings.NewReader(text), 0)
-		if err != nil {
-			t.Errorf("%s: %v", name, err)
-		} else if !slices.Equal(trace.requests, expected) {
-			t.Errorf("%s: requests = %v, expected %v", name, trace.requests, expected)
-		}
+		t.Run(name, func(t *testing.T) { require.Equal(t, expected, readRequests(t, text, Options{})) })
 	}
+	var options Options
+	options.Columns = [ColumnKindCount]ColumnOptions{{"Start", "ms"}, {Name: "type"}, {Name: "doc.length_kib"}, {Name: "doc.format"}, {"budget", "s"}}
+	for name, text := range map[string]string{
+		"named CSV columns": "time,start,type,doc.length_kib,doc.format,budget\n9,250,a,2,pdf,0.15\n9,1750,b,1,scan,2\n",
+		"named nested keys": `{"start": 250, "type": "a", "doc": {"length_kib": 2, "format": "pdf"}, "budget": 0.15}
+			{"start": 1750, "type": "b", "doc": {"length_kib": 1.000, "format": "scan"}, "budget": 2}`,
+	} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, expected, readRequests(t, text, options)) })
+	}
+}
+
+// readRequests returns the requests of text without their lines.
+func readRequests(t *testing.T, text string, options Options) []request {
+	t.Helper()
+	content, err := readRecording(strings.NewReader(text), options)
+	require.NoError(t, err)
+	for index := range content.requests {
+		content.requests[index].line = 0
+	}
+	return content.requests
 }
 
 func TestErrorsNameTheLineAndTheCause(t *testing.T) {
@@ -61,46 +75,55 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		"time\n1/2/27 23:59\n1/3/27 00:00\n":  "line 3: column \"time\", value \"1/3/27 00:00\": the date may start with either",
 		"time\n2027-02-30 10:00\n":            "expected a valid date",
 		"time\n2027-01-08 10:00 PST\n2027-01": "line 2",
+		"time,stream\n1,Z\xfcrich\n":          "line 2: column \"stream\", value \"Z\ufffdrich\": the text is not valid UTF-8",
+		"time_\xb5s\n1\n2\n":                  "not valid UTF-8",
+		"time,gr\xf6\xdfe\n1,1\n":             "not valid UTF-8",
+		"time\n1.79937E+09\n1.79937E+09":      "lost digits to rounding",
+		"time\n1,79937E+12\n":                 "the row has 2 fields",
+		"time;x\n1,79937E+12;a\n":             "lost digits to rounding",
+		"time\n03:07.3\n":                     "only minutes and seconds",
+		"time\n1/13/2027 10:00\n1/13/2027 10:00\n1/13/2027 10:01": "rounded to 1m0s",
+		"time\n5\n5\n":                             "all 2 rows have the same time",
+		"time\n9:00\n17:00\n9:01\n17:01\n":         "line 4: the time of day is out of order",
+		"time\n12:00\n18:00\n23:00\n3:00\n11:00\n": "line 5: the time of day is out of order",
+		"{\"time\": 1}\n{\"time\": 2":              "line 2: expected one JSON object per line",
+		"[\n{\"time\": 1}]":                        "line 1: expected one JSON object per line",
+		"{\"time\": 1}\n{\"at2\": 2}":              `line 2: column "time", value "": expected a number`,
+		`{"start": 1}`:                             "--time-column",
 	} {
-		if _, err := Read(strings.NewReader(text), time.Second); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Read("trace", strings.NewReader(text), testProfile, Options{Deadline: time.Second}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Read(%q) = %v, expected an error with %q", text, err, expected)
 		}
 	}
-	if _, err := Read(strings.NewReader("time\n1\n2\n"), 0); err == nil || !strings.Contains(err.Error(), "--deadline") {
-		t.Errorf("without a deadline: error %v, expected it to name --deadline", err)
+}
+
+func TestOptionErrorsNameTheFlag(t *testing.T) {
+	for expected, options := range map[string]Options{
+		"pass --deadline":           {},
+		`found no column "length"`:  {Deadline: time.Second, Columns: [ColumnKindCount]ColumnOptions{ColumnSize: {Name: "length"}}},
+		`--time-unit is "hours"`:    {Deadline: time.Second, Columns: [ColumnKindCount]ColumnOptions{ColumnTime: {Unit: "hours"}}},
+		"--type-map a=b: expected":  {Deadline: time.Second, TypeMap: map[string]string{"a": "b"}},
+		"--time-resolution must be": {Resolution: new(-time.Second)},
+	} {
+		_, err := Read("trace", strings.NewReader("time\n1\n2\n"), testProfile, options)
+		require.ErrorContains(t, err, expected)
 	}
 }
 
-func TestWorkloadReplaysTheTrace(t *testing.T) {
-	trace, err := Read(strings.NewReader("time,stream,size,type,deadline_ms\n3.5,a,30,SCAN,100\n0.5,a,10,pdf,100\n1.25,A,20,pdf,900\n"), 0)
-	require.NoError(t, err)
-	profile := &workload.Profile{Stages: []workload.Stage{{Name: "s", Effect: "none", MaxBatch: 1, Cost: workload.Cost{TypeFactor: map[string]float64{"scan": 2}}}}}
-	w, err := trace.BuildWorkload("trace", profile)
-	require.NoError(t, err)
-	var measured []workload.Arrival
-	arrivals := w.NewArrivals(0, 1)
-	for arrival, ok := arrivals.Next(); ok; arrival, ok = arrivals.Next() {
-		if arrival.At, arrival.ID = arrival.At-w.Warmup(), 0; arrival.At >= 0 {
-			measured = append(measured, arrival)
-		}
-	}
-	expected := []workload.Arrival{
-		{SizeBytes: 10, Type: "pdf"},
-		{At: 750 * time.Millisecond, Stream: 1, SizeBytes: 20, Type: "pdf"},
-		{At: 3 * time.Second, SizeBytes: 30, Type: "scan"},
-	}
-	if !slices.Equal(measured, expected) || w.Streams[1].Name != "a@900ms" {
-		t.Errorf("arrivals = %v in streams %v, expected %v", measured, w.Streams, expected)
-	}
+func TestKeyThatAppearsAfterTheSampleIsNotIgnored(t *testing.T) {
+	const line = `{"time": 1}` + "\n"
+	text := strings.Repeat(line, sampleBytes/len(line)+1) + `{"time": 2, "deadline_ms": 5}`
+	_, err := readRecording(strings.NewReader(text), Options{Deadline: time.Second})
+	require.ErrorContains(t, err, `key "deadline_ms" occurs in no line of the file's first MiB`)
 }
 
 func FuzzRead(f *testing.F) {
 	f.Add("time;size;deadline_ms\n0,5;1.024;100\n01/02/2027 10:00;1e3;\n")
+	f.Add("time,type\n23:59:59,pdf\n00:00:01,x/pdf\n")
+	f.Add("{\"time\":1,\"a\":{\"b\":null}}\n{\"time\":2e3}\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		if trace, err := Read(strings.NewReader(text), time.Second); err == nil {
-			if requests := trace.listSpreadRequests(); requests[0].at < 0 {
-				t.Errorf("the first request is at %v, expected no negative time", requests[0].at)
-			}
+		if replay, err := Read("trace", strings.NewReader(text), testProfile, Options{Deadline: time.Second}); err == nil {
+			require.Len(t, listMeasuredArrivals(replay.Workload), len(replay.requests))
 		}
 	})
 }

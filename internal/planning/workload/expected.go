@@ -56,6 +56,9 @@ func (c *Cost) ComputeMeanTypeFactor(stream *Stream) float64 {
 // ComputeMeanItemMs returns the expected cost of one of a stream's documents, without
 // setup and padding.
 func (c *Cost) ComputeMeanItemMs(stream *Stream) float64 {
+	if len(stream.Recorded) > 0 {
+		return c.computeRecordedMeanItemMs(stream.Recorded)
+	}
 	return (c.ItemMs + c.SizeMs*stream.SizeKiB.ComputeMeanSizeTerm(c.SizeExponent)) * c.ComputeMeanTypeFactor(stream)
 }
 
@@ -74,6 +77,9 @@ func (w *Workload) ComputeStageLowerBound(stageIndex int) float64 {
 // ComputeLowerBound returns the sum of the stages' lower bounds, rounded down.
 // No scheduler can use fewer replicas.
 func (w *Workload) ComputeLowerBound() int {
+	if w.IsRecorded() {
+		return int(w.computeRecordedLowerBound())
+	}
 	replicas := 0.0
 	for stage := range w.Stages {
 		replicas += w.ComputeStageLowerBound(stage)

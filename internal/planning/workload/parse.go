@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -79,6 +80,9 @@ func decodeStrict(data []byte, value any) error {
 	data, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
 	if err != nil {
 		return fmt.Errorf("decode text: %w", err)
+	}
+	if index := bytes.IndexRune(data, utf8.RuneError); index >= 0 {
+		return fmt.Errorf("line %d: the text is not valid UTF-8; save the file as UTF-8", countLines(data, int64(index)))
 	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()

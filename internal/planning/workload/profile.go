@@ -5,13 +5,14 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 )
 
 // Profile is the part of a workload that describes the stages.
 type Profile struct {
 	Noise  Noise   `json:"noise"`
 	Stages []Stage `json:"stages"`
+	// streamTypes lists the types of a workload file's streams, which need no factor if it is 1.
+	streamTypes []string
 }
 
 // LoadProfile reads the stages and the noise of a profile, or of a whole
@@ -28,17 +29,26 @@ func LoadProfile(path string) (*Profile, error) {
 	if len(content.Stages) == 0 {
 		return nil, fmt.Errorf("profile %s: stages must list at least one stage", path)
 	}
-	return &Profile{Noise: content.Noise, Stages: content.Stages}, nil
+	profile := &Profile{Noise: content.Noise, Stages: content.Stages}
+	for _, stream := range content.Streams {
+		profile.streamTypes = slices.AppendSeq(profile.streamTypes, maps.Keys(stream.Types))
+	}
+	return profile, nil
 }
 
-// MatchType returns the profile's spelling of a document type, ignoring case.
-func (p *Profile) MatchType(name string) string {
-	var known []string
+// ListTypes returns the document types whose cost the profile states, in order.
+func (p *Profile) ListTypes() []string {
+	types := slices.Clone(p.streamTypes)
 	for _, stage := range p.Stages {
-		known = append(known, slices.Sorted(maps.Keys(stage.Cost.TypeFactor))...)
+		types = slices.AppendSeq(types, maps.Keys(stage.Cost.TypeFactor))
 	}
-	if index := slices.IndexFunc(known, func(other string) bool { return strings.EqualFold(other, name) }); index >= 0 && !slices.Contains(known, name) {
-		return known[index]
-	}
-	return name
+	slices.Sort(types)
+	return slices.Compact(types)
+}
+
+// HasTypeFactors reports whether any cost depends on a document's type.
+func (p *Profile) HasTypeFactors() bool {
+	return slices.ContainsFunc(p.Stages, func(stage Stage) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(stage.Cost.TypeFactor)), func(factor float64) bool { return factor != 1 })
+	})
 }

@@ -1,11 +1,6 @@
 package report
 
 import (
-	"bytes"
-	_ "embed"
-	"fmt"
-	"html/template"
-	"os"
 	"slices"
 	"time"
 )
@@ -13,48 +8,11 @@ import (
 // maxTimelinePoints bounds the points of a line; a longer run is plotted in wider steps.
 const maxTimelinePoints = 300
 
-//go:embed page.html
-var pageTemplate string
-
-// Page is a self-contained HTML document, without scripts or external assets.
-type Page struct {
-	Title    string
-	Findings []string
-	Charts   []Chart
-	// Tables holds rows of cells; each table's first row is its header.
-	Tables [][][]string
-}
-
-// WriteFile writes the page to the file at path.
-func (p Page) WriteFile(path string) error {
-	parsed := template.Must(template.New("page").Funcs(template.FuncMap{"layOut": Chart.layOut}).Parse(pageTemplate))
-	var content bytes.Buffer
-	if err := parsed.Execute(&content, p); err != nil {
-		return fmt.Errorf("render %s: %w", path, err)
-	}
-	return os.WriteFile(path, content.Bytes(), 0o644)
-}
-
-// BuildPage returns the report with its plots.
-func (r *Report) BuildPage() Page {
-	findings := r.listFindings()
-	slices.Reverse(findings)
-	return Page{
-		Title: r.formatTitle(), Findings: findings,
-		Charts: []Chart{r.plotTraffic(), r.plotMisses(), r.plotQueues(), r.plotBatchSizes(), r.plotPredictions(), r.plotSizeDeciles()},
-		Tables: [][][]string{r.listStageRows(), r.listStreamRows(len(r.Streams))},
-	}
-}
-
 // plotTimeline returns one line, whose values are computed from groups of consecutive entries.
 func (r *Report) plotTimeline(name string, compute func(counts Counts, entries []TimelineEntry) float64) Series {
 	series := Series{Name: name, HasLine: true}
 	for entries := range slices.Chunk(r.Timeline, 1+len(r.Timeline)/maxTimelinePoints) {
-		var counts Counts
-		for _, entry := range entries {
-			counts.Add(entry.Counts)
-		}
-		series.Points = append(series.Points, Point{entries[0].Seconds, compute(counts, entries)})
+		series.Points = append(series.Points, Point{entries[0].Seconds, compute(sumCounts(entries), entries)})
 	}
 	return series
 }
@@ -65,7 +23,7 @@ func (r *Report) plotTraffic() Chart {
 			return float64(selectCount(counts)) / (time.Duration(len(entries)) * TimelineStep).Seconds()
 		})
 	}
-	return Chart{Title: "Traffic", XLabel: "seconds", YLabel: "requests/s", Series: []Series{
+	return Chart{Title: "Traffic", XLabel: "seconds", YLabel: "requests/s", StartsAtZero: true, Series: []Series{
 		plotRate("offered", func(c Counts) int64 { return c.Offered }),
 		plotRate("on time", func(c Counts) int64 { return c.OnTime }),
 	}}
@@ -88,6 +46,9 @@ func (r *Report) plotMisses() Chart {
 func (r *Report) plotQueues() Chart {
 	chart := Chart{Title: "Queues", XLabel: "seconds", YLabel: "queued requests"}
 	for index, stage := range r.Stages {
+		if !stage.isMeasured() {
+			continue
+		}
 		chart.Series = append(chart.Series, r.plotTimeline(stage.Name, func(_ Counts, entries []TimelineEntry) float64 {
 			longest := 0
 			for _, entry := range entries {

@@ -1,0 +1,111 @@
+package plan
+
+import (
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/vireo/internal/planning/report"
+	"example.com/vireo/internal/planning/workload"
+)
+
+// Sizing is the fleet that one policy needs.
+type Sizing struct {
+	Policy string `json:"policy"`
+	// Replicas includes the spare ones. It is 0 if the search ended with Problem.
+	Replicas         int   `json:"replicas"`
+	ReplicasPerStage []int `json:"replicas_per_stage"`
+	// SparePerStage is the part of ReplicasPerStage that Options.Spare added.
+	SparePerStage []int `json:"spare_per_stage"`
+	// PoolPolicies holds each pool's policy with the parameters that the search chose.
+	PoolPolicies []string     `json:"pool_policies,omitempty"`
+	Problem      string       `json:"problem,omitempty"`
+	Curve        []CurvePoint `json:"curve,omitempty"`
+
+	// worstRun is that of the first pool, without spares.
+	worstRun *report.Report
+}
+
+// sizer finds the fleet of one policy.
+type sizer struct {
+	// search holds the uncut workload.
+	search  Search
+	options *Options
+	// runSeconds is the measured time to which the search cuts the workload.
+	runSeconds float64
+	// checksWholeTrace makes the fleet hold all of a trace that was cut.
+	checksWholeTrace bool
+}
+
+// sizeFleet sizes each of the policy's pools as a deployment of its own, since pools share no workers.
+func (s sizer) sizeFleet(ctx context.Context) (Sizing, error) {
+	sizing := Sizing{Policy: s.search.Config.Policy}
+	pools, err := newPoolModels(s.search.Config.Workload, sizing.Policy, s.search.CellCount)
+	if err != nil {
+		return sizing, err
+	}
+	poolSizings := make([]Sizing, len(pools))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, pool := range pools {
+		group.Go(func() (err error) {
+			if poolSizings[i], err = s.sizePool(ctx, pool.extractWorkload()); i > 0 {
+				poolSizings[i].worstRun = nil // a report of a long trace is large
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return sizing, err
+	}
+	sizing.worstRun, sizing.ReplicasPerStage = poolSizings[0].worstRun, make([]int, len(poolSizings[0].ReplicasPerStage))
+	var curves [][]CurvePoint
+	for _, pool := range poolSizings {
+		sizing.PoolPolicies, curves = append(sizing.PoolPolicies, pool.Policy), append(curves, pool.Curve)
+		for stage, count := range pool.ReplicasPerStage {
+			sizing.ReplicasPerStage[stage] += count
+		}
+	}
+	sizing.Curve = combineCurves(curves)
+	for stage, count := range sizing.ReplicasPerStage {
+		spareCount := int(math.Ceil(s.options.Spare*float64(count) - 1e-9))
+		sizing.SparePerStage = append(sizing.SparePerStage, spareCount)
+		sizing.ReplicasPerStage[stage] += spareCount
+		sizing.Replicas += count + spareCount
+	}
+	return sizing, nil
+}
+
+// sizePool searches with the first seed on the pool's peak, and then adds
+// replicas until the fleet holds on every seed and, if required, the whole trace.
+func (s sizer) sizePool(ctx context.Context, pool *workload.Workload) (Sizing, error) {
+	screening := s.search
+	screening.Config.Workload, screening.Seeds = selectPeak(pool, s.runSeconds), s.search.Seeds[:1]
+	// A run that is short beside its deadlines can hold with less than the mean load needs.
+	screening.Floor = max(pool.ComputeLowerBound(), screening.Config.Workload.ComputeLowerBound())
+	final := screening
+	if final.Seeds = s.search.Seeds; s.checksWholeTrace {
+		final.Config.Workload = pool
+	}
+	isCut := final.Config.Workload != screening.Config.Workload
+	trial, err := screening.FindMinimum(ctx)
+	switch {
+	case isCut && errors.Is(err, ErrInfeasible): // the whole trace allows more misses than its peak
+		trial, err = final.FindMinimum(ctx)
+	case err == nil && (isCut || len(final.Seeds) > 1):
+		final.Start, final.Floor, final.firstPolicy = trial[0].Replicas, trial[0].Replicas, trial[0].Policy
+		trial, err = final.FindMinimum(ctx)
+	}
+	if err != nil {
+		return Sizing{}, err
+	}
+	sizing := Sizing{Policy: trial[0].Policy, ReplicasPerStage: slices.Clone(trial[0].ReplicasPerStage), worstRun: trial.FindWorst()}
+	if s.options.MeasuresCurves {
+		sizing.Curve, err = screening.MeasureCurve(ctx, trial)
+	}
+	return sizing, err
+}
