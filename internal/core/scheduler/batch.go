@@ -29,9 +29,20 @@ type Batch struct {
 	// The batch does not escalate before graceDeadline, which is 0 unless the caller has stalled.
 	graceDeadline time.Duration
 	// isReleased means that the batch no longer counts as a live attempt.
-	isReleased            bool
-	isRevoked, isIsolated bool
+	isReleased bool
+	isRevoked  bool
+	kind       batchKind
 }
+
+// batchKind names the queue that a batch came from.
+type batchKind uint8
+
+const (
+	batchRegular batchKind = iota
+	batchQuarantined
+	batchIsolated
+	batchKindCount
+)
 
 // Item is one request's part in a batch.
 type Item struct {
@@ -112,7 +123,7 @@ func (b *BatchBuilder) Begin(now time.Duration, worker *Worker) {
 	}
 	b.worker, b.requests = worker, b.requests[:0]
 	b.isStraggler = worker.set == &worker.pool.stragglers
-	if worker.health.isStraggler && !b.isStraggler {
+	if (worker.health.isStraggler && !b.isStraggler) || worker.failures.streak > 1 {
 		b.maxCount = 1 // a probe, which may be late
 	}
 	b.resultBase, b.startDeviation = now+stage.medianLatency.value(), worker.startDeviation()

@@ -78,7 +78,7 @@ func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *Batc
 	stage := queue.pool.stage
 	c.queue, c.builder, c.anchor, c.prefetchedEnd = queue, builder, -1, 0
 	c.now, c.workerGap = now, queue.plan.UrgentRunTime/time.Duration(max(stage.usableWorkers, 1))
-	c.maxRunTime = stage.timeout / timeoutDivisor
+	c.maxRunTime = stage.computeMaxRunTime()
 	c.batchVariance, c.itemVariance = stage.profile().Variances()
 	// With urgent work w and a free worker every g, batches of item time x end
 	// the last of them after x + g*w/x, which is least at the square root of g*w.

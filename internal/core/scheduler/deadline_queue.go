@@ -27,8 +27,6 @@ const (
 	recordedWaitDivisor, recordedWaitGaps = 4, 3
 	// varianceGain is the weight of one batch in stageMeters.urgentVariance.
 	varianceGain = 0.02
-	// A batch is planned to take at most 1/timeoutDivisor of the batch timeout.
-	timeoutDivisor = 4
 )
 
 // deadlineQueue orders requests by their latest start: the time at which their
@@ -193,7 +191,7 @@ func (q *deadlineQueue) limitBlocking(builder *BatchBuilder) time.Duration {
 		}
 	}
 	if missing > 0 {
-		return min(q.plan.MaxBlockingTime, q.pool.stage.timeout/timeoutDivisor)
+		return min(q.plan.MaxBlockingTime, q.pool.stage.computeMaxRunTime())
 	}
-	return q.pool.stage.timeout / timeoutDivisor
+	return q.pool.stage.computeMaxRunTime()
 }

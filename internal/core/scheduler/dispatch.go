@@ -7,44 +7,85 @@ import (
 	"example.com/vireo/internal/sys/prefetch"
 )
 
+// limitedWorkerDivisor limits isolated batches to a quarter of a pool, and likewise
+// quarantined ones while other requests wait.
+const limitedWorkerDivisor = 4
+
 // dispatchPool offers a batch to the ready workers of pool, best first.
 func (s *Stage) dispatchPool(now time.Duration, pool *Pool) {
-	retryAt := s.offerBatches(now, pool, &pool.idle)
+	retryAt, awaitsWorker := s.dispatchIsolated(now, pool)
+	retryAt = min(retryAt, s.offerBatches(now, pool, &pool.idle))
+	// An isolated request takes the next idle worker: prefetching would leave none.
+	if len(pool.idle) == 0 && !awaitsWorker {
+		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.prefetchable))
+	}
 	if len(pool.idle) == 0 {
-		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.prefetchable), s.offerBatches(now, pool, &pool.stragglers))
+		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.stragglers))
 	}
 	pool.wakeAt = retryAt
+}
+
+func (p *Pool) isBelowLimit(kind batchKind) bool {
+	return p.runningBatches[kind] < max(len(p.workers)/limitedWorkerDivisor, 1)
+}
+
+// dispatchIsolated gives isolated requests to idle workers that are healthy. If the
+// pool has none, and no new request could prove one healthy, it uses the others after a delay.
+func (s *Stage) dispatchIsolated(now time.Duration, pool *Pool) (retryAt time.Duration, awaitsWorker bool) {
+	for {
+		entries := pool.isolation.findFirstRank()
+		if entries == nil || !pool.isBelowLimit(batchIsolated) {
+			return Never, false
+		}
+		index := slices.IndexFunc(pool.idle, func(worker *Worker) bool { return worker.isHealthy || pool.healthyWorkers == 0 })
+		if index < 0 {
+			return Never, true
+		}
+		if pool.healthyWorkers == 0 {
+			if pool.queue.Len()+pool.quarantine.Len() > 0 {
+				return Never, false
+			}
+			if retryAt := (*entries)[0].computeRetryAt(); now < retryAt {
+				return retryAt, false
+			}
+		}
+		s.builder.Begin(now, pool.idle[index])
+		entries.fillBatch(&s.builder)
+		s.sendBatch(now, batchIsolated)
+	}
 }
 
 // offerBatches dispatches to the members of workers until one gets no batch. It
 // returns the time at which the queue asked to be offered a worker again.
 func (s *Stage) offerBatches(now time.Duration, pool *Pool, workers *workerSet) time.Duration {
 	builder := &s.builder
-	for len(*workers) > 0 && (pool.queue.Len() > 0 || len(pool.isolation.entries) > 0) {
+	for len(*workers) > 0 && pool.queue.Len()+pool.quarantine.Len() > 0 {
 		builder.Begin(now, (*workers)[0])
-		if workers == &pool.idle && pool.isolation.fillBatch(builder) {
-			s.sendBatch(now, builder).isIsolated = true
-			continue
+		retryAt, kind := Never, batchQuarantined
+		if pool.quarantine.Len() > 0 && (pool.queue.Len() == 0 || (builder.worker.isHealthy && pool.isBelowLimit(kind))) {
+			retryAt = pool.quarantine.FillBatch(now, builder)
 		}
-		// An isolated request takes the next idle worker: prefetching would leave none.
-		if pool.queue.Len() == 0 || (workers == &pool.prefetchable && pool.isolation.canDispatch(pool)) {
-			break
+		if builder.count == 0 && pool.queue.Len() > 0 {
+			retryAt, kind = min(retryAt, pool.queue.FillBatch(now, builder)), batchRegular
 		}
-		if retryAt := pool.queue.FillBatch(now, builder); len(builder.requests) == 0 {
+		if builder.count == 0 {
 			return retryAt
 		}
-		s.recordDequeue(len(builder.requests), builder.itemSum)
-		s.sendBatch(now, builder)
+		s.recordDequeue(builder.count, builder.itemSum)
+		s.sendBatch(now, kind)
 	}
 	return Never
 }
 
-// sendBatch turns the content of builder into a decision.
-func (s *Stage) sendBatch(now time.Duration, builder *BatchBuilder) *Batch {
-	batch := s.createBatch(now, builder)
+// sendBatch turns the content of s.builder into a decision.
+func (s *Stage) sendBatch(now time.Duration, kind batchKind) {
+	batch := s.createBatch(now, &s.builder)
+	if batch.kind = kind; kind == batchIsolated {
+		s.totals.ExtraWork += batch.Predicted
+	}
+	batch.Worker.pool.runningBatches[kind]++
 	s.updateWorker(now, batch.Worker)
 	s.pending.Batches = append(s.pending.Batches, batch)
-	return batch
 }
 
 // createBatch appends the content of builder to its worker's batches.
@@ -77,7 +118,7 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 			Budget: request.stageDeadline - request.enqueuedAt, QueueTime: now - request.enqueuedAt,
 		})
 	}
-	s.totals.PaddingWork += builder.predictPadding()
+	s.totals.ExtraWork += builder.predictPadding()
 	clear(builder.requests)
 	s.runningCount += len(batch.Items)
 	worker.batches = append(worker.batches, batch)
@@ -90,18 +131,19 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 // Superseded, the caller then forwards the request, or calls Retry or MarkInDoubt.
 func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime time.Duration) {
 	worker := batch.Worker
-	isLive := s.releaseBatch(batch)
+	isLive, currentItems := s.releaseBatch(batch), 0
 	for i := range batch.Items {
 		item := &batch.Items[i]
 		if item.Superseded = !isLive || !item.isCurrent(); !item.Superseded {
-			request := item.Request
-			request.visit, request.lastWorker = visitID{}, worker
+			item.Request.visit, item.Request.lastWorker = visitID{}, worker
+			currentItems++
 		}
 	}
 	if !worker.detachBatch(batch) {
 		return
 	}
 	s.learnFromBatch(now, batch, runTime, waitTime)
+	worker.failures.observeResult(batch, currentItems)
 	previousAt := now
 	for _, next := range worker.batches {
 		next.expectedAt = max(previousAt, next.sentAt+s.medianLatency.value()) + next.Predicted
@@ -113,7 +155,7 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 
 func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTime time.Duration) {
 	worker := batch.Worker
-	if runTime > 0 {
+	if runTime > 0 && worker.failures.isHealthy() { // a broken worker answers too fast
 		s.documents = s.documents[:0]
 		for i := range batch.Items {
 			s.documents = append(s.documents, batch.Items[i].document)
@@ -148,8 +190,7 @@ func (s *Stage) releaseBatch(batch *Batch) bool {
 	batch.isReleased = true
 	pool := batch.Worker.pool
 	s.runningCount -= len(batch.Items)
-	if batch.isIsolated {
-		pool.isolation.runningBatches--
+	if pool.runningBatches[batch.kind]--; batch.kind != batchRegular {
 		pool.requestDispatch()
 	}
 	return true

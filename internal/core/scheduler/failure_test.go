@@ -281,7 +281,11 @@ func TestRolloutOfASlowerVersionKeepsDeadlinesAndBecomesTheCostModel(t *testing.
 // The harness checks the invariants: one end per visit, no second start at an
 // at_most_once stage, no batch for a removed worker, and no request left behind.
 func TestEveryRequestEndsOnceUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(18) {
+	for seed := range uint64(24) {
+		poisons := []poison{poisonNone, poisonRetryable, poisonPanic, poisonCrash, poisonHang}
+		if seed >= 18 {
+			poisons = append(poisons, poisonBatch)
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			stages := make([]testStage, 1+random.IntN(4))
@@ -292,7 +296,7 @@ func TestEveryRequestEndsOnceUnderRandomFaults(t *testing.T) {
 			c.latency = time.Duration(random.Int64N(int64(5 * ms)))
 			for range 100 {
 				c.offer(50+500*random.Float64(), 100*ms, 0, 80*ms, time.Second)
-				injectRandomFault(c, random)
+				injectRandomFault(c, random, poisons)
 			}
 			for _, worker := range c.workers {
 				worker.isSilent, worker.isBroken, worker.slowdown = false, false, 1
@@ -311,7 +315,7 @@ func TestEveryRequestEndsOnceUnderRandomFaults(t *testing.T) {
 	}
 }
 
-func injectRandomFault(c *testCell, random *rand.Rand) {
+func injectRandomFault(c *testCell, random *rand.Rand, poisons []poison) {
 	worker := c.workers[random.IntN(len(c.workers))]
 	switch random.IntN(8) {
 	case 0:
@@ -323,7 +327,7 @@ func injectRandomFault(c *testCell, random *rand.Rand) {
 	case 3:
 		worker.isBroken = true
 	case 4:
-		c.submitAll(1, time.Second)[0].poison = poison(random.IntN(int(poisonHang) + 1))
+		c.submitAll(1, time.Second)[0].poison = poisons[random.IntN(len(poisons))]
 	default:
 		worker.isSilent, worker.isBroken, worker.slowdown = false, false, 1
 	}

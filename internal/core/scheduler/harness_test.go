@@ -38,6 +38,9 @@ const (
 	poisonNone poison = iota
 	poisonRetryable
 	poisonPanic
+	// poisonBatch leaves its whole batch in doubt, and poisonSticky also every later batch of its worker.
+	poisonBatch
+	poisonSticky
 	poisonCrash
 	poisonHang
 )
@@ -64,7 +67,8 @@ type testWorker struct {
 	// batches[0] is running, and ends at endsAt.
 	batches            []*Batch
 	startedAt, endsAt  time.Duration
-	isFatal            bool
+	isFatal, isInDoubt bool
+	isCorrupt          bool
 	slowdown           float64
 	isSilent, isBroken bool
 	// sizes holds the size of every batch received.
@@ -130,8 +134,12 @@ func (c *testCell) addWorker(options WorkerOptions) *testWorker {
 
 // enqueue adds a request without calling Schedule.
 func (c *testCell) enqueue(deadline time.Duration, sizeBytes int64) *testRequest {
+	return c.enqueueOnStream(0, deadline, sizeBytes)
+}
+
+func (c *testCell) enqueueOnStream(stream int, deadline time.Duration, sizeBytes int64) *testRequest {
 	request := &testRequest{starts: make([]int, len(c.stages))}
-	request.Request = Request{Owner: request, Deadline: c.now + deadline, SizeBytes: sizeBytes}
+	request.Request = Request{Owner: request, Stream: stream, Deadline: c.now + deadline, SizeBytes: sizeBytes}
 	c.requests = append(c.requests, request)
 	c.scheduler.Add(c.now, &request.Request)
 	c.scheduler.Stage(0).Enqueue(c.now, &request.Request)
@@ -178,7 +186,7 @@ func (c *testCell) drain() {
 	for _, request := range c.requests {
 		for !request.isFinished {
 			if c.advance(10 * ms); c.now > limit {
-				c.tb.Fatalf("a request is still unfinished at stage %d: %v", request.nextStage, c.scheduler.Stats()[request.nextStage])
+				c.tb.Fatalf("a request is still unfinished at stage %d: %+v", request.nextStage, c.scheduler.Load(c.now).Stages[request.nextStage])
 			}
 		}
 	}
@@ -245,10 +253,12 @@ func (c *testCell) startBatch(worker *testWorker, at time.Duration) {
 	}
 	noise := 1 + 0.02*c.random.NormFloat64()
 	runTime := max(scaleDuration(stage.setup+stage.itemCost*time.Duration(sizeSum)/(100<<10), worker.slowdown*noise), time.Microsecond)
+	worker.isCorrupt = worker.isCorrupt || worst == poisonSticky
+	worker.isInDoubt = worker.isCorrupt || worst == poisonBatch
 	switch worker.isFatal = worst >= poisonCrash; {
 	case worst == poisonHang:
 		runTime = testTimeout
-	case worst == poisonCrash || worker.isBroken:
+	case worst == poisonCrash || worker.isBroken || worker.isInDoubt:
 		runTime = time.Microsecond
 	}
 	worker.startedAt, worker.endsAt = at, at+runTime
@@ -275,7 +285,8 @@ func (c *testCell) kill(worker *testWorker) {
 
 func (c *testCell) completeBatch(worker *testWorker) {
 	batch, runTime := worker.batches[0], worker.endsAt-worker.startedAt
-	if worker.isBroken {
+	isInDoubt := worker.isInDoubt
+	if worker.isBroken || isInDoubt {
 		runTime = 0
 	}
 	c.scheduler.Stage(batch.Stage).CompleteBatch(c.now, batch, runTime, max(worker.startedAt-batch.sentAt-c.latency, 0))
@@ -290,7 +301,7 @@ func (c *testCell) completeBatch(worker *testWorker) {
 			c.tb.Fatalf("a second result of stage %d is not superseded", batch.Stage)
 		case request.poison == poisonRetryable || worker.isBroken:
 			c.scheduler.Stage(batch.Stage).Retry(c.now, item.Request)
-		case request.poison == poisonPanic:
+		case request.poison == poisonPanic || isInDoubt:
 			c.scheduler.Stage(batch.Stage).MarkInDoubt(c.now, item.Request)
 		case batch.Stage == len(c.stages)-1:
 			c.finish(request, "")

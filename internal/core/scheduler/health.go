@@ -24,11 +24,6 @@ const (
 	establishedAge = 3 * time.Second
 	// fullRamp is the ramp step at which no batch size limit remains.
 	fullRamp = 20
-
-	// A worker whose batches fail entirely backs off exponentially. It answers
-	// faster than a healthy one and would otherwise use up the requests' attempts.
-	minFailureBackoff = 10 * time.Millisecond
-	maxFailureBackoff = time.Second
 )
 
 // workerHealth is what the scheduler has concluded from a worker's results.
@@ -38,12 +33,8 @@ type workerHealth struct {
 	rampStep    int
 	isStraggler bool
 	// probeAt is when a straggler is next treated as a normal worker.
-	probeAt time.Duration
-
-	// lastBatchSize and failedItems describe the last completed batch.
-	lastBatchSize, failedItems int
-	lastPredicted              time.Duration
-	backoff, suspendedUntil    time.Duration
+	probeAt       time.Duration
+	lastPredicted time.Duration
 }
 
 func newWorkerHealth(now time.Duration, pool *Pool, profile *predictor.Profile) workerHealth {
@@ -58,22 +49,9 @@ func newWorkerHealth(now time.Duration, pool *Pool, profile *predictor.Profile) 
 func (h *workerHealth) limitBatchSize(maxBatch int) int { return min(maxBatch, 1<<h.rampStep) }
 
 func (h *workerHealth) observeResult(now time.Duration, batch *Batch) {
-	if h.failedItems < h.lastBatchSize {
-		h.backoff = 0
-	}
-	h.lastBatchSize, h.failedItems, h.lastPredicted = len(batch.Items), 0, batch.Predicted
+	h.lastPredicted = batch.Predicted
 	h.rampStep = min(h.rampStep+1, fullRamp)
 	h.probeAt = now + probeInterval
-}
-
-// recordItemFailure counts one item of the last completed batch of worker as failed.
-func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
-	health := &worker.health
-	if health.failedItems++; health.failedItems == health.lastBatchSize {
-		health.backoff = min(max(2*health.backoff, minFailureBackoff), maxFailureBackoff)
-		health.suspendedUntil, health.rampStep = now+health.backoff, 0
-		s.updateWorker(now, worker)
-	}
 }
 
 // reviewWorkers compares the workers with each other.

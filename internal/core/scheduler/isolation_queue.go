@@ -1,93 +1,125 @@
 package scheduler
 
 import (
-	"cmp"
-	"slices"
+	"container/heap"
+	"time"
 )
 
 const (
 	// isolationSplitBits divides the batch size by 8 for each batch of a request
 	// that was lost or overdue: 64 requests, then 8, then 1.
 	isolationSplitBits = 3
-	// isolationWorkerDivisor limits batches of isolated requests to a quarter of a pool.
-	isolationWorkerDivisor = 4
+	// Without a healthy worker, a request is retried on another once per 1/retryDelayDivisor
+	// of the time that it had left, within the limits of a worker's backoff.
+	retryDelayDivisor = 4
+)
+
+// isolationRank orders requests by the evidence against them. Ranks do not share a batch.
+type isolationRank uint8
+
+const (
+	rankNeighbour isolationRank = iota
+	// rankQuarantinedStream: another document of the stream has failed its batch.
+	rankQuarantinedStream
+	rankFailedAlone
+	rankCount
 )
 
 // isolationQueue holds the requests of batches that were lost or are overdue.
-// One of them may be the cause, so they run in ever smaller batches, on a
-// limited share of the workers, in deadline order and ahead of other requests.
+// One of them may be the cause, so they run in ever smaller batches, on a limited
+// share of the workers, by rank and deadline, and ahead of other requests.
 //
 // An entry counts as a live attempt. It becomes stale, and is then skipped, if
 // an overdue batch completes after all.
 type isolationQueue struct {
-	// entries is ordered from the latest to the earliest deadline if isSorted.
-	entries        []isolatedRequest
-	isSorted       bool
-	runningBatches int
+	ranks [rankCount]isolationHeap
 }
 
 type isolatedRequest struct {
 	request *Request
 	visit   visitID
+	// deadline is a copy, because the request of a stale entry may have been reused.
+	deadline time.Duration
 	// isHedge means that the request is counted as running, not as queued.
 	isHedge bool
 }
 
-func (e isolatedRequest) isStale() bool { return e.request.visit != e.visit }
+func (e *isolatedRequest) isStale() bool { return e.request.visit != e.visit }
 
-func (q *isolationQueue) push(request *Request, isHedge bool) {
+// computeRetryAt returns the time from which the request may run on a worker that is not healthy.
+func (e *isolatedRequest) computeRetryAt() time.Duration {
+	delay := min(max((e.deadline-e.request.enqueuedAt)/retryDelayDivisor, minFailureBackoff), maxFailureBackoff)
+	return e.request.enqueuedAt + delay*time.Duration(e.request.attempts)
+}
+
+func (p *Pool) isolate(now time.Duration, request *Request, isHedge bool) {
+	rank := rankNeighbour
+	if request.FailedAttempts > 0 {
+		rank = rankFailedAlone
+	} else if p.stage.findQuarantine(now, request.Stream) != nil {
+		rank = rankQuarantinedStream
+	}
 	request.liveAttempts++
-	q.entries = append(q.entries, isolatedRequest{request, request.visit, isHedge})
-	q.isSorted = false
+	heap.Push(&p.isolation.ranks[rank], isolatedRequest{request, request.visit, request.Deadline, isHedge})
+}
+
+// findFirstRank returns the lowest rank with a request, which is then its first entry, or nil.
+func (q *isolationQueue) findFirstRank() *isolationHeap {
+	for rank := range q.ranks {
+		if entries := &q.ranks[rank]; entries.dropStale() {
+			return entries
+		}
+	}
+	return nil
 }
 
 // takeAll empties the queue, and returns the requests that have no other live attempt.
 func (q *isolationQueue) takeAll() (requests []*Request) {
-	for _, entry := range q.entries {
-		if entry.isStale() {
-			continue
-		}
-		if entry.request.liveAttempts--; entry.request.liveAttempts == 0 {
-			requests = append(requests, entry.request)
+	for entries := q.findFirstRank(); entries != nil; entries = q.findFirstRank() {
+		request := (*entries)[0].request
+		heap.Pop(entries)
+		if request.liveAttempts--; request.liveAttempts == 0 {
+			requests = append(requests, request)
 		}
 	}
-	q.entries = nil
 	return requests
 }
 
-func (q *isolationQueue) canDispatch(pool *Pool) bool {
-	return len(q.entries) > 0 && q.runningBatches < max(len(pool.workers)/isolationWorkerDivisor, 1)
+// isolationHeap is a heap.Interface ordered by deadline.
+type isolationHeap []isolatedRequest
+
+// dropStale removes stale entries from the front, and reports whether an entry remains.
+func (h *isolationHeap) dropStale() bool {
+	for len(*h) > 0 && (*h)[0].isStale() {
+		heap.Pop(h)
+	}
+	return len(*h) > 0
 }
 
-// fillBatch reports whether it added requests to the empty builder.
-func (q *isolationQueue) fillBatch(builder *BatchBuilder) bool {
-	pool := builder.worker.pool
-	if !q.canDispatch(pool) {
-		return false
-	}
-	if !q.isSorted {
-		slices.SortStableFunc(q.entries, func(a, b isolatedRequest) int { return cmp.Compare(b.request.Deadline, a.request.Deadline) })
-		q.isSorted = true
-	}
-	for last, entry := range slices.Backward(q.entries) {
-		if !entry.isStale() {
-			request := entry.request
-			splits := request.LostAttempts + int(request.hedgeCount)
-			builder.maxCount = min(builder.maxCount, max(pool.stage.maxBatch>>(isolationSplitBits*splits), 1))
-			if !builder.HasRoomFor(request) {
-				break
-			}
-			builder.Add(request)
-			request.liveAttempts--
-			if !entry.isHedge {
-				pool.stage.recordDequeue(1, request.cost)
-			}
+func (h *isolationHeap) fillBatch(builder *BatchBuilder) {
+	stage := builder.worker.pool.stage
+	for h.dropStale() {
+		entry := (*h)[0]
+		splits := entry.request.LostAttempts + int(entry.request.hedgeCount)
+		builder.LimitCount(max(stage.maxBatch>>(isolationSplitBits*splits), 1))
+		if !builder.HasRoomFor(entry.request) {
+			return
 		}
-		q.entries = slices.Delete(q.entries, last, last+1)
+		heap.Pop(h)
+		builder.Add(entry.request)
+		if entry.request.liveAttempts--; !entry.isHedge {
+			stage.recordDequeue(1, entry.request.cost)
+		}
 	}
-	if len(builder.requests) == 0 {
-		return false
-	}
-	q.runningBatches++
-	return true
+}
+
+func (h isolationHeap) Len() int           { return len(h) }
+func (h isolationHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
+func (h isolationHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *isolationHeap) Push(value any)    { *h = append(*h, value.(isolatedRequest)) }
+
+func (h *isolationHeap) Pop() any {
+	last := len(*h) - 1
+	(*h)[last], *h = isolatedRequest{}, (*h)[:last]
+	return nil
 }

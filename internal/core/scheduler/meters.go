@@ -16,9 +16,11 @@ const (
 type stageTotals struct {
 	// Requests counts the calls of Enqueue. Each request is charged its ItemWork, and the
 	// share of a batch that it takes within its budget, in PlannedBatches and SetupWork.
-	Requests                         uint64
-	PlannedBatches                   float64
-	ItemWork, SetupWork, PaddingWork time.Duration
+	Requests            uint64
+	PlannedBatches      float64
+	ItemWork, SetupWork time.Duration
+	// ExtraWork is the predicted time of padding and of isolated batches.
+	ExtraWork time.Duration
 	// DelayedBatches counts the urgent batches that were queued behind others.
 	DelayedBatches uint64
 
@@ -47,7 +49,7 @@ func (t *stageTotals) addDifference(previous, current *stageTotals) {
 	t.PlannedBatches += current.PlannedBatches - previous.PlannedBatches
 	t.ItemWork += current.ItemWork - previous.ItemWork
 	t.SetupWork += current.SetupWork - previous.SetupWork
-	t.PaddingWork += current.PaddingWork - previous.PaddingWork
+	t.ExtraWork += current.ExtraWork - previous.ExtraWork
 	t.DelayedBatches += current.DelayedBatches - previous.DelayedBatches
 	t.Batches += current.Batches - previous.Batches
 	t.Items += current.Items - previous.Items
@@ -60,7 +62,7 @@ func (t *stageTotals) addDifference(previous, current *stageTotals) {
 	}
 }
 
-func (t *stageTotals) sumWork() time.Duration { return t.ItemWork + t.SetupWork + t.PaddingWork }
+func (t *stageTotals) sumWork() time.Duration { return t.ItemWork + t.SetupWork + t.ExtraWork }
 
 // Measurements is what a stage has learned besides its cost model. It goes to the
 // planners in a Summary, and from there to a successor in a Plan.

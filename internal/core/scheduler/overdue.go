@@ -94,7 +94,7 @@ func (s *Stage) escalate(now time.Duration, worker *Worker) {
 			batch.escalation = escalationHedged
 		case pool.takeHedgeCredit():
 			batch.escalation = escalationHedged
-			hedgeBatch(batch)
+			hedgeBatch(now, batch)
 			s.requeuePrefetched(now, worker)
 		default:
 			batch.hedgeAt = now + max(batch.Predicted, now-batch.expectedAt)
@@ -116,7 +116,7 @@ func couldBlockLastWorker(batch *Batch) bool {
 // or half of what is left of its requests' stage budgets.
 func planHedge(batch *Batch) time.Duration {
 	stage := batch.Worker.pool.stage
-	delay := stage.timeout / timeoutDivisor
+	delay := stage.computeMaxRunTime()
 	if !batch.Worker.profile.IsWarm() {
 		return batch.expectedAt + delay
 	}
@@ -135,13 +135,13 @@ func (s *Stage) requeuePrefetched(now time.Duration, worker *Worker) {
 	}
 }
 
-func hedgeBatch(batch *Batch) {
+func hedgeBatch(now time.Duration, batch *Batch) {
 	pool := batch.Worker.pool
 	for i := range batch.Items {
 		item := &batch.Items[i]
 		if !batch.isReleased && item.isCurrent() && (len(batch.Items) > 1 || item.Request.liveAttempts < maxLiveAttempts) {
 			item.Request.hedgeCount++
-			pool.isolation.push(item.Request, true)
+			pool.isolate(now, item.Request, true)
 		}
 	}
 	pool.requestDispatch()

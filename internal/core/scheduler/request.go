@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"example.com/vireo/internal/core/predictor"
@@ -95,7 +96,7 @@ func (s *Stage) Enqueue(now time.Duration, request *Request) {
 func (s *Stage) TakeQueued(now time.Duration) []*Request {
 	var requests []*Request
 	for _, pool := range s.pools {
-		requests = append(append(requests, pool.queue.TakeAll()...), pool.isolation.takeAll()...)
+		requests = slices.Concat(requests, pool.queue.TakeAll(), pool.quarantine.TakeAll(), pool.isolation.takeAll())
 	}
 	for _, request := range requests {
 		request.visit = visitID{}
@@ -117,9 +118,13 @@ func (s *Stage) pushRequest(now time.Duration, request *Request) {
 	pool := s.getPool(s.SelectPool(request.Stream))
 	s.queuedCount++
 	s.queuedWork += request.cost
-	if request.LostAttempts > 0 {
-		pool.isolation.push(request, false)
-	} else {
+	switch quarantine := s.findQuarantine(now, request.Stream); {
+	case request.LostAttempts > 0:
+		pool.isolate(now, request, false)
+	case quarantine != nil:
+		quarantine.requestCount--
+		request.stageDeadline = pool.quarantine.Push(now, request)
+	default:
 		request.stageDeadline = pool.queue.Push(now, request)
 	}
 	pool.requestDispatch()

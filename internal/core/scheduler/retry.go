@@ -9,19 +9,31 @@ import (
 // Retry reports, after CompleteBatch, that the handler returned a retryable error
 // for request.
 func (s *Stage) Retry(now time.Duration, request *Request) {
-	s.recordItemFailure(now, request.lastWorker)
-	s.beginVisit(request)
-	request.FailedAttempts++
+	if failures := s.resumeVisit(now, request); failures.isWorkerInDoubt() {
+		request.LostAttempts++
+	} else {
+		request.FailedAttempts++
+	}
 	s.retryOrFail(now, request)
 }
 
 // MarkInDoubt reports, after CompleteBatch, that the attempt of request is in doubt
 // although its worker is still connected, as after a panic in the handler.
 func (s *Stage) MarkInDoubt(now time.Duration, request *Request) {
-	s.recordItemFailure(now, request.lastWorker)
-	batchSize := request.lastWorker.health.lastBatchSize
+	failures := s.resumeVisit(now, request)
+	if failures.isWorkerInDoubt() {
+		s.loseAttempt(now, request, batchRegular, false)
+	} else {
+		s.loseAttempt(now, request, failures.kind, failures.itemCount == 1)
+	}
+}
+
+// resumeVisit reopens the visit of a request whose item has failed, and returns the record of its batch.
+func (s *Stage) resumeVisit(now time.Duration, request *Request) *workerFailures {
+	worker := request.lastWorker
+	s.recordItemFailure(now, worker)
 	s.beginVisit(request)
-	s.loseAttempt(now, request, batchSize)
+	return &worker.failures
 }
 
 // ConfirmRevocation reports that batch has not started and never will. A
@@ -45,7 +57,7 @@ func (s *Stage) abandonBatches(now time.Duration, worker *Worker) {
 		s.withdrawAttempts(batch, func(request *Request) {
 			// A prefetched batch did not cause the loss, but it may have started.
 			if position == 0 || isAtMostOnce {
-				s.loseAttempt(now, request, len(batch.Items))
+				s.loseAttempt(now, request, batch.kind, len(batch.Items) == 1)
 			} else {
 				s.requeueUnlessLive(now, request)
 			}
@@ -67,12 +79,15 @@ func (s *Stage) withdrawAttempts(batch *Batch, handle func(*Request)) {
 	}
 }
 
-// loseAttempt counts the loss against Stage.max_attempts only if request ran
-// alone, so the neighbours of a poison document use up no attempts.
-func (s *Stage) loseAttempt(now time.Duration, request *Request, batchSize int) {
+// loseAttempt counts the loss against Stage.max_attempts only if nothing else explains
+// it, so neither a poison document nor a broken worker uses up the attempts of others.
+func (s *Stage) loseAttempt(now time.Duration, request *Request, kind batchKind, isOnlyCause bool) {
 	request.LostAttempts++
-	if batchSize == 1 {
+	if isOnlyCause {
 		request.FailedAttempts++
+	}
+	if kind == batchQuarantined || (isOnlyCause && kind == batchIsolated) {
+		s.quarantineStream(now, request.Stream)
 	}
 	s.retryOrFail(now, request)
 }

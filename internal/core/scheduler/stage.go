@@ -35,6 +35,8 @@ type Stage struct {
 	queuedCount  int
 	queuedWork   time.Duration
 	runningCount int
+	// quarantines is indexed by stream.
+	quarantines map[int]*streamQuarantine
 	stageMeters
 
 	// pending collects decisions between calls of Schedule; the two are swapped.
@@ -70,7 +72,7 @@ func newStageLimits(config *pb.Stage) stageLimits {
 func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 	s := &Stage{
 		index: index, policy: applyDefaultPolicy(policy), model: predictor.NewModel(), stageMeters: newStageMeters(),
-		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
+		quarantines: map[int]*streamQuarantine{}, pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
 	}
 	s.UpdateChain(chain)
 	s.poolOfStream = s.policy.AssignPools(chain)
@@ -107,6 +109,10 @@ func estimateBatchOverhead(medianLatency time.Duration) time.Duration {
 	return BatchOverhead + medianLatency/2
 }
 
+// computeMaxRunTime returns the longest batch to plan. Its items could take twice
+// as long as predicted before it exceeds the timeout.
+func (s *Stage) computeMaxRunTime() time.Duration { return (s.timeout + s.plan.setup) / 2 }
+
 func (s *Stage) isAtMostOnce() bool { return s.effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE }
 
 func (s *Stage) recordDequeue(count int, work time.Duration) {
@@ -117,11 +123,15 @@ func (s *Stage) recordDequeue(count int, work time.Duration) {
 // Pool is a set of interchangeable workers of one stage, with their queue.
 // Only the baselines that split the fleet have several pools per stage.
 type Pool struct {
-	stage     *Stage
-	index     int
-	queue     Queue
-	isolation isolationQueue
-	workers   []*Worker
+	stage *Stage
+	index int
+	// quarantine holds the new requests of streams whose documents have been failing their batches.
+	queue, quarantine Queue
+	isolation         isolationQueue
+	runningBatches    [batchKindCount]int
+	workers           []*Worker
+	// healthyWorkers counts the workers for which isHealthy holds.
+	healthyWorkers int
 	// idle workers have no batch, and each prefetchable worker has one that is
 	// about to end. stragglers are idle too, but get only what the others leave.
 	idle, prefetchable, stragglers workerSet
@@ -144,7 +154,7 @@ func (p *Pool) Workers() []*Worker { return p.workers }
 func (s *Stage) getPool(index int) *Pool {
 	for len(s.pools) <= index {
 		created := &Pool{stage: s, index: len(s.pools), wakeAt: Never}
-		created.queue = s.policy.NewQueue(created)
+		created.queue, created.quarantine = s.policy.NewQueue(created), s.policy.NewQueue(created)
 		s.pools = append(s.pools, created)
 	}
 	return s.pools[index]

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/vireo/internal/core/predictor"
@@ -49,8 +50,14 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 	s.updateRates(now)
 	queue := queueState{Workers: uint32(s.usableWorkers), Count: uint32(s.queuedCount), Running: uint32(s.runningCount), Work: s.queuedWork}
 	for _, pool := range s.pools {
-		late, shed := pool.queue.SumLateWork(now)
-		queue.LateWork, queue.ShedWork = queue.LateWork+late, queue.ShedWork+shed
+		// Only admitted requests can show that a broken worker has recovered.
+		if s.usableWorkers == 0 && slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.failures.isBroken() }) {
+			queue.Workers = 1
+		}
+		for _, waiting := range []Queue{pool.queue, pool.quarantine} {
+			late, shed := waiting.SumLateWork(now)
+			queue.LateWork, queue.ShedWork = queue.LateWork+late, queue.ShedWork+shed
+		}
 	}
 	return &Summary{Stage: s.index, costs: s.model.TakeSnapshot(), record: summaryRecord{
 		Stage: uint32(s.index), InstanceID: uint64(s.firstSampledAt), HasPlan: s.plan.source != nil,

@@ -38,11 +38,14 @@ type Worker struct {
 	// versionFactor is the run time under profile over that under the stage's primary profile.
 	versionFactor float64
 	health        workerHealth
+	failures      workerFailures
 	// batches holds the dispatched batches without an answer, oldest first.
 	batches               []*Batch
 	isDraining, isRemoved bool
 	// isUsable means that the worker is expected to take further batches.
 	isUsable bool
+	// isHealthy means that it is usable and that its last batch had any success.
+	isHealthy bool
 	// freeAt is the expected end of the worker's batches, or Never if urgent work cannot count on it.
 	freeAt time.Duration
 
@@ -116,7 +119,7 @@ func (s *Stage) updateWorker(now time.Duration, worker *Worker) {
 	if len(worker.batches) > 0 {
 		timerAt = min(timerAt, nextEscalationAt(worker.batches[0]))
 	}
-	worker.updateAvailability()
+	worker.updateAvailability(now)
 	if set != worker.set || set == &worker.pool.prefetchable {
 		worker.moveTo(set)
 		if set != nil {
@@ -126,23 +129,32 @@ func (s *Stage) updateWorker(now time.Duration, worker *Worker) {
 	s.timers.reset(worker, timerAt)
 }
 
-func (w *Worker) updateAvailability() {
-	isUsable := !w.isRemoved && !w.isDraining && (len(w.batches) == 0 || w.batches[0].escalation < escalationHedged)
-	switch {
-	case isUsable && !w.isUsable:
-		w.pool.stage.usableWorkers++
-	case !isUsable && w.isUsable:
-		w.pool.stage.usableWorkers--
+func (w *Worker) updateAvailability(now time.Duration) {
+	isUsable := !w.isRemoved && !w.isDraining && !w.failures.isBroken() &&
+		(len(w.batches) == 0 || w.batches[0].escalation < escalationHedged)
+	updateCount(&w.pool.stage.usableWorkers, &w.isUsable, isUsable)
+	if isHealthy := isUsable && w.failures.isHealthy(); isHealthy != w.isHealthy {
+		updateCount(&w.pool.healthyWorkers, &w.isHealthy, isHealthy)
+		w.pool.requestDispatch()
 	}
-	w.isUsable = isUsable
 	switch {
 	case !isUsable || w.health.isStraggler:
 		w.freeAt = Never
 	case len(w.batches) > 0:
 		w.freeAt = w.lastBatch().expectedAt
 	default:
-		w.freeAt = w.health.suspendedUntil
+		w.freeAt = now
 	}
+}
+
+// updateCount sets one of the flags that count counts.
+func updateCount(count *int, flag *bool, value bool) {
+	if value && !*flag {
+		*count++
+	} else if !value && *flag {
+		*count--
+	}
+	*flag = value
 }
 
 // selectSet returns the set that the worker belongs in, or nil, and the time at
@@ -152,8 +164,8 @@ func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Du
 	switch {
 	case w.isRemoved || w.isDraining:
 		return nil, Never
-	case now < health.suspendedUntil:
-		return nil, health.suspendedUntil
+	case now < w.failures.suspendedUntil:
+		return nil, w.failures.suspendedUntil
 	case len(w.batches) == 0 && health.isStraggler && now < health.probeAt:
 		return &pool.stragglers, health.probeAt
 	case len(w.batches) == 0:
@@ -174,7 +186,7 @@ func (w *Worker) canPrefetch() bool {
 	if stage.isAtMostOnce() {
 		depth = 2 // every batch in flight is in doubt if the worker is lost
 	}
-	return len(w.batches) < depth && running.escalation == escalationNone && !running.isIsolated &&
+	return len(w.batches) < depth && running.escalation == escalationNone && running.kind == batchRegular && w.isHealthy &&
 		w.startDeviation() <= maxPrefetchDeviation*stage.medianLatency.value() &&
 		!w.health.isStraggler && w.health.limitBatchSize(stage.maxBatch) == stage.maxBatch
 }
