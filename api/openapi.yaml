@@ -153,7 +153,7 @@ components:
       schema: {type: string}
   headers:
     RetryAfter:
-      description: Seconds to wait before the next attempt. Absent with deadline_infeasible and resend_expired, which no wait changes.
+      description: Seconds to wait before the next attempt. Absent where no wait helps, that is with resend_expired, a deadline below the stream's minimum, or a document predicted to take over twice its deadline.
       schema: {type: integer}
   responses:
     Outcome:

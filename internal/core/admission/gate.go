@@ -170,6 +170,18 @@ func (g *Gate) recordRoundTrip(sequence uint64, roundTrip time.Duration) {
 	g.roundTrip = sorted[roundTripCount*3/4]
 }
 
+// PredictTime returns the time that a document alone takes through the chain, or 0 without a cost model.
+func (g *Gate) PredictTime(sizeBytes int64, documentType string) time.Duration {
+	if !g.model.IsWarm() {
+		return 0
+	}
+	predicted := g.setupTime
+	for stage := range g.stageWork {
+		predicted += g.model.ItemCost(stage, sizeBytes, documentType)
+	}
+	return predicted
+}
+
 // RoundTrip returns the 75th percentile of recent times from Demand to Grant.
 func (g *Gate) RoundTrip() time.Duration { return g.roundTrip }
 

@@ -40,9 +40,7 @@ type call struct {
 	deadline time.Duration
 	// startedAt is when the deadline began, on the gateway's clock.
 	startedAt time.Duration
-	// receivedAt is when this attempt reached the gateway's machine.
-	receivedAt time.Duration
-	transit    time.Duration
+	transit   time.Duration
 
 	tag uint64
 	// isAdmitted means that the call has been charged to the admission gate.
@@ -76,7 +74,7 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 		clientTag: message.Tag, route: g.routes[0], stream: stream, key: request.Key,
 		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend,
 		deadline:  fromMicroseconds(stream.DeadlineUs),
-		startedAt: receivedAt - fromMicroseconds(message.ElapsedUs), receivedAt: receivedAt,
+		startedAt: receivedAt - fromMicroseconds(message.ElapsedUs),
 	}
 	if len(g.routes) > 1 {
 		c.route = g.routes[slot.Hash(request.Stream, request.Key).FindCell(len(g.routes))]

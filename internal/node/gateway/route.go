@@ -22,8 +22,8 @@ const (
 	maxWaitingLookupBytes  = 64 << 20
 	submissionOverheadSize = 512
 	maxFrameBytes          = 1 << 20
-	// A call that has waited in the gateway for its deadline over backlogDivisor is in a backlog.
-	backlogDivisor = 10
+	// A document that is predicted to take this many deadlines will not fit after a slow period either.
+	futileDeadlineFactor = 2
 )
 
 // route holds the open calls of one cell, and sends them to its leader.
@@ -125,6 +125,7 @@ func (r *route) startLocked(c *call, now time.Duration) {
 
 func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 	if c.isTighterThanAllowed() {
+		c.isRetryFutile = !c.isResend
 		return pb.CodeDeadlineInfeasible
 	}
 	if r.leader == nil {
@@ -141,9 +142,7 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 		PayloadBytes: len(c.request.Payload), Remaining: remaining, IsResend: c.isResend,
 	})
 	c.isAdmitted = refusalCode == ""
-	if refusalCode == pb.CodeDeadlineInfeasible && now-c.receivedAt > c.deadline/backlogDivisor {
-		return pb.CodeOverloaded // the cause is the gateway's backlog, not the document
-	}
+	c.isRetryFutile = refusalCode == pb.CodeDeadlineInfeasible && r.gate.PredictTime(c.request.SizeBytes, c.request.Type) > futileDeadlineFactor*c.deadline
 	return refusalCode
 }
 
@@ -151,7 +150,7 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 func (r *route) declineLocked(c *call, code string, now time.Duration) {
 	reply := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: code, Message: c.describeRefusal(code)}}
 	if c.canBeRefused() {
-		reply.Status, c.isRetryFutile = pb.Status_STATUS_REFUSED, code == pb.CodeDeadlineInfeasible
+		reply.Status = pb.Status_STATUS_REFUSED
 		r.gateway.refusalCount.Add(1)
 		r.refusals.recordRefusal(now, c.stream.index, code)
 	}
