@@ -70,3 +70,50 @@ deleted from the real code, one at a time:
 The wrong guess was that random faults and an end-to-end check of agreement would cover everything. Five
 defences guard against chains of four or five coincidences, which 500 seeds never produced. Checking the
 intermediate invariant is far more sensitive than waiting for the lost entry. The last row rests on argument.
+
+## Second round: restarting without every member
+
+Treating every restart as an old disk stopped cells that plain Raft keeps running: one member lost and another restarted; all
+restarted and one never back; and a healthy four of five that gave up their IDs because the fifth was briefly seen recovering.
+
+| change | what it fixes by itself |
+| --- | --- |
+| a witness in `/dev/shm`, so a process resumes its Raft ID | restarts on running machines, with any majority: no accepts for 0.13 to 0.44 s in the audit's scenarios, against for ever |
+| counting faults, so four of five restart | a real power loss after which one machine never returns |
+| `vireo member resume` | the same with a bare majority |
+| a node keeps its ID while the present IDs can elect | the blip: ten tries of ten served again |
+
+**What the witness holds.** The sketch had the term, the vote, the plan, the surrendered ID and a hash of the log. All of those can
+live in the log's own state, if the witness only says which write was the last: a number drawn per process, and a count. The count
+alone is not enough, because two copies can reach one count with different content. A plan is not resumed at all; a restart abandons it.
+
+**Counting alone would have failed an existing test.** In the audit's `amnesia-5`, the leader is down and two members are rolled back.
+That is one absent and two old, the documented cost of counting, and the four would have restarted and lost entries. A witness that is
+*ahead* of the disk proves it old, so such a node now counts as a fault, and stores that until it has caught up. It is not counted when
+all are present: restoring every directory from copies has to keep working, and waiting could bring nothing better.
+
+**What an ID that outlives its process breaks.** The first round had relied on the opposite in four places, found by rereading, not by
+the simulation. Each has a scripted test in package `replica`.
+
+1. A vote was not stored, and a vote in an already durable term caused no write.
+2. Two other votes could elect a candidate before its own term was durable, so its next process could lead that term again. Vote responses now
+   wait for the write. Holding the requests instead would have put two syncs in series.
+3. The ledger could persist an entry whose commit was learned in a term that was not durable. After a restart the node would acknowledge that
+   index to a leader of an earlier term. Applying now waits for the term.
+4. A node could report that it was recovering, crash, and resume the ID that it had given up. Reports wait for the write.
+
+**Absent members keep their seat**, under an ID that no process has. Dropping them would make a quorum of the four smaller than a majority of the five.
+
+**The command must not need a gateway.** The first version went through one, and its test restarted the gateways too, as a power loss
+does. A gateway learns the tokens from a leader, so it could not check the admin token. Hence `--gateway-dir`.
+
+The simulation gained witnesses, long absences, an operator who confirms only current disks, a node that moves to another host and back, and
+a final phase in which a minority is lost for good and the rest must serve. It withholds a plan with an absent member and two undetected old
+disks, and nothing else. Random search needed 275 seeds to lose an entry with a restored witness, and 45 with a wrong operator, so both became scripts.
+
+## A stale member with no room for a snapshot
+
+A snapshot was received beside the old store, so a store above half of the disk could never be replaced. Reusing the member's files does not work,
+since record files differ between members. Keeping the log and dropping only the store would add a state that votes but can neither apply nor lead.
+The member now empties its directory and re-executes itself, which is the tested path of a wiped disk. It does so only if a later entry has committed
+without it, so that a quorum of others holds all that it held, and only while the leader has a quorum without it, which it needs to be readmitted.

@@ -419,6 +419,200 @@ func (x *StopSafety) GetReason() string {
 	return ""
 }
 
+type GetMemberStatesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// States that no running member's data directory is an old copy. For 10 s, a
+	// bare majority may then restart the cell.
+	ConfirmDisks  bool `protobuf:"varint,2,opt,name=confirm_disks,json=confirmDisks,proto3" json:"confirm_disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMemberStatesRequest) Reset() {
+	*x = GetMemberStatesRequest{}
+	mi := &file_api_vireov1_members_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMemberStatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMemberStatesRequest) ProtoMessage() {}
+
+func (x *GetMemberStatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_members_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMemberStatesRequest.ProtoReflect.Descriptor instead.
+func (*GetMemberStatesRequest) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_members_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetMemberStatesRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *GetMemberStatesRequest) GetConfirmDisks() bool {
+	if x != nil {
+		return x.ConfirmDisks
+	}
+	return false
+}
+
+type MemberStates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []*MemberState         `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberStates) Reset() {
+	*x = MemberStates{}
+	mi := &file_api_vireov1_members_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberStates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberStates) ProtoMessage() {}
+
+func (x *MemberStates) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_members_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberStates.ProtoReflect.Descriptor instead.
+func (*MemberStates) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_members_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MemberStates) GetMembers() []*MemberState {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// MemberState is a log node's own view.
+type MemberState struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Why the node did not answer. The fields below are then unset.
+	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// "recovering", "learner", "follower", "candidate" or "leader".
+	State  string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	Term   uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Leader string `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
+	// What a node without a leader is waiting for.
+	WaitReason    string `protobuf:"bytes,7,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberState) Reset() {
+	*x = MemberState{}
+	mi := &file_api_vireov1_members_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberState) ProtoMessage() {}
+
+func (x *MemberState) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_members_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
+func (*MemberState) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_members_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MemberState) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MemberState) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *MemberState) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *MemberState) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *MemberState) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *MemberState) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *MemberState) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
+}
+
 var File_api_vireov1_members_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_members_proto_rawDesc = "" +
@@ -455,11 +649,26 @@ const file_api_vireov1_members_proto_rawDesc = "" +
 	"\n" +
 	"StopSafety\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason2\xfd\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"Q\n" +
+	"\x16GetMemberStatesRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12#\n" +
+	"\rconfirm_disks\x18\x02 \x01(\bR\fconfirmDisks\"?\n" +
+	"\fMemberStates\x12/\n" +
+	"\amembers\x18\x01 \x03(\v2\x15.vireo.v1.MemberStateR\amembers\"\xb4\x01\n" +
+	"\vMemberState\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06leader\x18\x06 \x01(\tR\x06leader\x12\x1f\n" +
+	"\vwait_reason\x18\a \x01(\tR\n" +
+	"waitReason2\xca\x02\n" +
 	"\aMembers\x12N\n" +
 	"\rReplaceMember\x12\x1e.vireo.v1.ReplaceMemberRequest\x1a\x1d.vireo.v1.ReplacementProgress\x12W\n" +
 	"\x11CancelReplacement\x12\".vireo.v1.CancelReplacementRequest\x1a\x1e.vireo.v1.CancellationProgress\x12I\n" +
-	"\x0fCheckSafeToStop\x12 .vireo.v1.CheckSafeToStopRequest\x1a\x14.vireo.v1.StopSafetyB\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
+	"\x0fCheckSafeToStop\x12 .vireo.v1.CheckSafeToStopRequest\x1a\x14.vireo.v1.StopSafety\x12K\n" +
+	"\x0fGetMemberStates\x12 .vireo.v1.GetMemberStatesRequest\x1a\x16.vireo.v1.MemberStatesB\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
 
 var (
 	file_api_vireov1_members_proto_rawDescOnce sync.Once
@@ -474,7 +683,7 @@ func file_api_vireov1_members_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_members_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_members_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_vireov1_members_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_vireov1_members_proto_goTypes = []any{
 	(ReplacementProgress_Phase)(0),   // 0: vireo.v1.ReplacementProgress.Phase
 	(*ReplaceMemberRequest)(nil),     // 1: vireo.v1.ReplaceMemberRequest
@@ -483,20 +692,26 @@ var file_api_vireov1_members_proto_goTypes = []any{
 	(*CancellationProgress)(nil),     // 4: vireo.v1.CancellationProgress
 	(*CheckSafeToStopRequest)(nil),   // 5: vireo.v1.CheckSafeToStopRequest
 	(*StopSafety)(nil),               // 6: vireo.v1.StopSafety
+	(*GetMemberStatesRequest)(nil),   // 7: vireo.v1.GetMemberStatesRequest
+	(*MemberStates)(nil),             // 8: vireo.v1.MemberStates
+	(*MemberState)(nil),              // 9: vireo.v1.MemberState
 }
 var file_api_vireov1_members_proto_depIdxs = []int32{
 	0, // 0: vireo.v1.ReplacementProgress.phase:type_name -> vireo.v1.ReplacementProgress.Phase
-	1, // 1: vireo.v1.Members.ReplaceMember:input_type -> vireo.v1.ReplaceMemberRequest
-	3, // 2: vireo.v1.Members.CancelReplacement:input_type -> vireo.v1.CancelReplacementRequest
-	5, // 3: vireo.v1.Members.CheckSafeToStop:input_type -> vireo.v1.CheckSafeToStopRequest
-	2, // 4: vireo.v1.Members.ReplaceMember:output_type -> vireo.v1.ReplacementProgress
-	4, // 5: vireo.v1.Members.CancelReplacement:output_type -> vireo.v1.CancellationProgress
-	6, // 6: vireo.v1.Members.CheckSafeToStop:output_type -> vireo.v1.StopSafety
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	9, // 1: vireo.v1.MemberStates.members:type_name -> vireo.v1.MemberState
+	1, // 2: vireo.v1.Members.ReplaceMember:input_type -> vireo.v1.ReplaceMemberRequest
+	3, // 3: vireo.v1.Members.CancelReplacement:input_type -> vireo.v1.CancelReplacementRequest
+	5, // 4: vireo.v1.Members.CheckSafeToStop:input_type -> vireo.v1.CheckSafeToStopRequest
+	7, // 5: vireo.v1.Members.GetMemberStates:input_type -> vireo.v1.GetMemberStatesRequest
+	2, // 6: vireo.v1.Members.ReplaceMember:output_type -> vireo.v1.ReplacementProgress
+	4, // 7: vireo.v1.Members.CancelReplacement:output_type -> vireo.v1.CancellationProgress
+	6, // 8: vireo.v1.Members.CheckSafeToStop:output_type -> vireo.v1.StopSafety
+	8, // 9: vireo.v1.Members.GetMemberStates:output_type -> vireo.v1.MemberStates
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_members_proto_init() }
@@ -510,7 +725,7 @@ func file_api_vireov1_members_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_members_proto_rawDesc), len(file_api_vireov1_members_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

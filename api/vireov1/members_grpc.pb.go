@@ -24,6 +24,7 @@ const (
 	Members_ReplaceMember_FullMethodName     = "/vireo.v1.Members/ReplaceMember"
 	Members_CancelReplacement_FullMethodName = "/vireo.v1.Members/CancelReplacement"
 	Members_CheckSafeToStop_FullMethodName   = "/vireo.v1.Members/CheckSafeToStop"
+	Members_GetMemberStates_FullMethodName   = "/vireo.v1.Members/GetMemberStates"
 )
 
 // MembersClient is the client API for Members service.
@@ -39,6 +40,8 @@ type MembersClient interface {
 	CancelReplacement(ctx context.Context, in *CancelReplacementRequest, opts ...grpc.CallOption) (*CancellationProgress, error)
 	// CheckSafeToStop tells whether the cell keeps a quorum without a log node.
 	CheckSafeToStop(ctx context.Context, in *CheckSafeToStopRequest, opts ...grpc.CallOption) (*StopSafety, error)
+	// GetMemberStates asks each log node of the cell, so it needs no leader.
+	GetMemberStates(ctx context.Context, in *GetMemberStatesRequest, opts ...grpc.CallOption) (*MemberStates, error)
 }
 
 type membersClient struct {
@@ -79,6 +82,16 @@ func (c *membersClient) CheckSafeToStop(ctx context.Context, in *CheckSafeToStop
 	return out, nil
 }
 
+func (c *membersClient) GetMemberStates(ctx context.Context, in *GetMemberStatesRequest, opts ...grpc.CallOption) (*MemberStates, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MemberStates)
+	err := c.cc.Invoke(ctx, Members_GetMemberStates_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembersServer is the server API for Members service.
 // All implementations must embed UnimplementedMembersServer
 // for forward compatibility.
@@ -92,6 +105,8 @@ type MembersServer interface {
 	CancelReplacement(context.Context, *CancelReplacementRequest) (*CancellationProgress, error)
 	// CheckSafeToStop tells whether the cell keeps a quorum without a log node.
 	CheckSafeToStop(context.Context, *CheckSafeToStopRequest) (*StopSafety, error)
+	// GetMemberStates asks each log node of the cell, so it needs no leader.
+	GetMemberStates(context.Context, *GetMemberStatesRequest) (*MemberStates, error)
 	mustEmbedUnimplementedMembersServer()
 }
 
@@ -110,6 +125,9 @@ func (UnimplementedMembersServer) CancelReplacement(context.Context, *CancelRepl
 }
 func (UnimplementedMembersServer) CheckSafeToStop(context.Context, *CheckSafeToStopRequest) (*StopSafety, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckSafeToStop not implemented")
+}
+func (UnimplementedMembersServer) GetMemberStates(context.Context, *GetMemberStatesRequest) (*MemberStates, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetMemberStates not implemented")
 }
 func (UnimplementedMembersServer) mustEmbedUnimplementedMembersServer() {}
 func (UnimplementedMembersServer) testEmbeddedByValue()                 {}
@@ -186,6 +204,24 @@ func _Members_CheckSafeToStop_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Members_GetMemberStates_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetMemberStatesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembersServer).GetMemberStates(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Members_GetMemberStates_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembersServer).GetMemberStates(ctx, req.(*GetMemberStatesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Members_ServiceDesc is the grpc.ServiceDesc for Members service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -204,6 +240,10 @@ var Members_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckSafeToStop",
 			Handler:    _Members_CheckSafeToStop_Handler,
+		},
+		{
+			MethodName: "GetMemberStates",
+			Handler:    _Members_GetMemberStates_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
@@ -9,6 +12,8 @@ import (
 	"example.com/vireo/internal/node/cell"
 	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/storage/datadir"
+	"example.com/vireo/internal/storage/raftlog"
 	"example.com/vireo/internal/sys/goruntime"
 )
 
@@ -33,6 +38,8 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 	node, heap := addNodeFlags(command), addHeapFlag(command, "24 per 1,000 reserved requests/s, up to 2,048")
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "`directory` for the log and the retained outcomes")
 	command.Flags().StringVar(&options.ListenAddress, "listen", "", "`address` to listen on (default: this node's address in the cluster directory)")
+	command.Flags().StringVar(&options.WitnessDirectory, "witness-dir", raftlog.DefaultWitnessDirectory,
+		"`directory` on a tmpfs, where 16 bytes let a restarted node keep its vote; \"\" on a machine whose memory may be restored from a snapshot")
 	requireFlags(command, "data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return node.runNode(command.Context(), pki.RoleLog, func(environment nodeEnvironment) error {
@@ -44,6 +51,9 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 			if options.MemoryLimitBytes, err = readMemoryLimit(); err != nil {
 				return fmt.Errorf("read the memory limit: %w", err)
 			}
+			if err := datadir.FinishDiscard(options.DataDirectory); err != nil {
+				return err
+			}
 			logNode, err := cell.Open(options)
 			if err != nil {
 				return err
@@ -51,10 +61,26 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 			environment.Registry.MustRegister(logNode.NewCollector())
 			environment.Readiness.SetCheck(logNode.CheckReadiness)
 			go heap.reserveByRate(command.Context(), logNode.WaitForReservedRate, options.MemoryLimitBytes)
-			return logNode.Run(command.Context())
+			if err = logNode.Run(command.Context()); errors.Is(err, raftlog.ErrDataInTheWay) && command.Context().Err() == nil {
+				environment.Logger.Warn("emptying the data directory and restarting; a quorum of other members holds all of it", "reason", err)
+				return restartWithoutData(options.DataDirectory)
+			}
+			return err
 		})
 	}
 	return command
+}
+
+// restartWithoutData replaces this process by a new one with the same arguments.
+func restartWithoutData(dataDirectory string) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if err := datadir.Discard(dataDirectory); err != nil {
+		return fmt.Errorf("empty %s: %w", dataDirectory, err)
+	}
+	return syscall.Exec(executable, os.Args, os.Environ())
 }
 
 // readMemoryLimit returns the machine's memory, or a container's limit if that is lower.

@@ -12,9 +12,9 @@ import (
 )
 
 func newMemberCommand() *cobra.Command {
-	command := newGroupCommand("member", "Change the log nodes of a cell")
+	command := newGroupCommand("member", "Inspect and change the log nodes of a cell")
 	connection := addClientFlags(command, true)
-	command.AddCommand(newMemberReplaceCommand(connection), newMemberCancelCommand(connection))
+	command.AddCommand(newMemberReplaceCommand(connection), newMemberCancelCommand(connection), newMemberStatusCommand(connection), newMemberResumeCommand(connection))
 	return command
 }
 

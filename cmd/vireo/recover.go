@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/raftlog"
 )
 
@@ -20,8 +20,8 @@ func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover --data-dir DIR [--accept-data-loss]",
 		Short: "Restart a cell that has lost its majority from one log node, at the risk of data loss",
-		Long: `Restart a cell from one log node. A cell recovers by itself when a majority keeps
-running, or when every member comes back. Use this only if neither can happen.
+		Long: `Restart a cell from one log node. Use this only if a majority of its disks is lost
+for good. With a majority, "vireo member resume" is enough, and loses nothing.
 
 ` + recoverRisk + `
 
@@ -34,7 +34,7 @@ running, or when every member comes back. Use this only if neither can happen.
 		Example: "  vireo recover --data-dir /var/lib/vireo\n  vireo recover --data-dir /var/lib/vireo --accept-data-loss",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, output := cell.GetLogDirectory(dataDirectory), command.OutOrStdout()
+			directory, output := datadir.GetLogDirectory(dataDirectory), command.OutOrStdout()
 			summary, err := raftlog.InspectLog(directory)
 			if err != nil {
 				return err

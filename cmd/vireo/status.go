@@ -18,7 +18,7 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status",
 		Short:   "Show each cell's members, stages and streams",
-		Long:    "Show each cell's members, stages and streams. Counts start when a cell's leader does.\nThe exit status is 1 if a cell has no leader.",
+		Long:    "Show each cell's members, stages and streams. Counts start when a cell's leader does.\nThe exit status is 1 if a cell has no leader; the error then shows each of its members.",
 		Example: "  vireo status --cluster ./data\n  vireo status --cluster ./data --safe-to-stop log-0-2\n  vireo status --url https://gateway.example:8443 --json",
 		Args:    cobra.NoArgs,
 	}
@@ -52,7 +52,8 @@ func newStatusCommand() *cobra.Command {
 		if err := write(command.OutOrStdout(), cells); err != nil {
 			return errors.Join(readError, fmt.Errorf("write the status: %w", err))
 		}
-		return readError
+		readStates := control.ReadThroughGateway(pb.NewMembersClient(cluster.Conn()))
+		return errors.Join(readError, control.ExplainOutages(command.Context(), readStates, cells, cluster.CountCells()))
 	}
 	return command
 }

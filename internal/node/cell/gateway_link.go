@@ -79,7 +79,7 @@ func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
 	d := l.dispatcher
 	state := admission.State{
 		CommitDelay: l.proposals.getCommitDelay(l.now),
-		StorageFull: l.node.ledger.IsStorageFull(),
+		StorageFull: l.node.log.IsStorageFull(),
 	}
 	postedAt := l.now
 	d.post(func() {

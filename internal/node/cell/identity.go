@@ -6,13 +6,8 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/raftlog"
-)
-
-// Subdirectories of a log node's data directory.
-const (
-	raftDirectory   = "raft"
-	ledgerDirectory = "ledger"
 )
 
 // identity says which cell a log node belongs to.
@@ -62,5 +57,5 @@ func Bootstrap(dataDirectory string, options BootstrapOptions) error {
 		return fmt.Errorf("encode the chain: %w", err)
 	}
 	id := identity{ClusterID: options.ClusterID, Cell: options.Cell, CellCount: options.CellCount, Members: options.Members}
-	return raftlog.Bootstrap(GetLogDirectory(dataDirectory), id.getGroupID(), options.Name, id.listRaftMembers(), firstEntry)
+	return raftlog.Bootstrap(datadir.GetLogDirectory(dataDirectory), id.getGroupID(), options.Name, id.listRaftMembers(), firstEntry)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -14,9 +13,6 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/storage/raftlog"
 )
-
-// GetLogDirectory returns the directory of the Raft log in a node's data directory.
-func GetLogDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, raftDirectory) }
 
 // membersService serves pb.Members to gateways, which have checked the admin token.
 type membersService struct {
@@ -104,4 +100,15 @@ func (s *membersService) CheckSafeToStop(ctx context.Context, request *pb.CheckS
 		return &pb.StopSafety{Reason: err.Error()}, nil // the error is the answer
 	}
 	return &pb.StopSafety{Safe: true}, nil
+}
+
+// GetMemberStates answers for this node, also without a leader.
+func (s *membersService) GetMemberStates(_ context.Context, request *pb.GetMemberStatesRequest) (*pb.MemberStates, error) {
+	if request.ConfirmDisks {
+		s.node.log.ConfirmDisk()
+	}
+	raft := s.node.log.Status()
+	return &pb.MemberStates{Members: []*pb.MemberState{{
+		Name: s.node.name, State: string(raft.State), Term: raft.Term, Leader: raft.Leader, WaitReason: raft.WaitReason,
+	}}}, nil
 }

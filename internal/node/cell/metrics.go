@@ -28,6 +28,9 @@ func (n *Node) CheckReadiness() (state string, isReady bool) {
 	if raft.State == raftlog.StateFollower && raft.Leader == "" {
 		return "no_leader", false
 	}
+	if raft.State == raftlog.StateFollower && !raft.HasCaughtUp {
+		return "catching_up", false
+	}
 	return string(raft.State), raft.State == raftlog.StateLeader || raft.State == raftlog.StateFollower
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"example.com/vireo/internal/protocol/grpccodec"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
 )
@@ -40,6 +40,8 @@ type Options struct {
 	ListenAddress string
 	// MemoryLimitBytes is the memory that the process may use, or 0 for no limit.
 	MemoryLimitBytes uint64
+	// WitnessDirectory is described in raftlog.Options.
+	WitnessDirectory string
 	Dialer           transport.Dialer
 	Logger           *slog.Logger
 	// ParsePolicy defaults to scheduler.ParsePolicy.
@@ -83,19 +85,21 @@ func Open(options Options) (*Node, error) {
 		name: options.Name, identity: id, logger: options.Logger, parsePolicy: options.ParsePolicy, openedAt: time.Now(),
 		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}},
 	}
-	n.mux, err = transport.Listen(cmp.Or(options.ListenAddress, member.Address), options.Cluster.Credentials, n.logger)
+	n.mux, err = transport.Listen(cmp.Or(options.ListenAddress, transport.ChooseListenAddress(member.Address)), options.Cluster.Credentials, n.logger)
 	if err != nil {
 		return nil, err
 	}
-	n.ledger, err = ledger.Open(filepath.Join(options.DataDirectory, ledgerDirectory), ledger.Options{
+	n.ledger, err = ledger.Open(datadir.GetLedgerDirectory(options.DataDirectory), ledger.Options{
 		Logger: n.logger, OnCommit: n.observeCommit, MemoryLimitBytes: options.MemoryLimitBytes,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.mux.Close())
 	}
 	n.log, err = raftlog.Open(raftlog.Options{
-		Directory: GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
+		Directory: datadir.GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
 		Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Logger: n.logger,
+		WitnessDirectory: options.WitnessDirectory, StateDirectory: datadir.GetLedgerDirectory(options.DataDirectory),
+		FirstCandidate: id.Cell, CountClients: func() int { return len(n.peers.listGateways()) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.ledger.Close(), n.mux.Close())

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/raftlog"
 )
 
@@ -22,7 +22,7 @@ func TestRequestIDsDoNotRecurAfterARestoreFromACopy(t *testing.T) {
 				require.NoError(t, os.RemoveAll(dataDirectory))
 				require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
 				if isForced {
-					require.NoError(t, raftlog.ForceRecovery(cell.GetLogDirectory(dataDirectory)))
+					require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(dataDirectory)))
 				}
 				c.start()
 				gateway := c.connectGateway()

@@ -11,7 +11,7 @@ import (
 
 // Everything in this file but watchMembers runs on the apply goroutine, in log order.
 
-const memberPollInterval = 500 * time.Millisecond
+const memberPollInterval = 100 * time.Millisecond
 
 // termObserver starts and stops the node's leader.
 type termObserver struct{ node *Node }
@@ -59,7 +59,7 @@ func (n *Node) observeCommit(entry raftlog.Entry, clock time.Duration) {
 }
 
 // watchMembers lets gateways and workers follow a change of members, and ends the
-// term if this node is being replaced.
+// term if another node should lead.
 func (l *leader) watchMembers() {
 	ticker := time.NewTicker(memberPollInterval)
 	defer ticker.Stop()

@@ -73,7 +73,7 @@ func (s *catalogStore) authenticate(authorization string) (*pb.Token, *pb.Error)
 	}
 	current := s.current.Load()
 	if current == nil {
-		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway has not reached a leader since it started"}
+		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway has not reached a leader since it started; `vireo member status --gateway-dir` shows why"}
 	}
 	hash := sha256.Sum256([]byte(strings.TrimSpace(secret)))
 	if token := current.tokens[string(hash[:])]; token != nil {

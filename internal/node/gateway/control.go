@@ -13,6 +13,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/dynamicpb"
+
+	pb "example.com/vireo/api/vireov1"
 )
 
 // encodedMessage passes through the codec without being decoded.
@@ -45,6 +47,9 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 		return err
 	}
 	method, _ := grpc.MethodFromServerStream(downstream)
+	if method == pb.Members_GetMemberStates_FullMethodName {
+		return g.serveMemberStates(request, downstream)
+	}
 	cell, err := readCellField(method, request)
 	if err != nil {
 		return err
@@ -75,9 +80,16 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 	}
 }
 
-func (g *Gateway) findControlConn(cell uint64) (*grpc.ClientConn, error) {
+func (g *Gateway) checkCell(cell uint64) error {
 	if cell >= uint64(len(g.routes)) {
-		return nil, status.Errorf(codes.InvalidArgument, "cell is %d; expected 0 to %d", cell, len(g.routes)-1)
+		return status.Errorf(codes.InvalidArgument, "cell is %d; expected 0 to %d", cell, len(g.routes)-1)
+	}
+	return nil
+}
+
+func (g *Gateway) findControlConn(cell uint64) (*grpc.ClientConn, error) {
+	if err := g.checkCell(cell); err != nil {
+		return nil, err
 	}
 	if conn := g.routes[cell].getControlConn(); conn != nil {
 		return conn, nil

@@ -3,25 +3,22 @@ package gateway
 import (
 	"context"
 	"errors"
-	"net"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
 	units "example.com/vireo/internal/core/route"
-	"example.com/vireo/internal/protocol/grpccodec"
+	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
 
 const (
 	// A leader that has granted nothing for livenessTimeout is paused or cut off.
-	livenessTimeout        = 150 * time.Millisecond
-	maxControlMessageBytes = 64 << 20
+	livenessTimeout = 150 * time.Millisecond
 )
 
 // leaderSession is one term of one leader, on one link.
@@ -118,6 +115,9 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	isCurrent := leadership != nil && leadership.Term >= r.term
 	if isCurrent && leadership.Leading {
 		members.SetAddresses(leadership.MemberAddresses)
+		if len(leadership.MemberAddresses) > 0 {
+			r.memberAddresses.Store(&leadership.MemberAddresses)
+		}
 		if leadership.Term > r.term || !r.isLeaderLocked(link) {
 			if err := r.adoptLeaderLocked(address, link, leadership.Term, message.Chain, now); err != nil {
 				return err
@@ -160,19 +160,14 @@ func (r *route) isLeaderLocked(link *transport.Link) bool {
 }
 
 func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uint64, chain *pb.Chain, now time.Duration) error {
-	control, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()), // the dialer provides mutual TLS
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return r.gateway.options.Dialer.Dial(ctx, address, transport.ChannelControl)
-		}),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxControlMessageBytes)))
+	conn, err := control.NewLogNodeConn(r.gateway.options.Dialer, address)
 	if err != nil {
 		return err
 	}
 	if r.leader != nil {
 		r.dropLeaderLocked()
 	}
-	r.term, r.leader = term, &leaderSession{link: link, control: control}
+	r.term, r.leader = term, &leaderSession{link: link, control: conn}
 	if !r.isHandingOver {
 		r.gate.Reset(units.FuseChain(chain))
 	}
@@ -184,7 +179,7 @@ func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uin
 
 func (r *route) dropLeaderLocked() {
 	// Close can wait seconds for an unresponsive peer.
-	go func(control *grpc.ClientConn) { _ = control.Close() }(r.leader.control)
+	go func(conn *grpc.ClientConn) { _ = conn.Close() }(r.leader.control)
 	r.leader = nil
 	r.isLive.Store(false)
 }

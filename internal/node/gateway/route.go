@@ -32,6 +32,8 @@ type route struct {
 	cell    int
 	// isLive means that the leader has recently granted credit.
 	isLive atomic.Bool
+	// memberAddresses is nil until a leader has announced them.
+	memberAddresses atomic.Pointer[[]string]
 
 	mutex  sync.Mutex
 	gate   *admission.Gate

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.com/vireo/internal/protocol/wire"

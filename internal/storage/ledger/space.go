@@ -55,7 +55,7 @@ func (e *engine) checkFreeSpace() {
 	ratio := float64(neededBytes) / allowedBytes
 	previous := math.Float64frombits(e.progress.indexMemoryRatioBits.Swap(math.Float64bits(ratio)))
 	if previous < indexMemoryWarningRatio && ratio >= indexMemoryWarningRatio || previous < 1 && ratio >= 1 {
-		e.options.Logger.Warn("retained outcomes are filling the memory; from allowed_bytes on, a leader refuses new requests",
+		e.options.Logger.Warn("retained outcomes are filling the memory; from allowed_bytes on, the cell refuses new requests",
 			"index_bytes", neededBytes, "allowed_bytes", uint64(allowedBytes))
 	}
 }

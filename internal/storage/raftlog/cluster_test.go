@@ -129,6 +129,8 @@ func (m *listMachine) BeginLeading(term uint64) {
 	m.leadingTerm = term
 }
 
+func (m *listMachine) IsStorageFull() bool { return false }
+
 func (m *listMachine) EndLeading(uint64) { m.BeginLeading(0) }
 
 func (m *listMachine) getLeadingTerm() uint64 {

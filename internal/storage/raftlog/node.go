@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,7 @@ import (
 	"example.com/vireo/internal/storage/raftlog/replica"
 	"example.com/vireo/internal/storage/raftlog/wal"
 	"example.com/vireo/internal/sys/pacedfs"
+	"example.com/vireo/internal/sys/stall"
 )
 
 const defaultSegmentBytes = 64 << 20
@@ -43,6 +45,15 @@ type Options struct {
 	StateMachine StateMachine
 	Observer     Observer
 	Logger       *slog.Logger
+	// WitnessDirectory is memory-backed, or "" for a node that recovers at each start.
+	WitnessDirectory string
+	// StateDirectory, if set, holds the state machine's files; see ErrDataInTheWay.
+	StateDirectory string
+	// FirstCandidate is described in replica.Config.
+	FirstCandidate int
+	// CountClients, if set, returns the number of gateways that are connected to the
+	// node. It must not block.
+	CountClients func() int
 	// FS holds Directory and the state machine's snapshots; nil is the disk.
 	FS vfs.FS
 	// Limits bounds the log's memory and disk space; zero selects the defaults.
@@ -53,8 +64,12 @@ type Options struct {
 type Node struct {
 	options Options
 	storage replica.Storage
-	peers   *peerLinks
-	lanes   [replica.LaneCount]chan replica.Task
+	witness *witnessFile
+	stalls  stall.Monitor
+	// isStorageFull is the replica's answer at the last tick.
+	isStorageFull atomic.Bool
+	peers         *peerLinks
+	lanes         [replica.LaneCount]chan replica.Task
 	// lifetime ends when the node stops or fails.
 	lifetime   context.Context // methods outside Run must see the node stop
 	stop       context.CancelCauseFunc
@@ -100,15 +115,30 @@ func Open(options Options) (*Node, error) {
 	index, term := options.StateMachine.DurablePosition()
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: options.ClusterID, Name: options.Name, Seeds: options.Members, Limits: options.Limits,
+		FirstCandidate: options.FirstCandidate, WitnessedWrite: n.attachWitness(),
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: options.Logger,
 	}, environment{n}, contents, &logpb.Position{Index: index, Term: term})
 	if err == nil {
 		err = options.FS.RemoveAll(n.getSnapshotRoot())
 	}
 	if err != nil {
-		return nil, errors.Join(addRepairAdvice(fmt.Errorf("%s: %w", options.Directory, err)), log.Close())
+		return nil, errors.Join(addRepairAdvice(fmt.Errorf("%s: %w", options.Directory, err)), log.Close(), n.witness.Close())
 	}
 	return n, nil
+}
+
+// attachWitness returns the last witnessed write. A node works without a witness.
+func (n *Node) attachWitness() (write replica.WriteID) {
+	if n.options.WitnessDirectory == "" {
+		return write
+	}
+	var err error
+	if n.witness, write, err = openWitness(n.options.WitnessDirectory, n.options.ClusterID, n.options.Name); err != nil {
+		n.options.Logger.Warn("running without a witness, so a restart costs this node its vote until a quorum of others readmits it", "error", err)
+	} else {
+		n.storage.Witness = n.witness
+	}
+	return write
 }
 
 func addRepairAdvice(err error) error {
@@ -128,6 +158,7 @@ func (n *Node) Run(ctx context.Context) error {
 		n.goroutines.Go(func() { n.runLane(tasks) })
 	}
 	n.goroutines.Go(n.runTicker)
+	n.goroutines.Go(func() { n.stalls.Run(n.lifetime) })
 	n.goroutines.Go(func() { n.acceptLinks(transport.ChannelSnapshot, n.receiveSnapshot) })
 	n.peers.start()
 	n.goroutines.Wait()
@@ -136,7 +167,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if errors.Is(err, context.Canceled) {
 		err = nil
 	}
-	return errors.Join(addRepairAdvice(err), n.storage.Log.Close())
+	return errors.Join(addRepairAdvice(err), n.storage.Log.Close(), n.witness.Close())
 }
 
 // pairedObserver remembers an open term, so that a stopping node can end it.
@@ -221,14 +252,24 @@ func (n *Node) runTicker() {
 		case <-n.lifetime.Done():
 			return
 		case <-ticker.C:
-			storedIndex := n.options.StateMachine.StoredIndex()
+			storedIndex, health := n.options.StateMachine.StoredIndex(), n.measureHealth()
 			n.withReplica(func(r *replica.Replica) {
+				r.SetHealth(health)
 				r.Tick(storedIndex)
+				n.isStorageFull.Store(r.IsStorageFull())
 				contacts = r.ListContacts()
 			})
 		}
 		n.peers.setContacts(contacts)
 	}
+}
+
+func (n *Node) measureHealth() replica.Health {
+	health := replica.Health{IsStorageFull: n.options.StateMachine.IsStorageFull(), StallRatio: n.stalls.GetRatio()}
+	if n.options.CountClients != nil {
+		health.ClientCount = n.options.CountClients()
+	}
+	return health
 }
 
 // acceptLinks runs serve for each connection of channel, until the node stops.

@@ -158,6 +158,41 @@ func TestDeadMemberCannotGrowTheLogAndReturnsBySnapshot(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
+// smallDisk reports a fixed amount of available space.
+type smallDisk struct {
+	vfs.FS
+	availableBytes uint64
+}
+
+func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.availableBytes}, nil
+}
+
+func TestStaleMemberGivesWayToASnapshotThatOtherwiseDoesNotFit(t *testing.T) {
+	c := newCluster(t, 3)
+	c.configure = useSmallLimits
+	c.start(c.nodes...)
+	leader := c.waitUntilHealthy()
+	stale := c.listOthers(leader)[0]
+	c.commit(5, 8<<10)
+	c.stop(stale)
+	c.commit(100, 8<<10)
+	for _, node := range c.listRunning() {
+		testwait.Until(t, "the log is compacted", func() bool {
+			require.NoError(t, node.machine.flush())
+			segments, err := filepath.Glob(filepath.Join(node.getLogDirectory(), "*.wal"))
+			require.NoError(t, err)
+			return len(segments) <= 6
+		})
+	}
+	c.configure = func(options *raftlog.Options) {
+		useSmallLimits(options)
+		options.FS, options.StateDirectory = smallDisk{vfs.Default, uint64(options.Limits.SegmentBytes)}, stale.directory
+	}
+	c.start(stale)
+	require.ErrorIs(t, c.waitForExit(stale), raftlog.ErrDataInTheWay)
+}
+
 func TestQuietCellErasesOldEntries(t *testing.T) {
 	c := newCluster(t, 3)
 	c.configure = func(options *raftlog.Options) {

@@ -93,6 +93,13 @@ func (n *Node) CheckSafeToStop(name string) (err error) {
 	return err
 }
 
+// ConfirmDisk records an operator's word that the node's disk is not an old copy. For
+// 10 s, a bare majority of confirmed members may then restart the cell.
+func (n *Node) ConfirmDisk() { n.withReplica((*replica.Replica).ConfirmDisk) }
+
+// IsStorageFull reports whether this node leads, and no quorum has room for new work.
+func (n *Node) IsStorageFull() bool { return n.isStorageFull.Load() }
+
 // Status returns this node's view of the cell.
 func (n *Node) Status() Status {
 	n.mutex.Lock()

@@ -185,7 +185,15 @@ func (n *Node) installSnapshot(link *transport.Link, header *logpb.SnapshotHeade
 }
 
 func (n *Node) receiveRound(link *transport.Link, header *logpb.SnapshotHeader, directory string) (err error) {
-	if n.withReplica(func(r *replica.Replica) { err = r.CheckSnapshot(header) }); err != nil {
+	var isDispensable bool
+	n.withReplica(func(r *replica.Replica) {
+		err = r.CheckSnapshot(header)
+		isDispensable = err == nil && r.IsDispensable(header)
+	})
+	if err != nil {
+		return err
+	}
+	if err := n.checkRoom(header, isDispensable); err != nil {
 		return err
 	}
 	if err := link.Write(&logpb.SnapshotReply{}); err != nil {

@@ -144,8 +144,8 @@ func (x *Entry) GetData() []byte {
 	return nil
 }
 
-// Member is a named log node. Its Raft IDs are those of its processes: each
-// start draws a new one. 0 means none.
+// Member is a named log node. A process draws a new Raft ID unless it can prove
+// that its disk is current. 0 means none.
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -314,8 +314,7 @@ func (x *Membership) GetMembers() []*Member {
 	return nil
 }
 
-// State is what a node stores besides its entries. It has no vote, because no
-// Raft ID outlives its process.
+// State is what a node stores besides its entries.
 type State struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -326,7 +325,15 @@ type State struct {
 	Membership *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Set from a start on an empty directory until the node has rejoined and
 	// caught up. Such a log may lack entries that the node once acknowledged.
-	IsIncomplete  bool `protobuf:"varint,6,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	IsIncomplete bool `protobuf:"varint,6,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// Set from a start on what a witness showed to be an old copy, for as long.
+	IsRolledBack bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// The node's admitted ID and its vote in term, or 0 while it is recovering.
+	RaftId uint64 `protobuf:"fixed64,8,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Vote   uint64 `protobuf:"fixed64,9,opt,name=vote,proto3" json:"vote,omitempty"`
+	// The replica.WriteID of this write.
+	WriteProcess  uint64 `protobuf:"fixed64,10,opt,name=write_process,json=writeProcess,proto3" json:"write_process,omitempty"`
+	WriteCount    uint64 `protobuf:"varint,11,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +408,41 @@ func (x *State) GetIsIncomplete() bool {
 		return x.IsIncomplete
 	}
 	return false
+}
+
+func (x *State) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
+}
+
+func (x *State) GetRaftId() uint64 {
+	if x != nil {
+		return x.RaftId
+	}
+	return 0
+}
+
+func (x *State) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+func (x *State) GetWriteProcess() uint64 {
+	if x != nil {
+		return x.WriteProcess
+	}
+	return 0
+}
+
+func (x *State) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
 }
 
 // Frame is one atomic write to the log. If the log contains previous, entries
@@ -606,7 +648,9 @@ type RaftMessage struct {
 	// The last index that the sender's state machine has applied.
 	Applied uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The sender's StateMachine.StoredIndex.
-	Stored        uint64 `protobuf:"varint,13,opt,name=stored,proto3" json:"stored,omitempty"`
+	Stored uint64 `protobuf:"varint,13,opt,name=stored,proto3" json:"stored,omitempty"`
+	// Set in the response to a heartbeat.
+	Health        *Health `protobuf:"bytes,14,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +776,84 @@ func (x *RaftMessage) GetStored() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetHealth() *Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// Health is what decides how well a node can lead.
+type Health struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	UptimeTicks int64                  `protobuf:"varint,1,opt,name=uptime_ticks,json=uptimeTicks,proto3" json:"uptime_ticks,omitempty"`
+	// The number of gateways that are connected to the node.
+	ClientCount   uint32 `protobuf:"varint,2,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	IsStorageFull bool   `protobuf:"varint,3,opt,name=is_storage_full,json=isStorageFull,proto3" json:"is_storage_full,omitempty"`
+	// The share of the recent time in which the process could not run.
+	StallRatio    float32 `protobuf:"fixed32,4,opt,name=stall_ratio,json=stallRatio,proto3" json:"stall_ratio,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Health) Reset() {
+	*x = Health{}
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Health) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Health) ProtoMessage() {}
+
+func (x *Health) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Health.ProtoReflect.Descriptor instead.
+func (*Health) Descriptor() ([]byte, []int) {
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Health) GetUptimeTicks() int64 {
+	if x != nil {
+		return x.UptimeTicks
+	}
+	return 0
+}
+
+func (x *Health) GetClientCount() uint32 {
+	if x != nil {
+		return x.ClientCount
+	}
+	return 0
+}
+
+func (x *Health) GetIsStorageFull() bool {
+	if x != nil {
+		return x.IsStorageFull
+	}
+	return false
+}
+
+func (x *Health) GetStallRatio() float32 {
+	if x != nil {
+		return x.StallRatio
+	}
+	return 0
+}
+
 // Report is the only message of the recovery protocol. A node without a leader
 // sends it periodically, and every node answers with its own.
 type Report struct {
@@ -748,14 +870,16 @@ type Report struct {
 	Last    *Position `protobuf:"bytes,8,opt,name=last,proto3" json:"last,omitempty"`
 	Commit  *Position `protobuf:"bytes,9,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The restart to which the sender has durably bound its ID, if any.
-	Plan          *Membership `protobuf:"bytes,10,opt,name=plan,proto3" json:"plan,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Plan *Membership `protobuf:"bytes,10,opt,name=plan,proto3" json:"plan,omitempty"`
+	// An operator has just stated that the sender's disk is not an old copy.
+	IsDiskConfirmed bool `protobuf:"varint,11,opt,name=is_disk_confirmed,json=isDiskConfirmed,proto3" json:"is_disk_confirmed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +891,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +904,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{9}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetName() string {
@@ -853,6 +977,13 @@ func (x *Report) GetPlan() *Membership {
 	return nil
 }
 
+func (x *Report) GetIsDiskConfirmed() bool {
+	if x != nil {
+		return x.IsDiskConfirmed
+	}
+	return false
+}
+
 // A snapshot stream is a SnapshotHeader, the receiver's SnapshotReply, the
 // chunks of each file in order, and a SnapshotReply once it is installed.
 type SnapshotHeader struct {
@@ -866,14 +997,16 @@ type SnapshotHeader struct {
 	// The sender's term.
 	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// The header of a newer snapshot follows the files, and replaces this one.
-	HasSuccessor  bool `protobuf:"varint,7,opt,name=has_successor,json=hasSuccessor,proto3" json:"has_successor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasSuccessor bool `protobuf:"varint,7,opt,name=has_successor,json=hasSuccessor,proto3" json:"has_successor,omitempty"`
+	// The sender has a quorum of voters that have caught up, without the receiver.
+	HasQuorumWithoutReceiver bool `protobuf:"varint,8,opt,name=has_quorum_without_receiver,json=hasQuorumWithoutReceiver,proto3" json:"has_quorum_without_receiver,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1018,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1031,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{10}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetClusterId() string {
@@ -950,6 +1083,13 @@ func (x *SnapshotHeader) GetHasSuccessor() bool {
 	return false
 }
 
+func (x *SnapshotHeader) GetHasQuorumWithoutReceiver() bool {
+	if x != nil {
+		return x.HasQuorumWithoutReceiver
+	}
+	return false
+}
+
 type SnapshotFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Relative, with forward slashes.
@@ -963,7 +1103,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1115,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1128,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotFile) GetPath() string {
@@ -1023,7 +1163,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1175,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1188,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotChunk) GetData() []byte {
@@ -1075,7 +1215,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1227,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1240,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{13}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotReply) GetError() string {
@@ -1140,7 +1280,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12-\n" +
 	"\x05floor\x18\x04 \x01(\v2\x17.vireo.raftlog.PositionR\x05floor\x12/\n" +
-	"\amembers\x18\x05 \x03(\v2\x15.vireo.raftlog.MemberR\amembers\"\xc6\x01\n" +
+	"\amembers\x18\x05 \x03(\v2\x15.vireo.raftlog.MemberR\amembers\"\xdf\x02\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1150,7 +1290,14 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x19.vireo.raftlog.MembershipR\n" +
 	"membership\x12#\n" +
-	"\ris_incomplete\x18\x06 \x01(\bR\fisIncomplete\"\xce\x01\n" +
+	"\ris_incomplete\x18\x06 \x01(\bR\fisIncomplete\x12$\n" +
+	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\x12\x17\n" +
+	"\araft_id\x18\b \x01(\x06R\x06raftId\x12\x12\n" +
+	"\x04vote\x18\t \x01(\x06R\x04vote\x12#\n" +
+	"\rwrite_process\x18\n" +
+	" \x01(\x06R\fwriteProcess\x12\x1f\n" +
+	"\vwrite_count\x18\v \x01(\x04R\n" +
+	"writeCount\"\xce\x01\n" +
 	"\x05Frame\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.vireo.raftlog.StateR\x05state\x123\n" +
 	"\bprevious\x18\x02 \x01(\v2\x17.vireo.raftlog.PositionR\bprevious\x12.\n" +
@@ -1163,7 +1310,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\ais_bulk\x18\x03 \x01(\bR\x06isBulk\"i\n" +
 	"\bEnvelope\x12.\n" +
 	"\x04raft\x18\x01 \x01(\v2\x1a.vireo.raftlog.RaftMessageR\x04raft\x12-\n" +
-	"\x06report\x18\x02 \x01(\v2\x15.vireo.raftlog.ReportR\x06report\"\xd7\x02\n" +
+	"\x06report\x18\x02 \x01(\v2\x15.vireo.raftlog.ReportR\x06report\"\x86\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1179,7 +1326,14 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\v \x01(\fR\acontext\x12\x18\n" +
 	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x16\n" +
-	"\x06stored\x18\r \x01(\x04R\x06stored\"\xe5\x02\n" +
+	"\x06stored\x18\r \x01(\x04R\x06stored\x12-\n" +
+	"\x06health\x18\x0e \x01(\v2\x15.vireo.raftlog.HealthR\x06health\"\x97\x01\n" +
+	"\x06Health\x12!\n" +
+	"\fuptime_ticks\x18\x01 \x01(\x03R\vuptimeTicks\x12!\n" +
+	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12&\n" +
+	"\x0fis_storage_full\x18\x03 \x01(\bR\risStorageFull\x12\x1f\n" +
+	"\vstall_ratio\x18\x04 \x01(\x02R\n" +
+	"stallRatio\"\x91\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1f\n" +
@@ -1193,7 +1347,8 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x04last\x18\b \x01(\v2\x17.vireo.raftlog.PositionR\x04last\x12/\n" +
 	"\x06commit\x18\t \x01(\v2\x17.vireo.raftlog.PositionR\x06commit\x12-\n" +
 	"\x04plan\x18\n" +
-	" \x01(\v2\x19.vireo.raftlog.MembershipR\x04plan\"\x9b\x02\n" +
+	" \x01(\v2\x19.vireo.raftlog.MembershipR\x04plan\x12*\n" +
+	"\x11is_disk_confirmed\x18\v \x01(\bR\x0fisDiskConfirmed\"\xda\x02\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x0e\n" +
@@ -1204,7 +1359,8 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"membership\x121\n" +
 	"\x05files\x18\x05 \x03(\v2\x1b.vireo.raftlog.SnapshotFileR\x05files\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12#\n" +
-	"\rhas_successor\x18\a \x01(\bR\fhasSuccessor\"Z\n" +
+	"\rhas_successor\x18\a \x01(\bR\fhasSuccessor\x12=\n" +
+	"\x1bhas_quorum_without_receiver\x18\b \x01(\bR\x18hasQuorumWithoutReceiver\"Z\n" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
@@ -1228,7 +1384,7 @@ func file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP() []byte {
 	return file_internal_storage_raftlog_logpb_log_proto_rawDescData
 }
 
-var file_internal_storage_raftlog_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_storage_raftlog_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_storage_raftlog_logpb_log_proto_goTypes = []any{
 	(*Position)(nil),       // 0: vireo.raftlog.Position
 	(*Entry)(nil),          // 1: vireo.raftlog.Entry
@@ -1239,11 +1395,12 @@ var file_internal_storage_raftlog_logpb_log_proto_goTypes = []any{
 	(*Hello)(nil),          // 6: vireo.raftlog.Hello
 	(*Envelope)(nil),       // 7: vireo.raftlog.Envelope
 	(*RaftMessage)(nil),    // 8: vireo.raftlog.RaftMessage
-	(*Report)(nil),         // 9: vireo.raftlog.Report
-	(*SnapshotHeader)(nil), // 10: vireo.raftlog.SnapshotHeader
-	(*SnapshotFile)(nil),   // 11: vireo.raftlog.SnapshotFile
-	(*SnapshotChunk)(nil),  // 12: vireo.raftlog.SnapshotChunk
-	(*SnapshotReply)(nil),  // 13: vireo.raftlog.SnapshotReply
+	(*Health)(nil),         // 9: vireo.raftlog.Health
+	(*Report)(nil),         // 10: vireo.raftlog.Report
+	(*SnapshotHeader)(nil), // 11: vireo.raftlog.SnapshotHeader
+	(*SnapshotFile)(nil),   // 12: vireo.raftlog.SnapshotFile
+	(*SnapshotChunk)(nil),  // 13: vireo.raftlog.SnapshotChunk
+	(*SnapshotReply)(nil),  // 14: vireo.raftlog.SnapshotReply
 }
 var file_internal_storage_raftlog_logpb_log_proto_depIdxs = []int32{
 	0,  // 0: vireo.raftlog.Membership.floor:type_name -> vireo.raftlog.Position
@@ -1253,20 +1410,21 @@ var file_internal_storage_raftlog_logpb_log_proto_depIdxs = []int32{
 	0,  // 4: vireo.raftlog.Frame.previous:type_name -> vireo.raftlog.Position
 	1,  // 5: vireo.raftlog.Frame.entries:type_name -> vireo.raftlog.Entry
 	8,  // 6: vireo.raftlog.Envelope.raft:type_name -> vireo.raftlog.RaftMessage
-	9,  // 7: vireo.raftlog.Envelope.report:type_name -> vireo.raftlog.Report
+	10, // 7: vireo.raftlog.Envelope.report:type_name -> vireo.raftlog.Report
 	1,  // 8: vireo.raftlog.RaftMessage.entries:type_name -> vireo.raftlog.Entry
-	4,  // 9: vireo.raftlog.Report.state:type_name -> vireo.raftlog.State
-	0,  // 10: vireo.raftlog.Report.last:type_name -> vireo.raftlog.Position
-	0,  // 11: vireo.raftlog.Report.commit:type_name -> vireo.raftlog.Position
-	3,  // 12: vireo.raftlog.Report.plan:type_name -> vireo.raftlog.Membership
-	0,  // 13: vireo.raftlog.SnapshotHeader.position:type_name -> vireo.raftlog.Position
-	3,  // 14: vireo.raftlog.SnapshotHeader.membership:type_name -> vireo.raftlog.Membership
-	11, // 15: vireo.raftlog.SnapshotHeader.files:type_name -> vireo.raftlog.SnapshotFile
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 9: vireo.raftlog.RaftMessage.health:type_name -> vireo.raftlog.Health
+	4,  // 10: vireo.raftlog.Report.state:type_name -> vireo.raftlog.State
+	0,  // 11: vireo.raftlog.Report.last:type_name -> vireo.raftlog.Position
+	0,  // 12: vireo.raftlog.Report.commit:type_name -> vireo.raftlog.Position
+	3,  // 13: vireo.raftlog.Report.plan:type_name -> vireo.raftlog.Membership
+	0,  // 14: vireo.raftlog.SnapshotHeader.position:type_name -> vireo.raftlog.Position
+	3,  // 15: vireo.raftlog.SnapshotHeader.membership:type_name -> vireo.raftlog.Membership
+	12, // 16: vireo.raftlog.SnapshotHeader.files:type_name -> vireo.raftlog.SnapshotFile
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_raftlog_logpb_log_proto_init() }
@@ -1280,7 +1438,7 @@ func file_internal_storage_raftlog_logpb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_raftlog_logpb_log_proto_rawDesc), len(file_internal_storage_raftlog_logpb_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

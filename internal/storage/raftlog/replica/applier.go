@@ -62,6 +62,11 @@ func (r *Replica) selectApplyTask() Task {
 		}
 		lastIndex = a.notices[0].index
 	}
+	if r.writer.durable.Term < r.term {
+		// After a crash, the node would acknowledge its state machine's index to a leader
+		// of an earlier term, which may have another entry there.
+		return nil
+	}
 	if durable := r.writer.durable.Membership; durable != r.membership {
 		// After a crash, nothing would replay a membership change that the state
 		// machine has passed.

@@ -21,8 +21,7 @@ func BuildBootstrapFrame(clusterID, name string, members []Member, firstEntry []
 		if member.Name == "" || member.Address == "" || findMemberByName(membership, member.Name) != nil {
 			return nil, fmt.Errorf("member %d needs a unique name and an address, has %q and %q", i, member.Name, member.Address)
 		}
-		// No process ever has these IDs.
-		membership.Members = append(membership.Members, &logpb.Member{Name: member.Name, Address: member.Address, VoterId: uint64(i + 1)})
+		membership.Members = append(membership.Members, &logpb.Member{Name: member.Name, Address: member.Address, VoterId: getPlaceholderID(i)})
 	}
 	if findMemberByName(membership, name) == nil {
 		return nil, fmt.Errorf("node %q is not among the members", name)
@@ -50,8 +49,9 @@ func BuildForcedState(state *logpb.State) (*logpb.State, error) {
 	for i, member := range membership.Members {
 		membership.Members[i] = &logpb.Member{Name: member.Name, Address: member.Address}
 	}
-	findMemberByName(membership, self.Name).VoterId = 1
+	findMemberByName(membership, self.Name).VoterId = getPlaceholderID(0)
 	return &logpb.State{
 		ClusterId: state.ClusterId, Name: state.Name, Term: state.Term + forcedTermJump, Commit: state.Commit, Membership: membership,
+		WriteCount: state.WriteCount,
 	}, nil
 }

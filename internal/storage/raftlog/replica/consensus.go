@@ -60,6 +60,11 @@ func (r *Replica) receiveRaftMessage(message *logpb.RaftMessage) {
 		if message.Term >= r.term {
 			r.observeLeader(message)
 		}
+		if messageType == raftpb.MsgHeartbeat && message.Term >= r.term && message.Commit > r.log.terms.GetLastIndex() {
+			// The witness covers the log, but not a snapshot that was installed after its last write.
+			r.startRecovery("the disk lacks entries that the Raft ID has acknowledged")
+			return
+		}
 		if messageType == raftpb.MsgApp && r.writer.unwrittenBytes > maxBacklogBytes {
 			return
 		}
@@ -69,7 +74,12 @@ func (r *Replica) receiveRaftMessage(message *logpb.RaftMessage) {
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		r.observeFollower(message)
-	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+	case raftpb.MsgVoteResp:
+		// The others' votes alone could elect this node before its own is durable. Its
+		// next process might then lead the same term again.
+		r.deliverWhenDurable(convertMessageToRaft(message))
+		return
+	case raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
 	default:
 		return
 	}
@@ -83,7 +93,9 @@ func (r *Replica) handleReady(ready raft.Ready) {
 			r.raiseTerm(ready.GetTerm())
 			r.observeNewTerm()
 		}
-		r.vote = ready.GetVote()
+		if ready.GetVote() != r.vote {
+			r.vote, r.writer.isStateDirty = ready.GetVote(), true
+		}
 	}
 	if ready.SoftState != nil {
 		r.leaderID = ready.Lead
@@ -108,9 +120,8 @@ func (r *Replica) handleReady(ready raft.Ready) {
 	}
 }
 
-// appendEntries puts entries in the memory log, which Raft may treat as stable
-// because the ID is lost with the memory. Only the responses that other nodes
-// or the commit index rely on wait for the disk.
+// appendEntries puts entries in the memory log, which Raft may treat as stable:
+// only the responses that other nodes or the commit index rely on wait for the disk.
 func (r *Replica) appendEntries(request *raftpb.Message) {
 	for _, raftEntry := range request.Entries {
 		entry := convertEntryFromRaft(raftEntry)
@@ -171,6 +182,9 @@ func (r *Replica) deliverMessage(message *raftpb.Message) {
 	} else if member := findMemberByID(r.membership, message.GetTo()); member != nil && !r.throttleEmptyAppend(message) {
 		converted := convertMessageFromRaft(message)
 		converted.Applied, converted.Stored = r.applier.appliedIndex, r.applier.storedIndex
+		if message.GetType() == raftpb.MsgHeartbeatResp {
+			converted.Health = r.buildHealth()
+		}
 		r.environment.Send(member.Name, &logpb.Envelope{Raft: converted})
 	}
 }

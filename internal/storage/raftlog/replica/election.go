@@ -35,11 +35,21 @@ type electionTimer struct {
 	failedTerms int
 	// leaderCommit is the highest commit index that a leader has sent.
 	leaderCommit uint64
+	// leaderCommitSample was leaderCommit up to lagSampleTicks ago. hasCaughtUp is set
+	// for good once the process has applied such a sample.
+	leaderCommitSample uint64
+	hasCaughtUp        bool
 }
 
 func (r *Replica) observeLeader(message *logpb.RaftMessage) {
 	r.election.leaderCommit = max(r.election.leaderCommit, message.Commit)
 	r.resetElectionTimer(electionTicks, message.From)
+}
+
+func (r *Replica) sampleLeaderCommit() {
+	e := &r.election
+	e.hasCaughtUp = e.hasCaughtUp || r.leadership != nil || e.leaderCommitSample > 0 && r.applier.appliedIndex >= e.leaderCommitSample
+	e.leaderCommitSample = e.leaderCommit
 }
 
 func (r *Replica) resetElectionTimer(timeoutTicks int64, leaderID uint64) {
@@ -50,7 +60,9 @@ func (r *Replica) resetElectionTimer(timeoutTicks int64, leaderID uint64) {
 // computeStagger delays this node behind the other voters that precede it.
 func (r *Replica) computeStagger(leaderID uint64) int64 {
 	var delayTicks int64
-	for _, member := range r.membership.Members {
+	members := r.membership.Members
+	for offset := range members {
+		member := members[(r.config.FirstCandidate+offset)%len(members)]
 		if member.Name == r.config.Name {
 			break
 		}

@@ -55,6 +55,18 @@ func newVoter(t *testing.T, floor *logpb.Position) *harness {
 	return h
 }
 
+// restartProcess replaces the replica by one that starts from the last write, which
+// was witnessed. The log must still hold only entry 1.
+func (h *harness) restartProcess() {
+	contents := &wal.Contents{State: h.writer.durable}
+	contents.Terms.Put(1, 1)
+	config := h.config
+	config.WitnessedWrite = WriteID{Process: contents.State.WriteProcess, Count: contents.State.WriteCount}
+	var err error
+	h.Replica, err = New(config, h, contents, &logpb.Position{Index: 1, Term: 1})
+	require.NoError(h.t, err)
+}
+
 // newLeader returns the leader of term 2, whose first entry, at index 2, only log-2 has acknowledged.
 func newLeader(t *testing.T) *harness {
 	h := newVoter(t, nil)
@@ -125,3 +137,4 @@ func (s *recordingStateMachine) StoredIndex() uint64             { return 1 + ui
 func (s *recordingStateMachine) Snapshot(string) (uint64, error) { return s.StoredIndex(), nil }
 func (s *recordingStateMachine) BeginLeading(uint64)             {}
 func (s *recordingStateMachine) EndLeading(uint64)               {}
+func (s *recordingStateMachine) IsStorageFull() bool             { return false }

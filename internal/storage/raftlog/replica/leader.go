@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -37,8 +39,11 @@ type leadership struct {
 type followerState struct {
 	contactTick               int64
 	appliedIndex, storedIndex uint64
-	// promotionTick is when this leader made the learner a voter, or 0 if it did not.
-	promotionTick       int64
+	// health is nil until the first heartbeat's response.
+	health *logpb.Health
+	// advantage is the respect in which the follower has been better for advantageTicks.
+	advantage           string
+	advantageTicks      int64
 	isReceivingSnapshot bool
 	// snapshotTick is the earliest start of the next transfer.
 	snapshotTick int64
@@ -117,7 +122,9 @@ func (r *Replica) observeFollower(message *logpb.RaftMessage) {
 		l.followers[message.From] = follower
 	}
 	follower.contactTick = r.ticks
-	follower.appliedIndex, follower.storedIndex = max(follower.appliedIndex, message.Applied), max(follower.storedIndex, message.Stored)
+	// These fall if the ID has passed to a new process.
+	follower.appliedIndex, follower.storedIndex = message.Applied, message.Stored
+	follower.health = cmp.Or(message.Health, follower.health)
 }
 
 // throttleEmptyAppend reports whether message is to be dropped. Raft announces each
@@ -200,6 +207,7 @@ func (r *Replica) tickLeader() {
 		return
 	}
 	r.watchDisk()
+	r.watchHealth()
 	r.startSnapshots()
 	r.advanceMembership()
 }

@@ -16,6 +16,16 @@ import (
 // drops during a change: a learner takes its predecessor's vote in one joint
 // configuration, so every commit is on a majority of the named nodes.
 
+// minProcessID is the lowest Raft ID of a process. The ones below it are placeholders,
+// which count toward the size of a quorum and never vote.
+const minProcessID = 1 << 16
+
+func getPlaceholderID(memberIndex int) uint64 { return uint64(memberIndex) + 1 }
+
+func hasVotingProcess(member *logpb.Member) bool {
+	return max(member.VoterId, member.OutgoingId) >= minProcessID
+}
+
 func findMember(membership *logpb.Membership, matches func(*logpb.Member) bool) *logpb.Member {
 	if i := slices.IndexFunc(membership.GetMembers(), matches); i >= 0 {
 		return membership.Members[i]
@@ -166,7 +176,7 @@ func describeMembership(membership *logpb.Membership) string {
 		switch {
 		case member.LearnerId != 0:
 			role = "learner"
-		case !hasVote(member):
+		case !hasVotingProcess(member):
 			role = "absent"
 		case member.VoterId == 0:
 			role = "leaving"

@@ -42,8 +42,7 @@ func (r *Replica) advanceMembership() {
 		return
 	}
 	for _, member := range r.membership.Members {
-		if r.isCaughtUp(member.LearnerId) && (member.Replaces != r.config.Name || !r.needsTransfer()) {
-			r.leadership.followers[member.LearnerId].promotionTick = r.ticks
+		if r.isCaughtUp(member.LearnerId) && (member.Replaces != r.config.Name || !r.isAwaitedByReplacement()) {
 			r.proposeMembership(enterJoint(r.membership, member.Name))
 			return
 		}

@@ -18,7 +18,7 @@ const (
 	reportExpiryTicks = 50
 	// stallTicks without a leader let a node conclude that none can be elected.
 	stallTicks = 100
-	// waitLogTicks is how long a recovering node waits before it logs why.
+	// waitLogTicks is how long a node waits before it logs why.
 	waitLogTicks = 300
 )
 
@@ -31,7 +31,9 @@ type recoveryState struct {
 	// plan is the restart that the ID is bound to, since planTick.
 	plan     *logpb.Membership
 	planTick int64
-	// waitReason says why the node is still recovering.
+	// surrenderCount is the first write that lacks the previous ID.
+	surrenderCount uint64
+	// waitReason says why the node is still recovering or stalled.
 	waitReason, loggedReason string
 }
 
@@ -43,10 +45,10 @@ type receivedReport struct {
 // startRecovery gives up the node's ID for good and draws a new one.
 func (r *Replica) startRecovery(reason string) {
 	r.endLeadership()
-	// The two highest IDs and 0 are reserved by Raft.
-	r.id = 1 + r.config.Random.Uint64N(raft.LocalApplyThread-1)
-	r.raft, r.vote, r.leaderID = nil, raft.None, raft.None
-	r.recovery = recoveryState{reports: map[string]receivedReport{}}
+	// The two highest IDs are reserved by Raft.
+	r.id = minProcessID + r.config.Random.Uint64N(raft.LocalApplyThread-minProcessID)
+	r.raft, r.vote, r.leaderID, r.writer.isStateDirty = nil, raft.None, raft.None, true
+	r.recovery = recoveryState{reports: map[string]receivedReport{}, surrenderCount: r.lastWrite.Count + 1}
 	r.config.Logger.Info("recovering", "reason", reason, "term", r.term, "last_index", r.log.terms.GetLastIndex())
 }
 
@@ -56,22 +58,28 @@ func (r *Replica) isStalled() bool {
 
 func (r *Replica) tickRecovery() {
 	maps.DeleteFunc(r.recovery.reports, func(_ string, report receivedReport) bool { return r.ticks-report.tick > reportExpiryTicks })
-	if r.isStalled() && r.needsRestart() {
-		r.startRecovery("no leader can be elected")
+	if r.raft != nil {
+		r.checkStall()
 	}
-	if r.raft == nil {
+	if r.raft == nil && r.canReport() {
 		r.advanceRestart()
 	}
-	if r.raft == nil && r.ticks%waitLogTicks == 0 && r.recovery.waitReason != r.recovery.loggedReason {
+	if r.ticks%waitLogTicks == 0 && r.recovery.waitReason != "" && r.recovery.waitReason != r.recovery.loggedReason {
 		r.recovery.loggedReason = r.recovery.waitReason
-		r.config.Logger.Warn("still recovering", "reason", r.recovery.waitReason)
+		r.config.Logger.Warn("still without a leader", "reason", r.recovery.waitReason)
 	}
-	if (r.raft == nil || r.ticks-r.election.contactTick > electionTicks) && r.ticks%reportTicks == 0 {
-		report := r.buildReport(true)
+	if (r.raft == nil || r.ticks-r.election.contactTick > electionTicks) && r.ticks%reportTicks == 0 && r.canReport() {
+		envelope := &logpb.Envelope{Report: r.buildReport(true)}
 		for _, contact := range r.ListContacts() {
-			r.environment.Send(contact.Name, report)
+			r.environment.Send(contact.Name, envelope)
 		}
 	}
+}
+
+// canReport keeps a recovering node absent until it has durably given up its previous
+// ID, and while its disk is stalled, since it could not accept a plan.
+func (r *Replica) canReport() bool {
+	return r.raft != nil || r.writer.durable.WriteCount >= r.recovery.surrenderCount && !r.isDiskStalled()
 }
 
 // ListContacts returns the other nodes that this one may need to reach.
@@ -93,10 +101,10 @@ func (r *Replica) ListContacts() []Member {
 	return contacts
 }
 
-func (r *Replica) buildReport(needsReply bool) *logpb.Envelope {
+func (r *Replica) buildReport(needsReply bool) *logpb.Report {
 	report := &logpb.Report{
 		Name: r.config.Name, Id: r.id, NeedsReply: needsReply, State: r.captureState(),
-		IsRecovering: r.raft == nil, IsStalled: r.isStalled(),
+		IsRecovering: r.raft == nil, IsStalled: r.isStalled(), IsDiskConfirmed: r.ticks < r.confirmedUntilTick,
 		Last: r.log.getLastPosition(), Commit: r.log.terms.GetPosition(r.commit),
 	}
 	if report.IsRecovering {
@@ -105,7 +113,7 @@ func (r *Replica) buildReport(needsReply bool) *logpb.Envelope {
 	if r.isPlanDurable() {
 		report.Plan = r.recovery.plan
 	}
-	return &logpb.Envelope{Report: report}
+	return report
 }
 
 func (r *Replica) receiveReport(report *logpb.Report) {
@@ -123,8 +131,8 @@ func (r *Replica) receiveReport(report *logpb.Report) {
 			r.admitLearner(report)
 		}
 	}
-	if report.NeedsReply {
-		r.environment.Send(report.Name, r.buildReport(false))
+	if report.NeedsReply && r.canReport() {
+		r.environment.Send(report.Name, &logpb.Envelope{Report: r.buildReport(false)})
 	}
 }
 
@@ -149,13 +157,19 @@ func (r *Replica) adoptMembership(membership *logpb.Membership) {
 	case member.LearnerId != r.id:
 		// An ID becomes a voter only through a learner's acknowledgements or a
 		// plan, so every participant has accepted this node's plan.
-		r.config.Logger.Info("restarting with all members", "term", membership.Epoch, "last_index", membership.Floor.GetIndex())
-		r.finishRecovery(0)
+		message := "restarting the cell"
+		if findMember(membership, func(other *logpb.Member) bool { return hasVote(other) && !hasVotingProcess(other) }) != nil {
+			message = "restarting the cell without its absent members"
+		}
+		r.config.Logger.Info(message, "term", membership.Epoch, "last_index", membership.Floor.GetIndex(), "members", describeMembership(membership))
+		// The participants get here up to a report interval apart, so the stagger alone
+		// would not let the first candidate win.
+		r.finishRecovery(min(r.computeStagger(raft.None), 1) * reportTicks)
 	}
 }
 
 func (r *Replica) finishRecovery(timeoutTicks int64) {
-	r.recovery = recoveryState{reports: r.recovery.reports}
+	r.recovery, r.writer.isStateDirty = recoveryState{reports: r.recovery.reports}, true
 	r.restartRaft()
 	r.resetElectionTimer(timeoutTicks, raft.None)
 }

@@ -4,12 +4,14 @@
 // It has no goroutines, clock or I/O, and is not safe for concurrent use.
 //
 // Invariants:
-//   - A Raft ID belongs to one process, and is admitted to one epoch. Raft thus
-//     never meets a voter that has forgotten something, whatever its disk did.
+//   - A Raft ID is admitted to one epoch, and passes to the next process only if a
+//     witness shows that the disk is current. Raft thus never meets a voter that has
+//     forgotten something, whatever its disk did.
 //   - A node without an admitted ID is recovering: it neither votes nor
-//     acknowledges, and its log does not change.
+//     acknowledges, and its log does not change. It says so only once no later
+//     process can resume the previous ID.
 //   - Votes and acknowledgements leave only after everything before them is
-//     durable. Nothing else waits for the disk.
+//     durable and witnessed. A node leads or applies entries only in a durable term.
 //   - Entries stay in memory until they are committed and written.
 //   - A membership takes effect when it is known to be committed, and is durable
 //     before the state machine passes its index.
@@ -69,6 +71,11 @@ type Config struct {
 	// Seeds are contacted in addition to the members that the log names.
 	Seeds  []Member
 	Limits Limits
+	// FirstCandidate is the index of the member that campaigns first. Cells that share
+	// machines use different ones, so that their leaders spread out.
+	FirstCandidate int
+	// WitnessedWrite is what the Witness last recorded, or zero.
+	WitnessedWrite WriteID
 	// Random draws Raft IDs and timeouts. No two processes may share a seed.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -89,12 +96,18 @@ type Replica struct {
 	commit   uint64
 	leaderID uint64
 	// membership is immutable, and nil until an empty node hears from a peer.
-	membership   *logpb.Membership
-	isIncomplete bool
+	membership *logpb.Membership
+	// isIncomplete and isRolledBack are described in logpb.State.
+	isIncomplete, isRolledBack bool
+	// lastWrite is the write that was last started.
+	lastWrite WriteID
+	// confirmedUntilTick ends the last ConfirmDisk.
+	confirmedUntilTick int64
 	// leadership is nil unless Raft is in the leader state.
 	leadership *leadership
 
 	election  electionTimer
+	health    healthState
 	recovery  recoveryState
 	writer    writerState
 	applier   applierState
@@ -102,7 +115,7 @@ type Replica struct {
 	compactor compactorState
 }
 
-// New returns a recovering replica for the given log, whose state machine has
+// New returns a replica for the given log, whose state machine has
 // applied the entries up to applied.
 func New(config Config, environment Environment, contents *wal.Contents, applied *logpb.Position) (*Replica, error) {
 	state := contents.State
@@ -122,12 +135,13 @@ func New(config Config, environment Environment, contents *wal.Contents, applied
 	r := &Replica{
 		config: config, environment: environment, log: newMemoryLog(contents),
 		term: max(state.Term, applied.Term), commit: state.Commit,
-		membership: state.Membership, isIncomplete: state.IsIncomplete,
+		membership: state.Membership, isIncomplete: state.IsIncomplete, isRolledBack: state.IsRolledBack,
 		writer:  writerState{nextIndex: contents.Terms.GetLastIndex() + 1, durable: state},
 		applier: applierState{appliedIndex: applied.Index},
 	}
 	r.commitPosition(applied)
-	r.startRecovery("the process started")
+	r.applier.commitSamples = [2]uint64{r.commit, r.commit}
+	r.startProcess(state)
 	return r, nil
 }
 
@@ -157,6 +171,7 @@ func (r *Replica) Tick(storedIndex uint64) {
 	r.applier.storedIndex = storedIndex
 	if r.ticks%lagSampleTicks == 0 {
 		r.applier.commitSamples = [2]uint64{r.applier.commitSamples[1], r.commit}
+		r.sampleLeaderCommit()
 	}
 	r.log.pacer.refill(r.applier.commitSamples[0], r.commit)
 	switch {
@@ -195,9 +210,9 @@ func (r *Replica) advance() {
 	if r.raft != nil && findMemberByID(r.membership, r.id) == nil {
 		r.startRecovery("the node's Raft ID was removed")
 	}
-	if r.isIncomplete && r.raft != nil && r.commit >= r.membership.Index {
+	if (r.isIncomplete || r.isRolledBack) && r.raft != nil && r.commit >= r.membership.Index {
 		// The membership admitted this ID after the previous one's last acknowledgement.
-		r.isIncomplete, r.writer.isStateDirty = false, true
+		r.isIncomplete, r.isRolledBack, r.writer.isStateDirty = false, false, true
 	}
 	r.startWrite()
 	r.startApply()

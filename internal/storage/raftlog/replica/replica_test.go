@@ -77,3 +77,59 @@ func TestEntryIsLiveOnlyIfItsOwnLeaderSentItBeforeItsCommit(t *testing.T) {
 	h.tick()
 	require.Equal(t, []Entry{{Index: 2, Term: 2}, {Index: 3, Term: 3}, {Index: 4, Term: 3, Live: true}}, h.state.entries)
 }
+
+func TestVotesElectOnlyOnceTheTermIsDurable(t *testing.T) {
+	h := newVoter(t, nil)
+	for h.getState() != StateCandidate {
+		h.tick()
+	}
+	h.Receive(&logpb.Envelope{Raft: &logpb.RaftMessage{Type: int32(raftpb.MsgPreVoteResp), To: h.id, From: secondID, Term: 2}})
+	for _, id := range []uint64{secondID, thirdID} {
+		h.Receive(&logpb.Envelope{Raft: &logpb.RaftMessage{Type: int32(raftpb.MsgVoteResp), To: h.id, From: id, Term: 2}})
+	}
+	require.Equal(t, StateCandidate, h.getState())
+	h.runTasks()
+	require.Equal(t, StateLeader, h.getState())
+}
+
+func TestResumedIDKeepsItsVote(t *testing.T) {
+	h := newVoter(t, nil)
+	// The term is durable before the vote, which alone must cause a write.
+	h.receive(raftpb.MsgVote, &logpb.RaftMessage{From: thirdID, Term: 2})
+	require.False(t, h.receive(raftpb.MsgVote, &logpb.RaftMessage{From: secondID, Term: 2, Index: 1, LogTerm: 1})[0].Reject)
+	id := h.id
+	h.restartProcess()
+	require.Equal(t, id, h.id)
+	require.True(t, h.receive(raftpb.MsgVote, &logpb.RaftMessage{From: thirdID, Term: 2, Index: 1, LogTerm: 1})[0].Reject)
+}
+
+func TestSurrenderedIDIsReportedOnlyOnceItCannotBeResumed(t *testing.T) {
+	h := newVoter(t, nil)
+	id := h.id
+	// The leader counts on an entry that the log lacks.
+	h.Receive(&logpb.Envelope{Raft: &logpb.RaftMessage{Type: int32(raftpb.MsgHeartbeat), To: h.id, From: secondID, Term: 2, Commit: 9}})
+	require.Equal(t, StateRecovering, h.getState())
+	require.False(t, h.canReport())
+	h.runTasks()
+	require.True(t, h.canReport())
+	h.restartProcess()
+	require.NotEqual(t, id, h.id)
+}
+
+func TestEntriesAreAppliedOnlyInADurableTerm(t *testing.T) {
+	h := newVoter(t, nil)
+	h.Receive(&logpb.Envelope{Raft: &logpb.RaftMessage{
+		Type: int32(raftpb.MsgApp), To: h.id, From: secondID, Term: 5, Index: 1, LogTerm: 1, Commit: 2, Entries: []*logpb.Entry{{Index: 2, Term: 3}},
+	}})
+	require.Len(t, h.tasks, 1)
+	require.Equal(t, LaneWrite, h.tasks[0].GetLane())
+	h.runTasks()
+	require.Len(t, h.state.entries, 1)
+}
+
+func TestDataIsDispensableOnlyBehindTheSnapshotOfALeaderWithAQuorum(t *testing.T) {
+	h := newVoter(t, nil)
+	require.True(t, h.IsDispensable(&logpb.SnapshotHeader{Term: 1, Position: &logpb.Position{Index: 2}, HasQuorumWithoutReceiver: true}))
+	require.False(t, h.IsDispensable(&logpb.SnapshotHeader{Term: 1, Position: &logpb.Position{Index: 1}, HasQuorumWithoutReceiver: true}))
+	require.False(t, h.IsDispensable(&logpb.SnapshotHeader{Term: 1, Position: &logpb.Position{Index: 2}}))
+}

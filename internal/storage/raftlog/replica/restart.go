@@ -2,9 +2,7 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,11 +12,13 @@ import (
 // A whole-cell restart replaces every Raft ID at once, when too few remain for a
 // quorum:
 //
-//  1. Every voter is recovering, or gives up its ID on seeing that all are
-//     present and none has a leader.
+//  1. Every voter that is present is recovering, or gives up its ID on seeing that
+//     the remaining IDs cannot elect a leader. attendance.go decides how many
+//     must be present.
 //  2. The node with the most advanced log publishes a plan: a membership of the
 //     reported IDs, an epoch above every reported term, and its own last entry
-//     as the floor for candidates.
+//     as the floor for candidates. An absent voter gets an ID that no process
+//     has, so a quorum keeps its size, and that voter returns as a learner.
 //  3. Each participant makes the epoch durable and binds its ID to the plan.
 //  4. Once all have, the plan is in effect, and Raft elects a leader.
 //
@@ -28,8 +28,6 @@ import (
 
 // planTimeoutTicks is how long a node stays bound to a plan that has no effect.
 const planTimeoutTicks = 200
-
-const recoverAdvice = "If that cannot be fixed, see `vireo recover --help`"
 
 // listPossibleMemberships returns the current membership and any in the log that
 // may have been committed without this node's knowledge.
@@ -59,21 +57,23 @@ func listVoterNames(memberships []*logpb.Membership) []string {
 	return names
 }
 
-// needsRestart reports whether a stalled node should give up its ID. While any
-// voter is absent it must not, because that voter may still complete a quorum.
-func (r *Replica) needsRestart() bool {
-	hasLostVoter := !isVoter(r.membership, r.id)
-	for _, name := range listVoterNames(r.listPossibleMemberships()) {
-		if name == r.config.Name {
-			continue
-		}
-		report, isPresent := r.recovery.reports[name]
-		if !isPresent || !report.IsRecovering && !report.IsStalled {
-			return false
-		}
-		hasLostVoter = hasLostVoter || report.IsRecovering || !isVoter(r.membership, report.Id)
+// checkStall gives up the node's ID if only a restart can elect a leader, and that
+// restart is possible now. Otherwise the ID may still be needed for a quorum.
+func (r *Replica) checkStall() {
+	if r.recovery.waitReason = ""; !r.isStalled() {
+		return
 	}
-	return hasLostVoter
+	present := r.takeAttendance()
+	hasLeader := false
+	for _, report := range present.reports {
+		hasLeader = hasLeader || !report.IsRecovering && !report.IsStalled
+	}
+	if hasLeader || present.canElect() {
+		return
+	}
+	if r.recovery.waitReason = r.explainWait(present); r.recovery.waitReason == "" {
+		r.startRecovery("no leader can be elected")
+	}
 }
 
 func (r *Replica) advanceRestart() {
@@ -90,7 +90,7 @@ func (r *Replica) advanceRestart() {
 	if !r.isPlanDurable() {
 		r.recovery.planTick = r.ticks
 	} else if r.ticks-r.recovery.planTick > planTimeoutTicks {
-		r.startRecovery("a restart with all members timed out")
+		r.startRecovery("a restart of the cell timed out")
 	}
 }
 
@@ -100,9 +100,9 @@ func (r *Replica) buildPlan() (plan *logpb.Membership, waitReason string) {
 	if r.membership == nil {
 		return nil, "the data directory is empty, and no member has answered. A new cluster needs `vireo init`"
 	}
-	memberships := r.listPossibleMemberships()
+	present := r.takeAttendance()
 	// The plan must keep this node's vote, since no other log may reach the floor.
-	baseIndex := slices.IndexFunc(memberships, func(membership *logpb.Membership) bool {
+	baseIndex := slices.IndexFunc(present.memberships, func(membership *logpb.Membership) bool {
 		return hasVote(findMemberByName(membership, r.config.Name))
 	})
 	if findMemberByName(r.membership, r.config.Name) == nil {
@@ -110,85 +110,40 @@ func (r *Replica) buildPlan() (plan *logpb.Membership, waitReason string) {
 	} else if baseIndex < 0 || r.applier.restore != nil {
 		return nil, "no leader has admitted this node yet"
 	}
-	reports, waitReason := r.collectReports(listVoterNames(memberships))
-	if waitReason != "" {
+	if waitReason := r.explainWait(present); waitReason != "" {
 		return nil, waitReason
 	}
-	for _, membership := range memberships {
-		if !hasEnoughWitnesses(membership, reports) {
-			return nil, "a majority of the members lost their data, so committed entries may be missing. Restore a data directory. " + recoverAdvice
-		}
-	}
-	plan = cloneMembership(memberships[baseIndex])
+	plan = cloneMembership(present.memberships[baseIndex])
 	plan.Floor = r.log.getLastPosition()
 	plan.Index = plan.Floor.Index
-	for _, report := range reports {
+	for _, report := range present.reports {
+		if !report.IsRecovering || report.Plan != nil || logpb.CompareMemberships(report.State.Membership, r.membership) != 0 {
+			return nil, "no leader has admitted this node yet"
+		}
+	}
+	for _, report := range present.reports {
 		if report.HasVote && cmp.Or(logpb.ComparePositions(report.Last, plan.Floor), cmp.Compare(r.config.Name, report.Name)) > 0 {
 			return nil, "a member with a more advanced log has to restart the cell"
 		}
 		plan.Epoch = max(plan.Epoch, report.State.Term+1, report.State.Membership.GetEpoch()+1)
 	}
-	for _, member := range plan.Members {
+	for index, member := range plan.Members {
+		id := cmp.Or(present.reports[member.Name].GetId(), getPlaceholderID(index))
 		if member.VoterId != 0 {
-			member.VoterId = reports[member.Name].Id
+			member.VoterId = id
 		}
 		if member.OutgoingId != 0 {
-			member.OutgoingId = reports[member.Name].Id
+			member.OutgoingId = id
 		}
 		member.LearnerId = 0
 	}
 	return plan, ""
 }
 
-// collectReports returns the reports of the named nodes, this one included, if
-// all of them are free to accept a plan.
-func (r *Replica) collectReports(names []string) (reports map[string]*logpb.Report, waitReason string) {
-	reports = map[string]*logpb.Report{r.config.Name: r.buildReport(false).Report}
-	var absent []string
-	for _, name := range names {
-		if name == r.config.Name {
-			continue
-		}
-		report, isPresent := r.recovery.reports[name]
-		if !isPresent {
-			absent = append(absent, name)
-		} else if !report.IsRecovering || report.Plan != nil || logpb.CompareMemberships(report.State.Membership, r.membership) != 0 {
-			waitReason = "no leader has admitted this node yet"
-		}
-		reports[name] = report.Report
-	}
-	if len(absent) > 0 {
-		waitReason = fmt.Sprintf("no leader has admitted this node, and a restart without one needs every member. Absent: %s. %s",
-			strings.Join(absent, ", "), recoverAdvice)
-	}
-	return reports, waitReason
-}
-
-// hasEnoughWitnesses reports whether every quorum of membership includes a node
-// that is not known to have lost its data.
-func hasEnoughWitnesses(membership *logpb.Membership, reports map[string]*logpb.Report) bool {
-	for _, getID := range []func(*logpb.Member) uint64{(*logpb.Member).GetVoterId, (*logpb.Member).GetOutgoingId} {
-		var voterCount, incompleteCount int
-		for _, member := range membership.Members {
-			if getID(member) == 0 {
-				continue
-			}
-			voterCount++
-			if reports[member.Name].State.IsIncomplete {
-				incompleteCount++
-			}
-		}
-		if incompleteCount > voterCount/2 {
-			return false
-		}
-	}
-	return true
-}
-
 func (r *Replica) bindPlan(plan *logpb.Membership) {
 	if r.recovery.plan == nil && isVoter(plan, r.id) {
 		r.recovery.plan, r.recovery.planTick = plan, r.ticks
-		r.recovery.waitReason = "a restart with all members is under way"
+		r.recovery.waitReason = "a restart of the cell is under way"
 		r.raiseTerm(plan.Epoch)
 	}
 }
@@ -200,7 +155,7 @@ func (r *Replica) isPlanDurable() bool {
 func (r *Replica) isPlanAccepted() bool {
 	plan := r.recovery.plan
 	for _, member := range plan.Members {
-		if !hasVote(member) || member.Name == r.config.Name {
+		if !hasVotingProcess(member) || member.Name == r.config.Name {
 			continue
 		}
 		if report := r.recovery.reports[member.Name]; !isVoter(plan, report.GetId()) || !proto.Equal(report.GetPlan(), plan) {

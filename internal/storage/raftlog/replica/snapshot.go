@@ -47,7 +47,14 @@ func (r *Replica) BeginSnapshotRound(id uint64, round snapshot.Round) (*logpb.Sn
 	return &logpb.SnapshotHeader{
 		ClusterId: r.config.ClusterID, To: id, Position: terms.GetPosition(round.Index), Term: r.term, Membership: r.membership,
 		Files: round.Files, HasSuccessor: round.HasSuccessor,
+		HasQuorumWithoutReceiver: r.CheckSafeToStop(findMemberByID(r.membership, id).GetName()) == nil,
 	}, nil
+}
+
+// IsDispensable reports whether the cell can do without this node's data: a later entry
+// has committed without it, so a quorum of others holds every entry that it holds.
+func (r *Replica) IsDispensable(header *logpb.SnapshotHeader) bool {
+	return header.HasQuorumWithoutReceiver && header.Term >= r.term && header.Position.Index > r.log.terms.GetLastIndex()
 }
 
 // updateLogPins returns the index after which entries stay despite MaxLogBytes, or

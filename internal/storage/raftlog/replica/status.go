@@ -11,7 +11,8 @@ func (r *Replica) GetStatus() Status {
 	status := Status{
 		State: r.getState(), Term: r.term, Leader: findMemberByID(r.membership, r.leaderID).GetName(),
 		CommitIndex: r.commit, AppliedIndex: r.applier.appliedIndex,
-		WaitReason: r.recovery.waitReason, IsIncomplete: r.isIncomplete, NeedsTransfer: r.needsTransfer(),
+		WaitReason: r.recovery.waitReason, IsIncomplete: r.isIncomplete, IsRolledBack: r.isRolledBack,
+		HasCaughtUp: r.election.hasCaughtUp, NeedsTransfer: r.findTransferReason() != "",
 	}
 	for _, member := range r.membership.GetMembers() {
 		id := cmp.Or(member.LearnerId, member.VoterId, member.OutgoingId)

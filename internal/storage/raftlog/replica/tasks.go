@@ -29,6 +29,8 @@ type Storage struct {
 	Log          *wal.Log
 	StateMachine StateMachine
 	Observer     Observer
+	// Witness may be nil.
+	Witness Witness
 }
 
 // Task is blocking work that runs outside the replica.

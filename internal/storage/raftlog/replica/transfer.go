@@ -3,13 +3,14 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 )
 
 const (
-	// warmUpTicks after its promotion, a restarted node has grown its heap, and
+	// warmUpTicks after its start, a restarted node has grown its heap, and
 	// every worker and gateway has had time to reconnect to it.
 	warmUpTicks = 200
 	// lagToleranceTicks covers how much two healthy followers' reports differ, since
@@ -36,6 +37,12 @@ func (r *Replica) TransferLeadership() error {
 }
 
 func (r *Replica) startTransfer(successorID uint64) {
+	if reason := r.findTransferReason(); reason != "" {
+		r.config.Logger.Warn("transferring leadership", "reason", reason, "successor", findMemberByID(r.membership, successorID).Name)
+		if reason == reasonSlow {
+			r.penalizeSlowness()
+		}
+	}
 	r.leadership.isEnding = true
 	r.raft.TransferLeader(successorID)
 }
@@ -50,20 +57,24 @@ func (r *Replica) listPossibleSuccessors() (ids []uint64) {
 	return ids
 }
 
-// findSuccessor chooses among the voters whose stored state is the most current. It
-// prefers the one that rejoined last, once that has warmed up: in a rolling restart
-// any other is still to be restarted, which would cost a further transfer.
+// findSuccessor chooses among the healthiest voters whose stored state is the most
+// current. It prefers the one that started last, once that has warmed up: in a rolling
+// restart any other is still to be restarted, which would cost a further transfer.
 func (r *Replica) findSuccessor() uint64 {
-	ids := r.listPossibleSuccessors()
+	ids := r.listBetterSuccessors()
+	if len(ids) == 0 {
+		ids = r.listPossibleSuccessors()
+	}
 	if len(ids) == 0 {
 		return raft.None
 	}
+	ids = r.removeInferior(ids)
 	compareProgress := func(a, b uint64) int { return cmp.Compare(r.findStoredIndex(a), r.findStoredIndex(b)) }
 	bestIndex := r.findStoredIndex(slices.MaxFunc(ids, compareProgress))
 	toleratedEntries := (r.applier.commitSamples[1] - r.applier.commitSamples[0]) * lagToleranceTicks / lagSampleTicks
 	ids = slices.DeleteFunc(ids, func(id uint64) bool { return r.findStoredIndex(id)+1+toleratedEntries < bestIndex })
 	return slices.MaxFunc(ids, func(a, b uint64) int {
-		return cmp.Or(cmp.Compare(r.rankByPromotion(a), r.rankByPromotion(b)), compareProgress(a, b))
+		return cmp.Or(cmp.Compare(r.rankByUptime(a), r.rankByUptime(b)), compareProgress(a, b))
 	})
 }
 
@@ -72,22 +83,46 @@ func (r *Replica) findStoredIndex(id uint64) uint64 {
 	return min(r.leadership.followers[id].storedIndex, r.findMatch(id))
 }
 
-// rankByPromotion is negative during the follower's warm-up, and otherwise the higher
-// the later it was promoted.
-func (r *Replica) rankByPromotion(id uint64) int64 {
-	promotionTick := r.leadership.followers[id].promotionTick
-	if promotionTick != 0 && r.ticks-promotionTick < warmUpTicks {
-		return -promotionTick
-	}
-	return promotionTick
+// removeInferior drops the voters to which another one, which has caught up, is superior.
+func (r *Replica) removeInferior(ids []uint64) []uint64 {
+	followers := r.leadership.followers
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool {
+		return slices.ContainsFunc(ids, func(other uint64) bool {
+			return findDeficit(followers[id].health, followers[other].health) != "" && r.isCaughtUp(other)
+		})
+	})
 }
 
-// needsTransfer holds for a leader whose replacement has caught up. An earlier
+// rankByUptime is negative during the follower's warm-up, and otherwise the higher the
+// later it started.
+func (r *Replica) rankByUptime(id uint64) int64 {
+	uptimeTicks := r.leadership.followers[id].health.GetUptimeTicks()
+	if uptimeTicks < warmUpTicks {
+		return uptimeTicks - warmUpTicks
+	}
+	return math.MaxInt64 - uptimeTicks
+}
+
+// findTransferReason returns why this node should pass the leadership on, or "". The
+// caller of TransferLeadership picks the moment, since it may have work to finish first.
+func (r *Replica) findTransferReason() string {
+	if r.leadership == nil {
+		return ""
+	}
+	if r.isAwaitedByReplacement() {
+		return reasonReplaced
+	}
+	if ids := r.listBetterSuccessors(); len(ids) > 0 {
+		return r.leadership.followers[ids[0]].advantage
+	}
+	return ""
+}
+
+// isAwaitedByReplacement holds for a leader whose replacement has caught up. An earlier
 // transfer would coincide with the snapshot, and be in vain if the replacement never
-// starts. The caller picks the moment, since it has work to finish first, and a sole
-// voter simply leaves.
-func (r *Replica) needsTransfer() bool {
+// starts. A sole voter simply leaves.
+func (r *Replica) isAwaitedByReplacement() bool {
 	replacement := findReplacement(r.membership, r.config.Name)
-	return r.leadership != nil && replacement != nil &&
+	return replacement != nil &&
 		(r.isCaughtUp(replacement.LearnerId) || replacement.VoterId != 0) && r.findSuccessor() != raft.None
 }

@@ -26,6 +26,9 @@ type StateMachine interface {
 	// StoredIndex returns the index up to which the work that Apply has queued is
 	// done. It may be called on any goroutine, and must not block.
 	StoredIndex() uint64
+	// IsStorageFull reports whether the node has no room for new work. It may be
+	// called on any goroutine, and must not block.
+	IsStorageFull() bool
 	// DurablePosition returns the entry up to which the state survives a power
 	// loss. After a restart, Apply resumes at the next one. It may be called on
 	// any goroutine.
@@ -60,7 +63,7 @@ type State string
 
 // The states of a node.
 const (
-	// StateRecovering follows every restart: the node neither votes nor
+	// StateRecovering follows a restart without a witness: the node neither votes nor
 	// acknowledges entries until it has rejoined.
 	StateRecovering State = "recovering"
 	StateLearner    State = "learner"
@@ -78,13 +81,17 @@ type Status struct {
 	CommitIndex  uint64
 	AppliedIndex uint64
 	Members      []MemberStatus
-	// WaitReason says what a recovering node is waiting for.
+	// WaitReason says what a node without a leader is waiting for, if not for an election.
 	WaitReason string
 	// IsIncomplete means that the node started on an empty directory and has not
 	// caught up since.
 	IsIncomplete bool
-	// NeedsTransfer means that this node leads, and its replacement has caught up
-	// and waits for a call of TransferLeadership.
+	// IsRolledBack means the same for what a witness showed to be an old copy.
+	IsRolledBack bool
+	// HasCaughtUp means that this process has led, or has once been level with a leader.
+	HasCaughtUp bool
+	// NeedsTransfer means that this node leads and should call TransferLeadership:
+	// its replacement has caught up, or another member is measurably healthier.
 	NeedsTransfer bool
 }
 

@@ -56,7 +56,7 @@ func (r *Replica) deliverWhenDurable(response *raftpb.Message) {
 // write ends in one acknowledgement and a stuck disk accumulates none.
 func mergeResponse(responses []*raftpb.Message, response *raftpb.Message) []*raftpb.Message {
 	for i, old := range responses {
-		if old.GetType() == response.GetType() && old.GetTo() == response.GetTo() &&
+		if old.GetType() == response.GetType() && old.GetFrom() == response.GetFrom() && old.GetTo() == response.GetTo() &&
 			old.GetTerm() == response.GetTerm() && old.GetReject() == response.GetReject() {
 			if response.GetReject() || response.GetIndex() >= old.GetIndex() {
 				responses[i] = response
@@ -68,10 +68,15 @@ func mergeResponse(responses []*raftpb.Message, response *raftpb.Message) []*raf
 }
 
 func (r *Replica) captureState() *logpb.State {
-	return &logpb.State{
+	state := &logpb.State{
 		ClusterId: r.config.ClusterID, Name: r.config.Name, Term: r.term, Commit: r.commit,
-		Membership: r.membership, IsIncomplete: r.isIncomplete,
+		Membership: r.membership, IsIncomplete: r.isIncomplete, IsRolledBack: r.isRolledBack,
+		WriteProcess: r.lastWrite.Process, WriteCount: r.lastWrite.Count,
 	}
+	if r.raft != nil {
+		state.RaftId, state.Vote = r.id, r.vote
+	}
+	return state
 }
 
 func (r *Replica) startWrite() {
@@ -79,6 +84,7 @@ func (r *Replica) startWrite() {
 	if w.running != nil || !r.needsWrite() {
 		return
 	}
+	r.lastWrite.Count++
 	frame := &logpb.Frame{State: r.captureState(), Previous: r.log.terms.GetPosition(w.nextIndex - 1)}
 	for _, entry := range r.log.sliceTail(w.nextIndex) {
 		frame.Entries = append(frame.Entries, entry.Entry)
@@ -96,13 +102,19 @@ func (t *writeTask) Run(storage Storage) error {
 	if err := storage.Log.Append(t.frame); err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	}
+	if storage.Witness == nil {
+		return nil
+	}
+	if err := storage.Witness.Record(WriteID{Process: t.frame.State.WriteProcess, Count: t.frame.State.WriteCount}); err != nil {
+		return fmt.Errorf("write the witness: %w", err)
+	}
 	return nil
 }
 
 func (t *writeTask) finish(r *Replica) {
 	r.writer.running, r.writer.durable = nil, t.frame.State
 	for _, response := range t.responses {
-		if response.GetFrom() == r.id {
+		if response.GetFrom() == r.id || response.GetTo() == r.id {
 			r.deliverMessage(response)
 		}
 	}

@@ -211,7 +211,7 @@ func (w *world) converge() {
 	h, healedAt := &w.history, w.now
 	w.waitUntil("every member is a voter and requests succeed", func(p *process) bool {
 		status := p.replica.GetStatus()
-		return w.replacement == nil && (status.State == replica.StateLeader || status.State == replica.StateFollower) && !status.IsIncomplete &&
+		return w.replacement == nil && (status.State == replica.StateLeader || status.State == replica.StateFollower) && !p.knowsOfMissingData() &&
 			h.getProposalTime(p.appliedIndex) > healedAt && h.lastBarrierTime > healedAt
 	})
 	h.isClientStopped = true
@@ -231,9 +231,9 @@ func (w *world) converge() {
 	}
 }
 
-// waitUntil runs the world until condition holds for every machine.
+// waitUntil runs the world until condition holds for every machine that is not lost.
 func (w *world) waitUntil(description string, condition func(*process) bool) {
-	isUnmet := func(m *machine) bool { return m.process == nil || !condition(m.process) }
+	isUnmet := func(m *machine) bool { return !m.isLost && (m.process == nil || !condition(m.process)) }
 	for deadline := w.now + convergenceTimeout; slices.ContainsFunc(w.listMachines(), isUnmet); w.runUntil(w.now + clientInterval) {
 		if w.now < deadline {
 			continue

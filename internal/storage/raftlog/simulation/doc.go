@@ -6,6 +6,7 @@
 //	go test ./internal/storage/raftlog/simulation -run TestRandomFaults -first-seed 7 -seeds 1 -trace-events
 //
 // A run injects faults, then heals everything and must converge. It stays
-// within what the cell tolerates: any number of crashes, and old or empty disks
-// on a minority of the members.
+// within what the cell tolerates: any number of crashes and absences, and old or
+// empty disks on a minority of the members. Half of the runs must also serve with a
+// minority lost for good.
 package simulation

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/storage/raftlog/replica"
 )
 
@@ -18,7 +19,7 @@ func (w *world) drawFaults() []func(*machine) {
 	faults := []func(*machine){w.crash, w.takeBackup}
 	for _, fault := range []func(*machine){
 		w.crashInsideTask, w.crashAll, w.crashOthers, w.wipe, w.rollBack, w.isolate, w.cutRandomLinks,
-		w.pause, w.stallDisk, w.transferLeadership, w.replace,
+		w.pause, w.stallDisk, w.transferLeadership, w.replace, w.crashForLong, w.confirmDisks, w.moveHost,
 	} {
 		if w.hasFault(0.5) {
 			faults = append(faults, fault)
@@ -49,22 +50,28 @@ func (w *world) drawFaultDuration() time.Duration {
 func (w *world) trace(fault string, m *machine) { w.newLogger().Info("fault: "+fault, "node", m.Name) }
 
 // crash kills the process or cuts the power, and restarts the node later.
-func (w *world) crash(m *machine) {
+func (w *world) crash(m *machine) { w.crashFor(m, w.drawFaultDuration()) }
+
+// crashForLong outlasts the time that a restart of the cell waits for every member.
+func (w *world) crashForLong(m *machine) { w.crashFor(m, w.drawDelay(5*maxFaultDuration)) }
+
+func (w *world) crashFor(m *machine, duration time.Duration) {
 	p := m.process
 	if p == nil {
 		return
 	}
 	disk := m.disk
-	if w.random.IntN(3) == 0 {
+	if w.random.Float64() >= w.powerLossRate {
 		w.trace("kill", m)
 		w.closeLinks(m)
 	} else {
 		w.trace("power loss", m)
+		m.witnessed = replica.WriteID{}
 		disk = cmp.Or(p.diskBeforeLastWrite, cloneDisk(m.disk, pickOne(w.random, 0, 0, 100)))
 	}
 	m.stop()
 	m.disk = disk
-	w.schedule(w.drawFaultDuration(), m.start)
+	w.schedule(duration, m.start)
 }
 
 func (w *world) closeLinks(m *machine) {
@@ -96,15 +103,16 @@ func (w *world) crashOthers(survivor *machine) {
 	}
 }
 
+// countDamaged counts the machines that are damaged or lost, or among added.
+func (w *world) countDamaged(added ...*machine) int {
+	return len(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool {
+		return !slices.Contains(added, m) && (m.isDecommissioned || !m.isDamaged && !m.isLost)
+	}))
+}
+
 // damage reports whether the cell tolerates the loss of m's data, and records it.
 func (w *world) damage(m *machine) bool {
-	damagedCount := 1
-	for _, other := range w.listMachines() {
-		if other.isDamaged && other != m {
-			damagedCount++
-		}
-	}
-	if damagedCount > w.memberCount/2 && !w.defects.damagesMajority {
+	if w.countDamaged(m) > w.memberCount/2 && !w.defects.damagesMajority {
 		return false
 	}
 	m.isDamaged, m.damagedAt, m.promisedTerm = true, w.now, 0
@@ -119,13 +127,78 @@ func (w *world) wipe(m *machine) {
 	}
 }
 
-func (w *world) takeBackup(m *machine) { m.backups = append(m.backups, cloneDisk(m.disk, 0)) }
+func (w *world) takeBackup(m *machine) {
+	m.backups = append(m.backups, host{cloneDisk(m.disk, 0), m.witnessed})
+}
 
 func (w *world) rollBack(m *machine) {
 	if len(m.backups) > 0 && w.damage(m) {
 		w.crash(m)
 		w.trace("rollback", m)
-		m.disk = cloneDisk(pickOne(w.random, m.backups...), 0)
+		m.disk = cloneDisk(pickOne(w.random, m.backups...).disk, 0)
+	}
+}
+
+// moveHost restarts the node on another host with a copy of its disk, or returns it
+// to the previous host, whose disk is old and whose witness matches that disk.
+func (w *world) moveHost(m *machine) {
+	if m.previousHost == nil {
+		w.crash(m)
+		m.previousHost = &host{m.disk, m.witnessed}
+		m.disk, m.witnessed = cloneDisk(m.disk, 100), replica.WriteID{}
+	} else if w.damage(m) {
+		w.crash(m)
+		w.trace("return to the previous host", m)
+		m.disk, m.witnessed, m.previousHost = m.previousHost.disk, m.previousHost.witnessed, nil
+	}
+}
+
+// confirmDisks is an operator who knows which disks are old.
+func (w *world) confirmDisks(*machine) {
+	for _, m := range w.machines {
+		if p := m.process; p != nil && !m.isDamaged {
+			p.runOrDefer(p.replica.ConfirmDisk)
+		}
+	}
+}
+
+// isBeyondTolerance reports whether plan has an absent voter and two old disks that
+// nothing has detected. That is a majority of five, and the one such combination that
+// a restart does not withstand, so the network withholds the plan.
+func (w *world) isBeyondTolerance(plan *logpb.Membership) bool {
+	hasAbsentVoter, undetectedCount := false, 0
+	for _, member := range plan.GetMembers() {
+		id, m := max(member.VoterId, member.OutgoingId), w.findMachine(member.Name)
+		if id > 0 && id <= uint64(len(plan.Members)) {
+			hasAbsentVoter = true
+		} else if m.isDamaged && (m.process == nil || !m.process.knowsOfMissingData()) {
+			undetectedCount++
+		}
+	}
+	return hasAbsentVoter && undetectedCount >= 2
+}
+
+// resumeWithoutMinority loses as many machines as the cell tolerates beside its damaged
+// disks. The others must serve again with no more than an operator's confirmation.
+func (w *world) resumeWithoutMinority() {
+	if w.replacement != nil {
+		return
+	}
+	machines := w.listMachines()
+	for range w.memberCount / 2 {
+		if m := pickOne(w.random, machines...); w.countDamaged(m) <= w.memberCount/2 {
+			w.crash(m)
+			m.isLost = true
+		}
+	}
+	start := w.now
+	w.waitUntil("the majority serves", func(p *process) bool {
+		w.confirmDisks(nil)
+		return w.history.getProposalTime(p.appliedIndex) > start
+	})
+	for _, m := range machines {
+		m.isLost = false
+		m.start()
 	}
 }
 
@@ -191,7 +264,7 @@ type replacement struct {
 
 func (w *world) replace(old *machine) {
 	// A new member has no data, which counts like a wiped disk.
-	if w.replacement != nil || old.isDecommissioned || !w.damage(&machine{}) {
+	if w.replacement != nil || old.isDecommissioned || w.countDamaged() >= w.memberCount/2 && !w.defects.damagesMajority {
 		return
 	}
 	w.trace("replacement", old)

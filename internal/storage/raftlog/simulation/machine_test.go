@@ -26,12 +26,18 @@ type machine struct {
 	world *world
 	disk  *vfs.MemFS
 	// backups are earlier copies of the disk.
-	backups []*vfs.MemFS
+	backups []host
+	// witnessed is in the machine's memory.
+	witnessed replica.WriteID
+	// previousHost is what the node left on the host that it last moved from.
+	previousHost *host
+	// isLost keeps the machine from starting.
+	isLost bool
 	// process is nil while the machine is down.
 	process          *process
 	isDecommissioned bool
 	// isDamaged is set when the disk loses data, at damagedAt, until it durably
-	// holds an entry that was proposed later and no longer reports IsIncomplete.
+	// holds an entry that was proposed later and no longer reports a lack of data.
 	isDamaged bool
 	damagedAt time.Duration
 	// promisedTerm is the highest term of a vote or an acknowledgement that the
@@ -39,8 +45,13 @@ type machine struct {
 	promisedTerm uint64
 }
 
-// process is one start of a node. It is the replica's Environment, Observer and
-// StateMachine.
+type host struct {
+	disk      *vfs.MemFS
+	witnessed replica.WriteID
+}
+
+// process is one start of a node. It is the replica's Environment, Observer,
+// StateMachine and Witness.
 type process struct {
 	*ledger.Ledger
 	machine *machine
@@ -85,7 +96,7 @@ func (w *world) bootstrap() {
 		log, _, err := wal.Open(m.disk, logDirectory, w.limits.SegmentBytes)
 		w.check(err)
 		w.check(errors.Join(log.Append(frame), log.Close()))
-		m.backups = append(m.backups, cloneDisk(m.disk, 0))
+		w.takeBackup(m)
 		m.start()
 	}
 }
@@ -98,7 +109,7 @@ func cloneDisk(disk *vfs.MemFS, unsyncedPercent int) *vfs.MemFS {
 
 func (m *machine) start() {
 	w := m.world
-	if m.process != nil || m.isDecommissioned {
+	if m.process != nil || m.isDecommissioned || m.isLost {
 		return
 	}
 	m.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40})
@@ -115,7 +126,7 @@ func (m *machine) start() {
 		w.counters["state ahead of the log"]++
 	}
 	p.replica, err = replica.New(replica.Config{
-		ClusterID: clusterID, Name: m.Name, Seeds: w.listMembers(), Limits: w.limits,
+		ClusterID: clusterID, Name: m.Name, Seeds: w.listMembers(), Limits: w.limits, WitnessedWrite: m.witnessed, FirstCandidate: w.firstCandidate,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.newLogger().With("node", m.Name),
 	}, p, contents, &logpb.Position{Index: index, Term: term})
 	w.check(err)
@@ -144,6 +155,19 @@ func (p *process) countOperation(errorfs.Op) error {
 		return errorfs.ErrInjected
 	}
 	return nil
+}
+
+func (p *process) Record(write replica.WriteID) error {
+	err := p.countOperation(errorfs.Op{})
+	if err == nil && !p.world.lacksWitnesses {
+		p.machine.witnessed = write
+	}
+	return err
+}
+
+func (p *process) knowsOfMissingData() bool {
+	status := p.replica.GetStatus()
+	return status.IsIncomplete || status.IsRolledBack
 }
 
 // runOrDefer runs step now, after a pause, or never if the process has ended.
@@ -186,7 +210,7 @@ func (p *process) Fail(err error) { p.world.check(err) }
 func (p *process) StartTask(task replica.Task) {
 	w, m := p.world, p.machine
 	repairsDisk := task.GetLane() == replica.LaneWrite && m.isDamaged && w.history.getProposalTime(p.appliedIndex) > m.damagedAt &&
-		!p.replica.GetStatus().IsIncomplete
+		!p.knowsOfMissingData()
 	if task.GetLane() == replica.LaneRead {
 		w.counters["read from disk"]++
 	}
@@ -194,7 +218,7 @@ func (p *process) StartTask(task replica.Task) {
 		if w.defects.acknowledgesBeforeSync && task.GetLane() == replica.LaneWrite {
 			p.diskBeforeLastWrite = cloneDisk(m.disk, 0)
 		}
-		err := task.Run(replica.Storage{Log: p.log, StateMachine: p, Observer: p})
+		err := task.Run(replica.Storage{Log: p.log, StateMachine: p, Observer: p, Witness: p})
 		if errors.Is(err, errorfs.ErrInjected) {
 			w.counters["crash inside a task"]++
 			w.crash(m)

@@ -17,7 +17,7 @@ import (
 func newRealisticWorld(seed uint64, memberCount int) *world {
 	w := newWorld(seed, defects{})
 	w.isHealed, w.maxNetworkDelay, w.maxDiskDelay, w.persistBytes = true, 6500*time.Microsecond, 5*time.Millisecond, 1<<20
-	w.memberCount, w.maxRoundDelay = memberCount, 300*time.Millisecond
+	w.memberCount, w.maxRoundDelay, w.lacksWitnesses = memberCount, 300*time.Millisecond, false
 	return w
 }
 
@@ -86,10 +86,11 @@ func (w *world) expectNoCommit(duration time.Duration) {
 func TestRestartNeedsEveryAcceptance(t *testing.T) {
 	runScenario(t, 3, func(w *world) {
 		for _, m := range w.machines {
-			m.stop()
+			m.cutPower()
 			m.start()
 		}
 		// This node reports, but cannot make its acceptance durable.
+		w.runUntil(w.now + 20*time.Millisecond)
 		w.machines[2].process.diskBusyUntil = w.now + 11*time.Second
 		w.expectNoCommit(10 * time.Second)
 		w.converge()
@@ -111,7 +112,7 @@ func TestRestartWaitsForVoterOfUncommittedMembership(t *testing.T) {
 		w.waitUntil("the promotion is sent", func(*process) bool { return len(w.history.memberships) == 3 })
 		w.runUntil(w.now + 100*time.Millisecond)
 		for _, m := range w.machines {
-			if m.stop(); m != next {
+			if m.cutPower(); m != next {
 				m.start()
 			}
 		}
@@ -153,6 +154,8 @@ func TestBarrierPassesWhenTheLeaderBecomesTheSoleMember(t *testing.T) {
 		old, next := w.listLeaders()[0], w.addMachine()
 		w.check(old.replica.ReplaceMember(old.machine.Name, next.Member))
 		next.start()
+		// The term's first entry is then applied before the joint configuration ends.
+		w.maxDiskDelay = 10 * time.Microsecond
 		runFinelyUntil := func(condition func() bool) {
 			for deadline := w.now + 5*time.Second; !condition(); w.runUntil(w.now + 10*time.Microsecond) {
 				require.Less(t, w.now, deadline)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"fmt"
 	"log/slog"
 	"maps"
 	"runtime"
@@ -47,6 +48,7 @@ func TestRandomFaults(t *testing.T) {
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			totals[fmt.Sprintf("runs with %d members", w.memberCount)]++
 			totals["committed entries"] += len(w.history.entries)
 			for name, count := range w.counters {
 				totals[name] += count
@@ -60,7 +62,7 @@ func TestRandomFaults(t *testing.T) {
 	}
 	for _, path := range []string{
 		"restored a snapshot", "kept a file of an earlier round", "read from disk", "crash inside a task", "rejoining as a learner",
-		"restarting with all members", "fault: wipe", "fault: rollback", "fault: decommission",
+		"restarting the cell", "resuming the previous Raft ID", "the data directory is an old copy", "fault: wipe", "fault: rollback", "fault: decommission",
 	} {
 		if totals[path] == 0 && getSeedCount() >= 20 {
 			t.Errorf("no run reached %q", path)

@@ -35,15 +35,18 @@ type defects struct {
 
 // settings are drawn once per seed, so that runs stress different code.
 type settings struct {
-	memberCount     int
-	limits          replica.Limits
-	persistBytes    int64
-	maxNetworkDelay time.Duration
-	maxDiskDelay    time.Duration
+	memberCount, firstCandidate int
+	limits                      replica.Limits
+	persistBytes                int64
+	maxNetworkDelay             time.Duration
+	maxDiskDelay                time.Duration
 	// A round of a snapshot transfer takes between half and all of this.
 	maxRoundDelay        time.Duration
 	dropRate, replayRate float64
 	meanFaultGap         time.Duration
+	// powerLossRate is the share of crashes that also clear the memory.
+	powerLossRate  float64
+	lacksWitnesses bool
 }
 
 func drawSettings(random *rand.Rand) settings {
@@ -61,6 +64,8 @@ func drawSettings(random *rand.Rand) settings {
 		dropRate:        pickOne(random, 0, 0.01, 0.1),
 		replayRate:      pickOne(random, 0, 0.01, 0.05),
 		meanFaultGap:    pickOne[time.Duration](random, 100, 400, 1500) * time.Millisecond,
+		powerLossRate:   pickOne(random, 0.1, 0.5, 0.9),
+		lacksWitnesses:  random.IntN(8) == 0,
 	}
 }
 
@@ -184,6 +189,9 @@ func injectFaultsAndConverge(w *world) {
 	w.scheduleFault(w.drawFaults())
 	w.runUntil(faultDuration)
 	w.heal()
+	if w.random.IntN(2) == 0 {
+		w.resumeWithoutMinority()
+	}
 	w.converge()
 }
 
@@ -191,7 +199,7 @@ func injectFaultsAndConverge(w *world) {
 func (w *world) send(sender *machine, name string, envelope *logpb.Envelope) {
 	w.history.recordMessage(sender, envelope.Raft)
 	receiver := w.findMachine(name)
-	if w.cutLinks[[2]*machine{sender, receiver}] || w.hasFault(w.dropRate) {
+	if w.cutLinks[[2]*machine{sender, receiver}] || w.hasFault(w.dropRate) || w.isBeyondTolerance(envelope.Report.GetPlan()) {
 		return
 	}
 	encoded, err := envelope.MarshalVT()

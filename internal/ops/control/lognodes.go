@@ -1,0 +1,71 @@
+package control
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/grpccodec"
+	"example.com/vireo/internal/protocol/transport"
+)
+
+const (
+	maxControlMessageBytes = 64 << 20
+	// memberStateTimeout is how long a log node may take to answer for itself.
+	memberStateTimeout = time.Second
+)
+
+// NewLogNodeConn returns the control plane of a log node, which connects on first use.
+// dialer needs a gateway's credentials.
+func NewLogNodeConn(dialer transport.Dialer, address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()), // the dialer provides mutual TLS
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return dialer.Dial(ctx, address, transport.ChannelControl)
+		}),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxControlMessageBytes)))
+}
+
+// AskMembers sends request to each of members, and merges their answers and errors.
+func AskMembers(ctx context.Context, dialer transport.Dialer, members []config.Member, request *pb.GetMemberStatesRequest) *pb.MemberStates {
+	ctx, cancel := context.WithTimeout(ctx, memberStateTimeout)
+	defer cancel()
+	states := make([]*pb.MemberState, len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			state, err := askMember(ctx, dialer, member.Address, request)
+			if err != nil {
+				state = &pb.MemberState{Name: member.Name, Error: status.Convert(err).Message()}
+			}
+			state.Address, states[index] = member.Address, state
+		})
+	}
+	calls.Wait()
+	return &pb.MemberStates{Members: states}
+}
+
+func askMember(ctx context.Context, dialer transport.Dialer, address string, request *pb.GetMemberStatesRequest) (*pb.MemberState, error) {
+	conn, err := NewLogNodeConn(dialer, address)
+	if err != nil {
+		return nil, err
+	}
+	// Close can wait seconds for an unresponsive peer.
+	defer func() { go conn.Close() }()
+	states, err := pb.NewMembersClient(conn).GetMemberStates(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(states.Members) != 1 {
+		return nil, status.Errorf(codes.Internal, "the node answered for %d members, expected 1", len(states.Members))
+	}
+	return states.Members[0], nil
+}

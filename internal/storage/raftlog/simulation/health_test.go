@@ -1,0 +1,104 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/storage/raftlog/replica"
+)
+
+// runWithHealth sets each node's health every 100 ms for duration, and transfers the
+// leadership when it is asked to, as a cell does. It returns the number of transfers.
+func (w *world) runWithHealth(duration time.Duration, getHealth func(*machine) replica.Health) int {
+	termCount := len(w.history.leaderNames)
+	for end := w.now + duration; w.now < end; w.runUntil(w.now + 100*time.Millisecond) {
+		for _, m := range w.machines {
+			if m.process == nil {
+				continue
+			}
+			if m.process.replica.SetHealth(getHealth(m)); m.process.replica.GetStatus().NeedsTransfer {
+				w.transferLeadership(m)
+			}
+		}
+	}
+	return len(w.history.leaderNames) - termCount
+}
+
+func TestLeadershipMovesOnlyToAMeasurablyHealthierMember(t *testing.T) {
+	type health = replica.Health
+	for name, test := range map[string]struct {
+		// other is the health of the follower that must not lead.
+		leader, candidate, other health
+		isTransferred            bool
+	}{
+		"unreachable":               {health{}, health{ClientCount: 2}, health{}, true},
+		"reached by a minority":     {health{ClientCount: 1}, health{ClientCount: 3}, health{ClientCount: 2}, true},
+		"reached by half":           {health{ClientCount: 1}, health{ClientCount: 2}, health{ClientCount: 2}, false},
+		"full":                      {health{IsStorageFull: true}, health{}, health{IsStorageFull: true}, true},
+		"slow":                      {health{StallRatio: 0.3}, health{StallRatio: 0.02}, health{StallRatio: 0.3}, true},
+		"slow, and one is full":     {health{StallRatio: 0.3}, health{}, health{IsStorageFull: true}, true},
+		"all slow":                  {health{StallRatio: 0.5}, health{StallRatio: 0.2}, health{StallRatio: 0.3}, false},
+		"slightly slow":             {health{StallRatio: 0.05}, health{}, health{}, false},
+		"slow, but alone reachable": {health{ClientCount: 2, StallRatio: 0.5}, health{ClientCount: 1}, health{}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithEachFollower(t, func(w *world, leader *process, candidate, other *machine) {
+				w.runUntil(3 * time.Second)
+				healths := map[*machine]health{leader.machine: test.leader, candidate: test.candidate, other: test.other}
+				getHealth := func(m *machine) health { return healths[m] }
+				w.runWithHealth(600*time.Millisecond, getHealth)
+				require.Equal(t, test.isTransferred, candidate.process.leadingTerm != 0)
+				require.Equal(t, test.isTransferred, leader.leadingTerm == 0)
+				require.Zero(t, w.runWithHealth(3*time.Second, getHealth))
+			})
+		})
+	}
+}
+
+func TestLoadThatSlowsEveryLeaderCausesFewTransfers(t *testing.T) {
+	runScenario(t, 3, func(w *world) {
+		w.history.isClientStopped = true
+		getHealth := func(m *machine) (health replica.Health) {
+			if m.process.leadingTerm != 0 {
+				health.StallRatio = 0.3
+			}
+			return health
+		}
+		require.Equal(t, 2, w.runWithHealth(time.Minute, getHealth), "each member is tried once")
+		require.LessOrEqual(t, w.runWithHealth(6*time.Minute, getHealth), 6)
+	})
+}
+
+func TestCellIsFullOnlyWithoutAQuorumThatHasRoom(t *testing.T) {
+	runWithEachFollower(t, func(w *world, leader *process, first, second *machine) {
+		expectFull := func(expected bool) {
+			t.Helper()
+			w.runUntil(w.now + 400*time.Millisecond)
+			require.Equal(t, expected, leader.replica.IsStorageFull())
+		}
+		leader.replica.SetHealth(replica.Health{IsStorageFull: true})
+		expectFull(false)
+		leader.replica.SetHealth(replica.Health{})
+		first.process.replica.SetHealth(replica.Health{IsStorageFull: true})
+		expectFull(false)
+		second.process.replica.SetHealth(replica.Health{IsStorageFull: true})
+		expectFull(true)
+		second.process.replica.SetHealth(replica.Health{})
+		expectFull(false)
+		second.stop()
+		expectFull(true)
+	})
+}
+
+func TestFirstCandidateLeadsANewCell(t *testing.T) {
+	for seed := range getSeedCount() {
+		w := newRealisticWorld(seed, 3)
+		w.firstCandidate = int(seed)
+		require.NoError(t, w.run(func(w *world) {
+			w.runUntil(time.Second)
+			require.Equal(t, w.machines[seed%3].Name, w.listLeaders()[0].machine.Name)
+		}))
+	}
+}

@@ -1,0 +1,60 @@
+// Package stall measures how much of the time a process cannot run, whatever the
+// cause: a CPU quota, a hypervisor's steal, SIGSTOP or busy cores. It works on an
+// idle process too, so a standby can be compared with the process that serves.
+package stall
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The sleeps are random, so that they do not lock onto a periodic stall.
+	minSleep, maxSleep = 2 * time.Millisecond, 8 * time.Millisecond
+	// timerSlack is how late a timer fires on an idle machine.
+	timerSlack = 1500 * time.Microsecond
+	// The ratio is the median of windowCount windows, so a single pause does not move it.
+	windowDuration = 100 * time.Millisecond
+	windowCount    = 5
+)
+
+// Monitor samples the lateness of a timer. Its zero value is ready for Run.
+type Monitor struct {
+	ratioBits atomic.Uint64
+
+	// These belong to Run.
+	elapsed, stalled time.Duration
+	windows          [windowCount]float64
+}
+
+// GetRatio returns the share of the last half second that was lost to stalls of more
+// than 1.5 ms. It is about 0.3 for a process that is stopped for 10 ms of every 20.
+func (m *Monitor) GetRatio() float64 { return math.Float64frombits(m.ratioBits.Load()) }
+
+// Run measures until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	for previous := time.Now(); ctx.Err() == nil; {
+		requested := minSleep + rand.N(maxSleep-minSleep)
+		time.Sleep(requested)
+		now := time.Now()
+		m.recordSleep(requested, now.Sub(previous))
+		previous = now
+	}
+}
+
+func (m *Monitor) recordSleep(requested, actual time.Duration) {
+	m.stalled += max(actual-requested-timerSlack, 0)
+	if m.elapsed += actual; m.elapsed < windowDuration {
+		return
+	}
+	copy(m.windows[:], m.windows[1:])
+	m.windows[windowCount-1] = float64(m.stalled) / float64(m.elapsed)
+	m.elapsed, m.stalled = 0, 0
+	sorted := m.windows
+	slices.Sort(sorted[:])
+	m.ratioBits.Store(math.Float64bits(sorted[windowCount/2]))
+}
