@@ -31,13 +31,13 @@ type mutant struct {
 
 var mutants = map[string]mutant{
 	"new leader forgets requests": {[]edit{
-		{"internal/node/cell/inheritance.go", "if isComplete {", "changes = changes[:len(changes)/2]\nif isComplete {"},
+		{"internal/node/cell/recovery.go", "close(l.storeIsCurrent)", "saved = saved[:len(saved)/2]\nclose(l.storeIsCurrent)"},
 	}, []string{"no_outcome", "read_as_absent"}},
-	"new leader ignores intents": {[]edit{
-		{"internal/node/cell/inheritance.go", "if logged.HasIntent {", "if false {"},
+	"lost requests are sent again despite their intents": {[]edit{
+		{"internal/core/dispatch/leader_requests.go", "if !r.HasIntent {", "if r.HasIntent = false; true {"},
 	}, []string{"effect_twice"}},
 	"new leader ignores checkpoints": {[]edit{
-		{"internal/node/cell/inheritance.go", "checkpoint := logged.Checkpoint; checkpoint != nil", "checkpoint := logged.Checkpoint; false"},
+		{"internal/node/cell/recovery.go", "r := newRequest(", "logged.Checkpoint, logged.HasIntent = nil, false\nr := newRequest("},
 	}, []string{"effect_twice", "mixed_executions"}},
 	"finished keys are not deduplicated": {[]edit{
 		{"internal/node/cell/submissions.go", "case batch.records[index] != nil:",
@@ -54,11 +54,11 @@ var mutants = map[string]mutant{
 		{"client/call.go", "c.acceptedID.Store(reply.RequestId)", "reply.RequestId.Sequence %= 256; c.acceptedID.Store(reply.RequestId)"},
 	}, []string{"request_id_reused", "wrong_effect"}},
 	"a batch's results are reversed": {[]edit{
-		{"internal/node/cell/batches.go", "for index, status := range result.Statuses {",
-			"slices.Reverse(result.Statuses)\nslices.Reverse(result.Outputs)\nslices.Reverse(result.Effects)\nfor index, status := range result.Statuses {"},
+		{"internal/core/dispatch/dispatcher_batches.go", "runTime := toDuration(result.RunUs)",
+			"slices.Reverse(result.Statuses)\nslices.Reverse(result.Outputs)\nslices.Reverse(result.Effects)\nrunTime := toDuration(result.RunUs)"},
 	}, []string{"wrong_result", "wrong_failure"}},
 	"effects are dropped at checkpoints": {[]edit{
-		{"internal/node/cell/entry_encoder.go", "e.takeEffects(source), source.timings", "e.takeEffects(source)[:0], source.timings"},
+		{"internal/node/cell/entry_encoder.go", "item.Effects, item.Timings", "item.Effects[:0], item.Timings"},
 	}, []string{"effect_missing"}},
 	"accepted requests are reported as refused": {[]edit{
 		{"internal/node/cell/submissions.go", "candidate.waiters = append(candidate.waiters, caller)",

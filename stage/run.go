@@ -47,7 +47,8 @@ type Options struct {
 	Stage string
 	// Members names the stages of the group, in order. It is empty for a single stage.
 	Members []string
-	// Cell is the index of the cell to serve.
+	// Cell is the index of the cell whose log nodes the replica asks for its dispatcher.
+	// It serves the requests of all cells.
 	Cell int
 	// Version names the handler's code. The cluster learns a cost model for each.
 	Version string

@@ -50,7 +50,7 @@ func startStages(t *testing.T, members []string, handlers map[string]stage.Handl
 	f.acceptLink(1)
 	f.acceptLink(0)
 	require.Equal(t, stage.StateNoLeader, f.state.Load())
-	require.NoError(t, stubcell.LeadWorker(f.links[0], 1))
+	require.NoError(t, stubcell.ClaimWorker(f.links[0], 1))
 	require.Equal(t, stage.StateServing, f.state.Load())
 	return f
 }
@@ -197,26 +197,58 @@ func TestOnlyAnUnstartedBatchIsRevoked(t *testing.T) {
 	h.expectStart(t, "queued")
 }
 
-func TestHigherTermFencesTheOldLeader(t *testing.T) {
+func TestHigherEpochTakesTheWorkerOnceItIsIdle(t *testing.T) {
 	h := newGatedHandler()
 	f := startReplica(t, h)
 	f.send(0, newBatch(1, 1, "running"))
 	h.expectStart(t, "running")
-	f.send(0, newBatch(1, 2, "queued in term 1"))
+	f.send(0, newBatch(1, 2, "queued in epoch 1"))
 	f.synchronizeLink(0, 1)
-	f.send(1, &wire.ToWorker{Leadership: &wire.Leadership{Term: 2, Leading: true}})
+	f.send(1, &wire.ToWorker{Claim: &wire.Claim{Epoch: 2, IsActive: true}})
+	f.expectRevoked(0, 2)
 	f.synchronizeLink(1, 2) // also shows that the worker has not joined while it is busy
-	f.send(0, &wire.ToWorker{Leadership: &wire.Leadership{Term: 1, Leading: true}})
-	f.send(0, newBatch(1, 3, "sent by a stale leader"))
-	f.send(1, newBatch(1, 4, "carries a stale term"))
+	f.send(0, &wire.ToWorker{Claim: &wire.Claim{Epoch: 1, IsActive: true}})
+	f.send(0, newBatch(1, 3, "sent by a stale dispatcher"))
+	f.expectRevoked(0, 3)
+	f.send(1, newBatch(1, 4, "carries a stale epoch"))
+	f.expectRevoked(1, 4)
 	close(h.released)
 
-	if message := f.receive(1); message.ReadyTerm != 2 {
-		t.Fatalf("received %v, expected ready_term 2", message)
-	}
-	f.send(1, newBatch(2, 1, "term 2"))
+	f.expectResult(0, 1)
+	require.EqualValues(t, 2, f.receive(1).ReadyEpoch)
+	f.send(1, newBatch(2, 1, "epoch 2"))
 	f.expectResult(1, 1)
-	h.expectStart(t, "term 2")
+	h.expectStart(t, "epoch 2")
+
+	_ = f.links[1].Close()
+	require.EqualValues(t, 1, f.receive(0).ReadyEpoch, "a claim ends with its link")
+}
+
+func TestOnlyPlainSuccessesGoToTheNextDispatcher(t *testing.T) {
+	results := map[string]stage.Result{
+		"succeeds": {Output: []byte("out"), Effect: []byte("effect")}, "fails": {Err: errors.New("bad")}, "final": {Final: true},
+	}
+	f := startReplica(t, stage.PerItem(1, func(_ context.Context, item stage.Item) stage.Result { return results[string(item.Payload)] }))
+	runBatch := func(id uint64) *wire.BatchResult {
+		message := newBatch(1, id, "fails", "succeeds", "final")
+		message.Batch.Forwarding = &wire.Forwarding{Stage: 5, IsTransactional: []bool{true}, QueueUs: make([]uint32, 3)}
+		for sequence := range uint64(3) {
+			message.Batch.Forwarding.Items = append(message.Batch.Forwarding.Items, &wire.Item{Sequence: sequence, Step: 1, Route: []uint32{4, 5}})
+		}
+		f.send(0, message)
+		return f.expectResult(0, id)
+	}
+	require.Equal(t, "out", string(runBatch(1).Outputs[1]), "without a next dispatcher, the output is in the result")
+
+	f.send(0, &wire.ToWorker{Directory: &wire.Directory{Version: 1, NextAddress: f.cell.GetAddress(1)}})
+	result := runBatch(2)
+	require.Equal(t, []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_FAILED, wire.ItemStatus_ITEM_STATUS_FORWARDED, wire.ItemStatus_ITEM_STATUS_FINAL}, result.Statuses)
+	require.Empty(t, result.Outputs[1])
+	items := f.receive(1).Transfer.GetItems()
+	require.Len(t, items, 1)
+	require.Equal(t, []any{uint64(1), uint32(2), []uint32{5}, "out", uint32(4), "effect"},
+		[]any{items[0].Sequence, items[0].Step, items[0].Route, string(items[0].Input), items[0].Effects[0].Stage, string(items[0].Effects[0].Data)})
+	require.NotEmpty(t, items[0].Accept)
 }
 
 func TestQueuedBatchIsDroppedWithItsLink(t *testing.T) {
@@ -224,11 +256,11 @@ func TestQueuedBatchIsDroppedWithItsLink(t *testing.T) {
 	f := startReplica(t, h)
 	f.send(0, newBatch(1, 1, "running"))
 	h.expectStart(t, "running")
-	f.send(0, newBatch(1, 2, "requeued by the leader"))
+	f.send(0, newBatch(1, 2, "requeued by the dispatcher"))
 	_ = f.links[0].Close()
 	f.acceptLink(0)
 	close(h.released)
-	require.NoError(t, stubcell.LeadWorker(f.links[0], 1))
+	require.NoError(t, stubcell.ClaimWorker(f.links[0], 1))
 	f.send(0, newBatch(1, 3, "after the reconnect"))
 	f.expectResult(0, 3)
 	h.expectStart(t, "after the reconnect")
@@ -252,7 +284,7 @@ func TestDrainFinishesEveryDispatchedBatch(t *testing.T) {
 	require.NoError(t, <-f.exit)
 }
 
-func TestDrainEndsWhenTheLeaderIsLost(t *testing.T) {
+func TestDrainEndsWhenTheDispatcherIsLost(t *testing.T) {
 	f := startReplica(t, newGatedHandler())
 	f.drain()
 	f.expectDrain(0)
@@ -330,7 +362,7 @@ func TestDeadHandlerReturnsUnstartedBatchesAndRejoins(t *testing.T) {
 
 			h.isDown.Store(false)
 			f.acceptLink(0)
-			require.NoError(t, stubcell.LeadWorker(f.links[0], 1))
+			require.NoError(t, stubcell.ClaimWorker(f.links[0], 1))
 			f.send(0, newBatch(1, 4, "recovered"))
 			f.expectResult(0, 4)
 			h.expectStart(t, "recovered")

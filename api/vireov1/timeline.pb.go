@@ -36,6 +36,8 @@ const (
 	EventKind_EVENT_KIND_WORKER_LOST EventKind = 4
 	EventKind_EVENT_KIND_MEMBER      EventKind = 5
 	EventKind_EVENT_KIND_GATEWAY     EventKind = 6
+	// A stage moved to another dispatcher.
+	EventKind_EVENT_KIND_MOVE EventKind = 7
 )
 
 // Enum value maps for EventKind.
@@ -48,6 +50,7 @@ var (
 		4: "EVENT_KIND_WORKER_LOST",
 		5: "EVENT_KIND_MEMBER",
 		6: "EVENT_KIND_GATEWAY",
+		7: "EVENT_KIND_MOVE",
 	}
 	EventKind_value = map[string]int32{
 		"EVENT_KIND_UNSPECIFIED": 0,
@@ -57,6 +60,7 @@ var (
 		"EVENT_KIND_WORKER_LOST": 4,
 		"EVENT_KIND_MEMBER":      5,
 		"EVENT_KIND_GATEWAY":     6,
+		"EVENT_KIND_MOVE":        7,
 	}
 )
 
@@ -699,7 +703,7 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"\x05Event\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.vireo.v1.EventKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count*\xb9\x01\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count*\xce\x01\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EVENT_KIND_ELECTION\x10\x01\x12\x15\n" +
@@ -707,7 +711,8 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"\x11EVENT_KIND_DEPLOY\x10\x03\x12\x1a\n" +
 	"\x16EVENT_KIND_WORKER_LOST\x10\x04\x12\x15\n" +
 	"\x11EVENT_KIND_MEMBER\x10\x05\x12\x16\n" +
-	"\x12EVENT_KIND_GATEWAY\x10\x062Q\n" +
+	"\x12EVENT_KIND_GATEWAY\x10\x06\x12\x13\n" +
+	"\x0fEVENT_KIND_MOVE\x10\a2Q\n" +
 	"\bTimeline\x12E\n" +
 	"\fReadTimeline\x12\x1d.vireo.v1.ReadTimelineRequest\x1a\x16.vireo.v1.TimelinePageB\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
 

@@ -40,6 +40,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&o.run.HistoryPath, "history", "", "keep the history in `file`, for \"vireo check\"")
 	flags.DurationVar(&o.run.DrainTimeout, "drain-timeout", bench.DefaultDrainTimeout, "longest wait for outcomes after the last arrival")
 	addWorkFlag(command, &o.local.Work)
+	addDispatchersFlag(command, &o.local.DispatcherCount)
 	flags.StringVar(&o.local.DataDirectory, "data-dir", "", "keep the cluster's data and logs in this new `directory` (default: a temporary one)")
 	flags.BoolVar(&o.local.Profile, "cpu-profile", false, "write CPU profiles to the profiles directory of --data-dir")
 	flags.StringVar(&o.connection.urls, "target", "", "comma-separated gateway `addresses` of a running cluster")
@@ -50,7 +51,7 @@ func newBenchCommand() *cobra.Command {
 	o.index.register(command, "--target")
 	flags.StringVar(&o.shard, "shard", "0/1", "with --target: send only part `I/N` of the arrivals, where I counts from 0")
 	flags.StringVar(&o.startAt, "start-at", "", "with --target: start `time` of warm-up, in Unix seconds or RFC 3339; all shards need the same")
-	for _, name := range []string{"replicas", "cells", "policy", "work", "data-dir", "cpu-profile"} {
+	for _, name := range []string{"replicas", "cells", "dispatchers", "policy", "work", "data-dir", "cpu-profile"} {
 		command.MarkFlagsMutuallyExclusive("target", name)
 	}
 	command.AddCommand(newBenchInitCommand(), newBenchScenarioCommand())

@@ -28,8 +28,8 @@ func newLogCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "log --cluster-dir DIR --name NAME --data-dir DIR",
 		Short: "Run one log node",
-		Long: `Run one log node. It replicates its cell's log and, while it leads, schedules
-the cell's workers. SIGTERM hands the leadership over before the node stops.
+		Long: `Run one log node. It replicates its cell's log and dispatches the stages that
+are placed on it. SIGTERM moves those and the leadership before the node stops.
 
 It never creates a cluster: with an empty data directory it rejoins the others.`,
 		Example: "  vireo log --cluster-dir /etc/vireo/log --name log-0-1 --data-dir /var/lib/vireo",

@@ -70,6 +70,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Deploy a cluster:",
 		newInitCommand(),
 		newLogCommand(),
+		newDispatcherCommand(),
 		newGatewayCommand(),
 		newWorkerCommand(),
 	)

@@ -20,13 +20,14 @@ import (
 )
 
 type upFlags struct {
-	workload      *workloadFlags
-	configPath    string
-	dataDirectory string
-	listenAddress string
-	work          string
-	noRestart     bool
-	logLevel      slog.Level
+	workload        *workloadFlags
+	configPath      string
+	dataDirectory   string
+	listenAddress   string
+	work            string
+	dispatcherCount int
+	noRestart       bool
+	logLevel        slog.Level
 }
 
 func newUpCommand() *cobra.Command {
@@ -46,6 +47,7 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 				return err
 			}
 			options.DataDirectory, options.ListenAddress, options.NoRestart = up.dataDirectory, up.listenAddress, up.noRestart
+			options.DispatcherCount = up.dispatcherCount
 			options.LogLevel, options.Logger = up.logLevel, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			return runCluster(command.Context(), options, command.OutOrStdout())
 		},
@@ -56,6 +58,7 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 	flags.StringVar(&up.dataDirectory, "data-dir", "", "`directory` for the cluster's data, credentials and logs")
 	flags.StringVar(&up.listenAddress, "listen", "", "`address` of the first gateway; uses TLS unless it is loopback (default: a free loopback port)")
 	addWorkFlag(command, &up.work)
+	addDispatchersFlag(command, &up.dispatcherCount)
 	flags.BoolVar(&up.noRestart, "no-restart", false, "leave a dead node down instead of restarting it after 1s")
 	flags.TextVar(&up.logLevel, "log-level", slog.LevelInfo, "lowest `level` that the nodes log: debug, info, warn or error")
 	requireFlags(command, "data-dir")
@@ -150,3 +153,7 @@ The tokens are in %s. In another terminal:
 }
 
 func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+
+func addDispatchersFlag(command *cobra.Command, count *int) {
+	command.Flags().IntVar(count, "dispatchers", 0, "`number` of \"vireo dispatcher\" processes; with none, the log nodes dispatch")
+}

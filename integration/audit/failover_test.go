@@ -10,22 +10,41 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/localcluster"
 )
 
 // runForEachFailover gives test a function that ends the leader's term, in one of
-// several ways, and returns once another term serves. isPlanned is set for a handover.
-func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*harness), isPlanned bool)) {
+// several ways, and returns once another term serves. keepsDispatcher is set for a handover.
+func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*harness), keepsDispatcher bool)) {
 	t.Parallel()
-	for _, f := range []nodeFault{{"kill", killNode}, {"drain", drainNode}, {"restart the cell", killEveryLogNode}} {
+	for _, f := range []nodeFault{{"kill", killNode}, {"drain", drainNode}, {"kill the dispatcher", killDispatcher}, {"restart the cell", killEveryLogNode}} {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
 			test(t, func(h *harness) {
 				require.NoError(t, f.inject(h, h.findLeader(0), func() { time.Sleep(minFaultTime) }))
 				h.findLeader(0)
-			}, f.name == "drain")
+			}, f.name == "kill" || f.name == "drain")
 		})
 	}
+}
+
+func killDispatcher(h *harness, _ *localcluster.Node, hold func()) error {
+	return killNode(h, h.findDispatcher(1), hold)
+}
+
+// findDispatcher returns the log node that dispatches stage, once that is not the leader.
+func (h *harness) findDispatcher(stage int) (dispatcher *localcluster.Node) {
+	h.waitUntil("a follower dispatches the stage", func() bool {
+		status, err := h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{})
+		for _, node := range h.cluster.ListNodes(localcluster.RoleLog) {
+			if err == nil && node.Name == status.Stages[stage].Dispatcher && node.Name != status.Leader {
+				dispatcher = node
+			}
+		}
+		return dispatcher != nil
+	})
+	return dispatcher
 }
 
 func killEveryLogNode(h *harness, _ *localcluster.Node, hold func()) error {
@@ -51,17 +70,22 @@ func startGatedCluster(t *testing.T, modes []string, name keyName, payload strin
 		}
 	}})
 	t.Cleanup(g.release)
+	h.findDispatcher(1)
 	h.submitUntilAccepted(name, payload, "wait=accept")
 	h.waitUntil("the execution blocks", func() bool { return g.executionCount.Load() == blockedNumber })
-	// The status passes through both of the leader's event loops, and the feed's through the log.
-	h.findLeader(0)
+	// The dispatcher's reports reach the leader before a status in which the execution runs,
+	// and the feed's status passes through the log.
+	h.waitUntil("the leader hears of the execution", func() bool {
+		status, err := h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{})
+		return err == nil && status.Stages[1].Running > 0 && int64(status.Stages[1].Batches) == blockedNumber-1
+	})
 	_, err := h.dialSDK(h.cluster.AdminToken).Feed(0).GetStatus(h.newTimeoutContext())
 	require.NoError(t, err)
 	return h, g
 }
 
 func TestAttemptLimitSurvivesFailover(t *testing.T) {
-	runForEachFailover(t, func(t *testing.T, failOver func(*harness), isPlanned bool) {
+	runForEachFailover(t, func(t *testing.T, failOver func(*harness), keepsDispatcher bool) {
 		name, payload := keyName{streamBulk, "gated"}, document{Behaviour: behaviourRetryable, Stage: 1}.encode()
 		h, g := startGatedCluster(t, []string{modeNone, modeNone}, name, payload, maxAttempts)
 		failOver(h)
@@ -69,9 +93,9 @@ func TestAttemptLimitSurvivesFailover(t *testing.T) {
 		if code := h.readOutcome(name).Error.Code; code != "attempts_exhausted" {
 			t.Errorf("the outcome's code is %q, expected attempts_exhausted", code)
 		}
-		// A crash forgets the running attempt. After a handover the successor adopts and counts it.
+		// The running attempt is lost with its dispatcher. Otherwise it counts.
 		expected := int64(maxAttempts + 1)
-		if isPlanned {
+		if keepsDispatcher {
 			expected = maxAttempts
 		}
 		if count := g.executionCount.Load(); count != expected {
@@ -136,20 +160,26 @@ func TestRequestThatWaitedForAPausedLeaderCompletesLate(t *testing.T) {
 	}
 }
 
-func TestAtMostOnceStageIsNotRepeatedAfterALeaderCrash(t *testing.T) {
-	t.Parallel()
-	name, modes := keyName{streamBulk, "gated"}, []string{modeTransactional, modeAtMostOnce}
-	h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
-	require.NoError(t, h.findLeader(0).Kill())
-	outcome := h.readOutcome(name)
-	g.release()
-	// The stage has one worker, so this request passes after any repeat of the first.
-	h.submitUntilAccepted(keyName{streamBulk, "next"}, document{}.encode(), "")
-	if count := g.executionCount.Load(); outcome.Error.Code != "effect_unknown" || count != 1 {
-		t.Errorf("got %+v after %d executions, expected effect_unknown after 1", outcome.response, count)
-	}
-	h.readFinalFeed(h.dialSDK(h.cluster.AdminToken), 0)
-	h.reportViolations(h.getRecord(), modes)
+func TestAtMostOnceStageIsNotRepeatedAfterAFailover(t *testing.T) {
+	runForEachFailover(t, func(t *testing.T, failOver func(*harness), keepsDispatcher bool) {
+		name, modes := keyName{streamBulk, "gated"}, []string{modeTransactional, modeAtMostOnce}
+		h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
+		failOver(h)
+		expectedCode := "effect_unknown"
+		if keepsDispatcher {
+			expectedCode = ""
+			g.release()
+		}
+		outcome := h.readOutcome(name)
+		g.release()
+		// The stage has one worker, so this request passes after any repeat of the first.
+		h.submitUntilAccepted(keyName{streamBulk, "next"}, document{}.encode(), "")
+		if count := g.executionCount.Load(); outcome.Error.Code != expectedCode || count != 1 {
+			t.Errorf("got %+v after %d executions, expected the code %q after 1", outcome.response, count, expectedCode)
+		}
+		h.readFinalFeed(h.dialSDK(h.cluster.AdminToken), 0)
+		h.reportViolations(h.getRecord(), modes)
+	})
 }
 
 func TestPausedWorkerAddsNoSecondEffectOrResult(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxItemTime keeps most workers inside a batch, so that a handover has batches to pass on.
+	// maxItemTime keeps most workers inside a batch, so that batches run while the leadership moves.
 	maxItemTime = 8 * time.Millisecond
 	// maxInterruptionDelay is about twice the duration of a handover under this traffic.
 	maxInterruptionDelay = 40 * time.Millisecond
@@ -83,8 +83,8 @@ func (h *harness) interruptHandovers(random *rand.Rand) {
 		require.NoError(h.t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
 		time.Sleep(minFaultTime / 2)
 	}
-	if h.countPreparedTakeovers() == 0 {
-		h.t.Error("no prepared successor inherited a running batch")
+	if h.countLogLines(`leading the cell.*unfinished_requests=[1-9]`) == 0 || h.countLogLines(`moved from .*: it is stopping`) == 0 {
+		h.t.Error("no successor inherited a request, or no stage left a stopping node")
 	}
 }
 
@@ -108,13 +108,12 @@ func (h *harness) interruptHandover(leader *localcluster.Node, delay time.Durati
 	require.NoError(h.t, errors.Join(drainError, leader.Start()))
 }
 
-func (h *harness) countPreparedTakeovers() (count int) {
-	pattern := regexp.MustCompile(`running_batches\W+[1-9]\d*\W+was_prepared\W+true`)
+func (h *harness) countLogLines(expression string) (count int) {
+	pattern := regexp.MustCompile(expression)
 	for _, node := range h.cluster.ListNodes(localcluster.RoleLog) {
 		content, err := os.ReadFile(node.GetLogPath())
 		require.NoError(h.t, err)
 		count += len(pattern.FindAll(content, -1))
 	}
-	h.t.Logf("%d prepared successors have inherited running batches", count)
 	return count
 }

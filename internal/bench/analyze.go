@@ -160,7 +160,9 @@ func (a *analysis) recordStatus(sample *history.StatusSample) {
 		return // A deposed leader answered.
 	}
 	a.lastSamples[cell], a.policy = sample, cmp.Or(status.GetPolicy(), pb.DefaultPolicy)
-	a.collector.RecordStatus(at, int(cell), status.GetStages())
+	if cell == 0 { // every cell describes the same stages
+		a.collector.RecordStatus(at, 0, status.GetStages())
+	}
 }
 
 // toSeconds converts an instant to the report's time, which counts from the end of warm-up.
@@ -214,6 +216,7 @@ func (a *analysis) recordBatchSizes(at time.Duration, batchSizes []uint32) {
 func (a *analysis) buildReport(verdict *checker.Result) *Report {
 	r, measured := a.result, a.measured
 	r.Report = a.collector.BuildReport(a.policy, measured.Fleet)
+	r.Cells = max(r.Cells, len(a.lastSamples))
 	for _, violation := range verdict.Violations {
 		converted := report.Violation{Promise: violation.Promise, Description: violation.Name + ": " + violation.Description, Count: violation.Count}
 		for _, example := range violation.Examples {
@@ -229,7 +232,7 @@ func (a *analysis) buildReport(verdict *checker.Result) *Report {
 		perRequest := func(role string) float64 {
 			return measured.Usage[role].Cores * r.DurationSeconds * 1e6 / float64(max(r.Offered, 1))
 		}
-		r.CPUMicrosPerRequest = &report.CPUUsage{Log: perRequest("log"), Gateway: perRequest("gateway"), Worker: perRequest("worker")}
+		r.CPUMicrosPerRequest = &report.CPUUsage{Log: perRequest("log") + perRequest("dispatcher"), Gateway: perRequest("gateway"), Worker: perRequest("worker")}
 	}
 	if measured.TraceLowerBound != nil {
 		r.LowerBound = *measured.TraceLowerBound

@@ -27,6 +27,8 @@ var exitCausePattern = regexp.MustCompile(`(?m)^(panic|fatal error|vireo): .*|ex
 type Local struct {
 	Policy string
 	Fleet  workload.Fleet
+	// DispatcherCount is that of localcluster.Options.
+	DispatcherCount int
 	// Work is "sleep" or "burn".
 	Work string
 	// DataDirectory must be empty or absent, and is kept after the run. If it is
@@ -104,6 +106,7 @@ func startCluster(ctx context.Context, w *workload.Workload, local Local) (*loca
 		return nil, err
 	}
 	options.Binary, options.DataDirectory, options.Chain = local.Binary, local.DataDirectory, cmp.Or(local.Chain, options.Chain)
+	options.DispatcherCount = local.DispatcherCount
 	cluster := &localCluster{simulation: simulation}
 	if hasFault(w, workload.FaultPartition) {
 		if cluster.relay, err = fault.StartRelay(); err != nil {

@@ -31,7 +31,7 @@ func callLeader[T any](ctx context.Context, node *Node, start func(l *leader, fi
 }
 
 func (s *adminService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.CellStatus, error) {
-	cellStatus, err := callLeader(ctx, s.node, (*leader).readStatus)
+	cellStatus, err := callLeader(ctx, s.node, func(l *leader, finish func(*pb.CellStatus, error)) { finish(l.buildStatus(), nil) })
 	if err != nil {
 		return nil, err
 	}
@@ -44,18 +44,12 @@ func (s *adminService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*
 	return cellStatus, nil
 }
 
-func (l *leader) readStatus(finish func(*pb.CellStatus, error)) {
-	askDispatcher(l, func(d *dispatcher) *pb.CellStatus {
-		return &pb.CellStatus{UnfinishedBytes: uint64(d.unfinishedBytes), Stages: d.getStageStatus()}
-	}, func(dispatched *pb.CellStatus) { finish(l.buildStatus(dispatched), nil) })
-}
-
-// buildStatus adds the leader's part to the dispatcher's.
-func (l *leader) buildStatus(dispatched *pb.CellStatus) *pb.CellStatus {
+func (l *leader) buildStatus() *pb.CellStatus {
 	cellStatus := &pb.CellStatus{
 		Cell: uint32(l.node.identity.Cell), CellCount: uint32(l.node.identity.CellCount), Term: l.term, Leader: l.node.name,
 		ChainVersion: l.chain.Version, Policy: l.chain.Policy, UptimeUs: (l.now - l.startedAt).Microseconds(),
-		UnfinishedRequests: uint64(l.unfinishedCount), UnfinishedBytes: dispatched.UnfinishedBytes, Stages: dispatched.Stages,
+		UnfinishedRequests: uint64(l.core.CountUnfinishedRequests()), UnfinishedBytes: uint64(l.core.CountUnfinishedBytes()),
+		Stages: l.core.ListStageStatus(),
 	}
 	for _, stream := range l.streamStatus {
 		cellStatus.Streams = append(cellStatus.Streams, &pb.StreamStatus{
@@ -74,26 +68,27 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 	if err := config.ValidateChain(next); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	if _, err := s.node.parsePolicy(next.Policy); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
 	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) {
-		askDispatcher(l, func(d *dispatcher) error { return d.admission.CheckReservations(next) }, func(reservationErr error) {
-			if err := l.checkChainChange(next, reservationErr); err != nil || request.DryRun {
-				finish(next, err)
-				return
-			}
-			l.proposeChain(next, func() { finish(next, nil) })
-		})
+		if err := l.checkChainChange(next); err != nil || request.DryRun {
+			finish(next, err)
+			return
+		}
+		l.proposeChain(next, func() { finish(next, nil) })
 	})
 }
 
-func (l *leader) checkChainChange(next *pb.Chain, reservationErr error) error {
+func (l *leader) checkChainChange(next *pb.Chain) error {
 	if l.isChainChanging || next.Version != l.chain.Version+1 {
 		return status.Errorf(codes.Aborted, "chain version %d does not follow the latest version; read the chain again", next.Version)
 	}
 	if err := config.ValidateChainChange(l.chain, next); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	if reservationErr != nil {
-		return status.Error(codes.FailedPrecondition, reservationErr.Error())
+	if err := l.core.CheckReservations(next); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return nil
 }
@@ -103,7 +98,7 @@ func (l *leader) proposeChain(next *pb.Chain, onCommit func()) {
 	l.awaitCommit(func() {
 		l.isChainChanging = false
 		l.setChain(next)
-		l.dispatcher.post(func() { l.dispatcher.updateChain(next) })
+		l.core.UpdateChain(next)
 		l.node.peers.announceChain(l.term, next)
 		l.node.logger.Info("the chain changed", "version", next.Version)
 		onCommit()

@@ -71,3 +71,10 @@ func (e *delayEstimator) measureDelay(now, sentTime time.Duration) time.Duration
 func toDuration(microseconds int64) time.Duration {
 	return time.Duration(microseconds) * time.Microsecond
 }
+
+// estimateClockOffset returns what converts the node's clock to the log clock.
+func (n *Node) estimateClockOffset() (offset time.Duration, isKnown bool) {
+	now := n.getTime()
+	clock, isKnown := n.anchor.estimate(now)
+	return max(clock, n.ledger.Clock()) - now, isKnown
+}

@@ -4,41 +4,34 @@ import (
 	"errors"
 	"slices"
 
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/protocol/wire"
-	"example.com/vireo/internal/sys/prefetch"
 )
 
 // entryEncoder turns proposals into log entries. It reuses its messages and its
 // buffer, so an entry allocates only its outcomes.
 type entryEncoder struct {
 	buffer      []byte
+	accepts     [][]byte
 	checkpoints pointerList[wire.Checkpoint]
 	completions pointerList[wire.Completion]
 	outcomes    pointerList[wire.PackedOutcome]
-	effects     pointerList[wire.StageEffect]
 }
 
-// encode also sets the outcome of each completion of proposed. The result is valid
+// encode also sets the outcome of each request that proposed completes. The result is valid
 // until the next call.
 func (e *entryEncoder) encode(proposed *proposal) ([]byte, error) {
-	prefetchProgressRecords(proposed.checkpoints)
-	prefetchProgressRecords(proposed.completions)
-	for index := range proposed.checkpoints {
-		source, checkpoint := &proposed.checkpoints[index], e.checkpoints.add()
-		checkpoint.Id, checkpoint.Stage, checkpoint.Input = &source.request.id, uint32(source.getStage()), source.output
-		checkpoint.Effects, checkpoint.Timings = e.takeEffects(source), source.timings
-	}
-	for index := range proposed.completions {
-		source, completion, outcome := &proposed.completions[index], e.completions.add(), e.outcomes.add()
-		outcome.Result, outcome.Error, outcome.CompletedLate, outcome.Timings = source.output, source.failure, source.isLate, source.timings
-		completion.Id, completion.Outcome, completion.Effects = &source.request.id, outcome, e.takeEffects(source)
-		source.outcome = outcome.Encode()
-	}
 	entry := proposed.entry
+	for _, record := range proposed.records {
+		if record.Kind != dispatch.RecordBarrier {
+			e.addRecord(entry, getRequest(record.Request), record)
+		}
+	}
 	entry.Checkpoints, entry.Completions = e.checkpoints.list(), e.completions.list()
 
 	// The concatenation of two encoded messages is the encoding of their union.
-	accepts := &wire.RawEntry{Accepts: proposed.accepts}
+	accepts := &wire.RawEntry{Accepts: e.accepts}
 	acceptBytes := accepts.SizeVT()
 	entryBytes := acceptBytes + entry.SizeVT()
 	e.buffer = slices.Grow(e.buffer[:0], entryBytes)
@@ -49,37 +42,38 @@ func (e *entryEncoder) encode(proposed *proposal) ([]byte, error) {
 	e.checkpoints.reset()
 	e.completions.reset()
 	e.outcomes.reset()
-	e.effects.reset()
+	e.accepts = truncate(e.accepts)
 	return data, errors.Join(acceptError, entryError)
 }
 
-// takeEffects clears source's effects, each of which keeps a whole batch result in memory.
-func (e *entryEncoder) takeEffects(source *progressRecord) []*wire.StageEffect {
-	first := len(e.effects.list())
-	for offset, data := range source.effects {
-		if len(data) > 0 {
-			effect := e.effects.add()
-			effect.Stage, effect.Data = uint32(source.firstEffectStage+offset), data
-		}
+func (e *entryEncoder) addRecord(entry *wire.LogEntry, r *request, record dispatch.Record) {
+	switch item := record.Item; record.Kind {
+	case dispatch.RecordAccept:
+		e.accepts = append(e.accepts, r.Accept)
+	case dispatch.RecordCheckpoint:
+		checkpoint := e.checkpoints.add()
+		checkpoint.Id, checkpoint.Step, checkpoint.Input, checkpoint.Effects, checkpoint.Timings = &r.id, item.Step, item.Input, item.Effects, item.Timings
+	case dispatch.RecordCompletion:
+		completion, outcome := e.completions.add(), e.outcomes.add()
+		outcome.Result, outcome.Error, outcome.CompletedLate, outcome.Timings = item.Input, item.Failure, r.isLate, item.Timings
+		completion.Id, completion.Outcome, completion.Effects = &r.id, outcome, item.Effects
+		r.outcome = outcome.Encode()
+	case dispatch.RecordRetry:
+		entry.Retries = append(entry.Retries, &wire.Retry{
+			Id: &r.id, Step: item.Retry.Step, LostAttempts: item.Retry.LostAttempts, FailedAttempts: item.Retry.FailedAttempts,
+		})
+	case dispatch.RecordIntent, dispatch.RecordRevocation:
+		addIntent(entry, &r.id, item, record.Kind == dispatch.RecordRevocation)
 	}
-	clear(source.effects)
-	return slices.Clip(e.effects.list()[first:])
 }
 
-// prefetchProgressRecords takes two passes, since the second needs what the first loads.
-func prefetchProgressRecords(records []progressRecord) {
-	for index := range records {
-		source := &records[index]
-		prefetch.Object(&source.request.id)
-		prefetch.Slice(source.timings)
-		prefetch.Slice(source.effects)
-		prefetch.Slice(source.output)
+// addIntent extends the entry's last intent if it is of the same batch.
+func addIntent(entry *wire.LogEntry, id *pb.RequestID, item *wire.Item, isRevoked bool) {
+	last := len(entry.Intents) - 1
+	if last < 0 || entry.Intents[last].Nonce != item.Nonce || entry.Intents[last].Step != item.Step || entry.Intents[last].Revoked != isRevoked {
+		entry.Intents, last = append(entry.Intents, &wire.Intent{Step: item.Step, Nonce: item.Nonce, Revoked: isRevoked}), last+1
 	}
-	for index := range records {
-		for _, data := range records[index].effects {
-			prefetch.Slice(data)
-		}
-	}
+	entry.Intents[last].Ids = append(entry.Intents[last].Ids, id)
 }
 
 // pointerList is a list of pointers whose targets are reused after a reset.

@@ -12,7 +12,7 @@ const maxEventsPerPass = 32
 
 // eventLoop runs events one at a time on one goroutine.
 //
-// Posting never blocks, since two loops post to each other. The sources bound
+// Posting never blocks, since the apply goroutine posts. The sources bound
 // the queue instead: submissions by submissionSlots, and every other event by
 // the unfinished requests, the links or the calls in progress.
 type eventLoop struct {

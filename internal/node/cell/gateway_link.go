@@ -76,18 +76,6 @@ func (n *Node) serveGateway(link *transport.Link) error {
 }
 
 func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
-	d := l.dispatcher
-	state := admission.State{
-		CommitDelay: l.proposals.getCommitDelay(l.now),
-		StorageFull: l.node.log.IsStorageFull(),
-	}
-	postedAt := l.now
-	d.post(func() {
-		state.Model, state.Load, state.UnfinishedBytes = d.scheduler.CostModel(), d.scheduler.Load(d.now), d.unfinishedBytes
-		if state.Model.IsWarm() { // refusals under a cold model say nothing about the fleet
-			d.scheduler.RecordOverload(int(demand.OverloadedRequests))
-		}
-		state.CommitDelay += d.now - postedAt // a saturated dispatcher delays outcomes as a slow log does
-		gateway.send(&wire.ToGateway{Grant: d.admission.Grant(d.now, gateway.id, demand, state)})
-	})
+	state := admission.State{CommitDelay: l.proposals.getCommitDelay(l.now), StorageFull: l.node.log.IsStorageFull()}
+	gateway.send(&wire.ToGateway{Grant: l.core.GrantCredit(l.now, gateway.id, demand, state)})
 }

@@ -89,7 +89,7 @@ func (c *testCell) start() {
 	})
 }
 
-// restart begins a new term from the disk alone: a lone member has no handover.
+// restart begins a new term from the disk alone: a lone member has no successor.
 func (c *testCell) restart() {
 	c.stop()
 	c.start()
@@ -190,10 +190,10 @@ type testWorker struct {
 	incarnation uint64
 }
 
-// connectWorker joins the current term.
+// connectWorker joins the member, once the stage is placed on it.
 func (c *testCell) connectWorker(stage string) *testWorker {
 	w := c.dialWorker(stage, rand.Uint64())
-	w.send(&wire.FromWorker{ReadyTerm: w.waitForTerm()})
+	w.send(&wire.FromWorker{ReadyEpoch: w.waitForClaim()})
 	return w
 }
 
@@ -202,8 +202,8 @@ func (c *testCell) dialWorker(stage string, incarnation uint64) *testWorker {
 	return &testWorker{t: c.t, link: c.dial(pki.RoleWorker, transport.ChannelWorker, hello), stage: stage, incarnation: incarnation}
 }
 
-func (w *testWorker) waitForTerm() uint64 {
-	return w.receiveUntil(func(message *wire.ToWorker) bool { return message.Leadership.GetLeading() }).Leadership.Term
+func (w *testWorker) waitForClaim() (epoch uint64) {
+	return w.receiveUntil(func(message *wire.ToWorker) bool { return message.Claim.GetIsActive() }).Claim.Epoch
 }
 
 func (w *testWorker) send(message *wire.FromWorker) { require.NoError(w.t, w.link.Write(message)) }
@@ -232,7 +232,7 @@ func (w *testWorker) receiveBatch(key string) *wire.Batch {
 // sendResult returns one successful item per output, each with effect.
 func (w *testWorker) sendResult(batch *wire.Batch, effect string, outputs ...string) {
 	result := wire.NewBatchResult(len(outputs))
-	result.Term, result.Id, result.RunUs = batch.Term, batch.Id, 1000
+	result.Epoch, result.Id, result.RunUs = batch.Epoch, batch.Id, 1000
 	for index, output := range outputs {
 		result.Outputs[index], result.Effects[index] = []byte(output), []byte(effect)
 	}

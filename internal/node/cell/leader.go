@@ -3,13 +3,13 @@ package cell
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/timeline"
-	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
 )
 
@@ -25,20 +25,19 @@ const (
 var errNotLeader = errors.New("this node does not lead the cell")
 
 // leader serves one term. Its event loop owns the requests' log records and the
-// replies to gateways; its dispatcher's loop owns the scheduling.
+// replies to gateways, and runs the term's dispatch.Leader.
 type leader struct {
-	node       *Node
-	term       uint64
-	dispatcher *dispatcher
+	node *Node
+	term uint64
 	// ctx ends with the term.
 	ctx    context.Context // the leader is the scope of this context
 	cancel context.CancelFunc
-	// publishedChain is chain, for other goroutines.
-	publishedChain  atomic.Pointer[pb.Chain]
+	// publishedTable describes chain, for other goroutines.
+	publishedTable  atomic.Pointer[route.Table]
 	submissionSlots chan struct{}
 	// storeIsCurrent is closed once the store holds every earlier term's outcomes.
 	storeIsCurrent chan struct{}
-	// isTransferring is set once a handover asks Raft to move the leadership.
+	// isTransferring is set once Raft is asked to move the leadership.
 	isTransferring atomic.Bool
 	// lastSequence numbers the candidates for acceptance, so request IDs have gaps.
 	lastSequence atomic.Uint64
@@ -50,6 +49,8 @@ type leader struct {
 	// The remaining fields belong to the event loop.
 	eventLoop
 	startedAt time.Duration
+	core      *dispatch.Leader
+	hostLinks map[dispatch.LinkID]*peer
 
 	chain         *pb.Chain
 	streamIndexes map[string]int
@@ -63,56 +64,48 @@ type leader struct {
 	// timings is the buffer of recordCompletion.
 	timings []pb.StageTiming
 
-	unfinishedCount int
-	modelLoggedAt   time.Duration
+	modelLoggedAt time.Duration
 
-	// handoff and the replies of repliedGateways leave at the end of the pass.
-	handoff         handoff
+	// The replies of repliedGateways leave at the end of the pass.
 	repliedGateways []*gatewaySession
 }
 
-// newLeader returns a leader that queues its events until takeOver starts it. Both
+// newLeader returns a leader that queues its events until start is called. Both
 // run on the apply goroutine.
-func newLeader(node *Node, term uint64) (*leader, error) {
+func newLeader(node *Node, term uint64) *leader {
 	l := &leader{
 		node: node, term: term, submissionSlots: make(chan struct{}, maxQueuedSubmissions), startedAt: node.getTime(),
+		hostLinks: map[dispatch.LinkID]*peer{},
 		proposals: newProposals(), clockLostTerm: node.ledger.ClockLostTerm(), storeIsCurrent: make(chan struct{}),
 	}
 	l.lastSequence.Store(ledger.DrawFirstSequence())
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
 	l.timings = make([]pb.StageTiming, len(l.chain.Stages))
-	var err error
-	if l.dispatcher, err = newDispatcher(l, l.chain); err != nil {
-		return nil, err
-	}
 	l.ctx, l.cancel = context.WithCancel(node.running)
 	var isClockKnown bool
 	if l.clockOffset, isClockKnown = node.estimateClockOffset(); !isClockKnown {
 		l.proposals.open(l.now, 0).entry.ClockLost, l.clockLostTerm = true, term
 	}
-	return l, nil
+	l.core = dispatch.NewLeader(l.now, dispatch.LeaderConfig{
+		Name: node.name, Cell: node.identity.Cell, CellCount: node.identity.CellCount, Term: term, Chain: l.chain, Model: node.ledger.Model(),
+		ParsePolicy: node.parsePolicy, ClockOffset: l.clockOffset, MinVersion: uint64(time.Now().UnixMicro()),
+	})
+	return l
 }
 
 // start runs the term's goroutines, which end with it.
-func (l *leader) start(inherited *inheritance, handover *wire.Handover) {
-	tasks, d := &l.node.tasks, l.dispatcher
+func (l *leader) start() {
+	tasks := &l.node.tasks
 	tasks.Go(func() { l.run(l.ctx, l.node.getTime, l.finishPass) })
-	tasks.Go(func() {
-		runtime.LockOSThread() // the scheduler's state stays in one core's cache
-		defer runtime.UnlockOSThread()
-		d.now = l.node.getTime()
-		d.inherit(inherited, handover)
-		d.run(l.ctx, l.node.getTime, d.finishPass)
-	})
 	tasks.Go(l.encodeProposals)
 	tasks.Go(l.watchMembers)
 	tasks.Go(l.recordTimeline)
 }
 
 func (l *leader) finishPass() (wakeAt time.Duration) {
-	l.flushHandoff()
-	wakeAt = l.propose()
+	wakeAt = l.carryOut(l.core.TakeOutput(l.now))
+	wakeAt = min(wakeAt, l.propose())
 	l.sendReplies()
 	if l.now-l.modelLoggedAt >= modelInterval {
 		l.logModel()
@@ -121,21 +114,21 @@ func (l *leader) finishPass() (wakeAt time.Duration) {
 	return min(wakeAt, l.now+evictionDelay)
 }
 
-func (l *leader) flushHandoff() {
-	if requests := l.handoff; len(requests.added)+len(requests.released)+len(requests.finished) > 0 {
-		l.handoff = handoff{}
-		l.dispatcher.post(func() { l.dispatcher.receiveHandoff(requests) })
+func (l *leader) carryOut(output *dispatch.LeaderOutput) (wakeAt time.Duration) {
+	for _, send := range output.Sends {
+		if host := l.hostLinks[send.Link]; host != nil {
+			host.send(send.Message)
+		}
 	}
-}
-
-// askDispatcher runs read on the dispatcher's loop, and then use on the leader's,
-// after everything that the dispatcher reported before read.
-func askDispatcher[T any](l *leader, read func(*dispatcher) T, use func(T)) {
-	d := l.dispatcher
-	d.post(func() {
-		value := read(d)
-		d.report(func() { use(value) })
-	})
+	for _, record := range output.Records {
+		l.logRecord(record)
+	}
+	for _, event := range output.Events {
+		if l.timeline.RecordEvent(event.Kind, event.Message); event.Kind == pb.EventKind_EVENT_KIND_MOVE {
+			l.node.logger.Info(event.Message)
+		}
+	}
+	return output.WakeAt
 }
 
 // call runs start on the loop and waits until it calls finish, which may be
@@ -161,7 +154,7 @@ func call[T any](ctx context.Context, l *leader, start func(finish func(T, error
 
 func (l *leader) setChain(chain *pb.Chain) {
 	l.chain = chain
-	l.publishedChain.Store(chain)
+	l.publishedTable.Store(route.NewTable(chain))
 	l.streamIndexes = indexStreams(chain)
 	for _, stream := range chain.Streams[len(l.streamStatus):] {
 		l.streamStatus = append(l.streamStatus, &pb.StreamStatus{Name: stream.Name})
@@ -177,8 +170,6 @@ func indexStreams(chain *pb.Chain) map[string]int {
 }
 
 func (l *leader) logModel() {
-	l.modelLoggedAt = l.now
-	askDispatcher(l, func(d *dispatcher) []byte { return d.scheduler.EncodeModel() }, func(model []byte) {
-		l.proposals.open(l.now, len(model)).entry.Model = model
-	})
+	model := l.core.EncodeModel()
+	l.proposals.open(l.now, len(model)).entry.Model, l.modelLoggedAt = model, l.now
 }

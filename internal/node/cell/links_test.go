@@ -112,8 +112,7 @@ func TestInvalidResultNeverBecomesTheOutcome(t *testing.T) {
 	gateway, worker := c.connectGateway(), c.connectWorker("stage-0")
 	submission := gateway.submit("k", "payload")
 	batch := worker.receiveBatch("k")
-	worker.sendResult(&wire.Batch{Term: batch.Term - 1, Id: batch.Id}, "", "of an earlier term")
-	worker.sendResult(&wire.Batch{Term: batch.Term, Id: batch.Id + 1}, "", "of another batch")
+	worker.sendResult(&wire.Batch{Epoch: batch.Epoch, Id: batch.Id + 1}, "", "of another batch")
 	worker.sendResult(batch, "", "one of two", "two of two")
 	c.connectWorker("stage-0").runBatch("k", "result")
 	requireResult(t, "result", gateway.receiveLastReply(submission))
@@ -135,7 +134,7 @@ func TestPeerOfAnotherLayoutIsRejectedWithTheReason(t *testing.T) {
 	require.NoError(t, link.Receive(&toGateway))
 	require.Contains(t, toGateway.Rejection, "expects cell 0 of 2")
 
-	toWorker := c.connectWorker("absent").receiveUntil(func(message *wire.ToWorker) bool { return message.Rejection != "" })
+	toWorker := c.dialWorker("absent", 1).receiveUntil(func(message *wire.ToWorker) bool { return message.Rejection != "" })
 	require.Contains(t, toWorker.Rejection, `stage "absent" is not in the chain`)
 }
 

@@ -17,9 +17,9 @@ import (
 // scrapeTimeout bounds a scrape's wait for the leader's event loop.
 const scrapeTimeout = time.Second
 
-// NewCollector returns the node's metrics. Only the leader reports streams,
-// stages, members and sinks, so sums over a cell count each of them once; its
-// counters restart with each term.
+// NewCollector returns the node's metrics. Only a cell's leader reports its streams,
+// members and sinks, and only the coordinator the stages, so sums count each of them
+// once. A leader's counters restart with each term.
 func (n *Node) NewCollector() prometheus.Collector { return collector{n} }
 
 // CheckReadiness reports ready while the node votes and knows its cell's leader.
@@ -54,11 +54,16 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
 	var commitDelay time.Duration
+	var resentCount uint64
 	status, err := callLeader(ctx, n, func(l *leader, finish func(*pb.CellStatus, error)) {
-		commitDelay = l.proposals.getCommitDelay(l.now)
-		l.readStatus(finish)
+		commitDelay, resentCount = l.proposals.getCommitDelay(l.now), l.core.CountResentRequests()
+		status := l.buildStatus()
+		if !l.core.IsCoordinator() {
+			status.Stages = nil
+		}
+		finish(status, nil)
 	})
-	cell.writeGauge("vireo_leader", "1 if the node schedules its cell.", toGaugeValue(err == nil))
+	cell.writeGauge("vireo_leader", "1 if the node leads its cell.", toGaugeValue(err == nil))
 	if err != nil {
 		return
 	}
@@ -66,6 +71,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	cell.writeGauge("vireo_chain_version", "The version of the chain's configuration.", float64(status.ChainVersion))
 	cell.writeGauge("vireo_unfinished_requests", "Accepted requests without an outcome.", float64(status.UnfinishedRequests))
 	cell.writeGauge("vireo_unfinished_bytes", "The payloads, inputs and effects of unfinished requests.", float64(status.UnfinishedBytes))
+	cell.writeCounter("vireo_lost_requests_total", "Requests that no dispatcher held, and that were sent again or failed.", float64(resentCount))
 	for _, member := range raft.Members {
 		writer := cell.withLabel("member", member.Name)
 		writer.writeGauge("vireo_raft_member_healthy", "1 if the member is a voter that the leader hears from.", toGaugeValue(member.Voter && member.Active))

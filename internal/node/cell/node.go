@@ -13,6 +13,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/node/dispatcher"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/grpccodec"
 	"example.com/vireo/internal/protocol/transport"
@@ -23,8 +24,8 @@ import (
 )
 
 const (
-	// handoverTimeout bounds a leader's graceful stop.
-	handoverTimeout = 15 * time.Second
+	// transferTimeout bounds a leadership transfer.
+	transferTimeout = 15 * time.Second
 	// successorStartTime is how long a new leader takes to clear its backlog. Until
 	// then it needs both followers, and no flush or restart on a disk that they share.
 	successorStartTime = 500 * time.Millisecond
@@ -61,7 +62,8 @@ type Node struct {
 	log    *raftlog.Node
 	ledger *ledger.Ledger
 	peers  peerRegistry
-	// leader is nil unless this node schedules. Only the apply goroutine sets it.
+	host   *dispatcher.Host
+	// leader is nil unless this node leads. Only the apply goroutine sets it.
 	leader atomic.Pointer[leader]
 
 	// running ends when the node stops, and stop ends it with the cause.
@@ -70,9 +72,8 @@ type Node struct {
 	// tasks counts the goroutines that may use the ledger.
 	tasks sync.WaitGroup
 
-	// These belong to the apply goroutine.
-	anchor  clockAnchor
-	standby standby
+	// anchor belongs to the apply goroutine.
+	anchor clockAnchor
 }
 
 // Open opens the node's data and its listener. The caller must call Run.
@@ -84,6 +85,9 @@ func Open(options Options) (*Node, error) {
 	n := &Node{
 		name: options.Name, identity: id, logger: options.Logger, parsePolicy: options.ParsePolicy, openedAt: time.Now(),
 		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}},
+	}
+	if n.parsePolicy == nil {
+		n.parsePolicy = scheduler.ParsePolicy
 	}
 	n.mux, err = transport.Listen(cmp.Or(options.ListenAddress, transport.ChooseListenAddress(member.Address)), options.Cluster.Credentials, n.logger)
 	if err != nil {
@@ -104,11 +108,15 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.ledger.Close(), n.mux.Close())
 	}
+	n.host = dispatcher.New(dispatcher.Options{
+		Name: n.name, Address: member.Address, Cells: options.Cluster.Cells,
+		Mux: n.mux, Dialer: options.Dialer, ParsePolicy: n.parsePolicy, Logger: n.logger,
+	})
 	return n, nil
 }
 
-// Run serves until ctx ends or the node fails. When ctx ends, a leader first
-// hands its term over.
+// Run serves until ctx ends or the node fails. When ctx ends, the node first gives up
+// its stages and its leadership.
 func (n *Node) Run(ctx context.Context) error {
 	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	n.running, n.stop = running, stop
@@ -116,7 +124,8 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() { stop(n.log.Run(running)) })
 	n.tasks.Go(func() { stop(control.Serve(n.mux.Listener(transport.ChannelControl))) })
 	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelGateway, n.serveGateway)) })
-	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelWorker, n.serveWorker)) })
+	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelDispatch, n.serveDispatcher)) })
+	n.tasks.Go(func() { stop(n.host.Run(running)) })
 	n.logger.Info("the log node is listening", "address", n.mux.Addr().String(), "cell", n.identity.Cell)
 
 	var err error
@@ -124,7 +133,9 @@ func (n *Node) Run(ctx context.Context) error {
 	case <-running.Done():
 		err = context.Cause(running)
 	case <-ctx.Done():
-		n.handOver(running)
+		n.host.Leave(running)
+		n.giveUpLeadership(running)
+		n.host.Drain(running)
 		stop(nil)
 	}
 	control.Stop()
@@ -146,18 +157,16 @@ func (n *Node) newControlServer() *grpc.Server {
 	return server
 }
 
-// handOver leaves the node a follower. It keeps voting for successorStartTime, and
-// hands over again if the leadership returns meanwhile. It does not wait after that:
+// giveUpLeadership leaves the node a follower. It keeps voting for successorStartTime, and
+// transfers the leadership again if it returns meanwhile. It does not wait after that:
 // the successor is then stopping too, and the two would keep choosing each other.
-func (n *Node) handOver(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
-	defer cancel()
+func (n *Node) giveUpLeadership(ctx context.Context) {
 	for _, votingTime := range []time.Duration{successorStartTime, 0} {
 		l := n.leader.Load()
 		if l == nil || len(n.identity.Members) == 1 {
 			return
 		}
-		if err := l.handOver(ctx); err != nil {
+		if err := l.transferLeadership(ctx); err != nil {
 			n.logger.Warn("stopping without a leadership transfer", "error", err)
 			return
 		}

@@ -14,7 +14,7 @@ import (
 
 const rejectionTimeout = time.Second
 
-// peer is the link of a gateway or a worker. It outlives terms.
+// peer is the link of a gateway or a dispatcher. It outlives terms.
 type peer struct {
 	id        int
 	name      string
@@ -26,7 +26,7 @@ type peer struct {
 // reports.
 func (p *peer) send(message transport.Message) { _ = p.link.Send(message) }
 
-// peerRegistry tells every gateway and worker whether this node leads. Its lock
+// peerRegistry tells every gateway and dispatcher whether this node leads. Its lock
 // orders the announcements, so each peer's last one is the current one.
 type peerRegistry struct {
 	mutex      sync.Mutex
@@ -89,17 +89,8 @@ func (r *peerRegistry) isLeadingLocked(term uint64) bool {
 }
 
 func (r *peerRegistry) informAllLocked() {
-	// Gateways come first, since they have more to do. After a handover the workers
-	// already know, and waking them would compete with the successor.
 	for _, p := range r.peers {
-		if p.isGateway {
-			r.informLocked(p)
-		}
-	}
-	for _, p := range r.peers {
-		if !p.isGateway && !r.leadership.HandedOver {
-			r.informLocked(p)
-		}
+		r.informLocked(p)
 	}
 }
 
@@ -107,7 +98,7 @@ func (r *peerRegistry) informLocked(p *peer) {
 	if p.isGateway {
 		p.send(&wire.ToGateway{Leadership: r.leadership, Chain: r.chain})
 	} else {
-		p.send(&wire.ToWorker{Leadership: r.leadership})
+		p.send(&wire.DispatchMessage{Leadership: r.leadership})
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -24,17 +24,12 @@ const (
 
 // proposal is a log entry with the work that waits for its commit.
 type proposal struct {
-	// entry holds the records that have no field of their own below.
+	// entry holds what is not in records.
 	entry    *wire.LogEntry
 	openedAt time.Duration
 	bytes    int
 
-	// accepts holds the encoded accept of each request in accepted.
-	accepts                  [][]byte
-	accepted                 []*request
-	checkpoints, completions []progressRecord
-	// released are enqueued at their stage, whose input this entry makes durable.
-	released []*request
+	records  []dispatch.Record
 	onCommit []func()
 }
 
@@ -81,10 +76,7 @@ func (p *proposals) takeSpare() *proposal {
 // release keeps a committed proposal for reuse.
 func (p *proposals) release(committed *proposal) {
 	if len(p.spare) < maxSpareProposals {
-		*committed = proposal{
-			accepts: truncate(committed.accepts), accepted: truncate(committed.accepted), released: truncate(committed.released),
-			checkpoints: truncate(committed.checkpoints), completions: truncate(committed.completions),
-		}
+		*committed = proposal{records: truncate(committed.records)}
 		p.spare = append(p.spare, committed)
 	}
 }
@@ -119,7 +111,7 @@ func (l *leader) propose() (wakeAt time.Duration) {
 			return l.now + proposalInterval
 		}
 	}
-	return scheduler.Never
+	return dispatch.Never
 }
 
 // encodeProposals runs beside the event loop.

@@ -8,7 +8,6 @@ import (
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
-	"example.com/vireo/internal/sys/prefetch"
 )
 
 // maxWaiters bounds the calls that wait on one request.
@@ -41,8 +40,7 @@ type waiter struct {
 // receiveSubmissions does the work that needs no leader state, beside the loop.
 func (l *leader) receiveSubmissions(batch *submissionBatch) {
 	batch.candidates = make([]*request, len(batch.submissions))
-	stageCount := len(l.publishedChain.Load().Stages)
-	accept := &wire.Accept{Id: &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term}}
+	accept := &wire.Accept{Id: &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term}, Route: l.publishedTable.Load().GetRoute()}
 	for index, submission := range batch.submissions {
 		if submission.Request == nil {
 			submission.Request = &pb.Request{} // answered as an unknown stream
@@ -50,7 +48,7 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 		if submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT {
 			accept.Id.Sequence, accept.Request, accept.DeadlineUs = l.lastSequence.Add(1), submission.Request, submission.DeadlineUs
 			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
-			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), stageCount)
+			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), accept.Route)
 		}
 	}
 	select {
@@ -106,7 +104,6 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		l.node.tasks.Go(func() { l.lookUpKeys(batch, floor) })
 		return
 	}
-	batch.prefetch()
 	var absentTags []uint64
 	for index, submission := range batch.submissions {
 		candidate := batch.candidates[index]
@@ -122,7 +119,8 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
 			candidate.waiters = append(candidate.waiters, caller)
 			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
-			l.accept(candidate)
+			l.index.byDigest[candidate.digest] = candidate
+			l.core.Accept(l.now, &candidate.Request)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET:
 			absentTags = append(absentTags, submission.Tag)
 		default:
@@ -134,26 +132,10 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 	}
 }
 
-func (b *submissionBatch) prefetch() {
-	for index, submission := range b.submissions {
-		prefetch.Object(submission)
-		if candidate := b.candidates[index]; candidate != nil {
-			prefetch.Object(&candidate.record)
-			prefetch.Object(&candidate.accept)
-		}
-	}
-	for _, submission := range b.submissions {
-		prefetch.Object(&submission.Request.Stream)
-	}
-	for _, submission := range b.submissions {
-		prefetch.String(submission.Request.Stream)
-	}
-}
-
 func (l *leader) attachDuplicate(caller waiter, submission *wire.Submission, original *request) {
 	caller.isDuplicate = true
 	if submission.Mode != wire.SubmissionMode_SUBMISSION_MODE_GET { // a new leader gets one of these per open call
-		accept, err := new(wire.AcceptDecoder).Decode(original.accept)
+		accept, err := new(wire.AcceptDecoder).Decode(original.Accept)
 		if err != nil {
 			l.node.stop(fmt.Errorf("decode the accept of request %s: %w", original.id.Format(), err))
 			return

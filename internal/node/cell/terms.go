@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"example.com/vireo/internal/storage/raftlog"
 )
 
-// Everything in this file but watchMembers runs on the apply goroutine, in log order.
+// The methods of termObserver and observeCommit run on the apply goroutine, in log order.
 
 const memberPollInterval = 100 * time.Millisecond
 
@@ -18,18 +19,16 @@ type termObserver struct{ node *Node }
 
 func (o termObserver) BeginLeading(term uint64) {
 	n := o.node
-	l, err := newLeader(n, term)
-	if err != nil {
-		n.stop(err)
-		return
-	}
+	l := newLeader(n, term)
 	n.ledger.SetLeading(true)
-	// Workers and gateways answer while the requests are being rebuilt.
+	// Dispatchers and gateways answer while the requests are being rebuilt.
 	n.leader.Store(l)
 	n.peers.announceLeadership(&wire.Leadership{Term: term, Leading: true, MemberAddresses: n.listMemberAddresses()}, l.chain)
-	if err := l.takeOver(); err != nil {
+	if err := l.recoverRequests(); err != nil {
 		n.stop(fmt.Errorf("recover the requests of earlier terms: %w", err))
+		return
 	}
+	l.start()
 }
 
 func (o termObserver) EndLeading(term uint64) {
@@ -37,7 +36,6 @@ func (o termObserver) EndLeading(term uint64) {
 	n.ledger.SetLeading(false)
 	if l := n.leader.Swap(nil); l != nil {
 		l.cancel()
-		n.standby.term = term // this node does not prepare for its own handover
 		n.peers.announceLeadership(&wire.Leadership{Term: term, HandedOver: l.isTransferring.Load()}, nil)
 		n.logger.Info("no longer leading the cell", "term", term)
 	}
@@ -53,12 +51,10 @@ func (n *Node) observeCommit(entry raftlog.Entry, clock time.Duration) {
 	n.anchor.observe(n.getTime(), entry.Term, clock, entry.Live || isOwn)
 	if isOwn {
 		l.post(func() { l.handleCommit(entry.Index) })
-	} else {
-		n.followHandover(entry.Term)
 	}
 }
 
-// watchMembers lets gateways and workers follow a change of members, and ends the
+// watchMembers lets gateways and dispatchers follow a change of members, and ends the
 // term if another node should lead.
 func (l *leader) watchMembers() {
 	ticker := time.NewTicker(memberPollInterval)
@@ -74,6 +70,23 @@ func (l *leader) watchMembers() {
 				return
 			}
 		}
+	}
+}
+
+// transferLeadership loses no work: the dispatchers keep theirs, and repeat to the
+// successor what has not committed.
+func (l *leader) transferLeadership(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	l.isTransferring.Store(true)
+	return l.node.log.TransferLeadership(ctx)
+}
+
+// leaveForReplacement ends the term even if the transfer fails.
+func (l *leader) leaveForReplacement() {
+	if err := l.transferLeadership(l.node.running); err != nil {
+		l.node.logger.Warn("resigning without a leadership transfer", "error", err)
+		l.node.log.Resign(l.term)
 	}
 }
 

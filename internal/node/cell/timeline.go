@@ -14,18 +14,18 @@ import (
 
 const (
 	maxTimelinePageBytes = 2 << 20
-	// rejoinTime is how long after an election a joining worker or gateway is
+	// rejoinTime is how long after an election a joining gateway is
 	// taken to have served the previous leader, which is no event.
 	rejoinTime = 2 * time.Second
 )
 
 // recordTimeline logs one interval per wall-clock second, beside the event loop.
 func (l *leader) recordTimeline() {
-	chain := l.publishedChain.Load()
+	chain := l.publishedTable.Load().Chain
 	members, gateways := l.node.describeMembers(), l.node.describeGateways()
 	l.post(func() {
 		l.timeline.RecordEvent(pb.EventKind_EVENT_KIND_ELECTION, fmt.Sprintf(
-			"%s became the leader in term %d, with %d unfinished requests", l.node.name, l.term, l.unfinishedCount))
+			"%s became the leader in term %d, with %d unfinished requests", l.node.name, l.term, l.core.CountUnfinishedRequests()))
 	})
 	for {
 		second := time.Now().Truncate(time.Second)
@@ -35,7 +35,7 @@ func (l *leader) recordTimeline() {
 		case <-time.After(time.Until(second.Add(time.Second))):
 		}
 		nextMembers, nextGateways := l.node.describeMembers(), l.node.describeGateways()
-		askDispatcher(l, (*dispatcher).getStageStatus, func(stages []*pb.StageStatus) {
+		l.post(func() {
 			if l.chain != chain {
 				l.timeline.RecordEvent(pb.EventKind_EVENT_KIND_CONFIG, timeline.DescribeChainChange(chain, l.chain))
 			}
@@ -44,7 +44,11 @@ func (l *leader) recordTimeline() {
 				l.timeline.RecordStateChanges(pb.EventKind_EVENT_KIND_GATEWAY, gateways, nextGateways)
 			}
 			chain, members, gateways = l.chain, nextMembers, nextGateways
-			l.logInterval(l.timeline.CloseInterval(second.Unix(), stages))
+			interval := l.timeline.CloseInterval(second.Unix(), l.core.ListStageStatus())
+			if !l.core.IsCoordinator() {
+				interval.Stages = nil // all cells share the stages, and readers sum over cells
+			}
+			l.logInterval(interval)
 		})
 	}
 }
@@ -82,11 +86,10 @@ func (n *Node) describeGateways() map[string]string {
 	return states
 }
 
-func (l *leader) recordCompletion(completion *progressRecord) {
-	r := completion.request
+func (l *leader) recordCompletion(r *request, outcome *wire.Item) {
 	l.timeline.RecordCompletion(timeline.Completion{
-		Stream: r.stream, SizeBytes: r.scheduled.SizeBytes, Latency: l.now - r.dueAt + r.deadline, Deadline: r.deadline,
-		Timings: l.timings[:wire.UnpackTimings(l.timings, completion.timings)], HasFailed: completion.failure != nil,
+		Stream: r.Stream, SizeBytes: r.SizeBytes, Latency: l.now - r.dueAt + r.deadline, Deadline: r.deadline,
+		Timings: l.timings[:wire.UnpackTimings(l.timings, outcome.Timings)], HasFailed: outcome.Failure != nil,
 	})
 }
 
@@ -103,17 +106,6 @@ func (l *leader) recordRefusals(reports []*wire.RefusalReport) {
 			}
 		}
 	}
-}
-
-func (d *dispatcher) reportWorkerEvent(s *workerSession, kind pb.EventKind, action string) {
-	if kind == pb.EventKind_EVENT_KIND_DEPLOY && !s.hasDrained && d.now-d.leader.startedAt <= rejoinTime {
-		return
-	}
-	message := fmt.Sprintf("a worker of stage %s %s", s.hello.Stage, action)
-	if s.hello.Version != "" {
-		message += fmt.Sprintf(", version %.64q", s.hello.Version)
-	}
-	d.report(func() { d.leader.timeline.RecordEvent(kind, message) })
 }
 
 // timelineService serves pb.Timeline to gateways, which have checked the token.

@@ -90,7 +90,7 @@ func connectWorker(b *testing.B, handler stage.Handler) *transport.Link {
 	link, _, err := cell.AcceptWorker(b.Context(), 0)
 	if err == nil {
 		b.Cleanup(func() { _ = link.Close() })
-		err = stubcell.LeadWorker(link, 1)
+		err = stubcell.ClaimWorker(link, 1)
 	}
 	if err != nil {
 		b.Fatal(err)

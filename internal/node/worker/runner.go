@@ -6,10 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// runBatches returns when the worker has left its leader, or ctx is cancelled.
+// runBatches returns when the worker has left its dispatcher, or ctx is cancelled.
 func (s *session) runBatches(ctx context.Context) {
 	for ctx.Err() == nil {
 		batch := s.waitForBatch()
@@ -21,31 +22,29 @@ func (s *session) runBatches(ctx context.Context) {
 	}
 }
 
-// waitForBatch takes the next batch from the queue. It joins a new leader on the
+// waitForBatch takes the next batch from the queue. It joins a new dispatcher on the
 // way, since nothing runs here, and returns nil when no batch can follow.
 func (s *session) waitForBatch() *queuedBatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.running = nil; ; s.changed.Wait() {
-		switch leader := s.leader; {
-		case leader != nil && len(leader.queue) > 0:
-			batch := leader.queue[0]
-			leader.queue = slices.Delete(leader.queue, 0, 1)
-			batch.startTime, s.running = time.Now(), &batch
+	for ; ; s.changed.Wait() {
+		switch current := s.dispatcher; {
+		case current != nil && len(current.queue) > 0:
+			batch := current.queue[0]
+			if current.queue = slices.Delete(current.queue, 0, 1); s.lastHost != batch.host {
+				s.lastHost = batch.host
+				s.updateLocked()
+			}
 			return &batch
-		case s.isLeaving && (leader == nil || !leader.hasJoined || leader.isDrained):
+		case s.isLeaving && (current == nil || !current.hasJoined || current.isDrained):
 			return nil
-		case leader != nil && !leader.hasJoined:
-			s.joinLocked(nil)
+		case current != nil && !current.hasJoined:
+			current.hasJoined = true
+			s.reportStateLocked()
+			_ = current.host.link.Send(&wire.FromWorker{ReadyEpoch: current.epoch})
+			s.Logger.Info("joined the stage's dispatcher", "address", current.host.address, "epoch", current.epoch)
 		}
 	}
-}
-
-func (s *session) joinLocked(held *wire.HeldBatches) {
-	s.leader.hasJoined = true
-	s.reportStateLocked()
-	_ = s.leader.link.Send(&wire.FromWorker{ReadyTerm: s.leader.term, Held: held})
-	s.Logger.Info("joined the leader", "term", s.leader.term)
 }
 
 func (s *session) runBatch(ctx context.Context, batch *queuedBatch) {
@@ -68,19 +67,27 @@ func (s *session) runBatch(ctx context.Context, batch *queuedBatch) {
 	}
 
 	// An attempt in doubt suggests that the executor has died. Checking before
-	// the result is sent keeps the leader from retrying on this worker.
+	// the result is sent keeps the dispatcher from retrying on this worker.
 	if result.HasItemInDoubt() {
 		if err := checkReadiness(ctx, s.Executor); err != nil {
 			s.markUnavailable(err, nil)
 		}
 	}
-	result.Term, result.Id = batch.Term, batch.Id
+	result.Epoch, result.Id = batch.Epoch, batch.Id
 	result.RunUs, result.WaitUs = runTime.Microseconds(), startTime.Sub(batch.arrivalTime).Microseconds()
-	switch link, message := s.routeResult(result), (&wire.FromWorker{Result: result}); {
-	case link == nil:
-	case s.AsyncResults:
+	// Without a link to the next stage, the outputs go there through this stage's dispatcher.
+	if next := s.findNextLink(); next != nil {
+		if transfer := batch.TakeForwarded(result); transfer != nil {
+			s.send(next, &wire.FromWorker{Transfer: transfer})
+		}
+	}
+	s.send(batch.host.link, &wire.FromWorker{Result: result})
+}
+
+func (s *session) send(link *transport.Link, message *wire.FromWorker) {
+	if s.AsyncResults {
 		_ = link.Send(message)
-	default:
+	} else {
 		_ = link.Write(message)
 	}
 }
@@ -88,9 +95,9 @@ func (s *session) runBatch(ctx context.Context, batch *queuedBatch) {
 // flushResults cannot wait for long, because a stalled link closes itself.
 func (s *session) flushResults(ctx context.Context) {
 	s.mutex.Lock()
-	leader := s.leader
+	hosts := slices.Clone(s.hosts)
 	s.mutex.Unlock()
-	if leader != nil {
-		_ = leader.link.Flush(ctx)
+	for _, h := range hosts {
+		_ = h.link.Flush(ctx)
 	}
 }

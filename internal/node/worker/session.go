@@ -12,13 +12,13 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// maxQueuedBatches is far above what a leader prefetches. Further batches are
+// maxQueuedBatches is far above what a dispatcher prefetches. Further batches are
 // returned as revoked.
 const maxQueuedBatches = 64
 
 var errSessionEnded = errors.New("session ended")
 
-// session is one period in which the worker is connected to its cell. This file
+// session is one period in which the worker is connected to the cluster. This file
 // holds its reaction to messages; runner.go holds the batch loop. The errors of
 // Send are ignored throughout: they close the link, which its reader reports.
 type session struct {
@@ -28,21 +28,31 @@ type session struct {
 
 	mutex sync.Mutex
 	// changed is signalled when the runner may have something to do.
-	changed sync.Cond
-	cell    *membership
-	leader  *leaderState // nil while the leader of cell.highestTerm is unknown
-	running *queuedBatch // nil between batches
-	held    *heldResults // nil outside a handover
+	changed   sync.Cond
+	hosts     []*host
+	directory *wire.Directory
+	// dispatcher is nil while no host claims the stage.
+	dispatcher *dispatcherState
+	// lastHost sent the last batch that started, so its link must stay for the result.
+	lastHost *host
 	// isLeaving is set by a drain or by an unavailable executor. In the second
 	// case isUnavailable is set too, and batches are returned instead of run.
 	isLeaving, isUnavailable bool
 	reportedState            State
 }
 
-// leaderState is the worker's state with one leader: one link in one term.
-type leaderState struct {
-	link  *transport.Link
-	term  uint64
+// host is an open link to a log node or a dispatcher.
+type host struct {
+	address string
+	link    *transport.Link
+	// epoch is that of the host's claim, or 0 if it has none.
+	epoch uint64
+}
+
+// dispatcherState is the worker's state under one claim.
+type dispatcherState struct {
+	host  *host
+	epoch uint64
 	queue []queuedBatch
 	// The steps of joining and leaving, in order.
 	hasJoined, hasSentDrain, isDrained bool
@@ -50,36 +60,21 @@ type leaderState struct {
 
 type queuedBatch struct {
 	*wire.Batch
-	// link takes the result. The session's mutex guards it, since a handover changes it.
-	link                   *transport.Link
-	arrivalTime, startTime time.Time
+	host        *host
+	arrivalTime time.Time
 }
 
-func newSession(config Config, cell *membership) *session {
-	s := &session{Config: config, cell: cell}
+// newSession takes the directory of the previous session, or nil.
+func newSession(config Config, directory *wire.Directory) *session {
+	// The hosts may all have restarted since, so its version no longer counts.
+	s := &session{Config: config, directory: &wire.Directory{Addresses: directory.GetAddresses()}}
 	s.changed.L = &s.mutex
-	s.peers = transport.NewPeerSet(config.Dialer, transport.ChannelWorker, cell.addresses, s.serveLink, config.Logger)
-	s.reportStateLocked()
+	s.peers = transport.NewPeerSet(config.Dialer, transport.ChannelWorker, nil, s.serveLink, config.Logger)
+	s.updateLocked()
 	return s
 }
 
-func (s *session) reportStateLocked() {
-	state := StateNoLeader
-	switch {
-	case s.isUnavailable:
-		state = StateHandlerUnavailable
-	case s.isLeaving:
-		state = StateDraining
-	case s.leader != nil && s.leader.hasJoined:
-		state = StateServing
-	}
-	if state != s.reportedState {
-		s.reportedState = state
-		s.OnStateChange(state)
-	}
-}
-
-// run returns nil once the worker has left its leader in order.
+// run returns nil once the worker has left its dispatcher in order.
 func (s *session) run(drainContext context.Context) error {
 	ctx, stop := context.WithCancelCause(context.WithoutCancel(drainContext))
 	s.stop = stop
@@ -97,86 +92,132 @@ func (s *session) run(drainContext context.Context) error {
 	return nil
 }
 
-func (s *session) serveLink(_ context.Context, _ string, link *transport.Link) error {
-	defer s.forgetLink(link)
+func (s *session) serveLink(_ context.Context, address string, link *transport.Link) error {
 	_ = link.Send(&wire.FromWorker{Hello: s.Hello})
+	h := &host{address: address, link: link}
+	s.mutex.Lock()
+	s.hosts = append(s.hosts, h)
+	s.mutex.Unlock()
+	defer s.removeHost(h)
 	for {
 		var message wire.ToWorker
 		if err := link.Receive(&message); err != nil {
 			return err
 		}
-		s.handleMessage(link, &message)
+		s.handleMessage(h, &message)
 	}
 }
 
-func (s *session) handleMessage(link *transport.Link, message *wire.ToWorker) {
+func (s *session) removeHost(removed *host) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hosts = slices.DeleteFunc(s.hosts, func(h *host) bool { return h == removed }); len(s.hosts) == 0 {
+		s.directory = &wire.Directory{Addresses: s.directory.Addresses}
+	}
+	s.updateLocked()
+}
+
+func (s *session) handleMessage(h *host, message *wire.ToWorker) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer s.changed.Signal()
+	isObeyed := s.dispatcher != nil && s.dispatcher.host == h
 	switch {
 	case message.Rejection != "":
 		s.stop(fmt.Errorf("%w: %s", ErrRejected, message.Rejection))
-	case message.Leadership != nil:
-		s.handleLeadershipLocked(link, message.Leadership)
-		s.reportStateLocked()
-	case s.leader == nil || s.leader.link != link:
-		// The sender has been superseded.
+	case message.Claim != nil:
+		if h.epoch = 0; message.Claim.IsActive {
+			h.epoch = message.Claim.Epoch
+		}
+		s.updateLocked()
+	case message.Directory != nil && message.Directory.Version >= s.directory.Version:
+		s.directory = message.Directory
+		s.updateLocked()
 	case message.Batch != nil:
-		s.enqueueBatchLocked(message.Batch)
-	case message.RevokeBatch != 0:
-		s.revokeBatchLocked(message.RevokeBatch)
-	case message.Drained:
-		s.leader.isDrained = true
-	case message.HoldResults:
-		s.held = &heldResults{term: s.leader.term}
+		if !isObeyed || message.Batch.Epoch != s.dispatcher.epoch || s.isUnavailable || len(s.dispatcher.queue) == maxQueuedBatches {
+			_ = h.link.Send(&wire.FromWorker{RevokedBatch: message.Batch.Id})
+			return
+		}
+		s.dispatcher.queue = append(s.dispatcher.queue, queuedBatch{Batch: message.Batch, host: h, arrivalTime: time.Now()})
+	case isObeyed && message.RevokeBatch != 0:
+		s.revokeBatchesLocked(func(batch queuedBatch) bool { return batch.Id == message.RevokeBatch })
+	case isObeyed && message.Drained:
+		s.dispatcher.isDrained = true
 	}
 }
 
-func (s *session) handleLeadershipLocked(link *transport.Link, leadership *wire.Leadership) {
-	if leadership.Term < s.cell.highestTerm {
-		return
+// updateLocked derives the dispatcher, the links and the state from the claims and the directory.
+func (s *session) updateLocked() {
+	var claimant *host
+	for _, h := range s.hosts {
+		if h.epoch > 0 && (claimant == nil || h.epoch > claimant.epoch) {
+			claimant = h
+		}
 	}
-	s.cell.highestTerm = leadership.Term
-	if !leadership.Leading {
-		s.leader = nil
-		return
+	if current := s.dispatcher; current != nil && (current.host != claimant || current.epoch != claimant.epoch) {
+		s.revokeBatchesLocked(func(queuedBatch) bool { return true })
+		s.dispatcher = nil
 	}
-	if s.leader == nil || s.leader.link != link || s.leader.term != leadership.Term {
-		s.leader = &leaderState{link: link, term: leadership.Term}
-		s.deliverHeldResultsLocked()
+	if s.dispatcher == nil && claimant != nil {
+		s.dispatcher = &dispatcherState{host: claimant, epoch: claimant.epoch}
 	}
-	if len(leadership.MemberAddresses) > 0 {
-		s.cell.addresses = leadership.MemberAddresses
-		s.peers.SetAddresses(leadership.MemberAddresses)
+	s.peers.SetAddresses(s.listAddressesLocked())
+	s.reportStateLocked()
+	s.changed.Signal()
+}
+
+// listAddressesLocked leaves out the log nodes while a host that is none of them serves
+// the worker. The keepalives of a whole fleet would be a load on them.
+func (s *session) listAddressesLocked() []string {
+	addresses := slices.Clone(s.directory.Addresses)
+	if s.dispatcher == nil || slices.Contains(s.Addresses, s.dispatcher.host.address) {
+		addresses = append(addresses, s.Addresses...)
+	}
+	if s.dispatcher != nil {
+		addresses = append(addresses, s.dispatcher.host.address)
+	}
+	if s.lastHost != nil {
+		addresses = append(addresses, s.lastHost.address)
+	}
+	return addresses
+}
+
+func (s *session) reportStateLocked() {
+	state := StateNoLeader
+	switch {
+	case s.isUnavailable:
+		state = StateHandlerUnavailable
+	case s.isLeaving:
+		state = StateDraining
+	case s.dispatcher != nil && s.dispatcher.hasJoined:
+		state = StateServing
+	}
+	if state != s.reportedState {
+		s.reportedState = state
+		s.OnStateChange(state)
 	}
 }
 
-func (s *session) enqueueBatchLocked(batch *wire.Batch) {
-	switch leader := s.leader; {
-	case batch.Term != leader.term:
-	case s.isUnavailable || len(leader.queue) == maxQueuedBatches:
-		_ = leader.link.Send(&wire.FromWorker{RevokedBatch: batch.Id})
-	default:
-		leader.queue = append(leader.queue, queuedBatch{Batch: batch, link: leader.link, arrivalTime: time.Now()})
-	}
+func (s *session) revokeBatchesLocked(matches func(queuedBatch) bool) {
+	s.dispatcher.queue = slices.DeleteFunc(s.dispatcher.queue, func(batch queuedBatch) bool {
+		if !matches(batch) {
+			return false
+		}
+		_ = batch.host.link.Send(&wire.FromWorker{RevokedBatch: batch.Id})
+		return true
+	})
 }
 
-func (s *session) revokeBatchLocked(id uint64) {
-	leader := s.leader
-	if index := slices.IndexFunc(leader.queue, func(batch queuedBatch) bool { return batch.Id == id }); index >= 0 {
-		leader.queue = slices.Delete(leader.queue, index, index+1)
-		_ = leader.link.Send(&wire.FromWorker{RevokedBatch: id})
-	}
-}
-
-func (s *session) forgetLink(link *transport.Link) {
+// findNextLink returns the link to the next stage's dispatcher, or nil.
+func (s *session) findNextLink() *transport.Link {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.leader != nil && s.leader.link == link {
-		s.leader = nil
-		s.reportStateLocked()
-		s.changed.Signal()
+	for _, h := range s.hosts {
+		if h.address == s.directory.NextAddress {
+			return h.link
+		}
 	}
+	return nil
 }
 
 // beginDrain asks for no more batches. Those already dispatched still run.
@@ -186,33 +227,29 @@ func (s *session) beginDrain() {
 	s.leaveLocked()
 }
 
-// markUnavailable leaves the leader and returns its batches, beginning with
+// markUnavailable leaves the dispatcher and returns its batches, beginning with
 // unstarted if that is not nil.
 func (s *session) markUnavailable(cause error, unstarted *queuedBatch) {
 	s.Logger.Warn("the handler is unavailable; returning queued batches", "error", cause)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isUnavailable = true
-	// The drain goes first, or the leader would send the batches straight back.
+	// The drain goes first, or the dispatcher would send the batches straight back.
 	s.leaveLocked()
-	leader := s.leader
-	if leader == nil {
-		return
+	if unstarted != nil {
+		_ = unstarted.host.link.Send(&wire.FromWorker{RevokedBatch: unstarted.Id})
 	}
-	if unstarted != nil && unstarted.Term == leader.term {
-		_ = unstarted.link.Send(&wire.FromWorker{RevokedBatch: unstarted.Id})
-	}
-	for len(leader.queue) > 0 {
-		s.revokeBatchLocked(leader.queue[0].Id)
+	if s.dispatcher != nil {
+		s.revokeBatchesLocked(func(queuedBatch) bool { return true })
 	}
 }
 
 func (s *session) leaveLocked() {
 	s.isLeaving = true
 	s.reportStateLocked()
-	if leader := s.leader; leader != nil && leader.hasJoined && !leader.hasSentDrain {
-		leader.hasSentDrain = true
-		_ = leader.link.Send(&wire.FromWorker{Drain: true})
+	if current := s.dispatcher; current != nil && current.hasJoined && !current.hasSentDrain {
+		current.hasSentDrain = true
+		_ = current.host.link.Send(&wire.FromWorker{Drain: true})
 	}
 	s.changed.Signal()
 }

@@ -1,13 +1,14 @@
-// Package worker is the runtime of one stage replica: it keeps a link to every
-// log node of its cell and runs the leader's batches, one at a time.
+// Package worker is the runtime of one stage replica. It finds its stage's dispatcher
+// through the log nodes of one cell, runs that dispatcher's batches one at a time, and
+// sends their outputs to the next stage's dispatcher.
 //
 // Invariants:
-//   - A batch starts only while its link is open and its term is the highest
-//     seen. The queue is dropped when either ceases to hold.
+//   - A batch starts only while its link is open and its claim has the highest epoch
+//     among the open links. The queue is returned when either ceases to hold.
 //   - A batch leaves the queue once, under the lock: it runs, or is reported as
-//     revoked, or is dropped. It is never both run and reported as revoked.
-//   - The worker announces itself to a leader while it runs nothing, or with the
-//     batches that it holds from a handover, so the leader's view of it is complete.
+//     revoked. It is never both.
+//   - The worker joins a dispatcher while it runs nothing, so the dispatcher's view of
+//     it is complete.
 package worker
 
 import (
@@ -55,8 +56,9 @@ type Executor interface {
 
 // Config describes one worker.
 type Config struct {
-	Hello     *wire.WorkerHello
-	Dialer    transport.Dialer
+	Hello  *wire.WorkerHello
+	Dialer transport.Dialer
+	// Addresses are those of the log nodes that the worker asks first.
 	Addresses []string
 	Executor  Executor
 	// AsyncResults starts the next batch before the previous result is encoded.
@@ -66,25 +68,21 @@ type Config struct {
 	Logger        *slog.Logger
 }
 
-// membership is what a worker has learned of its cell. It outlives sessions.
-type membership struct {
-	highestTerm uint64
-	addresses   []string
-}
-
 // Run serves batches until ctx is cancelled and the worker has drained. While
-// the executor is not ready, the worker is disconnected from its cell. After
+// the executor is not ready, the worker is disconnected from the cluster. After
 // ErrBatchTimeout the executor may still be running, so the process must exit.
 func Run(ctx context.Context, config Config) error {
-	cell := &membership{addresses: config.Addresses}
+	var directory *wire.Directory
 	if config.OnStateChange == nil {
 		config.OnStateChange = func(State) {}
 	}
 	config.OnStateChange(StateHandlerUnavailable)
 	for waitUntilReady(ctx, config) {
-		if err := newSession(config, cell).run(ctx); err != nil {
+		s := newSession(config, directory)
+		if err := s.run(ctx); err != nil {
 			return err
 		}
+		directory = s.directory // every link's reader has returned
 		// An executor that passes its check and refuses every batch must not
 		// cause a tight loop of handshakes.
 		select {

@@ -141,7 +141,7 @@ func (cluster *Cluster) Stop() {
 			node.disableRestart()
 			_ = node.Resume() // a node that stays paused is killed below
 		}
-		for _, role := range []Role{RoleGateway, RoleWorker, RoleLog, RoleService} {
+		for _, role := range []Role{RoleGateway, RoleWorker, RoleDispatcher, RoleLog, RoleService} {
 			ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 			var stopping sync.WaitGroup
 			for _, node := range cluster.ListNodes(role) {

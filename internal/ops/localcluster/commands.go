@@ -26,7 +26,7 @@ func (cluster *Cluster) startPlatform(context.Context) (err error) {
 	// inherits the socket that probes another's port.
 	var nodes []*Node
 	describeServices := func() ([]*Node, error) { return cluster.options.Stages.DescribeServices(cluster) }
-	for _, describe := range []func() ([]*Node, error){cluster.describeLogNodes, cluster.describeGateways, describeServices} {
+	for _, describe := range []func() ([]*Node, error){cluster.describeLogNodes, cluster.describeDispatchers, cluster.describeGateways, describeServices} {
 		described, err := describe()
 		if err != nil {
 			return err
@@ -99,6 +99,21 @@ func (cluster *Cluster) completeLogNode(node *Node) (err error) {
 	node.MetricsAddress, err = cluster.ReserveStableAddress(node.Name + "/metrics")
 	node.Command = cluster.formatCommand(pki.RoleLog, node.Name, "--data-dir", node.DataDirectory, "--metrics-listen", node.MetricsAddress)
 	return err
+}
+
+func (cluster *Cluster) describeDispatchers() (nodes []*Node, err error) {
+	for index := range cluster.options.DispatcherCount {
+		node := &Node{Name: fmt.Sprintf("dispatcher-%d", index+1), Role: RoleDispatcher}
+		if node.Address, err = cluster.ReserveStableAddress(node.Name); err != nil {
+			return nil, err
+		}
+		if node.MetricsAddress, err = cluster.ReserveStableAddress(node.Name + "/metrics"); err != nil {
+			return nil, err
+		}
+		node.Command = cluster.formatCommand(pki.RoleDispatcher, node.Name, "--advertise", node.Address, "--metrics-listen", node.MetricsAddress)
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
 }
 
 func (cluster *Cluster) describeGateways() (nodes []*Node, err error) {

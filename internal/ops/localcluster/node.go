@@ -25,10 +25,11 @@ type Role string
 // The roles of a process. A service is outside the cluster proper: the
 // simulated index service, or a stage's HTTP handler.
 const (
-	RoleLog     Role = "log"
-	RoleGateway Role = "gateway"
-	RoleWorker  Role = "worker"
-	RoleService Role = "service"
+	RoleLog        Role = "log"
+	RoleDispatcher Role = "dispatcher"
+	RoleGateway    Role = "gateway"
+	RoleWorker     Role = "worker"
+	RoleService    Role = "service"
 )
 
 // Node is one supervised process. Its fields are immutable.

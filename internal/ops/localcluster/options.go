@@ -21,6 +21,8 @@ type Options struct {
 	// Replicas is the number of workers by cell, pool and unit of route.ListUnits.
 	Replicas [][][]int
 	Stages   Stages
+	// DispatcherCount is the number of `vireo dispatcher` processes. Without any, the log nodes dispatch.
+	DispatcherCount int
 	// GatewayHosts are added to the gateways' certificate.
 	GatewayHosts []string
 	// ListenAddress is the first gateway's; "" selects a loopback port.

@@ -148,9 +148,7 @@ func (cluster *Cluster) checkCell(cell int, status *pb.CellStatus) error {
 	}
 	expectedCounts := map[string]uint32{}
 	for _, node := range cluster.listExpectedNodes(RoleWorker) {
-		if node.Cell == cell {
-			expectedCounts[node.Stage]++
-		}
+		expectedCounts[node.Stage]++
 	}
 	for _, stage := range status.GetStages() {
 		if expected := expectedCounts[stage.GetName()]; stage.GetWorkers() < expected {

@@ -63,7 +63,8 @@ func (layout Layout) ReadToken(name string) (string, error) {
 func (layout Layout) WriteTopology(topology config.Topology) error {
 	content, err := json.MarshalIndent(topology, "", "  ")
 	for _, role := range pki.ListRoles() {
-		if err == nil {
+		// A layout of disk format 1 has no directory for dispatchers.
+		if _, statErr := os.Stat(layout.GetRoleDirectory(role)); err == nil && statErr == nil {
 			err = renameio.WriteFile(filepath.Join(layout.GetRoleDirectory(role), config.TopologyFileName), append(content, '\n'), 0o600)
 		}
 	}

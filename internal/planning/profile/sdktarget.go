@@ -46,7 +46,7 @@ func startSDKProgram(ctx context.Context, options Options, description config.St
 		return nil, nil, fmt.Errorf("the command did not connect, as a program of the Go stage SDK would: %w", err)
 	}
 	stop = func() { program.Stop(); _ = link.Close() }
-	if err := stubcell.LeadWorker(link, 1); err != nil {
+	if err := stubcell.ClaimWorker(link, 1); err != nil {
 		stop()
 		return nil, nil, err
 	}

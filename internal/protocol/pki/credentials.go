@@ -21,13 +21,14 @@ type Role string
 
 // The roles of a node.
 const (
-	RoleLog     Role = "log"
-	RoleGateway Role = "gateway"
-	RoleWorker  Role = "worker"
+	RoleLog        Role = "log"
+	RoleGateway    Role = "gateway"
+	RoleWorker     Role = "worker"
+	RoleDispatcher Role = "dispatcher"
 )
 
 // ListRoles returns every role.
-func ListRoles() []Role { return []Role{RoleLog, RoleGateway, RoleWorker} }
+func ListRoles() []Role { return []Role{RoleLog, RoleGateway, RoleWorker, RoleDispatcher} }
 
 const roleDomain = ".role.vireo.invalid"
 

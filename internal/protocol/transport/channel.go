@@ -1,10 +1,10 @@
 // Package transport connects the nodes of a cluster.
 //
-// Every connection is mutual TLS 1.3 and ends at a log node's single port. ALPN
-// selects a Channel and the wire version, and the handshake checks that the
+// Every connection is mutual TLS 1.3 and ends at the single port of a log node or a
+// dispatcher. ALPN selects a Channel and the wire version, and the handshake checks that the
 // caller's role may use that channel, so code above this package never sees an
 // unauthenticated connection. A Link carries protobuf frames on a connection
-// and detects a silent peer; a PeerSet keeps a Link to each log node.
+// and detects a silent peer; a PeerSet keeps a Link to each of several nodes.
 package transport
 
 import (
@@ -26,20 +26,23 @@ const (
 	handshakeAccepted byte = 1
 )
 
-// Channel names one protocol that a log node serves.
+// Channel names one protocol between nodes.
 type Channel string
 
-// The channels of a log node.
+// A log node serves every channel, and a dispatcher those of workers and transfers.
 const (
 	ChannelRaft     Channel = "raft"
 	ChannelSnapshot Channel = "snapshot"
 	ChannelGateway  Channel = "gateway"
 	ChannelControl  Channel = "control"
 	ChannelWorker   Channel = "worker"
+	// ChannelDispatch leads from a dispatcher to a log node, and ChannelTransfer to another dispatcher.
+	ChannelDispatch Channel = "dispatch"
+	ChannelTransfer Channel = "transfer"
 )
 
 func listChannels() []Channel {
-	return []Channel{ChannelRaft, ChannelSnapshot, ChannelGateway, ChannelControl, ChannelWorker}
+	return []Channel{ChannelRaft, ChannelSnapshot, ChannelGateway, ChannelControl, ChannelWorker, ChannelDispatch, ChannelTransfer}
 }
 
 // formatProtocol returns the channel's ALPN identifier.
@@ -47,14 +50,21 @@ func (channel Channel) formatProtocol() string {
 	return fmt.Sprintf("vireo/%d/%s", WireVersion, channel)
 }
 
-// getCallerRole returns the only role that may open the channel.
-func (channel Channel) getCallerRole() pki.Role {
+// allowsCaller reports whether role may open the channel.
+func (channel Channel) allowsCaller(role pki.Role) bool {
 	switch channel {
 	case ChannelGateway, ChannelControl:
-		return pki.RoleGateway
+		return role == pki.RoleGateway
 	case ChannelWorker:
-		return pki.RoleWorker
+		return role == pki.RoleWorker
+	case ChannelDispatch, ChannelTransfer:
+		return role == pki.RoleLog || role == pki.RoleDispatcher
 	default:
-		return pki.RoleLog
+		return role == pki.RoleLog
 	}
+}
+
+// allowsServer reports whether role may serve the channel.
+func (channel Channel) allowsServer(role pki.Role) bool {
+	return role == pki.RoleLog || (role == pki.RoleDispatcher && (channel == ChannelWorker || channel == ChannelTransfer))
 }

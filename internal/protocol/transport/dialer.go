@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net"
@@ -27,7 +28,7 @@ func (dial SocketDialFunc) Dial(network, address string) (net.Conn, error) {
 	return dial(context.Background(), network, address)
 }
 
-// Dialer opens connections to log nodes.
+// Dialer opens connections to log nodes and dispatchers.
 type Dialer struct {
 	Credentials *pki.Credentials
 	// Proxy is the URL of a SOCKS5 proxy, or "" to connect directly.
@@ -48,8 +49,8 @@ func (dialer Dialer) Dial(ctx context.Context, address string, channel Channel) 
 	secure := tls.Client(&corkedConnection{Conn: connection}, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{dialer.Credentials.Certificate},
-		RootCAs:                     dialer.Credentials.Roots,
-		ServerName:                  pki.RoleLog.DNSName(),
+		InsecureSkipVerify:          true, // the standard check takes one name, and two roles serve some channels
+		VerifyConnection:            func(state tls.ConnectionState) error { return dialer.verifyServer(state, channel) },
 		NextProtos:                  []string{channel.formatProtocol()},
 		DynamicRecordSizingDisabled: true,
 	})
@@ -68,6 +69,17 @@ func (dialer Dialer) Dial(ctx context.Context, address string, channel Channel) 
 		return nil, fmt.Errorf("open channel %q to %s as role %q: %w", channel, address, dialer.Credentials.Role, err)
 	}
 	return secure, nil
+}
+
+func (dialer Dialer) verifyServer(state tls.ConnectionState, channel Channel) error {
+	certificate := state.PeerCertificates[0] // a TLS 1.3 server always sends one
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: dialer.Credentials.Roots}); err != nil {
+		return err
+	}
+	if role := pki.ReadRole(certificate); !channel.allowsServer(role) {
+		return fmt.Errorf("role %q may not serve channel %q", role, channel)
+	}
+	return nil
 }
 
 // DialTCP opens an unauthenticated connection, through the proxy if one is set.

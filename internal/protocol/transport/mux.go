@@ -26,7 +26,7 @@ type channelListener struct {
 	channel Channel
 }
 
-// Mux serves every channel of a log node on one port.
+// Mux serves every channel of a node on one port.
 type Mux struct {
 	listener  net.Listener
 	tlsConfig *tls.Config
@@ -64,6 +64,9 @@ func Listen(address string, credentials *pki.Credentials, logger *slog.Logger) (
 		DynamicRecordSizingDisabled: true,
 	}
 	for _, channel := range listChannels() {
+		if credentials.Role == pki.RoleDispatcher && !channel.allowsServer(credentials.Role) {
+			continue
+		}
 		mux.listeners[channel.formatProtocol()] = channelListener{NewQueueListener(ctx, listener.Addr()), channel}
 		mux.tlsConfig.NextProtos = append(mux.tlsConfig.NextProtos, channel.formatProtocol())
 	}
@@ -160,7 +163,7 @@ func (mux *Mux) verifyRole(state tls.ConnectionState) error {
 	if !found {
 		return fmt.Errorf("peer selected no channel of wire version %d", WireVersion)
 	}
-	if role := pki.ReadRole(state.PeerCertificates[0]); role != listener.channel.getCallerRole() {
+	if role := pki.ReadRole(state.PeerCertificates[0]); !listener.channel.allowsCaller(role) {
 		return fmt.Errorf("role %q may not open channel %q", role, listener.channel)
 	}
 	return nil

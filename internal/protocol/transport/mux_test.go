@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -39,15 +40,17 @@ func startMux(tb testing.TB, authority *pki.Authority, address string) *Mux {
 func TestOnlyTheChannelsRoleMayOpenIt(t *testing.T) {
 	authority := mustSucceed(pki.NewAuthority())
 	mux := startMux(t, authority, "127.0.0.1:0")
-	allowedRoles := map[Channel]pki.Role{
-		ChannelRaft: pki.RoleLog, ChannelSnapshot: pki.RoleLog,
-		ChannelGateway: pki.RoleGateway, ChannelControl: pki.RoleGateway, ChannelWorker: pki.RoleWorker,
+	allowedChannels := map[pki.Role][]Channel{
+		pki.RoleLog:        {ChannelRaft, ChannelSnapshot, ChannelDispatch, ChannelTransfer},
+		pki.RoleGateway:    {ChannelGateway, ChannelControl},
+		pki.RoleWorker:     {ChannelWorker},
+		pki.RoleDispatcher: {ChannelDispatch, ChannelTransfer},
 	}
-	for _, role := range []pki.Role{pki.RoleLog, pki.RoleGateway, pki.RoleWorker} {
+	for _, role := range pki.ListRoles() {
 		dialer := Dialer{Credentials: mustSucceed(authority.Issue(role))}
 		for _, channel := range listChannels() {
 			connection, err := dialer.Dial(t.Context(), mux.Addr().String(), channel)
-			if isAllowed := allowedRoles[channel] == role; (err == nil) != isAllowed {
+			if isAllowed := slices.Contains(allowedChannels[role], channel); (err == nil) != isAllowed {
 				t.Fatalf("role %s, channel %s: error = %v, expected allowed = %t", role, channel, err, isAllowed)
 			}
 			if err != nil {
@@ -123,7 +126,7 @@ func TestDialNamesWhatIsWrongWithThePeer(t *testing.T) {
 		protocol, expected string
 	}{
 		"other wire version": {mustSucceed(authority.Issue(pki.RoleLog)), "vireo/3/worker", "does not support wire version 2"},
-		"not a log node":     {dialer.Credentials, "vireo/2/worker", "not log.role"},
+		"not a log node":     {dialer.Credentials, "vireo/2/worker", "may not serve"},
 		"another cluster":    {mustSucceed(mustSucceed(pki.NewAuthority()).Issue(pki.RoleLog)), "vireo/2/worker", "unknown authority"},
 	}
 	for name, test := range cases {

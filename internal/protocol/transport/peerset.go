@@ -14,13 +14,15 @@ import (
 const (
 	minReconnectDelay = 20 * time.Millisecond
 	maxReconnectDelay = time.Second
+	// maxAdditionDelay is shorter, because the added node may already dispatch the stage.
+	maxAdditionDelay = 200 * time.Millisecond
 )
 
 // ServeFunc uses link until it fails or ctx is cancelled. The PeerSet closes
 // link when ctx is cancelled and when the function returns.
 type ServeFunc func(ctx context.Context, address string, link *Link) error
 
-// PeerSet keeps one link to each of a changing set of log nodes.
+// PeerSet keeps one link to each of a changing set of nodes.
 type PeerSet struct {
 	dialer  Dialer
 	channel Channel
@@ -85,8 +87,8 @@ func (set *PeerSet) Run(ctx context.Context) {
 	}
 }
 
-// A log node that has just started cannot lead yet, so a cell's hundreds of workers
-// dial it at random times within maxReconnectDelay. All their handshakes at once take
+// A node that has just started or become a standby has no stage yet, so hundreds of workers
+// dial it at random times. All their handshakes at once take
 // seconds of CPU time, which delays any leader on the same machines.
 func (set *PeerSet) spreadsDials() bool { return set.channel == ChannelWorker }
 
@@ -101,7 +103,7 @@ func sleepUnlessCancelled(ctx context.Context, duration time.Duration) bool {
 }
 
 func (set *PeerSet) maintainLink(ctx context.Context, address string, isAddition bool) {
-	if isAddition && set.spreadsDials() && !sleepUnlessCancelled(ctx, rand.N(maxReconnectDelay)) {
+	if isAddition && set.spreadsDials() && !sleepUnlessCancelled(ctx, rand.N(maxAdditionDelay)) {
 		return
 	}
 	delay := minReconnectDelay
@@ -125,7 +127,7 @@ func (set *PeerSet) maintainLink(ctx context.Context, address string, isAddition
 		if !hasWarned && !errors.Is(err, syscall.ECONNREFUSED) {
 			level, hasWarned = slog.LevelWarn, true
 		}
-		set.logger.Log(ctx, level, "link to log node is down", "address", address, "error", err)
+		set.logger.Log(ctx, level, "a link is down", "channel", set.channel, "address", address, "error", err)
 		if !sleepUnlessCancelled(ctx, delay/2+rand.N(delay/2)) {
 			return
 		}

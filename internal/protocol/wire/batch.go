@@ -19,10 +19,10 @@ func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
 }
 
 // NewBatch returns a batch without items, with room for itemCount.
-func NewBatch(term, id uint64, timeout time.Duration, itemCount int) *Batch {
+func NewBatch(epoch, id uint64, timeout time.Duration, itemCount int) *Batch {
 	columns := make([][]byte, 2*itemCount)
 	return &Batch{
-		Term: term, Id: id, TimeoutUs: timeout.Microseconds(),
+		Epoch: epoch, Id: id, TimeoutUs: timeout.Microseconds(),
 		Accepts: columns[:0:itemCount], Inputs: columns[itemCount:itemCount],
 		BudgetsUs: make([]int64, 0, itemCount), Attempts: make([]uint32, 0, itemCount),
 	}
@@ -50,6 +50,6 @@ type AcceptDecoder struct {
 // Decode returns an Accept whose Id and Request are not nil. It aliases encoded,
 // and the next call overwrites it.
 func (d *AcceptDecoder) Decode(encoded []byte) (*Accept, error) {
-	*d = AcceptDecoder{accept: Accept{Id: &d.id, Request: &d.request}}
+	*d = AcceptDecoder{accept: Accept{Id: &d.id, Request: &d.request, Route: d.accept.Route[:0]}}
 	return &d.accept, d.accept.UnmarshalVTUnsafe(encoded)
 }

@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Leadership is sent by a log node to its gateways and workers: when the link
-// opens, when the node begins or ceases to schedule, and when members change.
+// Leadership is sent by a log node to its gateways and dispatchers: when the link
+// opens, when the node begins or ceases to lead, and when members change.
 type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The term that the sender leads, or last led if leading is false.

@@ -76,7 +76,7 @@ func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkChange_Kind.Descriptor instead.
 func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // LogEntry is applied field by field, in the order of the field numbers.
@@ -97,10 +97,7 @@ type LogEntry struct {
 	History     []*HistoryRecord `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	// Set in the first entry of a leader that could not tell how much time had passed
 	// since the last one. Every deadline of an earlier term then counts as passed.
-	ClockLost bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
-	// An encoded Handover, which only the leader of the next term uses. It is no part
-	// of the stored state: without it, that leader runs the batches again.
-	Handover      []byte `protobuf:"bytes,12,opt,name=handover,proto3" json:"handover,omitempty"`
+	ClockLost     bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,153 +209,6 @@ func (x *LogEntry) GetClockLost() bool {
 	return false
 }
 
-func (x *LogEntry) GetHandover() []byte {
-	if x != nil {
-		return x.Handover
-	}
-	return nil
-}
-
-// A leader logs a Handover twice: when it begins one, so that the followers can
-// prepare, and when it has stopped dispatching.
-type Handover struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	IsBeginning bool                   `protobuf:"varint,1,opt,name=is_beginning,json=isBeginning,proto3" json:"is_beginning,omitempty"`
-	// The second one has the batches that are at workers, and the scheduler's measurements.
-	Batches       []*RunningBatch `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
-	Measurements  []byte          `protobuf:"bytes,3,opt,name=measurements,proto3" json:"measurements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Handover) Reset() {
-	*x = Handover{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Handover) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Handover) ProtoMessage() {}
-
-func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
-func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Handover) GetIsBeginning() bool {
-	if x != nil {
-		return x.IsBeginning
-	}
-	return false
-}
-
-func (x *Handover) GetBatches() []*RunningBatch {
-	if x != nil {
-		return x.Batches
-	}
-	return nil
-}
-
-func (x *Handover) GetMeasurements() []byte {
-	if x != nil {
-		return x.Measurements
-	}
-	return nil
-}
-
-type RunningBatch struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	WorkerIncarnation uint64                 `protobuf:"varint,1,opt,name=worker_incarnation,json=workerIncarnation,proto3" json:"worker_incarnation,omitempty"`
-	Id                uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Stage             uint32                 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
-	// The request ID of each item.
-	Terms         []uint64 `protobuf:"varint,4,rep,packed,name=terms,proto3" json:"terms,omitempty"`
-	Sequences     []uint64 `protobuf:"varint,5,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RunningBatch) Reset() {
-	*x = RunningBatch{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RunningBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RunningBatch) ProtoMessage() {}
-
-func (x *RunningBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RunningBatch.ProtoReflect.Descriptor instead.
-func (*RunningBatch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *RunningBatch) GetWorkerIncarnation() uint64 {
-	if x != nil {
-		return x.WorkerIncarnation
-	}
-	return 0
-}
-
-func (x *RunningBatch) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *RunningBatch) GetStage() uint32 {
-	if x != nil {
-		return x.Stage
-	}
-	return 0
-}
-
-func (x *RunningBatch) GetTerms() []uint64 {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
-}
-
-func (x *RunningBatch) GetSequences() []uint64 {
-	if x != nil {
-		return x.Sequences
-	}
-	return nil
-}
-
 // HistoryRecord is diagnostic data about one second, opaque to the ledger.
 type HistoryRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +221,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +233,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +246,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *HistoryRecord) GetUnixSecond() int64 {
@@ -419,14 +269,17 @@ type Accept struct {
 	Request    *vireov1.Request       `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	DeadlineUs int64                  `protobuf:"varint,3,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
 	// The log clock at which the deadline passes.
-	DueClockUs    int64 `protobuf:"zigzag64,4,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
+	DueClockUs int64 `protobuf:"zigzag64,4,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
+	// The IDs of the stages that the request passes. A step is an index into it. In disk
+	// format 1 it is empty, which means every stage that the cluster was created with.
+	Route         []uint32 `protobuf:"varint,5,rep,packed,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +291,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +304,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Accept) GetId() *vireov1.RequestID {
@@ -482,13 +335,20 @@ func (x *Accept) GetDueClockUs() int64 {
 	return 0
 }
 
+func (x *Accept) GetRoute() []uint32 {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
 // Checkpoint fixes the input of a stage with an external effect. It is ignored
-// unless stage is beyond the request's last checkpoint. It clears the request's
-// intent, and its retry counts at earlier stages.
+// unless step is beyond the request's last checkpoint. It clears the request's
+// intent, and its retry counts at earlier steps.
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Stage uint32                 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Step  uint32                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
 	Input []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
 	// The effects since the previous checkpoint.
 	Effects []*StageEffect `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
@@ -500,7 +360,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +372,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +385,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Checkpoint) GetId() *vireov1.RequestID {
@@ -535,9 +395,9 @@ func (x *Checkpoint) GetId() *vireov1.RequestID {
 	return nil
 }
 
-func (x *Checkpoint) GetStage() uint32 {
+func (x *Checkpoint) GetStep() uint32 {
 	if x != nil {
-		return x.Stage
+		return x.Step
 	}
 	return 0
 }
@@ -564,16 +424,17 @@ func (x *Checkpoint) GetTimings() []uint32 {
 }
 
 type StageEffect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stage's ID.
+	Stage         uint32 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageEffect) Reset() {
 	*x = StageEffect{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +446,7 @@ func (x *StageEffect) String() string {
 func (*StageEffect) ProtoMessage() {}
 
 func (x *StageEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +459,7 @@ func (x *StageEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageEffect.ProtoReflect.Descriptor instead.
 func (*StageEffect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StageEffect) GetStage() uint32 {
@@ -615,22 +476,22 @@ func (x *StageEffect) GetData() []byte {
 	return nil
 }
 
-// Intent precedes the only dispatch of requests to an at_most_once stage. It
-// belongs to the term of its entry.
+// Intent precedes the only dispatch of requests to an at_most_once stage.
 type Intent struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Stage             uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	WorkerIncarnation uint64                 `protobuf:"varint,2,opt,name=worker_incarnation,json=workerIncarnation,proto3" json:"worker_incarnation,omitempty"`
-	Ids               []*vireov1.RequestID   `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  uint32                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	Ids   []*vireov1.RequestID   `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty"`
 	// The batch provably never ran, so its earlier intent is void.
-	Revoked       bool `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked bool `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// Names the one batch that may run the requests. In disk format 1 it is 0.
+	Nonce         uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +503,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,19 +516,12 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Intent) GetStage() uint32 {
+func (x *Intent) GetStep() uint32 {
 	if x != nil {
-		return x.Stage
-	}
-	return 0
-}
-
-func (x *Intent) GetWorkerIncarnation() uint64 {
-	if x != nil {
-		return x.WorkerIncarnation
+		return x.Step
 	}
 	return 0
 }
@@ -686,13 +540,20 @@ func (x *Intent) GetRevoked() bool {
 	return false
 }
 
+func (x *Intent) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // Retry records a request's failed attempts, so that the limit survives a
 // failover. It replaces the request's previous Retry, unless that is at a later
-// stage, which the request will reach again.
+// step, which the request will reach again.
 type Retry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Stage uint32                 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Step  uint32                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
 	// Attempts that ended in a crash or a timeout.
 	LostAttempts uint32 `protobuf:"varint,3,opt,name=lost_attempts,json=lostAttempts,proto3" json:"lost_attempts,omitempty"`
 	// Attempts that count against Stage.max_attempts.
@@ -703,7 +564,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +576,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +589,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Retry) GetId() *vireov1.RequestID {
@@ -738,9 +599,9 @@ func (x *Retry) GetId() *vireov1.RequestID {
 	return nil
 }
 
-func (x *Retry) GetStage() uint32 {
+func (x *Retry) GetStep() uint32 {
 	if x != nil {
-		return x.Stage
+		return x.Step
 	}
 	return 0
 }
@@ -772,7 +633,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +645,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +658,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Completion) GetId() *vireov1.RequestID {
@@ -834,7 +695,7 @@ type PackedOutcome struct {
 
 func (x *PackedOutcome) Reset() {
 	*x = PackedOutcome{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +707,7 @@ func (x *PackedOutcome) String() string {
 func (*PackedOutcome) ProtoMessage() {}
 
 func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +720,7 @@ func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedOutcome.ProtoReflect.Descriptor instead.
 func (*PackedOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PackedOutcome) GetResult() []byte {
@@ -901,7 +762,7 @@ type SinkChange struct {
 
 func (x *SinkChange) Reset() {
 	*x = SinkChange{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +774,7 @@ func (x *SinkChange) String() string {
 func (*SinkChange) ProtoMessage() {}
 
 func (x *SinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +787,7 @@ func (x *SinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
 func (*SinkChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SinkChange) GetKind() SinkChange_Kind {
@@ -955,7 +816,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\x8a\x04\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xf4\x03\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -969,47 +830,37 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\ahistory\x18\n" +
 	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
-	"clock_lost\x18\v \x01(\bR\tclockLost\x12\x1a\n" +
-	"\bhandover\x18\f \x01(\fR\bhandover\"\x85\x01\n" +
-	"\bHandover\x12!\n" +
-	"\fis_beginning\x18\x01 \x01(\bR\visBeginning\x122\n" +
-	"\abatches\x18\x02 \x03(\v2\x18.vireo.wire.RunningBatchR\abatches\x12\"\n" +
-	"\fmeasurements\x18\x03 \x01(\fR\fmeasurements\"\x97\x01\n" +
-	"\fRunningBatch\x12-\n" +
-	"\x12worker_incarnation\x18\x01 \x01(\x04R\x11workerIncarnation\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\rR\x05stage\x12\x14\n" +
-	"\x05terms\x18\x04 \x03(\x04R\x05terms\x12\x1c\n" +
-	"\tsequences\x18\x05 \x03(\x04R\tsequences\"D\n" +
+	"clock_lost\x18\v \x01(\bR\tclockLostJ\x04\b\f\x10\r\"D\n" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x9d\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xb3\x01\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
 	"\vdeadline_us\x18\x03 \x01(\x03R\n" +
 	"deadlineUs\x12 \n" +
 	"\fdue_clock_us\x18\x04 \x01(\x12R\n" +
-	"dueClockUs\"\xaa\x01\n" +
+	"dueClockUs\x12\x14\n" +
+	"\x05route\x18\x05 \x03(\rR\x05route\"\xa8\x01\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
-	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x14\n" +
-	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
+	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x121\n" +
 	"\aeffects\x18\x04 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12\x18\n" +
 	"\atimings\x18\x05 \x03(\rR\atimings\"7\n" +
 	"\vStageEffect\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x8e\x01\n" +
-	"\x06Intent\x12\x14\n" +
-	"\x05stage\x18\x01 \x01(\rR\x05stage\x12-\n" +
-	"\x12worker_incarnation\x18\x02 \x01(\x04R\x11workerIncarnation\x12%\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"y\n" +
+	"\x06Intent\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\rR\x04step\x12%\n" +
 	"\x03ids\x18\x03 \x03(\v2\x13.vireo.v1.RequestIDR\x03ids\x12\x18\n" +
-	"\arevoked\x18\x04 \x01(\bR\arevoked\"\x90\x01\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonceJ\x04\b\x02\x10\x03\"\x8e\x01\n" +
 	"\x05Retry\x12#\n" +
-	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x14\n" +
-	"\x05stage\x18\x02 \x01(\rR\x05stage\x12#\n" +
+	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\rR\x04step\x12#\n" +
 	"\rlost_attempts\x18\x03 \x01(\rR\flostAttempts\x12'\n" +
 	"\x0ffailed_attempts\x18\x04 \x01(\rR\x0efailedAttempts\"\x99\x01\n" +
 	"\n" +
@@ -1046,52 +897,49 @@ func file_internal_protocol_wire_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(SinkChange_Kind)(0),      // 0: vireo.wire.SinkChange.Kind
 	(*LogEntry)(nil),          // 1: vireo.wire.LogEntry
-	(*Handover)(nil),          // 2: vireo.wire.Handover
-	(*RunningBatch)(nil),      // 3: vireo.wire.RunningBatch
-	(*HistoryRecord)(nil),     // 4: vireo.wire.HistoryRecord
-	(*Accept)(nil),            // 5: vireo.wire.Accept
-	(*Checkpoint)(nil),        // 6: vireo.wire.Checkpoint
-	(*StageEffect)(nil),       // 7: vireo.wire.StageEffect
-	(*Intent)(nil),            // 8: vireo.wire.Intent
-	(*Retry)(nil),             // 9: vireo.wire.Retry
-	(*Completion)(nil),        // 10: vireo.wire.Completion
-	(*PackedOutcome)(nil),     // 11: vireo.wire.PackedOutcome
-	(*SinkChange)(nil),        // 12: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),     // 13: vireo.v1.Chain
-	(*vireov1.RequestID)(nil), // 14: vireo.v1.RequestID
-	(*vireov1.Request)(nil),   // 15: vireo.v1.Request
-	(*vireov1.Error)(nil),     // 16: vireo.v1.Error
+	(*HistoryRecord)(nil),     // 2: vireo.wire.HistoryRecord
+	(*Accept)(nil),            // 3: vireo.wire.Accept
+	(*Checkpoint)(nil),        // 4: vireo.wire.Checkpoint
+	(*StageEffect)(nil),       // 5: vireo.wire.StageEffect
+	(*Intent)(nil),            // 6: vireo.wire.Intent
+	(*Retry)(nil),             // 7: vireo.wire.Retry
+	(*Completion)(nil),        // 8: vireo.wire.Completion
+	(*PackedOutcome)(nil),     // 9: vireo.wire.PackedOutcome
+	(*SinkChange)(nil),        // 10: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),     // 11: vireo.v1.Chain
+	(*vireov1.RequestID)(nil), // 12: vireo.v1.RequestID
+	(*vireov1.Request)(nil),   // 13: vireo.v1.Request
+	(*vireov1.Error)(nil),     // 14: vireo.v1.Error
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
-	13, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
-	5,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
-	6,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
-	8,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
-	9,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
-	10, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	12, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	4,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
-	3,  // 8: vireo.wire.Handover.batches:type_name -> vireo.wire.RunningBatch
-	14, // 9: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	15, // 10: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	14, // 11: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	7,  // 12: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	14, // 13: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	14, // 14: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	14, // 15: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	11, // 16: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	7,  // 17: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	16, // 18: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	0,  // 19: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	3,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
+	4,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
+	6,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
+	7,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
+	8,  // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
+	10, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	2,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
+	12, // 8: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	13, // 9: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	12, // 10: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	5,  // 11: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	12, // 12: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	12, // 13: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	12, // 14: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	9,  // 15: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	5,  // 16: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	14, // 17: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	0,  // 18: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }
@@ -1105,7 +953,7 @@ func file_internal_protocol_wire_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_ledger_proto_rawDesc), len(file_internal_protocol_wire_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

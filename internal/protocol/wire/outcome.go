@@ -54,3 +54,11 @@ func (p *PackedOutcome) Unpack() *pb.Outcome {
 	}
 	return outcome
 }
+
+// SumStageMicroseconds returns the queue and run times in a packed list of timings.
+func SumStageMicroseconds(packed []uint32) (sum int64) {
+	for ; len(packed) >= timingFieldCount; packed = packed[timingFieldCount:] {
+		sum += int64(packed[1]) + int64(packed[2])
+	}
+	return sum
+}

@@ -176,8 +176,9 @@ type UnfinishedRequest struct {
 	Accept        []byte `protobuf:"bytes,1,opt,name=accept,proto3" json:"accept,omitempty"`
 	Checkpoint    []byte `protobuf:"bytes,2,opt,name=checkpoint,proto3,oneof" json:"checkpoint,omitempty"`
 	HasIntent     bool   `protobuf:"varint,3,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
-	IntentStage   uint32 `protobuf:"varint,4,opt,name=intent_stage,json=intentStage,proto3" json:"intent_stage,omitempty"`
+	IntentStep    uint32 `protobuf:"varint,4,opt,name=intent_step,json=intentStep,proto3" json:"intent_step,omitempty"`
 	Retry         *Retry `protobuf:"bytes,5,opt,name=retry,proto3" json:"retry,omitempty"`
+	IntentNonce   uint64 `protobuf:"fixed64,6,opt,name=intent_nonce,json=intentNonce,proto3" json:"intent_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,9 +234,9 @@ func (x *UnfinishedRequest) GetHasIntent() bool {
 	return false
 }
 
-func (x *UnfinishedRequest) GetIntentStage() uint32 {
+func (x *UnfinishedRequest) GetIntentStep() uint32 {
 	if x != nil {
-		return x.IntentStage
+		return x.IntentStep
 	}
 	return 0
 }
@@ -245,6 +246,13 @@ func (x *UnfinishedRequest) GetRetry() *Retry {
 		return x.Retry
 	}
 	return nil
+}
+
+func (x *UnfinishedRequest) GetIntentNonce() uint64 {
+	if x != nil {
+		return x.IntentNonce
+	}
+	return 0
 }
 
 // FeedExpiry ends the retention of the effects between the previous
@@ -707,7 +715,6 @@ type RawEntry struct {
 	SinkChanges   []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
 	History       []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	ClockLost     bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
-	Handover      []byte                 `protobuf:"bytes,12,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,17 +826,10 @@ func (x *RawEntry) GetClockLost() bool {
 	return false
 }
 
-func (x *RawEntry) GetHandover() []byte {
-	if x != nil {
-		return x.Handover
-	}
-	return nil
-}
-
 type RawCheckpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Stage         uint32                 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Step          uint32                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
 	Input         []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
 	Effects       [][]byte               `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
 	Timings       []byte                 `protobuf:"bytes,5,opt,name=timings,proto3" json:"timings,omitempty"`
@@ -874,9 +874,9 @@ func (x *RawCheckpoint) GetId() *vireov1.RequestID {
 	return nil
 }
 
-func (x *RawCheckpoint) GetStage() uint32 {
+func (x *RawCheckpoint) GetStep() uint32 {
 	if x != nil {
-		return x.Stage
+		return x.Step
 	}
 	return 0
 }
@@ -985,16 +985,18 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	" \x03(\v2\x16.vireo.wire.FeedExpiryR\ffeedExpiries\x12$\n" +
 	"\x05sinks\x18\v \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12\x12\n" +
 	"\x04term\x18\f \x01(\x04R\x04term\x12&\n" +
-	"\x0fclock_lost_term\x18\x14 \x01(\x04R\rclockLostTerm\"\xca\x01\n" +
+	"\x0fclock_lost_term\x18\x14 \x01(\x04R\rclockLostTerm\"\xeb\x01\n" +
 	"\x11UnfinishedRequest\x12\x16\n" +
 	"\x06accept\x18\x01 \x01(\fR\x06accept\x12#\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\fH\x00R\n" +
 	"checkpoint\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"has_intent\x18\x03 \x01(\bR\thasIntent\x12!\n" +
-	"\fintent_stage\x18\x04 \x01(\rR\vintentStage\x12'\n" +
-	"\x05retry\x18\x05 \x01(\v2\x11.vireo.wire.RetryR\x05retryB\r\n" +
+	"has_intent\x18\x03 \x01(\bR\thasIntent\x12\x1f\n" +
+	"\vintent_step\x18\x04 \x01(\rR\n" +
+	"intentStep\x12'\n" +
+	"\x05retry\x18\x05 \x01(\v2\x11.vireo.wire.RetryR\x05retry\x12!\n" +
+	"\fintent_nonce\x18\x06 \x01(\x06R\vintentNonceB\r\n" +
 	"\v_checkpoint\"F\n" +
 	"\n" +
 	"FeedExpiry\x12\x1d\n" +
@@ -1030,7 +1032,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"deadlineUs\x12\x18\n" +
 	"\aoutcome\x18\x06 \x01(\fR\aoutcome\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xb5\x03\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\x9f\x03\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1044,11 +1046,10 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\ahistory\x18\n" +
 	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
-	"clock_lost\x18\v \x01(\bR\tclockLost\x12\x1a\n" +
-	"\bhandover\x18\f \x01(\fR\bhandover\"\x94\x01\n" +
+	"clock_lost\x18\v \x01(\bR\tclockLostJ\x04\b\f\x10\r\"\x92\x01\n" +
 	"\rRawCheckpoint\x12#\n" +
-	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x14\n" +
-	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
+	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x12\x18\n" +
 	"\aeffects\x18\x04 \x03(\fR\aeffects\x12\x18\n" +
 	"\atimings\x18\x05 \x01(\fR\atimings\"h\n" +

@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	vireov1 "example.com/vireo/api/vireov1"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -207,6 +208,12 @@ func (m *UnfinishedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IntentNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IntentNonce))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.Retry != nil {
 		size, err := m.Retry.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -217,8 +224,8 @@ func (m *UnfinishedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.IntentStage != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentStage))
+	if m.IntentStep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentStep))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -674,13 +681,6 @@ func (m *RawEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Handover) > 0 {
-		i -= len(m.Handover)
-		copy(dAtA[i:], m.Handover)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Handover)))
-		i--
-		dAtA[i] = 0x62
-	}
 	if m.ClockLost {
 		i--
 		if m.ClockLost {
@@ -841,8 +841,8 @@ func (m *RawCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.Stage != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stage))
+	if m.Step != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Step))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1032,12 +1032,15 @@ func (m *UnfinishedRequest) SizeVT() (n int) {
 	if m.HasIntent {
 		n += 2
 	}
-	if m.IntentStage != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntentStage))
+	if m.IntentStep != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntentStep))
 	}
 	if m.Retry != nil {
 		l = m.Retry.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IntentNonce != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1264,10 +1267,6 @@ func (m *RawEntry) SizeVT() (n int) {
 	if m.ClockLost {
 		n += 2
 	}
-	l = len(m.Handover)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1288,8 +1287,8 @@ func (m *RawCheckpoint) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Stage != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stage))
+	if m.Step != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Step))
 	}
 	l = len(m.Input)
 	if l > 0 {
@@ -1857,9 +1856,9 @@ func (m *UnfinishedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.HasIntent = bool(v != 0)
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IntentStage", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentStep", wireType)
 			}
-			m.IntentStage = 0
+			m.IntentStep = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1869,7 +1868,7 @@ func (m *UnfinishedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.IntentStage |= uint32(b&0x7F) << shift
+				m.IntentStep |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1910,6 +1909,16 @@ func (m *UnfinishedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentNonce", wireType)
+			}
+			m.IntentNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IntentNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3178,37 +3187,6 @@ func (m *RawEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ClockLost = bool(v != 0)
-		case 12:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Handover", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Handover = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3306,9 +3284,9 @@ func (m *RawCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stage", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Step", wireType)
 			}
-			m.Stage = 0
+			m.Step = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3318,7 +3296,7 @@ func (m *RawCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stage |= uint32(b&0x7F) << shift
+				m.Step |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -49,10 +49,10 @@ func encodeEntry(t failer, index uint64, entry *wire.LogEntry) raftlog.Entry {
 }
 
 func listUnfinished(t failer, ledger *Ledger) (requests []Unfinished) {
-	list, _, err := ledger.TakeChanges(true)
+	list, err := ledger.ListUnfinished()
 	require.NoError(t, err)
 	for index := range list {
-		request, err := new(UnfinishedDecoder).Decode(&list[index].Request)
+		request, err := new(UnfinishedDecoder).Decode(list[index])
 		require.NoError(t, err)
 		requests = append(requests, request)
 	}

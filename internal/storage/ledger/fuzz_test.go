@@ -42,7 +42,7 @@ func FuzzStateMachine(f *testing.F) {
 		marshal(f, &wire.LedgerState{Chain: makeChain(1, 1), Unfinished: []*wire.UnfinishedRequest{{Accept: marshal(f, &wire.Accept{Id: id})}}}),
 		marshal(f, &wire.LogEntry{
 			ClockUs:     5,
-			Checkpoints: []*wire.Checkpoint{{Id: id, Stage: 1, Effects: []*wire.StageEffect{{Stage: 9}}}},
+			Checkpoints: []*wire.Checkpoint{{Id: id, Step: 1, Effects: []*wire.StageEffect{{Stage: 9}}}},
 			Completions: []*wire.Completion{{Id: id}},
 			SinkChanges: []*wire.SinkChange{{Kind: wire.SinkChange_KIND_REGISTER, Name: "a"}},
 		}))
@@ -76,11 +76,11 @@ func FuzzStateMachine(f *testing.F) {
 }
 
 func FuzzDecodeHeader(f *testing.F) {
-	f.Add(marshal(f, &wire.LogEntry{ClockUs: 7, Chain: makeChain(1, 1), Accepts: []*wire.Accept{{}}, Model: []byte("model"), ClockLost: true, Handover: []byte("handover")}))
+	f.Add(marshal(f, &wire.LogEntry{ClockUs: 7, Chain: makeChain(1, 1), Accepts: []*wire.Accept{{}}, Model: []byte("model"), ClockLost: true}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		header, err := decodeHeader(data)
 		if entry := (&wire.LogEntry{}); entry.UnmarshalVTUnsafe(data) == nil && err == nil {
-			expectEqualMessages(t, "header", []*wire.LogEntry{header}, []*wire.LogEntry{{ClockUs: entry.ClockUs, Chain: entry.Chain, Model: entry.Model, ClockLost: entry.ClockLost, Handover: entry.Handover}})
+			expectEqualMessages(t, "header", []*wire.LogEntry{header}, []*wire.LogEntry{{ClockUs: entry.ClockUs, Chain: entry.Chain, Model: entry.Model, ClockLost: entry.ClockLost}})
 		}
 	})
 }

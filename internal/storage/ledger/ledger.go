@@ -19,9 +19,9 @@ var ErrClosed = errors.New("the ledger is closed")
 
 // Ledger implements raftlog.StateMachine.
 //
-// Apply, SetLeading, Restore, Clock, ClockLostTerm, Model, GetHandover,
+// Apply, SetLeading, Restore, Clock, ClockLostTerm, Model,
 // HashState and Close must be called by one goroutine at a time. The other methods
-// are safe for concurrent use, except that calls of TakeChanges must not overlap.
+// are safe for concurrent use.
 type Ledger struct {
 	directory string
 	options   Options
@@ -49,9 +49,6 @@ type position struct {
 	model   []byte
 	// clockLostTerm is the term of the last entry with ClockLost.
 	clockLostTerm uint64
-	// handover was logged in handoverTerm. Neither is stored.
-	handover     []byte
-	handoverTerm uint64
 }
 
 func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
@@ -65,9 +62,6 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	}
 	if len(entry.Model) > 0 {
 		p.model = entry.Model
-	}
-	if len(entry.Handover) > 0 {
-		p.handover, p.handoverTerm = entry.Handover, term
 	}
 	return p
 }
@@ -179,15 +173,6 @@ func (l *Ledger) ClockLostTerm() uint64 {
 // Model returns the last logged cost model, or nil.
 func (l *Ledger) Model() []byte {
 	return l.head.model
-}
-
-// GetHandover returns the handover that the leader of term logged, or nil. One
-// from before the ledger was opened or restored may be missing.
-func (l *Ledger) GetHandover(term uint64) []byte {
-	if l.head.handoverTerm != term {
-		return nil
-	}
-	return l.head.handover
 }
 
 // Chain returns the current chain, which the caller must not modify. It is nil

@@ -407,9 +407,9 @@ func TestRetryCountsLastUntilACheckpointPassesTheirStage(t *testing.T) {
 	}
 	expectFailedAttempts(2, &wire.LogEntry{
 		Accepts: []*wire.Accept{{Id: id, Request: &pb.Request{Stream: "long", Key: "k"}}},
-		Retries: []*wire.Retry{{Id: id, Stage: 1, FailedAttempts: 2}},
+		Retries: []*wire.Retry{{Id: id, Step: 1, FailedAttempts: 2}},
 	})
-	expectFailedAttempts(2, &wire.LogEntry{Retries: []*wire.Retry{{Id: id, Stage: 0, FailedAttempts: 1}}})
-	expectFailedAttempts(2, &wire.LogEntry{Checkpoints: []*wire.Checkpoint{{Id: id, Stage: 1}}})
-	expectFailedAttempts(0, &wire.LogEntry{Checkpoints: []*wire.Checkpoint{{Id: id, Stage: 2}}})
+	expectFailedAttempts(2, &wire.LogEntry{Retries: []*wire.Retry{{Id: id, Step: 0, FailedAttempts: 1}}})
+	expectFailedAttempts(2, &wire.LogEntry{Checkpoints: []*wire.Checkpoint{{Id: id, Step: 1}}})
+	expectFailedAttempts(0, &wire.LogEntry{Checkpoints: []*wire.Checkpoint{{Id: id, Step: 2}}})
 }

@@ -152,7 +152,7 @@ func expectCheckpointedKeys(t *testing.T, ledger *Ledger, expected ...string) {
 	for _, request := range listUnfinished(t, ledger) {
 		content := request.Accept.Request
 		keys = append(keys, content.Key)
-		if string(content.Payload) != "s3://inbox/"+content.Key || request.Checkpoint.GetStage() != releasedIndexStage || len(request.Checkpoint.Input) == 0 {
+		if string(content.Payload) != "s3://inbox/"+content.Key || request.Checkpoint.GetStep() != releasedIndexStage || len(request.Checkpoint.Input) == 0 {
 			t.Errorf("request %s has payload %q and checkpoint %v", content.Key, content.Payload, request.Checkpoint)
 		}
 	}

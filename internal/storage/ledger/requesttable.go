@@ -20,12 +20,9 @@ type request struct {
 	// accept and checkpoint are encoded. accept is nil in an unused element of a page.
 	accept, checkpoint []byte
 	retry              *wire.Retry
-	intentStage        uint32
-	hasIntent          bool
-	// isChanged means that the request is in state.changed.
-	isChanged bool
-	// checkpointStage is the checkpoint's, or 0.
-	checkpointStage uint32
+	intent             intent
+	// checkpointStep is the checkpoint's, or 0.
+	checkpointStep uint32
 
 	// These are derived from accept while it is in the CPU cache.
 	stream, key string
@@ -34,9 +31,15 @@ type request struct {
 	deadlineUS  int64
 }
 
+type intent struct {
+	isOpen bool
+	step   uint32
+	nonce  uint64
+}
+
 func (r *request) save(saved *wire.UnfinishedRequest) {
 	saved.Accept, saved.Checkpoint, saved.Retry = r.accept, r.checkpoint, r.retry
-	saved.HasIntent, saved.IntentStage = r.hasIntent, r.intentStage
+	saved.HasIntent, saved.IntentStep, saved.IntentNonce = r.intent.isOpen, r.intent.step, r.intent.nonce
 }
 
 // detach copies what the request shares with log entries.

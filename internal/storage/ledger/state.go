@@ -49,9 +49,6 @@ type state struct {
 	streams map[string]*pb.Stream
 	// refs is the buffer of findRequests.
 	refs []requestRef
-	// changed lists the requests for the next takeChanges, if tracksChanges is set.
-	changed       []requestRef
-	tracksChanges bool
 }
 
 func newState(saved *wire.LedgerState) (*state, error) {
@@ -71,8 +68,8 @@ func newState(saved *wire.LedgerState) (*state, error) {
 			return nil, fmt.Errorf("decode an unfinished request: %w", err)
 		}
 		if r := s.addRequest(&accept); r != nil {
-			r.checkpoint, r.checkpointStage, r.retry = logged.Checkpoint, checkpoint.message.Stage, logged.Retry
-			r.hasIntent, r.intentStage = logged.HasIntent, logged.IntentStage
+			r.checkpoint, r.checkpointStep, r.retry = logged.Checkpoint, checkpoint.message.Step, logged.Retry
+			r.intent = intent{logged.HasIntent, logged.IntentStep, logged.IntentNonce}
 		}
 	}
 	return s, nil
@@ -123,10 +120,8 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 		s.applyIntent(intent)
 	}
 	for _, retry := range entry.raw.Retries {
-		ref := s.unfinished.find(retry.Id)
-		if r := ref.get(); r != nil && retry.Stage >= max(r.checkpointStage, r.retry.GetStage()) {
+		if r := s.unfinished.find(retry.Id).get(); r != nil && retry.Step >= max(r.checkpointStep, r.retry.GetStep()) {
 			r.retry = retry
-			s.markChanged(ref)
 		}
 	}
 	for index, ref := range s.findRequests(len(entry.completions), func(index int) *pb.RequestID { return &entry.completions[index].id }) {
@@ -167,7 +162,6 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 	if !isNew {
 		return nil
 	}
-	s.markChanged(ref)
 	r, content := &ref.page.requests[ref.index], accept.message.Request
 	r.accept, r.deadlineUS, r.stream, r.key = accept.data, accept.message.DeadlineUs, content.Stream, content.Key
 	r.digest, r.contentHash = slot.Hash(r.stream, r.key), HashContent(content)
@@ -180,31 +174,28 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 
 func (s *state) applyCheckpoint(ref requestRef, checkpoint *decodedCheckpoint, out *output) {
 	r := ref.get()
-	if r == nil || r.checkpoint != nil && checkpoint.message.Stage <= r.checkpointStage {
+	if r == nil || r.checkpoint != nil && checkpoint.message.Step <= r.checkpointStep {
 		return
 	}
-	s.markChanged(ref)
 	s.emitEffects(&checkpoint.id, r, checkpoint.effects, out)
-	r.checkpoint, r.checkpointStage, ref.page.age = checkpoint.data, checkpoint.message.Stage, 0
-	r.hasIntent, r.intentStage = false, 0
-	// A handover checkpoints a request at the stage whose attempts it is using up.
-	if r.retry.GetStage() < r.checkpointStage {
+	r.checkpoint, r.checkpointStep, ref.page.age = checkpoint.data, checkpoint.message.Step, 0
+	r.intent = intent{}
+	// A copy that was lost may have used up attempts at this step or a later one.
+	if r.retry.GetStep() < r.checkpointStep {
 		r.retry = nil
 	}
 }
 
-func (s *state) applyIntent(intent *wire.Intent) {
-	for _, id := range intent.Ids {
-		ref := s.unfinished.find(id)
-		switch r := ref.get(); {
-		case r == nil || intent.Stage < r.checkpointStage:
-			continue
-		case !intent.Revoked:
-			r.hasIntent, r.intentStage = true, intent.Stage
-		case r.intentStage == intent.Stage:
-			r.hasIntent, r.intentStage = false, 0
+// applyIntent needs no nonce to revoke: the leader logs only the open intent's revocation.
+func (s *state) applyIntent(logged *wire.Intent) {
+	for _, id := range logged.Ids {
+		switch r := s.unfinished.find(id).get(); {
+		case r == nil || logged.Step < r.checkpointStep:
+		case !logged.Revoked:
+			r.intent = intent{true, logged.Step, logged.Nonce}
+		case r.intent.step == logged.Step:
+			r.intent = intent{}
 		}
-		s.markChanged(ref)
 	}
 }
 
@@ -217,7 +208,6 @@ func (s *state) applyCompletion(ref requestRef, completion *decodedCompletion, o
 	out.finished = append(out.finished, finishedRequest{
 		completion: &completion.message, digest: r.digest, contentHash: r.contentHash, deadlineUS: r.deadlineUS, retention: s.getRetention(r),
 	})
-	s.markChanged(ref)
 	s.unfinished.remove(ref)
 }
 

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -26,8 +25,6 @@ type twin struct {
 	effects    []*pb.Effect
 	// effectExpiriesUS is parallel to effects.
 	effectExpiriesUS []int64
-	// followed is what the ledger's changes have added up to.
-	followed map[RequestKey]*wire.UnfinishedRequest
 }
 
 type twinRecord struct {
@@ -67,10 +64,10 @@ func (w *twin) apply(entry *wire.LogEntry) {
 		w.unfinished[accept.Id.Sequence] = &Unfinished{Accept: accept}
 	}
 	for _, checkpoint := range entry.Checkpoints {
-		if request := w.unfinished[checkpoint.Id.Sequence]; request != nil && (request.Checkpoint == nil || checkpoint.Stage > request.Checkpoint.Stage) {
+		if request := w.unfinished[checkpoint.Id.Sequence]; request != nil && (request.Checkpoint == nil || checkpoint.Step > request.Checkpoint.Step) {
 			w.emit(request.Accept, checkpoint.Effects)
-			request.Checkpoint, request.HasIntent, request.IntentStage = proto.CloneOf(checkpoint), false, 0
-			if request.Retry.GetStage() < checkpoint.Stage {
+			request.Checkpoint, request.HasIntent, request.IntentStep, request.IntentNonce = proto.CloneOf(checkpoint), false, 0, 0
+			if request.Retry.GetStep() < checkpoint.Step {
 				request.Retry = nil
 			}
 			request.Checkpoint.Effects = nil
@@ -78,15 +75,15 @@ func (w *twin) apply(entry *wire.LogEntry) {
 	}
 	for _, intent := range entry.Intents {
 		request := w.unfinished[intent.Ids[0].Sequence]
-		if request != nil && !intent.Revoked && intent.Stage >= request.Checkpoint.GetStage() {
-			request.HasIntent, request.IntentStage = true, intent.Stage
+		if request != nil && !intent.Revoked && intent.Step >= request.Checkpoint.GetStep() {
+			request.HasIntent, request.IntentStep, request.IntentNonce = true, intent.Step, intent.Nonce
 		}
-		if request != nil && intent.Revoked && request.IntentStage == intent.Stage {
-			request.HasIntent, request.IntentStage = false, 0
+		if request != nil && intent.Revoked && request.IntentStep == intent.Step {
+			request.HasIntent, request.IntentStep, request.IntentNonce = false, 0, 0
 		}
 	}
 	for _, retry := range entry.Retries {
-		if request := w.unfinished[retry.Id.Sequence]; request != nil && retry.Stage >= request.Checkpoint.GetStage() && retry.Stage >= request.Retry.GetStage() {
+		if request := w.unfinished[retry.Id.Sequence]; request != nil && retry.Step >= request.Checkpoint.GetStep() && retry.Step >= request.Retry.GetStep() {
 			request.Retry = retry
 		}
 	}
@@ -128,39 +125,17 @@ func listAllKeys() (requests []*pb.Request) {
 	return requests
 }
 
-// followChanges returns the unfinished requests, as a reader of ledger's changes sees them.
-func (w *twin) followChanges(t failer, ledger *Ledger) (requests []Unfinished) {
-	changes, isComplete, err := ledger.TakeChanges(false)
-	require.NoError(t, err)
-	if isComplete {
-		w.followed = map[RequestKey]*wire.UnfinishedRequest{}
-	}
-	for index := range changes {
-		change := &changes[index]
-		if w.followed[change.Key] = &change.Request; change.Request.Accept == nil {
-			delete(w.followed, change.Key)
-		}
-	}
-	for _, key := range slices.SortedFunc(maps.Keys(w.followed), func(a, b RequestKey) int { return cmp.Compare(a.Sequence, b.Sequence) }) {
-		request, err := new(UnfinishedDecoder).Decode(w.followed[key])
-		require.NoError(t, err)
-		require.Equal(t, RequestKey{request.Accept.Id.Term, request.Accept.Id.Sequence}, key)
-		requests = append(requests, request)
-	}
-	return requests
-}
-
 // compare fails unless every read of ledger agrees with the twin.
 func (w *twin) compare(t failer, ledger *Ledger) {
 	t.Helper()
-	unfinished := w.followChanges(t, ledger)
+	unfinished := listUnfinished(t, ledger)
 	if len(unfinished) != len(w.unfinished) {
 		t.Fatalf("%d unfinished requests, expected %d", len(unfinished), len(w.unfinished))
 	}
 	for index, sequence := range slices.Sorted(maps.Keys(w.unfinished)) {
 		a, b := unfinished[index], w.unfinished[sequence]
 		if !proto.Equal(a.Accept, b.Accept) || !proto.Equal(a.Checkpoint, b.Checkpoint) || !proto.Equal(a.Retry, b.Retry) ||
-			a.HasIntent != b.HasIntent || a.IntentStage != b.IntentStage {
+			a.HasIntent != b.HasIntent || a.IntentStep != b.IntentStep || a.IntentNonce != b.IntentNonce {
 			t.Fatalf("unfinished request %d = %.2000s, expected %.2000s", sequence, fmt.Sprint(a), fmt.Sprint(*b))
 		}
 	}
@@ -266,12 +241,12 @@ func (l *leader) drawEntry(t *rapid.T) *wire.LogEntry {
 		}
 	}
 	entry.Checkpoints = drawSome(t, 2, func() *wire.Checkpoint {
-		return &wire.Checkpoint{Id: l.drawID(t), Stage: drawStage(t), Input: drawBytes(t), Effects: drawEffects(t), Timings: wire.PackTimings(drawOutcome(t).Stages)}
+		return &wire.Checkpoint{Id: l.drawID(t), Step: drawStage(t), Input: drawBytes(t), Effects: drawEffects(t), Timings: wire.PackTimings(drawOutcome(t).Stages)}
 	})
 	entry.Intents = drawSome(t, 2, func() *wire.Intent {
-		return &wire.Intent{Ids: []*pb.RequestID{l.drawID(t)}, Stage: drawStage(t), Revoked: rapid.Bool().Draw(t, "revoked")}
+		return &wire.Intent{Ids: []*pb.RequestID{l.drawID(t)}, Step: drawStage(t), Nonce: rapid.Uint64().Draw(t, "nonce"), Revoked: rapid.Bool().Draw(t, "revoked")}
 	})
-	entry.Retries = drawSome(t, 1, func() *wire.Retry { return &wire.Retry{Id: l.drawID(t), Stage: drawStage(t), LostAttempts: 1} })
+	entry.Retries = drawSome(t, 1, func() *wire.Retry { return &wire.Retry{Id: l.drawID(t), Step: drawStage(t), LostAttempts: 1} })
 	entry.Completions = drawSome(t, 4, func() *wire.Completion {
 		return &wire.Completion{Id: l.drawID(t), Outcome: wire.PackOutcome(drawOutcome(t)), Effects: drawEffects(t)}
 	})

@@ -14,9 +14,23 @@ type Unfinished struct {
 	// Checkpoint is nil or the last one, without its effects, which are in the feed.
 	Checkpoint  *wire.Checkpoint
 	HasIntent   bool
-	IntentStage uint32
+	IntentStep  uint32
+	IntentNonce uint64
 	// Retry is nil or the last one at the furthest stage, which is not before the checkpoint.
 	Retry *wire.Retry
+}
+
+// ListUnfinished returns the unfinished requests in the order of their IDs. They stay
+// encoded, so that a new leader can decode many on several goroutines.
+//
+// It waits for the writer, so the store then holds the outcome of every other request
+// that was applied before the call.
+func (l *Ledger) ListUnfinished() (requests []*wire.UnfinishedRequest, err error) {
+	err = l.read(func(e *engine) error {
+		e.inspectState(func(s *state) { requests = s.unfinished.saveRequests() })
+		return l.progress.getError()
+	})
+	return requests, err
 }
 
 // UnfinishedDecoder decodes requests into memory that it reuses.
@@ -28,7 +42,7 @@ type UnfinishedDecoder struct {
 
 // Decode returns messages that the next call overwrites.
 func (d *UnfinishedDecoder) Decode(saved *wire.UnfinishedRequest) (decoded Unfinished, err error) {
-	decoded = Unfinished{HasIntent: saved.HasIntent, IntentStage: saved.IntentStage, Retry: saved.Retry}
+	decoded = Unfinished{HasIntent: saved.HasIntent, IntentStep: saved.IntentStep, IntentNonce: saved.IntentNonce, Retry: saved.Retry}
 	decoded.Accept, err = d.accept.Decode(saved.Accept)
 	if saved.Checkpoint != nil {
 		d.checkpointID = pb.RequestID{}

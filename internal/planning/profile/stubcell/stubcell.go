@@ -60,6 +60,11 @@ func Start(workerDirectory string, memberCount int, logger *slog.Logger) (*Cell,
 	return cell, nil
 }
 
+// GetAddress returns the address of one member.
+func (cell *Cell) GetAddress(memberIndex int) string {
+	return cell.members[memberIndex].Addr().String()
+}
+
 // AcceptWorker waits for a worker's hello at one member, which stops listening
 // if ctx ends first.
 func (cell *Cell) AcceptWorker(ctx context.Context, memberIndex int) (*transport.Link, *wire.WorkerHello, error) {
@@ -77,12 +82,12 @@ func (cell *Cell) AcceptWorker(ctx context.Context, memberIndex int) (*transport
 	return link, message.Hello, nil
 }
 
-// LeadWorker announces term, and waits until the worker has joined it.
-func LeadWorker(link *transport.Link, term uint64) error {
+// ClaimWorker claims the worker's stage with epoch, and waits until the worker has joined.
+func ClaimWorker(link *transport.Link, epoch uint64) error {
 	var message wire.FromWorker
-	err := errors.Join(link.Write(&wire.ToWorker{Leadership: &wire.Leadership{Term: term, Leading: true}}), link.Receive(&message))
-	if err == nil && message.ReadyTerm != term {
-		return fmt.Errorf("the worker joined term %d, expected %d", message.ReadyTerm, term)
+	err := errors.Join(link.Write(&wire.ToWorker{Claim: &wire.Claim{Epoch: epoch, IsActive: true}}), link.Receive(&message))
+	if err == nil && message.ReadyEpoch != epoch {
+		return fmt.Errorf("the worker joined epoch %d, expected %d", message.ReadyEpoch, epoch)
 	}
 	return err
 }

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/node/dispatcher"
+	"example.com/vireo/internal/planning/baseline"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/sys/goruntime"
+)
+
+// A dispatcher has one busy thread for its core, and others for its links.
+const (
+	dispatcherThreads   = 4
+	dispatcherHeapBytes = 512 << 20
+)
+
+func newDispatcherCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "dispatcher --cluster-dir DIR --name NAME --advertise HOST:PORT",
+		Short: "Run an additional host for the stages' queues",
+		Long: `Run a host for the stages' queues. It is optional: log nodes dispatch the stages
+until such hosts join. Give each a machine, and run one for each stage and a spare.
+
+It has no data, and registers itself with the log nodes. SIGTERM moves its stages
+away before it stops.`,
+		Example: "  vireo dispatcher --cluster-dir /etc/vireo/dispatcher --name dispatcher-1 --advertise 10.0.0.7:7400",
+		Args:    cobra.NoArgs,
+	}
+	node, heap := addNodeFlags(command), addHeapFlag(command, "none")
+	address := command.Flags().String("advertise", "", "`address` at which workers and other nodes reach this one")
+	listenAddress := command.Flags().String("listen", "", "`address` to listen on (default: --advertise)")
+	requireFlags(command, "advertise")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if host, _, err := net.SplitHostPort(*address); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+			return fmt.Errorf("--advertise is %q, expected HOST:PORT with a host that other nodes can reach", *address)
+		}
+		ctx := command.Context()
+		return node.runNode(ctx, pki.RoleDispatcher, func(environment nodeEnvironment) error {
+			goruntime.Tune(dispatcherThreads, dispatcherHeapBytes)
+			heap.reserve(ctx)
+			mux, err := transport.Listen(cmp.Or(*listenAddress, transport.ChooseListenAddress(*address)), environment.Credentials, environment.Logger)
+			if err != nil {
+				return fmt.Errorf("--listen: %w", err)
+			}
+			defer mux.Close()
+			host := dispatcher.New(dispatcher.Options{
+				Name: environment.Name, Address: *address, IsDedicated: true, Cells: environment.Cells,
+				Mux: mux, Dialer: environment.Dialer, ParsePolicy: baseline.ParsePolicy, Logger: environment.Logger,
+			})
+			environment.Readiness.SetCheck(host.CheckReadiness)
+			environment.Logger.Info("the dispatcher is listening", "address", mux.Addr().String())
+			return runDispatcher(ctx, host)
+		})
+	}
+	return command
+}
+
+// runDispatcher keeps host running after ctx ends, until it has drained.
+func runDispatcher(ctx context.Context, host *dispatcher.Host) error {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		host.Leave(running)
+		host.Drain(running)
+		stop()
+	})()
+	if err := host.Run(running); running.Err() == nil {
+		return err
+	}
+	return nil
+}

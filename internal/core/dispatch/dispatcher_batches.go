@@ -1,0 +1,263 @@
+package dispatch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file takes a batch to its worker and back, and passes its items on.
+
+// batch is a scheduler's batch on its way to a worker and back.
+type batch struct {
+	id        uint64
+	session   *workerSession
+	scheduled *scheduler.Batch
+	isSent    bool
+	// sentCount is the number of items that the worker was sent. They are all of them,
+	// unless verdicts is set.
+	sentCount int
+
+	// The remaining fields are for at_most_once stages. verdicts has an element per item.
+	nonce     uint64
+	verdicts  []verdict
+	expiresAt time.Duration
+}
+
+// isOmitted reports whether the worker was not sent the item at index.
+func (b *batch) isOmitted(index int) bool {
+	return b.verdicts != nil && b.verdicts[index] != verdictGranted
+}
+
+// startBatch reports whether the batch is still open.
+func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled *scheduler.Batch) bool {
+	d.lastBatchID++
+	session := scheduled.Worker.Owner.(*workerSession) // joinWorker sets every owner
+	started := &batch{id: d.lastBatchID, session: session, scheduled: scheduled}
+	scheduled.Owner, session.batches = started, append(session.batches, started)
+	if d.isAtMostOnce(stage) {
+		return d.requestIntents(now, started)
+	}
+	d.sendBatch(now, started)
+	return true
+}
+
+func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
+	stage := b.session.stage
+	message := wire.NewBatch(stage.epoch, b.id, toDuration(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
+	for index := range b.scheduled.Items {
+		if scheduled := &b.scheduled.Items[index]; !b.isOmitted(index) {
+			source := getItem(scheduled.Request).message
+			message.AddItem(source.Accept, source.Input, scheduled.Budget-scheduled.QueueTime, scheduled.Attempt)
+		}
+	}
+	message.Forwarding = d.prepareForwarding(now, b)
+	b.isSent, b.sentCount = true, len(message.Accepts)
+	d.pending.WorkerSends = append(d.pending.WorkerSends, WorkerSend{b.session.worker.link, &wire.ToWorker{Batch: message}, b.scheduled.Predicted})
+}
+
+// findForwardingTarget returns the placement of the stage that the workers of the unit
+// with id may send their outputs to, or nil. Around a stage with an external effect,
+// outputs go to the log first.
+func (d *Dispatcher) findForwardingTarget(id uint32) *wire.Placement {
+	index, found := d.table.FindUnit(id)
+	if !found || index+1 == len(d.table.Units) || needsCheckpoint(d.table.Units[index].Stage, d.table.Units[index+1].Stage) {
+		return nil
+	}
+	return d.placements.find(d.table.GetUnitID(index + 1))
+}
+
+// needsCheckpoint reports whether a request is logged between two stages. After an
+// at_most_once stage that closes its intent, so that a later loss resumes the request
+// instead of failing it.
+func needsCheckpoint(finished, next *pb.Stage) bool {
+	return next.GetEffect().IsExternal() || finished.GetEffect() == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
+}
+
+// prepareForwarding returns nil if the outputs of b should come back here.
+func (d *Dispatcher) prepareForwarding(now time.Duration, b *batch) *wire.Forwarding {
+	stage, items := b.session.stage, b.scheduled.Items
+	target := d.findForwardingTarget(stage.id)
+	if target == nil || target.Address == d.config.Address {
+		return nil
+	}
+	carriedBytes := 0
+	for index := range items {
+		carriedBytes += CountOutputBytes(getItem(items[index].Request).message)
+	}
+	if carriedBytes > wire.MaxForwardedBytes {
+		return nil
+	}
+	forwarding := &wire.Forwarding{
+		Stage: target.Stage, IsTransactional: stage.isTransactional, Items: make([]*wire.Item, len(items)), QueueUs: make([]uint32, len(items)),
+	}
+	states := make([]wire.Item, len(items))
+	for index := range items {
+		request, state := items[index].Request, &states[index]
+		copyWork(state, getItem(request).message, request.History)
+		state.Accept, state.Input, state.ResultSlackUs = nil, nil, (request.Deadline - now).Microseconds()
+		forwarding.Items[index], forwarding.QueueUs[index] = state, toMicroseconds(items[index].QueueTime)
+	}
+	return forwarding
+}
+
+// receiveForwarded takes the outputs of a worker of the previous stage. It drops any
+// that are not for the stage which that worker may send to.
+func (d *Dispatcher) receiveForwarded(now time.Duration, worker *workerLink, transfer *wire.Transfer) {
+	if !worker.isResolved {
+		return
+	}
+	if target := d.findForwardingTarget(worker.stageID); target != nil && target.Stage == transfer.Stage {
+		d.receivedAt = now
+		d.deliver(now, transfer.Stage, transfer.Items...)
+	}
+}
+
+// findBatch returns the sent batch with id, or nil.
+func (w *workerLink) findBatch(id uint64) *batch {
+	for _, session := range w.sessions {
+		for _, open := range session.batches {
+			if open.id == id && open.isSent {
+				return open
+			}
+		}
+	}
+	return nil
+}
+
+// close reports whether the batch was open.
+func (b *batch) close() bool {
+	session, isThis := b.session, func(other *batch) bool { return other == b }
+	if !slices.Contains(session.batches, b) {
+		return false
+	}
+	session.batches = slices.DeleteFunc(session.batches, isThis)
+	session.stage.awaitingIntent = slices.DeleteFunc(session.stage.awaitingIntent, isThis)
+	return true
+}
+
+func (d *Dispatcher) revokeBatch(now time.Duration, scheduled *scheduler.Batch) {
+	if revoked := scheduled.Owner.(*batch); revoked.isSent { // startBatch sets every owner
+		d.sendToWorker(revoked.session.worker, &wire.ToWorker{RevokeBatch: revoked.id})
+	} else {
+		d.withdrawBatch(now, revoked)
+	}
+}
+
+// withdrawBatch queues again the items of a batch that provably never started.
+func (d *Dispatcher) withdrawBatch(now time.Duration, b *batch) {
+	if b.close() {
+		d.revokeIntents(now, b, func(v verdict) bool { return v != verdictDenied })
+		b.session.stage.scheduler.ConfirmRevocation(now, b.scheduled)
+	}
+}
+
+func (d *Dispatcher) withdrawUnsentBatches(now time.Duration, session *workerSession) {
+	for _, open := range slices.Clone(session.batches) {
+		if !open.isSent {
+			d.withdrawBatch(now, open)
+		}
+	}
+}
+
+func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result *wire.BatchResult) {
+	b := worker.findBatch(result.Id)
+	if b == nil {
+		return
+	}
+	stage := b.session.stage
+	if !result.HasShape(b.sentCount, d.getUnit(stage).Count) {
+		d.pending.FaultyLinks = append(d.pending.FaultyLinks, worker.link)
+		return
+	}
+	b.close()
+	runTime := toDuration(result.RunUs)
+	costSample := max(runTime, 1)
+	if result.HasItemInDoubt() || b.sentCount < len(b.scheduled.Items) {
+		costSample = 0 // the handler did not finish the batch that was predicted
+	}
+	stage.scheduler.CompleteBatch(now, b.scheduled, costSample, toDuration(result.WaitUs))
+	timing, resultIndex := pb.StageTiming{RunUs: toMicroseconds(runTime), BatchSize: uint32(b.sentCount)}, -1
+	for index := range b.scheduled.Items {
+		if b.isOmitted(index) {
+			continue
+		}
+		resultIndex++
+		scheduled := &b.scheduled.Items[index]
+		switch visit, status := getItem(scheduled.Request), result.Statuses[resultIndex]; {
+		case scheduled.Superseded || visit.message == nil:
+		case status == wire.ItemStatus_ITEM_STATUS_FORWARDED:
+			stage.removeItem(visit)
+		case status == wire.ItemStatus_ITEM_STATUS_IN_DOUBT:
+			visit.lastError = result.GetItemError(resultIndex)
+			stage.scheduler.MarkInDoubt(now, scheduled.Request)
+		case status == wire.ItemStatus_ITEM_STATUS_RETRYABLE:
+			visit.lastError = result.GetItemError(resultIndex)
+			stage.scheduler.Retry(now, scheduled.Request)
+		default:
+			timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(scheduled.Budget), toMicroseconds(scheduled.QueueTime), uint32(scheduled.Attempt)
+			d.advance(now, stage, visit, result, resultIndex, &timing)
+		}
+	}
+}
+
+// copyWork makes target a work item like source, and returns it. The caller may modify
+// it and append to its slices.
+func copyWork(target, source *wire.Item, history scheduler.History) *wire.Item {
+	target.Cell, target.Term, target.Sequence, target.Base, target.Step = source.Cell, source.Term, source.Sequence, source.Base, source.Step
+	target.Input, target.Effects, target.Timings = source.Input, slices.Clip(source.Effects), slices.Clip(source.Timings)
+	target.Route, target.Accept, target.Stream, target.SizeBytes, target.Type = source.Route, source.Accept, source.Stream, source.SizeBytes, source.Type
+	target.DueClockUs, target.Retry = source.DueClockUs, source.Retry
+	writeHistory(target, history)
+	return target
+}
+
+// advance applies the item of result at index, which ends visit.
+func (d *Dispatcher) advance(now time.Duration, stage *hostedStage, visit *item, result *wire.BatchResult, index int, timing *pb.StageTiming) {
+	next := copyWork(&wire.Item{}, stage.removeItem(visit), visit.scheduled.History)
+	next.Failure = result.GetItemError(index)
+	if member := result.FindForbiddenEffect(index, stage.isTransactional); member >= 0 {
+		next.Failure = cmp.Or(next.Failure, &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
+			"stage %q returned an effect, but its effect mode is not transactional", d.table.GetStage(next.Route[member]).GetName())})
+	}
+	next.Advance(result, index, timing, stage.isTransactional)
+	switch {
+	case next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL || len(next.Route) == 0:
+		d.reportProgress(now, wire.ItemKind_ITEM_KIND_COMPLETION, next)
+	case needsCheckpoint(d.getUnit(stage).Stage, d.table.GetStage(next.Route[0])):
+		d.reportProgress(now, wire.ItemKind_ITEM_KIND_CHECKPOINT, next)
+	default:
+		d.deliver(now, next.Route[0], next)
+	}
+}
+
+// reportProgress turns progress, which has not been sent anywhere, into a report.
+func (d *Dispatcher) reportProgress(now time.Duration, kind wire.ItemKind, progress *wire.Item) {
+	progress.Kind, progress.Route, progress.Accept, progress.Retry = kind, nil, nil, nil
+	progress.Stream, progress.SizeBytes, progress.Type, progress.DueClockUs = 0, 0, "", 0
+	if progress.Failure != nil {
+		progress.Input = nil
+	}
+	d.getCell(progress.Cell).reports.add(now, progress)
+}
+
+// failItem ends a request that will not be attempted again.
+func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, visit *item, code string) {
+	if visit.message == nil {
+		return
+	}
+	cause := "its worker crashed, timed out or became unreachable"
+	if visit.lastError != nil {
+		cause = visit.lastError.Message
+	}
+	failed := copyWork(&wire.Item{}, stage.removeItem(visit), scheduler.History{})
+	failed.Failure = &pb.Error{Code: code, Message: fmt.Sprintf("stage %q: %s", d.getUnit(stage).Stage.Name, cause)}
+	attemptCount := max(visit.scheduled.LostAttempts, visit.scheduled.FailedAttempts)
+	failed.Timings = wire.AppendTiming(failed.Timings, &pb.StageTiming{Attempts: uint32(attemptCount)})
+	d.reportProgress(now, wire.ItemKind_ITEM_KIND_COMPLETION, failed)
+}

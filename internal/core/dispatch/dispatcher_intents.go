@@ -1,0 +1,107 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file holds a Dispatcher's side of the intents of at_most_once stages. A batch
+// is sent once, with only the items that their leaders have granted to its nonce. The
+// others are dropped, and their leaders send them again if no other copy runs.
+
+// intentTimeout bounds the time for which one cell holds up a batch and its worker.
+const intentTimeout = 500 * time.Millisecond
+
+type verdict uint8
+
+const (
+	verdictPending verdict = iota
+	verdictGranted
+	// verdictDenied means that the nonce has no intent for the item.
+	verdictDenied
+)
+
+// requestIntents reports whether the batch is still open.
+func (d *Dispatcher) requestIntents(now time.Duration, b *batch) bool {
+	d.lastNonce++
+	b.nonce, b.verdicts, b.expiresAt = d.lastNonce, make([]verdict, len(b.scheduled.Items)), now+intentTimeout
+	b.session.stage.awaitingIntent = append(b.session.stage.awaitingIntent, b)
+	for index := range b.scheduled.Items {
+		if message := getItem(b.scheduled.Items[index].Request).message; message != nil && d.getCell(message.Cell).isHeard(now) {
+			d.report(now, wire.ItemKind_ITEM_KIND_INTENT, message).Nonce = b.nonce
+		} else {
+			b.verdicts[index] = verdictDenied
+		}
+	}
+	return slices.Contains(b.verdicts, verdictPending) || d.releaseBatch(now, b)
+}
+
+func (d *Dispatcher) handleVerdicts(now time.Duration, cell *cellSession, verdicts []*wire.IntentVerdict) {
+	if len(verdicts) == 0 {
+		return
+	}
+	for _, stage := range d.stages {
+		for _, b := range slices.Clone(stage.awaitingIntent) {
+			for _, received := range verdicts {
+				if received.Nonce == b.nonce {
+					b.recordVerdict(cell.index, received)
+				}
+			}
+		}
+		d.releaseBatches(now, stage)
+	}
+}
+
+func (b *batch) recordVerdict(cell uint32, received *wire.IntentVerdict) {
+	for index := range b.scheduled.Items {
+		message := getItem(b.scheduled.Items[index].Request).message
+		if message == nil || message.Cell != cell || getRequestID(message) != (RequestID{received.Term, received.Sequence}) || b.verdicts[index] != verdictPending {
+			continue
+		}
+		if b.verdicts[index] = verdictDenied; received.IsGranted {
+			b.verdicts[index] = verdictGranted
+		}
+	}
+}
+
+// releaseBatches releases the batches that have all their verdicts or have expired. A
+// worker runs its batches in the order of their dispatch, so they are released in that order.
+func (d *Dispatcher) releaseBatches(now time.Duration, stage *hostedStage) {
+	for _, b := range slices.Clone(stage.awaitingIntent) {
+		isFirst := slices.IndexFunc(b.session.batches, func(other *batch) bool { return !other.isSent }) == slices.Index(b.session.batches, b)
+		if isFirst && (now >= b.expiresAt || !slices.Contains(b.verdicts, verdictPending)) {
+			d.releaseBatch(now, b)
+		}
+	}
+}
+
+// releaseBatch sends the granted items, and reports whether there were any.
+func (d *Dispatcher) releaseBatch(now time.Duration, b *batch) bool {
+	stage := b.session.stage
+	d.revokeIntents(now, b, func(v verdict) bool { return v == verdictPending })
+	for index := range b.scheduled.Items {
+		if visit := getItem(b.scheduled.Items[index].Request); b.verdicts[index] != verdictGranted || visit.message == nil {
+			b.verdicts[index] = verdictDenied
+			stage.removeItem(visit)
+		}
+	}
+	if !slices.Contains(b.verdicts, verdictGranted) {
+		b.close()
+		stage.scheduler.CompleteBatch(now, b.scheduled, 0, 0)
+		return false
+	}
+	stage.awaitingIntent = slices.DeleteFunc(stage.awaitingIntent, func(other *batch) bool { return other == b })
+	d.sendBatch(now, b)
+	return true
+}
+
+// revokeIntents tells the leaders that the matching items of b will not run under its nonce.
+func (d *Dispatcher) revokeIntents(now time.Duration, b *batch, matches func(verdict) bool) {
+	for index, itemVerdict := range b.verdicts {
+		if message := getItem(b.scheduled.Items[index].Request).message; message != nil && matches(itemVerdict) {
+			d.report(now, wire.ItemKind_ITEM_KIND_REVOCATION, message).Nonce = b.nonce
+		}
+	}
+}

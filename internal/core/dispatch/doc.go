@@ -1,0 +1,88 @@
+// Package dispatch moves requests along their routes. It has two pure state
+// machines, which the nodes and the simulators both run: messages and the time go
+// in, and TakeOutput returns the messages to send and the records to log.
+//
+//   - A Leader serves one term of one cell. It decides what is logged for each
+//     request, sends requests to dispatchers from their last checkpoint, finds the
+//     ones that were lost, and issues credit. The leader of the lowest cell is also
+//     the coordinator: it places the stages on hosts and plans their budgets.
+//   - A Dispatcher is one host. For each stage that is placed on it, it queues the
+//     requests of all cells, runs them on the stage's workers, and passes them on.
+//
+// A Dispatcher holds nothing that cannot be recomputed, and may drop or duplicate
+// any item. Two of them may dispatch one stage at the same time. Safety rests on the
+// Leader alone:
+//   - A report counts only if its base is the request's current checkpoint, so a
+//     request's effects and its result come from one execution.
+//   - A request reaches a stage with an external effect only from a checkpoint, or
+//     an accept, that has committed.
+//   - An at_most_once stage runs a request only under a committed intent. A request
+//     has one open intent at most, which only its nonce revokes, and is not sent
+//     again while it has one.
+//   - A report is acknowledged only after the records that it caused, and all earlier
+//     ones, have committed. Until then its dispatcher repeats it to each new leader.
+//
+// Progress rests on the Leader too: it takes inventories of what the dispatchers
+// hold, and sends again what none of them has.
+package dispatch
+
+import (
+	"math"
+	"time"
+
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// Never is the wake time of a state machine without a pending timer.
+const Never = scheduler.Never
+
+// LinkID names a connection that delivers messages in order. The caller chooses it.
+// It is never 0 and never recurs.
+type LinkID uint64
+
+// Send is a message for a leader or a dispatcher. Neither side modifies it afterwards.
+type Send struct {
+	Link    LinkID
+	Message *wire.DispatchMessage
+}
+
+// RequestID identifies a request within its cell.
+type RequestID struct{ Term, Sequence uint64 }
+
+func getRequestID(item *wire.Item) RequestID { return RequestID{item.Term, item.Sequence} }
+
+func toDuration(microseconds int64) time.Duration {
+	return time.Duration(microseconds) * time.Microsecond
+}
+
+func toMicroseconds(duration time.Duration) uint32 {
+	return uint32(min(max(duration.Microseconds(), 0), math.MaxUint32))
+}
+
+func readHistory(item *wire.Item) scheduler.History {
+	return scheduler.History{
+		TotalTime: toDuration(item.TotalTimeUs), EarlierWait: toDuration(item.EarlierWaitUs),
+		PlannedSlack: toDuration(item.PlannedSlackUs), ResultSlack: toDuration(item.ResultSlackUs),
+	}
+}
+
+func writeHistory(item *wire.Item, history scheduler.History) {
+	item.TotalTimeUs, item.EarlierWaitUs = history.TotalTime.Microseconds(), history.EarlierWait.Microseconds()
+	item.PlannedSlackUs, item.ResultSlackUs = history.PlannedSlack.Microseconds(), history.ResultSlack.Microseconds()
+}
+
+// CountOutputBytes returns the size of what stages have added to item.
+func CountOutputBytes(item *wire.Item) int {
+	sizeBytes := len(item.Input) + len(item.Failure.GetMessage())
+	for _, effect := range item.Effects {
+		sizeBytes += len(effect.Data)
+	}
+	return sizeBytes
+}
+
+// truncate empties values without keeping their targets alive.
+func truncate[T any](values []T) []T {
+	clear(values)
+	return values[:0]
+}

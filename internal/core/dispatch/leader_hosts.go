@@ -1,0 +1,206 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file holds a Leader's side of its links to the hosts of dispatchers.
+
+const (
+	// A host is probed at every tick, or once per idleProbeInterval while it has no stage.
+	idleProbeInterval = 4 * scheduler.ExchangeInterval
+	// maxUnansweredProbes make a host silent. Probes are counted, not time, so that a
+	// leader that has stalled does not blame the hosts.
+	maxUnansweredProbes = 6
+	// A round trip counts as at most maxRoundTripSample, so that one pause does not look
+	// like a slow machine. Their mean follows with roundTripTimeConstant.
+	maxRoundTripSample    = 20 * time.Millisecond
+	roundTripTimeConstant = 400 * time.Millisecond
+)
+
+type inventoryState uint8
+
+const (
+	inventoryAnswered inventoryState = iota
+	inventoryDue
+	inventoryRequested
+)
+
+// host is a process that can dispatch stages, as one Leader sees it.
+type host struct {
+	*wire.HostHello
+	link LinkID
+	// status is the last answer, from answeredAt, or nil.
+	status               *wire.HostStatus
+	probedAt, answeredAt time.Duration
+	unansweredProbes     int
+	isSilent             bool
+
+	roundTrip, minRoundTrip time.Duration
+	sampleCount             int
+	rating                  hostRating
+
+	// chainVersion and placements are the last that the host was sent.
+	chainVersion uint64
+	placements   placements
+	// committedSequence is the next acknowledgement of the host's reports, or 0.
+	committedSequence uint64
+	verdicts          []*wire.IntentVerdict
+	inventoryState    inventoryState
+}
+
+// isResponsive accepts a nil host.
+func (h *host) isResponsive() bool { return h != nil && h.status != nil && !h.isSilent }
+
+// countLinkedWorkers accepts a nil host.
+func (h *host) countLinkedWorkers(stage uint32) uint32 {
+	if h != nil {
+		for _, report := range h.status.GetStages() {
+			if report.Stage == stage {
+				return report.LinkedWorkers
+			}
+		}
+	}
+	return 0
+}
+
+func (l *Leader) findHostByLink(link LinkID) *host {
+	for _, h := range l.hosts {
+		if h.link == link {
+			return h
+		}
+	}
+	return nil
+}
+
+func (l *Leader) findHost(address string) *host {
+	for _, h := range l.hosts {
+		if h.Address == address {
+			return h
+		}
+	}
+	return nil
+}
+
+// addHost replaces an earlier link of the same host, which is dead but may not have closed yet.
+func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) {
+	if previous := l.findHost(hello.Address); previous != nil {
+		l.CloseLink(now, previous.link)
+	}
+	added := &host{HostHello: hello, link: link, probedAt: -Never, minRoundTrip: maxRoundTripSample}
+	l.hosts = append(l.hosts, added)
+	l.probeHost(now, added, nil)
+	l.redirectOutboxes(now)
+}
+
+// CloseLink reports the end of a host's link.
+func (l *Leader) CloseLink(now time.Duration, link LinkID) {
+	if l.findHostByLink(link) == nil {
+		return
+	}
+	l.hosts = slices.DeleteFunc(l.hosts, func(h *host) bool { return h.link == link })
+	for _, box := range l.outboxes {
+		box.closeLink(link)
+	}
+	l.restartInventory(now)
+	l.tickAt = now
+}
+
+func (l *Leader) mergePlacements(now time.Duration, received []*wire.Placement) {
+	if l.placements.merge(received) {
+		l.redirectOutboxes(now)
+	}
+}
+
+func (l *Leader) redirectOutboxes(now time.Duration) {
+	for _, box := range l.outboxes {
+		var link LinkID
+		if h := l.findHost(l.placements.find(box.stage).GetAddress()); h != nil {
+			link = h.link
+		}
+		box.redirect(now, link)
+	}
+}
+
+// IsCoordinator reports whether no host hears the leader of a lower cell.
+func (l *Leader) IsCoordinator() bool {
+	return slices.ContainsFunc(l.hosts, (*host).isResponsive) &&
+		!slices.ContainsFunc(l.hosts, func(h *host) bool { return h.isResponsive() && int(h.status.LowestCell) < l.config.Cell })
+}
+
+func (l *Leader) detectSilentHosts(now time.Duration) {
+	for _, h := range l.hosts {
+		if !h.isSilent && h.unansweredProbes >= maxUnansweredProbes {
+			h.isSilent = true
+			l.restartInventory(now)
+		}
+	}
+}
+
+// probeHost sends a probe unless the host is idle and has had one lately. plan may be nil.
+func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
+	hasNewPlacements := !slices.Equal(h.placements, l.placements)
+	isBusy := l.placements.countStages(h.Address) > 0 || h.unansweredProbes > 0 || h.committedSequence != 0 || h.inventoryState == inventoryDue
+	if !isBusy && !hasNewPlacements && now < h.probedAt+idleProbeInterval {
+		return
+	}
+	probe := &wire.Probe{
+		Cell: uint32(l.config.Cell), LeaderName: l.config.Name, ClockUs: (now + l.config.ClockOffset).Microseconds(),
+		MeanRoundTripUs: h.roundTrip.Microseconds(),
+	}
+	message := &wire.DispatchMessage{Probe: probe}
+	if !h.isSilent {
+		probe.Plan = plan
+	}
+	if h.sampleCount > 0 {
+		probe.MinRoundTripUs = h.minRoundTrip.Microseconds()
+	}
+	// A host drops the probes of a leader that it takes to be deposed, so what it must
+	// have is repeated until it answers.
+	if h.chainVersion != l.table.Chain.Version || h.status == nil {
+		probe.Chain, h.chainVersion = l.encodedChain, l.table.Chain.Version
+	}
+	if hasNewPlacements || h.unansweredProbes > 0 {
+		message.Placements, h.placements = l.placements, l.placements
+	}
+	if h.inventoryState == inventoryDue {
+		probe.InventoryRound, h.inventoryState = l.inventory.round, inventoryRequested
+	}
+	if h.committedSequence != 0 {
+		message.Acknowledgements, h.committedSequence = []*wire.Acknowledgement{{Sequence: h.committedSequence}}, 0
+	}
+	h.probedAt = now
+	h.unansweredProbes++
+	l.send(h, message)
+}
+
+func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatus) {
+	h.observeRoundTrip(now, now+l.config.ClockOffset-toDuration(status.ClockUs))
+	h.status, h.answeredAt, h.unansweredProbes, h.isSilent = status, now, 0, false
+	for _, report := range status.Stages {
+		summary := new(scheduler.Summary)
+		if len(report.Summary) > 0 && l.placements.find(report.Stage).GetAddress() == h.Address && summary.UnmarshalBinary(report.Summary) == nil {
+			l.planner.ObserveSummary(now, summary)
+		}
+	}
+	for _, event := range status.Events {
+		l.pending.Events = append(l.pending.Events, Event{pb.EventKind(event.Kind), event.Message})
+	}
+	if status.Inventory != nil {
+		l.handleInventory(now, h, status.Inventory)
+	}
+}
+
+func (h *host) observeRoundTrip(now, roundTrip time.Duration) {
+	const maxWeight = 0.15
+	roundTrip = min(max(roundTrip, 0), maxRoundTripSample)
+	h.sampleCount++
+	weight := max(min(float64(now-h.answeredAt)/float64(roundTripTimeConstant), maxWeight), 1/float64(h.sampleCount))
+	h.roundTrip += time.Duration(weight * float64(roundTrip-h.roundTrip))
+	h.minRoundTrip = min(h.minRoundTrip, roundTrip)
+}

@@ -1,0 +1,115 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// A timeout cannot tell a request that waits in a backlog from one that was lost. So a
+// Leader asks every host what it holds, and sends again what none of them lists.
+
+const (
+	// An inventory follows every event that can lose items. inventoryInterval covers the
+	// others, such as a worker that dies with a transfer in its socket.
+	inventoryInterval = 500 * time.Millisecond
+	// inventoryTimePerRequest spaces the inventories of a long backlog, which take time.
+	inventoryTimePerRequest = 20 * time.Microsecond
+	// The hosts answer at different times, so an item in transit can escape one inventory.
+	// A request is lost once they have missed it for lossDelay. One with an intent cannot
+	// be sent again, so a paused host gets intentLossDelay to deliver its result.
+	lossDelay       = 40 * time.Millisecond
+	intentLossDelay = 2 * time.Second
+)
+
+type inventory struct {
+	// round is the number of the last inventory that began.
+	round  uint64
+	isOpen bool
+	// startAt is the earliest time for the next one.
+	startAt time.Duration
+}
+
+// restartInventory discards an open inventory, which may wait for a host that is gone.
+func (l *Leader) restartInventory(now time.Duration) {
+	l.inventory.isOpen, l.inventory.startAt = false, now
+	for _, h := range l.hosts {
+		h.inventoryState = inventoryAnswered
+	}
+}
+
+// beginInventory waits until every stage has a host that answers. Before that, a request
+// that it finds to be lost could go nowhere.
+func (l *Leader) beginInventory(now time.Duration) {
+	if l.inventory.isOpen || now < l.inventory.startAt || len(l.requests) == 0 {
+		return
+	}
+	for index := range l.table.Units {
+		if !l.findHost(l.placements.find(l.table.GetUnitID(index)).GetAddress()).isResponsive() {
+			return
+		}
+	}
+	l.inventory.round++
+	l.inventory.isOpen = true
+	for _, h := range l.hosts {
+		if h.isResponsive() {
+			h.inventoryState = inventoryDue
+		}
+	}
+	for _, box := range l.outboxes {
+		for item := range box.listItems() {
+			l.markHeld(getRequestID(item), item.Base)
+		}
+	}
+}
+
+func (l *Leader) markHeld(id RequestID, base uint32) {
+	if r := l.requests[id]; r != nil && r.Step == base {
+		r.seenRound, r.missingAt = l.inventory.round, Never
+	}
+}
+
+func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventory) {
+	if held.Round != l.inventory.round || h.inventoryState != inventoryRequested {
+		return
+	}
+	h.inventoryState = inventoryAnswered
+	for index := range min(len(held.Terms), len(held.Sequences), len(held.Bases)) {
+		l.markHeld(RequestID{held.Terms[index], held.Sequences[index]}, held.Bases[index])
+	}
+	if !slices.ContainsFunc(l.hosts, func(other *host) bool { return other.inventoryState != inventoryAnswered }) {
+		l.finishInventory(now)
+	}
+}
+
+func (l *Leader) finishInventory(now time.Duration) {
+	spacing := time.Duration(len(l.requests)) * inventoryTimePerRequest
+	l.inventory.isOpen, l.inventory.startAt = false, now+max(inventoryInterval, spacing)
+	var lost []*Request
+	for _, r := range l.requests {
+		if r.state != stateDispatched || r.seenRound == l.inventory.round {
+			continue
+		}
+		delay := lossDelay
+		if r.HasIntent {
+			delay = intentLossDelay
+		}
+		if r.missingAt = min(r.missingAt, now); now >= r.missingAt+delay {
+			lost = append(lost, r)
+		} else {
+			l.inventory.startAt = min(l.inventory.startAt, max(r.missingAt+delay, now+spacing/4))
+		}
+	}
+	slices.SortFunc(lost, func(a, b *Request) int {
+		return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), cmp.Compare(a.ID.Sequence, b.ID.Sequence), cmp.Compare(a.ID.Term, b.ID.Term))
+	})
+	for _, r := range lost {
+		l.resend(now, r)
+	}
+	l.resentCount += uint64(len(lost))
+}
+
+// CountResentRequests returns how often this term has found a request to be lost.
+func (l *Leader) CountResentRequests() uint64 { return l.resentCount }

@@ -1,0 +1,241 @@
+package dispatch
+
+import (
+	"fmt"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file decides what a Leader logs for a request, and when it sends it to a stage.
+//
+// A request's state changes when a record is proposed, not when it commits. A term's
+// records commit in order or not at all, so a later record can rely on an earlier one.
+
+// Request is an unfinished request. The caller allocates it, usually inside its own
+// struct, and sets the fields up to Deadline. None of those is modified afterwards.
+type Request struct {
+	Owner any
+	ID    RequestID
+	// Accept is the encoded wire.Accept, for the workers.
+	Accept       []byte
+	Route        []uint32
+	Stream       int
+	SizeBytes    int64
+	Type         string
+	PayloadBytes int
+	// Deadline is the time by which the outcome should commit.
+	Deadline time.Duration
+
+	LoggedState
+	state     requestState
+	totalTime time.Duration
+	ticket    admission.Ticket
+	// isContended means that a copy was dropped because another had the intent.
+	isContended bool
+	// seenRound is the last inventory that listed the request or began before it was
+	// sent. Since missingAt, none has listed it.
+	seenRound uint64
+	missingAt time.Duration
+}
+
+// LoggedState is what the log holds of a request besides its accept.
+type LoggedState struct {
+	// Step, Input and Timings are those of the last checkpoint.
+	Step    uint32
+	Input   []byte
+	Timings []uint32
+	// Retry is nil, or the attempt counts at the furthest step that has any.
+	Retry       *wire.Retry
+	HasIntent   bool
+	IntentNonce uint64
+}
+
+type requestState uint8
+
+const (
+	// stateCommitting means that the request is sent once its accept or checkpoint has committed.
+	stateCommitting requestState = iota
+	stateDispatched
+	// stateEnded means that its outcome is proposed.
+	stateEnded
+)
+
+// RecordKind says what a Record logs.
+type RecordKind uint8
+
+// The kinds of record.
+const (
+	// RecordAccept logs Request.Accept.
+	RecordAccept RecordKind = iota
+	// RecordCheckpoint logs the step, input, effects and timings of Item.
+	RecordCheckpoint
+	// RecordCompletion logs the outcome and effects of Item.
+	RecordCompletion
+	// RecordRetry logs Item.Retry.
+	RecordRetry
+	// RecordIntent and RecordRevocation log the step and nonce of Item.
+	RecordIntent
+	RecordRevocation
+	// RecordBarrier logs nothing, and has no Request, but commits in order like the others.
+	RecordBarrier
+)
+
+// Record is a change on its way to the log. What it points to does not change, except
+// for the fields of Request from LoggedState on.
+type Record struct {
+	Kind    RecordKind
+	Request *Request
+	Item    *wire.Item
+
+	// link takes the answer to an intent, or the acknowledgement of sequence.
+	link     LinkID
+	sequence uint64
+}
+
+func (l *Leader) log(now time.Duration, record Record) {
+	if l.uncommittedCount++; l.uncommittedCount == 1 {
+		l.committedAt = now
+	}
+	l.pending.Records = append(l.pending.Records, record)
+}
+
+// Accept logs a new request. A first stage without an external effect starts at once.
+func (l *Leader) Accept(now time.Duration, r *Request) {
+	l.track(now, r)
+	l.planner.ObserveArrival(now, r.Stream, r.totalTime)
+	l.log(now, Record{Kind: RecordAccept, Request: r})
+	if !l.table.GetStage(r.Route[0]).GetEffect().IsExternal() {
+		l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
+	}
+}
+
+// Recover adds a request of an earlier term, with its LoggedState set. It is sent again
+// only if no dispatcher has it. Call it before any other method.
+func (l *Leader) Recover(now time.Duration, r *Request) {
+	l.track(now, r)
+	r.state, r.missingAt = stateDispatched, Never
+}
+
+func (l *Leader) track(now time.Duration, r *Request) {
+	l.requests[r.ID] = r
+	l.unfinishedBytes += int64(r.PayloadBytes + len(r.Input))
+	r.totalTime, r.ticket = r.Deadline-now, l.admission.Track(now, r.Stream, r.Deadline, r.PayloadBytes)
+}
+
+// dispatch sends r to the stage of its last checkpoint.
+func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.History) {
+	r.state, r.seenRound, r.missingAt, r.isContended = stateDispatched, l.inventory.round, Never, false
+	work := &wire.Item{
+		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: r.Step, Input: r.Input, Timings: r.Timings,
+		Route: r.Route[r.Step:], Accept: r.Accept, Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
+		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry,
+	}
+	writeHistory(work, history)
+	box, isNew := l.outboxes.get(work.Route[0])
+	if box.add(now, work); isNew {
+		l.redirectOutboxes(now)
+	}
+}
+
+// resend replaces a copy of r that was lost. If that copy had an intent, r fails instead.
+func (l *Leader) resend(now time.Duration, r *Request) {
+	if !r.HasIntent {
+		l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
+		return
+	}
+	l.complete(now, r, &wire.Item{Timings: r.Timings, Failure: &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
+		"the dispatcher of at_most_once stage %q was lost while the stage may have been running", l.table.GetStage(r.Route[r.Step]).GetName())}})
+}
+
+func (l *Leader) complete(now time.Duration, r *Request, outcome *wire.Item) {
+	r.state = stateEnded
+	l.log(now, Record{Kind: RecordCompletion, Request: r, Item: outcome})
+}
+
+func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
+	r := l.requests[getRequestID(report)]
+	isCurrent := r != nil && r.state == stateDispatched && report.Base == r.Step
+	switch {
+	case report.Kind == wire.ItemKind_ITEM_KIND_INTENT:
+		l.handleIntent(now, h, r, report, isCurrent)
+	case !isCurrent:
+	case report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION:
+		l.complete(now, r, report)
+	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
+		l.checkpoint(now, r, report)
+	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
+		r.Retry = mergeRetries(r.Retry, report.Retry)
+		l.log(now, Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: r.Retry}})
+	case report.Kind == wire.ItemKind_ITEM_KIND_REVOCATION && r.HasIntent && report.Nonce == r.IntentNonce:
+		r.HasIntent, r.IntentNonce = false, 0
+		if l.log(now, Record{Kind: RecordRevocation, Request: r, Item: report}); r.isContended {
+			l.resend(now, r)
+		}
+	}
+}
+
+func (l *Leader) checkpoint(now time.Duration, r *Request, report *wire.Item) {
+	l.unfinishedBytes += int64(len(report.Input) - len(r.Input))
+	retry := r.Retry
+	if retry.GetStep() < report.Step {
+		retry = nil
+	}
+	r.state, r.LoggedState = stateCommitting, LoggedState{Step: report.Step, Input: report.Input, Timings: report.Timings, Retry: retry}
+	l.log(now, Record{Kind: RecordCheckpoint, Request: r, Item: report})
+}
+
+// handleIntent grants a nonce again that it has granted before, since the first verdict
+// may have been lost with its term.
+func (l *Leader) handleIntent(now time.Duration, h *host, r *Request, report *wire.Item, isCurrent bool) {
+	if isCurrent && report.Step == r.Step && (!r.HasIntent || r.IntentNonce == report.Nonce) {
+		r.HasIntent, r.IntentNonce, r.missingAt = true, report.Nonce, Never
+		l.log(now, Record{Kind: RecordIntent, Request: r, Item: report, link: h.link})
+		return
+	}
+	if isCurrent {
+		r.isContended = true
+	}
+	h.verdicts = append(h.verdicts, &wire.IntentVerdict{Nonce: report.Nonce, Term: report.Term, Sequence: report.Sequence})
+}
+
+// CommitRecords does the work that waited for the oldest records to commit. After a
+// RecordCompletion the Leader no longer refers to its request.
+func (l *Leader) CommitRecords(now time.Duration, records []Record) {
+	l.uncommittedCount, l.committedAt = l.uncommittedCount-len(records), now
+	for index := range records {
+		switch record, r := &records[index], records[index].Request; record.Kind {
+		case RecordAccept:
+			// A request that started early may already wait for a later record.
+			if r.state == stateCommitting && r.Step == 0 {
+				l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
+			}
+		case RecordCheckpoint:
+			l.dispatch(now, r, readHistory(record.Item))
+		case RecordCompletion:
+			l.finish(now, r, record.Item)
+		case RecordIntent:
+			if h := l.findHostByLink(record.link); h != nil {
+				h.verdicts = append(h.verdicts, &wire.IntentVerdict{Nonce: record.Item.Nonce, Term: r.ID.Term, Sequence: r.ID.Sequence, IsGranted: true})
+			}
+		case RecordBarrier:
+			if h := l.findHostByLink(record.link); h != nil {
+				h.committedSequence = record.sequence
+			}
+		case RecordRetry, RecordRevocation:
+		}
+	}
+}
+
+func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
+	delete(l.requests, r.ID)
+	l.unfinishedBytes -= int64(r.PayloadBytes + len(r.Input))
+	r.LoggedState = LoggedState{} // its input keeps a whole message in memory
+	if history := readHistory(outcome); history != (scheduler.History{}) {
+		l.planner.ObserveOutcome(now, r.Stream, r.Deadline, history)
+	}
+	l.admission.Release(now, toDuration(wire.SumStageMicroseconds(outcome.Timings)), r.ticket)
+}

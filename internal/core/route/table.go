@@ -1,0 +1,53 @@
+package route
+
+import pb "example.com/vireo/api/vireov1"
+
+// Table resolves the stage IDs of records and messages for one version of a chain.
+// A stage's ID is its index in the chain that the cluster was created with, and a
+// unit's ID is that of its first stage. A Table is immutable.
+type Table struct {
+	// Chain has every stage, and Fused a stage for each of Units.
+	Chain, Fused *pb.Chain
+	Units        []Unit
+
+	unitIndexes []int
+	fullRoute   []uint32
+}
+
+// NewTable returns the table of chain, which must not be modified afterwards.
+func NewTable(chain *pb.Chain) *Table {
+	table := &Table{Chain: chain, Fused: FuseChain(chain), Units: ListUnits(chain)}
+	table.unitIndexes = IndexUnits(table.Units)
+	for id := range chain.GetStages() {
+		table.fullRoute = append(table.fullRoute, uint32(id))
+	}
+	return table
+}
+
+// GetStage returns nil if no stage has id.
+func (t *Table) GetStage(id uint32) *pb.Stage {
+	if int(id) >= len(t.Chain.GetStages()) {
+		return nil
+	}
+	return t.Chain.Stages[id]
+}
+
+// FindUnit returns the index in Units of the unit that has id.
+func (t *Table) FindUnit(id uint32) (index int, found bool) {
+	if int(id) >= len(t.unitIndexes) {
+		return 0, false
+	}
+	index = t.unitIndexes[id]
+	return index, t.GetUnitID(index) == id
+}
+
+// GetUnitID returns the ID of Units[index].
+func (t *Table) GetUnitID(index int) uint32 { return uint32(t.Units[index].First) }
+
+// ListMembers returns the stages of Units[index].
+func (t *Table) ListMembers(index int) []*pb.Stage {
+	return t.Chain.Stages[t.Units[index].First:][:t.Units[index].Count]
+}
+
+// GetRoute returns the IDs of the stages that a new request passes. The caller must not modify them.
+func (t *Table) GetRoute() []uint32 { return t.fullRoute }

@@ -1,0 +1,161 @@
+package dispatcher
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// maxEventsPerPass bounds the delay of a pass's decisions under load.
+const maxEventsPerPass = 32
+
+// event has link and one other field set, or only inspect, or nothing for a timer.
+type event struct {
+	link       dispatch.LinkID
+	message    *wire.DispatchMessage
+	fromWorker *wire.FromWorker
+	// peerAddress may accompany opened.
+	opened      *transport.Link
+	peerAddress string
+	isClosed    bool
+	inspect     func(time.Duration, *dispatch.Dispatcher)
+}
+
+// eventLoop gives events to the core one at a time.
+//
+// While the core is free, the goroutine that posts an event runs it and writes what
+// follows, since waking another thread would add to each of a request's twelve hops. Under
+// load, run takes over. The queue is bounded by its sources: a worker sends one result per
+// batch, and an outbox stops at its limit of unacknowledged bytes.
+type eventLoop struct {
+	mutex  sync.Mutex
+	queued []event
+	// isOwned means that one goroutine has the remaining fields.
+	isOwned bool
+	// backlog passes the ownership to run.
+	backlog chan struct{}
+
+	core      *dispatch.Dispatcher
+	peers     *transport.PeerSet
+	logger    *slog.Logger
+	links     map[dispatch.LinkID]*transport.Link
+	taken     []event
+	startTime time.Time
+	timer     *time.Timer
+	// timerAt is when timer fires, on the core's clock.
+	timerAt time.Duration
+}
+
+func newEventLoop(peers *transport.PeerSet, logger *slog.Logger, core *dispatch.Dispatcher) *eventLoop {
+	e := &eventLoop{
+		backlog: make(chan struct{}, 1), core: core, peers: peers, logger: logger, links: map[dispatch.LinkID]*transport.Link{},
+		startTime: time.Now(), timerAt: dispatch.Never,
+	}
+	e.timer = time.AfterFunc(dispatch.Never, func() { e.post(event{}) })
+	return e
+}
+
+func (e *eventLoop) post(posted event) {
+	e.mutex.Lock()
+	wasOwned := e.isOwned
+	if e.isOwned = true; wasOwned {
+		e.queued = append(e.queued, posted)
+	}
+	e.mutex.Unlock()
+	if wasOwned {
+		return
+	}
+	var buffer [8]*transport.Link
+	written := e.runPass([]event{posted}, buffer[:0], (*transport.Link).Queue)
+	if e.takeEvents() {
+		e.backlog <- struct{}{}
+	}
+	for _, link := range written {
+		link.TryFlush()
+	}
+}
+
+// takeEvents moves the queued events to taken. If there are none, it gives up the ownership.
+func (e *eventLoop) takeEvents() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	clear(e.taken)
+	e.taken, e.queued = e.queued, e.taken[:0]
+	e.isOwned = len(e.taken) > 0
+	return e.isOwned
+}
+
+// run leaves the writing to the links' goroutines, since the core is the bottleneck here.
+func (e *eventLoop) run(ctx context.Context) {
+	var written []*transport.Link
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.backlog:
+		}
+		for hasEvents := true; hasEvents; hasEvents = e.takeEvents() {
+			for start := 0; start < len(e.taken); start += maxEventsPerPass {
+				written = e.runPass(e.taken[start:min(start+maxEventsPerPass, len(e.taken))], written[:0], (*transport.Link).Send)
+			}
+		}
+	}
+}
+
+// runPass appends to written the links that it calls send for. It ignores the errors of
+// send: they close the link, which its reader reports.
+func (e *eventLoop) runPass(events []event, written []*transport.Link, send func(*transport.Link, transport.Message) error) []*transport.Link {
+	now := time.Since(e.startTime)
+	for index := range events {
+		e.handleEvent(now, &events[index])
+	}
+	output := e.core.TakeOutput(now)
+	for _, next := range output.WorkerSends {
+		if link := e.links[next.Link]; link != nil && send(link, next.Message) == nil {
+			written = append(written, link)
+		}
+	}
+	for _, next := range output.Sends {
+		if link := e.links[next.Link]; link != nil && send(link, next.Message) == nil {
+			written = append(written, link)
+		}
+	}
+	for _, id := range output.FaultyLinks {
+		if link := e.links[id]; link != nil {
+			e.logger.Error("closing the link of a worker whose result does not match its batch", "address", link.RemoteAddr().String())
+			_ = link.Close()
+		}
+	}
+	e.peers.SetAddresses(output.PeerAddresses)
+	// A timer that fires early costs one empty pass, which is cheaper than moving it every time.
+	if output.WakeAt < e.timerAt || e.timerAt <= now {
+		e.timerAt = output.WakeAt
+		e.timer.Reset(e.timerAt - now)
+	}
+	return written
+}
+
+func (e *eventLoop) handleEvent(now time.Duration, next *event) {
+	switch {
+	case next.fromWorker != nil:
+		e.core.HandleWorkerMessage(now, next.link, next.fromWorker)
+	case next.message != nil:
+		e.core.HandleMessage(now, next.link, next.message)
+	case next.opened != nil:
+		if e.links[next.link] = next.opened; next.peerAddress != "" {
+			e.core.AddPeerLink(now, next.link, next.peerAddress)
+		}
+	case next.isClosed:
+		delete(e.links, next.link)
+		e.core.CloseLink(now, next.link)
+	case next.inspect != nil:
+		next.inspect(now, e.core)
+	default:
+		e.timerAt = dispatch.Never
+	}
+}

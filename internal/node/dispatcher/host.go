@@ -1,0 +1,168 @@
+// Package dispatcher runs a dispatch.Dispatcher on real links. Every log node has one,
+// and `vireo dispatcher` is one by itself. It has no disk and takes part in no election.
+package dispatcher
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	// leaveTimeout bounds the wait for the coordinator to move the stages away, and
+	// drainTimeout that for their batches. Only an at_most_once batch is awaited for long.
+	leaveTimeout = time.Second
+	drainTimeout = 15 * time.Second
+	pollInterval = 5 * time.Millisecond
+)
+
+// Options configures a Host.
+type Options struct {
+	// Address is where workers and other dispatchers reach Mux.
+	Name, Address string
+	// IsDedicated means that the process is not a log node.
+	IsDedicated bool
+	Cells       []config.Cell
+	Mux         *transport.Mux
+	Dialer      transport.Dialer
+	ParsePolicy scheduler.PolicyParser
+	Logger      *slog.Logger
+}
+
+// Host dispatches the stages that the coordinator places on it.
+type Host struct {
+	options    Options
+	loop       *eventLoop
+	peers      *transport.PeerSet
+	lastLinkID atomic.Uint64
+}
+
+// New returns a host that connects once Run is called.
+func New(options Options) *Host {
+	h := &Host{options: options}
+	h.peers = transport.NewPeerSet(options.Dialer, transport.ChannelTransfer, nil, h.servePeer, options.Logger)
+	h.loop = newEventLoop(h.peers, options.Logger, dispatch.NewDispatcher(dispatch.DispatcherConfig{
+		Name: options.Name, Address: options.Address, ParsePolicy: options.ParsePolicy, FirstNonce: rand.Uint64()>>1 + 1,
+	}))
+	return h
+}
+
+// Run serves until ctx ends or the listener fails.
+func (h *Host) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { h.loop.run(ctx); return nil })
+	tasks.Go(func() error { h.peers.Run(ctx); return nil })
+	tasks.Go(func() error { return h.options.Mux.ServeLinks(ctx, transport.ChannelWorker, h.serveWorker) })
+	tasks.Go(func() error {
+		return h.options.Mux.ServeLinks(ctx, transport.ChannelTransfer, func(link *transport.Link) error { return h.servePeer(ctx, "", link) })
+	})
+	for _, cell := range h.options.Cells {
+		var members *transport.PeerSet
+		members = transport.NewPeerSet(h.options.Dialer, transport.ChannelDispatch, cell.ListAddresses(),
+			func(_ context.Context, _ string, link *transport.Link) error { return h.serveLogNode(members, link) }, h.options.Logger)
+		tasks.Go(func() error { members.Run(ctx); return nil })
+	}
+	return tasks.Wait()
+}
+
+// Leave returns once the host's stages have moved, as far as they can.
+func (h *Host) Leave(ctx context.Context) {
+	h.waitUntil(ctx, leaveTimeout, func(now time.Duration, core *dispatch.Dispatcher) bool {
+		core.Leave(now)
+		return !core.CanMoveStage()
+	})
+}
+
+// Drain returns once the stages that have moved have finished their batches, and other
+// nodes have the results. Call it after Leave.
+func (h *Host) Drain(ctx context.Context) {
+	h.waitUntil(ctx, drainTimeout, func(now time.Duration, core *dispatch.Dispatcher) bool { return core.IsDrained(now) })
+}
+
+// CheckReadiness reports ready while the host hears the leader of some cell.
+func (h *Host) CheckReadiness() (state string, isReady bool) {
+	if !h.waitUntil(context.Background(), 10*pollInterval, func(now time.Duration, core *dispatch.Dispatcher) bool { return core.HasLeader(now) }) {
+		return "no_leader", false
+	}
+	return "serving", true
+}
+
+// waitUntil reports whether condition, which runs on the loop, held before the timeout.
+func (h *Host) waitUntil(ctx context.Context, timeout time.Duration, condition func(time.Duration, *dispatch.Dispatcher) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		result := make(chan bool, 1)
+		h.loop.post(event{inspect: func(now time.Duration, core *dispatch.Dispatcher) { result <- condition(now, core) }})
+		select {
+		case isMet := <-result:
+			if isMet {
+				return true
+			}
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// openLink registers link with the loop. peerAddress is set for a link that this host
+// dialled to another dispatcher. The caller calls the returned function when it closes.
+func (h *Host) openLink(link *transport.Link, peerAddress string) (id dispatch.LinkID, closeLink func()) {
+	id = dispatch.LinkID(h.lastLinkID.Add(1))
+	h.loop.post(event{link: id, opened: link, peerAddress: peerAddress})
+	return id, func() { h.loop.post(event{link: id, isClosed: true}) }
+}
+
+func (h *Host) serveWorker(link *transport.Link) error {
+	id, closeLink := h.openLink(link, "")
+	defer closeLink()
+	for {
+		message := &wire.FromWorker{}
+		if err := link.Receive(message); err != nil {
+			return err
+		}
+		h.loop.post(event{link: id, fromWorker: message})
+	}
+}
+
+func (h *Host) servePeer(_ context.Context, address string, link *transport.Link) error {
+	id, closeLink := h.openLink(link, address)
+	defer closeLink()
+	for {
+		message := &wire.DispatchMessage{}
+		if err := link.Receive(message); err != nil {
+			return err
+		}
+		h.loop.post(event{link: id, message: message})
+	}
+}
+
+// serveLogNode greets the node whenever it begins to lead.
+func (h *Host) serveLogNode(members *transport.PeerSet, link *transport.Link) error {
+	id, closeLink := h.openLink(link, "")
+	defer closeLink()
+	hello := &wire.HostHello{Name: h.options.Name, Address: h.options.Address, IsDedicated: h.options.IsDedicated}
+	for {
+		message := &wire.DispatchMessage{}
+		if err := link.Receive(message); err != nil {
+			return err
+		}
+		switch leadership := message.Leadership; {
+		case leadership == nil:
+			h.loop.post(event{link: id, message: message})
+		case leadership.Leading:
+			members.SetAddresses(leadership.MemberAddresses)
+			_ = link.Send(&wire.DispatchMessage{Term: leadership.Term, Hello: hello}) // an error closes the link
+		}
+	}
+}
