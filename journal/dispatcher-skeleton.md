@@ -38,7 +38,7 @@ Three turns each:
 
 Relaying did not carry the load, and the cells dropped up to a fifth of it. In the first run, before they could, the path grew to
 seconds in every variant, since one's backlog reached the next. The hops stayed short while the round trip between two dispatchers
-rose to as much as 356 ms. More connections did not help, so the limit seems to be that of a pair of machines, near 40 MB/s.
+rose to as much as 356 ms. That link carries 42 MB/s, and the slowest of five limits the whole path; see [one connection](#one-connection).
 
 Fewer bytes separate that limit from the cost of the design. Path p50/p99, two turns each, relayed with one write per 0.3 ms:
 
@@ -121,3 +121,49 @@ Rank correlation of each signal with the machine's mean hop in the next 2 s, in 
 
 Medians predicted no better than means. The heartbeats' round trip was about 4.5 ms even to idle machines, probably because one sender of two
 cores wrote all 28 at once; that weakens this signal.
+
+## One connection
+
+A leader replicates to each follower over one connection. A throwaway program sent a paced stream without TLS between nine pairs of machines of 3 to 6 cores,
+for 4 s per setting, once. The table counts the pairs whose median round trip stayed under 10 ms.
+
+| MB/s | 11 | 17 | 23 | 34 | 50 | 80 |
+| --- | --- | --- | --- | --- | --- | --- |
+| BBR | 9 | 9 | 8 | 8 | 5 | 4 |
+| cubic | | | 8 | 8 | 6 | 4 |
+| cubic, socket buffers of 4 MiB | | | | | 5 | 4 |
+| cubic, four connections | | | | | 8 | 6 |
+
+The limit depends on the hosts, from about 20 MB/s to over 80, and no socket option moves it. **Wrong guess:** since eight connections did not
+rescue relaying, the limit was taken for that of a pair of machines. Four connections do raise it, although not on every pair. Its cause was not found.
+
+## Cells
+
+The stand-in for a leader that no longer schedules was 16da6b6 with two nearly free stages, one `transactional` and one `idempotent`, and twelve
+workers. Five such cells ran at once, each with a gateway on its client's machine, for 10 s per run. Each figure is one run's median time to an accept.
+
+| requests/s in the cell | leader sends | log nodes of 2 cores | 3 cores | 4 cores |
+| --- | --- | --- | --- | --- |
+| 10,000 | 32 MB/s | 8.3, 8.4 | 7.4, 7.4, 8.4, 8.8 | 6.2, 6.7, 9.6, 10.0 |
+| **15,000** | 47 | 9.7, 15.2 | **6.8, 7.0, 9.7, 11.4** | 7.6, 8.3, 8.7, 20.5 |
+| 20,000 | 63 | 10.8, 12.5 | 8.1, 9.0, 9.2, 9.3 | 7.4, 7.8, 11.0, 18.7 |
+| 30,000 | 94 | 15.4 | 11.0, 15.1 | 8.4, 9.6 |
+
+A leader of 3 or 4 cores kept 1.6 to 2.3 busy at every rate, and a follower about 0.8. The host matters more than the rate or the size: the two slowest runs had
+0.7 and 0.4 cores of steal on their leader. Four cells keep each connection near the 17 MB/s that every pair carried.
+
+## Burning workers
+
+The reference at 2.8% of its rate on 30 pinned workers, with 16da6b6, alternating:
+
+| workers on a machine | measured over modelled time | worst stream on time |
+| --- | --- | --- |
+| **5 on 6 cores** | 1.016, 1.021, 1.018 | 98.1%, 98.6%, 96.5% |
+| 6 on 6 cores | 1.031, 1.040, 1.037 | 97.3%, 84.0%, 93.5% |
+| 2 on 2 and up to 4 on 4 cores | 1.041 | 91.7% |
+| 1 on 1 core | 1.063, 1.063 | 92.3%, 78.6% |
+
+## Layout
+
+These results suggest, within 80 cores: four cells of three log nodes with 3 cores each, ten dispatcher machines of 3 cores, and three gateways of 4 cores.
+At 60,000 requests/s each such gateway kept 1.7 cores busy.
