@@ -24,7 +24,7 @@ const (
 	feedReadAheadPages = 4
 )
 
-// Feed is the effect feed of one cell. It needs an admin token. Its methods
+// Feed is the effect feed of one cell, or one of its outcome feeds. Its methods
 // retry while the cell has no reachable leader, until their context ends, and
 // return other failures as gRPC status errors. It is safe for concurrent use.
 //
@@ -33,40 +33,47 @@ const (
 type Feed struct {
 	service pb.FeedClient
 	cell    uint32
+	stream  string
 }
 
-// Feed returns the effect feed of cell, which is in [0, CountCells()).
+// Feed returns the effect feed of cell, which is in [0, CountCells()). It needs an admin token.
 func (c *Client) Feed(cell int) Feed {
 	return Feed{service: pb.NewFeedClient(c.Conn()), cell: uint32(cell)}
+}
+
+// OutcomeFeed returns the outcomes of stream in cell, each as an Effect with a Completion. The
+// stream needs outcome_feed. A token for the stream may read it; sinks need an admin token.
+func (c *Client) OutcomeFeed(cell int, stream string) Feed {
+	return Feed{service: pb.NewFeedClient(c.Conn()), cell: uint32(cell), stream: stream}
 }
 
 // GetStatus returns the offsets that the feed holds and its sinks. The end
 // offset covers the effects of every outcome received before the call.
 func (f Feed) GetStatus(ctx context.Context) (*pb.FeedStatus, error) {
-	return callLeader(ctx, 0, f.service.GetFeedStatus, &pb.GetFeedStatusRequest{Cell: f.cell})
+	return callLeader(ctx, 0, f.service.GetFeedStatus, &pb.GetFeedStatusRequest{Cell: f.cell, Stream: f.stream})
 }
 
 // RegisterSink makes the cell keep every effect that the sink called name has
 // not acknowledged. It changes nothing if the sink exists.
 func (f Feed) RegisterSink(ctx context.Context, name string) (*pb.FeedStatus, error) {
-	return callLeader(ctx, 0, f.service.RegisterSink, &pb.RegisterSinkRequest{Cell: f.cell, Name: name})
+	return callLeader(ctx, 0, f.service.RegisterSink, &pb.RegisterSinkRequest{Cell: f.cell, Stream: f.stream, Name: name})
 }
 
 // AcknowledgeSink records that the sink has durably stored every effect before
 // offset. clusterID is that of the status that RegisterSink returned.
 func (f Feed) AcknowledgeSink(ctx context.Context, clusterID, name string, offset uint64) (*pb.FeedStatus, error) {
-	return callLeader(ctx, 0, f.service.AcknowledgeSink, &pb.AcknowledgeSinkRequest{Cell: f.cell, ClusterId: clusterID, Name: name, Offset: offset})
+	return callLeader(ctx, 0, f.service.AcknowledgeSink, &pb.AcknowledgeSinkRequest{Cell: f.cell, Stream: f.stream, ClusterId: clusterID, Name: name, Offset: offset})
 }
 
 // RemoveSink lets the cell delete the effects that only this sink was keeping.
 func (f Feed) RemoveSink(ctx context.Context, name string) (*pb.FeedStatus, error) {
-	return callLeader(ctx, 0, f.service.RemoveSink, &pb.RemoveSinkRequest{Cell: f.cell, Name: name})
+	return callLeader(ctx, 0, f.service.RemoveSink, &pb.RemoveSinkRequest{Cell: f.cell, Stream: f.stream, Name: name})
 }
 
 // ReadPage returns consecutive effects from offset. At the end of the feed it
 // waits up to wait for one, and may return none.
 func (f Feed) ReadPage(ctx context.Context, offset uint64, wait time.Duration) (*pb.ReadFeedResponse, error) {
-	return callLeader(ctx, wait, f.service.ReadFeed, &pb.ReadFeedRequest{Cell: f.cell, Offset: offset, WaitUs: wait.Microseconds()})
+	return callLeader(ctx, wait, f.service.ReadFeed, &pb.ReadFeedRequest{Cell: f.cell, Stream: f.stream, Offset: offset, WaitUs: wait.Microseconds()})
 }
 
 // ReadRange yields the effects with offsets in [start, end) in order, waiting

@@ -130,7 +130,7 @@ groups:
           runbook: docs/monitoring.md#vireocertificateexpiring
 
       - alert: VireoSinkFallingBehind
-        expr: max by (cell, sink) (min_over_time(vireo_sink_lag_effects[5m])) > 1e6
+        expr: max by (cell, stream, sink) (min_over_time(vireo_sink_lag_effects[5m])) > 1e6
         labels: {severity: ticket}
         annotations:
           summary: "Sink {{ $labels.sink }} is {{ $value | humanize }} effects behind in cell {{ $labels.cell }}"

@@ -256,8 +256,10 @@ type Stream struct {
 	// Requests per second over all cells; 0 means no cap.
 	MaxRate float64 `protobuf:"fixed64,5,opt,name=max_rate,json=maxRate,proto3" json:"max_rate,omitempty"`
 	// How long an outcome is retained, counted from the outcome.
-	RetentionUs   int64 `protobuf:"varint,6,opt,name=retention_us,json=retentionUs,proto3" json:"retention_us,omitempty"`
-	Paused        bool  `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	RetentionUs int64 `protobuf:"varint,6,opt,name=retention_us,json=retentionUs,proto3" json:"retention_us,omitempty"`
+	Paused      bool  `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	// Each cell appends the outcomes of this stream to a feed of their own.
+	OutcomeFeed   bool `protobuf:"varint,8,opt,name=outcome_feed,json=outcomeFeed,proto3" json:"outcome_feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,13 @@ func (x *Stream) GetRetentionUs() int64 {
 func (x *Stream) GetPaused() bool {
 	if x != nil {
 		return x.Paused
+	}
+	return false
+}
+
+func (x *Stream) GetOutcomeFeed() bool {
+	if x != nil {
+		return x.OutcomeFeed
 	}
 	return false
 }
@@ -428,7 +437,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\x04 \x01(\x03R\ttimeoutUs\x12!\n" +
 	"\fmax_attempts\x18\x05 \x01(\rR\vmaxAttempts\x12\x14\n" +
-	"\x05group\x18\x06 \x01(\tR\x05group\"\xe0\x01\n" +
+	"\x05group\x18\x06 \x01(\tR\x05group\"\x83\x02\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\x03R\n" +
@@ -437,7 +446,8 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\rreserved_rate\x18\x04 \x01(\x01R\freservedRate\x12\x19\n" +
 	"\bmax_rate\x18\x05 \x01(\x01R\amaxRate\x12!\n" +
 	"\fretention_us\x18\x06 \x01(\x03R\vretentionUs\x12\x16\n" +
-	"\x06paused\x18\a \x01(\bR\x06paused\"c\n" +
+	"\x06paused\x18\a \x01(\bR\x06paused\x12!\n" +
+	"\foutcome_feed\x18\b \x01(\bR\voutcomeFeed\"c\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x18\n" +

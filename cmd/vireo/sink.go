@@ -18,15 +18,18 @@ import (
 )
 
 func newSinkCommand() *cobra.Command {
-	command := newGroupCommand("sink", "Run, list and remove the consumers of the effect feed")
-	command.Long = command.Short + ".\nA cell keeps every effect that a registered sink has not acknowledged."
+	command := newGroupCommand("sink", "Run, list and remove the consumers of the effect and outcome feeds")
+	command.Long = command.Short + ".\nA cell keeps every record that a registered sink has not acknowledged."
 	connection := addClientFlags(command, true)
-	command.AddCommand(newSinkListCommand(connection), newSinkRemoveCommand(connection), newSinkPostgresCommand(connection))
+	command.AddCommand(newSinkListCommand(connection), newSinkRemoveCommand(connection), newSinkPostgresCommand(connection), newSinkWebhookCommand(connection))
 	return command
 }
 
-// visitFeeds calls visit with the feed of each cell and its status.
-func visitFeeds(ctx context.Context, connection *clientFlags, visit func(context.Context, client.Feed, *pb.FeedStatus) error) error {
+// feedVisitor gets an empty stream for the effect feed.
+type feedVisitor func(ctx context.Context, stream string, feed client.Feed, status *pb.FeedStatus) error
+
+// visitFeeds calls visit with each feed of each cell and its status.
+func visitFeeds(ctx context.Context, connection *clientFlags, visit feedVisitor) error {
 	cluster, err := connection.dial(ctx)
 	if err != nil {
 		return err
@@ -34,14 +37,18 @@ func visitFeeds(ctx context.Context, connection *clientFlags, visit func(context
 	defer cluster.Close()
 	var failures []error
 	for cell := range cluster.CountCells() {
-		cellContext, cancel := context.WithTimeout(ctx, statusTimeout)
-		status, err := cluster.Feed(cell).GetStatus(cellContext)
-		if err == nil {
-			err = visit(cellContext, cluster.Feed(cell), status)
-		}
-		cancel()
-		if err != nil {
-			failures = append(failures, fmt.Errorf("cell %d: %w", cell, err))
+		for streams := []string{""}; len(streams) > 0; streams = streams[1:] {
+			feedContext, cancel := context.WithTimeout(ctx, statusTimeout)
+			feed := cluster.OutcomeFeed(cell, streams[0])
+			status, err := feed.GetStatus(feedContext)
+			if err == nil {
+				streams = append(streams, status.OutcomeStreams...)
+				err = visit(feedContext, streams[0], feed, status)
+			}
+			cancel()
+			if err != nil {
+				failures = append(failures, fmt.Errorf("cell %d: %w", cell, err))
+			}
 		}
 	}
 	return errors.Join(failures...)
@@ -50,18 +57,18 @@ func visitFeeds(ctx context.Context, connection *clientFlags, visit func(context
 func newSinkListCommand(connection *clientFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:     "list",
-		Short:   "Show each cell's feed, and how many effects each sink is behind",
+		Short:   "Show each cell's feeds, and how many records each sink is behind",
 		Example: "  vireo sink list --cluster ./data",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			var rows strings.Builder
-			err := visitFeeds(command.Context(), connection, func(_ context.Context, _ client.Feed, status *pb.FeedStatus) error {
+			err := visitFeeds(command.Context(), connection, func(_ context.Context, stream string, _ client.Feed, status *pb.FeedStatus) error {
 				feedColumns := fmt.Sprintf("%d\t%d\t%d", status.Cell, status.StartOffset, status.EndOffset)
 				if len(status.Sinks) == 0 {
-					fmt.Fprintf(&rows, "%s\t(none)\t-\t-\n", feedColumns)
+					fmt.Fprintf(&rows, "%s\t(none)\t-\t-\t%s\n", feedColumns, describeFeed(stream))
 				}
 				for _, sink := range status.Sinks {
-					fmt.Fprintf(&rows, "%s\t%s\t%d\t%d\n", feedColumns, sink.Name, sink.Offset, status.EndOffset-sink.Offset)
+					fmt.Fprintf(&rows, "%s\t%s\t%d\t%d\t%s\n", feedColumns, sink.Name, sink.Offset, status.EndOffset-sink.Offset, describeFeed(stream))
 				}
 				return nil
 			})
@@ -69,14 +76,22 @@ func newSinkListCommand(connection *clientFlags) *cobra.Command {
 				return err
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			_, writeError := fmt.Fprint(table, "CELL\tFEED_START\tFEED_END\tSINK\tOFFSET\tLAG\n", rows.String())
+			_, writeError := fmt.Fprint(table, "CELL\tFEED_START\tFEED_END\tSINK\tOFFSET\tLAG\tFEED\n", rows.String())
 			return errors.Join(err, writeError, table.Flush())
 		},
 	}
 }
 
+func describeFeed(stream string) string {
+	if stream == "" {
+		return "effects"
+	}
+	return "outcomes of " + stream
+}
+
 func newSinkRemoveCommand(connection *clientFlags) *cobra.Command {
-	return &cobra.Command{
+	var selectedStream string
+	command := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Unregister a sink in every cell",
 		Long: "Unregister a sink in every cell. Effects that are past their retention period and that\n" +
@@ -85,9 +100,9 @@ func newSinkRemoveCommand(connection *clientFlags) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			name, isFound := arguments[0], false
-			err := visitFeeds(command.Context(), connection, func(ctx context.Context, feed client.Feed, status *pb.FeedStatus) error {
+			err := visitFeeds(command.Context(), connection, func(ctx context.Context, stream string, feed client.Feed, status *pb.FeedStatus) error {
 				sink := status.FindSink(name)
-				if sink == nil {
+				if sink == nil || stream != selectedStream {
 					return nil
 				}
 				isFound = true
@@ -98,11 +113,13 @@ func newSinkRemoveCommand(connection *clientFlags) *cobra.Command {
 				return err
 			})
 			if err == nil && !isFound {
-				return fmt.Errorf("no cell has a sink named %q; see \"vireo sink list\"", name)
+				return fmt.Errorf("no cell has a sink named %q for the %s; see \"vireo sink list\" and --stream", name, describeFeed(selectedStream))
 			}
 			return err
 		},
 	}
+	command.Flags().StringVar(&selectedStream, "stream", "", "remove the sink from the outcome feed of this `stream` (default: from the effect feed)")
+	return command
 }
 
 func newSinkPostgresCommand(connection *clientFlags) *cobra.Command {

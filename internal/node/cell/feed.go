@@ -3,7 +3,9 @@ package cell
 import (
 	"context"
 	"errors"
+	"maps"
 	"regexp"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -22,7 +24,7 @@ const (
 
 var sinkNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
 
-// feedService serves pb.Feed to gateways, which have checked the admin token.
+// feedService serves pb.Feed to gateways, which have checked the token.
 type feedService struct {
 	pb.UnimplementedFeedServer
 	node *Node
@@ -35,35 +37,39 @@ func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest)
 	if l == nil {
 		return nil, status.Error(codes.Unavailable, errNotLeader.Error())
 	}
-	if request.Offset > store.GetFeedStatus().EndOffset {
+	clock := s.node.getTime() + l.clockOffset
+	if feed := store.GetFeedStatus(request.Stream); !feed.Exists || request.Offset > feed.EndOffset {
 		// A newer leader may have served the offset. Only a commit rules that out.
-		if _, err := s.commitChanges(ctx); err != nil {
+		if _, err := s.commitChanges(ctx, request.Stream); err != nil {
 			return nil, err
 		}
 	}
-	if request.Offset == store.GetFeedStatus().EndOffset {
+	if request.Offset == store.GetFeedStatus(request.Stream).EndOffset {
 		waitContext, cancel := context.WithTimeout(ctx, toDuration(min(request.WaitUs, maxFeedWait.Microseconds())))
 		defer cancel()
 		defer context.AfterFunc(l.ctx, cancel)()
 		// A timeout gives an empty page, and ReadFeed reports a storage error.
-		_ = store.WaitForEffect(waitContext, request.Offset)
+		_ = store.WaitForEffect(waitContext, request.Stream, request.Offset)
 	}
-	effects, err := store.ReadFeed(request.Offset, feedPageBytes)
+	effects, err := store.ReadFeed(request.Stream, request.Offset, feedPageBytes)
 	if errors.Is(err, ledger.ErrOffsetOutOfRange) {
 		return nil, status.Error(codes.OutOfRange, err.Error())
 	} else if err != nil {
 		s.node.stop(err)
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return &pb.ReadFeedResponse{Effects: effects, EndOffset: store.GetFeedStatus().EndOffset, ClusterId: s.node.identity.ClusterID}, nil
+	return &pb.ReadFeedResponse{
+		Effects: effects, EndOffset: store.GetFeedStatus(request.Stream).EndOffset, ClusterId: s.node.identity.ClusterID,
+		ClockUs: clock.Microseconds(), Term: l.term,
+	}, nil
 }
 
-func (s *feedService) GetFeedStatus(ctx context.Context, _ *pb.GetFeedStatusRequest) (*pb.FeedStatus, error) {
-	return s.commitChanges(ctx)
+func (s *feedService) GetFeedStatus(ctx context.Context, request *pb.GetFeedStatusRequest) (*pb.FeedStatus, error) {
+	return s.commitChanges(ctx, request.Stream)
 }
 
 func (s *feedService) RegisterSink(ctx context.Context, request *pb.RegisterSinkRequest) (*pb.FeedStatus, error) {
-	feed, err := s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_REGISTER, Name: request.Name})
+	feed, err := s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_REGISTER, Stream: request.Stream, Name: request.Name})
 	if err == nil && feed.FindSink(request.Name) == nil {
 		return nil, status.Errorf(codes.ResourceExhausted, "cell %d has %d sinks and the limit is %d", feed.Cell, len(feed.Sinks), ledger.MaxSinkCount)
 	}
@@ -74,7 +80,7 @@ func (s *feedService) AcknowledgeSink(ctx context.Context, request *pb.Acknowled
 	if clusterID := s.node.identity.ClusterID; request.ClusterId != clusterID {
 		return nil, status.Errorf(codes.FailedPrecondition, "cluster_id is %q, but this cluster is %q", request.ClusterId, clusterID)
 	}
-	feed, err := s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_ACKNOWLEDGE, Name: request.Name, Offset: request.Offset})
+	feed, err := s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_ACKNOWLEDGE, Stream: request.Stream, Name: request.Name, Offset: request.Offset})
 	if err != nil {
 		return nil, err
 	}
@@ -89,19 +95,19 @@ func (s *feedService) AcknowledgeSink(ctx context.Context, request *pb.Acknowled
 }
 
 func (s *feedService) RemoveSink(ctx context.Context, request *pb.RemoveSinkRequest) (*pb.FeedStatus, error) {
-	return s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_REMOVE, Name: request.Name})
+	return s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_REMOVE, Stream: request.Stream, Name: request.Name})
 }
 
 func (s *feedService) changeSink(ctx context.Context, change *wire.SinkChange) (*pb.FeedStatus, error) {
 	if !sinkNamePattern.MatchString(change.Name) {
 		return nil, status.Errorf(codes.InvalidArgument, "sink name %.80q must have 1 to 64 ASCII letters, digits, '.', '_' or '-'", change.Name)
 	}
-	return s.commitChanges(ctx, change)
+	return s.commitChanges(ctx, change.Stream, change)
 }
 
-// commitChanges returns the status after an entry with changes has committed.
+// commitChanges returns the status of stream's feed after an entry with changes has committed.
 // Without changes it is a linearizable read.
-func (s *feedService) commitChanges(ctx context.Context, changes ...*wire.SinkChange) (*pb.FeedStatus, error) {
+func (s *feedService) commitChanges(ctx context.Context, stream string, changes ...*wire.SinkChange) (*pb.FeedStatus, error) {
 	index, err := callLeader(ctx, s.node, func(l *leader, finish func(uint64, error)) {
 		entry := l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) })
 		entry.SinkChanges = append(entry.SinkChanges, changes...)
@@ -112,9 +118,16 @@ func (s *feedService) commitChanges(ctx context.Context, changes ...*wire.SinkCh
 	if err := s.node.ledger.WaitUntilStored(ctx, index); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	id, feed := s.node.identity, s.node.ledger.GetFeedStatus()
+	id, feed := s.node.identity, s.node.ledger.GetFeedStatus(stream)
+	if !feed.Exists {
+		return nil, status.Errorf(codes.FailedPrecondition, "stream %.128q has no outcome feed; set outcome_feed: true for it in the cluster file", stream)
+	}
+	var outcomeStreams []string
+	if stream == ledger.EffectFeed {
+		outcomeStreams = slices.Sorted(maps.Keys(s.node.ledger.ListFeeds()))[1:]
+	}
 	return &pb.FeedStatus{
-		ClusterId: id.ClusterID, Cell: uint32(id.Cell), CellCount: uint32(id.CellCount),
+		OutcomeStreams: outcomeStreams, ClusterId: id.ClusterID, Cell: uint32(id.Cell), CellCount: uint32(id.CellCount),
 		StartOffset: feed.StartOffset, EndOffset: feed.EndOffset, Sinks: feed.Sinks,
 	}, nil
 }

@@ -83,10 +83,12 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	for _, stage := range status.Stages {
 		cell.withLabel("stage", stage.Name).writeStage(stage)
 	}
-	feed := n.ledger.GetFeedStatus()
-	cell.writeGauge("vireo_feed_retained_effects", "Effects that the feed holds.", float64(feed.EndOffset-feed.StartOffset))
-	for _, sink := range feed.Sinks {
-		cell.withLabel("sink", sink.Name).writeGauge("vireo_sink_lag_effects", "Effects that the sink has not acknowledged.", float64(feed.EndOffset-sink.Offset))
+	for stream, feed := range n.ledger.ListFeeds() {
+		writer := cell.withLabel("stream", stream)
+		writer.writeGauge("vireo_feed_retained_effects", "Records that the feed holds.", float64(feed.EndOffset-feed.StartOffset))
+		for _, sink := range feed.Sinks {
+			writer.withLabel("sink", sink.Name).writeGauge("vireo_sink_lag_effects", "Records that the sink has not acknowledged.", float64(feed.EndOffset-sink.Offset))
+		}
 	}
 }
 

@@ -39,14 +39,14 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 	if err != nil {
 		return err
 	}
-	if cause := checkAdmin(token); cause != nil {
-		return status.Error(codes.PermissionDenied, cause.Message)
-	}
 	var request encodedMessage
 	if err := downstream.RecvMsg(&request); err != nil {
 		return err
 	}
 	method, _ := grpc.MethodFromServerStream(downstream)
+	if cause := checkAdmin(token); cause != nil && !g.mayReadOutcomes(token, method, request) {
+		return status.Error(codes.PermissionDenied, cause.Message)
+	}
 	if method == pb.Members_GetMemberStates_FullMethodName {
 		return g.serveMemberStates(request, downstream)
 	}
@@ -95,6 +95,26 @@ func (g *Gateway) findControlConn(cell uint64) (*grpc.ClientConn, error) {
 		return conn, nil
 	}
 	return nil, status.Errorf(codes.Unavailable, "the gateway has no link to a leader of cell %d", cell)
+}
+
+// mayReadOutcomes reports whether the call only reads the outcome feed of one of token's streams.
+func (g *Gateway) mayReadOutcomes(token *pb.Token, method string, request []byte) bool {
+	var decoded interface {
+		proto.Message
+		GetStream() string
+	}
+	switch method {
+	case pb.Feed_ReadFeed_FullMethodName:
+		decoded = &pb.ReadFeedRequest{}
+	case pb.Feed_GetFeedStatus_FullMethodName:
+		decoded = &pb.GetFeedStatusRequest{}
+	}
+	if decoded == nil || proto.Unmarshal(request, decoded) != nil {
+		return false
+	}
+	// No stream has the empty name, which selects the effects of all streams.
+	_, cause := g.catalogs.current.Load().findStream(token, decoded.GetStream())
+	return cause == nil
 }
 
 // readCellField decodes request by the descriptor of method, "/SERVICE/NAME".

@@ -92,5 +92,6 @@ func listStreamSettings(stream *pb.Stream) []setting {
 		{"max_rate", rateLimit},
 		{"retention", time.Duration(stream.GetRetentionUs()) * time.Microsecond},
 		{"paused", stream.GetPaused()},
+		{"outcome_feed", stream.GetOutcomeFeed()},
 	}
 }

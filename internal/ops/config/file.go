@@ -62,6 +62,7 @@ type Stream struct {
 	MaxRate      float64       `yaml:"max_rate,limit"`
 	Retention    time.Duration `yaml:"retention,positive"`
 	Paused       bool          `yaml:"paused"`
+	OutcomeFeed  bool          `yaml:"outcome_feed"`
 }
 
 // Gateways describes how clients reach the cluster.
@@ -144,6 +145,7 @@ func (file *File) Chain() *pb.Chain {
 			MaxRate:       stream.MaxRate,
 			RetentionUs:   stream.Retention.Microseconds(),
 			Paused:        stream.Paused,
+			OutcomeFeed:   stream.OutcomeFeed,
 		})
 	}
 	return chain

@@ -752,10 +752,12 @@ func (x *PackedOutcome) GetTimings() []uint32 {
 }
 
 type SinkChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          SinkChange_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=vireo.wire.SinkChange_Kind" json:"kind,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   SinkChange_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=vireo.wire.SinkChange_Kind" json:"kind,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The stream of an outcome feed, or empty for the effect feed. Ignored if there is no such feed.
+	Stream        string `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -809,6 +811,13 @@ func (x *SinkChange) GetOffset() uint64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *SinkChange) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
 }
 
 var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
@@ -872,12 +881,13 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
 	"\x0ecompleted_late\x18\x03 \x01(\bR\rcompletedLate\x12\x18\n" +
-	"\atimings\x18\x04 \x03(\rR\atimings\"\xc1\x01\n" +
+	"\atimings\x18\x04 \x03(\rR\atimings\"\xd9\x01\n" +
 	"\n" +
 	"SinkChange\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.vireo.wire.SinkChange.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"V\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06stream\x18\x04 \x01(\tR\x06stream\"V\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_REGISTER\x10\x01\x12\x14\n" +

@@ -45,6 +45,8 @@ type LedgerState struct {
 	Term uint64 `protobuf:"varint,12,opt,name=term,proto3" json:"term,omitempty"`
 	// The term of the last entry with clock_lost, or 0.
 	ClockLostTerm uint64 `protobuf:"varint,20,opt,name=clock_lost_term,json=clockLostTerm,proto3" json:"clock_lost_term,omitempty"`
+	// Ordered by stream.
+	OutcomeFeeds  []*OutcomeFeed `protobuf:"bytes,30,rep,name=outcome_feeds,json=outcomeFeeds,proto3" json:"outcome_feeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,98 @@ func (x *LedgerState) GetClockLostTerm() uint64 {
 	return 0
 }
 
+func (x *LedgerState) GetOutcomeFeeds() []*OutcomeFeed {
+	if x != nil {
+		return x.OutcomeFeeds
+	}
+	return nil
+}
+
+// OutcomeFeed has the fields that LedgerState has for the effect feed.
+type OutcomeFeed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	Expired       uint64                 `protobuf:"varint,4,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expiries      []*FeedExpiry          `protobuf:"bytes,5,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	Sinks         []*vireov1.Sink        `protobuf:"bytes,6,rep,name=sinks,proto3" json:"sinks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomeFeed) Reset() {
+	*x = OutcomeFeed{}
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeFeed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeFeed) ProtoMessage() {}
+
+func (x *OutcomeFeed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeFeed.ProtoReflect.Descriptor instead.
+func (*OutcomeFeed) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OutcomeFeed) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *OutcomeFeed) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *OutcomeFeed) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *OutcomeFeed) GetExpired() uint64 {
+	if x != nil {
+		return x.Expired
+	}
+	return 0
+}
+
+func (x *OutcomeFeed) GetExpiries() []*FeedExpiry {
+	if x != nil {
+		return x.Expiries
+	}
+	return nil
+}
+
+func (x *OutcomeFeed) GetSinks() []*vireov1.Sink {
+	if x != nil {
+		return x.Sinks
+	}
+	return nil
+}
+
 type UnfinishedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Accept and Checkpoint, as they were logged.
@@ -185,7 +279,7 @@ type UnfinishedRequest struct {
 
 func (x *UnfinishedRequest) Reset() {
 	*x = UnfinishedRequest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +291,7 @@ func (x *UnfinishedRequest) String() string {
 func (*UnfinishedRequest) ProtoMessage() {}
 
 func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +304,7 @@ func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedRequest.ProtoReflect.Descriptor instead.
 func (*UnfinishedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UnfinishedRequest) GetAccept() []byte {
@@ -267,7 +361,7 @@ type FeedExpiry struct {
 
 func (x *FeedExpiry) Reset() {
 	*x = FeedExpiry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +373,7 @@ func (x *FeedExpiry) String() string {
 func (*FeedExpiry) ProtoMessage() {}
 
 func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +386,7 @@ func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedExpiry.ProtoReflect.Descriptor instead.
 func (*FeedExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FeedExpiry) GetEndOffset() uint64 {
@@ -320,7 +414,7 @@ type RecordManifest struct {
 
 func (x *RecordManifest) Reset() {
 	*x = RecordManifest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +426,7 @@ func (x *RecordManifest) String() string {
 func (*RecordManifest) ProtoMessage() {}
 
 func (x *RecordManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +439,7 @@ func (x *RecordManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordManifest.ProtoReflect.Descriptor instead.
 func (*RecordManifest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecordManifest) GetNextNumber() uint32 {
@@ -376,7 +470,7 @@ type RecordClass struct {
 
 func (x *RecordClass) Reset() {
 	*x = RecordClass{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +482,7 @@ func (x *RecordClass) String() string {
 func (*RecordClass) ProtoMessage() {}
 
 func (x *RecordClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +495,7 @@ func (x *RecordClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordClass.ProtoReflect.Descriptor instead.
 func (*RecordClass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecordClass) GetRetentionBits() uint32 {
@@ -446,7 +540,7 @@ type RecordSegment struct {
 
 func (x *RecordSegment) Reset() {
 	*x = RecordSegment{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +552,7 @@ func (x *RecordSegment) String() string {
 func (*RecordSegment) ProtoMessage() {}
 
 func (x *RecordSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +565,7 @@ func (x *RecordSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSegment.ProtoReflect.Descriptor instead.
 func (*RecordSegment) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordSegment) GetNumber() uint32 {
@@ -514,7 +608,7 @@ type IndexRun struct {
 
 func (x *IndexRun) Reset() {
 	*x = IndexRun{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +620,7 @@ func (x *IndexRun) String() string {
 func (*IndexRun) ProtoMessage() {}
 
 func (x *IndexRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +633,7 @@ func (x *IndexRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRun.ProtoReflect.Descriptor instead.
 func (*IndexRun) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexRun) GetNumber() uint32 {
@@ -586,7 +680,7 @@ type StoredRecord struct {
 
 func (x *StoredRecord) Reset() {
 	*x = StoredRecord{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +692,7 @@ func (x *StoredRecord) String() string {
 func (*StoredRecord) ProtoMessage() {}
 
 func (x *StoredRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +705,7 @@ func (x *StoredRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRecord.ProtoReflect.Descriptor instead.
 func (*StoredRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredRecord) GetContentHash() []byte {
@@ -667,7 +761,7 @@ type FeedBlock struct {
 
 func (x *FeedBlock) Reset() {
 	*x = FeedBlock{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +773,7 @@ func (x *FeedBlock) String() string {
 func (*FeedBlock) ProtoMessage() {}
 
 func (x *FeedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +786,7 @@ func (x *FeedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBlock.ProtoReflect.Descriptor instead.
 func (*FeedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedBlock) GetEffects() []*vireov1.Effect {
@@ -721,7 +815,7 @@ type RawEntry struct {
 
 func (x *RawEntry) Reset() {
 	*x = RawEntry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +827,7 @@ func (x *RawEntry) String() string {
 func (*RawEntry) ProtoMessage() {}
 
 func (x *RawEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +840,7 @@ func (x *RawEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawEntry.ProtoReflect.Descriptor instead.
 func (*RawEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RawEntry) GetClockUs() int64 {
@@ -839,7 +933,7 @@ type RawCheckpoint struct {
 
 func (x *RawCheckpoint) Reset() {
 	*x = RawCheckpoint{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +945,7 @@ func (x *RawCheckpoint) String() string {
 func (*RawCheckpoint) ProtoMessage() {}
 
 func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +958,7 @@ func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCheckpoint.ProtoReflect.Descriptor instead.
 func (*RawCheckpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RawCheckpoint) GetId() *vireov1.RequestID {
@@ -913,7 +1007,7 @@ type RawCompletion struct {
 
 func (x *RawCompletion) Reset() {
 	*x = RawCompletion{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1019,7 @@ func (x *RawCompletion) String() string {
 func (*RawCompletion) ProtoMessage() {}
 
 func (x *RawCompletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1032,7 @@ func (x *RawCompletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCompletion.ProtoReflect.Descriptor instead.
 func (*RawCompletion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RawCompletion) GetId() *vireov1.RequestID {
@@ -967,7 +1061,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xec\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xaa\x04\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -985,7 +1079,15 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	" \x03(\v2\x16.vireo.wire.FeedExpiryR\ffeedExpiries\x12$\n" +
 	"\x05sinks\x18\v \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12\x12\n" +
 	"\x04term\x18\f \x01(\x04R\x04term\x12&\n" +
-	"\x0fclock_lost_term\x18\x14 \x01(\x04R\rclockLostTerm\"\xeb\x01\n" +
+	"\x0fclock_lost_term\x18\x14 \x01(\x04R\rclockLostTerm\x12<\n" +
+	"\routcome_feeds\x18\x1e \x03(\v2\x17.vireo.wire.OutcomeFeedR\foutcomeFeeds\"\xc1\x01\n" +
+	"\vOutcomeFeed\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x18\n" +
+	"\aexpired\x18\x04 \x01(\x04R\aexpired\x122\n" +
+	"\bexpiries\x18\x05 \x03(\v2\x16.vireo.wire.FeedExpiryR\bexpiries\x12$\n" +
+	"\x05sinks\x18\x06 \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\"\xeb\x01\n" +
 	"\x11UnfinishedRequest\x12\x16\n" +
 	"\x06accept\x18\x01 \x01(\fR\x06accept\x12#\n" +
 	"\n" +
@@ -1070,51 +1172,55 @@ func file_internal_protocol_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_wire_store_proto_rawDescData
 }
 
-var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_wire_store_proto_goTypes = []any{
 	(*LedgerState)(nil),       // 0: vireo.wire.LedgerState
-	(*UnfinishedRequest)(nil), // 1: vireo.wire.UnfinishedRequest
-	(*FeedExpiry)(nil),        // 2: vireo.wire.FeedExpiry
-	(*RecordManifest)(nil),    // 3: vireo.wire.RecordManifest
-	(*RecordClass)(nil),       // 4: vireo.wire.RecordClass
-	(*RecordSegment)(nil),     // 5: vireo.wire.RecordSegment
-	(*IndexRun)(nil),          // 6: vireo.wire.IndexRun
-	(*StoredRecord)(nil),      // 7: vireo.wire.StoredRecord
-	(*FeedBlock)(nil),         // 8: vireo.wire.FeedBlock
-	(*RawEntry)(nil),          // 9: vireo.wire.RawEntry
-	(*RawCheckpoint)(nil),     // 10: vireo.wire.RawCheckpoint
-	(*RawCompletion)(nil),     // 11: vireo.wire.RawCompletion
-	(*vireov1.Chain)(nil),     // 12: vireo.v1.Chain
-	(*vireov1.Sink)(nil),      // 13: vireo.v1.Sink
-	(*Retry)(nil),             // 14: vireo.wire.Retry
-	(*vireov1.Effect)(nil),    // 15: vireo.v1.Effect
-	(*Intent)(nil),            // 16: vireo.wire.Intent
-	(*SinkChange)(nil),        // 17: vireo.wire.SinkChange
-	(*HistoryRecord)(nil),     // 18: vireo.wire.HistoryRecord
-	(*vireov1.RequestID)(nil), // 19: vireo.v1.RequestID
+	(*OutcomeFeed)(nil),       // 1: vireo.wire.OutcomeFeed
+	(*UnfinishedRequest)(nil), // 2: vireo.wire.UnfinishedRequest
+	(*FeedExpiry)(nil),        // 3: vireo.wire.FeedExpiry
+	(*RecordManifest)(nil),    // 4: vireo.wire.RecordManifest
+	(*RecordClass)(nil),       // 5: vireo.wire.RecordClass
+	(*RecordSegment)(nil),     // 6: vireo.wire.RecordSegment
+	(*IndexRun)(nil),          // 7: vireo.wire.IndexRun
+	(*StoredRecord)(nil),      // 8: vireo.wire.StoredRecord
+	(*FeedBlock)(nil),         // 9: vireo.wire.FeedBlock
+	(*RawEntry)(nil),          // 10: vireo.wire.RawEntry
+	(*RawCheckpoint)(nil),     // 11: vireo.wire.RawCheckpoint
+	(*RawCompletion)(nil),     // 12: vireo.wire.RawCompletion
+	(*vireov1.Chain)(nil),     // 13: vireo.v1.Chain
+	(*vireov1.Sink)(nil),      // 14: vireo.v1.Sink
+	(*Retry)(nil),             // 15: vireo.wire.Retry
+	(*vireov1.Effect)(nil),    // 16: vireo.v1.Effect
+	(*Intent)(nil),            // 17: vireo.wire.Intent
+	(*SinkChange)(nil),        // 18: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 19: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 20: vireo.v1.RequestID
 }
 var file_internal_protocol_wire_store_proto_depIdxs = []int32{
-	12, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
-	1,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
-	3,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
-	2,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
-	13, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
-	14, // 5: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	4,  // 6: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
-	5,  // 7: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
-	6,  // 8: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	15, // 9: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	16, // 10: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
-	14, // 11: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
-	17, // 12: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	18, // 13: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
-	19, // 14: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
-	19, // 15: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
+	2,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
+	4,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
+	3,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
+	14, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
+	1,  // 5: vireo.wire.LedgerState.outcome_feeds:type_name -> vireo.wire.OutcomeFeed
+	3,  // 6: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
+	14, // 7: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
+	15, // 8: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
+	5,  // 9: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	6,  // 10: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	7,  // 11: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	16, // 12: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	17, // 13: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	15, // 14: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	18, // 15: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	19, // 16: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	20, // 17: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	20, // 18: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_store_proto_init() }
@@ -1123,14 +1229,14 @@ func file_internal_protocol_wire_store_proto_init() {
 		return
 	}
 	file_internal_protocol_wire_ledger_proto_init()
-	file_internal_protocol_wire_store_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_protocol_wire_store_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_store_proto_rawDesc), len(file_internal_protocol_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -115,10 +115,10 @@ func measureLookup(b *testing.B, ledger *Ledger, unit string, drawKey func() *pb
 }
 
 func measureFeed(b *testing.B, ledger *Ledger) {
-	status, startedAt := ledger.GetFeedStatus(), time.Now()
+	status, startedAt := ledger.GetFeedStatus(EffectFeed), time.Now()
 	offset := status.StartOffset
 	for offset < min(status.EndOffset, status.StartOffset+2_000_000) {
-		effects, err := ledger.ReadFeed(offset, 1<<20)
+		effects, err := ledger.ReadFeed(EffectFeed, offset, 1<<20)
 		require.NoError(b, err)
 		offset += uint64(len(effects))
 	}

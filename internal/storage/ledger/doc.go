@@ -1,5 +1,5 @@
 // Package ledger is the replicated state machine of a cell: the chain, the
-// unfinished requests, the retained outcomes and the effect feed.
+// unfinished requests, the retained outcomes and the feeds.
 //
 // Work is divided by what it may delay. Apply only reports an entry and queues
 // it. The writer goroutine decodes it, updates the in-memory state, and writes

@@ -58,7 +58,7 @@ func (e *encoder) encodeEffects(batch *pebble.Batch, out *output) error {
 				return err
 			}
 		}
-		if err := batch.Set(makeFeedKey(out.firstOffset+uint64(index)-1), e.value, nil); err != nil {
+		if err := batch.Set(makeFeedKey(EffectFeed, out.firstOffset+uint64(index)-1), e.value, nil); err != nil {
 			return err
 		}
 	}

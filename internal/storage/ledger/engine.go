@@ -66,9 +66,9 @@ type engine struct {
 	stateFileBytes atomic.Int64
 	// manifest is the state file's.
 	manifest atomic.Pointer[wire.RecordManifest]
-	// deletedFeedEnd is the offset before which the persister has deleted the feed.
-	deletedFeedEnd atomic.Uint64
-	mergeSignals   chan struct{}
+	// deletedFeedEnds maps each feed to the offset before which the persister has deleted it.
+	deletedFeedEnds sync.Map
+	mergeSignals    chan struct{}
 
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup

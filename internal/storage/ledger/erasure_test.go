@@ -49,7 +49,7 @@ func TestExpiredBytesLeaveTheDiskOfAnIdleCell(t *testing.T) {
 	}
 	testwait.Until(t, "the expired result and effect are erased", func() bool { return !f.isOnDisk(expired) })
 	f.expectResult("long", "k0", kept)
-	if effects, err := f.ReadFeed(1, 1); err != nil || string(effects[0].Data) != kept {
+	if effects, err := f.ReadFeed(EffectFeed, 1, 1); err != nil || string(effects[0].Data) != kept {
 		t.Fatalf("ReadFeed = %v, %v", effects, err)
 	}
 }

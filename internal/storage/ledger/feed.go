@@ -16,49 +16,54 @@ import (
 // ErrOffsetOutOfRange reports a read before the start or after the end of the feed.
 var ErrOffsetOutOfRange = errors.New("offset out of range")
 
-// FeedStatus describes the effect feed as of a StoredIndex.
+// EffectFeed names the feed of transactional effects. An outcome feed has its stream's name.
+const EffectFeed = ""
+
+// FeedStatus describes a feed as of a StoredIndex.
 type FeedStatus struct {
+	// Exists is false for a stream that never had an outcome feed.
+	Exists bool
 	// The feed holds the offsets in [StartOffset, EndOffset).
 	StartOffset, EndOffset uint64
 	// Sinks is ordered by name and must not be modified.
 	Sinks []*pb.Sink
 }
 
-// GetFeedStatus returns the bounds of the feed and its sinks.
-func (l *Ledger) GetFeedStatus() FeedStatus {
-	stored := l.progress.stored.Load()
-	return FeedStatus{StartOffset: stored.feedStart, EndOffset: stored.feedEnd, Sinks: stored.sinks}
-}
+// GetFeedStatus returns the bounds of feed and its sinks.
+func (l *Ledger) GetFeedStatus(feed string) FeedStatus { return l.progress.stored.Load().feeds[feed] }
 
-// WaitForEffect blocks until the feed extends beyond offset.
-func (l *Ledger) WaitForEffect(ctx context.Context, offset uint64) error {
-	return l.progress.waitUntil(ctx, func(v *view) bool { return v.feedEnd > offset })
+// ListFeeds returns the status of each feed by its name. The map must not be modified.
+func (l *Ledger) ListFeeds() map[string]FeedStatus { return l.progress.stored.Load().feeds }
+
+// WaitForEffect blocks until feed extends beyond offset.
+func (l *Ledger) WaitForEffect(ctx context.Context, feed string, offset uint64) error {
+	return l.progress.waitUntil(ctx, func(v *view) bool { return v.feeds[feed].EndOffset > offset })
 }
 
 // ReadFeed returns consecutive effects from offset. It stops at the end of the
 // feed, or with the block in which their encoded size reaches targetBytes.
-func (l *Ledger) ReadFeed(offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
+func (l *Ledger) ReadFeed(feed string, offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
 	err = l.read(func(e *engine) error {
-		effects, err = e.readEffects(offset, targetBytes)
+		effects, err = e.readEffects(feed, offset, targetBytes)
 		return err
 	})
 	return effects, err
 }
 
-func (e *engine) readEffects(offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
-	stored := e.progress.stored.Load()
+func (e *engine) readEffects(feed string, offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
+	end := e.progress.stored.Load().feeds[feed].EndOffset
 	iterator, err := e.db.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	// A start that is read after the iterator opened covers every deletion it sees.
-	if start := e.progress.stored.Load().feedStart; offset < start || offset > stored.feedEnd {
-		return nil, fmt.Errorf("%w: the feed holds offsets [%d, %d) and the read starts at %d", ErrOffsetOutOfRange, start, stored.feedEnd, offset)
+	if start := e.progress.stored.Load().feeds[feed].StartOffset; offset < start || offset > end {
+		return nil, fmt.Errorf("%w: the feed holds offsets [%d, %d) and the read starts at %d", ErrOffsetOutOfRange, start, end, offset)
 	}
 	byteCount := 0
-	for iterator.SeekGE(makeFeedKey(offset)); offset < stored.feedEnd && byteCount < targetBytes; iterator.Next() {
-		block, blockBytes, err := readFeedBlock(iterator, offset)
+	for iterator.SeekGE(makeFeedKey(feed, offset)); offset < end && byteCount < targetBytes; iterator.Next() {
+		block, blockBytes, err := readFeedBlock(iterator, makeFeedPrefix(feed), offset)
 		if err != nil {
 			return nil, err
 		}
@@ -71,15 +76,15 @@ func (e *engine) readEffects(offset uint64, targetBytes int) (effects []*pb.Effe
 
 // readFeedBlock returns the effects from offset to the end of the block at
 // iterator, and the encoded size of the block.
-func readFeedBlock(iterator *pebble.Iterator, offset uint64) ([]*pb.Effect, int, error) {
-	if !iterator.Valid() || iterator.Key()[0] != feedPrefix {
+func readFeedBlock(iterator *pebble.Iterator, prefix []byte, offset uint64) ([]*pb.Effect, int, error) {
+	if !iterator.Valid() || !bytes.HasPrefix(iterator.Key(), prefix) {
 		return nil, 0, errors.Join(iterator.Error(), fmt.Errorf("the store is corrupt: no feed block holds offset %d", offset))
 	}
 	value, err := iterator.ValueAndErr()
 	if err != nil {
 		return nil, 0, err
 	}
-	effects, err := decodeFeedBlock(bytes.Clone(value), offset, binary.BigEndian.Uint64(iterator.Key()[1:]))
+	effects, err := decodeFeedBlock(bytes.Clone(value), offset, binary.BigEndian.Uint64(iterator.Key()[len(prefix):]))
 	return effects, len(value), err
 }
 

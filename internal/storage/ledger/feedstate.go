@@ -9,7 +9,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// MaxSinkCount is the number of sinks that a cell registers.
+// MaxSinkCount is the number of sinks that a feed registers.
 const MaxSinkCount = 64
 
 // expiriesPerRetention bounds the length of feedState.expiries. In return, an
@@ -27,6 +27,10 @@ type feedState struct {
 	expiries []*wire.FeedExpiry
 	// sinks is ordered by name and replaced on every change, because views share it.
 	sinks []*pb.Sink
+}
+
+func (f *feedState) getStatus() FeedStatus {
+	return FeedStatus{Exists: true, StartOffset: f.start, EndOffset: f.end, Sinks: f.sinks}
 }
 
 func (f *feedState) extend(effectCount int, clockUS int64, retention time.Duration) {

@@ -38,7 +38,7 @@ func makeChain(version uint64, shortRetention time.Duration) *pb.Chain {
 		Version: version,
 		Stages:  []*pb.Stage{{Name: "scan"}, {Name: "redact"}, {Name: "index"}},
 		Streams: []*pb.Stream{
-			{Name: "short", RetentionUs: shortRetention.Microseconds()},
+			{Name: "short", RetentionUs: shortRetention.Microseconds(), OutcomeFeed: version%3 != 0},
 			{Name: "long", RetentionUs: time.Hour.Microseconds()},
 		},
 	}

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
+	"maps"
 	"math"
+	"slices"
 
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -38,11 +40,16 @@ func (e *engine) hashRecords(hasher hash.Hash) error {
 }
 
 func (e *engine) hashEffects(hasher hash.Hash) error {
-	effects, err := e.readEffects(e.progress.stored.Load().feedStart, math.MaxInt)
-	if err != nil {
-		return err
+	feeds := e.progress.stored.Load().feeds
+	var all wire.FeedBlock
+	for _, feed := range slices.Sorted(maps.Keys(feeds)) {
+		effects, err := e.readEffects(feed, feeds[feed].StartOffset, math.MaxInt)
+		if err != nil {
+			return err
+		}
+		all.Effects = append(all.Effects, effects...)
 	}
-	encoded, err := (&wire.FeedBlock{Effects: effects}).MarshalVT()
+	encoded, err := all.MarshalVT()
 	hasher.Write(encoded)
 	return err
 }

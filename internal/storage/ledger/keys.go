@@ -6,6 +6,7 @@ import "encoding/binary"
 //
 //	'f' offset of the last effect (8)                -> wire.FeedBlock
 //	'h' Unix second (8) log index (8) position (4)   -> wire.HistoryRecord.data
+//	'o' stream, 0, offset of the last outcome (8)    -> wire.FeedBlock
 //	'p'                                              -> log index of the last batch (8)
 //
 // Within a prefix, keys arrive in order and expire in order, so compaction rarely
@@ -13,11 +14,20 @@ import "encoding/binary"
 const (
 	feedPrefix     = 'f'
 	historyPrefix  = 'h'
+	outcomePrefix  = 'o'
 	progressPrefix = 'p'
 )
 
-func makeFeedKey(lastOffset uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{feedPrefix}, lastOffset)
+// makeFeedPrefix relies on a stream's name having no control character.
+func makeFeedPrefix(feed string) []byte {
+	if feed == EffectFeed {
+		return []byte{feedPrefix}
+	}
+	return append(append([]byte{outcomePrefix}, feed...), 0)
+}
+
+func makeFeedKey(feed string, lastOffset uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeFeedPrefix(feed), lastOffset)
 }
 
 // makeHistoryKey returns the prefix of the history keys of unixSecond.

@@ -209,9 +209,9 @@ func TestFeedIsNeverTrimmedPastASink(t *testing.T) {
 	expectStart := func(expected uint64) {
 		t.Helper()
 		require.NoError(t, f.Flush())
-		effects, err := f.ReadFeed(expected, 1<<20)
+		effects, err := f.ReadFeed(EffectFeed, expected, 1<<20)
 		require.NoError(t, err)
-		if start := f.GetFeedStatus().StartOffset; start != expected || len(effects) != 10-int(expected) {
+		if start := f.GetFeedStatus(EffectFeed).StartOffset; start != expected || len(effects) != 10-int(expected) {
 			t.Fatalf("the feed starts at %d and has %d effects, expected a start of %d", start, len(effects), expected)
 		}
 	}
@@ -224,7 +224,7 @@ func TestFeedIsNeverTrimmedPastASink(t *testing.T) {
 	expectStart(0)
 	f.changeSink(wire.SinkChange_KIND_ACKNOWLEDGE, "slow", 4)
 	expectStart(4)
-	if _, err := f.ReadFeed(3, 1<<20); !errors.Is(err, ErrOffsetOutOfRange) {
+	if _, err := f.ReadFeed(EffectFeed, 3, 1<<20); !errors.Is(err, ErrOffsetOutOfRange) {
 		t.Fatalf("a read before the start returned %v", err)
 	}
 	f.changeSink(wire.SinkChange_KIND_REMOVE, "slow", 0)
@@ -235,7 +235,7 @@ func TestWaitForEffectEndsWithAnEffectOrWithClose(t *testing.T) {
 	f := newFixture(t, testDirectory, Options{FS: vfs.NewMem()})
 	results := make(chan error)
 	for offset := range uint64(2) {
-		go func() { results <- f.WaitForEffect(context.Background(), offset) }()
+		go func() { results <- f.WaitForEffect(context.Background(), EffectFeed, offset) }()
 	}
 	f.finish("short", "effect", "k")
 	require.NoError(t, <-results)

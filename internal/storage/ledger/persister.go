@@ -42,16 +42,21 @@ func (e *engine) runPersister() {
 
 // runMerger is a goroutine of its own because a large merge takes minutes.
 func (e *engine) runMerger(ctx context.Context) {
-	var erasedFeedEnd uint64
+	erasedFeedEnds := map[string]uint64{}
 	var erasedAt time.Time
 	for {
 		select {
 		case <-e.mergeSignals:
 			err := e.records.Merge(ctx)
-			// Pebble would leave deleted effects in a table of mostly live ones.
-			if end := e.deletedFeedEnd.Load(); err == nil && end > erasedFeedEnd && time.Since(erasedAt) >= feedErasureInterval {
-				err = e.db.Compact(ctx, makeFeedKey(erasedFeedEnd), makeFeedKey(end), false)
-				erasedFeedEnd, erasedAt = end, time.Now()
+			if err == nil && time.Since(erasedAt) >= feedErasureInterval {
+				// Pebble would leave deleted effects in a table of mostly live ones.
+				e.deletedFeedEnds.Range(func(key, value any) bool {
+					if feed, end := key.(string), value.(uint64); end > erasedFeedEnds[feed] {
+						err = e.db.Compact(ctx, makeFeedKey(feed, erasedFeedEnds[feed]), makeFeedKey(feed, end), false)
+						erasedFeedEnds[feed], erasedAt = end, time.Now()
+					}
+					return err == nil
+				})
 			}
 			if ctx.Err() == nil {
 				e.report("merge the index and compact the feed", err)
@@ -90,7 +95,11 @@ func (e *engine) writeState(request persistRequest) error {
 	e.manifest.Store(manifest)
 	e.stateFileBytes.Store(int64(len(content)))
 	e.progress.durable.Store(&view{index: state.Index, term: state.Term})
-	return errors.Join(e.records.RemoveObsolete(obsoleteNames), e.deleteFeedBefore(state.FeedStart))
+	err = errors.Join(e.records.RemoveObsolete(obsoleteNames), e.deleteFeedBefore(EffectFeed, state.FeedStart))
+	for _, feed := range state.OutcomeFeeds {
+		err = errors.Join(err, e.deleteFeedBefore(feed.Stream, feed.Start))
+	}
+	return err
 }
 
 // flushDB ends with the ledger's failure too, because Pebble retries a failed
@@ -110,11 +119,12 @@ func (e *engine) flushDB() error {
 	return e.progress.getError()
 }
 
-func (e *engine) deleteFeedBefore(offset uint64) error {
-	start := e.deletedFeedEnd.Load()
+func (e *engine) deleteFeedBefore(feed string, offset uint64) error {
+	previous, _ := e.deletedFeedEnds.Load(feed)
+	start, _ := previous.(uint64)
 	if start == offset {
 		return nil
 	}
-	defer e.deletedFeedEnd.Store(offset)
-	return e.db.DeleteRange(makeFeedKey(start), makeFeedKey(offset), pebble.NoSync)
+	defer e.deletedFeedEnds.Store(feed, offset)
+	return e.db.DeleteRange(makeFeedKey(feed, start), makeFeedKey(feed, offset), pebble.NoSync)
 }

@@ -3,19 +3,16 @@ package ledger
 import (
 	"context"
 	"sync/atomic"
-
-	pb "example.com/vireo/api/vireov1"
 )
 
 // view is an immutable summary of the state at one log index. It bounds what a
 // read may see of the store.
 type view struct {
-	index     uint64
-	term      uint64
-	clockUS   int64
-	feedStart uint64
-	feedEnd   uint64
-	sinks     []*pb.Sink
+	index   uint64
+	term    uint64
+	clockUS int64
+	// feeds has the effect feed, and each outcome feed under its stream's name.
+	feeds map[string]FeedStatus
 	// superseded is closed when a newer view replaces this one as progress.stored.
 	superseded chan struct{}
 }

@@ -179,7 +179,7 @@ func expectReleasedOutcomes(t *testing.T, ledger *Ledger, expected releasedAnswe
 
 func expectReleasedFeed(t *testing.T, ledger *Ledger, expected releasedAnswers) {
 	t.Helper()
-	stored, err := ledger.ReadFeed(0, 1<<20)
+	stored, err := ledger.ReadFeed(EffectFeed, 0, 1<<20)
 	require.NoError(t, err)
 	var effects []releasedEffect
 	for _, effect := range stored {
@@ -188,7 +188,7 @@ func expectReleasedFeed(t *testing.T, ledger *Ledger, expected releasedAnswers) 
 	if len(effects) == 0 || !reflect.DeepEqual(effects, expected.Effects) {
 		t.Errorf("feed = %v, expected %v", effects, expected.Effects)
 	}
-	if sinks := ledger.GetFeedStatus().Sinks; len(sinks) != 1 || sinks[0].Name != "warehouse" || sinks[0].Offset != 2 {
+	if sinks := ledger.GetFeedStatus(EffectFeed).Sinks; len(sinks) != 1 || sinks[0].Name != "warehouse" || sinks[0].Offset != 2 {
 		t.Errorf("sinks = %v, expected warehouse at offset 2", sinks)
 	}
 }

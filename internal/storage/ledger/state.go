@@ -24,6 +24,7 @@ type output struct {
 	// firstOffset is the feed offset of effects[0].
 	firstOffset uint64
 	effects     []emittedEffect
+	outcomes    []emittedOutcome
 }
 
 type finishedRequest struct {
@@ -45,6 +46,8 @@ type state struct {
 	position
 	unfinished requestTable
 	feed       feedState
+	// outcomeFeeds holds a feed for each stream that has ever had OutcomeFeed.
+	outcomeFeeds map[string]*feedState
 	// streams holds the chain's streams by name.
 	streams map[string]*pb.Stream
 	// refs is the buffer of findRequests.
@@ -60,6 +63,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 			expiries: saved.FeedExpiries, sinks: saved.Sinks,
 		},
 	}
+	s.loadOutcomeFeeds(saved.OutcomeFeeds)
 	s.setChain(saved.Chain)
 	var accept decodedAccept
 	var checkpoint decodedCheckpoint
@@ -81,11 +85,16 @@ func (s *state) capture() *wire.LedgerState {
 		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.saveRequests(),
 		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
+		OutcomeFeeds: s.saveOutcomeFeeds(),
 	}
 }
 
 func (s *state) getView() *view {
-	return &view{index: s.index, term: s.term, clockUS: s.clockUS, feedStart: s.feed.start, feedEnd: s.feed.end, sinks: s.feed.sinks}
+	feeds := map[string]FeedStatus{EffectFeed: s.feed.getStatus()}
+	for stream, feed := range s.outcomeFeeds {
+		feeds[stream] = feed.getStatus()
+	}
+	return &view{index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds}
 }
 
 func (s *state) setChain(chain *pb.Chain) {
@@ -93,6 +102,9 @@ func (s *state) setChain(chain *pb.Chain) {
 	s.streams = make(map[string]*pb.Stream, len(chain.GetStreams()))
 	for _, stream := range chain.GetStreams() {
 		s.streams[stream.Name] = stream
+		if stream.OutcomeFeed && s.outcomeFeeds[stream.Name] == nil {
+			s.outcomeFeeds[stream.Name] = &feedState{}
+		}
 	}
 }
 
@@ -109,7 +121,7 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 		s.setChain(after.chain)
 	}
 	s.position = after
-	*out = output{finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0]}
+	*out = output{finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0], outcomes: out.outcomes[:0]}
 	for index := range entry.accepts {
 		s.addRequest(&entry.accepts[index])
 	}
@@ -128,9 +140,16 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 		s.applyCompletion(ref, &entry.completions[index], out)
 	}
 	for _, sinkChange := range entry.raw.SinkChanges {
-		s.feed.changeSink(sinkChange)
+		if sinkChange.Stream == EffectFeed {
+			s.feed.changeSink(sinkChange)
+		} else if feed := s.outcomeFeeds[sinkChange.Stream]; feed != nil {
+			feed.changeSink(sinkChange)
+		}
 	}
 	s.feed.trim(s.clockUS)
+	for _, feed := range s.outcomeFeeds {
+		feed.trim(s.clockUS)
+	}
 }
 
 // findRequests also loads the requests into the CPU cache, with overlapping misses.
@@ -205,6 +224,7 @@ func (s *state) applyCompletion(ref requestRef, completion *decodedCompletion, o
 		return
 	}
 	s.emitEffects(&completion.id, r, completion.effects, out)
+	s.emitOutcome(&completion.message, r, out)
 	out.finished = append(out.finished, finishedRequest{
 		completion: &completion.message, digest: r.digest, contentHash: r.contentHash, deadlineUS: r.deadlineUS, retention: s.getRetention(r),
 	})

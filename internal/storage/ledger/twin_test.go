@@ -25,6 +25,8 @@ type twin struct {
 	effects    []*pb.Effect
 	// effectExpiriesUS is parallel to effects.
 	effectExpiriesUS []int64
+	// outcomes is the feed of the stream "short", the only one that has one.
+	outcomes []*pb.Effect
 }
 
 type twinRecord struct {
@@ -91,6 +93,12 @@ func (w *twin) apply(entry *wire.LogEntry) {
 		if request := w.unfinished[completion.Id.Sequence]; request != nil {
 			accept := request.Accept
 			w.emit(accept, completion.Effects)
+			if accept.Request.Stream == "short" && w.chain.Streams[0].OutcomeFeed {
+				w.outcomes = append(w.outcomes, &pb.Effect{
+					Offset: uint64(len(w.outcomes)), RequestId: accept.Id, Stream: "short", Key: accept.Request.Key,
+					Completion: &pb.Completion{Outcome: completion.Outcome.Unpack(), DeadlineUs: accept.DeadlineUs, DueClockUs: accept.DueClockUs, CompletedClockUs: w.clockUS},
+				})
+			}
 			w.records[[2]string{accept.Request.Stream, accept.Request.Key}] = twinRecord{
 				Record{accept.Id, HashContent(accept.Request), time.Duration(accept.DeadlineUs) * time.Microsecond, completion.Outcome.Unpack()},
 				w.getExpiryUS(accept.Request),
@@ -150,7 +158,11 @@ func (w *twin) compare(t failer, ledger *Ledger) {
 			t.Fatalf("Lookup(%v) = %v, expected %v", request, actual, expected)
 		}
 	}
-	status := ledger.GetFeedStatus()
+	outcomeStart := ledger.GetFeedStatus("short").StartOffset
+	outcomes, err := ledger.ReadFeed("short", outcomeStart, math.MaxInt)
+	require.NoError(t, err)
+	expectEqualMessages(t, "outcomes", outcomes, w.outcomes[outcomeStart:])
+	status := ledger.GetFeedStatus(EffectFeed)
 	for offset, expiryUS := range w.effectExpiriesUS[:status.StartOffset] {
 		if w.clockUS < expiryUS {
 			t.Fatalf("effect %d was trimmed before its retention ended", offset)
@@ -162,7 +174,7 @@ func (w *twin) compare(t failer, ledger *Ledger) {
 		}
 	}
 	for _, offset := range []uint64{status.StartOffset, (status.StartOffset + status.EndOffset) / 2} {
-		effects, err := ledger.ReadFeed(offset, math.MaxInt)
+		effects, err := ledger.ReadFeed(EffectFeed, offset, math.MaxInt)
 		require.NoError(t, err)
 		expectEqualMessages(t, "effects", effects, w.effects[offset:])
 	}
@@ -237,7 +249,7 @@ func (l *leader) drawEntry(t *rapid.T) *wire.LogEntry {
 		if !l.twin.hasKey(request) {
 			l.sequence++
 			request.Payload = drawBytes(t)
-			entry.Accepts = append(entry.Accepts, &wire.Accept{Id: &pb.RequestID{Cell: 2, Term: 1, Sequence: l.sequence}, Request: request, DeadlineUs: int64(l.sequence)})
+			entry.Accepts = append(entry.Accepts, &wire.Accept{Id: &pb.RequestID{Cell: 2, Term: 1, Sequence: l.sequence}, Request: request, DeadlineUs: int64(l.sequence), DueClockUs: entry.ClockUs})
 		}
 	}
 	entry.Checkpoints = drawSome(t, 2, func() *wire.Checkpoint {
@@ -254,6 +266,7 @@ func (l *leader) drawEntry(t *rapid.T) *wire.LogEntry {
 		return &wire.SinkChange{
 			Kind:   wire.SinkChange_Kind(rapid.Int32Range(0, 3).Draw(t, "kind")),
 			Name:   rapid.SampledFrom([]string{"a", "b"}).Draw(t, "sink"),
+			Stream: rapid.SampledFrom([]string{EffectFeed, EffectFeed, "short", "long"}).Draw(t, "feed"),
 			Offset: rapid.Uint64Range(0, uint64(len(l.twin.effects))+2).Draw(t, "offset"),
 		}
 	})

@@ -92,6 +92,7 @@ func (e *engine) storeEntry(c change) error {
 	return errors.Join(
 		w.encoder.encodeRecords(e.records, &w.output, c.position.clockUS),
 		w.encoder.encodeEffects(w.batch, &w.output),
+		w.encoder.encodeOutcomes(w.batch, w.output.outcomes, c.position.clockUS),
 		w.encoder.encodeHistory(w.batch, c.position.index, w.entry.raw.History),
 	)
 }

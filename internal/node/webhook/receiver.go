@@ -1,0 +1,211 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/answerjson"
+	"example.com/vireo/internal/protocol/pki"
+)
+
+const (
+	minBackoff, maxBackoff = 200 * time.Millisecond, 5 * time.Minute
+	// Standard Webhooks requires keys of this size.
+	minKeyBytes, maxKeyBytes = 24, 64
+	maxResponseBytes         = 64 << 10
+	warningInterval          = 10 * time.Second
+)
+
+var (
+	errGone           = errors.New("the receiver answered 410 Gone, which asks for no more messages")
+	errDeadlinePassed = errors.New("the deadline passed before the body was sent")
+)
+
+// receiver is the HTTP endpoint that all cells share.
+type receiver struct {
+	options    Options
+	stageNames []string
+	signers    []*standardwebhooks.Webhook
+	client     *http.Client
+	slots      *semaphore.Weighted
+	warnings   rate.Sometimes
+}
+
+func newReceiver(options Options, stageNames []string) (*receiver, error) {
+	// The errors omit the URL, which may hold a credential.
+	parsed, err := url.Parse(options.URL)
+	switch {
+	case err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "":
+		return nil, errors.New("the webhook URL is not an http or https URL")
+	case parsed.Scheme == "http" && !options.AllowPlaintext && !pki.IsLoopbackHost(parsed.Hostname()):
+		return nil, fmt.Errorf("results would reach %s unencrypted; use https or --allow-plaintext", parsed.Host)
+	case options.Stream == "":
+		return nil, errors.New("the stream's name is empty")
+	case options.Concurrency <= 0 || options.Timeout <= 0 || options.RetryTimeout <= 0 || options.LateMargin < 0:
+		return nil, errors.New("the concurrency and both timeouts must be positive, and the late margin at least 0")
+	case len(options.Secrets) == 0:
+		return nil, errors.New("no signing secret is given")
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = options.Concurrency, options.Concurrency
+	r := &receiver{
+		options: options, stageNames: stageNames, slots: semaphore.NewWeighted(int64(options.Concurrency)), warnings: rate.Sometimes{Interval: warningInterval},
+		// A redirect would let the receiver choose a URL, which only the operator may.
+		client: &http.Client{Transport: transport, Timeout: options.Timeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
+	}
+	for index, secret := range options.Secrets {
+		key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, "whsec_"))
+		if err != nil || len(key) < minKeyBytes || len(key) > maxKeyBytes {
+			return nil, fmt.Errorf("signing secret %d is not whsec_ followed by %d to %d bytes in base64", index+1, minKeyBytes, maxKeyBytes)
+		}
+		signer, err := standardwebhooks.NewWebhookRaw(key)
+		if err != nil {
+			return nil, err
+		}
+		r.signers = append(r.signers, signer)
+	}
+	return r, nil
+}
+
+// message is the body of a webhook.
+type message struct {
+	Type      string               `json:"type"`
+	Timestamp time.Time            `json:"timestamp"`
+	Data      *answerjson.Document `json:"data"`
+	// dueAt is the last time at which sending it is proven to be on time; zero if there is none.
+	dueAt time.Time
+}
+
+// newMessage copies record, which aliases all of page. The read of page began at requestedAt,
+// which is no later than the page's clock, so the time left is never overstated.
+func (r *receiver) newMessage(record *pb.Effect, page *pb.ReadFeedResponse, requestedAt time.Time) *message {
+	completion := proto.CloneOf(record.Completion)
+	if cause := completion.GetOutcome().GetError(); cause != nil {
+		cause.Code, cause.Message = strings.Clone(cause.Code), strings.Clone(cause.Message)
+	}
+	convertClock := func(clockUs int64) time.Time {
+		return requestedAt.Add(time.Duration(clockUs-page.ClockUs) * time.Microsecond)
+	}
+	reply := &pb.Reply{Status: pb.Status_STATUS_FINISHED, RequestId: record.RequestId, Outcome: completion.GetOutcome(), DeadlineUs: completion.GetDeadlineUs()}
+	document := answerjson.NewDocument(r.options.Stream, strings.Clone(record.Key), reply, r.stageNames)
+	m := &message{Type: "request." + document.Status, Timestamp: convertClock(completion.GetCompletedClockUs()).UTC().Truncate(time.Millisecond), Data: document}
+	// The log clock may have fallen behind since an earlier term.
+	if !document.CompletedLate && record.RequestId.GetTerm() == page.Term {
+		m.dueAt = convertClock(completion.GetDueClockUs()).Add(-r.options.LateMargin)
+	}
+	return m
+}
+
+// deliver returns nil once m is confirmed or has been retried for RetryTimeout.
+func (r *receiver) deliver(ctx context.Context, m *message) error {
+	startedAt, logger := time.Now(), r.options.Logger
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		retryAfter, err := r.post(ctx, m)
+		switch {
+		case err == nil || errors.Is(err, errGone):
+			return err
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(err, errDeadlinePassed):
+			continue
+		case time.Since(startedAt) >= r.options.RetryTimeout:
+			logger.Error("dropped a webhook after its last attempt", "request_id", m.Data.RequestID, "error", err)
+			return nil
+		}
+		r.warnings.Do(func() { logger.Warn("retrying a webhook", "request_id", m.Data.RequestID, "error", err) })
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(max(backoff/2+rand.N(backoff/2), min(retryAfter, maxBackoff))):
+		}
+	}
+}
+
+// post makes one attempt.
+func (r *receiver) post(ctx context.Context, m *message) (retryAfter time.Duration, _ error) {
+	if err := r.slots.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer r.slots.Release(1)
+	request, err := r.newRequest(ctx, m)
+	if err != nil {
+		return 0, err
+	}
+	response, err := r.client.Do(request)
+	if urlError, hasURL := errors.AsType[*url.Error](err); hasURL {
+		return 0, urlError.Err
+	} else if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes) // lets the connection be reused
+	switch {
+	case response.StatusCode/100 == 2:
+		return 0, nil
+	case response.StatusCode == http.StatusGone:
+		return 0, errGone
+	default:
+		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
+		return time.Duration(seconds) * time.Second, fmt.Errorf("the receiver answered %d", response.StatusCode)
+	}
+}
+
+func (r *receiver) newRequest(ctx context.Context, m *message) (*http.Request, error) {
+	now, id := time.Now(), "msg_"+m.Data.RequestID
+	m.Data.Late = now.After(m.dueAt)
+	body, err := json.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	signatures := make([]string, len(r.signers))
+	for index, signer := range r.signers {
+		if signatures[index], err = signer.Sign(id, now, body); err != nil {
+			return nil, err
+		}
+	}
+	var content io.Reader = bytes.NewReader(body)
+	if !m.Data.Late {
+		content = deadlineReader{content, m.dueAt}
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.options.URL, content)
+	if err != nil {
+		return nil, err
+	}
+	request.ContentLength = int64(len(body))
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(standardwebhooks.HeaderWebhookID, id)
+	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
+	return request, nil
+}
+
+// deadlineReader aborts a request that says it is on time, if connecting took it past dueAt.
+type deadlineReader struct {
+	reader io.Reader
+	dueAt  time.Time
+}
+
+func (r deadlineReader) Read(buffer []byte) (int, error) {
+	count, err := r.reader.Read(buffer)
+	if count > 0 && time.Now().After(r.dueAt) {
+		return 0, errDeadlinePassed
+	}
+	return count, err
+}

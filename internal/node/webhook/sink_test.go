@@ -1,0 +1,181 @@
+package webhook
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/bench/simstage"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+const testWorkload = `{
+  "name": "webhook", "seed": 1, "warmup_s": 1, "duration_s": 1, "payload_bytes": 64, "noise": {},
+  "stages": [{"name": "scan", "effect": "transactional", "max_batch": 64, "cost": {"setup_ms": 1, "item_ms": 0.01}}],
+  "streams": [
+    {"name": "team", "rate": 100, "deadline_ms": 60000, "size_kib": {"median": 1, "sigma": 0, "max": 1}, "types": {"pdf": 1},
+     "poison": {"probability": 0.3, "stage": "scan", "mode": "error"}},
+    {"name": "other", "rate": 100, "deadline_ms": 60000, "size_kib": {"median": 1, "sigma": 0, "max": 1}, "types": {"pdf": 1}}]
+}`
+
+// system is a cluster whose stream "team" has an outcome feed.
+type system struct {
+	t             *testing.T
+	cluster       *localcluster.Cluster
+	admin, client *client.Client
+	// answers holds the outcomes of "team" by key.
+	answers map[string]client.Answer
+}
+
+func startSystem(t *testing.T) *system {
+	if testing.Short() {
+		t.Skip("starts a cluster")
+	}
+	t.Parallel()
+	options := clustertest.NewSimulationOptions(t, []byte(testWorkload), 1)
+	options.Chain.Streams[0].OutcomeFeed = true
+	s := &system{t: t, cluster: clustertest.Start(t, options), answers: map[string]client.Answer{}}
+	s.admin, s.client = s.dial(s.cluster.AdminToken), s.dial(s.cluster.Token)
+	return s
+}
+
+func (s *system) dial(token string) *client.Client {
+	connection, err := client.Dial(s.t.Context(), s.cluster.NewClientConfig(token))
+	require.NoError(s.t, err)
+	s.t.Cleanup(connection.Close)
+	return connection
+}
+
+// finishRequests runs count requests in each stream. Some of them fail.
+func (s *system) finishRequests(count int) {
+	for range count {
+		number := uint64(len(s.answers))
+		request := client.Request{Key: strconv.FormatUint(number, 10), Type: "pdf", Payload: simstage.EncodePayload(number, 64)}
+		for _, request.Stream = range []string{"other", "team"} {
+			testwait.Until(s.t, "the request has an outcome", func() bool {
+				answer, _ := s.client.Submit(s.t.Context(), request)
+				s.answers[request.Key] = answer
+				return answer.Status == client.StatusSucceeded || answer.Status == client.StatusFailed
+			})
+		}
+	}
+}
+
+func (s *system) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	arguments = append(arguments, "--url", strings.Join(s.cluster.ListGatewayURLs(), ","), "--token", s.cluster.AdminToken)
+	return exec.CommandContext(ctx, clustertest.BuildBinary(s.t), append([]string{"sink"}, arguments...)...)
+}
+
+func (s *system) waitForOffset(offset uint64) {
+	testwait.Until(s.t, "the sink has acknowledged offset "+strconv.FormatUint(offset, 10), func() bool {
+		feed, err := s.admin.OutcomeFeed(0, "team").GetStatus(s.t.Context())
+		return err == nil && feed.FindSink("webhook").GetOffset() == offset
+	})
+}
+
+func TestEveryOutcomeIsDeliveredWhileTheSinkLeaderAndReceiverFail(t *testing.T) {
+	s := startSystem(t)
+	var isRejecting atomic.Bool
+	isRejecting.Store(true)
+	server := startServer(t, func(attempts []attempt) int {
+		if isRejecting.Load() && attempts[len(attempts)-1].message.Data.Key == "5" {
+			return http.StatusInternalServerError
+		}
+		return http.StatusOK
+	})
+	secretPath := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(secretPath, []byte(testSecret+"\n"), 0o600))
+	startSink := func() (kill func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		command := s.newCommand(ctx, "webhook", "--stream", "team", "--webhook-url", server.url, "--secret-file", secretPath)
+		command.Stderr = t.Output()
+		require.NoError(t, command.Start())
+		kill = func() { cancel(); _ = command.Wait() }
+		t.Cleanup(kill)
+		return kill
+	}
+
+	killSink := startSink()
+	s.finishRequests(20)
+	testwait.Until(t, "a rejected outcome holds back no other", func() bool {
+		keys := map[string]bool{}
+		for _, received := range server.listAttempts() {
+			keys[received.message.Data.Key] = true
+		}
+		return len(keys) == 20
+	})
+	s.waitForOffset(5)
+	require.False(t, server.listAttempts()[0].message.Data.Late)
+	killSink()
+	isRejecting.Store(false)
+	startSink()
+	s.waitForOffset(20)
+	leader, err := s.cluster.FindLeader(t.Context(), 0)
+	require.NoError(t, err)
+	require.NoError(t, leader.Kill())
+	s.finishRequests(20)
+	s.waitForOffset(40)
+
+	types := map[string]string{}
+	for _, received := range server.listAttempts() {
+		document := received.message.Data
+		answer := s.answers[document.Key]
+		types[document.Key] = received.message.Type
+		require.Equal(t,
+			[]string{"msg_" + answer.RequestID.Format(), "team", "request." + string(answer.Status), string(answer.Result)},
+			[]string{received.id, document.Stream, received.message.Type, string(document.Result)})
+	}
+	require.Len(t, types, 40)
+	require.Subset(t, slices.Collect(maps.Values(types)), []string{"request.succeeded", "request.failed"})
+	for _, step := range []struct{ arguments, expected string }{
+		{"list", "outcomes of team"}, {"remove webhook", "no cell has a sink"}, {"remove webhook --stream team", `removed sink "webhook"`},
+	} {
+		output, _ := s.newCommand(t.Context(), strings.Fields(step.arguments)...).CombinedOutput()
+		require.Contains(t, string(output), step.expected)
+	}
+}
+
+func TestTokenReadsOnlyTheOutcomeFeedsOfItsStreams(t *testing.T) {
+	s := startSystem(t)
+	chain, err := s.admin.Admin().GetChain(t.Context(), &pb.GetChainRequest{})
+	require.NoError(t, err)
+	secret, token := config.GenerateToken("other", []string{"other"}, false)
+	chain.Version, chain.Tokens = chain.Version+1, append(chain.Tokens, token)
+	_, err = s.admin.Admin().ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: chain})
+	require.NoError(t, err)
+	s.finishRequests(4)
+
+	for record, err := range s.client.OutcomeFeed(0, "team").ReadRange(t.Context(), 0, 4) {
+		require.NoError(t, err)
+		require.Equal(t, s.answers[record.Key].RequestID.Format(), record.RequestId.Format())
+	}
+	otherTeam := s.dial(secret)
+	for feed, expected := range map[client.Feed]codes.Code{
+		otherTeam.OutcomeFeed(0, "team"):  codes.PermissionDenied,
+		otherTeam.OutcomeFeed(0, "other"): codes.FailedPrecondition,
+		s.client.OutcomeFeed(0, ""):       codes.PermissionDenied,
+	} {
+		_, readError := feed.ReadPage(t.Context(), 0, 0)
+		_, statusError := feed.GetStatus(t.Context())
+		require.Equal(t, []codes.Code{expected, expected}, []codes.Code{status.Code(readError), status.Code(statusError)})
+	}
+	_, err = s.client.OutcomeFeed(0, "team").RegisterSink(t.Context(), "own")
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+}
