@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"regexp"
@@ -26,6 +27,9 @@ var (
 type numberParser struct {
 	// decimalMark is the one that the file's unambiguous numbers use, or 0.
 	decimalMark byte
+	// hasDecimals marks the columns with such a number. Columns are formatted one
+	// by one, so 2.000 is not taken as 2 on the evidence of another.
+	hasDecimals [ColumnKindCount]bool
 	// isJSON is set for a format without thousands separators.
 	isJSON bool
 }
@@ -42,26 +46,27 @@ func findDecimalMark(text string) byte {
 	}
 }
 
-func (p *numberParser) observe(text string) {
-	if p.decimalMark == 0 && strings.ContainsAny(text, ".,") {
-		p.decimalMark = findDecimalMark(groupSpaces.Replace(text))
+func (p *numberParser) observe(kind ColumnKind, text string) {
+	if !p.hasDecimals[kind] && strings.ContainsAny(text, ".,") {
+		mark := findDecimalMark(groupSpaces.Replace(text))
+		p.decimalMark, p.hasDecimals[kind] = cmp.Or(p.decimalMark, mark), mark != 0
 	}
 }
 
-// parse reads a number. In a column of whole units, 1,234 can only be 1234.
-func (p *numberParser) parse(text string, isWhole bool) (float64, error) {
+// parse reads a number of a column. In a column of whole units, 1,234 can only be 1234.
+func (p *numberParser) parse(kind ColumnKind, text string, isWhole bool) (float64, error) {
 	text = groupSpaces.Replace(text)
 	mark := p.decimalMark
 	switch {
-	case !strings.ContainsAny(text, ".,") || (mark == '.' && !isWhole && !strings.Contains(text, ",")):
+	case !strings.ContainsAny(text, ".,") || (p.isJSON && !strings.Contains(text, ",")):
 		mark = '.'
 	case !ambiguousNumber.MatchString(text):
 		if mark = findDecimalMark(text); mark == 0 {
 			return 0, errNotNumber
 		}
-	case isWhole && !p.isJSON && (mark == 0 || !strings.HasSuffix(text, "000")):
+	case isWhole && !(p.hasDecimals[kind] && strings.HasSuffix(text, "000")):
 		text, mark = strings.Map(dropMarks, text), '.'
-	case mark == 0:
+	case mark == 0 || (strings.IndexByte(text, mark) >= 0 && !p.hasDecimals[kind]):
 		return 0, errors.New("the mark may separate either decimals or thousands; write the column without thousands separators, or with 4 decimals")
 	}
 	value, err := strconv.ParseFloat(toGoSyntax[mark].Replace(text), 64)

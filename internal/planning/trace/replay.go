@@ -77,7 +77,7 @@ type streamKey struct {
 }
 
 func (r *Replay) buildWorkload(name string, profile *workload.Profile) (*workload.Workload, error) {
-	duration := max(r.requests[len(r.requests)-1].at+time.Microsecond, time.Second)
+	duration := max(r.requests[len(r.requests)-1].at.Round(time.Millisecond)+time.Millisecond, time.Second)
 	// A warm-up of one deadline keeps a burst at the start from queueing behind its own copy.
 	_, longestDeadline := r.findDeadlineRange()
 	warmup := min(max(r.requests[min(warmupRequests, len(r.requests)-1)].at, minWarmup, longestDeadline), maxWarmup)

@@ -103,7 +103,7 @@ func TestRoundedTimesAreSpread(t *testing.T) {
 
 func TestIdlePeriodsAreShortened(t *testing.T) {
 	replay := readReplay(t, "time\n0\n1\n2\n86400\n86401\n86402", Options{})
-	require.InDelta(t, 4+minIdleLimit.Seconds(), replay.Workload.DurationSeconds, 0.001)
+	require.InDelta(t, 4+minIdleLimit.Seconds(), replay.Workload.DurationSeconds, 0.002)
 	require.Len(t, listMeasuredArrivals(replay.Workload), 6)
 }
 

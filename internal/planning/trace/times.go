@@ -80,7 +80,7 @@ func (p *timeParser) parse(text string, unit float64, numbers *numberParser) (ti
 func (p *timeParser) lacksDates() bool { return p.origin.Year() == 0 }
 
 func (p *timeParser) parseNumber(text string, unit float64, numbers *numberParser) (time.Time, error) {
-	value, err := numbers.parse(text, false)
+	value, err := numbers.parse(ColumnTime, text, false)
 	if errors.Is(err, errNotNumber) {
 		err = errors.New("expected a number, or a date with a time of day such as 2027-01-08T14:03:07.250Z")
 	}

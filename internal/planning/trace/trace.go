@@ -116,7 +116,7 @@ type rowParser struct {
 func (p *rowParser) observeRow(_ int, row *fields) error {
 	p.times.observe(row[ColumnTime])
 	for _, kind := range []ColumnKind{ColumnTime, ColumnSize, ColumnDeadline} {
-		p.numbers.observe(row[kind])
+		p.numbers.observe(kind, row[kind])
 	}
 	return nil
 }
@@ -162,7 +162,7 @@ func (p *rowParser) parseDeadline(row *fields) (time.Duration, error) {
 // parseQuantity returns a field in bytes or nanoseconds, which must lie between minimum and maximum.
 func (p *rowParser) parseQuantity(row *fields, kind ColumnKind, minimum, maximum float64) (int64, error) {
 	unit := p.columns.byKind[kind].unit
-	value, err := p.numbers.parse(row[kind], unit == 1)
+	value, err := p.numbers.parse(kind, row[kind], unit == 1)
 	if err == nil && !(value*unit >= minimum && value*unit <= maximum) {
 		err = fmt.Errorf("expected a value between %g and %g", minimum/unit, maximum/unit)
 	}

@@ -69,6 +69,7 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		"time,deadline\n1,5\n":                "states no unit",
 		"date,time\n":                         "have the same meaning",
 		"time;type\n1,234;a\n2,345;a\n":       "either decimals or thousands",
+		"time,deadline_ms\n0.25,2.000\n":      "either decimals or thousands",
 		"time\n46401.5\n":                     "serial date",
 		"time\n2027-01-08\n":                  "with a time of day",
 		"time\n2027-01-08 10:00\n12\n":        "line 3: column \"time\", value \"12\": the time is in another notation",

@@ -67,6 +67,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		{`"scan": 3`, `"burst": null`, `stages[0].cost.type_factor.burst is null`},
 		{`"rate": 2000`, `"rate": 2000, "rate_series": {"step_s": 1, "factors": [1, null]}`, `factors[1] is null`},
 		{`"rate": 2000`, `"rate": 2000, "Rate": 20`, `line 4: streams[0].Rate is given twice`},
+		{`"scan": 3`, "\"sc\xe4n\": 3", `line 3: the text is not valid UTF-8`},
 		{`"none"`, `"never"`, `effect must be`},
 		{`0.75`, `0.5`, `must sum to 1, got 0.75`},
 		{`"max_batch": 8,`, `"max_batch": 8,,`, `line 2: invalid JSON`},
