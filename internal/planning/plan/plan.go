@@ -82,7 +82,7 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	if !(options.Drift >= 0 && options.Drift <= 10 && options.Spare >= 0 && options.Spare <= 10) {
 		return nil, fmt.Errorf("drift %g and spare %g must each be a share between 0 and 10, such as 0.1 for 10%%", options.Drift, options.Spare)
 	}
-	planned := applyDrift(w, options.Drift+samplingDrift)
+	planned := w.ScaleCosts(1 + options.Drift + samplingDrift)
 	planned.Events, planned.Faults = nil, nil
 	runSeconds := chooseRunSeconds(planned, options.RequestsPerRun)
 	seeds, err := selectSeeds(selectPeak(planned, runSeconds), options.RunCount)
@@ -131,17 +131,6 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		plan.StageNames = append(plan.StageNames, unit.Name)
 	}
 	return plan, nil
-}
-
-func applyDrift(w *workload.Workload, drift float64) *workload.Workload {
-	drifted := w.Clone()
-	for i := range drifted.Stages {
-		cost := &drifted.Stages[i].Cost
-		cost.SetupMs *= 1 + drift
-		cost.ItemMs *= 1 + drift
-		cost.SizeMs *= 1 + drift
-	}
-	return drifted
 }
 
 func (p *Plan) listSizings() []Sizing { return slices.Concat([]Sizing{p.Sizing}, p.Baselines) }

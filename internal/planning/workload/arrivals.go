@@ -76,6 +76,7 @@ type source struct {
 	rateUntil time.Duration
 
 	stream                 *Stream
+	documents              documentList
 	random                 *rand.Rand
 	burstPhase             time.Duration
 	rateEvents, sizeEvents eventSchedule
@@ -88,6 +89,7 @@ func (w *Workload) newSource(index int) *source {
 	s := &source{
 		nextID:     uint64(index) << sequenceBits,
 		stream:     stream,
+		documents:  w.Documents,
 		random:     rand.New(rand.NewPCG(w.Seed, hashDraw(w.Seed, drawArrivals, uint64(index)))),
 		rateEvents: w.selectEvents(EventRate, stream.Name),
 		sizeEvents: w.selectEvents(EventSize, stream.Name),
@@ -167,7 +169,11 @@ func (s *source) describe(seed uint64, at time.Duration, id uint64) Arrival {
 			break
 		}
 	}
-	return Arrival{At: at, Stream: GetStreamIndex(id), ID: id, SizeBytes: max(1, int64(sizeKiB*1024+0.5)), Type: s.typeNames[typeIndex]}
+	arrival := Arrival{At: at, Stream: GetStreamIndex(id), ID: id, SizeBytes: max(1, int64(sizeKiB*1024+0.5)), Type: s.typeNames[typeIndex]}
+	if candidates := s.documents.selectForStream(s.stream, arrival.Type); len(candidates) > 0 {
+		arrival.SizeBytes = candidates[hashDraw(seed, drawSize, id)%uint64(len(candidates))].SizeBytes
+	}
+	return arrival
 }
 
 type sourceHeap []*source

@@ -15,6 +15,8 @@ type Document struct {
 	documentType string
 	logSize      float64
 	logNoise     float64
+	// stageMs is nil unless the document is a RecordedDocument.
+	stageMs []float64
 }
 
 // NewDocument derives a request's hidden difficulty from w.Seed and its ID.
@@ -24,6 +26,7 @@ func (w *Workload) NewDocument(id uint64, sizeBytes int64, documentType string) 
 		documentType: documentType,
 		logSize:      math.Log(float64(max(sizeBytes, 1)) / (referenceSizeKiB * 1024)),
 		logNoise:     computeLogNoise(w.Noise.RequestSigma, drawNormal(w.Seed, drawRequestNoise, id)),
+		stageMs:      w.Documents.findStageMs(documentType, sizeBytes),
 	}
 }
 
@@ -109,7 +112,7 @@ func (r *Replica) DrawBatchCost(at time.Duration, documents []Document) (total B
 // DrawMemberCost is DrawBatchCost for the unit's stage with index member alone.
 func (r *Replica) DrawMemberCost(member int, at time.Duration, documents []Document) BatchCost {
 	curve := &r.members[member]
-	var weightSum, weightedSizeSum, maxSize float64
+	var weightSum, weightedSizeSum, maxSize, recordedMs float64
 	for i := range documents {
 		document := &documents[i]
 		size := math.Exp(curve.SizeExponent * document.logSize)
@@ -118,12 +121,15 @@ func (r *Replica) DrawMemberCost(member int, at time.Duration, documents []Docum
 		weightSum += weight
 		weightedSizeSum += weight * size
 		maxSize = max(maxSize, size)
+		if document.stageMs != nil {
+			recordedMs += weight * document.stageMs[curve.stage]
+		}
 	}
 	factor, _ := curve.events.evaluate(at)
 	factor *= r.Slowdown * r.speedFactor * math.Exp(computeLogNoise(r.noise.BatchSigma, r.random.NormFloat64()))
 	cost := BatchCost{
 		Setup:   fromMilliseconds(factor * curve.SetupMs),
-		Items:   fromMilliseconds(factor * (curve.ItemMs*weightSum + curve.SizeMs*weightedSizeSum)),
+		Items:   fromMilliseconds(factor * (curve.ItemMs*weightSum + curve.SizeMs*weightedSizeSum + recordedMs)),
 		Padding: fromMilliseconds(factor * curve.SizeMs * curve.Padding * (maxSize*weightSum - weightedSizeSum)),
 	}
 	if r.random.Float64() < r.noise.StallProbability {

@@ -69,7 +69,8 @@ func (w *Workload) ComputeStageLowerBound(stageIndex int) float64 {
 	replicas := 0.0
 	for i := range w.Streams {
 		stream := &w.Streams[i]
-		replicas += stream.ComputeMeanRate() * (stage.Cost.SetupMs/float64(stage.MaxBatch) + stage.Cost.ComputeMeanItemMs(stream)) / 1000
+		itemMs := stage.Cost.ComputeMeanItemMs(stream) + w.Documents.computeMeanItemMs(stream, stageIndex)
+		replicas += stream.ComputeMeanRate() * (stage.Cost.SetupMs/float64(stage.MaxBatch) + itemMs) / 1000
 	}
 	return replicas
 }

@@ -29,6 +29,9 @@ func LoadProfile(path string) (*Profile, error) {
 	if len(content.Stages) == 0 {
 		return nil, fmt.Errorf("profile %s: stages must list at least one stage", path)
 	}
+	if len(content.Documents) > 0 {
+		return nil, fmt.Errorf("profile %s: the file has recorded documents in place of cost curves, which a trace needs", path)
+	}
 	profile := &Profile{Noise: content.Noise, Stages: content.Stages}
 	for _, stream := range content.Streams {
 		profile.streamTypes = slices.AppendSeq(profile.streamTypes, maps.Keys(stream.Types))

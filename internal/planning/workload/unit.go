@@ -26,6 +26,8 @@ type Unit struct {
 	// Stages shares the workload's stages from index First on.
 	First  int
 	Stages []Stage
+
+	documents documentList
 }
 
 // ListUnits returns the workload's units in chain order.
@@ -34,6 +36,7 @@ func (w *Workload) ListUnits() []Unit {
 	for _, unit := range route.ListUnits(&pb.Chain{Stages: w.listChainStages()}) {
 		units = append(units, Unit{
 			Name: unit.Stage.Name, MaxBatch: int(unit.Stage.MaxBatch), First: unit.First, Stages: w.Stages[unit.First:][:unit.Count],
+			documents: w.Documents,
 		})
 	}
 	return units
@@ -54,10 +57,10 @@ func (u *Unit) ComputeSetupMs() (setupMs float64) {
 	return setupMs
 }
 
-// ComputeMeanItemMs is Cost.ComputeMeanItemMs for all of the unit's stages.
+// ComputeMeanItemMs is Cost.ComputeMeanItemMs for all of the unit's stages, plus their recorded times.
 func (u *Unit) ComputeMeanItemMs(stream *Stream) (itemMs float64) {
 	for index := range u.Stages {
-		itemMs += u.Stages[index].Cost.ComputeMeanItemMs(stream)
+		itemMs += u.Stages[index].Cost.ComputeMeanItemMs(stream) + u.documents.computeMeanItemMs(stream, u.First+index)
 	}
 	return itemMs
 }

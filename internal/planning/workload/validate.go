@@ -67,6 +67,7 @@ func (w *Workload) Validate() error {
 		v.prefix = fmt.Sprintf("faults[%d]: ", i)
 		v.checkFault(&w.Faults[i])
 	}
+	v.checkDocuments()
 	return errors.Join(v.problems...)
 }
 
@@ -109,7 +110,9 @@ func (v *validator) checkStage(stage *Stage) {
 func (v *validator) checkStream(stream *Stream) {
 	v.checkPositive("rate", stream.Rate, maxRate)
 	v.checkRange("deadline_ms", stream.DeadlineMs, 1, maxMilliseconds)
-	v.checkPositive("size_kib.median", stream.SizeKiB.Median, maxSizeKiB)
+	if len(v.workload.Documents) == 0 {
+		v.checkPositive("size_kib.median", stream.SizeKiB.Median, maxSizeKiB)
+	}
 	v.checkRange("size_kib.sigma", stream.SizeKiB.Sigma, 0, maxSigma)
 	v.checkPositive("size_kib.max", stream.SizeKiB.Max, maxSizeKiB)
 	sum := 0.0

@@ -28,6 +28,8 @@ type Workload struct {
 	Streams         []Stream `json:"streams"`
 	Events          []Event  `json:"events,omitempty"`
 	Faults          []Fault  `json:"faults,omitempty"`
+	// Documents, if not empty, supplies every request's size and item times.
+	Documents documentList `json:"documents,omitempty"`
 }
 
 // Noise holds the random terms that all stages share. Each sigma is that of a
@@ -177,16 +179,23 @@ func (w *Workload) Clone() *Workload {
 	return &clone
 }
 
-// ScaleTime returns a copy whose stage times and deadlines are multiplied by
-// factor and whose rates are divided by it. It offers the same work per replica
-// with fewer messages. The times of the run, its bursts and its events stay.
-func (w *Workload) ScaleTime(factor float64) *Workload {
+// ScaleCosts returns a copy whose setup and item times are multiplied by factor.
+func (w *Workload) ScaleCosts(factor float64) *Workload {
 	scaled := w.Clone()
-	scaled.Noise.StallMs *= factor
+	scaled.Documents = w.Documents.scaleTimes(factor)
 	for index := range scaled.Stages {
 		cost := &scaled.Stages[index].Cost
 		cost.SetupMs, cost.ItemMs, cost.SizeMs = cost.SetupMs*factor, cost.ItemMs*factor, cost.SizeMs*factor
 	}
+	return scaled
+}
+
+// ScaleTime returns a copy whose stage times and deadlines are multiplied by
+// factor and whose rates are divided by it. It offers the same work per replica
+// with fewer messages. The times of the run, its bursts and its events stay.
+func (w *Workload) ScaleTime(factor float64) *Workload {
+	scaled := w.ScaleCosts(factor)
+	scaled.Noise.StallMs *= factor
 	for index := range scaled.Streams {
 		stream := &scaled.Streams[index]
 		stream.Rate, stream.DeadlineMs = stream.Rate/factor, stream.DeadlineMs*factor
