@@ -96,5 +96,11 @@ func (p *Plan) describePlatform() string {
 }
 
 func (p *Plan) formatUsage() string {
-	return "Use this fleet with --replicas " + strings.Join(formatCounts(p.ReplicasPerStage), ",")
+	usage := "Use this fleet with --replicas " + strings.Join(formatCounts(p.ReplicasPerStage), ",")
+	if tuned := slices.Compact(slices.Clone(p.PoolPolicies)); len(tuned) > 1 {
+		usage += fmt.Sprintf(", for chains with the policies %q", p.PoolPolicies)
+	} else if tuned[0] != p.Policy {
+		usage += " --policy " + tuned[0]
+	}
+	return usage
 }

@@ -41,7 +41,7 @@ type Search struct {
 	// Floor is the smallest fleet size to try.
 	Floor int
 	// TunesBaseline lets a fleet hold with any of a baseline's parameter sets,
-	// unless the policy states parameters.
+	// except those that the policy states; see ListParameterSets.
 	TunesBaseline bool
 	// OnTrial, if set, is called after each simulated fleet.
 	OnTrial func(Trial)
@@ -130,23 +130,6 @@ func (s Search) runSize(ctx context.Context, replicas int) (trial Trial, err err
 		return nil, err
 	}
 	return RunTrial(ctx, s.Config, s.Seeds)
-}
-
-// ListParameterSets returns a policy with its defaults, and with the
-// neighbouring values that were best on some workload.
-func ListParameterSets(policy string) []string {
-	var parameterSets []string
-	switch {
-	case policy == "slack":
-		parameterSets = []string{"margin=0.1,floor=1.35", "margin=0.2,floor=1.75", "margin=0.15,floor=2.2", "margin=0.03,floor=1.1", "margin=0.1,floor=3"}
-	case slices.Contains([]string{"tiers", "silo", "priority", "fifo"}, policy):
-		parameterSets = []string{"share=0.68", "share=0.84", "share=0.58", "share=0.92"}
-	}
-	policies := []string{policy}
-	for _, parameters := range parameterSets {
-		policies = append(policies, policy+":"+parameters)
-	}
-	return policies
 }
 
 func describeInfeasible(trial Trial) error {

@@ -41,8 +41,31 @@ type sizer struct {
 	checksWholeTrace bool
 }
 
-// sizeFleet sizes each of the policy's pools as a deployment of its own, since pools share no workers.
-func (s sizer) sizeFleet(ctx context.Context) (Sizing, error) {
+// sizeFleet returns the smallest fleet of the policy under any of its poolings.
+func (s sizer) sizeFleet(ctx context.Context) (best Sizing, err error) {
+	policy := s.search.Config.Policy
+	poolings := []string{policy}
+	if s.search.TunesBaseline {
+		if poolings, err = listPoolings(s.search.Config.Workload, policy); err != nil {
+			return best, err
+		}
+	}
+	for _, s.search.Config.Policy = range poolings {
+		var sizing Sizing
+		if sizing, err = s.sizePools(ctx); err != nil && !errors.Is(err, ErrInfeasible) {
+			return best, err
+		} else if err == nil && (best.Replicas == 0 || sizing.Replicas < best.Replicas) {
+			best = sizing
+		}
+	}
+	if best.Policy = policy; best.Replicas == 0 {
+		return best, err
+	}
+	return best, nil
+}
+
+// sizePools sizes each of the policy's pools as a deployment of its own, since pools share no workers.
+func (s sizer) sizePools(ctx context.Context) (Sizing, error) {
 	sizing := Sizing{Policy: s.search.Config.Policy}
 	pools, err := newPoolModels(s.search.Config.Workload, sizing.Policy, s.search.CellCount)
 	if err != nil {

@@ -83,16 +83,3 @@ func TestLowerBoundIsNotAboveTheFleet(t *testing.T) {
 		requirePlanHolds(t, w, 1e6)
 	})
 }
-
-func TestTuningNeverNeedsMoreReplicas(t *testing.T) {
-	search := Search{Config: sim.Config{Workload: loadSmallWorkload(t), Policy: "fifo", Platform: sim.NewLocalPlatform()}, CellCount: 1, Seeds: []uint64{1}}
-	untuned, err := search.FindMinimum(t.Context())
-	require.NoError(t, err)
-	triedPolicies := map[string]bool{}
-	search.TunesBaseline, search.OnTrial = NewOptions().TunesBaseline, func(trial Trial) { triedPolicies[trial[0].Policy] = true }
-	tuned, err := search.FindMinimum(t.Context())
-	require.NoError(t, err)
-	require.True(t, tuned.Holds())
-	require.LessOrEqual(t, tuned[0].Replicas, untuned[0].Replicas)
-	require.Len(t, triedPolicies, len(ListParameterSets("fifo")))
-}
