@@ -64,7 +64,7 @@ func (p *numberParser) parse(kind ColumnKind, text string, isWhole bool) (float6
 		if mark = findDecimalMark(text); mark == 0 {
 			return 0, errNotNumber
 		}
-	case isWhole && !(p.hasDecimals[kind] && strings.HasSuffix(text, "000")):
+	case isWhole && (!p.hasDecimals[kind] || !strings.HasSuffix(text, "000")):
 		text, mark = strings.Map(dropMarks, text), '.'
 	case mark == 0 || (strings.IndexByte(text, mark) >= 0 && !p.hasDecimals[kind]):
 		return 0, errors.New("the mark may separate either decimals or thousands; write the column without thousands separators, or with 4 decimals")
