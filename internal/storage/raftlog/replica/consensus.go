@@ -57,7 +57,9 @@ func (r *Replica) receiveRaftMessage(message *logpb.RaftMessage) {
 	}
 	switch messageType := raftpb.MessageType(message.Type); messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if message.Term >= r.term {
+		// A leader that joined while this node was away cannot be answered. The node then
+		// sends reports as if it had none, and learns the membership from the replies.
+		if message.Term >= r.term && findMemberByID(r.membership, message.From) != nil {
 			r.observeLeader(message)
 		}
 		if messageType == raftpb.MsgHeartbeat && message.Term >= r.term && message.Commit > r.log.terms.GetLastIndex() {

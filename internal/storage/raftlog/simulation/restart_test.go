@@ -162,3 +162,16 @@ func TestCheckersCatchAnOldDiskThatIsVouchedFor(t *testing.T) {
 		require.ErrorContains(t, err, "disagreement", name)
 	}
 }
+
+func TestReturningMemberFollowsALeaderThatJoinedMeanwhile(t *testing.T) {
+	runScenario(t, 5, func(w *world) {
+		leader, followers := w.splitByRole()
+		away, rejoined := followers[0], followers[1]
+		away.stop()
+		forEach(followers[1:2], (*machine).cutPower, (*machine).start)
+		w.runUntil(w.now + 3*time.Second)
+		requireTransferTo(t, leader.process, rejoined)
+		away.start()
+		w.converge()
+	})
+}

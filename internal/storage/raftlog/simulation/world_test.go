@@ -199,8 +199,11 @@ func injectFaultsAndConverge(w *world) {
 func (w *world) send(sender *machine, name string, envelope *logpb.Envelope) {
 	w.history.recordMessage(sender, envelope.Raft)
 	receiver := w.findMachine(name)
-	if w.cutLinks[[2]*machine{sender, receiver}] || w.hasFault(w.dropRate) || w.isBeyondTolerance(envelope.Report.GetPlan()) {
+	if w.cutLinks[[2]*machine{sender, receiver}] || w.hasFault(w.dropRate) {
 		return
+	}
+	if w.isBeyondTolerance(envelope.Report.GetPlan()) {
+		envelope.Report.Plan = nil
 	}
 	encoded, err := envelope.MarshalVT()
 	w.check(err)
