@@ -1,0 +1,3 @@
+// Package storage tests what real clusters make of stored data: that of the previous
+// release, and backups.
+package storage

@@ -1,0 +1,268 @@
+//go:build linux
+
+package storage
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/client"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+const (
+	streamName  = "team"
+	sinkName    = "warehouse"
+	callTimeout = time.Minute
+	// poisonKey fails at the first stage.
+	poisonKey = "poison"
+)
+
+// The chain has every effect mode.
+var (
+	stageNames   = []string{"decode", "audit", "store", "notify", "index"}
+	stageEffects = []string{"none", "transactional", "idempotent", "at_most_once", "transactional"}
+)
+
+// writeClusterFile returns the path of a cluster file whose members listen at addresses,
+// three to a cell.
+func writeClusterFile(t *testing.T, addresses []string) string {
+	var content strings.Builder
+	fmt.Fprintf(&content, "streams: [{name: %s, deadline: 10m, reserved_rate: 100, retention: 87600h}]\nstages:\n", streamName)
+	for index, name := range stageNames {
+		fmt.Fprintf(&content, "  - {name: %s, effect: %s, max_batch: 1, timeout: 5m}\n", name, stageEffects[index])
+	}
+	content.WriteString("cells:\n")
+	for index, address := range addresses {
+		if index%3 == 0 {
+			content.WriteString("  - members:\n")
+		}
+		fmt.Fprintf(&content, "      - {name: log-%d-%d, address: %q}\n", index/3, index%3+1, address)
+	}
+	path := filepath.Join(t.TempDir(), "vireo.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(content.String()), 0o600))
+	return path
+}
+
+// execution is one call of a stage's handler.
+type execution struct {
+	Stage, Key, IdempotencyKey, Input, Output string
+}
+
+// stageService serves every stage at /STAGE. An output is the input, the stage's name and
+// a random word, so a result shows which executions produced it.
+type stageService struct {
+	*httptest.Server
+	mutex      sync.Mutex
+	executions []execution
+	// A call of a blocked stage lasts until its worker has gone.
+	blocked map[string]bool
+}
+
+func startStageService(t *testing.T) *stageService {
+	s := &stageService{blocked: map[string]bool{}}
+	s.Server = httptest.NewServer(s)
+	t.Cleanup(s.Close)
+	return s
+}
+
+func (s *stageService) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	var batch struct {
+		Items []struct {
+			Key            string
+			IdempotencyKey string `json:"idempotency_key"`
+			Input          []byte
+		}
+	}
+	_ = json.NewDecoder(request.Body).Decode(&batch) // a readiness probe has no body
+	stage, results := strings.TrimPrefix(request.URL.Path, "/"), []map[string]any{}
+	s.mutex.Lock()
+	for _, item := range batch.Items {
+		output := fmt.Sprintf("%s/%s:%s", item.Input, stage, rand.Text()[:8])
+		s.executions = append(s.executions, execution{stage, item.Key, item.IdempotencyKey, string(item.Input), output})
+		result := map[string]any{"output": []byte(output)}
+		if item.Key == poisonKey {
+			result = map[string]any{"error": map[string]any{"message": "cannot read the document"}}
+		} else if stageEffects[slices.Index(stageNames, stage)] == "transactional" {
+			result["effect"] = []byte(output)
+		}
+		results = append(results, result)
+	}
+	isBlocked := s.blocked[stage] && len(results) > 0
+	s.mutex.Unlock()
+	if isBlocked {
+		<-request.Context().Done()
+		return
+	}
+	_ = json.NewEncoder(response).Encode(map[string]any{"results": results})
+}
+
+func (s *stageService) setBlocked(stage string, isBlocked bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.blocked[stage] = isBlocked
+}
+
+func (s *stageService) listExecutions() []execution {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.executions)
+}
+
+func filterExecutions(executions []execution, stage, key string) []execution {
+	return slices.DeleteFunc(slices.Clone(executions), func(e execution) bool { return e.Stage != stage || e.Key != key })
+}
+
+// cluster runs the nodes of a directory of `vireo init` as the operations guide does.
+type cluster struct {
+	*client.Client
+	admin           *client.Client
+	t               *testing.T
+	binary          string
+	layout          provision.Layout
+	stages          *stageService
+	url, adminToken string
+	processes       map[string]*exec.Cmd
+}
+
+// startCluster starts a worker for each stage and cell.
+func startCluster(t *testing.T, binary string, layout provision.Layout, stages *stageService) *cluster {
+	c := &cluster{t: t, binary: binary, layout: layout, stages: stages, processes: map[string]*exec.Cmd{}}
+	t.Cleanup(c.kill)
+	node, err := config.LoadNode(layout.GetRoleDirectory(pki.RoleLog))
+	require.NoError(t, err)
+	for index, cell := range node.Cells {
+		for _, member := range cell.Members {
+			c.startNode(pki.RoleLog, member.Name, "--data-dir", layout.GetDataDirectory(member.Name))
+		}
+		for _, stage := range stageNames {
+			c.startWorker(stage, index)
+		}
+	}
+	address := reserveAddresses(t, 1)[0]
+	c.startNode(pki.RoleGateway, "gateway", "--listen", address)
+	c.url = "http://" + address
+	c.Client, _ = c.dial(provision.ClientTokenName)
+	c.admin, c.adminToken = c.dial(provision.AdminTokenName)
+	return c
+}
+
+func (c *cluster) dial(tokenName string) (*client.Client, string) {
+	token, err := c.layout.ReadToken(tokenName)
+	require.NoError(c.t, err)
+	sdk, err := client.Dial(c.newContext(), client.Config{Addresses: []string{c.url}, Token: token})
+	require.NoError(c.t, err)
+	c.t.Cleanup(sdk.Close)
+	return sdk, token
+}
+
+func reserveAddresses(t *testing.T, count int) (addresses []string) {
+	ports := new(localcluster.PortSet)
+	t.Cleanup(ports.ReleaseAll)
+	for range count {
+		address, err := ports.ReserveAny()
+		require.NoError(t, err)
+		addresses = append(addresses, address)
+	}
+	return addresses
+}
+
+func (c *cluster) startWorker(stage string, cell int) {
+	c.startNode(pki.RoleWorker, fmt.Sprintf("%s-%d", stage, cell), "--stage", stage, "--cell", strconv.Itoa(cell), "--handler-url", c.stages.URL+"/"+stage,
+		"--handler-token-file", filepath.Join(c.layout.GetRoleDirectory(pki.RoleWorker), config.HandlerTokenFileName))
+}
+
+func (c *cluster) startNode(role pki.Role, name string, flags ...string) {
+	command := exec.Command(c.binary, append([]string{string(role), "--cluster-dir", c.layout.GetRoleDirectory(role), "--name", name}, flags...)...)
+	command.Stderr, command.SysProcAttr = c.t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(c.t, command.Start())
+	c.processes[name] = command
+}
+
+// kill sends SIGKILL to every node, the log nodes first.
+func (c *cluster) kill() {
+	for _, prefix := range []string{"log-", ""} {
+		for name, command := range c.processes {
+			if strings.HasPrefix(name, prefix) {
+				_ = command.Process.Kill() // it may have been killed
+			}
+		}
+	}
+	for name, command := range c.processes {
+		_ = command.Wait() // the error is the signal
+		delete(c.processes, name)
+	}
+}
+
+func (c *cluster) newContext() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+// outcome is what a client learns about a key.
+type outcome struct {
+	RequestID, Result, ErrorCode string
+}
+
+func describeAnswer(answer client.Answer) outcome {
+	described := outcome{RequestID: answer.RequestID.Format(), Result: string(answer.Result)}
+	if answer.Error != nil {
+		described.ErrorCode = answer.Error.Code
+	}
+	return described
+}
+
+// submit repeats the call until key is accepted, and waits for its outcome if shouldWait.
+func (c *cluster) submit(key string, shouldWait bool) outcome {
+	c.t.Helper()
+	var answer client.Answer
+	testwait.Until(c.t, key+" is accepted", func() bool {
+		answer, _ = c.Submit(c.newContext(), client.Request{Stream: streamName, Key: key, Payload: []byte("s3://inbox/" + key), NoWait: !shouldWait})
+		return answer.RequestID != nil
+	})
+	return describeAnswer(answer)
+}
+
+// effect is an entry of a cell's feed.
+type effect struct {
+	Offset                      uint64
+	RequestID, Key, Stage, Data string
+}
+
+func (c *cluster) readFeed(cell int) (effects []effect) {
+	status, err := c.admin.Feed(cell).GetStatus(c.newContext())
+	require.NoError(c.t, err)
+	for e, err := range c.admin.Feed(cell).ReadRange(c.newContext(), status.StartOffset, status.EndOffset) {
+		require.NoError(c.t, err)
+		effects = append(effects, effect{e.Offset, e.RequestId.Format(), e.Key, e.Stage, string(e.Data)})
+	}
+	return effects
+}
+
+func runCommand(t *testing.T, binary string, arguments ...string) string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), binary, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
