@@ -73,6 +73,7 @@ func newRootCommand() *cobra.Command {
 		newDispatcherCommand(),
 		newGatewayCommand(),
 		newWorkerCommand(),
+		newKubernetesCommand(),
 	)
 	addCommandGroup(root, "Operate a cluster:",
 		newStatusCommand(),

@@ -87,6 +87,19 @@ func Create(layout Layout, options Options) error {
 	return createDirectory(layout, func(staging Layout) error { return writeCluster(staging, options) })
 }
 
+// CreateCredentials is Create without the data directories. It returns the chain
+// that BootstrapMember needs to write them elsewhere.
+func CreateCredentials(layout Layout, options Options) (chain *pb.Chain, err error) {
+	if err := config.ValidateChain(options.Chain); err != nil {
+		return nil, err
+	}
+	err = createDirectory(layout, func(staging Layout) error {
+		chain, err = writeCredentials(staging, newTopology(options.Cells), options)
+		return err
+	})
+	return chain, err
+}
+
 // CreateCertificates writes a new authority's certificates to layout, which must
 // be absent or empty. They replace those of an existing cluster in a rotation.
 func CreateCertificates(layout Layout, gatewayHosts []string) error {
@@ -122,7 +135,7 @@ func createDirectory(layout Layout, fill func(staging Layout) error) error {
 	if err := os.Rename(staging, target); err != nil {
 		return err
 	}
-	return syncPath(filepath.Dir(target))
+	return SyncPath(filepath.Dir(target))
 }
 
 func sealEntry(path string, entry fs.DirEntry, err error) error {
@@ -133,30 +146,49 @@ func sealEntry(path string, entry fs.DirEntry, err error) error {
 	if entry.IsDir() {
 		mode = 0o700
 	}
-	return errors.Join(os.Chmod(path, mode), syncPath(path))
+	return errors.Join(os.Chmod(path, mode), SyncPath(path))
 }
 
 func writeCluster(layout Layout, options Options) error {
-	if err := writeCertificates(layout, options.GatewayHosts); err != nil {
+	topology := newTopology(options.Cells)
+	chain, err := writeCredentials(layout, topology, options)
+	if err != nil {
 		return err
 	}
-	topology := config.Topology{ClusterID: strings.ToLower(rand.Text()[:16]), Cells: options.Cells}
+	for _, group := range topology.Cells {
+		for _, member := range group.Members {
+			if err := BootstrapMember(layout.GetDataDirectory(member.Name), topology, member.Name, chain); err != nil {
+				return fmt.Errorf("bootstrap %s: %w", member.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func newTopology(cells []config.Cell) config.Topology {
+	return config.Topology{ClusterID: strings.ToLower(rand.Text()[:16]), Cells: cells}
+}
+
+// writeCredentials returns the cluster's first chain, which holds the tokens' hashes.
+func writeCredentials(layout Layout, topology config.Topology, options Options) (*pb.Chain, error) {
+	if err := writeCertificates(layout, options.GatewayHosts); err != nil {
+		return nil, err
+	}
 	metricsToken := secret.Generate()
 	for _, role := range pki.ListRoles() {
 		if err := metricsToken.Save(filepath.Join(layout.GetRoleDirectory(role), config.MetricsTokenFileName)); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	adminSecret, adminToken := config.GenerateToken(AdminTokenName, nil, true)
 	clientSecret, clientToken := config.GenerateToken(ClientTokenName, []string{config.AllStreams}, false)
 	chain := proto.CloneOf(options.Chain)
 	chain.Version, chain.Tokens = 1, []*pb.Token{adminToken, clientToken}
-	return errors.Join(
+	return chain, errors.Join(
 		layout.WriteTopology(topology),
 		secret.Generate().Save(filepath.Join(layout.GetRoleDirectory(pki.RoleWorker), config.HandlerTokenFileName)),
 		writeFile(layout.GetTokenPath(AdminTokenName), []byte(adminSecret+"\n")),
-		writeFile(layout.GetTokenPath(ClientTokenName), []byte(clientSecret+"\n")),
-		bootstrapCells(layout, topology, chain))
+		writeFile(layout.GetTokenPath(ClientTokenName), []byte(clientSecret+"\n")))
 }
 
 func writeCertificates(layout Layout, gatewayHosts []string) error {
@@ -189,21 +221,20 @@ func writeFile(path string, content []byte) error {
 	return os.WriteFile(path, content, 0o600)
 }
 
-func bootstrapCells(layout Layout, topology config.Topology, chain *pb.Chain) error {
-	for index, group := range topology.Cells {
-		for _, member := range group.Members {
-			options := cell.BootstrapOptions{
-				ClusterID: topology.ClusterID, Cell: index, CellCount: len(topology.Cells), Name: member.Name, Members: group.Members, Chain: chain,
-			}
-			if err := cell.Bootstrap(layout.GetDataDirectory(member.Name), options); err != nil {
-				return fmt.Errorf("bootstrap %s: %w", member.Name, err)
-			}
-		}
+// BootstrapMember writes the first data directory of the log node called name. It must
+// be called at most once per member, with the chain that CreateCredentials returned.
+func BootstrapMember(dataDirectory string, topology config.Topology, name string, chain *pb.Chain) error {
+	_, index, isFound := topology.FindMember(name)
+	if !isFound {
+		return fmt.Errorf("the cluster has no log node named %q", name)
 	}
-	return nil
+	return cell.Bootstrap(dataDirectory, cell.BootstrapOptions{
+		ClusterID: topology.ClusterID, Cell: index, CellCount: len(topology.Cells), Name: name, Members: topology.Cells[index].Members, Chain: chain,
+	})
 }
 
-func syncPath(path string) error {
+// SyncPath makes the file or directory at path durable.
+func SyncPath(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/kubernetes"
+	"example.com/vireo/internal/ops/provision"
+)
+
+func newKubernetesCommand() *cobra.Command {
+	command := newGroupCommand("kubernetes", "Steps that the Helm chart runs in its pods")
+	command.AddCommand(newKubernetesInitCommand(), newPrepareVolumeCommand(), newWaitUntilSafeCommand())
+	return command
+}
+
+func newKubernetesInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "init --config FILE --release NAME",
+		Short:   "Store a new cluster's credentials in Secrets, unless they exist",
+		Example: "  vireo kubernetes init --config /etc/vireo/vireo.yaml --release vireo",
+		Args:    cobra.NoArgs,
+	}
+	configPath := command.Flags().String("config", "", "cluster `file` in YAML")
+	release := command.Flags().String("release", "", "`name` of the Helm release")
+	mustExist := command.Flags().Bool("must-exist", false, "fail instead of creating a cluster")
+	requireFlags(command, "config", "release")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		file, err := config.Load(*configPath)
+		if err != nil {
+			return err
+		}
+		api, err := kubernetes.LoadAPI()
+		if err != nil {
+			return err
+		}
+		if err := api.CheckCluster(command.Context(), *release, file.Cells); *mustExist || !errors.Is(err, kubernetes.ErrNoCluster) {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Creating the cluster %s.\n", *release)
+		return api.CreateCluster(command.Context(), *release, provision.Options{Chain: file.Chain(), Cells: file.Cells, GatewayHosts: file.Gateways.Hosts})
+	}
+	return command
+}
+
+func newPrepareVolumeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "prepare-volume --cluster-dir DIR --name NAME --data-dir DIR",
+		Short:   "Write a log node's first data directory, at most once per member",
+		Example: "  vireo kubernetes prepare-volume --cluster-dir /etc/vireo/log --name vireo-log-0-0 --data-dir /var/lib/vireo/data",
+		Args:    cobra.NoArgs,
+	}
+	clusterDirectory := command.Flags().String("cluster-dir", "", "`directory` with the log nodes' Secret")
+	name := command.Flags().String("name", "", "`name` of the log node")
+	dataDirectory := command.Flags().String("data-dir", "", "the log node's data `directory`, below the root of its volume")
+	requireFlags(command, "cluster-dir", "name", "data-dir")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		api, err := kubernetes.LoadAPI()
+		if err != nil {
+			return err
+		}
+		syscall.Umask(0o077)
+		isBootstrapped, err := api.PrepareVolume(command.Context(), *clusterDirectory, *name, *dataDirectory)
+		if isBootstrapped {
+			fmt.Fprintf(command.OutOrStdout(), "Bootstrapped %s.\n", *name)
+		}
+		return err
+	}
+	return command
+}
+
+func newWaitUntilSafeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "wait-until-safe --cluster-dir DIR",
+		Short:   "Wait until a log node's cell keeps a quorum without it, or has no leader",
+		Example: "  vireo kubernetes wait-until-safe --cluster-dir /etc/vireo/gateway",
+		Args:    cobra.NoArgs,
+	}
+	clusterDirectory := command.Flags().String("cluster-dir", "", "`directory` with the gateways' Secret")
+	// Kubernetes expands no variables in the command of a hook.
+	name := command.Flags().String("name", os.Getenv("VIREO_NAME"), "`name` of the log node ($VIREO_NAME)")
+	requireFlags(command, "cluster-dir")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		node, err := config.LoadNode(*clusterDirectory)
+		if err != nil {
+			return fmt.Errorf("--cluster-dir: %w", err)
+		}
+		return kubernetes.WaitUntilSafeToStop(command.Context(), node, *name)
+	}
+	return command
+}

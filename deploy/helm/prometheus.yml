@@ -1,0 +1,17 @@
+# Scrapes the pods of the Helm chart, from a Prometheus that runs in the same Kubernetes
+# cluster. metrics.token is the key of that name in the Secret RELEASE-gateway.
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: vireo
+    scrape_interval: 5s
+    authorization: {credentials_file: metrics.token}
+    kubernetes_sd_configs:
+      - role: pod
+        namespaces: {names: [vireo]}
+    relabel_configs:
+      - source_labels: [__meta_kubernetes_pod_label_app_kubernetes_io_name, __meta_kubernetes_pod_container_port_name]
+        regex: vireo;metrics
+        action: keep
+      - {source_labels: [__meta_kubernetes_namespace], target_label: namespace}
+      - {source_labels: [__meta_kubernetes_pod_label_app_kubernetes_io_instance], target_label: release}
+      - {source_labels: [__meta_kubernetes_pod_name], target_label: instance}

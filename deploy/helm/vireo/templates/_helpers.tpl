@@ -1,0 +1,126 @@
+{{/* The labels of one role's objects, which also select its pods. Takes ($ ROLE). */}}
+{{- define "vireo.labels" -}}
+app.kubernetes.io/name: vireo
+app.kubernetes.io/instance: {{ (index . 0).Release.Name | quote }}
+app.kubernetes.io/component: {{ index . 1 }}
+{{- end }}
+
+{{/* A pod spec's common fields, overridden by the user's. Takes ($ USER_POD DEFAULTS_YAML). */}}
+{{- define "vireo.pod" -}}
+{{- $user := index . 1 }}
+{{- $pod := index . 2 | fromYaml }}
+{{- $security := dict "runAsNonRoot" true "runAsUser" 65532 "runAsGroup" 65532 "fsGroup" 65532 "fsGroupChangePolicy" "OnRootMismatch" "seccompProfile" (dict "type" "RuntimeDefault") }}
+{{- $common := dict "automountServiceAccountToken" (hasKey $pod "serviceAccountName") "enableServiceLinks" false "imagePullSecrets" (index . 0).Values.imagePullSecrets "securityContext" $security }}
+{{- $lists := dict "volumes" (concat $pod.volumes ($user.volumes | default list)) "containers" (concat $pod.containers ($user.containers | default list)) }}
+{{- $_ := set $lists "initContainers" (concat ($user.initContainers | default list) ($pod.initContainers | default list)) }}
+{{- mergeOverwrite $common $pod (deepCopy $user) $lists | toYaml }}
+{{- end }}
+
+{{/* The fields of a container that runs vireo. Takes $. */}}
+{{- define "vireo.container" -}}
+image: {{ .Values.image | quote }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+env:
+  - name: VIREO_NAME
+    valueFrom: {fieldRef: {fieldPath: metadata.name}}
+{{- end }}
+
+{{/* The flags of every node command. Takes ROLE. */}}
+{{- define "vireo.nodeArguments" -}}
+- {{ . }}
+- --cluster-dir=/etc/vireo/{{ . }}
+- --name=$(VIREO_NAME)
+- --metrics-listen=:7401
+- --metrics-allow-remote
+{{- end }}
+
+{{- define "vireo.probes" -}}
+readinessProbe:
+  httpGet: {path: /readyz, port: metrics}
+  periodSeconds: 2
+  failureThreshold: 2
+livenessProbe:
+  httpGet: {path: /healthz, port: metrics}
+  timeoutSeconds: 5
+  failureThreshold: 6
+{{- end }}
+
+{{/* The volume with a role's credentials. Takes ($ ROLE). */}}
+{{- define "vireo.credentials" -}}
+- name: {{ index . 1 }}-credentials
+  secret: {secretName: {{ (index . 0).Release.Name }}-{{ index . 1 }}, defaultMode: 0440}
+{{- end }}
+
+{{/* Spreads the pods with the given labels over zones and nodes, where it can. Takes LABELS. */}}
+{{- define "vireo.spread" -}}
+topologySpreadConstraints:
+{{- range list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
+  - topologyKey: {{ . }}
+    maxSkew: 1
+    whenUnsatisfiable: ScheduleAnyway
+    matchLabelKeys: [pod-template-hash]
+    labelSelector:
+      matchLabels: {{- $ | nindent 8 }}
+{{- end }}
+{{- end }}
+
+{{/* Takes (NAME LABELS MAX_UNAVAILABLE POLICY_FOR_UNREADY_PODS). */}}
+{{- define "vireo.disruptionBudget" -}}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ index . 0 }}
+  labels: {{- index . 1 | nindent 4 }}
+spec:
+  maxUnavailable: {{ index . 2 }}
+  unhealthyPodEvictionPolicy: {{ index . 3 }}
+  selector:
+    matchLabels: {{- index . 1 | nindent 6 }}
+{{- end }}
+
+{{/* A service account that may do what RULES allow. Takes ($ NAME RULES ANNOTATIONS). */}}
+{{- define "vireo.serviceAccount" -}}
+{{- $name := index . 1 }}
+{{- $metadata := dict "name" $name "annotations" (index . 3) | toJson -}}
+apiVersion: v1
+kind: ServiceAccount
+metadata: {{ $metadata }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {{ $metadata }}
+rules: {{ index . 2 | toJson }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: {{ $metadata }}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }}}
+subjects: [{kind: ServiceAccount, name: {{ $name }}, namespace: {{ (index . 0).Release.Namespace | quote }}}]
+{{- end }}
+
+{{/* The cluster file. Takes $. */}}
+{{- define "vireo.clusterFile" -}}
+{{- $name := .Release.Name }}
+{{- $domain := printf "%s.svc.%s" .Release.Namespace .Values.clusterDomain }}
+stages: {{- toYaml .Values.stages | nindent 2 }}
+streams: {{- toYaml .Values.streams | nindent 2 }}
+cells:
+{{- range $cell := until (int .Values.log.cells) }}
+  - members:
+  {{- range until (int $.Values.log.members) }}
+      - {name: {{ $name }}-log-{{ $cell }}-{{ . }}, address: "{{ $name }}-log-{{ $cell }}-{{ . }}.{{ $domain }}:7400"}
+  {{- end }}
+{{- end }}
+gateways:
+  hosts:
+    - {{ $name }}-gateway
+    - {{ $name }}-gateway.{{ .Release.Namespace }}
+    - {{ $name }}-gateway.{{ .Release.Namespace }}.svc
+    - {{ $name }}-gateway.{{ $domain }}
+    {{- range .Values.gateway.hosts }}
+    - {{ quote . }}
+    {{- end }}
+{{- end }}

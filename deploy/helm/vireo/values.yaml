@@ -1,0 +1,69 @@
+# Required: the image that the repository's Dockerfile builds, with its tag.
+image: ""
+imagePullSecrets: []
+clusterDomain: cluster.local
+
+# Required: the keys of these names in a cluster file; see docs/configuration.md.
+# `helm upgrade` applies a change to the running cluster.
+stages: []
+streams: []
+
+# Each role below also takes
+#   args  further flags of its vireo command
+#   pod   further fields of its pod spec, such as nodeSelector, tolerations or volumes
+
+log:
+  # cells and members cannot change after the first install.
+  cells: 1
+  members: 5
+  # Turn this off only for a trial: a cell's majority can then fail with one node.
+  requireSeparateNodes: true
+  storage:
+    size: 100Gi
+    # Empty means the default class. It must have a fast fsync.
+    className: ""
+  # The memory limit bounds the retained outcomes; see docs/storage.md.
+  resources:
+    requests: {cpu: "2", memory: 8Gi}
+    limits: {memory: 8Gi}
+  # The longest that a stopping pod waits for its cell to be able to spare it.
+  terminationGracePeriodSeconds: 1800
+  args: []
+  pod: {}
+
+gateway:
+  replicas: 2
+  # Names for the certificate, besides the Service's. Only the first install reads them.
+  hosts: []
+  service:
+    type: ClusterIP
+    annotations: {}
+  resources:
+    requests: {cpu: "1", memory: 1Gi}
+  args: []
+  pod: {}
+
+# One Deployment for each key. Each entry overrides workerDefaults.
+workers: {}
+
+workerDefaults:
+  # Empty means the entry's key.
+  stage: ""
+  # The version of the stage's code, which has its own cost model. Empty means the image.
+  version: ""
+  # Required: the team's container, as in a pod spec, without a name.
+  container: {}
+  # With a URL, `vireo worker` runs beside the container and calls it. Without one, the
+  # container is a program built on the Go stage SDK.
+  handlerURL: ""
+  # With maxReplicas, this is the minimum.
+  replicas: 2
+  # Above 0, a HorizontalPodAutoscaler follows vireo_stage_desired_replicas up to this count.
+  maxReplicas: 0
+  # Twice the stage's timeout, and a margin: a worker finishes the two batches that it holds.
+  terminationGracePeriodSeconds: 130
+  # Of `vireo worker`.
+  resources:
+    requests: {cpu: 50m, memory: 64Mi}
+  args: []
+  pod: {}

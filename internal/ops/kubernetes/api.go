@@ -1,0 +1,107 @@
+// Package kubernetes holds the steps that the Helm chart in deploy/helm runs in its pods.
+//
+// A cluster is bootstrapped at most once, although any pod can restart with an empty volume:
+//   - Credentials are only ever created, never replaced.
+//   - A log node writes a founding log only if it deletes its bootstrap permit, a
+//     ConfigMap that is created once, before the credentials that it belongs to.
+package kubernetes
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	serviceAccountDirectory = "/var/run/secrets/kubernetes.io/serviceaccount"
+	apiTimeout              = 30 * time.Second
+)
+
+var errNotFound = errors.New("not found")
+
+// API calls the API server, for the objects of one namespace. It needs three calls,
+// which does not justify linking client-go into every node; see journal/kubernetes.md.
+type API struct {
+	namespaceURL, token string
+	client              *http.Client
+}
+
+// object is a Secret or a ConfigMap without data.
+type object struct {
+	Metadata metadata          `json:"metadata"`
+	Data     map[string][]byte `json:"data,omitempty"`
+}
+
+type metadata struct {
+	Name   string            `json:"name"`
+	Labels map[string]string `json:"labels"`
+}
+
+// LoadAPI reads the service account of the pod that it runs in.
+func LoadAPI() (*API, error) {
+	files := map[string][]byte{}
+	for _, name := range []string{"namespace", "token", "ca.crt"} {
+		var err error
+		if files[name], err = os.ReadFile(filepath.Join(serviceAccountDirectory, name)); err != nil {
+			return nil, fmt.Errorf("expected to run in a pod with a service account: %w", err)
+		}
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(files["ca.crt"])
+	address := net.JoinHostPort(os.Getenv("KUBERNETES_SERVICE_HOST"), os.Getenv("KUBERNETES_SERVICE_PORT"))
+	return &API{
+		namespaceURL: "https://" + address + "/api/v1/namespaces/" + string(files["namespace"]),
+		token:        string(files["token"]),
+		client:       &http.Client{Timeout: apiTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
+	}, nil
+}
+
+// call sends body to path, such as "secrets/NAME", and returns the response's body.
+func (api *API) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, api.namespaceURL+"/"+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+api.token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := api.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	switch {
+	case response.StatusCode == http.StatusNotFound:
+		return nil, fmt.Errorf("%s %s: %w", method, path, errNotFound)
+	case response.StatusCode >= http.StatusMultipleChoices:
+		return nil, fmt.Errorf("%s %s: %s: %s", method, path, response.Status, bytes.TrimSpace(content))
+	}
+	return content, err
+}
+
+// createObject fails if an object of that resource and name exists.
+func (api *API) createObject(ctx context.Context, resource string, value object) error {
+	body, err := json.Marshal(value)
+	if err == nil {
+		_, err = api.call(ctx, http.MethodPost, resource, body)
+	}
+	return err
+}
+
+func (api *API) readSecret(ctx context.Context, name string) (secret object, err error) {
+	content, err := api.call(ctx, http.MethodGet, "secrets/"+name, nil)
+	if err == nil {
+		err = json.Unmarshal(content, &secret)
+	}
+	return secret, err
+}

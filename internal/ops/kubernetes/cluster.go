@@ -1,0 +1,121 @@
+package kubernetes
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/protocol/pki"
+)
+
+const (
+	// firstChainFileName, in the log nodes' Secret, is the content of the first log entry.
+	firstChainFileName = "first-chain.pb"
+	instanceLabel      = "app.kubernetes.io/instance"
+)
+
+// ErrNoCluster means that the release has no credentials.
+var ErrNoCluster = errors.New("the cluster has no credentials")
+
+func formatSecretName(release string, role pki.Role) string { return release + "-" + string(role) }
+
+func formatPermitName(memberName string) string { return memberName + "-bootstrap" }
+
+// CheckCluster returns nil if the credentials of release exist and list cells.
+func (api *API) CheckCluster(ctx context.Context, release string, cells []config.Cell) error {
+	name := formatSecretName(release, pki.RoleLog)
+	secret, err := api.readSecret(ctx, name)
+	if errors.Is(err, errNotFound) {
+		return fmt.Errorf("%w: the Secret %s does not exist", ErrNoCluster, name)
+	} else if err != nil {
+		return err
+	}
+	var topology config.Topology
+	if err := json.Unmarshal(secret.Data[config.TopologyFileName], &topology); err != nil {
+		return fmt.Errorf("%s in the Secret %s: %w", config.TopologyFileName, name, err)
+	}
+	if !reflect.DeepEqual(topology.Cells, cells) {
+		return fmt.Errorf("the cells and their members cannot change: the cluster has %v, and the values give %v", topology.Cells, cells)
+	}
+	return nil
+}
+
+// CreateCluster stores a new cluster's permits and credentials. The log nodes' Secret
+// is last, so that no log node starts unless all of the others exist.
+func (api *API) CreateCluster(ctx context.Context, release string, options provision.Options) error {
+	secrets, err := generateSecrets(release, options)
+	if err != nil {
+		return err
+	}
+	labels := map[string]string{instanceLabel: release}
+	create := func(resource string, value object) error {
+		value.Metadata.Labels = labels
+		if err := api.createObject(ctx, resource, value); err != nil {
+			return fmt.Errorf("%w\nNothing was replaced. If this cluster has data, restore the Secret %s. If it never ran, start again after:\n"+
+				"  kubectl delete secret,configmap -l %s=%s", err, formatSecretName(release, pki.RoleLog), instanceLabel, release)
+		}
+		return nil
+	}
+	// The permits follow the other Secrets, any of which shows that a cluster exists.
+	for _, secret := range secrets[1:] {
+		if err := create("secrets", secret); err != nil {
+			return err
+		}
+	}
+	for _, cell := range options.Cells {
+		for _, member := range cell.Members {
+			if err := create("configmaps", object{Metadata: metadata{Name: formatPermitName(member.Name)}}); err != nil {
+				return err
+			}
+		}
+	}
+	return create("secrets", secrets[0])
+}
+
+// generateSecrets returns one Secret for each directory of `vireo init`, and one for
+// the files beside them. The first is the log nodes'.
+func generateSecrets(release string, options provision.Options) ([]object, error) {
+	directory, err := os.MkdirTemp("", "vireo-credentials-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	layout := provision.Layout(filepath.Join(directory, "cluster"))
+	chain, err := provision.CreateCredentials(layout, options)
+	if err != nil {
+		return nil, err
+	}
+	secrets := make([]object, 2)
+	var logErr, adminErr error
+	secrets[0], logErr = packDirectory(formatSecretName(release, pki.RoleLog), layout.GetRoleDirectory(pki.RoleLog))
+	secrets[1], adminErr = packDirectory(release+"-admin", string(layout))
+	secrets[0].Data[firstChainFileName], err = proto.Marshal(chain)
+	err = errors.Join(err, logErr, adminErr)
+	for _, role := range pki.ListRoles() {
+		if role != pki.RoleLog {
+			secret, packErr := packDirectory(formatSecretName(release, role), layout.GetRoleDirectory(role))
+			secrets, err = append(secrets, secret), errors.Join(err, packErr)
+		}
+	}
+	return secrets, err
+}
+
+// packDirectory returns a Secret with the files of directory, without its subdirectories.
+func packDirectory(name, directory string) (object, error) {
+	secret := object{Metadata: metadata{Name: name}, Data: map[string][]byte{}}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if err == nil && !entry.IsDir() {
+			secret.Data[entry.Name()], err = os.ReadFile(filepath.Join(directory, entry.Name()))
+		}
+	}
+	return secret, err
+}

@@ -1,0 +1,141 @@
+package kubernetes
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/storage/raftlog"
+)
+
+// mockServer stores objects by path. scripts/test-kubernetes uses a real API server.
+type mockServer struct {
+	mutex       sync.Mutex
+	objects     map[string]object
+	isForbidden bool
+}
+
+func (server *mockServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	path := strings.TrimPrefix(request.URL.Path, "/")
+	var posted object
+	if json.NewDecoder(request.Body).Decode(&posted) == nil {
+		path += "/" + posted.Metadata.Name
+	}
+	stored, isStored := server.objects[path]
+	switch {
+	case server.isForbidden:
+		writer.WriteHeader(http.StatusForbidden)
+	case request.Method == http.MethodPost && isStored:
+		writer.WriteHeader(http.StatusConflict)
+	case request.Method == http.MethodPost:
+		server.objects[path] = posted
+	case !isStored:
+		writer.WriteHeader(http.StatusNotFound)
+	case request.Method == http.MethodDelete:
+		delete(server.objects, path)
+	default:
+		_ = json.NewEncoder(writer).Encode(stored)
+	}
+}
+
+type fixture struct {
+	*API
+	server  *mockServer
+	options provision.Options
+	// clusterDirectory is the log nodes' Secret as a pod mounts it.
+	clusterDirectory string
+}
+
+func createFixture(t *testing.T) fixture {
+	t.Helper()
+	f := fixture{server: &mockServer{objects: map[string]object{}}, clusterDirectory: t.TempDir()}
+	listener := httptest.NewServer(f.server)
+	t.Cleanup(listener.Close)
+	f.API = &API{namespaceURL: listener.URL, client: listener.Client()}
+	file, err := config.Load("../../../deploy/vireo.yaml")
+	require.NoError(t, err)
+	f.options = provision.Options{Chain: file.Chain(), Cells: file.Cells}
+	require.ErrorIs(t, f.CheckCluster(t.Context(), "docs", file.Cells), ErrNoCluster)
+	require.NoError(t, f.CreateCluster(t.Context(), "docs", f.options))
+	for name, content := range f.server.objects["secrets/docs-log"].Data {
+		require.NoError(t, os.WriteFile(filepath.Join(f.clusterDirectory, name), content, 0o600))
+	}
+	return f
+}
+
+func TestOnlyTheFirstEmptyVolumeOfAMemberIsBootstrapped(t *testing.T) {
+	f := createFixture(t)
+	first, second := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "data")
+	for index, dataDirectory := range []string{first, first, second} {
+		isBootstrapped, err := f.PrepareVolume(t.Context(), f.clusterDirectory, "log-1", dataDirectory)
+		require.NoError(t, err)
+		require.Equal(t, index == 0, isBootstrapped)
+	}
+	summary, err := raftlog.InspectLog(cell.GetLogDirectory(first))
+	require.NoError(t, err)
+	require.Equal(t, "log-1", summary.Name)
+	entries, err := os.ReadDir(filepath.Dir(second))
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestFailedPreparationKeepsThePermitAndWritesNoLog(t *testing.T) {
+	f := createFixture(t)
+	dataDirectory := filepath.Join(t.TempDir(), "data")
+	_, err := f.PrepareVolume(t.Context(), t.TempDir(), "log-1", dataDirectory)
+	require.ErrorContains(t, err, config.TopologyFileName)
+	f.server.isForbidden = true
+	_, err = f.PrepareVolume(t.Context(), f.clusterDirectory, "log-1", dataDirectory)
+	require.ErrorContains(t, err, "403")
+	require.NoDirExists(t, dataDirectory)
+	require.Contains(t, f.server.objects, "configmaps/log-1-bootstrap")
+}
+
+func TestExistingClusterGetsNoNewCredentialsOrPermits(t *testing.T) {
+	f := createFixture(t)
+	require.NoError(t, f.CheckCluster(t.Context(), "docs", f.options.Cells))
+	require.ErrorContains(t, f.CheckCluster(t.Context(), "docs", append(f.options.Cells, f.options.Cells...)), "cannot change")
+	maps.DeleteFunc(f.server.objects, func(path string, _ object) bool {
+		return strings.HasPrefix(path, "configmaps/") || path == "secrets/docs-log"
+	})
+	expected := maps.Clone(f.server.objects)
+	require.ErrorContains(t, f.CreateCluster(t.Context(), "docs", f.options), "restore the Secret docs-log")
+	require.Equal(t, expected, f.server.objects)
+}
+
+func TestStopWaitsForALeadersConsentOrItsAbsence(t *testing.T) {
+	for name, test := range map[string]struct {
+		lastAnswer *pb.StopSafety
+		expected   time.Duration
+	}{
+		"the cell regains its spare member": {&pb.StopSafety{Safe: true}, time.Minute},
+		"the cell loses its leader":         {nil, time.Minute + leaderlessTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			require.NoError(t, pollSafety(t.Context(), func() *pb.StopSafety {
+				if time.Since(start) < time.Minute {
+					return &pb.StopSafety{Reason: "no quorum without it"}
+				}
+				return test.lastAnswer
+			}))
+			require.InDelta(t, test.expected, time.Since(start), float64(safetyPollInterval), name)
+		})
+	}
+}
