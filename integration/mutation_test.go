@@ -94,12 +94,14 @@ func buildMutant(t *testing.T, directory string, edits []edit) string {
 	return binary
 }
 
-// listViolatedRules runs `vireo bench` with two leader crashes, on a build with edits.
+// listViolatedRules runs `vireo bench` on a build with edits, with crashes of two leaders
+// and of the at_most_once stage's dispatcher.
 func listViolatedRules(t *testing.T, edits []edit) []string {
 	t.Helper()
 	directory := t.TempDir()
 	path, reportPath := filepath.Join(directory, "workload.json"), filepath.Join(directory, "report.json")
-	w := loadWorkload(t, 5, newFault(workload.FaultKill, "leader", 1, 0.2), newFault(workload.FaultKill, "leader", 4, 0))
+	w := loadWorkload(t, 5, newFault(workload.FaultKill, "leader", 1, 0.2),
+		newFault(workload.FaultKill, "dispatcher:redact", 2.5, 0.2), newFault(workload.FaultKill, "leader", 4, 0))
 	require.NoError(t, report.WriteJSON(path, w))
 	command := exec.CommandContext(t.Context(), buildMutant(t, directory, edits),
 		"bench", "--workload", path, "--replicas", "12", "--drain-timeout", "5s", "--json", reportPath)

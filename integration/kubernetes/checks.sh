@@ -71,6 +71,11 @@ wait_until_log_is_ready() { wait_until 180 kubectl wait --timeout 5s --for condi
 # has_no_pod_of succeeds if no pod has one of the UIDs in the lines of $1.
 has_no_pod_of() { ! kubectl get pods -o yaml | grep -F "$1" >/dev/null; }
 
+has_dedicated_dispatcher() {
+  kubectl exec deployment/vireo-gateway -- /vireo status --json --url https://localhost:8443 --ca-file /etc/vireo/gateway/node.pem \
+    --token "$VIREO_ADMIN_TOKEN" | jq -e '[.. | .dispatcher? | values] | length > 0 and all(startswith("vireo-dispatcher"))'
+}
+
 count_log_pods() { kubectl get pods --selector $log_pods -o name | wc -l; }
 
 has_no_log_pod() { (($(count_log_pods) == 0)); }
@@ -97,6 +102,17 @@ check_upgrade_replaces_every_pod_under_load() {
   stop_load
   call_gateway "/../../added/requests" --data-binary "$payload" | jq -e '.stream == "added"' >/dev/null || fail "the new stream was not applied"
   helm get values vireo -o yaml >"$state/values.yaml"
+}
+
+check_dispatchers_join_restart_and_leave_under_load() {
+  start_load 4
+  deploy_chart --wait --values "$state/values.yaml" --set dispatcher.replicas=3 || fail "helm upgrade: $(cat "$state/logs/helm.log")"
+  wait_until 30 has_dedicated_dispatcher
+  kubectl rollout restart deployment/vireo-dispatcher >/dev/null
+  kubectl rollout status deployment/vireo-dispatcher --timeout 2m >/dev/null || fail "restart the dispatchers"
+  deploy_chart --wait --values "$state/values.yaml" || fail "helm upgrade: $(cat "$state/logs/helm.log")"
+  kubectl wait --for delete pod --selector app.kubernetes.io/component=dispatcher --timeout 1m >/dev/null
+  stop_load
 }
 
 check_second_member_waits_while_one_is_down() {
@@ -179,14 +195,50 @@ check_reinstall_keeps_the_data() {
   check_outcomes_are_kept
 }
 
+# check_log_is_not_serving expects every member to stay in the state "recovering" for 15 s.
+check_log_is_not_serving() {
+  local pod
+  wait_until 60 kubectl wait --timeout 5s --for 'jsonpath={.status.phase}=Running' pod/vireo-log-0-{0,1,2}
+  sleep 15
+  for pod in vireo-log-0-{0,1,2}; do
+    [[ $(curl --silent --noproxy '*' "http://$(kubectl get pod "$pod" -o 'jsonpath={.status.podIP}'):7401/readyz") == recovering ]] || fail "$pod is not recovering"
+  done
+}
+
+check_cell_is_recovered_from_one_volume() {
+  uninstall_chart
+  kubectl delete pvc data-vireo-log-0-{1,2} >/dev/null
+  deploy_chart --no-hooks --values "$state/values.yaml" || fail "helm install: $(cat "$state/logs/helm.log")"
+  check_log_is_not_serving
+  kubectl exec vireo-log-0-0 --container log -- /vireo member status --gateway-dir /etc/vireo/gateway >"$state/logs/members.log" || fail "vireo member status"
+  kubectl scale statefulset vireo-log-0 --replicas 0 >/dev/null
+  wait_until 60 has_no_log_pod
+  sed 's|IMAGE|localhost/vireo:dev|; s/POD/vireo-log-0-0/; s/loss=false/loss/' deploy/helm/recover.yaml | kubectl create -f - >/dev/null
+  kubectl wait --for 'jsonpath={.status.phase}=Succeeded' pod/vireo-recover >/dev/null || fail "vireo recover: $(kubectl logs vireo-recover)"
+  kubectl delete pod/vireo-recover pvc/data-vireo-log-0-{1,2} >/dev/null
+  kubectl scale statefulset vireo-log-0 --replicas 3 >/dev/null
+  wait_until_log_is_ready
+  connect_clients
+  wait_until 30 is_serving
+  check_outcomes_are_kept
+}
+
 check_empty_volumes_start_no_second_cluster() {
   uninstall_chart
   kubectl delete pvc --all >/dev/null
-  ! deploy_chart --wait --timeout 45s --values "$state/values.yaml" || fail "a cluster started on empty volumes"
-  local pod
-  for pod in vireo-log-0-{0,1,2}; do
-    curl --silent --noproxy '*' "http://$(kubectl get pod "$pod" -o 'jsonpath={.status.podIP}'):7401/readyz" | grep -q recovering || fail "$pod is not recovering"
-  done
+  ! deploy_chart --wait --timeout 20s --values "$state/values.yaml" || fail "a cluster started on empty volumes"
+  check_log_is_not_serving
+}
+
+check_deleted_cluster_is_replaced_by_two_cells_of_five() {
+  uninstall_chart
+  kubectl delete pvc,secret,configmap --selector app.kubernetes.io/instance=vireo >/dev/null
+  deploy_chart --wait --set log.cells=2,log.members=5,log.requireSeparateNodes=false || fail "helm install: $(cat "$state/logs/helm.log")"
+  connect_clients
+  wait_until 30 is_serving
+  start_load 4
+  sleep 5
+  stop_load
 }
 
 save_cluster_state() { kubectl get pods,pvc,hpa,pdb,events -o wide >"$state/logs/objects.log" 2>&1; }
@@ -194,9 +246,10 @@ save_cluster_state() { kubectl get pods,pvc,hpa,pdb,events -o wide >"$state/logs
 run_checks() {
   local check start
   trap save_cluster_state EXIT
-  for check in one_install_serves_requests upgrade_replaces_every_pod_under_load second_member_waits_while_one_is_down \
+  for check in one_install_serves_requests upgrade_replaces_every_pod_under_load dispatchers_join_restart_and_leave_under_load \
+    second_member_waits_while_one_is_down \
     member_with_an_empty_volume_rejoins workers_follow_desired_replicas change_of_cells_is_refused reinstall_keeps_the_data \
-    empty_volumes_start_no_second_cluster; do
+    cell_is_recovered_from_one_volume empty_volumes_start_no_second_cluster deleted_cluster_is_replaced_by_two_cells_of_five; do
     echo "=== $check"
     start=$SECONDS
     "check_$check"

@@ -190,7 +190,7 @@ start_cluster() {
   start_control_plane
   for node in $(seq $node_count); do start_node "$node"; done
   ip route add $service_range via 10.200.0.11
-  create_volumes 8
+  create_volumes 12
   kubectl create namespace vireo
   kubectl label namespace vireo pod-security.kubernetes.io/enforce=restricted
 }

@@ -43,6 +43,14 @@ gateway:
   args: []
   pod: {}
 
+dispatcher:
+  # With 0, the log nodes dispatch the stages. At high load, run one for each stage and a spare.
+  replicas: 0
+  resources:
+    requests: {cpu: "2", memory: 2Gi}
+  args: []
+  pod: {}
+
 # One Deployment for each key. Each entry overrides workerDefaults.
 workers: {}
 

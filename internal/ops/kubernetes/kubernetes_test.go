@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/node/cell"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/raftlog"
 )
 
@@ -87,7 +87,7 @@ func TestOnlyTheFirstEmptyVolumeOfAMemberIsBootstrapped(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, index == 0, isBootstrapped)
 	}
-	summary, err := raftlog.InspectLog(cell.GetLogDirectory(first))
+	summary, err := raftlog.InspectLog(datadir.GetLogDirectory(first))
 	require.NoError(t, err)
 	require.Equal(t, "log-1", summary.Name)
 	entries, err := os.ReadDir(filepath.Dir(second))

@@ -3,14 +3,11 @@ package kubernetes
 import (
 	"context"
 	"fmt"
-	"net"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/protocol/transport"
 )
 
@@ -65,11 +62,7 @@ func pollSafety(ctx context.Context, askLeader func() *pb.StopSafety) error {
 
 // askMember returns nil unless the member at address leads and answers.
 func askMember(ctx context.Context, dialer transport.Dialer, address string, request *pb.CheckSafeToStopRequest) *pb.StopSafety {
-	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()), // the dialer provides mutual TLS
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return dialer.Dial(ctx, address, transport.ChannelControl)
-		}))
+	connection, err := control.NewLogNodeConn(dialer, address)
 	if err != nil {
 		return nil
 	}

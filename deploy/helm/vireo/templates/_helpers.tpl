@@ -26,6 +26,8 @@ securityContext:
 env:
   - name: VIREO_NAME
     valueFrom: {fieldRef: {fieldPath: metadata.name}}
+  - name: POD_IP
+    valueFrom: {fieldRef: {fieldPath: status.podIP}}
 {{- end }}
 
 {{/* The flags of every node command. Takes ROLE. */}}
