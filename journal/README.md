@@ -26,4 +26,5 @@ Commit `9cc8ab0252a9`, tagged `baseline`, is the first that ran the main job fro
 | Storage | [outcomes](outcome-store.md), [the effect feed](effect-feed.md), [outcome feeds and webhooks](outcome-feeds.md) |
 | Workers | [the runtime](worker-runtime.md), [HTTP stages](http-stages.md) |
 | Security | [credentials at every listener](listener-credentials.md) |
-| Measurement | [the load generator](load-generator.md), [the history checker](history-checker.md), [the local cluster](local-cluster.md), [separate machines](separate-machines.md), [a skeleton of the dispatchers](dispatcher-skeleton.md), [the audit](audit.md), [the library review](library-review.md), [the design review](design-review.md) |
+| Deployment | [the Helm chart](kubernetes.md) |
+| Measurement | [generated code, CI's guards and FollowLoad](guards-and-generated-code.md), [the load generator](load-generator.md), [the history checker](history-checker.md), [the local cluster](local-cluster.md), [separate machines](separate-machines.md), [a skeleton of the dispatchers](dispatcher-skeleton.md), [the audit](audit.md), [the library review](library-review.md), [the design review](design-review.md) |

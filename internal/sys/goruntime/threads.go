@@ -29,7 +29,7 @@ const (
 // FollowLoad runs the process on one thread while that is enough, and otherwise
 // on as many as it has now, until ctx ends. With a second thread, each hand-off
 // between goroutines wakes it, which costs as much as the work that is handed off;
-// journal/gateway.md has the measurements. The process must make no blocking
+// journal/guards-and-generated-code.md has the measurements. The process must make no blocking
 // system calls on its critical path. GOMAXPROCS in the environment turns this off.
 //
 // On one thread a collection delays other work by several milliseconds. isUrgent
