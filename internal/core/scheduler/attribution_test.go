@@ -58,6 +58,18 @@ func TestWorkersThatADocumentBreaksAreTakenOutAndCostNoAttempt(t *testing.T) {
 	}
 }
 
+func TestRetryableRequestRunsExactlyMaxAttempts(t *testing.T) {
+	for workerCount, requestCount := range map[int]int{1: 3, 2: 1, 4: 1} {
+		c := newWarmCell(t, "", newTestStage(workerCount))
+		for range requestCount {
+			request := c.submitAll(1, time.Second)[0]
+			request.poison = poisonRetryable
+			c.drain()
+			require.Equal(t, []int{3}, request.starts)
+		}
+	}
+}
+
 func TestShortOutageOfEveryWorkerFailsNoRequest(t *testing.T) {
 	c := newWarmCell(t, "", newTestStage(8))
 	for _, isBroken := range []bool{false, true, false} {

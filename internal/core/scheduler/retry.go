@@ -9,9 +9,11 @@ import (
 // Retry reports, after CompleteBatch, that the handler returned a retryable error
 // for request.
 func (s *Stage) Retry(now time.Duration, request *Request) {
-	if failures := s.resumeVisit(now, request); failures.isWorkerInDoubt() {
-		request.LostAttempts++
-	} else {
+	failures, isWorkerAtFault := s.resumeVisit(now, request)
+	if failures.isWorkerInDoubt() {
+		request.LostAttempts++ // so that it next runs on a healthy worker
+	}
+	if !isWorkerAtFault {
 		request.FailedAttempts++
 	}
 	s.retryOrFail(now, request)
@@ -20,20 +22,23 @@ func (s *Stage) Retry(now time.Duration, request *Request) {
 // MarkInDoubt reports, after CompleteBatch, that the attempt of request is in doubt
 // although its worker is still connected, as after a panic in the handler.
 func (s *Stage) MarkInDoubt(now time.Duration, request *Request) {
-	failures := s.resumeVisit(now, request)
+	failures, isWorkerAtFault := s.resumeVisit(now, request)
+	kind := failures.kind
 	if failures.isWorkerInDoubt() {
-		s.loseAttempt(now, request, batchRegular, false)
-	} else {
-		s.loseAttempt(now, request, failures.kind, failures.itemCount == 1)
+		kind = batchRegular // the failure says nothing about the stream
 	}
+	s.loseAttempt(now, request, kind, failures.itemCount == 1 && !isWorkerAtFault)
 }
 
-// resumeVisit reopens the visit of a request whose item has failed, and returns the record of its batch.
-func (s *Stage) resumeVisit(now time.Duration, request *Request) *workerFailures {
+// resumeVisit reopens the visit of a request whose item has failed, and returns the
+// record of its batch. Only a request's first failure can be put down to the worker,
+// and only if a healthy worker can test that.
+func (s *Stage) resumeVisit(now time.Duration, request *Request) (failures *workerFailures, isWorkerAtFault bool) {
 	worker := request.lastWorker
 	s.recordItemFailure(now, worker)
 	s.beginVisit(request)
-	return &worker.failures
+	hasOtherHealthyWorker := worker.pool.healthyWorkers > 1 || (worker.pool.healthyWorkers == 1 && !worker.isHealthy)
+	return &worker.failures, worker.failures.isWorkerInDoubt() && hasOtherHealthyWorker && request.LostAttempts+request.FailedAttempts == 0
 }
 
 // ConfirmRevocation reports that batch has not started and never will. A
