@@ -24,7 +24,7 @@ Commit `9cc8ab0252a9`, tagged `baseline`, is the first that ran the main job fro
 | Planning | [the simulator](simulator.md), [the baselines](baselines.md), [pooling](pooling.md), [dividing a fleet](fleet-split.md) |
 | Replication | [storing the log](log-storage.md), [commit latency](commit-latency.md), [catching up](catching-up.md), [recovery](recovery.md), [elections](failover.md), [takeover](takeover.md), [handover](handover.md), [restarting and replacing a member](member-changes.md), [planned changes](planned-changes.md) |
 | Storage | [outcomes](outcome-store.md), [the effect feed](effect-feed.md), [outcome feeds and webhooks](outcome-feeds.md) |
-| Workers | [the runtime](worker-runtime.md), [HTTP stages](http-stages.md) |
+| Workers | [the runtime](worker-runtime.md), [HTTP stages](http-stages.md), [fused stages](fused-stages.md) |
 | Security | [credentials at every listener](listener-credentials.md) |
 | Deployment | [the Helm chart](kubernetes.md) |
 | Measurement | [generated code, CI's guards and FollowLoad](guards-and-generated-code.md), [the load generator](load-generator.md), [the history checker](history-checker.md), [the local cluster](local-cluster.md), [separate machines](separate-machines.md), [a skeleton of the dispatchers](dispatcher-skeleton.md), [the audit](audit.md), [the library review](library-review.md), [the design review](design-review.md) |

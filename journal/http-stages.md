@@ -48,3 +48,18 @@ squares on logarithms finds the median time, and a fleet is sized by the mean.
 | each batch ran twice, and the longer run was a stall if it doubled the shorter | On a known model with 2% stalls, the fit gave an item sigma of 1.58 for 0.3, and a type factor of 1.83 for 2.5. Among 400 batches, one that stalls in both runs is not rare | three runs; both are within the test's tolerances of 0.1 and 0.4 |
 | batch noise weighted by time | In the tutorial, the jitter of a 2 ms stage set `batch_sigma` to 0.30 for an 18 ms stage whose median error was 3% | weighted by time squared: 0.09 |
 | shared noise taken from the covariance between stages alone | 0.15 for the tutorial's stages, which have none | limited to the largest noise of any one stage |
+
+## Services that know nothing of Vireo
+
+Each team had to write an adapter to the batch protocol. Two more protocols now share its connection handling and its rule that a call is made once.
+
+- **Which bytes to send.** "The previous output, or the payload if that is empty" needs no setting, but a redaction stage that returns
+  nothing would pass the original on. So `send` is explicit, and only a cluster file, which knows the first stage, has a default.
+- **`Idempotency-Key`.** Go's `net/http` replays a POST that has this header when a reused connection closes. That would double an `at_most_once` effect.
+  It checks only the canonical spelling, so the header is sent in lower case, and a test counts the calls.
+- **4xx.** For one document, it is that document's fault, except for credentials and rate limits. A model server's error says nothing about which row
+  caused it, and the specification suggests 400 for any failure, so those calls are in doubt and isolation finds the document.
+- **Tensors** come from the model's metadata instead of settings. Padding rows to one length would change a model's answers, so rows of different shapes go in separate calls.
+
+Neither MLServer, KServe nor Triton's server is in conda-forge here. The client follows `inference_rest.md` of kserve/open-inference-protocol, and was tested only
+against a mock written from it.

@@ -43,3 +43,9 @@ node runs, pauses it, and copies again only what changed.
 `Pause` first returned as soon as `kill(SIGSTOP)` did. The signal is asynchronous, and under a load average of 50 a test that
 expected a paused gateway to flag its answer as late got an on-time answer, which reads as a broken promise. The likely cause
 is that the gateway answered before it stopped. `Pause` now waits until the process reports that it has stopped.
+
+## Separating the benchmark
+
+`localcluster` backs `vireo up`, but imported the workload model and the simulated stages, and held the fault injector. It now has two hooks:
+`Options.Stages` describes the workers' processes, and `Options.FormatProxyURL` routes their traffic. `bench/testbed` and `bench/fault` use them.
+`Pause` stayed, as process control. `throttle` alternates SIGSTOP and SIGCONT without waiting for each, since `Pause` polls for up to milliseconds.

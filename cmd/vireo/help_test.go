@@ -82,3 +82,9 @@ func TestOnlyAnErrorInTheArgumentsShowsTheUsage(t *testing.T) {
 		require.Equal(t, strings.Contains(expected, "Usage:"), strings.Contains(err.Error(), "Usage:"), err)
 	}
 }
+
+func TestWorkerHelpOmitsTheBenchmarksFlags(t *testing.T) {
+	usage := newWorkerCommand().UsageString()
+	require.Contains(t, usage, "--handler-url")
+	require.NotRegexp(t, `--(workload|work|seed|replica|pool|index-)`, usage)
+}

@@ -58,6 +58,7 @@ func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error
 	}
 	o.search.Policies = append([]string{o.policy}, slices.DeleteFunc(o.baselines, func(name string) bool { return name == o.policy })...)
 	o.search.CellCount, o.search.MeasuresCurves = o.cellCount, o.files.htmlPath != ""
+	o.search.AdvisesFusion = !o.flags.Changed("fuse")
 	o.search.OnTrial = func(trial plan.Trial) { fmt.Fprintln(progress, trial) }
 	result, err := plan.Build(ctx, w, o.search)
 	if err != nil {

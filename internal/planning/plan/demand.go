@@ -39,6 +39,8 @@ type poolModel struct {
 	cellCount        int
 	streams          []streamModel
 	isDeadlinePolicy bool
+	// hopMs is taken from a request's time in batches for each unit.
+	hopMs float64
 }
 
 type streamModel struct {
@@ -100,7 +102,7 @@ func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
 	stages := p.units
 	demand := make([]float64, len(stages))
 	for _, stream := range p.streams {
-		for i, batchSize := range stream.chooseBatchSizes(stages, runShare*stream.DeadlineMs) {
+		for i, batchSize := range stream.chooseBatchSizes(stages, runShare*stream.DeadlineMs-p.hopMs*float64(len(stages))) {
 			setupMs, paddingMs := getSetupMs(&stages[i])/batchSize, stream.estimatePaddingMs(&stages[i], batchSize)
 			if p.isDeadlinePolicy {
 				paddingMs *= groupedPaddingShare

@@ -36,6 +36,8 @@ type Options struct {
 	Spare float64
 	// TunesBaseline is as in Search, and applies to each pool by itself.
 	TunesBaseline bool
+	// AdvisesFusion fills Plan.Fusion, which takes one more search.
+	AdvisesFusion bool
 	// MeasuresCurves fills Sizing.Curve.
 	MeasuresCurves bool
 	// OnTrial is called after each simulated fleet of the first policy. Calls do not overlap.
@@ -62,6 +64,7 @@ type Plan struct {
 	Baselines []Sizing  `json:"baselines"`
 	Resources Resources `json:"platform"`
 	IsTuned   bool      `json:"tuned"`
+	Fusion    *Fusion   `json:"fusion,omitempty"`
 	// SearchedTraceSeconds is the part of a trace that the fleets were sized for, or 0 for all of it.
 	SearchedTraceSeconds float64 `json:"searched_trace_s,omitempty"`
 	// Warnings is for the caller to fill.
@@ -81,6 +84,9 @@ func Compare(ctx context.Context, w *workload.Workload) (*Plan, error) {
 func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, error) {
 	if !(options.Drift >= 0 && options.Drift <= 10 && options.Spare >= 0 && options.Spare <= 10) {
 		return nil, fmt.Errorf("drift %g and spare %g must each be a share between 0 and 10, such as 0.1 for 10%%", options.Drift, options.Spare)
+	}
+	if options.AdvisesFusion {
+		return buildWithFusion(ctx, w, options)
 	}
 	planned := w.ScaleCosts(1 + options.Drift + samplingDrift)
 	planned.Events, planned.Faults = nil, nil

@@ -7,6 +7,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/ops/config"
 )
 
 // The special values and the separator of Fuse's argument.
@@ -91,7 +92,7 @@ func (w *Workload) Fuse(groups string) error {
 			w.Stages[index].Group = stageRange
 		}
 	}
-	return w.Validate()
+	return config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()})
 }
 
 // findStageRange tries every stage as the first, because a name may contain the separator.
@@ -111,16 +112,20 @@ func (w *Workload) listStageNames() (names []string) {
 	return names
 }
 
-// ListGroupings returns every valid argument of Fuse that has a group.
-func (w *Workload) ListGroupings() []string {
-	var groupings []string
-	mandatory, allStarts := w.listMandatoryStarts(), stageSet(1)<<len(w.Stages)-1
-	for starts := range allStarts {
-		if starts&mandatory == mandatory {
-			groupings = append(groupings, w.formatGroups(starts))
+// ListMerges returns, for each two adjacent units that can be one group, the argument of
+// Fuse that joins them and keeps the other units.
+func (w *Workload) ListMerges() (merges []string) {
+	var starts stageSet
+	units, mandatory := w.ListUnits(), w.listMandatoryStarts()
+	for _, unit := range units {
+		starts |= 1 << unit.First
+	}
+	for _, unit := range units {
+		if start := stageSet(1) << unit.First; mandatory&start == 0 {
+			merges = append(merges, w.formatGroups(starts&^start))
 		}
 	}
-	return groupings
+	return merges
 }
 
 // stageSet has bit i set if it contains the stage with index i.

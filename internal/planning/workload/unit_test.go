@@ -41,13 +41,13 @@ func TestFuseNamesTheCauseOfAnInvalidGroup(t *testing.T) {
 	}
 }
 
-func TestGroupingsRespectEffects(t *testing.T) {
+func TestMergesRespectEffects(t *testing.T) {
 	w := loadFused(t, FuseNone)
-	require.Len(t, w.ListGroupings(), 15)
+	require.Equal(t, []string{"decode..extract", "scan..classify", "scan..extract,classify..redact"}, loadFused(t, "scan..extract").ListMerges())
 	w.Stages[1].Effect, w.Stages[3].Effect = "at_most_once", "idempotent"
-	require.Equal(t, []string{"classify..redact"}, w.ListGroupings())
+	require.Equal(t, []string{"classify..redact"}, w.ListMerges())
 	w.Stages[4].Effect = "idempotent"
-	require.Empty(t, w.ListGroupings())
+	require.Empty(t, w.ListMerges())
 	require.NoError(t, w.Fuse(FuseMax))
 	require.Len(t, w.ListUnits(), 6)
 }
