@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
@@ -27,14 +28,14 @@ import (
 var ErrBatchTimeout = worker.ErrBatchTimeout
 
 // State tells whether a replica takes batches, and if not, why.
-type State = worker.State
+type State = replica.State
 
 // The states of a replica.
 const (
-	StateHandlerUnavailable = worker.StateHandlerUnavailable
-	StateNoLeader           = worker.StateNoLeader
-	StateServing            = worker.StateServing
-	StateDraining           = worker.StateDraining
+	StateHandlerUnavailable = replica.StateHandlerUnavailable
+	StateNoLeader           = replica.StateNoLeader
+	StateServing            = replica.StateServing
+	StateDraining           = replica.StateDraining
 )
 
 // Options describes one replica. ClusterDirectory, Name and Stage are required.

@@ -3,18 +3,18 @@ package worker
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
-	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
 
 // runBatches returns when the worker has left its dispatcher, or ctx is cancelled.
 func (s *session) runBatches(ctx context.Context) {
 	for ctx.Err() == nil {
-		batch := s.waitForBatch()
-		if batch == nil {
+		batch, found := s.waitForBatch()
+		if !found {
 			s.flushResults(ctx)
 			return
 		}
@@ -22,41 +22,28 @@ func (s *session) runBatches(ctx context.Context) {
 	}
 }
 
-// waitForBatch takes the next batch from the queue. It joins a new dispatcher on the
-// way, since nothing runs here, and returns nil when no batch can follow.
-func (s *session) waitForBatch() *queuedBatch {
+// waitForBatch finds none only when no batch can follow.
+func (s *session) waitForBatch() (batch queuedBatch, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for ; ; s.changed.Wait() {
-		switch current := s.dispatcher; {
-		case current != nil && len(current.queue) > 0:
-			batch := current.queue[0]
-			if current.queue = slices.Delete(current.queue, 0, 1); s.lastHost != batch.host {
-				s.lastHost = batch.host
-				s.updateLocked()
-			}
-			return &batch
-		case s.isLeaving && (current == nil || !current.hasJoined || current.isDrained):
-			return nil
-		case current != nil && !current.hasJoined:
-			current.hasJoined = true
-			s.reportStateLocked()
-			_ = current.host.link.Send(&wire.FromWorker{ReadyEpoch: current.epoch})
-			s.Logger.Info("joined the stage's dispatcher", "address", current.host.address, "epoch", current.epoch)
+		batch, found = s.core.StartBatch()
+		if s.carryOutLocked(); found || s.core.HasLeft() {
+			return batch, found
 		}
 	}
 }
 
-func (s *session) runBatch(ctx context.Context, batch *queuedBatch) {
+func (s *session) runBatch(ctx context.Context, batch queuedBatch) {
 	timeout := time.Duration(batch.TimeoutUs) * time.Microsecond
 	batchContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	stopWatchdog := context.AfterFunc(batchContext, func() {
 		s.stop(fmt.Errorf("%w: %d items ran longer than %s", ErrBatchTimeout, len(batch.Accepts), timeout))
 	})
-	startTime := time.Now()
-	result, err := s.Executor.ExecuteBatch(batchContext, batch.Batch, batch.arrivalTime)
-	runTime := time.Since(startTime)
+	startedAt := time.Since(s.startTime)
+	result, err := s.Executor.ExecuteBatch(batchContext, batch.Batch, s.startTime.Add(batch.ArrivedAt))
+	finishedAt := time.Since(s.startTime)
 	if !stopWatchdog() {
 		<-ctx.Done()
 		return
@@ -70,34 +57,38 @@ func (s *session) runBatch(ctx context.Context, batch *queuedBatch) {
 	// the result is sent keeps the dispatcher from retrying on this worker.
 	if result.HasItemInDoubt() {
 		if err := checkReadiness(ctx, s.Executor); err != nil {
-			s.markUnavailable(err, nil)
+			s.markUnavailable(err)
 		}
 	}
-	result.Epoch, result.Id = batch.Epoch, batch.Id
-	result.RunUs, result.WaitUs = runTime.Microseconds(), startTime.Sub(batch.arrivalTime).Microseconds()
-	// Without a link to the next stage, the outputs go there through this stage's dispatcher.
-	if next := s.findNextLink(); next != nil {
-		if transfer := batch.TakeForwarded(result); transfer != nil {
-			s.send(next, &wire.FromWorker{Transfer: transfer})
-		}
-	}
-	s.send(batch.host.link, &wire.FromWorker{Result: result})
+	s.sendResult(finishedAt, startedAt, batch, result)
 }
 
-func (s *session) send(link *transport.Link, message *wire.FromWorker) {
-	if s.AsyncResults {
-		_ = link.Send(message)
-	} else {
-		_ = link.Write(message)
+// sendResult writes outside the lock, since a write can block.
+func (s *session) sendResult(finishedAt, startedAt time.Duration, batch queuedBatch, result *wire.BatchResult) {
+	s.mutex.Lock()
+	s.core.FinishBatch(finishedAt, startedAt, batch, result)
+	sends := slices.Clone(s.core.TakeSends())
+	s.mutex.Unlock()
+	for _, send := range sends {
+		if s.AsyncResults {
+			_ = send.Link.Send(send.Message)
+		} else {
+			_ = send.Link.Write(send.Message)
+		}
 	}
+}
+
+func (s *session) markUnavailable(cause error, unstarted ...queuedBatch) {
+	s.Logger.Warn("the handler is unavailable; returning queued batches", "error", cause)
+	s.update(func() { s.core.MarkUnavailable(unstarted...) })
 }
 
 // flushResults cannot wait for long, because a stalled link closes itself.
 func (s *session) flushResults(ctx context.Context) {
 	s.mutex.Lock()
-	hosts := slices.Clone(s.hosts)
+	links := slices.Collect(maps.Keys(s.links))
 	s.mutex.Unlock()
-	for _, h := range hosts {
-		_ = h.link.Flush(ctx)
+	for _, link := range links {
+		_ = link.Flush(ctx)
 	}
 }

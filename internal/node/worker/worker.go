@@ -1,14 +1,7 @@
 // Package worker is the runtime of one stage replica. It finds its stage's dispatcher
 // through the log nodes of one cell, runs that dispatcher's batches one at a time, and
 // sends their outputs to the next stage's dispatcher.
-//
-// Invariants:
-//   - A batch starts only while its link is open and its claim has the highest epoch
-//     among the open links. The queue is returned when either ceases to hold.
-//   - A batch leaves the queue once, under the lock: it runs, or is reported as
-//     revoked. It is never both.
-//   - The worker joins a dispatcher while it runs nothing, so the dispatcher's view of
-//     it is complete.
+// Package replica has the rules.
 package worker
 
 import (
@@ -17,6 +10,7 @@ import (
 	"log/slog"
 	"time"
 
+	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -31,17 +25,6 @@ const (
 var (
 	ErrBatchTimeout = errors.New("batch exceeded the stage timeout")
 	ErrRejected     = errors.New("the cluster rejected this worker")
-)
-
-// State tells whether a worker takes batches, and if not, why.
-type State string
-
-// The states of a worker.
-const (
-	StateHandlerUnavailable State = "handler_unavailable"
-	StateNoLeader           State = "no_leader"
-	StateServing            State = "serving"
-	StateDraining           State = "draining"
 )
 
 // Executor runs batches.
@@ -64,7 +47,7 @@ type Config struct {
 	// AsyncResults starts the next batch before the previous result is encoded.
 	AsyncResults bool
 	// OnStateChange may be nil. It is called under the session's lock.
-	OnStateChange func(State)
+	OnStateChange func(replica.State)
 	Logger        *slog.Logger
 }
 
@@ -72,17 +55,17 @@ type Config struct {
 // the executor is not ready, the worker is disconnected from the cluster. After
 // ErrBatchTimeout the executor may still be running, so the process must exit.
 func Run(ctx context.Context, config Config) error {
-	var directory *wire.Directory
+	var knownAddresses []string
 	if config.OnStateChange == nil {
-		config.OnStateChange = func(State) {}
+		config.OnStateChange = func(replica.State) {}
 	}
-	config.OnStateChange(StateHandlerUnavailable)
+	config.OnStateChange(replica.StateHandlerUnavailable)
 	for waitUntilReady(ctx, config) {
-		s := newSession(config, directory)
+		s := newSession(config, knownAddresses)
 		if err := s.run(ctx); err != nil {
 			return err
 		}
-		directory = s.directory // every link's reader has returned
+		s.update(func() { knownAddresses = s.core.ListKnownAddresses() })
 		// An executor that passes its check and refuses every batch must not
 		// cause a tight loop of handshakes.
 		select {
