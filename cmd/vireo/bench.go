@@ -40,7 +40,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&o.run.HistoryPath, "history", "", "keep the history in `file`, for \"vireo check\"")
 	flags.DurationVar(&o.run.DrainTimeout, "drain-timeout", bench.DefaultDrainTimeout, "longest wait for outcomes after the last arrival")
 	addWorkFlag(command, &o.local.Work)
-	addDispatchersFlag(command, &o.local.DispatcherCount)
+	addDispatchersFlag(flags, &o.local.DispatcherCount)
 	flags.StringVar(&o.local.DataDirectory, "data-dir", "", "keep the cluster's data and logs in this new `directory` (default: a temporary one)")
 	flags.BoolVar(&o.local.Profile, "cpu-profile", false, "write CPU profiles to the profiles directory of --data-dir")
 	flags.StringVar(&o.connection.urls, "target", "", "comma-separated gateway `addresses` of a running cluster")

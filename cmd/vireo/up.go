@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"example.com/vireo/internal/bench/testbed"
 	"example.com/vireo/internal/core/route"
@@ -58,7 +59,7 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 	flags.StringVar(&up.dataDirectory, "data-dir", "", "`directory` for the cluster's data, credentials and logs")
 	flags.StringVar(&up.listenAddress, "listen", "", "`address` of the first gateway; uses TLS unless it is loopback (default: a free loopback port)")
 	addWorkFlag(command, &up.work)
-	addDispatchersFlag(command, &up.dispatcherCount)
+	addDispatchersFlag(flags, &up.dispatcherCount)
 	flags.BoolVar(&up.noRestart, "no-restart", false, "leave a dead node down instead of restarting it after 1s")
 	flags.TextVar(&up.logLevel, "log-level", slog.LevelInfo, "lowest `level` that the nodes log: debug, info, warn or error")
 	requireFlags(command, "data-dir")
@@ -154,6 +155,6 @@ The tokens are in %s. In another terminal:
 
 func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
 
-func addDispatchersFlag(command *cobra.Command, count *int) {
-	command.Flags().IntVar(count, "dispatchers", 0, "`number` of \"vireo dispatcher\" processes; with none, the log nodes dispatch")
+func addDispatchersFlag(flags *pflag.FlagSet, count *int) {
+	flags.IntVar(count, "dispatchers", 0, "`number` of \"vireo dispatcher\" processes; with none, the log nodes dispatch")
 }

@@ -223,20 +223,20 @@ func (d *Dispatcher) reportStages(now time.Duration) []*wire.StageReport {
 // takeInventory lists the requests of cell that this host will pass on or report.
 func (d *Dispatcher) takeInventory(cell *cellSession, round uint64) *wire.Inventory {
 	inventory := &wire.Inventory{Round: round}
-	add := func(key itemKey) {
-		if key.cell == cell.index {
-			inventory.Terms, inventory.Sequences = append(inventory.Terms, key.Term), append(inventory.Sequences, key.Sequence)
-			inventory.Bases = append(inventory.Bases, key.base)
+	add := func(held *wire.Item) {
+		if held.Cell == cell.index {
+			inventory.Terms, inventory.Sequences = append(inventory.Terms, held.Term), append(inventory.Sequences, held.Sequence)
+			inventory.Bases = append(inventory.Bases, held.Base)
 		}
 	}
 	for _, stage := range d.stages {
-		for key := range stage.items {
-			add(key)
+		for _, visit := range stage.items {
+			add(visit.message)
 		}
 	}
 	for _, box := range append(slices.Clip(d.outboxes), &cell.reports) {
 		for item := range box.listItems() {
-			add(getItemKey(item))
+			add(item)
 		}
 	}
 	return inventory

@@ -28,12 +28,20 @@ func (d *Dispatcher) requestIntents(now time.Duration, b *batch) bool {
 	d.lastNonce++
 	b.nonce, b.verdicts, b.expiresAt = d.lastNonce, make([]verdict, len(b.scheduled.Items)), now+intentTimeout
 	b.session.stage.awaitingIntent = append(b.session.stage.awaitingIntent, b)
+	// A leader grants a nonce any number of times, so a second copy must not share one.
+	type requestKey struct {
+		RequestID
+		cell uint32
+	}
+	isRequested := map[requestKey]bool{}
 	for index := range b.scheduled.Items {
-		if message := getItem(b.scheduled.Items[index].Request).message; message != nil && d.getCell(message.Cell).isHeard(now) {
-			d.report(now, wire.ItemKind_ITEM_KIND_INTENT, message).Nonce = b.nonce
-		} else {
+		message := getItem(b.scheduled.Items[index].Request).message
+		if message == nil || !d.getCell(message.Cell).isHeard(now) || isRequested[requestKey{getRequestID(message), message.Cell}] {
 			b.verdicts[index] = verdictDenied
+			continue
 		}
+		isRequested[requestKey{getRequestID(message), message.Cell}] = true
+		d.report(now, wire.ItemKind_ITEM_KIND_INTENT, message).Nonce = b.nonce
 	}
 	return slices.Contains(b.verdicts, verdictPending) || d.releaseBatch(now, b)
 }

@@ -1,8 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -33,7 +31,7 @@ type hostedStage struct {
 	isTransactional []bool
 
 	// items holds the queued and running requests, and outputBytes sums their CountOutputBytes.
-	items       map[itemKey]*item
+	items       []*item
 	outputBytes int
 	// awaitingIntent holds the at_most_once batches that have not been sent, oldest first.
 	awaitingIntent []*batch
@@ -45,21 +43,13 @@ type hostedStage struct {
 	isRetired, isClosed bool
 }
 
-// itemKey identifies the copies of a request that are interchangeable at one stage.
-type itemKey struct {
-	RequestID
-	cell, base uint32
-}
-
-func getItemKey(message *wire.Item) itemKey {
-	return itemKey{getRequestID(message), message.Cell, message.Base}
-}
-
 // item is a request's visit to a hostedStage.
 type item struct {
 	scheduled scheduler.Request
 	// message is nil once the visit has ended, although the scheduler may still refer to it.
 	message *wire.Item
+	// index is the position in hostedStage.items.
+	index int
 	// lastError is the most recent retryable error.
 	lastError *pb.Error
 }
@@ -119,7 +109,7 @@ func (d *Dispatcher) startStage(now time.Duration, placement *wire.Placement) {
 		return
 	}
 	stage := &hostedStage{
-		id: placement.Stage, unitIndex: unitIndex, epoch: placement.Epoch, startedAt: now, items: map[itemKey]*item{},
+		id: placement.Stage, unitIndex: unitIndex, epoch: placement.Epoch, startedAt: now,
 		scheduler: scheduler.NewStage(d.table.Fused, unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
 	for _, member := range d.table.ListMembers(unitIndex) {
@@ -153,14 +143,15 @@ func (d *Dispatcher) retireStage(now time.Duration, stage *hostedStage) {
 	d.announceClaim(stage)
 }
 
-// enqueue drops a duplicate, and an item whose route does not lead through stage.
+// enqueue drops an item whose route does not lead through stage. It does not look for
+// duplicates: they are rare, the original has usually moved on, and their leader drops
+// the second report.
 func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wire.Item) {
-	key := getItemKey(message)
-	if stage.items[key] != nil || message.Cell >= maxCellCount || len(message.Route) < d.getUnit(stage).Count || message.Route[0] != stage.id {
+	if message.Cell >= maxCellCount || len(message.Route) < d.getUnit(stage).Count || message.Route[0] != stage.id {
 		return
 	}
-	added := &item{message: message}
-	stage.items[key] = added
+	added := &item{message: message, index: len(stage.items)}
+	stage.items = append(stage.items, added)
 	stage.outputBytes += CountOutputBytes(message)
 
 	request := &added.scheduled
@@ -183,7 +174,10 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 func (s *hostedStage) removeItem(removed *item) *wire.Item {
 	message := removed.message
 	if message != nil {
-		delete(s.items, getItemKey(message))
+		last := len(s.items) - 1
+		s.items[last].index = removed.index
+		s.items[removed.index] = s.items[last]
+		s.items[last], s.items = nil, s.items[:last]
 		s.outputBytes -= CountOutputBytes(message)
 		removed.message = nil
 	}
@@ -233,9 +227,7 @@ func (d *Dispatcher) drainStage(now time.Duration, stage *hostedStage) (wakeAt t
 		wakeAt = d.leaveAt
 	}
 	if now >= wakeAt {
-		moved = slices.SortedFunc(maps.Values(stage.items), func(a, b *item) int {
-			return cmp.Or(cmp.Compare(a.scheduled.Deadline, b.scheduled.Deadline), cmp.Compare(a.message.Sequence, b.message.Sequence))
-		})
+		moved = slices.Clone(stage.items)
 	}
 	for _, next := range moved {
 		if next.message != nil {

@@ -54,6 +54,25 @@ type LoggedState struct {
 	IntentNonce uint64
 }
 
+// Apply changes s as the log does when record commits.
+func (s *LoggedState) Apply(record Record) {
+	switch item := record.Item; record.Kind {
+	case RecordCheckpoint:
+		retry := s.Retry
+		if retry.GetStep() < item.Step {
+			retry = nil
+		}
+		*s = LoggedState{Step: item.Step, Input: item.Input, Timings: item.Timings, Retry: retry}
+	case RecordRetry:
+		s.Retry = item.Retry
+	case RecordIntent:
+		s.HasIntent, s.IntentNonce = true, item.Nonce
+	case RecordRevocation:
+		s.HasIntent, s.IntentNonce = false, 0
+	case RecordAccept, RecordCompletion, RecordBarrier:
+	}
+}
+
 type requestState uint8
 
 const (
@@ -99,6 +118,9 @@ type Record struct {
 func (l *Leader) log(now time.Duration, record Record) {
 	if l.uncommittedCount++; l.uncommittedCount == 1 {
 		l.committedAt = now
+	}
+	if record.Request != nil {
+		record.Request.Apply(record)
 	}
 	l.pending.Records = append(l.pending.Records, record)
 }
@@ -168,10 +190,8 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
 		l.checkpoint(now, r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
-		r.Retry = mergeRetries(r.Retry, report.Retry)
-		l.log(now, Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: r.Retry}})
+		l.log(now, Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: mergeRetries(r.Retry, report.Retry)}})
 	case report.Kind == wire.ItemKind_ITEM_KIND_REVOCATION && r.HasIntent && report.Nonce == r.IntentNonce:
-		r.HasIntent, r.IntentNonce = false, 0
 		if l.log(now, Record{Kind: RecordRevocation, Request: r, Item: report}); r.isContended {
 			l.resend(now, r)
 		}
@@ -180,11 +200,7 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 
 func (l *Leader) checkpoint(now time.Duration, r *Request, report *wire.Item) {
 	l.unfinishedBytes += int64(len(report.Input) - len(r.Input))
-	retry := r.Retry
-	if retry.GetStep() < report.Step {
-		retry = nil
-	}
-	r.state, r.LoggedState = stateCommitting, LoggedState{Step: report.Step, Input: report.Input, Timings: report.Timings, Retry: retry}
+	r.state = stateCommitting
 	l.log(now, Record{Kind: RecordCheckpoint, Request: r, Item: report})
 }
 
@@ -192,7 +208,7 @@ func (l *Leader) checkpoint(now time.Duration, r *Request, report *wire.Item) {
 // may have been lost with its term.
 func (l *Leader) handleIntent(now time.Duration, h *host, r *Request, report *wire.Item, isCurrent bool) {
 	if isCurrent && report.Step == r.Step && (!r.HasIntent || r.IntentNonce == report.Nonce) {
-		r.HasIntent, r.IntentNonce, r.missingAt = true, report.Nonce, Never
+		r.missingAt = Never
 		l.log(now, Record{Kind: RecordIntent, Request: r, Item: report, link: h.link})
 		return
 	}

@@ -36,7 +36,6 @@ const (
 type poolModel struct {
 	workload         *workload.Workload
 	units            []workload.Unit
-	cellCount        int
 	streams          []streamModel
 	isDeadlinePolicy bool
 	// hopMs is taken from a request's time in batches for each unit.
@@ -115,7 +114,7 @@ func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
 		}
 	}
 	for i, load := range demand {
-		demand[i] += staffingFactor * math.Sqrt(load*float64(p.cellCount))
+		demand[i] += staffingFactor * math.Sqrt(load)
 	}
 	return demand
 }

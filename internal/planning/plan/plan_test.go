@@ -35,7 +35,11 @@ func TestSplitUsesEveryReplicaAndCoversEveryStage(t *testing.T) {
 			const replicas, cellCount = 1501, 2
 			fleet, err := Split(loadWorkload(t, name), policy, replicas, cellCount)
 			require.NoError(t, err)
-			if fleet.CountReplicas() != replicas || len(fleet) != cellCount || slices.Min(slices.Concat(slices.Concat(fleet...)...)) < 1 {
+			counts := slices.Concat(fleet[0]...) // by pool and stage
+			for index, count := range slices.Concat(fleet[1]...) {
+				counts[index] += count
+			}
+			if fleet.CountReplicas() != replicas || len(fleet) != cellCount || slices.Min(counts) < 1 {
 				t.Errorf("%s under %s: fleet %v, expected %d replicas in %d cells and no empty stage", name, policy, fleet, replicas, cellCount)
 			}
 		}

@@ -21,10 +21,9 @@ func Split(w *workload.Workload, policy string, replicas, cellCount int) (worklo
 	if err != nil {
 		return nil, err
 	}
-	minPerPool := cellCount * len(w.ListUnits())
+	minPerPool := len(w.ListUnits())
 	if minimum := minPerPool * len(pools); replicas < minimum {
-		return nil, fmt.Errorf("%d replicas are too few: %d stages in %d pools and %d cells need at least %d",
-			replicas, len(w.ListUnits()), len(pools), cellCount, minimum)
+		return nil, fmt.Errorf("%d replicas are too few: %d stages in %d pools need at least %d", replicas, len(w.ListUnits()), len(pools), minimum)
 	}
 	weights := make([]float64, len(pools))
 	for i, pool := range pools {
@@ -32,7 +31,7 @@ func Split(w *workload.Workload, policy string, replicas, cellCount int) (worklo
 	}
 	counts := make([][]int, len(pools))
 	for i, poolReplicas := range apportion(replicas, minPerPool, weights) {
-		counts[i] = apportion(poolReplicas, cellCount, pools[i].fitDemand(float64(poolReplicas)))
+		counts[i] = apportion(poolReplicas, 1, pools[i].fitDemand(float64(poolReplicas)))
 	}
 	return spreadOverCells(counts, cellCount), nil
 }
@@ -48,15 +47,14 @@ func SplitStages(w *workload.Workload, policy string, replicasPerStage []int, ce
 		demands[i] = pool.fitDemand(pool.estimateReplicas())
 	}
 	for stage, replicas := range replicasPerStage {
-		if minimum := len(pools) * cellCount; replicas < minimum {
-			return nil, fmt.Errorf("stage %q has %d replicas, but %d pools in %d cells need at least %d",
-				w.ListUnits()[stage].Name, replicas, len(pools), cellCount, minimum)
+		if replicas < len(pools) {
+			return nil, fmt.Errorf("stage %q has %d replicas, but needs at least %d, one in each pool", w.ListUnits()[stage].Name, replicas, len(pools))
 		}
 		weights := make([]float64, len(pools))
 		for i := range pools {
 			weights[i] = demands[i][stage]
 		}
-		for i, count := range apportion(replicas, cellCount, weights) {
+		for i, count := range apportion(replicas, 1, weights) {
 			counts[i] = append(counts[i], count)
 		}
 	}
@@ -69,7 +67,7 @@ func EstimateReplicas(w *workload.Workload, policy string, cellCount int) (int, 
 	pools, err := newPoolModels(w, policy, cellCount)
 	total := 0
 	for _, pool := range pools {
-		total += max(int(math.Ceil(pool.estimateReplicas())), cellCount*len(w.ListUnits()))
+		total += max(int(math.Ceil(pool.estimateReplicas())), len(w.ListUnits()))
 	}
 	if total > maxReplicas {
 		return 0, fmt.Errorf("the workload needs about %d replicas, above the limit of %d", total, maxReplicas)
@@ -77,10 +75,10 @@ func EstimateReplicas(w *workload.Workload, policy string, cellCount int) (int, 
 	return total, err
 }
 
-// countMinimumReplicas returns the size of a fleet with one replica for each cell, pool and stage.
+// countMinimumReplicas returns the size of a fleet with one replica for each pool and stage.
 func countMinimumReplicas(w *workload.Workload, policy string, cellCount int) (int, error) {
 	pools, err := newPoolModels(w, policy, cellCount)
-	return len(pools) * cellCount * len(w.ListUnits()), err
+	return len(pools) * len(w.ListUnits()), err
 }
 
 func newPoolModels(w *workload.Workload, policy string, cellCount int) ([]*poolModel, error) {
@@ -94,14 +92,15 @@ func newPoolModels(w *workload.Workload, policy string, cellCount int) ([]*poolM
 	var pools []*poolModel
 	for stream, pool := range poolOfStream {
 		for len(pools) <= pool {
-			pools = append(pools, &poolModel{workload: w, units: w.ListUnits(), cellCount: cellCount, isDeadlinePolicy: scheduler.IsDeadlinePolicy(policy)})
+			pools = append(pools, &poolModel{workload: w, units: w.ListUnits(), isDeadlinePolicy: scheduler.IsDeadlinePolicy(policy)})
 		}
 		pools[pool].addStream(stream)
 	}
 	return pools, nil
 }
 
-// spreadOverCells deals out the replicas of each pool and stage in turn.
+// spreadOverCells deals out the replicas of each pool and stage in turn. A replica serves all
+// cells, and only asks its own for the dispatcher.
 func spreadOverCells(counts [][]int, cellCount int) workload.Fleet {
 	fleet := make(workload.Fleet, cellCount)
 	for cell := range fleet {

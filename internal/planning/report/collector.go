@@ -1,7 +1,6 @@
 package report
 
 import (
-	"maps"
 	"time"
 
 	"example.com/vireo/internal/planning/workload"
@@ -33,8 +32,7 @@ type Result struct {
 	Latency time.Duration
 }
 
-// Collector accumulates a run. It is not safe for concurrent use; give each
-// goroutine its own and Merge them.
+// Collector accumulates a run. It is not safe for concurrent use.
 type Collector struct {
 	workload         *workload.Workload
 	warmup, duration time.Duration
@@ -42,7 +40,7 @@ type Collector struct {
 	stages           []stageTotals
 	timeline         []Counts
 	refusals         Latencies
-	cells            map[int]*cellSamples
+	samples          statusSamples
 }
 
 type streamTotals struct {
@@ -54,14 +52,15 @@ type streamTotals struct {
 
 // NewCollector returns an empty collector for one run of w.
 func NewCollector(w *workload.Workload) *Collector {
+	stepCount := (w.Duration() + TimelineStep - 1) / TimelineStep
 	return &Collector{
 		workload: w,
 		warmup:   w.Warmup(),
 		duration: w.Duration(),
 		streams:  make([]streamTotals, len(w.Streams)),
 		stages:   make([]stageTotals, len(w.ListUnits())),
-		timeline: make([]Counts, (w.Duration()+TimelineStep-1)/TimelineStep),
-		cells:    make(map[int]*cellSamples),
+		timeline: make([]Counts, stepCount),
+		samples:  statusSamples{queues: make([][]queueSample, stepCount)},
 	}
 }
 
@@ -113,28 +112,8 @@ func (c *Counts) Record(verdict Verdict) {
 	c.Accepted = c.OnTime + c.Late + c.Failed
 }
 
-// Merge adds a collector of the same run to c. At most one of the two may hold
-// the status samples of a given cell.
-func (c *Collector) Merge(other *Collector) {
-	for i := range other.streams {
-		c.streams[i].counts.Add(other.streams[i].counts)
-		c.streams[i].sizes.merge(&other.streams[i].sizes)
-		c.streams[i].offeredBySecond.merge(other.streams[i].offeredBySecond)
-		c.streams[i].onTimeBySecond.merge(other.streams[i].onTimeBySecond)
-		c.streams[i].latencies.merge(&other.streams[i].latencies)
-	}
-	for i := range other.stages {
-		c.stages[i].merge(&other.stages[i])
-	}
-	for i, counts := range other.timeline {
-		c.timeline[i].Add(counts)
-	}
-	c.refusals.merge(&other.refusals)
-	maps.Copy(c.cells, other.cells)
-}
-
 // BuildReport summarizes the run. The fleet is nil if it is unknown; the
-// replicas that the cells last reported stand in for it.
+// replicas that were last reported stand in for it.
 func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 	report := &Report{
 		Workload:         c.workload.Name,
@@ -148,7 +127,7 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 		Violations:       []Violation{},
 	}
 	if fleet == nil {
-		report.Cells, report.ReplicasPerStage = len(c.cells), c.countReportedWorkers()
+		report.ReplicasPerStage = c.countReportedWorkers()
 	}
 	for i, replicas := range report.ReplicasPerStage {
 		report.Replicas += replicas
@@ -199,11 +178,9 @@ func (c *Collector) buildTimeline() []TimelineEntry {
 	for step, counts := range c.timeline {
 		timeline[step] = TimelineEntry{Seconds: (time.Duration(step) * TimelineStep).Seconds(), Counts: counts}
 		timeline[step].Queued, timeline[step].MeanQueued = make([]int, len(c.stages)), make([]float64, len(c.stages))
-		for _, samples := range c.cells {
-			for stage, queue := range samples.queues[step] {
-				timeline[step].Queued[stage] += queue.length
-				timeline[step].MeanQueued[stage] += float64(queue.waitMicros) / float64(TimelineStep.Microseconds())
-			}
+		for stage, queue := range c.samples.queues[step] {
+			timeline[step].Queued[stage] = queue.length
+			timeline[step].MeanQueued[stage] = float64(queue.waitMicros) / float64(TimelineStep.Microseconds())
 		}
 	}
 	return timeline

@@ -30,12 +30,6 @@ func (h *histogram) add(bucket int, count int64) {
 	(*h)[bucket] += count
 }
 
-func (h *histogram) merge(other histogram) {
-	for bucket, count := range other {
-		h.add(bucket, count)
-	}
-}
-
 func (h histogram) sum() int64 {
 	var total int64
 	for _, count := range h {
@@ -67,11 +61,6 @@ func (l *Latencies) Add(latency time.Duration) {
 	l.maximum = max(l.maximum, latency)
 }
 
-func (l *Latencies) merge(other *Latencies) {
-	l.microseconds.merge(other.microseconds)
-	l.maximum = max(l.maximum, other.maximum)
-}
-
 // Summarize returns the quantiles of the distribution.
 func (l *Latencies) Summarize() Quantiles {
 	maximumMs := float64(l.maximum) / float64(time.Millisecond)
@@ -84,11 +73,6 @@ func (l *Latencies) Summarize() Quantiles {
 // sizeRanks counts one stream's offered and on-time requests by document size.
 type sizeRanks struct {
 	offered, onTime histogram
-}
-
-func (s *sizeRanks) merge(other *sizeRanks) {
-	s.offered.merge(other.offered)
-	s.onTime.merge(other.onTime)
 }
 
 // countBetween counts the requests between two quantiles of size. A bucket

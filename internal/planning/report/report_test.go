@@ -4,7 +4,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -92,23 +91,11 @@ func TestDecilesAndRefusalQuantiles(t *testing.T) {
 	}
 }
 
-func TestMergeEqualsOneCollector(t *testing.T) {
-	whole, first, second := newTestCollector(), newTestCollector(), newTestCollector()
-	recordRanked(whole, 0, missBetween(5, 50, Refused))
-	recordRanked(whole, 0, missBetween(900, 999, Late))
-	recordRanked(first, 0, missBetween(5, 50, Refused))
-	recordRanked(second, 0, missBetween(900, 999, Late))
-	first.Merge(second)
-	if !reflect.DeepEqual(first.BuildReport("p", testFleet), whole.BuildReport("p", testFleet)) {
-		t.Error("the merged report differs from that of one collector")
-	}
-}
-
 func TestStatusCountersSurviveFailover(t *testing.T) {
 	collector := newTestCollector()
-	collector.RecordStatus(900*time.Millisecond, 0, []*pb.StageStatus{{Batches: 100, Items: 100, BusyUs: 5e6}})
-	collector.RecordStatus(1500*time.Millisecond, 0, []*pb.StageStatus{{Batches: 110, Items: 140, BusyUs: 6e6, Queued: 7}})
-	collector.RecordStatus(2500*time.Millisecond, 0, []*pb.StageStatus{{Batches: 10, Items: 60, BusyUs: 1e6, Workers: 2}})
+	collector.RecordStatus(900*time.Millisecond, []*pb.StageStatus{{Batches: 100, Items: 100, BusyUs: 5e6}})
+	collector.RecordStatus(1500*time.Millisecond, []*pb.StageStatus{{Batches: 110, Items: 140, BusyUs: 6e6, Queued: 7}})
+	collector.RecordStatus(2500*time.Millisecond, []*pb.StageStatus{{Batches: 10, Items: 60, BusyUs: 1e6, Workers: 2}})
 	report := collector.BuildReport("p", nil)
 	if stage := report.Stages[0]; stage.MeanBatch != 5 || stage.Utilization != 0.5 || report.Timeline[5].Queued[0] != 7 {
 		t.Errorf("stage = %+v, queued = %v, expected mean batch 5, utilization 0.5 and 7 queued", stage, report.Timeline[5].Queued)
@@ -118,7 +105,7 @@ func TestStatusCountersSurviveFailover(t *testing.T) {
 func TestMeanQueueFollowsFromTheWaits(t *testing.T) {
 	collector := newTestCollector()
 	for at, queueMicros := range []int64{9e6, 9.2e6, 9.5e6} {
-		collector.RecordStatus(time.Duration(980+30*at)*time.Millisecond, 0, []*pb.StageStatus{{QueueUs: queueMicros}})
+		collector.RecordStatus(time.Duration(980+30*at)*time.Millisecond, []*pb.StageStatus{{QueueUs: queueMicros}})
 	}
 	require.Equal(t, []float64{5}, collector.BuildReport("p", testFleet).Timeline[0].MeanQueued)
 }

@@ -10,8 +10,8 @@ import (
 // maxBatchSamples bounds the batches kept per stage for plotting.
 const maxBatchSamples = 256
 
-// cellSamples is what remains of one cell's status samples.
-type cellSamples struct {
+// statusSamples is what remains of the samples of the stages' status.
+type statusSamples struct {
 	latest []*pb.StageStatus
 	// queues is indexed by timeline step and stage; nil marks a step without a sample.
 	queues [][]queueSample
@@ -34,17 +34,16 @@ type stageTotals struct {
 	sampleShift int
 }
 
-// RecordStatus takes a sample of one cell's stages, which the caller must not
+// RecordStatus takes a sample of the stages, which the caller must not
 // modify afterwards. Call it about once per TimelineStep, warm-up included.
 // Counters that restart under a new leader are handled.
-func (c *Collector) RecordStatus(at time.Duration, cell int, stages []*pb.StageStatus) {
+func (c *Collector) RecordStatus(at time.Duration, stages []*pb.StageStatus) {
 	if len(stages) != len(c.stages) {
 		return
 	}
-	samples := c.cells[cell]
-	if samples == nil {
-		samples = &cellSamples{latest: stages, queues: make([][]queueSample, len(c.timeline))}
-		c.cells[cell] = samples
+	samples := &c.samples
+	if samples.latest == nil {
+		samples.latest = stages
 	}
 	if c.IsMeasured(at) {
 		step := (at - c.warmup) / TimelineStep
@@ -89,10 +88,8 @@ func (c *Collector) RecordTrueCost(at time.Duration, stage int, predicted time.D
 
 func (c *Collector) countReportedWorkers() []int {
 	counts := make([]int, len(c.stages))
-	for _, samples := range c.cells {
-		for stage, status := range samples.latest {
-			counts[stage] += int(status.GetWorkers())
-		}
+	for stage, status := range c.samples.latest {
+		counts[stage] = int(status.GetWorkers())
 	}
 	return counts
 }
@@ -119,19 +116,6 @@ func (s *stageTotals) addTrueCost(cost workload.BatchCost) {
 	s.trueCost.Setup += cost.Setup
 	s.trueCost.Padding += cost.Padding
 	s.trueCost.Stall += cost.Stall
-}
-
-func (s *stageTotals) merge(other *stageTotals) {
-	s.batchCount += other.batchCount
-	s.itemCount += other.itemCount
-	s.busyMicros += other.busyMicros
-	s.queueMicros += other.queueMicros
-	s.runMicros += other.runMicros
-	s.errorPercents.merge(other.errorPercents)
-	s.batchSizes.merge(other.batchSizes)
-	s.addTrueCost(other.trueCost)
-	s.trueBatchCount += other.trueBatchCount
-	s.samples = append(s.samples, other.samples...)
 }
 
 func (s *stageTotals) summarize(name string, replicas int, duration time.Duration) Stage {

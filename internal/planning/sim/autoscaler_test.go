@@ -42,10 +42,10 @@ func TestDesiredReplicasOfASmallFleetStayNearWhatHolds(t *testing.T) {
 	const holdingReplicas = 25
 	config := newDemoConfig(t)
 	config.Workload.DurationSeconds = 40
-	simulated := newCell(&config, 0)
+	simulated := newCluster(&config)
 	require.NoError(t, simulated.run(t.Context()))
 	desired := 0
-	for _, status := range simulated.leader.scheduler.Stats() {
+	for _, status := range simulated.listStageStatus() {
 		desired += int(status.DesiredReplicas)
 	}
 	if desired < holdingReplicas || desired > holdingReplicas*5/4 {

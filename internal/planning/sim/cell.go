@@ -1,149 +1,201 @@
 package sim
 
 import (
-	"context"
-	"math/rand/v2"
+	"maps"
+	"slices"
 	"time"
 
-	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/planning/report"
-	"example.com/vireo/internal/planning/workload"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 const (
-	gatewayCount = 2
-	// startupTime lets workers connect and gateways get credit before traffic starts.
-	startupTime = 100 * time.Millisecond
-	// drainTimeout is how long a run waits for outcomes after the last deadline
-	// has passed. It covers every attempt of a document that hangs its stage.
-	drainTimeout = 10 * workload.StageTimeout
-	// minStopMisses keeps a few misses in a slow stream from stopping a run.
-	minStopMisses = 10
+	membersPerCell = 3
+	// proposalInterval is how long records are collected into one log entry.
+	proposalInterval = 500 * time.Microsecond
+	// modelInterval is how often the cost model is logged for the next leader.
+	modelInterval = time.Second
 )
 
-// cell is one independent part of the cluster, with its share of the traffic.
+// cell is one shard of the log. Raft is modelled as a commit delay and a failover time.
 type cell struct {
-	clock
-	config    *Config
-	workload  *workload.Workload
-	index     int
-	chain     *pb.Chain
-	collector *report.Collector
-
-	oneWayDelay, commitDelay delay
-	gateways                 []*gateway
-	workers                  []*worker
+	cluster  *cluster
+	index    int
+	members  []*node
+	gateways []*gateway
 	// leader is nil during a failover.
 	leader *leader
-	// model is the last cost model that was committed.
-	model    []byte
-	requests requestPool
-
-	// missesUntilStop counts down, per stream, if Config.StopAtMissRatio is set.
-	missesUntilStop []float64
-	isStopped       bool
-	err             error
+	term   uint64
+	// model is the last cost model that was logged.
+	model []byte
 }
 
-func newCell(config *Config, index int) *cell {
-	w, platform := config.Workload, config.Platform
-	c := &cell{
-		clock:  clock{now: -startupTime, congestion: congestion{until: -startupTime}},
-		config: config, workload: w, index: index, chain: route.FuseChain(w.Chain(config.Policy)), collector: report.NewCollector(w),
-	}
-	// With a generator each, two policies meet nearly the same slow commits and pauses.
-	seeds := rand.New(rand.NewPCG(w.Seed, uint64(index)))
-	newGenerator := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }
-	c.oneWayDelay = delay{platform.RoundTrip / 2, platform.Jitter, newGenerator(), &c.clock}
-	c.commitDelay = delay{platform.Commit, platform.Jitter, newGenerator(), &c.clock}
-	c.scheduleInterference(newGenerator())
-	for i := range w.Streams {
-		allowedMisses := (1 - report.RequiredOnTime) * w.Streams[i].ComputeMeanRate() * w.DurationSeconds / float64(len(config.Fleet))
-		c.missesUntilStop = append(c.missesUntilStop, config.StopAtMissRatio*max(allowedMisses, minStopMisses))
-	}
-	for id := range gatewayCount {
-		c.gateways = append(c.gateways, newGateway(c, id))
-	}
-	for _, placement := range config.Fleet.ListPlacements() {
-		if placement.Cell == index {
-			c.workers = append(c.workers, newWorker(c, placement))
-		}
-	}
-	return c
+// leader runs one term's dispatch.Leader.
+type leader struct {
+	eventLoop
+	cell        *cell
+	node        *node
+	core        *dispatch.Leader
+	connections map[dispatch.LinkID]*connection
+	log         link
+	// openEntry takes records until it is proposed; it is nil if there are none.
+	openEntry     *logEntry
+	uncommitted   []*logEntry
+	modelLoggedAt time.Duration
 }
 
-// newLink returns one direction of a network connection.
-func (c *cell) newLink() link {
-	return link{delay: c.oneWayDelay, blockedUntil: c.now}
+type logEntry struct {
+	openedAt time.Duration
+	records  []dispatch.Record
 }
 
-// getNodeTime returns the monotonic clock of a node, which is never negative.
-func (c *cell) getNodeTime() time.Duration { return c.now + startupTime }
-
-func (c *cell) run(ctx context.Context) error {
-	c.electLeader()
-	c.scheduleFaults()
-	if interval := c.config.ScalingInterval; interval > 0 {
-		c.repeat(interval, c.followDesiredReplicas)
+// electLeader starts a term from what the log holds, on the next member that runs.
+func (c *cell) electLeader() {
+	cluster := c.cluster
+	c.term++
+	var elected *node
+	for offset := range c.members {
+		if member := c.members[(int(c.term)-1+offset)%len(c.members)]; elected == nil && member.host != nil && member.stoppedUntil <= cluster.now {
+			elected = member
+		}
 	}
-	c.repeat(report.TimelineStep, func() {
-		if err := ctx.Err(); err != nil {
-			c.err = err
-		}
-		if c.leader != nil {
-			c.collector.RecordStatus(c.now, c.index, c.leader.scheduler.Stats())
-		}
+	if elected == nil {
+		cluster.schedule(cluster.now+max(cluster.config.Platform.Failover, time.Millisecond), c.electLeader)
+		return
+	}
+	now := cluster.getNodeTime()
+	l := &leader{cell: c, node: elected, connections: map[dispatch.LinkID]*connection{}, log: link{delay: cluster.commitDelay, blockedUntil: cluster.now, sentAt: cluster.now}}
+	l.eventLoop, c.leader = cluster.newEventLoop(&elected.machine, l.carryOut), l
+	l.core = dispatch.NewLeader(now, dispatch.LeaderConfig{
+		Name: elected.name, Cell: c.index, CellCount: len(cluster.cells), Term: c.term, Chain: cluster.table.Chain, Model: c.model,
+		ParsePolicy: baseline.ParsePolicy, MinVersion: uint64(now.Microseconds()),
 	})
-	arrivals := c.workload.NewArrivals(c.index, len(c.config.Fleet))
-	for arrival, ok := arrivals.Next(); ok && c.isRunning(); arrival, ok = arrivals.Next() {
-		// The hop from the client is constant, which keeps arrivals in order.
-		at := arrival.At + c.oneWayDelay.median
-		for c.peekTime() <= at {
-			c.runNext()
-		}
-		c.now = at
-		c.selectGateway(arrival.ID).receive(arrival)
-	}
-	c.drain()
-	return c.err
-}
-
-func (c *cell) isRunning() bool { return c.err == nil && !c.isStopped }
-
-// drain runs until every request has ended. Those that are still waiting at
-// the timeout count as late.
-func (c *cell) drain() {
-	timeoutAt := c.now + drainTimeout
-	for i := range c.workload.Streams {
-		timeoutAt = max(timeoutAt, c.now+c.workload.Streams[i].Deadline()+drainTimeout)
-	}
-	for c.isRunning() && c.requests.countLive() > 0 && c.now < timeoutAt {
-		c.runNext()
-	}
-	if c.isRunning() {
-		for r := range c.requests.listLive {
-			c.recordResult(r.arrival, report.Late, c.now)
+	for r := range cluster.requests.listLive {
+		if r.cell == c {
+			cluster.describeRequest(r)
+			r.LoggedState = r.logged
+			l.core.Recover(now, &r.Request)
 		}
 	}
-}
-
-// selectGateway spreads requests over the gateways that are up, if any is.
-func (c *cell) selectGateway(documentID uint64) *gateway {
-	first := int(documentID % gatewayCount)
-	for offset := range gatewayCount {
-		if candidate := c.gateways[(first+offset)%gatewayCount]; candidate.downUntil <= c.now {
-			return candidate
+	for _, n := range cluster.nodes {
+		if n.host != nil {
+			l.connect(n.host)
 		}
 	}
-	return c.gateways[first]
+	for _, g := range c.gateways {
+		g.followLeader()
+	}
+	l.post(func() {})
 }
 
-// recordResult counts a request whose answer reaches its client at the given instant.
-func (c *cell) recordResult(arrival workload.Arrival, verdict report.Verdict, at time.Duration) {
-	c.collector.Record(report.Result{At: arrival.At, Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Verdict: verdict, Latency: at - arrival.At})
-	if verdict != report.OnTime && c.config.StopAtMissRatio > 0 && c.collector.IsMeasured(arrival.At) {
-		c.missesUntilStop[arrival.Stream]--
-		c.isStopped = c.isStopped || c.missesUntilStop[arrival.Stream] < 0
+// loseLeader drops everything that has not committed.
+func (c *cell) loseLeader() {
+	l := c.leader
+	if l == nil {
+		return
 	}
+	l.isEnded, c.leader = true, nil
+	for _, id := range slices.Sorted(maps.Keys(l.connections)) {
+		l.connections[id].close()
+	}
+	c.cluster.schedule(c.cluster.now+c.cluster.config.Platform.Failover, c.electLeader)
+}
+
+func (l *leader) connect(h *host) {
+	local, remote := l.cluster.connect(l, h)
+	if h.node == l.node {
+		local.outbound.median, remote.outbound.median = 0, 0
+	}
+	l.connections[local.id], h.connections[remote.id] = local, remote
+	hello := &wire.HostHello{Name: h.node.name, Address: h.node.name, IsDedicated: h.node.cell == nil}
+	h.post(func() { remote.send(&wire.DispatchMessage{Term: l.cell.term, Hello: hello}) })
+}
+
+func (l *leader) getLoop() *eventLoop { return &l.eventLoop }
+
+func (l *leader) handleMessage(id dispatch.LinkID, message *wire.DispatchMessage) {
+	l.core.HandleMessage(l.cluster.getNodeTime(), id, message)
+}
+
+func (l *leader) handleClose(id dispatch.LinkID) {
+	delete(l.connections, id)
+	l.core.CloseLink(l.cluster.getNodeTime(), id)
+}
+
+func (l *leader) carryOut() (wakeAt time.Duration) {
+	output := l.core.TakeOutput(l.cluster.getNodeTime())
+	for _, send := range output.Sends {
+		if end := l.connections[send.Link]; end != nil {
+			end.send(send.Message)
+		}
+	}
+	if len(output.Records) > 0 {
+		entry := l.getOpenEntry()
+		entry.records = append(entry.records, output.Records...)
+	}
+	return output.WakeAt
+}
+
+func (l *leader) grantCredit(gatewayID int, demand *wire.Demand) *wire.Grant {
+	c, state := l.cluster, admission.State{}
+	if len(l.uncommitted) > 0 {
+		state.CommitDelay = c.now - l.uncommitted[0].openedAt
+	}
+	if c.config.AdmitAll {
+		demand.OverloadedRequests = 0
+	}
+	if c.now-l.modelLoggedAt >= modelInterval {
+		l.modelLoggedAt, l.cell.model = c.now, l.core.EncodeModel()
+	}
+	return l.core.GrantCredit(c.getNodeTime(), gatewayID, demand, state)
+}
+
+// getOpenEntry returns the entry that takes the next record. An idle log
+// proposes it at once.
+func (l *leader) getOpenEntry() *logEntry {
+	if c := l.cluster; l.openEntry == nil {
+		proposeAt := c.now
+		if count := len(l.uncommitted); count > 0 {
+			proposeAt = max(proposeAt, l.uncommitted[count-1].openedAt+proposalInterval)
+		}
+		l.openEntry = &logEntry{openedAt: c.now}
+		l.uncommitted = append(l.uncommitted, l.openEntry)
+		c.schedule(proposeAt, func() {
+			l.openEntry = nil
+			l.log.send(func() { l.post(l.commitEntry) })
+		})
+	}
+	return l.openEntry
+}
+
+func (l *leader) commitEntry() {
+	c, entry := l.cluster, l.uncommitted[0]
+	l.uncommitted = l.uncommitted[1:]
+	l.charge(len(entry.records))
+	l.core.CommitRecords(c.getNodeTime(), entry.records)
+	deliveredAt := c.now + c.oneWayDelay.draw() + c.oneWayDelay.draw()
+	for _, record := range entry.records {
+		switch record.Kind {
+		case dispatch.RecordAccept, dispatch.RecordBarrier:
+		case dispatch.RecordCompletion:
+			c.deliverOutcome(getRequest(record.Request), record.Item.Failure != nil, deliveredAt)
+		default:
+			getRequest(record.Request).logged.Apply(record)
+		}
+	}
+}
+
+func (c *cluster) deliverOutcome(r *request, hasFailed bool, at time.Duration) {
+	verdict := report.OnTime
+	switch {
+	case hasFailed:
+		verdict = report.Failed
+	case at-r.arrival.At > c.workload.Streams[r.arrival.Stream].Deadline():
+		verdict = report.Late
+	}
+	c.recordResult(r.arrival, verdict, at)
+	c.requests.release(r)
 }

@@ -97,12 +97,20 @@ type link struct {
 	// blockedUntil is the earliest time of the next delivery.
 	blockedUntil      time.Duration
 	current, redrawAt time.Duration
+	// bytesPerSecond is 0 without a limit. The bytes so far have all left by sentAt.
+	bytesPerSecond float64
+	sentAt         time.Duration
 }
 
-func (l *link) send(deliver func()) {
+func (l *link) send(deliver func()) { l.sendBytes(0, deliver) }
+
+func (l *link) sendBytes(sizeBytes int, deliver func()) {
+	if l.sentAt = max(l.sentAt, l.clock.now); l.bytesPerSecond > 0 {
+		l.sentAt += time.Duration(float64(sizeBytes) / l.bytesPerSecond * float64(time.Second))
+	}
 	if l.clock.now >= l.redrawAt || l.current == 0 {
 		l.current, l.redrawAt = l.draw(), l.clock.now+2*l.median
 	}
-	l.blockedUntil = max(l.blockedUntil, l.clock.now+l.current)
+	l.blockedUntil = max(l.blockedUntil, l.sentAt+l.current)
 	l.clock.schedule(l.blockedUntil, deliver)
 }

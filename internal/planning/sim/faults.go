@@ -7,91 +7,102 @@ import (
 	"example.com/vireo/internal/planning/workload"
 )
 
-// silenceTimeout is how long a leader waits before it closes a silent connection.
+// silenceTimeout is how long a host waits before it closes a silent connection.
 const silenceTimeout = 5 * time.Second
 
-// scheduleFaults arranges the faults whose targets are in this cell. The loss
-// of a minority of followers delays no commit, so it has no effect.
-func (c *cell) scheduleFaults() {
+// scheduleFaults arranges the workload's faults. A partition acts as a pause, and the
+// loss of a minority of followers delays no commit.
+func (c *cluster) scheduleFaults() {
 	for index, fault := range c.workload.Faults {
-		if fault.Kind == workload.FaultThrottle {
-			continue
-		}
 		start, end := fault.Bounds(c.workload.Warmup())
-		switch role, stageName := fault.SplitTarget(); role {
-		case workload.TargetWorker:
-			for _, w := range c.drawWorkers(index, stageName) {
-				c.schedule(start, func() { w.injectFault(fault, end) })
+		c.schedule(start, func() {
+			switch role, stageName := fault.SplitTarget(); role {
+			case workload.TargetWorker:
+				for _, w := range drawTargets(c, index, c.listWorkers(stageName)) {
+					w.injectFault(fault, end)
+				}
+			case workload.TargetGateway:
+				// Clients move to another gateway at once, and resend what was in flight.
+				for _, id := range c.workload.DrawFaultTargets(index, gatewayCount) {
+					c.gatewaysDownUntil[id] = max(c.gatewaysDownUntil[id], end)
+				}
+			default:
+				for _, n := range drawTargets(c, index, c.listNodes(role, stageName)) {
+					c.injectNodeFault(n, fault, end)
+				}
 			}
-		case workload.TargetLeader:
-			if slices.Contains(c.workload.DrawFaultTargets(index, len(c.config.Fleet)), c.index) {
-				c.schedule(start, c.loseLeader)
-			}
-		case workload.TargetGateway:
-			// Clients move to another gateway at once, and resend what was in flight.
-			for _, id := range c.workload.DrawFaultTargets(index, gatewayCount) {
-				c.schedule(start, func() { c.gateways[id].downUntil = max(c.gateways[id].downUntil, end) })
-			}
-		}
+		})
 	}
 }
 
-// drawWorkers draws a fault's targets from the whole fleet, and returns those of this cell.
-func (c *cell) drawWorkers(faultIndex int, stageName string) []*worker {
-	candidates := slices.DeleteFunc(c.config.Fleet.ListPlacements(), func(placement workload.Placement) bool {
-		return stageName != workload.AnyTarget && placement.Stage != c.workload.FindUnit(stageName)
-	})
-	var targets []*worker
+func drawTargets[T any](c *cluster, faultIndex int, candidates []T) (targets []T) {
 	for _, drawn := range c.workload.DrawFaultTargets(faultIndex, len(candidates)) {
-		if index := slices.IndexFunc(c.workers, func(w *worker) bool { return w.placement == candidates[drawn] }); index >= 0 {
-			targets = append(targets, c.workers[index])
-		}
+		targets = append(targets, candidates[drawn])
 	}
 	return targets
 }
 
-// loseLeader drops everything that has not committed.
-func (c *cell) loseLeader() {
-	if c.leader == nil {
+func (c *cluster) listWorkers(stageName string) []*worker {
+	return slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool {
+		return stageName != workload.AnyTarget && w.placement.Stage != c.workload.FindUnit(stageName)
+	})
+}
+
+// listNodes returns the running nodes that have role at present.
+func (c *cluster) listNodes(role, stageName string) []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
+		switch {
+		case n.host == nil:
+			return true
+		case role == workload.TargetDispatcher:
+			statuses := c.listStageStatus()
+			return statuses == nil || statuses[c.workload.FindUnit(stageName)].Dispatcher != n.name
+		}
+		return n.cell == nil || n.isLeader() != (role == workload.TargetLeader)
+	})
+}
+
+func (n *node) isLeader() bool {
+	return n.cell != nil && n.cell.leader != nil && n.cell.leader.node == n
+}
+
+func (c *cluster) injectNodeFault(n *node, fault workload.Fault, end time.Duration) {
+	switch fault.Kind {
+	case workload.FaultSlow:
 		return
+	case workload.FaultThrottle:
+		n.throttledUntil, n.throttleFactor = end, fault.Factor
+		return
+	case workload.FaultPause, workload.FaultPartition:
+		n.stoppedUntil = max(n.stoppedUntil, end)
+	case workload.FaultKill, workload.FaultWipe, workload.FaultRollback:
+		n.host.exit()
+		c.schedule(end, func() { c.startHost(n) })
 	}
-	c.leader = nil
-	for _, w := range c.workers {
-		w.disconnect()
+	if n.isLeader() {
+		n.cell.loseLeader()
 	}
-	c.schedule(c.now+c.config.Platform.Failover, c.electLeader)
 }
 
 func (w *worker) injectFault(fault workload.Fault, end time.Duration) {
-	switch fault.Kind {
+	switch c := w.cluster; fault.Kind {
 	case workload.FaultSlow:
-		w.replica.Slowdown *= fault.Factor
-		w.cell.schedule(end, func() { w.replica.Slowdown /= fault.Factor })
-		return
+		w.slowDown(fault.Factor, end)
+	case workload.FaultThrottle:
+		w.slowDown(1/(1-fault.Factor), end)
 	case workload.FaultPause, workload.FaultPartition:
-		w.silence(end)
+		w.stoppedUntil = max(w.stoppedUntil, end)
+		if timeoutAt := c.now + silenceTimeout; end > timeoutAt {
+			c.schedule(timeoutAt, w.exit)
+			c.schedule(end, w.restart)
+		}
 	case workload.FaultKill, workload.FaultWipe, workload.FaultRollback:
 		w.exit()
+		c.schedule(end, w.restart)
 	}
-	w.cell.schedule(end, w.restart)
 }
 
-// silence holds back the worker's traffic until end, and must be matched by restart.
-func (w *worker) silence(end time.Duration) {
-	w.outageCount++
-	s, timeoutAt := w.session, w.cell.now+silenceTimeout
-	if s == nil {
-		return
-	}
-	s.toWorker.blockedUntil = max(s.toWorker.blockedUntil, end)
-	s.toLeader.blockedUntil = max(s.toLeader.blockedUntil, end)
-	if end > timeoutAt {
-		w.cell.schedule(timeoutAt, func() {
-			if w.session == s {
-				w.disconnect()
-			}
-			timer := w.cell.newLink()
-			s.leader.receive(&timer, s.removeWorker)
-		})
-	}
+func (w *worker) slowDown(factor float64, end time.Duration) {
+	w.replica.Slowdown *= factor
+	w.cluster.schedule(end, func() { w.replica.Slowdown /= factor })
 }

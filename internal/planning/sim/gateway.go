@@ -11,7 +11,7 @@ import (
 // submissionInterval is how long a gateway collects submissions into one message.
 const submissionInterval = 200 * time.Microsecond
 
-// gateway admits requests and forwards them to the leader.
+// gateway is one gateway's part for one cell: it admits requests and forwards them to the leader.
 type gateway struct {
 	cell                 *cell
 	id                   int
@@ -19,11 +19,11 @@ type gateway struct {
 	toLeader, fromLeader link
 	// submissions is the message that is being collected.
 	submissions []*request
-	downUntil   time.Duration
 }
 
-func newGateway(c *cell, id int) *gateway {
-	g := &gateway{cell: c, id: id, gate: admission.NewGate(), toLeader: c.newLink(), fromLeader: c.newLink()}
+func newGateway(owner *cell, id int) *gateway {
+	c := owner.cluster
+	g := &gateway{cell: owner, id: id, gate: admission.NewGate(), toLeader: c.newLink(), fromLeader: c.newLink()}
 	c.repeat(admission.DemandInterval, g.requestCredit)
 	return g
 }
@@ -32,31 +32,31 @@ func newGateway(c *cell, id int) *gateway {
 // request, which stands for the resends of the unanswered ones.
 func (g *gateway) followLeader() {
 	g.submissions = nil
-	g.gate.Reset(g.cell.chain)
+	g.gate.Reset(g.cell.cluster.table.Fused)
 	g.requestCredit()
 }
 
 func (g *gateway) requestCredit() {
-	c, l := g.cell, g.cell.leader
-	if l == nil || g.downUntil > max(c.now, 0) {
+	c, l := g.cell.cluster, g.cell.leader
+	if l == nil || c.gatewaysDownUntil[g.id] > max(c.now, 0) {
 		return
 	}
 	demand := g.gate.NextDemand(c.getNodeTime())
-	l.receive(&g.toLeader, func() {
+	g.sendToLeader(l, func() {
 		grant := l.grantCredit(g.id, demand)
 		g.fromLeader.send(func() { g.gate.Install(c.getNodeTime(), grant) })
 	})
 }
 
 func (g *gateway) receive(arrival workload.Arrival) {
-	c := g.cell
-	if g.downUntil > c.now || !g.admit(arrival) {
+	c := g.cell.cluster
+	if c.gatewaysDownUntil[g.id] > c.now || !g.admit(arrival) {
 		c.recordResult(arrival, report.Refused, c.now+c.oneWayDelay.draw())
 		return
 	}
 	r := c.requests.allocate()
 	// The client's round trip is taken to equal the gateway's.
-	r.arrival, r.transit = arrival, 2*g.gate.RoundTrip()
+	r.cell, r.arrival, r.transit = g.cell, arrival, 2*g.gate.RoundTrip()
 	r.document = c.workload.NewDocument(arrival.ID, arrival.SizeBytes, arrival.Type)
 	if g.submissions = append(g.submissions, r); len(g.submissions) == 1 {
 		c.schedule(c.now+submissionInterval, g.sendSubmissions)
@@ -64,7 +64,7 @@ func (g *gateway) receive(arrival workload.Arrival) {
 }
 
 func (g *gateway) admit(arrival workload.Arrival) bool {
-	c := g.cell
+	c := g.cell.cluster
 	refusalCode := g.gate.Admit(c.getNodeTime(), admission.Request{
 		Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Type: arrival.Type,
 		PayloadBytes: c.workload.PayloadBytes, Remaining: c.workload.Streams[arrival.Stream].Deadline(),
@@ -78,9 +78,16 @@ func (g *gateway) sendSubmissions() {
 	if l == nil {
 		return
 	}
-	l.receive(&g.toLeader, func() {
+	g.sendToLeader(l, func() {
+		l.charge(len(submissions))
 		for _, r := range submissions {
-			l.accept(r)
+			l.cluster.describeRequest(r)
+			l.core.Accept(l.cluster.getNodeTime(), &r.Request)
 		}
 	})
+}
+
+// sendToLeader handles a message on the leader's loop, unless the term ends first.
+func (g *gateway) sendToLeader(l *leader, handle func()) {
+	g.toLeader.send(func() { l.post(handle) })
 }

@@ -13,9 +13,9 @@ const (
 	congestionDuration = 3 * time.Second
 )
 
-// scheduleInterference arranges what other tenants of a machine do to a cell:
-// pauses of the leader, and periods of congestion. Each is a Poisson process.
-func (c *cell) scheduleInterference(random *rand.Rand) {
+// scheduleInterference arranges what other tenants of a machine do to a cluster:
+// pauses of a log node or a dispatcher, and periods of congestion. Each is a Poisson process.
+func (c *cluster) scheduleInterference(random *rand.Rand) {
 	platform := &c.config.Platform
 	scheduleRandomly := func(action func()) {
 		drawGap := func() time.Duration {
@@ -27,9 +27,8 @@ func (c *cell) scheduleInterference(random *rand.Rand) {
 	}
 	if platform.MaxPause > 0 {
 		scheduleRandomly(func() {
-			if c.leader != nil {
-				c.leader.pause(time.Duration(float64(platform.MaxPause) / math.Pow(pauseRange, random.Float64())))
-			}
+			paused := c.nodes[random.IntN(len(c.nodes))]
+			paused.stoppedUntil = max(paused.stoppedUntil, c.now+time.Duration(float64(platform.MaxPause)/math.Pow(pauseRange, random.Float64())))
 		})
 	}
 	if platform.Congestion > 0 {
@@ -37,26 +36,8 @@ func (c *cell) scheduleInterference(random *rand.Rand) {
 	}
 }
 
-// congestion multiplies every delay of a cell by factor for a time.
+// congestion multiplies every delay by factor for a time.
 type congestion struct {
 	until  time.Duration
 	factor float64
-}
-
-// pause defers the leader's events. It then handles them all before it
-// schedules, as internal/node/cell does.
-func (l *leader) pause(duration time.Duration) {
-	if l.isPaused {
-		return
-	}
-	l.isPaused = true
-	l.cell.schedule(l.cell.now+duration, func() {
-		deferred := l.deferred
-		l.isPaused, l.deferred = false, nil
-		l.handleEvent(func() {
-			for _, handle := range deferred {
-				handle()
-			}
-		})
-	})
 }

@@ -7,21 +7,13 @@ import (
 	"example.com/vireo/internal/planning/workload"
 )
 
-// isModelled reports whether a fault can change a simulated run.
-func isModelled(fault *workload.Fault) bool {
-	role, _ := fault.SplitTarget()
-	return fault.Kind != workload.FaultThrottle && role != workload.TargetDispatcher && role != workload.TargetFollower
-}
-
-// addFaults lists the workload's faults in result, with a warning for each one that the run ignored.
+// addFaults lists the workload's faults in result, with a warning for each one that the run did not reach.
 func addFaults(result *report.Report, w *workload.Workload) {
 	var faults []report.Fault
 	for _, fault := range w.Faults {
 		switch {
 		case fault.AtSeconds >= w.DurationSeconds:
 			result.Warnings = append(result.Warnings, fmt.Sprintf("The run ended before the fault %q of %s at %g s.", fault.Kind, fault.Target, fault.AtSeconds))
-		case !isModelled(&fault):
-			result.Warnings = append(result.Warnings, fmt.Sprintf("The simulator ignores the fault %q of %s at %g s.", fault.Kind, fault.Target, fault.AtSeconds))
 		default:
 			faults = append(faults, report.Fault{Seconds: fault.AtSeconds, ForSeconds: fault.ForSeconds, Kind: fault.Kind, Target: fault.Target})
 		}

@@ -3,63 +3,67 @@ package sim
 import (
 	"time"
 
-	"example.com/vireo/internal/core/admission"
-	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/planning/workload"
-	"example.com/vireo/internal/sys/prefetch"
 )
+
+// zeros backs every payload and output. It is never touched, so it takes no memory.
+var zeros [1 << 26]byte
 
 // request is an admitted request without an outcome.
 type request struct {
-	scheduled scheduler.Request
-	document  workload.Document
-	stage     int
-	arrival   workload.Arrival
-	ticket    admission.Ticket
+	dispatch.Request
+	document workload.Document
+	arrival  workload.Arrival
+	cell     *cell
+	// index is the position in requestPool.all, and sequence that of the request's ID.
+	index    int
+	sequence uint64
 	// transit is the gateway's estimate of the time that the network takes.
 	transit time.Duration
 	// logged is the committed state, from which a new leader resumes.
-	logged   loggedState
-	isFailed bool
-	isLive   bool
+	logged dispatch.LoggedState
+	isLive bool
 }
 
-type loggedState struct {
-	stage                        int
-	lostAttempts, failedAttempts int
-	hasIntent                    bool
+func getRequest(dispatched *dispatch.Request) *request {
+	return dispatched.Owner.(*request) // describeRequest sets every owner
 }
 
-func getRequest(scheduled *scheduler.Request) *request {
-	return scheduled.Owner.(*request) // requestPool.allocate sets every owner
-}
-
-// prefetchRequests overlaps the cache misses on the requests of a batch.
-func prefetchRequests(batch *scheduler.Batch) {
-	for i := range batch.Items {
-		prefetch.Object(&batch.Items[i].Request.Owner)
-	}
-	for i := range batch.Items {
-		prefetch.Object(getRequest(batch.Items[i].Request))
+// describeRequest prepares r for a leader.
+func (c *cluster) describeRequest(r *request) {
+	payloadBytes := c.workload.PayloadBytes
+	// The cluster does not see the hop from the client, so its deadline is late by that much.
+	dueAt := r.arrival.At + startupTime + c.oneWayDelay.median + c.workload.Streams[r.arrival.Stream].Deadline()
+	r.Request = dispatch.Request{
+		Owner: r, ID: dispatch.RequestID{Term: 1, Sequence: r.sequence}, Route: c.table.GetRoute(), Deadline: dueAt - r.transit,
+		Stream: r.arrival.Stream, SizeBytes: r.arrival.SizeBytes, Type: r.arrival.Type, PayloadBytes: payloadBytes,
+		// Nothing is encoded. The spare capacity identifies the request, for requestPool.find.
+		Accept: zeros[: payloadBytes : payloadBytes+r.index],
 	}
 }
 
 // requestPool reuses requests, and lists the live ones for a new leader.
 type requestPool struct {
-	all, free []*request
+	all, free    []*request
+	lastSequence uint64
 }
 
 func (p *requestPool) allocate() *request {
 	if len(p.free) == 0 {
-		p.all = append(p.all, new(request))
+		p.all = append(p.all, &request{index: len(p.all)})
 		p.free = append(p.free, p.all[len(p.all)-1])
 	}
 	r := p.free[len(p.free)-1]
 	p.free = p.free[:len(p.free)-1]
-	*r = request{isLive: true}
-	r.scheduled.Owner = r // a superseded item may still point to r
+	p.lastSequence++
+	*r = request{index: r.index, sequence: p.lastSequence, isLive: true}
 	return r
 }
+
+// find returns the request of accept. A copy that outlives its request runs as
+// whichever document has taken its place, and its report is dropped.
+func (p *requestPool) find(accept []byte) *request { return p.all[cap(accept)-len(accept)] }
 
 func (p *requestPool) release(r *request) {
 	r.isLive = false

@@ -1,10 +1,8 @@
-// Package sim runs the production scheduler, predictor and admission control
-// against a workload on a virtual clock. It models what surrounds them: clients,
-// gateways, the network, the replicated log and the workers.
+// Package sim runs the production leaders, dispatchers, workers and gates against a
+// workload on a virtual clock. It models what surrounds them: clients, the network,
+// processor time, the replicated log and the stages' handlers.
 //
-// A run is a pure function of its Config. Cells share nothing, so each has its
-// own clock and goroutine. The processor time of the platform itself is not
-// modelled, except as part of the delays in Platform.
+// A run is a pure function of its Config.
 package sim
 
 import (
@@ -12,11 +10,12 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/workload"
 )
+
+const maxDispatcherCount = 64
 
 // Platform holds the delays that the cluster adds to the work of the stages.
 type Platform struct {
@@ -29,9 +28,16 @@ type Platform struct {
 	Jitter float64
 	// BatchOverhead is the time that a worker spends on a batch beyond its modelled cost.
 	BatchOverhead time.Duration
+	// MessageCost and ItemCost are the time that the event loop of a leader or a dispatcher
+	// spends on each message that it sends or receives, and on each request in it.
+	MessageCost, ItemCost time.Duration
+	// LinkBytesPerSecond, if positive, limits each connection of a dispatcher.
+	LinkBytesPerSecond float64
+	// DispatcherCount is the number of dedicated dispatchers. Without any, the log nodes dispatch.
+	DispatcherCount int
 	// Failover is the time from the loss of a leader to the start of its successor.
 	Failover time.Duration
-	// MaxPause, if positive, is the longest pause of the leader's process. Pauses
+	// MaxPause, if positive, is the longest pause of a log node or a dispatcher. Pauses
 	// are log-uniform from a tenth of it.
 	MaxPause time.Duration
 	// Congestion, if positive, is the share by which network and commit delays rise for 3 s at a time.
@@ -58,6 +64,12 @@ func (p Platform) validate() error {
 	}
 	if (p.MaxPause > 0 || p.Congestion > 0) && p.InterferenceInterval < 100*time.Millisecond {
 		return fmt.Errorf("interference interval must be at least 100ms, got %v", p.InterferenceInterval)
+	}
+	if min(p.MessageCost, p.ItemCost) < 0 || max(p.MessageCost, p.ItemCost) > time.Second || !(p.LinkBytesPerSecond >= 0) {
+		return fmt.Errorf("message cost %v and item cost %v must each be between 0 and 1s, and the link rate %g at least 0", p.MessageCost, p.ItemCost, p.LinkBytesPerSecond)
+	}
+	if p.DispatcherCount < 0 || p.DispatcherCount > maxDispatcherCount {
+		return fmt.Errorf("the dispatcher count must be between 0 and %d, got %d", maxDispatcherCount, p.DispatcherCount)
 	}
 	if !(p.Jitter >= 0 && p.Jitter <= 2) {
 		return fmt.Errorf("jitter must be between 0 and 2, got %g", p.Jitter)
@@ -87,23 +99,15 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := config.Platform.validate(); err != nil {
 		return nil, err
 	}
-	cells := make([]*cell, len(config.Fleet))
-	group, ctx := errgroup.WithContext(ctx)
-	for index := range cells {
-		cells[index] = newCell(&config, index)
-		group.Go(func() error { return cells[index].run(ctx) })
-	}
-	if err := group.Wait(); err != nil {
+	if _, err := baseline.ParsePolicy(config.Policy); err != nil {
 		return nil, err
 	}
-	collector := report.NewCollector(config.Workload)
-	isStopped := false
-	for _, finished := range cells {
-		collector.Merge(finished.collector)
-		isStopped = isStopped || finished.isStopped
+	simulated := newCluster(&config)
+	if err := simulated.run(ctx); err != nil {
+		return nil, err
 	}
-	result := collector.BuildReport(config.Policy, config.Fleet)
-	result.Holds = result.Holds && !isStopped
+	result := simulated.collector.BuildReport(config.Policy, config.Fleet)
+	result.Holds = result.Holds && !simulated.isStopped
 	addFaults(result, config.Workload)
 	return result, nil
 }

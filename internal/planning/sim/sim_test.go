@@ -136,8 +136,12 @@ func TestFailoverFailsOnlyAtMostOnceAttemptsInDoubt(t *testing.T) {
 	config := newDemoConfig(t)
 	config.Workload.Stages[4].Effect = "at_most_once"
 	config.Workload.Faults = []workload.Fault{{Kind: workload.FaultKill, Target: "leader", Window: workload.Window{AtSeconds: 1}}}
-	if result := runAndCheck(t, config); result.Failed == 0 || result.Failed > 200 || result.Refused == 0 {
-		t.Errorf("counts %+v, expected a few failures, and refusals during the outage", result.Counts)
+	if result := runAndCheck(t, config); result.Failed > 0 || result.Refused == 0 {
+		t.Errorf("leader killed: counts %+v, expected no failure, and refusals during the outage", result.Counts)
+	}
+	config.Workload.Faults[0].Target = "dispatcher:" + config.Workload.Stages[4].Name
+	if result := runAndCheck(t, config); result.Failed == 0 || result.Failed > 200 {
+		t.Errorf("dispatcher killed: counts %+v, expected a few failures", result.Counts)
 	}
 }
 

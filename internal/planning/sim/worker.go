@@ -2,122 +2,191 @@ package sim
 
 import (
 	"slices"
+	"time"
 
-	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/planning/workload"
-	"example.com/vireo/internal/sys/prefetch"
+	"example.com/vireo/internal/protocol/wire"
 )
 
-// worker is one replica. It runs its tasks one at a time, in order of arrival.
+// worker is one replica. It runs a replica.Session with the stage's true costs.
 type worker struct {
-	cell      *cell
+	machine
+	cluster   *cluster
 	placement workload.Placement
 	replica   *workload.Replica
-	// session is nil while the worker has no connection to a leader.
-	session *session
+	// session is nil while the process is down.
+	session *replica.Session[*workerLink]
+	links   []*workerLink
 	// running is nil while the worker is idle.
-	running *task
-	waiting []*task
-	// outageCount counts the faults that keep the worker from connecting.
+	running *wire.Batch
+	// predictions holds, by batch, the run times that the dispatchers expect.
+	predictions map[*wire.Batch]time.Duration
+	// outageCount counts the faults that keep the process down.
 	outageCount int
-	// spareDocuments is the buffer of the last task that started.
-	spareDocuments []workload.Document
+	documents   []workload.Document
 }
 
-func newWorker(c *cell, placement workload.Placement) *worker {
-	return &worker{cell: c, placement: placement, replica: c.workload.NewReplica(placement.Stage, placement.Index)}
+// workerLink is the connection between one worker and one host.
+type workerLink struct {
+	id               dispatch.LinkID
+	worker           *worker
+	session          *replica.Session[*workerLink]
+	host             *host
+	toWorker, toHost link
 }
 
-// connect joins the current leader, once any batch of an earlier session has ended.
-func (w *worker) connect() {
-	if w.session == nil && w.running == nil && w.outageCount == 0 && w.cell.leader != nil {
-		w.session = newSession(w, w.cell.leader)
+func (c *cluster) addWorker(placement workload.Placement) {
+	added := &worker{cluster: c, placement: placement, replica: c.workload.NewReplica(placement.Stage, placement.Index)}
+	added.stoppedUntil, c.workers = c.now, append(c.workers, added)
+	added.start()
+}
+
+func (w *worker) start() {
+	c := w.cluster
+	hello := &wire.WorkerHello{Stage: c.table.Units[w.placement.Stage].Stage.Name, Pool: uint32(w.placement.Pool)}
+	w.session, w.predictions = replica.NewSession[*workerLink](hello, nil, nil), map[*wire.Batch]time.Duration{}
+	for _, n := range c.nodes {
+		if n.host != nil {
+			w.connect(n.host)
+		}
 	}
 }
 
-func (w *worker) disconnect() {
-	w.session, w.waiting = nil, nil
+func (w *worker) connect(h *host) {
+	if c := w.cluster; w.session != nil {
+		added := &workerLink{id: c.drawLinkID(), worker: w, session: w.session, host: h, toWorker: c.newLink(), toHost: c.newLink()}
+		w.links, h.workerLinks[added.id] = append(w.links, added), added
+		w.session.AddLink(added, h.node.name)
+		w.carryOut()
+	}
 }
 
 // exit ends the process. Each call must be matched by one of restart, or the worker stays down.
 func (w *worker) exit() {
-	if w.session != nil {
-		w.session.close()
+	for _, closed := range w.links {
+		closed.toHost.send(func() { closed.host.post(func() { closed.host.handleClose(closed.id) }) })
 	}
-	w.disconnect()
-	w.running = nil
+	w.session, w.links, w.running = nil, nil, nil
 	w.outageCount++
 }
 
 func (w *worker) restart() {
-	w.outageCount--
-	w.connect()
+	if w.outageCount--; w.outageCount == 0 {
+		w.start()
+	}
 }
 
-func (w *worker) newTask(batch *scheduler.Batch) *task {
-	t := &task{batch: batch, documents: slices.Grow(w.spareDocuments, len(batch.Items))}
-	w.spareDocuments = nil
-	for i := range batch.Items {
-		prefetch.Object(&getRequest(batch.Items[i].Request).document)
+// post runs handle once the machine runs, unless the process of session ends first.
+func (w *worker) post(session *replica.Session[*workerLink], handle func()) {
+	switch c, runAt := w.cluster, w.findRunTime(w.cluster.now); {
+	case w.session != session:
+	case runAt > c.now:
+		c.schedule(runAt, func() { w.post(session, handle) })
+	default:
+		handle()
+		w.startNextBatch()
+		w.carryOut()
 	}
-	for i := range batch.Items {
-		r := getRequest(batch.Items[i].Request)
-		t.documents = append(t.documents, r.document)
-		if mode := w.cell.workload.FindPoison(r.arrival.ID, batch.Stage); mode != workload.PoisonNone {
-			if t.poison == nil {
-				t.poison = make([]workload.PoisonMode, len(batch.Items))
+}
+
+func (l *workerLink) sendToWorker(send dispatch.WorkerSend) {
+	w, batch, sizeBytes := l.worker, send.Message.Batch, 0
+	l.host.charge(len(batch.GetAccepts()))
+	if batch != nil {
+		sizeBytes = len(batch.Accepts) * (len(batch.Accepts[0]) + len(batch.Inputs[0]) + itemOverheadBytes)
+	}
+	l.toWorker.sendBytes(sizeBytes, func() {
+		w.post(l.session, func() {
+			if batch != nil {
+				w.predictions[batch] = send.Predicted
 			}
-			t.poison[i] = mode
-		}
+			w.session.HandleMessage(w.cluster.now, l, send.Message)
+		})
+	})
+}
+
+func (l *workerLink) closeAtWorker() {
+	w := l.worker
+	l.toWorker.send(func() {
+		w.post(l.session, func() {
+			w.links = slices.DeleteFunc(w.links, func(other *workerLink) bool { return other == l })
+			w.session.CloseLink(l)
+		})
+	})
+}
+
+func (w *worker) carryOut() {
+	for _, send := range w.session.TakeSends() {
+		l, h, items := send.Link, send.Link.host, send.Message.Transfer.GetItems()
+		itemCount := len(items) + len(send.Message.Result.GetStatuses())
+		l.toHost.sendBytes(w.cluster.countItemBytes(items), func() {
+			h.post(func() {
+				if h.charge(itemCount); h.workerLinks[l.id] != nil {
+					h.core.HandleWorkerMessage(w.cluster.getNodeTime(), l.id, send.Message)
+				}
+			})
+		})
 	}
-	return t
 }
 
-func (w *worker) receiveTask(t *task) {
-	t.receivedAt = w.cell.now
-	w.waiting = append(w.waiting, t)
-	w.startNextTask()
-}
-
-// dropTask reports whether the batch was waiting.
-func (w *worker) dropTask(batch *scheduler.Batch) bool {
-	count := len(w.waiting)
-	w.waiting = slices.DeleteFunc(w.waiting, func(t *task) bool { return t.batch == batch })
-	return len(w.waiting) < count
-}
-
-func (w *worker) startNextTask() {
-	if w.running != nil || len(w.waiting) == 0 {
+func (w *worker) startNextBatch() {
+	if w.running != nil {
 		return
 	}
-	c, s, t := w.cell, w.session, w.waiting[0]
-	w.running, w.waiting = t, slices.Delete(w.waiting, 0, 1)
-	cost := w.replica.DrawBatchCost(c.now, t.documents)
-	c.collector.RecordTrueCost(c.now, w.placement.Stage, t.batch.Predicted, cost)
-	c.collector.RecordBatchSize(c.now, w.placement.Stage, len(t.documents), len(t.documents))
-	w.spareDocuments, t.documents = t.documents[:0], nil
+	c, session, stage := w.cluster, w.session, w.placement.Stage
+	batch, found := session.StartBatch()
+	if !found {
+		clear(w.predictions) // those of revoked batches
+		return
+	}
+	result, worstPoison := w.prepareResult(batch.Batch)
+	cost := w.replica.DrawBatchCost(c.now, w.documents)
+	c.collector.RecordTrueCost(c.now, stage, w.predictions[batch.Batch], cost)
+	c.collector.RecordBatchSize(c.now, stage, len(w.documents), len(w.documents))
+	delete(w.predictions, batch.Batch)
+	w.running = batch.Batch
 
-	waitTime, runTime := c.now-t.receivedAt, cost.Total()+c.config.Platform.BatchOverhead
+	startedAt, runTime := c.now, cost.Total()+c.config.Platform.BatchOverhead
 	isFatal := true
 	switch {
-	case slices.Contains(t.poison, workload.PoisonCrash):
+	case worstPoison == workload.PoisonCrash:
 		runTime = 0
-	case slices.Contains(t.poison, workload.PoisonHang) || runTime > workload.StageTimeout:
-		runTime = workload.StageTimeout
+	case worstPoison == workload.PoisonHang || runTime > toDuration(batch.TimeoutUs):
+		runTime = toDuration(batch.TimeoutUs)
 	default:
 		isFatal = false
 	}
 	c.schedule(c.now+runTime, func() {
-		switch {
-		case w.running != t:
-		case isFatal:
+		if isFatal && w.session == session {
 			w.exit()
 			c.schedule(c.now+workload.RestartDelay, w.restart)
-		default:
-			w.running = nil
-			s.sendResult(t, runTime, waitTime)
-			w.connect()
-			w.startNextTask()
 		}
+		w.post(session, func() {
+			w.running = nil
+			session.FinishBatch(c.now, startedAt, batch, result)
+		})
 	})
+}
+
+// prepareResult also sets w.documents. worstPoison is PoisonCrash, PoisonHang or PoisonNone.
+func (w *worker) prepareResult(batch *wire.Batch) (result *wire.BatchResult, worstPoison workload.PoisonMode) {
+	c, stage := w.cluster, w.placement.Stage
+	result, worstPoison, w.documents = wire.NewBatchResult(len(batch.Accepts)), workload.PoisonNone, w.documents[:0]
+	for index, accept := range batch.Accepts {
+		r := c.requests.find(accept)
+		w.documents, result.Outputs[index] = append(w.documents, r.document), zeros[:c.outputBytes[stage]]
+		switch mode := c.workload.FindPoison(r.arrival.ID, stage); {
+		case mode == workload.PoisonError:
+			result.Statuses[index], result.Outputs[index] = wire.ItemStatus_ITEM_STATUS_FAILED, nil
+		case mode != workload.PoisonNone && worstPoison != workload.PoisonCrash:
+			worstPoison = mode
+		}
+	}
+	return result, worstPoison
+}
+
+func toDuration(microseconds int64) time.Duration {
+	return time.Duration(microseconds) * time.Microsecond
 }

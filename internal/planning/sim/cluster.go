@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/planning/report"
+	"example.com/vireo/internal/planning/workload"
+)
+
+const (
+	gatewayCount = 2
+	// startupTime lets the stages be placed, workers join and gateways get credit before traffic starts.
+	startupTime = 300 * time.Millisecond
+	// drainTimeout is how long a run waits for outcomes after the last deadline
+	// has passed. It covers every attempt of a document that hangs its stage.
+	drainTimeout = 10 * workload.StageTimeout
+	// minStopMisses keeps a few misses in a slow stream from stopping a run.
+	minStopMisses = 10
+)
+
+// cluster is the whole simulated deployment, on one clock.
+type cluster struct {
+	clock
+	config   *Config
+	workload *workload.Workload
+	// table has a stage for each unit, since groups differ from stages only in their costs here.
+	table       *route.Table
+	outputBytes []int
+	collector   *report.Collector
+
+	oneWayDelay, commitDelay delay
+	cells                    []*cell
+	nodes                    []*node
+	workers                  []*worker
+	gatewaysDownUntil        [gatewayCount]time.Duration
+	requests                 requestPool
+	lastLinkID               dispatch.LinkID
+
+	// missesUntilStop counts down, per stream, if Config.StopAtMissRatio is set.
+	missesUntilStop []float64
+	isStopped       bool
+	err             error
+}
+
+func newCluster(config *Config) *cluster {
+	w, platform := config.Workload, config.Platform
+	c := &cluster{
+		clock:  clock{now: -startupTime, congestion: congestion{until: -startupTime}},
+		config: config, workload: w, table: route.NewTable(route.FuseChain(w.Chain(config.Policy))), collector: report.NewCollector(w),
+	}
+	for _, unit := range w.ListUnits() {
+		c.outputBytes = append(c.outputBytes, w.GetOutputBytes(unit.First+len(unit.Stages)-1))
+	}
+	// With a generator each, two policies meet nearly the same slow commits and pauses.
+	seeds := rand.New(rand.NewPCG(w.Seed, 0))
+	newGenerator := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }
+	c.oneWayDelay = delay{platform.RoundTrip / 2, platform.Jitter, newGenerator(), &c.clock}
+	c.commitDelay = delay{platform.Commit, platform.Jitter, newGenerator(), &c.clock}
+	c.scheduleInterference(newGenerator())
+	for i := range w.Streams {
+		allowedMisses := (1 - report.RequiredOnTime) * w.Streams[i].ComputeMeanRate() * w.DurationSeconds
+		c.missesUntilStop = append(c.missesUntilStop, config.StopAtMissRatio*max(allowedMisses, minStopMisses))
+	}
+	for index := range config.Fleet {
+		c.addCell(index)
+	}
+	for index := range platform.DispatcherCount {
+		c.addNode(fmt.Sprintf("dispatcher-%d", index+1), nil)
+	}
+	for _, placement := range config.Fleet.ListPlacements() {
+		c.addWorker(placement)
+	}
+	return c
+}
+
+func (c *cluster) addCell(index int) {
+	added := &cell{cluster: c, index: index}
+	c.cells = append(c.cells, added)
+	for member := range membersPerCell {
+		added.members = append(added.members, c.addNode(fmt.Sprintf("log-%d-%d", index, member+1), added))
+	}
+	for id := range gatewayCount {
+		added.gateways = append(added.gateways, newGateway(added, id))
+	}
+}
+
+func (c *cluster) addNode(name string, owner *cell) *node {
+	added := &node{name: name, cell: owner, machine: machine{stoppedUntil: c.now, throttledUntil: c.now}}
+	c.nodes = append(c.nodes, added)
+	c.startHost(added)
+	return added
+}
+
+// newLink returns one direction of a network connection.
+func (c *cluster) newLink() link {
+	return link{delay: c.oneWayDelay, blockedUntil: c.now, bytesPerSecond: c.config.Platform.LinkBytesPerSecond, sentAt: c.now}
+}
+
+func (c *cluster) drawLinkID() dispatch.LinkID {
+	c.lastLinkID++
+	return c.lastLinkID
+}
+
+// listStageStatus returns the view of the first cell's leader, or nil if it has none.
+func (c *cluster) listStageStatus() []*pb.StageStatus {
+	if l := c.cells[0].leader; l != nil {
+		return l.core.ListStageStatus()
+	}
+	return nil
+}
+
+// getNodeTime returns the monotonic clock of a node, which is never negative.
+func (c *cluster) getNodeTime() time.Duration { return c.now + startupTime }
+
+func (c *cluster) run(ctx context.Context) error {
+	for _, cell := range c.cells {
+		cell.electLeader()
+	}
+	c.scheduleFaults()
+	if interval := c.config.ScalingInterval; interval > 0 {
+		c.repeat(interval, c.followDesiredReplicas)
+	}
+	c.repeat(report.TimelineStep, func() {
+		if err := ctx.Err(); err != nil {
+			c.err = err
+		}
+		c.collector.RecordStatus(c.now, c.listStageStatus())
+	})
+	arrivals := c.workload.NewArrivals(0, 1)
+	for arrival, ok := arrivals.Next(); ok && c.isRunning(); arrival, ok = arrivals.Next() {
+		// The hop from the client is constant, which keeps arrivals in order.
+		at := arrival.At + c.oneWayDelay.median
+		for c.peekTime() <= at {
+			c.runNext()
+		}
+		c.now = at
+		c.selectGateway(arrival.ID).receive(arrival)
+	}
+	c.drain()
+	return c.err
+}
+
+func (c *cluster) isRunning() bool { return c.err == nil && !c.isStopped }
+
+// drain runs until every request has ended. Those that are still waiting at
+// the timeout count as late.
+func (c *cluster) drain() {
+	timeoutAt := c.now + drainTimeout
+	for i := range c.workload.Streams {
+		timeoutAt = max(timeoutAt, c.now+c.workload.Streams[i].Deadline()+drainTimeout)
+	}
+	for c.isRunning() && c.requests.countLive() > 0 && c.now < timeoutAt {
+		c.runNext()
+	}
+	if c.isRunning() {
+		for r := range c.requests.listLive {
+			c.recordResult(r.arrival, report.Late, c.now)
+		}
+	}
+}
+
+// selectGateway spreads requests over the gateways that are up, if any is.
+func (c *cluster) selectGateway(documentID uint64) *gateway {
+	// A key's cell has nothing to do with the order of arrivals.
+	const goldenRatio = 0x9e3779b97f4a7c15
+	owner, first := c.cells[documentID*goldenRatio>>32%uint64(len(c.cells))], int(documentID%gatewayCount)
+	for offset := range gatewayCount {
+		if id := (first + offset) % gatewayCount; c.gatewaysDownUntil[id] <= c.now {
+			return owner.gateways[id]
+		}
+	}
+	return owner.gateways[first]
+}
+
+// recordResult counts a request whose answer reaches its client at the given instant.
+func (c *cluster) recordResult(arrival workload.Arrival, verdict report.Verdict, at time.Duration) {
+	c.collector.Record(report.Result{At: arrival.At, Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Verdict: verdict, Latency: at - arrival.At})
+	if verdict != report.OnTime && c.config.StopAtMissRatio > 0 && c.collector.IsMeasured(arrival.At) {
+		c.missesUntilStop[arrival.Stream]--
+		c.isStopped = c.isStopped || c.missesUntilStop[arrival.Stream] < 0
+	}
+}

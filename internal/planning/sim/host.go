@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/planning/baseline"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// node is a log node or a dedicated dispatcher.
+type node struct {
+	machine
+	name string
+	// cell is nil for a dedicated dispatcher.
+	cell *cell
+	// host is nil while the process is down.
+	host *host
+}
+
+// host runs one process's dispatch.Dispatcher. It has a link to every leader, every other
+// host and every worker; a real one has only those that it may need.
+type host struct {
+	eventLoop
+	node        *node
+	core        *dispatch.Dispatcher
+	connections map[dispatch.LinkID]*connection
+	workerLinks map[dispatch.LinkID]*workerLink
+}
+
+func (c *cluster) startHost(n *node) {
+	h := &host{node: n, connections: map[dispatch.LinkID]*connection{}, workerLinks: map[dispatch.LinkID]*workerLink{}}
+	h.eventLoop, n.host = c.newEventLoop(&n.machine, h.carryOut), h
+	h.core = dispatch.NewDispatcher(dispatch.DispatcherConfig{
+		Name: n.name, Address: n.name, ParsePolicy: baseline.ParsePolicy, FirstNonce: uint64(c.drawLinkID()) << 32,
+	})
+	for _, other := range c.nodes {
+		if other != n && other.host != nil {
+			local, remote := c.connect(h, other.host)
+			h.addPeer(local, other.name)
+			other.host.addPeer(remote, n.name)
+		}
+	}
+	for _, cell := range c.cells {
+		if cell.leader != nil {
+			cell.leader.connect(h)
+		}
+	}
+	for _, w := range c.workers {
+		w.connect(h)
+	}
+}
+
+func (h *host) addPeer(end *connection, address string) {
+	h.connections[end.id] = end
+	h.post(func() { h.core.AddPeerLink(h.cluster.getNodeTime(), end.id, address) })
+}
+
+// exit ends the process.
+func (h *host) exit() {
+	h.isEnded, h.node.host = true, nil
+	for _, id := range slices.Sorted(maps.Keys(h.connections)) {
+		h.connections[id].close()
+	}
+	for _, id := range slices.Sorted(maps.Keys(h.workerLinks)) {
+		h.workerLinks[id].closeAtWorker()
+	}
+}
+
+func (h *host) getLoop() *eventLoop { return &h.eventLoop }
+
+func (h *host) handleMessage(id dispatch.LinkID, message *wire.DispatchMessage) {
+	h.core.HandleMessage(h.cluster.getNodeTime(), id, message)
+}
+
+func (h *host) handleClose(id dispatch.LinkID) {
+	delete(h.connections, id)
+	delete(h.workerLinks, id)
+	h.core.CloseLink(h.cluster.getNodeTime(), id)
+}
+
+func (h *host) carryOut() (wakeAt time.Duration) {
+	output := h.core.TakeOutput(h.cluster.getNodeTime())
+	for _, send := range output.WorkerSends {
+		if worker := h.workerLinks[send.Link]; worker != nil {
+			worker.sendToWorker(send)
+		}
+	}
+	for _, send := range output.Sends {
+		if end := h.connections[send.Link]; end != nil {
+			end.send(send.Message)
+		}
+	}
+	return output.WakeAt
+}

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"time"
+
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/planning/workload"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// machine is what the processes of one node share: it can be stopped.
+type machine struct {
+	stoppedUntil time.Duration
+	// Until throttledUntil, it is stopped for throttleFactor of each workload.ThrottlePeriod.
+	throttledUntil time.Duration
+	throttleFactor float64
+}
+
+// findRunTime returns the first instant from at on at which the machine runs.
+func (m *machine) findRunTime(at time.Duration) time.Duration {
+	if at = max(at, m.stoppedUntil); at < m.throttledUntil {
+		at = max(at, at-at%workload.ThrottlePeriod+time.Duration(m.throttleFactor*float64(workload.ThrottlePeriod)))
+	}
+	return at
+}
+
+// eventLoop is one thread of a machine. Events that arrive while it is busy or stopped
+// are handled together, before its next pass, as in the nodes.
+type eventLoop struct {
+	cluster *cluster
+	machine *machine
+	// finishPass returns the time of the next call, on the node's clock.
+	finishPass func() time.Duration
+	isEnded    bool
+
+	deferred          []func()
+	busyUntil, wakeAt time.Duration
+}
+
+func (c *cluster) newEventLoop(m *machine, finishPass func() time.Duration) eventLoop {
+	return eventLoop{cluster: c, machine: m, finishPass: finishPass, busyUntil: c.now, wakeAt: dispatch.Never}
+}
+
+func (e *eventLoop) post(handle func()) {
+	c := e.cluster
+	switch runAt := e.machine.findRunTime(max(c.now, e.busyUntil)); {
+	case e.isEnded:
+	case len(e.deferred) > 0:
+		e.deferred = append(e.deferred, handle)
+	case runAt > c.now:
+		e.deferred = append(e.deferred, handle)
+		c.schedule(runAt, e.resume)
+	default:
+		handle()
+		e.runPass()
+	}
+}
+
+func (e *eventLoop) resume() {
+	if runAt := e.machine.findRunTime(e.cluster.now); runAt > e.cluster.now {
+		e.cluster.schedule(runAt, e.resume)
+		return
+	}
+	for index := 0; index < len(e.deferred) && !e.isEnded; index++ {
+		e.deferred[index]()
+	}
+	clear(e.deferred)
+	e.deferred = e.deferred[:0]
+	e.runPass()
+}
+
+func (e *eventLoop) runPass() {
+	if c := e.cluster; !e.isEnded {
+		if wakeAt := e.finishPass(); wakeAt < e.wakeAt {
+			e.wakeAt = max(wakeAt, c.getNodeTime()+time.Microsecond)
+			c.schedule(e.wakeAt-startupTime, e.wake)
+		}
+	}
+}
+
+// wake ignores a timer that an earlier one has replaced.
+func (e *eventLoop) wake() {
+	if e.wakeAt <= e.cluster.getNodeTime() {
+		e.wakeAt = dispatch.Never
+		e.post(func() {})
+	}
+}
+
+// charge keeps the loop busy for the time that it takes to send or receive one message.
+func (e *eventLoop) charge(itemCount int) {
+	platform := &e.cluster.config.Platform
+	e.busyUntil = max(e.busyUntil, e.cluster.now) + platform.MessageCost + time.Duration(itemCount)*platform.ItemCost
+}
+
+// endpoint is a leader or a host.
+type endpoint interface {
+	getLoop() *eventLoop
+	handleMessage(id dispatch.LinkID, message *wire.DispatchMessage)
+	handleClose(id dispatch.LinkID)
+}
+
+// connection is one end of a connection between two endpoints.
+type connection struct {
+	id          dispatch.LinkID
+	local, peer endpoint
+	outbound    link
+}
+
+// connect returns the ends at a and at b.
+func (c *cluster) connect(a, b endpoint) (*connection, *connection) {
+	id := c.drawLinkID()
+	return &connection{id, a, b, c.newLink()}, &connection{id, b, a, c.newLink()}
+}
+
+func (c *connection) send(message *wire.DispatchMessage) {
+	items, peerLoop := message.Transfer.GetItems(), c.peer.getLoop()
+	c.local.getLoop().charge(len(items))
+	c.outbound.sendBytes(peerLoop.cluster.countItemBytes(items), func() {
+		peerLoop.post(func() {
+			peerLoop.charge(len(items))
+			c.peer.handleMessage(c.id, message)
+		})
+	})
+}
+
+// close lets the peer see the end of the connection, after the messages in flight.
+func (c *connection) close() {
+	c.outbound.send(func() { c.peer.getLoop().post(func() { c.peer.handleClose(c.id) }) })
+}
+
+// itemOverheadBytes is about the size of an encoded item without its payloads.
+const itemOverheadBytes = 170
+
+// countItemBytes returns 0 if the links have no bandwidth limit.
+func (c *cluster) countItemBytes(items []*wire.Item) (sizeBytes int) {
+	if c.config.Platform.LinkBytesPerSecond > 0 {
+		for _, item := range items {
+			sizeBytes += len(item.Accept) + len(item.Input) + itemOverheadBytes
+		}
+	}
+	return sizeBytes
+}
