@@ -167,3 +167,22 @@ The reference at 2.8% of its rate on 30 pinned workers, with 16da6b6, alternatin
 
 These results suggest, within 80 cores: four cells of three log nodes with 3 cores each, ten dispatcher machines of 3 cores, and three gateways of 4 cores.
 At 60,000 requests/s each such gateway kept 1.7 cores busy.
+
+## The skeleton against the product
+
+The first version with dispatchers, ce84878, did not hold the reference on that layout. Each row is one run of 15 s, with 800 sleeping workers on 40
+machines of one core and three remote gateways. No rule was violated.
+
+| cells | cores of a log node and a dispatcher | dispatchers | on time | 150 ms streams | accept p50 | overhead p50/p99 | leadership transfers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | 3 | 9 | 73.5%, 76.6% | 12%, 26% | 17.4, 14.3 | 92/172, 78/168 | 0, 2 |
+| 3 | 3 | 9 | 66.0% | 6% | 15.7 | 110/377 | 5 |
+| 3 | 5 | 6 | 89.3% | 70% | 11.0 | 58/135 | 0 |
+| 2 | 5 | 6 | 62.0% | 5% | 13.1 | 112/487 | 0 |
+
+**Wrong guess: three cores are enough.** They are for the skeleton. The product's dispatcher sent up to 65 MB/s in 10,500 packets/s, against 46 and 7,800, and
+its machine kept 1.9 cores busy, 1.2 of them for the tunnel. The threads of a leader's or a dispatcher's machine waited 3.3 to 3.8 core-seconds per second
+for a core on 3 cores, and 1.4 to 2.9 on 5. The packed workers waited as well, about 2 ms per batch, which makes every row pessimistic.
+
+The last two stages' dispatchers sent about 21 and 16 MB/s to each of four leaders, which is the limit of the slowest [connection](#one-connection). With three
+cells the fifth stage moved seven times in 11 s, and each new host then looked slow, probably because its probes wait behind its own data.
