@@ -60,6 +60,9 @@ func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error
 	o.search.CellCount, o.search.MeasuresCurves = o.cellCount, o.files.htmlPath != ""
 	o.search.AdvisesFusion = !o.flags.Changed("fuse")
 	o.search.OnTrial = func(trial plan.Trial) { fmt.Fprintln(progress, trial) }
+	if len(o.search.Policies) > 1 {
+		fmt.Fprintf(progress, "Also sizing %q, which takes most of the time; --compare= skips that.\n", o.search.Policies[1:])
+	}
 	result, err := plan.Build(ctx, w, o.search)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -13,9 +14,10 @@ import (
 	"example.com/vireo/internal/planning/workload"
 )
 
-// samplingDrift is added to Options.Drift. The smallest fleet that holds a few
-// short runs would fail on any run with slightly slower replicas or commits.
-const samplingDrift = 0.01
+// The smallest fleet that holds a few runs would fail on any run with slightly slower
+// replicas or commits. So stages are taken to be slower than Options.Drift states, by
+// samplingErrors standard errors of their replicas' mean speed, or by minSamplingDrift.
+const samplingErrors, minSamplingDrift = 2, 0.01
 
 // Options configures Build.
 type Options struct {
@@ -88,6 +90,10 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	if options.AdvisesFusion {
 		return buildWithFusion(ctx, w, options)
 	}
+	samplingDrift, err := computeSamplingDrift(w, &options)
+	if err != nil {
+		return nil, err
+	}
 	planned := w.ScaleCosts(1 + options.Drift + samplingDrift)
 	planned.Events, planned.Faults = nil, nil
 	runSeconds := chooseRunSeconds(planned, options.RequestsPerRun)
@@ -137,6 +143,12 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		plan.StageNames = append(plan.StageNames, unit.Name)
 	}
 	return plan, nil
+}
+
+func computeSamplingDrift(w *workload.Workload, options *Options) (float64, error) {
+	replicas, err := EstimateReplicas(w, options.Policies[0], options.CellCount)
+	standardError := w.Noise.ReplicaSigma / math.Sqrt(float64(replicas)/float64(len(w.ListUnits())))
+	return max(samplingErrors*standardError, minSamplingDrift), err
 }
 
 func (p *Plan) listSizings() []Sizing { return slices.Concat([]Sizing{p.Sizing}, p.Baselines) }

@@ -135,3 +135,13 @@ func TestSelectPeakKeepsTheBusiestPart(t *testing.T) {
 		t.Errorf("%g requests in %g s, expected %g in a short run", count, peak.DurationSeconds, expected)
 	}
 }
+
+func TestSmallFleetsGetALargerSamplingDrift(t *testing.T) {
+	options := NewOptions()
+	small, err := computeSamplingDrift(loadWorkload(t, "demo"), &options)
+	require.NoError(t, err)
+	large, err := computeSamplingDrift(loadWorkload(t, "reference"), &options)
+	require.NoError(t, err)
+	require.Greater(t, small, 3*minSamplingDrift)
+	require.InDelta(t, minSamplingDrift, large, 1e-9)
+}

@@ -22,7 +22,10 @@ func ListParameterSets(policy string) []string {
 	switch {
 	case hasParameters && slices.ContainsFunc(strings.Split(stated, ","), isBatchParameter):
 	case name == "slack":
-		parameterSets = []string{"margin=0.1,floor=1.35", "margin=0.2,floor=1.75", "margin=0.15,floor=2.2", "margin=0.03,floor=1.1", "margin=0.1,floor=3"}
+		parameterSets = []string{
+			"margin=0.1,floor=1.35", "margin=0.2,floor=1.75", "margin=0.15,floor=2.2", "margin=0.03,floor=1.1", "margin=0.1,floor=3",
+			"margin=0.15,floor=3,reference=2",
+		}
 	case slices.Contains([]string{"tiers", "silo", "priority", "fifo"}, name):
 		parameterSets = []string{"share=0.68", "share=0.84", "share=0.58", "share=0.92"}
 	}
