@@ -43,11 +43,11 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 	if d.isAtMostOnce(stage) {
 		return d.requestIntents(now, started)
 	}
-	d.sendBatch(now, started)
+	d.sendBatch(started)
 	return true
 }
 
-func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
+func (d *Dispatcher) sendBatch(b *batch) {
 	stage := b.session.stage
 	message := wire.NewBatch(stage.epoch, b.id, toDuration(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
 	for index := range b.scheduled.Items {
@@ -56,7 +56,7 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 			message.AddItem(source.Accept, source.Input, scheduled.Budget-scheduled.QueueTime, scheduled.Attempt)
 		}
 	}
-	message.Forwarding = d.prepareForwarding(now, b)
+	message.Forwarding = d.prepareForwarding(b)
 	b.isSent, b.sentCount = true, len(message.Accepts)
 	d.pending.WorkerSends = append(d.pending.WorkerSends, WorkerSend{b.session.worker.link, &wire.ToWorker{Batch: message}, b.scheduled.Predicted})
 }
@@ -80,7 +80,7 @@ func needsCheckpoint(finished, next *pb.Stage) bool {
 }
 
 // prepareForwarding returns nil if the outputs of b should come back here.
-func (d *Dispatcher) prepareForwarding(now time.Duration, b *batch) *wire.Forwarding {
+func (d *Dispatcher) prepareForwarding(b *batch) *wire.Forwarding {
 	stage, items := b.session.stage, b.scheduled.Items
 	target := d.findForwardingTarget(stage.id)
 	if target == nil || target.Address == d.config.Address {
@@ -100,7 +100,7 @@ func (d *Dispatcher) prepareForwarding(now time.Duration, b *batch) *wire.Forwar
 	for index := range items {
 		request, state := items[index].Request, &states[index]
 		copyWork(state, getItem(request).message, request.History)
-		state.Accept, state.Input, state.ResultSlackUs = nil, nil, (request.Deadline - now).Microseconds()
+		state.Accept, state.Input = nil, nil
 		forwarding.Items[index], forwarding.QueueUs[index] = state, toMicroseconds(items[index].QueueTime)
 	}
 	return forwarding

@@ -83,7 +83,7 @@ type Leader struct {
 // NewLeader returns a leader without hosts or requests.
 func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	l := &Leader{
-		config: config, startedAt: now, tickAt: now, requests: map[RequestID]*Request{}, inventory: inventory{startAt: now},
+		config: config, startedAt: now, tickAt: now, requests: map[RequestID]*Request{}, inventory: inventory{startAt: now, expectsLosses: true},
 		pending: &LeaderOutput{}, returned: &LeaderOutput{},
 	}
 	l.setChain(config.Chain)

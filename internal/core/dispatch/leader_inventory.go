@@ -30,11 +30,14 @@ type inventory struct {
 	isOpen bool
 	// startAt is the earliest time for the next one.
 	startAt time.Duration
+	// expectsLosses makes the next one follow after lossDelay. Under load a few requests
+	// escape every inventory, so they alone are no reason to hurry.
+	expectsLosses bool
 }
 
 // restartInventory discards an open inventory, which may wait for a host that is gone.
 func (l *Leader) restartInventory(now time.Duration) {
-	l.inventory.isOpen, l.inventory.startAt = false, now
+	l.inventory.isOpen, l.inventory.startAt, l.inventory.expectsLosses = false, now, true
 	for _, h := range l.hosts {
 		h.inventoryState = inventoryAnswered
 	}
@@ -85,8 +88,10 @@ func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventor
 }
 
 func (l *Leader) finishInventory(now time.Duration) {
-	spacing := time.Duration(len(l.requests)) * inventoryTimePerRequest
-	l.inventory.isOpen, l.inventory.startAt = false, now+max(inventoryInterval, spacing)
+	l.inventory.isOpen, l.inventory.startAt = false, now+max(inventoryInterval, time.Duration(len(l.requests))*inventoryTimePerRequest)
+	if l.inventory.expectsLosses {
+		l.inventory.startAt, l.inventory.expectsLosses = now+lossDelay, false
+	}
 	var lost []*Request
 	for _, r := range l.requests {
 		if r.state != stateDispatched || r.seenRound == l.inventory.round {
@@ -98,8 +103,6 @@ func (l *Leader) finishInventory(now time.Duration) {
 		}
 		if r.missingAt = min(r.missingAt, now); now >= r.missingAt+delay {
 			lost = append(lost, r)
-		} else {
-			l.inventory.startAt = min(l.inventory.startAt, max(r.missingAt+delay, now+spacing/4))
 		}
 	}
 	slices.SortFunc(lost, func(a, b *Request) int {

@@ -54,7 +54,7 @@ func (b *Batch) TakeForwarded(result *BatchResult) *Transfer {
 		timing.QueueUs, timing.Attempts = forwarding.QueueUs[index], b.Attempts[index]
 		timing.BudgetUs = uint32(max(b.BudgetsUs[index]+int64(timing.QueueUs), 0))
 		item.Advance(result, index, &timing, forwarding.IsTransactional)
-		item.Accept, item.ResultSlackUs = b.Accepts[index], item.ResultSlackUs-result.WaitUs-result.RunUs
+		item.Accept = b.Accepts[index]
 		transfer.Items = append(transfer.Items, item)
 
 		result.Statuses[index], result.Outputs[index] = ItemStatus_ITEM_STATUS_FORWARDED, nil
