@@ -26,12 +26,12 @@ func serveDiscovery(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (a adapter) serveMetric(writer http.ResponseWriter, request *http.Request) {
-	matchers := fmt.Sprintf("namespace=%q", request.PathValue("namespace"))
+	matchers := []string{fmt.Sprintf("namespace=%q", request.PathValue("namespace"))}
 	for requirement := range strings.SplitSeq(request.FormValue("labelSelector"), ",") {
 		name, value, _ := strings.Cut(requirement, "=")
-		matchers += fmt.Sprintf(",%s=%q", name, value)
+		matchers = append(matchers, fmt.Sprintf("%s=%q", name, value))
 	}
-	result, _, _, err := a.Query(request.Context(), fmt.Sprintf("max(%s{%s})", request.PathValue("metric"), matchers), time.Now())
+	result, _, _, err := a.Query(request.Context(), fmt.Sprintf("max(%s{%s})", request.PathValue("metric"), strings.Join(matchers, ",")), time.Now())
 	samples, _ := result.(model.Vector)
 	if len(samples) != 1 {
 		http.Error(writer, fmt.Sprintf("%d samples, expected 1; error: %v", len(samples), err), http.StatusNotFound)

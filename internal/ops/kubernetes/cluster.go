@@ -93,12 +93,10 @@ func generateSecrets(release string, options provision.Options) ([]object, error
 	if err != nil {
 		return nil, err
 	}
-	secrets := make([]object, 2)
-	var logErr, adminErr error
-	secrets[0], logErr = packDirectory(formatSecretName(release, pki.RoleLog), layout.GetRoleDirectory(pki.RoleLog))
-	secrets[1], adminErr = packDirectory(release+"-admin", string(layout))
-	secrets[0].Data[firstChainFileName], err = proto.Marshal(chain)
-	err = errors.Join(err, logErr, adminErr)
+	log, logErr := packDirectory(formatSecretName(release, pki.RoleLog), layout.GetRoleDirectory(pki.RoleLog))
+	admin, adminErr := packDirectory(release+"-admin", string(layout))
+	log.Data[firstChainFileName], err = proto.Marshal(chain)
+	secrets, err := []object{log, admin}, errors.Join(err, logErr, adminErr)
 	for _, role := range pki.ListRoles() {
 		if role != pki.RoleLog {
 			secret, packErr := packDirectory(formatSecretName(release, role), layout.GetRoleDirectory(role))
