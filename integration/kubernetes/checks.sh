@@ -88,6 +88,7 @@ check_one_install_serves_requests() {
   # A newcomer's first steps: the commands that Helm prints, and a request.
   (cd "$state" && bash -ec "$(helm get notes vireo | grep '^  ')
     echo '$payload' | vireo submit --stream mail; kill \$!") >"$state/logs/notes.log" 2>&1 || fail "the notes: $(cat "$state/logs/notes.log")"
+  helm get values vireo -o yaml >"$state/values.yaml"
 }
 
 check_upgrade_replaces_every_pod_under_load() {
@@ -230,10 +231,12 @@ check_empty_volumes_start_no_second_cluster() {
   check_log_is_not_serving
 }
 
-check_deleted_cluster_is_replaced_by_two_cells_of_five() {
+check_new_cluster_has_two_cells_and_fused_stages() {
   uninstall_chart
   kubectl delete pvc,secret,configmap --selector app.kubernetes.io/instance=vireo >/dev/null
-  deploy_chart --wait --set log.cells=2,log.members=5,log.requireSeparateNodes=false || fail "helm install: $(cat "$state/logs/helm.log")"
+  deploy_chart --wait --set log.cells=2,log.members=5,log.requireSeparateNodes=false --set-json 'stages=[{"name": "redact", "effect": "transactional"},
+    {"name": "first", "effect": "none", "group": "uppercase"}, {"name": "second", "effect": "none", "group": "uppercase"}]' \
+    --set "workers.uppercase.handlerURL=http://127.0.0.1:8000/\$MEMBER" || fail "helm install: $(cat "$state/logs/helm.log")"
   connect_clients
   wait_until 30 is_serving
   start_load 4
@@ -243,13 +246,15 @@ check_deleted_cluster_is_replaced_by_two_cells_of_five() {
 
 save_cluster_state() { kubectl get pods,pvc,hpa,pdb,events -o wide >"$state/logs/objects.log" 2>&1; }
 
+# run_checks installs the chart and runs the named checks, or all of them.
 run_checks() {
   local check start
   trap save_cluster_state EXIT
-  for check in one_install_serves_requests upgrade_replaces_every_pod_under_load dispatchers_join_restart_and_leave_under_load \
-    second_member_waits_while_one_is_down \
-    member_with_an_empty_volume_rejoins workers_follow_desired_replicas change_of_cells_is_refused reinstall_keeps_the_data \
-    cell_is_recovered_from_one_volume empty_volumes_start_no_second_cluster deleted_cluster_is_replaced_by_two_cells_of_five; do
+  (($# > 0)) || set -- upgrade_replaces_every_pod_under_load dispatchers_join_restart_and_leave_under_load \
+    second_member_waits_while_one_is_down member_with_an_empty_volume_rejoins workers_follow_desired_replicas \
+    change_of_cells_is_refused reinstall_keeps_the_data cell_is_recovered_from_one_volume \
+    empty_volumes_start_no_second_cluster new_cluster_has_two_cells_and_fused_stages
+  for check in one_install_serves_requests "$@"; do
     echo "=== $check"
     start=$SECONDS
     "check_$check"

@@ -64,7 +64,7 @@ start_control_plane() {
     --service-account-key-file "$state/key.pem" --service-account-signing-key-file "$state/key.pem" \
     --service-account-issuer https://kubernetes.default.svc --service-cluster-ip-range $service_range --authorization-mode RBAC \
     --kubelet-client-certificate "$state/certificate.pem" --kubelet-client-key "$state/key.pem" \
-    --kubelet-preferred-address-types InternalIP --enable-aggregator-routing
+    --kubelet-preferred-address-types InternalIP
   wait_until 90 kubectl get --raw /readyz
   start_daemon kube-controller-manager kube-controller-manager --kubeconfig "$KUBECONFIG" --leader-elect=false --secure-port 0 \
     --root-ca-file "$state/certificate.pem" --flex-volume-plugin-dir /run/plugins --horizontal-pod-autoscaler-sync-period 5s

@@ -55,14 +55,14 @@ dispatcher:
 workers: {}
 
 workerDefaults:
-  # Empty means the entry's key.
+  # The stage or group. Empty means the entry's key.
   stage: ""
   # The version of the stage's code, which has its own cost model. Empty means the image.
   version: ""
   # Required: the team's container, as in a pod spec, without a name.
   container: {}
   # With a URL, `vireo worker` runs beside the container and calls it. Without one, the
-  # container is a program built on the Go stage SDK.
+  # container is a program built on the Go stage SDK. In a group, $MEMBER is each stage's name.
   handlerURL: ""
   # With maxReplicas, this is the minimum.
   replicas: 2

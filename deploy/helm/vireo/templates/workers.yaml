@@ -3,6 +3,12 @@
 {{- $_ := set $worker "stage" ($worker.stage | default $key) }}
 {{- $image := required (printf "workers.%s.container.image is required" $key) $worker.container.image }}
 {{- $_ := set $worker "version" ($worker.version | default $image) }}
+{{- $_ := set $worker "members" list }}
+{{- range $.Values.stages }}
+{{- if eq (.group | default "") $worker.stage }}
+{{- $_ := append $worker.members .name | set $worker "members" }}
+{{- end }}
+{{- end }}
 {{- $name := printf "%s-worker-%s" $.Release.Name $key }}
 {{- $labels := printf "%s\nvireo/worker: %q" (include "vireo.labels" (list $ "worker")) $key }}
 ---
@@ -80,10 +86,15 @@ containers:
       {{- include "vireo.nodeArguments" "worker" | nindent 6 }}
       - {{ printf "--stage=%s" $worker.stage | quote }}
       - {{ printf "--version=%s" $worker.version | quote }}
-      - {{ printf "--handler-url=%s" $worker.handlerURL | quote }}
+      {{- range $member := $worker.members | default (list "") }}
+      {{- with $member }}
+      - {{ printf "--member=%s" . | quote }}
+      {{- end }}
+      - {{ replace "$MEMBER" $member $worker.handlerURL | printf "--handler-url=%s" | quote }}
       - --handler-token-file=/etc/vireo/worker/handler.token
       {{- range $worker.args }}
       - {{ quote . }}
+      {{- end }}
       {{- end }}
     ports: [{name: metrics, containerPort: 7401}]
     {{- include "vireo.probes" $ | nindent 4 }}
@@ -107,6 +118,7 @@ env:
   - {name: VIREO_CLUSTER_DIR, value: /etc/vireo/worker}
   - {name: VIREO_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
   - {name: VIREO_STAGE, value: {{ quote .stage }}}
+  - {name: VIREO_MEMBERS, value: {{ join "," .members | quote }}}
   - {name: VIREO_VERSION, value: {{ quote .version }}}
 volumeMounts: [{name: worker-credentials, mountPath: /etc/vireo/worker}]
 {{- end }}
