@@ -76,7 +76,17 @@ func (f Feed) ReadPage(ctx context.Context, offset uint64, wait time.Duration) (
 	return callLeader(ctx, wait, f.service.ReadFeed, &pb.ReadFeedRequest{Cell: f.cell, Stream: f.stream, Offset: offset, WaitUs: wait.Microseconds()})
 }
 
-// ReadRange yields the effects with offsets in [start, end) in order, waiting
+// FindGap returns the gap that made a read at offset fail with readError, or nil. A restore
+// of the cell leaves one. The reader continues at its EndOffset.
+func (f Feed) FindGap(ctx context.Context, offset uint64, readError error) *pb.FeedGap {
+	if status.Code(readError) != codes.OutOfRange {
+		return nil
+	}
+	feed, _ := f.GetStatus(ctx) // on a failure the caller reports readError
+	return feed.FindGap(offset)
+}
+
+// ReadRange yields the effects with offsets in [start, end) in order, skipping gaps and waiting
 // for those that do not exist yet; an end of math.MaxUint64 follows the feed. It
 // stops after yielding an error.
 func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Effect, error] {
@@ -86,7 +96,10 @@ func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Ef
 		reader := pageReader{feed: f, end: end}
 		for offset := start; offset < end; {
 			effects, err := reader.readEffects(ctx, offset)
-			if err != nil {
+			if gap := f.FindGap(ctx, offset, err); gap != nil {
+				offset, reader.pending = gap.EndOffset, nil
+				continue
+			} else if err != nil {
 				yield(nil, err)
 				return
 			}

@@ -35,6 +35,10 @@ func (f *fakeFeed) ReadFeed(_ context.Context, request *pb.ReadFeedRequest, _ ..
 	return page, nil
 }
 
+func (f *fakeFeed) GetFeedStatus(context.Context, *pb.GetFeedStatusRequest, ...grpc.CallOption) (*pb.FeedStatus, error) {
+	return &pb.FeedStatus{StartOffset: f.start, EndOffset: f.end}, nil
+}
+
 func TestReadRangeYieldsEachOffsetOnceWhateverThePageLengths(t *testing.T) {
 	for name, getPageLength := range map[string]func() uint64{
 		"single":   func() uint64 { return 1 },

@@ -30,7 +30,7 @@ const (
 // Effect is one record of a feed.
 type Effect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Offsets start at 0 and have no gaps. An offset always names the same effect.
+	// Offsets start at 0, and have gaps only as FeedStatus lists them. An offset always names the same effect.
 	Offset    uint64     `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
 	RequestId *RequestID `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Stream    string     `protobuf:"bytes,3,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -606,8 +606,10 @@ type FeedStatus struct {
 	Sinks []*Sink `protobuf:"bytes,6,rep,name=sinks,proto3" json:"sinks,omitempty"`
 	// In the status of the effect feed: the streams that have an outcome feed, in order.
 	OutcomeStreams []string `protobuf:"bytes,15,rep,name=outcome_streams,json=outcomeStreams,proto3" json:"outcome_streams,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In order. There is one for each restore or forced recovery of the cell.
+	Gaps          []*FeedGap `protobuf:"bytes,16,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedStatus) Reset() {
@@ -689,6 +691,67 @@ func (x *FeedStatus) GetOutcomeStreams() []string {
 	return nil
 }
 
+func (x *FeedStatus) GetGaps() []*FeedGap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+// FeedGap holds the offsets [start_offset, end_offset), some of which may have named
+// effects that the cell has lost. A reader whose offset is in it continues at end_offset.
+type FeedGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartOffset   uint64                 `protobuf:"varint,1,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	EndOffset     uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedGap) Reset() {
+	*x = FeedGap{}
+	mi := &file_api_vireov1_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedGap) ProtoMessage() {}
+
+func (x *FeedGap) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedGap.ProtoReflect.Descriptor instead.
+func (*FeedGap) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FeedGap) GetStartOffset() uint64 {
+	if x != nil {
+		return x.StartOffset
+	}
+	return 0
+}
+
+func (x *FeedGap) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
 type Sink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -700,7 +763,7 @@ type Sink struct {
 
 func (x *Sink) Reset() {
 	*x = Sink{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[9]
+	mi := &file_api_vireov1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +775,7 @@ func (x *Sink) String() string {
 func (*Sink) ProtoMessage() {}
 
 func (x *Sink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[9]
+	mi := &file_api_vireov1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +788,7 @@ func (x *Sink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sink.ProtoReflect.Descriptor instead.
 func (*Sink) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sink) GetName() string {
@@ -796,7 +859,7 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\tR\x06stream\"B\n" +
 	"\x14GetFeedStatusRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
-	"\x06stream\x18\x02 \x01(\tR\x06stream\"\xef\x01\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\"\x96\x02\n" +
 	"\n" +
 	"FeedStatus\x12\x1d\n" +
 	"\n" +
@@ -808,7 +871,12 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x05 \x01(\x04R\tendOffset\x12$\n" +
 	"\x05sinks\x18\x06 \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12'\n" +
-	"\x0foutcome_streams\x18\x0f \x03(\tR\x0eoutcomeStreams\"2\n" +
+	"\x0foutcome_streams\x18\x0f \x03(\tR\x0eoutcomeStreams\x12%\n" +
+	"\x04gaps\x18\x10 \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\"K\n" +
+	"\aFeedGap\x12!\n" +
+	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\"2\n" +
 	"\x04Sink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset2\xe1\x02\n" +
@@ -832,7 +900,7 @@ func file_api_vireov1_feed_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_feed_proto_rawDescData
 }
 
-var file_api_vireov1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_vireov1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_vireov1_feed_proto_goTypes = []any{
 	(*Effect)(nil),                 // 0: vireo.v1.Effect
 	(*Completion)(nil),             // 1: vireo.v1.Completion
@@ -843,31 +911,33 @@ var file_api_vireov1_feed_proto_goTypes = []any{
 	(*RemoveSinkRequest)(nil),      // 6: vireo.v1.RemoveSinkRequest
 	(*GetFeedStatusRequest)(nil),   // 7: vireo.v1.GetFeedStatusRequest
 	(*FeedStatus)(nil),             // 8: vireo.v1.FeedStatus
-	(*Sink)(nil),                   // 9: vireo.v1.Sink
-	(*RequestID)(nil),              // 10: vireo.v1.RequestID
-	(*Outcome)(nil),                // 11: vireo.v1.Outcome
+	(*FeedGap)(nil),                // 9: vireo.v1.FeedGap
+	(*Sink)(nil),                   // 10: vireo.v1.Sink
+	(*RequestID)(nil),              // 11: vireo.v1.RequestID
+	(*Outcome)(nil),                // 12: vireo.v1.Outcome
 }
 var file_api_vireov1_feed_proto_depIdxs = []int32{
-	10, // 0: vireo.v1.Effect.request_id:type_name -> vireo.v1.RequestID
+	11, // 0: vireo.v1.Effect.request_id:type_name -> vireo.v1.RequestID
 	1,  // 1: vireo.v1.Effect.completion:type_name -> vireo.v1.Completion
-	11, // 2: vireo.v1.Completion.outcome:type_name -> vireo.v1.Outcome
+	12, // 2: vireo.v1.Completion.outcome:type_name -> vireo.v1.Outcome
 	0,  // 3: vireo.v1.ReadFeedResponse.effects:type_name -> vireo.v1.Effect
-	9,  // 4: vireo.v1.FeedStatus.sinks:type_name -> vireo.v1.Sink
-	2,  // 5: vireo.v1.Feed.ReadFeed:input_type -> vireo.v1.ReadFeedRequest
-	4,  // 6: vireo.v1.Feed.RegisterSink:input_type -> vireo.v1.RegisterSinkRequest
-	5,  // 7: vireo.v1.Feed.AcknowledgeSink:input_type -> vireo.v1.AcknowledgeSinkRequest
-	6,  // 8: vireo.v1.Feed.RemoveSink:input_type -> vireo.v1.RemoveSinkRequest
-	7,  // 9: vireo.v1.Feed.GetFeedStatus:input_type -> vireo.v1.GetFeedStatusRequest
-	3,  // 10: vireo.v1.Feed.ReadFeed:output_type -> vireo.v1.ReadFeedResponse
-	8,  // 11: vireo.v1.Feed.RegisterSink:output_type -> vireo.v1.FeedStatus
-	8,  // 12: vireo.v1.Feed.AcknowledgeSink:output_type -> vireo.v1.FeedStatus
-	8,  // 13: vireo.v1.Feed.RemoveSink:output_type -> vireo.v1.FeedStatus
-	8,  // 14: vireo.v1.Feed.GetFeedStatus:output_type -> vireo.v1.FeedStatus
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	10, // 4: vireo.v1.FeedStatus.sinks:type_name -> vireo.v1.Sink
+	9,  // 5: vireo.v1.FeedStatus.gaps:type_name -> vireo.v1.FeedGap
+	2,  // 6: vireo.v1.Feed.ReadFeed:input_type -> vireo.v1.ReadFeedRequest
+	4,  // 7: vireo.v1.Feed.RegisterSink:input_type -> vireo.v1.RegisterSinkRequest
+	5,  // 8: vireo.v1.Feed.AcknowledgeSink:input_type -> vireo.v1.AcknowledgeSinkRequest
+	6,  // 9: vireo.v1.Feed.RemoveSink:input_type -> vireo.v1.RemoveSinkRequest
+	7,  // 10: vireo.v1.Feed.GetFeedStatus:input_type -> vireo.v1.GetFeedStatusRequest
+	3,  // 11: vireo.v1.Feed.ReadFeed:output_type -> vireo.v1.ReadFeedResponse
+	8,  // 12: vireo.v1.Feed.RegisterSink:output_type -> vireo.v1.FeedStatus
+	8,  // 13: vireo.v1.Feed.AcknowledgeSink:output_type -> vireo.v1.FeedStatus
+	8,  // 14: vireo.v1.Feed.RemoveSink:output_type -> vireo.v1.FeedStatus
+	8,  // 15: vireo.v1.Feed.GetFeedStatus:output_type -> vireo.v1.FeedStatus
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_feed_proto_init() }
@@ -882,7 +952,7 @@ func file_api_vireov1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_feed_proto_rawDesc), len(file_api_vireov1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,7 +40,7 @@ const (
 // Each fails with FAILED_PRECONDITION for a stream that never had outcome_feed.
 type FeedClient interface {
 	// ReadFeed returns consecutive effects. It needs no registered sink. It fails
-	// with OUT_OF_RANGE if offset is before the start or after the end of the feed.
+	// with OUT_OF_RANGE if offset is before the start, in a gap or after the end of the feed.
 	ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (*ReadFeedResponse, error)
 	// RegisterSink keeps every effect from the start of the feed until the sink
 	// acknowledges it. It changes nothing if the sink exists.
@@ -121,7 +121,7 @@ func (c *feedClient) GetFeedStatus(ctx context.Context, in *GetFeedStatusRequest
 // Each fails with FAILED_PRECONDITION for a stream that never had outcome_feed.
 type FeedServer interface {
 	// ReadFeed returns consecutive effects. It needs no registered sink. It fails
-	// with OUT_OF_RANGE if offset is before the start or after the end of the feed.
+	// with OUT_OF_RANGE if offset is before the start, in a gap or after the end of the feed.
 	ReadFeed(context.Context, *ReadFeedRequest) (*ReadFeedResponse, error)
 	// RegisterSink keeps every effect from the start of the feed until the sink
 	// acknowledges it. It changes nothing if the sink exists.

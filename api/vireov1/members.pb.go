@@ -529,7 +529,10 @@ type MemberState struct {
 	Term   uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Leader string `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	// What a node without a leader is waiting for.
-	WaitReason    string `protobuf:"bytes,7,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	WaitReason  string `protobuf:"bytes,7,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The process has been level with a leader.
+	HasCaughtUp   bool `protobuf:"varint,9,opt,name=has_caught_up,json=hasCaughtUp,proto3" json:"has_caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +616,20 @@ func (x *MemberState) GetWaitReason() string {
 	return ""
 }
 
+func (x *MemberState) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *MemberState) GetHasCaughtUp() bool {
+	if x != nil {
+		return x.HasCaughtUp
+	}
+	return false
+}
+
 var File_api_vireov1_members_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_members_proto_rawDesc = "" +
@@ -654,7 +671,7 @@ const file_api_vireov1_members_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12#\n" +
 	"\rconfirm_disks\x18\x02 \x01(\bR\fconfirmDisks\"?\n" +
 	"\fMemberStates\x12/\n" +
-	"\amembers\x18\x01 \x03(\v2\x15.vireo.v1.MemberStateR\amembers\"\xb4\x01\n" +
+	"\amembers\x18\x01 \x03(\v2\x15.vireo.v1.MemberStateR\amembers\"\xfb\x01\n" +
 	"\vMemberState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -663,7 +680,9 @@ const file_api_vireov1_members_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\tR\x06leader\x12\x1f\n" +
 	"\vwait_reason\x18\a \x01(\tR\n" +
-	"waitReason2\xca\x02\n" +
+	"waitReason\x12!\n" +
+	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\x12\"\n" +
+	"\rhas_caught_up\x18\t \x01(\bR\vhasCaughtUp2\xca\x02\n" +
 	"\aMembers\x12N\n" +
 	"\rReplaceMember\x12\x1e.vireo.v1.ReplaceMemberRequest\x1a\x1d.vireo.v1.ReplacementProgress\x12W\n" +
 	"\x11CancelReplacement\x12\".vireo.v1.CancelReplacementRequest\x1a\x1e.vireo.v1.CancellationProgress\x12I\n" +

@@ -83,6 +83,8 @@ func newRootCommand() *cobra.Command {
 		newCertificatesCommand(),
 		newSinkCommand(),
 		newMemberCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newRecoverCommand(),
 	)
 	return root

@@ -3,10 +3,12 @@ package main
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/internal/storage/datadir"
+	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
 )
 
@@ -48,7 +50,11 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
 				fmt.Fprintf(output, "\nNothing was changed. --accept-data-loss restarts the cell from this node alone.\n%s\n", recoverRisk)
 				return nil
 			}
-			if err := raftlog.ForceRecovery(directory); err != nil {
+			entry, err := ledger.NewDataLossEntry(time.Now()).MarshalVT()
+			if err != nil {
+				return err
+			}
+			if err := raftlog.ForceRecovery(directory, entry); err != nil {
 				return err
 			}
 			fmt.Fprintf(output, "%s is now the only voter. Start it, then the other members with empty data directories.\n", summary.Name)

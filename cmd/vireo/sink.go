@@ -68,7 +68,7 @@ func newSinkListCommand(connection *clientFlags) *cobra.Command {
 					fmt.Fprintf(&rows, "%s\t(none)\t-\t-\t%s\n", feedColumns, describeFeed(stream))
 				}
 				for _, sink := range status.Sinks {
-					fmt.Fprintf(&rows, "%s\t%s\t%d\t%d\t%s\n", feedColumns, sink.Name, sink.Offset, status.EndOffset-sink.Offset, describeFeed(stream))
+					fmt.Fprintf(&rows, "%s\t%s\t%d\t%d\t%s\n", feedColumns, sink.Name, sink.Offset, status.CountFrom(sink.Offset), describeFeed(stream))
 				}
 				return nil
 			})
@@ -109,7 +109,7 @@ func newSinkRemoveCommand(connection *clientFlags) *cobra.Command {
 				if _, err := feed.RemoveSink(ctx, name); err != nil {
 					return err
 				}
-				_, err := fmt.Fprintf(command.OutOrStdout(), "cell %d: removed sink %q, %d effects behind\n", status.Cell, name, status.EndOffset-sink.Offset)
+				_, err := fmt.Fprintf(command.OutOrStdout(), "cell %d: removed sink %q, %d effects behind\n", status.Cell, name, status.CountFrom(sink.Offset))
 				return err
 			})
 			if err == nil && !isFound {

@@ -45,10 +45,10 @@ var (
 )
 
 // writeClusterFile returns the path of a cluster file whose members listen at addresses,
-// three to a cell.
-func writeClusterFile(t *testing.T, addresses []string) string {
+// three to a cell. streamKeys are added to its stream.
+func writeClusterFile(t *testing.T, addresses []string, streamKeys ...string) string {
 	var content strings.Builder
-	fmt.Fprintf(&content, "streams: [{name: %s, deadline: 10m, reserved_rate: 100, retention: 87600h}]\nstages:\n", streamName)
+	fmt.Fprintf(&content, "streams: [{name: %s, deadline: 10m, reserved_rate: 100, retention: 87600h, %s}]\nstages:\n", streamName, strings.Join(streamKeys, ", "))
 	for index, name := range stageNames {
 		fmt.Fprintf(&content, "  - {name: %s, effect: %s, max_batch: 1, timeout: 5m}\n", name, stageEffects[index])
 	}
@@ -75,12 +75,12 @@ type stageService struct {
 	*httptest.Server
 	mutex      sync.Mutex
 	executions []execution
-	// A call of a blocked stage lasts until its worker has gone.
-	blocked map[string]bool
+	// A call of a blocked stage lasts until the channel is closed or its worker has gone.
+	blocked map[string]chan struct{}
 }
 
 func startStageService(t *testing.T) *stageService {
-	s := &stageService{blocked: map[string]bool{}}
+	s := &stageService{blocked: map[string]chan struct{}{}}
 	s.Server = httptest.NewServer(s)
 	t.Cleanup(s.Close)
 	return s
@@ -108,11 +108,13 @@ func (s *stageService) ServeHTTP(response http.ResponseWriter, request *http.Req
 		}
 		results = append(results, result)
 	}
-	isBlocked := s.blocked[stage] && len(results) > 0
+	released := s.blocked[stage]
 	s.mutex.Unlock()
-	if isBlocked {
-		<-request.Context().Done()
-		return
+	if released != nil && len(results) > 0 {
+		select {
+		case <-released:
+		case <-request.Context().Done():
+		}
 	}
 	_ = json.NewEncoder(response).Encode(map[string]any{"results": results})
 }
@@ -120,7 +122,11 @@ func (s *stageService) ServeHTTP(response http.ResponseWriter, request *http.Req
 func (s *stageService) setBlocked(stage string, isBlocked bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.blocked[stage] = isBlocked
+	if isBlocked {
+		s.blocked[stage] = make(chan struct{})
+	} else {
+		close(s.blocked[stage])
+	}
 }
 
 func (s *stageService) listExecutions() []execution {
@@ -193,7 +199,11 @@ func (c *cluster) startWorker(stage string, cell int) {
 }
 
 func (c *cluster) startNode(role pki.Role, name string, flags ...string) {
-	command := exec.Command(c.binary, append([]string{string(role), "--cluster-dir", c.layout.GetRoleDirectory(role), "--name", name}, flags...)...)
+	c.startProcess(name, append([]string{string(role), "--cluster-dir", c.layout.GetRoleDirectory(role), "--name", name}, flags...)...)
+}
+
+func (c *cluster) startProcess(name string, arguments ...string) {
+	command := exec.Command(c.binary, arguments...)
 	command.Stderr, command.SysProcAttr = c.t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(c.t, command.Start())
 	c.processes[name] = command

@@ -128,6 +128,6 @@ func (s *feedService) commitChanges(ctx context.Context, stream string, changes 
 	}
 	return &pb.FeedStatus{
 		OutcomeStreams: outcomeStreams, ClusterId: id.ClusterID, Cell: uint32(id.Cell), CellCount: uint32(id.CellCount),
-		StartOffset: feed.StartOffset, EndOffset: feed.EndOffset, Sinks: feed.Sinks,
+		StartOffset: feed.StartOffset, EndOffset: feed.EndOffset, Sinks: feed.Sinks, Gaps: feed.Gaps,
 	}, nil
 }

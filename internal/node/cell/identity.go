@@ -59,3 +59,12 @@ func Bootstrap(dataDirectory string, options BootstrapOptions) error {
 	id := identity{ClusterID: options.ClusterID, Cell: options.Cell, CellCount: options.CellCount, Members: options.Members}
 	return raftlog.Bootstrap(datadir.GetLogDirectory(dataDirectory), id.getGroupID(), options.Name, id.listRaftMembers(), firstEntry)
 }
+
+// BootstrapRestored creates the log of a member whose ledger was restored from a backup.
+func BootstrapRestored(dataDirectory string, topology config.Topology, name string, log raftlog.RestoredLog) error {
+	id, _, err := findIdentity(&config.Node{Topology: topology}, name)
+	if err != nil {
+		return err
+	}
+	return raftlog.BootstrapRestored(datadir.GetLogDirectory(dataDirectory), id.getGroupID(), name, id.listRaftMembers(), log)
+}

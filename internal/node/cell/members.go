@@ -110,5 +110,6 @@ func (s *membersService) GetMemberStates(_ context.Context, request *pb.GetMembe
 	raft := s.node.log.Status()
 	return &pb.MemberStates{Members: []*pb.MemberState{{
 		Name: s.node.name, State: string(raft.State), Term: raft.Term, Leader: raft.Leader, WaitReason: raft.WaitReason,
+		CommitIndex: raft.CommitIndex, HasCaughtUp: raft.HasCaughtUp,
 	}}}, nil
 }

@@ -85,9 +85,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for stream, feed := range n.ledger.ListFeeds() {
 		writer := cell.withLabel("stream", stream)
-		writer.writeGauge("vireo_feed_retained_effects", "Records that the feed holds.", float64(feed.EndOffset-feed.StartOffset))
+		writer.writeGauge("vireo_feed_retained_effects", "Records that the feed holds.", float64(feed.CountFrom(feed.StartOffset)))
 		for _, sink := range feed.Sinks {
-			writer.withLabel("sink", sink.Name).writeGauge("vireo_sink_lag_effects", "Records that the sink has not acknowledged.", float64(feed.EndOffset-sink.Offset))
+			writer.withLabel("sink", sink.Name).writeGauge("vireo_sink_lag_effects", "Records that the sink has not acknowledged.", float64(feed.CountFrom(sink.Offset)))
 		}
 	}
 }

@@ -154,6 +154,7 @@ func (n *Node) newControlServer() *grpc.Server {
 	pb.RegisterAdminServer(server, &adminService{node: n})
 	pb.RegisterTimelineServer(server, &timelineService{node: n})
 	pb.RegisterMembersServer(server, &membersService{node: n})
+	pb.RegisterBackupsServer(server, &backupService{node: n})
 	return server
 }
 

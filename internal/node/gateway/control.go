@@ -69,7 +69,11 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 		case <-ctx.Done():
 		}
 	}()
-	err = relayReplies(ctx, conn, method, &request, downstream)
+	if method == pb.Backups_ReadBackup_FullMethodName {
+		err = g.relayBackup(ctx, request, downstream)
+	} else {
+		err = relayReplies(ctx, conn, method, &request, downstream)
+	}
 	switch {
 	case status.Code(err) != codes.Canceled:
 		return err

@@ -8,7 +8,8 @@
 //     it and whenever they crash.
 //   - The database's offset is the only authority. The cluster learns it
 //     afterwards, and uses it only to decide what it may delete.
-//   - A gap in the feed stops the sink with an error; it is never skipped.
+//   - Effects that have left the feed stop the sink with an error. It skips only the
+//     offsets that a restore of the cell has left unused.
 package pgsink
 
 import (
@@ -109,7 +110,11 @@ func (c *cellCopier) loadOffset(ctx context.Context) error {
 func (c *cellCopier) copyPage(ctx context.Context) error {
 	offset := c.position.offset
 	page, err := c.feed.ReadPage(ctx, offset, acknowledgeInterval)
-	switch {
+	switch gap := c.feed.FindGap(ctx, offset, err); {
+	case gap != nil:
+		c.logger.Warn("continuing after a restore of the cell; the table keeps the effects that the cell has lost",
+			"lost_start_offset", gap.StartOffset, "lost_end_offset", offset, "next_offset", gap.EndOffset)
+		return c.updateOffset(ctx, func() (uint64, error) { return c.table.skipOffsets(ctx, c.position, gap.EndOffset) })
 	case status.Code(err) == codes.OutOfRange:
 		// Another process may have stored and acknowledged these effects.
 		if loadError := c.loadOffset(ctx); loadError != nil || c.position.offset != offset {

@@ -200,6 +200,15 @@ func (t *table) appendEffects(ctx context.Context, from position, effects []*pb.
 	return offset, err
 }
 
+// skipOffsets moves the stored offset to end if it is at from, and returns the stored offset.
+func (t *table) skipOffsets(ctx context.Context, from position, end uint64) (offset uint64, err error) {
+	err = t.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		return tx.QueryRow(ctx, `UPDATE `+t.offsets.Sanitize()+` SET next_offset = CASE next_offset WHEN $3 THEN $4 ELSE next_offset END
+			WHERE cluster_id = $1 AND cell = $2 RETURNING next_offset`, from.clusterID, from.cell, from.offset, end).Scan(&offset)
+	})
+	return offset, err
+}
+
 // isTransient reports whether repeating the failed transaction can succeed
 // without a change to the database.
 func isTransient(err error) bool {

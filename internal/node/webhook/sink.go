@@ -65,7 +65,7 @@ func Run(ctx context.Context, cluster *client.Client, options Options) error {
 		group.Go(func() error {
 			for {
 				reader := &cellReader{feed: cluster.OutcomeFeed(cell, options.Stream), receiver: receiver, pendingBytes: pendingBytes}
-				// Another process of this sink has moved on, or the cluster was restored.
+				// Another process of this sink has moved on.
 				if err := reader.run(groupContext); status.Code(err) != codes.OutOfRange {
 					return fmt.Errorf("deliver the outcomes of cell %d: %w", cell, err)
 				}
@@ -109,7 +109,12 @@ func (r *cellReader) readPages(ctx context.Context, deliveries *errgroup.Group, 
 	for offset := registered.FindSink(r.receiver.options.Name).GetOffset(); ; {
 		requestedAt := time.Now()
 		page, err := r.feed.ReadPage(ctx, offset, acknowledgeInterval)
-		if err != nil {
+		if gap := r.feed.FindGap(ctx, offset, err); gap != nil {
+			r.receiver.options.Logger.Warn("continuing after a restore of the cell", "cell", registered.Cell, "offset", offset, "gap_start_offset", gap.StartOffset)
+			offset = gap.EndOffset
+			r.update(func() { r.nextOffset = offset })
+			continue
+		} else if err != nil {
 			return err
 		}
 		if page.ClusterId != registered.ClusterId {

@@ -84,7 +84,7 @@ func Create(layout Layout, options Options) error {
 	if err := config.ValidateChain(options.Chain); err != nil {
 		return err
 	}
-	return createDirectory(layout, func(staging Layout) error { return writeCluster(staging, options) })
+	return CreateDirectory(layout, func(staging Layout) error { return writeCluster(staging, options) })
 }
 
 // CreateCredentials is Create without the data directories. It returns the chain
@@ -93,7 +93,7 @@ func CreateCredentials(layout Layout, options Options) (chain *pb.Chain, err err
 	if err := config.ValidateChain(options.Chain); err != nil {
 		return nil, err
 	}
-	err = createDirectory(layout, func(staging Layout) error {
+	err = CreateDirectory(layout, func(staging Layout) error {
 		chain, err = writeCredentials(staging, newTopology(options.Cells), options)
 		return err
 	})
@@ -103,11 +103,26 @@ func CreateCredentials(layout Layout, options Options) (chain *pb.Chain, err err
 // CreateCertificates writes a new authority's certificates to layout, which must
 // be absent or empty. They replace those of an existing cluster in a rotation.
 func CreateCertificates(layout Layout, gatewayHosts []string) error {
-	return createDirectory(layout, func(staging Layout) error { return writeCertificates(staging, gatewayHosts) })
+	return CreateDirectory(layout, func(staging Layout) error { return writeCertificates(staging, gatewayHosts) })
 }
 
-// createDirectory makes what fill writes private and durable, and then visible.
-func createDirectory(layout Layout, fill func(staging Layout) error) error {
+// CreateRestored is Create for a cluster that already has an ID and a chain. fill writes the
+// data directories, and adds tokens to that chain; tokenSuffix makes their names unique.
+func CreateRestored(layout Layout, topology config.Topology, gatewayHosts []string, tokenSuffix string, fill func(staging Layout, tokens []*pb.Token) error) error {
+	return CreateDirectory(layout, func(staging Layout) error {
+		chain, err := writeCredentials(staging, topology, Options{Chain: &pb.Chain{}, GatewayHosts: gatewayHosts})
+		if err != nil {
+			return err
+		}
+		for _, token := range chain.Tokens {
+			token.Name += tokenSuffix
+		}
+		return fill(staging, chain.Tokens)
+	})
+}
+
+// CreateDirectory makes what fill writes private and durable, and then visible.
+func CreateDirectory(layout Layout, fill func(staging Layout) error) error {
 	target := filepath.Clean(string(layout))
 	if entries, err := os.ReadDir(target); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; existing credentials and data are never overwritten", target)
@@ -117,7 +132,7 @@ func createDirectory(layout Layout, fill func(staging Layout) error) error {
 	if err := os.MkdirAll(filepath.Dir(target), 0o700); err != nil {
 		return err
 	}
-	staging, err := os.MkdirTemp(filepath.Dir(target), ".vireo-init-")
+	staging, err := os.MkdirTemp(filepath.Dir(target), ".vireo-incomplete-")
 	if err != nil {
 		return err
 	}

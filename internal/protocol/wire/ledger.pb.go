@@ -97,7 +97,10 @@ type LogEntry struct {
 	History     []*HistoryRecord `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	// Set in the first entry of a leader that could not tell how much time had passed
 	// since the last one. Every deadline of an earlier term then counts as passed.
-	ClockLost     bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
+	ClockLost bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
+	// If not 0, each feed skips 2^40 offsets, or up to this one if that is further.
+	// It is applied before the other fields.
+	MinFeedOffset uint64 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +210,13 @@ func (x *LogEntry) GetClockLost() bool {
 		return x.ClockLost
 	}
 	return false
+}
+
+func (x *LogEntry) GetMinFeedOffset() uint64 {
+	if x != nil {
+		return x.MinFeedOffset
+	}
+	return 0
 }
 
 // HistoryRecord is diagnostic data about one second, opaque to the ledger.
@@ -825,7 +835,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xf4\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\x9c\x04\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -839,7 +849,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\ahistory\x18\n" +
 	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
-	"clock_lost\x18\v \x01(\bR\tclockLostJ\x04\b\f\x10\r\"D\n" +
+	"clock_lost\x18\v \x01(\bR\tclockLost\x12&\n" +
+	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffsetJ\x04\b\f\x10\r\"D\n" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +

@@ -52,6 +52,13 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinFeedOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinFeedOffset))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ClockLost {
 		i--
 		if m.ClockLost {
@@ -921,6 +928,9 @@ func (m *LogEntry) SizeVT() (n int) {
 	if m.ClockLost {
 		n += 2
 	}
+	if m.MinFeedOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinFeedOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1571,6 +1581,25 @@ func (m *LogEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ClockLost = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinFeedOffset", wireType)
+			}
+			m.MinFeedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinFeedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

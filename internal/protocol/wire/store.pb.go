@@ -46,7 +46,8 @@ type LedgerState struct {
 	// The term of the last entry with clock_lost, or 0.
 	ClockLostTerm uint64 `protobuf:"varint,20,opt,name=clock_lost_term,json=clockLostTerm,proto3" json:"clock_lost_term,omitempty"`
 	// Ordered by stream.
-	OutcomeFeeds  []*OutcomeFeed `protobuf:"bytes,30,rep,name=outcome_feeds,json=outcomeFeeds,proto3" json:"outcome_feeds,omitempty"`
+	OutcomeFeeds  []*OutcomeFeed     `protobuf:"bytes,30,rep,name=outcome_feeds,json=outcomeFeeds,proto3" json:"outcome_feeds,omitempty"`
+	FeedGaps      []*vireov1.FeedGap `protobuf:"bytes,31,rep,name=feed_gaps,json=feedGaps,proto3" json:"feed_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *LedgerState) GetOutcomeFeeds() []*OutcomeFeed {
 	return nil
 }
 
+func (x *LedgerState) GetFeedGaps() []*vireov1.FeedGap {
+	if x != nil {
+		return x.FeedGaps
+	}
+	return nil
+}
+
 // OutcomeFeed has the fields that LedgerState has for the effect feed.
 type OutcomeFeed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -188,6 +196,7 @@ type OutcomeFeed struct {
 	Expired       uint64                 `protobuf:"varint,4,opt,name=expired,proto3" json:"expired,omitempty"`
 	Expiries      []*FeedExpiry          `protobuf:"bytes,5,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	Sinks         []*vireov1.Sink        `protobuf:"bytes,6,rep,name=sinks,proto3" json:"sinks,omitempty"`
+	Gaps          []*vireov1.FeedGap     `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +269,13 @@ func (x *OutcomeFeed) GetExpiries() []*FeedExpiry {
 func (x *OutcomeFeed) GetSinks() []*vireov1.Sink {
 	if x != nil {
 		return x.Sinks
+	}
+	return nil
+}
+
+func (x *OutcomeFeed) GetGaps() []*vireov1.FeedGap {
+	if x != nil {
+		return x.Gaps
 	}
 	return nil
 }
@@ -809,6 +825,7 @@ type RawEntry struct {
 	SinkChanges   []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
 	History       []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	ClockLost     bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
+	MinFeedOffset uint64                 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +935,13 @@ func (x *RawEntry) GetClockLost() bool {
 		return x.ClockLost
 	}
 	return false
+}
+
+func (x *RawEntry) GetMinFeedOffset() uint64 {
+	if x != nil {
+		return x.MinFeedOffset
+	}
+	return 0
 }
 
 type RawCheckpoint struct {
@@ -1061,7 +1085,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xaa\x04\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xda\x04\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1080,14 +1104,16 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x05sinks\x18\v \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12\x12\n" +
 	"\x04term\x18\f \x01(\x04R\x04term\x12&\n" +
 	"\x0fclock_lost_term\x18\x14 \x01(\x04R\rclockLostTerm\x12<\n" +
-	"\routcome_feeds\x18\x1e \x03(\v2\x17.vireo.wire.OutcomeFeedR\foutcomeFeeds\"\xc1\x01\n" +
+	"\routcome_feeds\x18\x1e \x03(\v2\x17.vireo.wire.OutcomeFeedR\foutcomeFeeds\x12.\n" +
+	"\tfeed_gaps\x18\x1f \x03(\v2\x11.vireo.v1.FeedGapR\bfeedGaps\"\xe8\x01\n" +
 	"\vOutcomeFeed\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x18\n" +
 	"\aexpired\x18\x04 \x01(\x04R\aexpired\x122\n" +
 	"\bexpiries\x18\x05 \x03(\v2\x16.vireo.wire.FeedExpiryR\bexpiries\x12$\n" +
-	"\x05sinks\x18\x06 \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\"\xeb\x01\n" +
+	"\x05sinks\x18\x06 \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12%\n" +
+	"\x04gaps\x18\a \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\"\xeb\x01\n" +
 	"\x11UnfinishedRequest\x12\x16\n" +
 	"\x06accept\x18\x01 \x01(\fR\x06accept\x12#\n" +
 	"\n" +
@@ -1134,7 +1160,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"deadlineUs\x12\x18\n" +
 	"\aoutcome\x18\x06 \x01(\fR\aoutcome\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\x9f\x03\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xc7\x03\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1148,7 +1174,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\ahistory\x18\n" +
 	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
-	"clock_lost\x18\v \x01(\bR\tclockLostJ\x04\b\f\x10\r\"\x92\x01\n" +
+	"clock_lost\x18\v \x01(\bR\tclockLost\x12&\n" +
+	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffsetJ\x04\b\f\x10\r\"\x92\x01\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -1189,12 +1216,13 @@ var file_internal_protocol_wire_store_proto_goTypes = []any{
 	(*RawCompletion)(nil),     // 12: vireo.wire.RawCompletion
 	(*vireov1.Chain)(nil),     // 13: vireo.v1.Chain
 	(*vireov1.Sink)(nil),      // 14: vireo.v1.Sink
-	(*Retry)(nil),             // 15: vireo.wire.Retry
-	(*vireov1.Effect)(nil),    // 16: vireo.v1.Effect
-	(*Intent)(nil),            // 17: vireo.wire.Intent
-	(*SinkChange)(nil),        // 18: vireo.wire.SinkChange
-	(*HistoryRecord)(nil),     // 19: vireo.wire.HistoryRecord
-	(*vireov1.RequestID)(nil), // 20: vireo.v1.RequestID
+	(*vireov1.FeedGap)(nil),   // 15: vireo.v1.FeedGap
+	(*Retry)(nil),             // 16: vireo.wire.Retry
+	(*vireov1.Effect)(nil),    // 17: vireo.v1.Effect
+	(*Intent)(nil),            // 18: vireo.wire.Intent
+	(*SinkChange)(nil),        // 19: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 20: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 21: vireo.v1.RequestID
 }
 var file_internal_protocol_wire_store_proto_depIdxs = []int32{
 	13, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
@@ -1203,24 +1231,26 @@ var file_internal_protocol_wire_store_proto_depIdxs = []int32{
 	3,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
 	14, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
 	1,  // 5: vireo.wire.LedgerState.outcome_feeds:type_name -> vireo.wire.OutcomeFeed
-	3,  // 6: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
-	14, // 7: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
-	15, // 8: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	5,  // 9: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
-	6,  // 10: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
-	7,  // 11: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	16, // 12: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	17, // 13: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
-	15, // 14: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
-	18, // 15: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	19, // 16: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
-	20, // 17: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
-	20, // 18: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
+	3,  // 7: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
+	14, // 8: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
+	15, // 9: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
+	16, // 10: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
+	5,  // 11: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	6,  // 12: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	7,  // 13: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	17, // 14: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	18, // 15: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	16, // 16: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	19, // 17: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	20, // 18: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	21, // 19: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	21, // 20: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_store_proto_init() }

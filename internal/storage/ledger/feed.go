@@ -13,7 +13,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// ErrOffsetOutOfRange reports a read before the start or after the end of the feed.
+// ErrOffsetOutOfRange reports a read before the start, in a gap or after the end of the feed.
 var ErrOffsetOutOfRange = errors.New("offset out of range")
 
 // EffectFeed names the feed of transactional effects. An outcome feed has its stream's name.
@@ -27,6 +27,8 @@ type FeedStatus struct {
 	StartOffset, EndOffset uint64
 	// Sinks is ordered by name and must not be modified.
 	Sinks []*pb.Sink
+	// Gaps is ordered and must not be modified.
+	Gaps []*pb.FeedGap
 }
 
 // GetFeedStatus returns the bounds of feed and its sinks.
@@ -40,7 +42,7 @@ func (l *Ledger) WaitForEffect(ctx context.Context, feed string, offset uint64) 
 	return l.progress.waitUntil(ctx, func(v *view) bool { return v.feeds[feed].EndOffset > offset })
 }
 
-// ReadFeed returns consecutive effects from offset. It stops at the end of the
+// ReadFeed returns consecutive effects from offset. It stops at a gap, at the end of the
 // feed, or with the block in which their encoded size reaches targetBytes.
 func (l *Ledger) ReadFeed(feed string, offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
 	err = l.read(func(e *engine) error {
@@ -51,7 +53,8 @@ func (l *Ledger) ReadFeed(feed string, offset uint64, targetBytes int) (effects 
 }
 
 func (e *engine) readEffects(feed string, offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
-	end := e.progress.stored.Load().feeds[feed].EndOffset
+	status := e.progress.stored.Load().feeds[feed]
+	end := status.findRangeEnd(offset)
 	iterator, err := e.db.NewIter(nil)
 	if err != nil {
 		return nil, err
@@ -59,7 +62,10 @@ func (e *engine) readEffects(feed string, offset uint64, targetBytes int) (effec
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	// A start that is read after the iterator opened covers every deletion it sees.
 	if start := e.progress.stored.Load().feeds[feed].StartOffset; offset < start || offset > end {
-		return nil, fmt.Errorf("%w: the feed holds offsets [%d, %d) and the read starts at %d", ErrOffsetOutOfRange, start, end, offset)
+		return nil, fmt.Errorf("%w: the feed holds offsets [%d, %d) and the read starts at %d", ErrOffsetOutOfRange, start, status.EndOffset, offset)
+	}
+	if offset == end && end < status.EndOffset {
+		return nil, fmt.Errorf("%w: offset %d is in a gap that a restore of the cell left; the feed's status has the end of the gap", ErrOffsetOutOfRange, offset)
 	}
 	byteCount := 0
 	for iterator.SeekGE(makeFeedKey(feed, offset)); offset < end && byteCount < targetBytes; iterator.Next() {

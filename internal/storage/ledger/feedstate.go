@@ -27,10 +27,12 @@ type feedState struct {
 	expiries []*wire.FeedExpiry
 	// sinks is ordered by name and replaced on every change, because views share it.
 	sinks []*pb.Sink
+	// gaps is ordered, and replaced like sinks.
+	gaps []*pb.FeedGap
 }
 
 func (f *feedState) getStatus() FeedStatus {
-	return FeedStatus{Exists: true, StartOffset: f.start, EndOffset: f.end, Sinks: f.sinks}
+	return FeedStatus{Exists: true, StartOffset: f.start, EndOffset: f.end, Sinks: f.sinks, Gaps: f.gaps}
 }
 
 func (f *feedState) extend(effectCount int, clockUS int64, retention time.Duration) {

@@ -47,3 +47,30 @@ func TestOutcomeFeedIsKeptForItsOwnSinksAndThenDeleted(t *testing.T) {
 	_, _, err = f.engine.db.Get(makeFeedKey("short", 1))
 	require.ErrorIs(t, err, pebble.ErrNotFound)
 }
+
+func TestFeedSkipsTheOffsetsThatLostEntriesMayHaveUsed(t *testing.T) {
+	f, now := newMemoryFixture(t), time.Unix(1_800_000_000, 0)
+	f.finish("long", "result", "before")
+	for range 2 {
+		f.commit(NewDataLossEntry(now))
+	}
+	f.finish("long", "result", "after")
+	require.NoError(t, f.Flush())
+	f.restart()
+
+	const resumedOffset = 1_800_000_000_000_000 + minGapLength
+	status := f.GetFeedStatus(EffectFeed)
+	require.EqualValues(t, resumedOffset+1, status.EndOffset)
+	for offset, expected := range map[uint64]string{0: "before", resumedOffset: "after"} {
+		effects, err := f.ReadFeed(EffectFeed, offset, 1<<20)
+		require.NoError(t, err)
+		require.Len(t, effects, 1)
+		require.Equal(t, expected, effects[0].Key)
+	}
+	for _, offset := range []uint64{1, 2, resumedOffset - minGapLength, resumedOffset - 1} {
+		_, err := f.ReadFeed(EffectFeed, offset, 1<<20)
+		require.ErrorIs(t, err, ErrOffsetOutOfRange, offset)
+		require.EqualValues(t, 1, status.CountFrom(offset), offset)
+	}
+	require.EqualValues(t, 2, status.CountFrom(0))
+}

@@ -43,11 +43,18 @@ func (e *engine) hashEffects(hasher hash.Hash) error {
 	feeds := e.progress.stored.Load().feeds
 	var all wire.FeedBlock
 	for _, feed := range slices.Sorted(maps.Keys(feeds)) {
-		effects, err := e.readEffects(feed, feeds[feed].StartOffset, math.MaxInt)
-		if err != nil {
-			return err
+		starts := []uint64{feeds[feed].StartOffset}
+		for _, gap := range feeds[feed].Gaps {
+			starts = append(starts, gap.EndOffset)
 		}
-		all.Effects = append(all.Effects, effects...)
+		for _, start := range starts {
+			// A range is out of range if it is empty, or has left the feed.
+			effects, err := e.readEffects(feed, start, math.MaxInt)
+			if err != nil && !errors.Is(err, ErrOffsetOutOfRange) {
+				return err
+			}
+			all.Effects = append(all.Effects, effects...)
+		}
 	}
 	encoded, err := all.MarshalVT()
 	hasher.Write(encoded)

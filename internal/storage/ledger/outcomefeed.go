@@ -25,7 +25,7 @@ func (s *state) loadOutcomeFeeds(saved []*wire.OutcomeFeed) {
 	s.outcomeFeeds = make(map[string]*feedState, len(saved))
 	for _, feed := range saved {
 		// The name aliases the whole state file.
-		s.outcomeFeeds[strings.Clone(feed.Stream)] = &feedState{start: feed.Start, end: feed.End, expired: feed.Expired, expiries: feed.Expiries, sinks: feed.Sinks}
+		s.outcomeFeeds[strings.Clone(feed.Stream)] = &feedState{start: feed.Start, end: feed.End, expired: feed.Expired, expiries: feed.Expiries, sinks: feed.Sinks, gaps: feed.Gaps}
 	}
 }
 
@@ -33,7 +33,7 @@ func (s *state) saveOutcomeFeeds() (saved []*wire.OutcomeFeed) {
 	for _, stream := range slices.Sorted(maps.Keys(s.outcomeFeeds)) {
 		feed := s.outcomeFeeds[stream]
 		saved = append(saved, &wire.OutcomeFeed{
-			Stream: stream, Start: feed.start, End: feed.end, Expired: feed.expired, Expiries: slices.Clone(feed.expiries), Sinks: feed.sinks,
+			Stream: stream, Start: feed.start, End: feed.end, Expired: feed.expired, Expiries: slices.Clone(feed.expiries), Sinks: feed.sinks, Gaps: feed.gaps,
 		})
 	}
 	return saved

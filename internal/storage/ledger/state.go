@@ -60,7 +60,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 		unfinished: requestTable{},
 		feed: feedState{
 			start: saved.FeedStart, end: saved.FeedEnd, expired: saved.FeedExpired,
-			expiries: saved.FeedExpiries, sinks: saved.Sinks,
+			expiries: saved.FeedExpiries, sinks: saved.Sinks, gaps: saved.FeedGaps,
 		},
 	}
 	s.loadOutcomeFeeds(saved.OutcomeFeeds)
@@ -85,7 +85,7 @@ func (s *state) capture() *wire.LedgerState {
 		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.saveRequests(),
 		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
-		OutcomeFeeds: s.saveOutcomeFeeds(),
+		OutcomeFeeds: s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps,
 	}
 }
 
@@ -121,6 +121,9 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 		s.setChain(after.chain)
 	}
 	s.position = after
+	if entry.raw.MinFeedOffset > 0 {
+		s.skipFeeds(entry.raw.MinFeedOffset)
+	}
 	*out = output{finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0], outcomes: out.outcomes[:0]}
 	for index := range entry.accepts {
 		s.addRequest(&entry.accepts[index])

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,6 +19,31 @@ func Bootstrap(directory, clusterID, name string, members []Member, firstEntry [
 	if err != nil {
 		return err
 	}
+	return createLog(directory, frame)
+}
+
+// RestoredLog continues a state machine that was restored from a backup.
+type RestoredLog struct {
+	// Index and Term are the state machine's DurablePosition.
+	Index, Term uint64
+	// Entries follow that position. Time is that of the restore.
+	Entries [][]byte
+	Time    time.Time
+}
+
+// BootstrapRestored is Bootstrap for a restored cell. Every member must get the same members and log.
+func BootstrapRestored(directory, clusterID, name string, members []Member, log RestoredLog) error {
+	frame, err := replica.BuildBootstrapFrame(clusterID, name, members, nil)
+	if err != nil {
+		return err
+	}
+	frame.Previous, frame.Entries = &logpb.Position{Index: log.Index, Term: log.Term}, nil
+	frame.State.Term, frame.State.Commit, frame.State.Membership.Index = log.Term, log.Index, log.Index
+	replica.AppendForced(frame, log.Time, log.Entries)
+	return createLog(directory, frame)
+}
+
+func createLog(directory string, frame *logpb.Frame) error {
 	return useStoppedLog(directory, func(log *wal.Log, contents *wal.Contents) error {
 		if contents.State != nil {
 			return fmt.Errorf("%s already holds the log of node %q", directory, contents.State.Name)
@@ -54,8 +80,9 @@ func InspectLog(directory string) (summary LogSummary, err error) {
 }
 
 // ForceRecovery makes a stopped node restart its cell alone. Every committed
-// entry that its log lacks is lost, and the other members must be emptied.
-func ForceRecovery(directory string) error {
+// entry that its log lacks is lost, and the other members must be emptied. entries
+// are appended to the log.
+func ForceRecovery(directory string, entries ...[]byte) error {
 	return useExistingLog(directory, func(log *wal.Log, contents *wal.Contents) error {
 		lastIndex := contents.Terms.GetLastIndex()
 		if lastIndex == 0 {
@@ -65,7 +92,9 @@ func ForceRecovery(directory string) error {
 		if err != nil {
 			return err
 		}
-		return log.Append(&logpb.Frame{State: state, Previous: contents.Terms.GetPosition(lastIndex)})
+		frame := &logpb.Frame{State: state, Previous: contents.Terms.GetPosition(lastIndex)}
+		replica.AppendForced(frame, time.Now(), entries)
+		return log.Append(frame)
 	})
 }
 

@@ -31,6 +31,20 @@ func (n *Node) getSnapshotRoot() string {
 	return n.options.FS.PathJoin(n.options.Directory, "snapshots")
 }
 
+// UseSnapshot calls use with a snapshot of the state machine, and then removes that.
+func (n *Node) UseSnapshot(use func(directory string, index uint64) error) error {
+	filesystem := n.options.FS
+	if err := filesystem.MkdirAll(n.getSnapshotRoot(), 0o700); err != nil {
+		return err
+	}
+	directory := filesystem.PathJoin(n.getSnapshotRoot(), "local-"+rand.Text())
+	index, err := n.options.StateMachine.Snapshot(directory)
+	if err == nil {
+		err = use(directory, index)
+	}
+	return errors.Join(err, filesystem.RemoveAll(directory))
+}
+
 // startSnapshotLocked cancels any transfer to the same member that an earlier
 // term began, or that is addressed to an earlier process.
 func (n *Node) startSnapshotLocked(member Member, id uint64) {

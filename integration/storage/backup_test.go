@@ -1,0 +1,197 @@
+//go:build linux
+
+package storage
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+// original is a cluster of two cells that was backed up, served further requests and was lost.
+type original struct {
+	binary, clusterFile, backupDirectory, clientToken string
+	stages                                            *stageService
+	// kept was finished before the backup, unfinished was open during it, and lost came later.
+	kept, unfinished, lost map[string]outcome
+	feeds                  [][]effect
+}
+
+func (c *cluster) submitAll(keys []string) map[string]outcome {
+	outcomes := map[string]outcome{}
+	for _, key := range keys {
+		outcomes[key] = c.submit(key, true)
+	}
+	return outcomes
+}
+
+func runOriginal(t *testing.T) original {
+	const cellCount = 2
+	o := original{binary: clustertest.BuildBinary(t), backupDirectory: filepath.Join(t.TempDir(), "backup"), stages: startStageService(t)}
+	o.clusterFile = writeClusterFile(t, reserveAddresses(t, 3*cellCount), "outcome_feed: true")
+	layout := provision.Layout(filepath.Join(t.TempDir(), "cluster"))
+	runCommand(t, o.binary, "init", "--config", o.clusterFile, "--output-dir", string(layout))
+	c := startCluster(t, o.binary, layout, o.stages)
+	o.kept, o.unfinished = c.submitAll(listKeys("kept", 2, cellCount)), map[string]outcome{}
+	o.stages.setBlocked("store", true)
+	for _, key := range listKeys("unfinished", 2, cellCount) {
+		o.unfinished[key] = c.submit(key, false)
+	}
+	output := runCommand(t, o.binary, "backup", "--output-dir", o.backupDirectory, "--url", c.url, "--token", c.adminToken)
+	require.Contains(t, output, "Cell 1: copied")
+	for cell := range cellCount {
+		status, err := c.admin.Admin().GetStatus(c.newContext(), &pb.GetStatusRequest{Cell: uint32(cell)})
+		require.NoError(t, err)
+		require.NotContains(t, output, "from "+status.Leader+",")
+	}
+
+	o.stages.setBlocked("store", false)
+	c.submitAll(slices.Collect(maps.Keys(o.unfinished)))
+	o.lost = c.submitAll(listKeys("lost", 2, cellCount))
+	for cell := range cellCount {
+		o.feeds = append(o.feeds, c.readFeed(cell))
+	}
+	var err error
+	o.clientToken, err = layout.ReadToken(provision.ClientTokenName)
+	require.NoError(t, err)
+	expectFailure(t, "admin", o.binary, "backup", "--output-dir", t.TempDir(), "--url", c.url, "--token", o.clientToken)
+	expectFailure(t, "not empty", o.binary, "backup", "--output-dir", o.backupDirectory, "--url", c.url, "--token", c.adminToken)
+	c.kill()
+	return o
+}
+
+func expectFailure(t *testing.T, expectedText, binary string, arguments ...string) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), binary, arguments...).CombinedOutput()
+	require.Error(t, err, "%s", output)
+	require.Contains(t, string(output), expectedText)
+}
+
+// restore starts a cluster from the backup, on other addresses.
+func (o original) restore(t *testing.T, expectedText string, flags ...string) *cluster {
+	layout := provision.Layout(filepath.Join(t.TempDir(), "cluster"))
+	clusterFile := writeClusterFile(t, reserveAddresses(t, 3*len(o.feeds)))
+	output := runCommand(t, o.binary, append([]string{"restore", "--backup", o.backupDirectory, "--config", clusterFile, "--output-dir", string(layout)}, flags...)...)
+	require.Equal(t, len(o.feeds), strings.Count(output, expectedText), output)
+	listed, err := os.ReadFile(filepath.Join(string(layout), "unfinished.csv"))
+	require.NoError(t, err)
+	for key, accepted := range o.unfinished {
+		require.Contains(t, string(listed), fmt.Sprintf("\n%s,%s,%s\n", accepted.RequestID, streamName, key))
+	}
+	require.NoError(t, os.WriteFile(layout.GetTokenPath(provision.ClientTokenName), []byte(o.clientToken), 0o600))
+	return startCluster(t, o.binary, layout, o.stages)
+}
+
+// startWebhookSink returns a function that reports whether the outcome of a key has been delivered.
+func (c *cluster) startWebhookSink() (isDelivered func(key string) bool) {
+	var keys sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var message struct{ Data struct{ Key string } }
+		if json.NewDecoder(request.Body).Decode(&message) == nil {
+			keys.Store(message.Data.Key, true)
+		}
+	}))
+	c.t.Cleanup(server.Close)
+	secretPath := filepath.Join(c.t.TempDir(), "secret")
+	require.NoError(c.t, os.WriteFile(secretPath, []byte("whsec_"+strings.Repeat("A", 44)), 0o600))
+	c.startProcess("sink", "sink", "webhook", "--stream", streamName, "--webhook-url", server.URL, "--secret-file", secretPath, "--url", c.url, "--token", c.adminToken)
+	return func(key string) bool {
+		_, exists := keys.Load(key)
+		return exists
+	}
+}
+
+// history holds what every request ID and feed offset has named, in any cluster.
+type history struct {
+	keys    map[string]string
+	effects map[[2]uint64]effect
+}
+
+func (h history) add(t *testing.T, outcomes map[string]outcome, feeds ...[]effect) {
+	for key, o := range outcomes {
+		require.NotContains(t, h.keys, o.RequestID, key)
+		h.keys[o.RequestID] = key
+	}
+	for cell, feed := range feeds {
+		for _, e := range feed {
+			if earlier, exists := h.effects[[2]uint64{uint64(cell), e.Offset}]; exists {
+				require.Equal(t, earlier, e)
+			}
+			h.effects[[2]uint64{uint64(cell), e.Offset}] = e
+		}
+	}
+}
+
+func TestRestoredClusterContinuesFromABackupAndReusesNoIDOrOffset(t *testing.T) {
+	t.Parallel()
+	o, seen := runOriginal(t), history{map[string]string{}, map[[2]uint64]effect{}}
+	seen.add(t, o.kept, o.feeds...)
+	seen.add(t, o.unfinished)
+	seen.add(t, o.lost)
+	for _, test := range []struct {
+		flags                           []string
+		expectedText, expectedErrorCode string
+	}{
+		{nil, "2 unfinished requests fail with effect_unknown", pb.CodeEffectUnknown},
+		{[]string{"--rerun-unfinished"}, "2 unfinished requests run again", ""},
+	} {
+		c := o.restore(t, test.expectedText, test.flags...)
+		isDelivered := c.startWebhookSink()
+		require.Equal(t, o.kept, c.submitAll(slices.Collect(maps.Keys(o.kept))))
+		for key, accepted := range o.unfinished {
+			actual := c.submit(key, true)
+			require.Equal(t, [2]string{accepted.RequestID, test.expectedErrorCode}, [2]string{actual.RequestID, actual.ErrorCode})
+			if actual.ErrorCode != "" {
+				require.Len(t, filterExecutions(o.stages.listExecutions(), "notify", key), 1)
+			}
+		}
+		for key := range o.lost {
+			answer, _ := c.Get(c.newContext(), client.Request{Stream: streamName, Key: key})
+			require.Equal(t, pb.CodeNotFound, answer.Error.Code)
+		}
+		resent := c.submitAll(slices.Collect(maps.Keys(o.lost)))
+		feeds := [][]effect{c.readFeed(0), c.readFeed(1)}
+		seen.add(t, resent, feeds...)
+		for key, actual := range resent {
+			require.True(t, slices.ContainsFunc(slices.Concat(feeds...), func(e effect) bool { return e.Key == key && e.Data == actual.Result }), key)
+			testwait.Until(t, "the webhook has the outcome of "+key, func() bool { return isDelivered(key) })
+		}
+		c.kill()
+	}
+	expectRefusals(t, o)
+}
+
+func expectRefusals(t *testing.T, o original) {
+	target := filepath.Join(t.TempDir(), "cluster")
+	expectRefusal := func(expectedText, backupDirectory, clusterFile string) {
+		t.Helper()
+		expectFailure(t, expectedText, o.binary, "restore", "--backup", backupDirectory, "--config", clusterFile, "--output-dir", target)
+		require.NoDirExists(t, target)
+	}
+	expectRefusal("expected a directory from `vireo backup`", t.TempDir(), o.clusterFile)
+	expectRefusal("the backup has 2", o.backupDirectory, writeClusterFile(t, reserveAddresses(t, 3)))
+	paths, err := filepath.Glob(filepath.Join(o.backupDirectory, "cell-1", "records-*"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+	expectRefusal("is damaged", o.backupDirectory, o.clusterFile)
+}

@@ -1,0 +1,64 @@
+package cell
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/storage/raftlog/logpb"
+	"example.com/vireo/internal/storage/raftlog/snapshot"
+)
+
+// backupCatchUpTimeout is how long a backup waits for the node to store min_index.
+const backupCatchUpTimeout = 30 * time.Second
+
+// backupService serves pb.Backups, on any member, to gateways that have checked the admin token.
+type backupService struct {
+	pb.UnimplementedBackupsServer
+	node *Node
+	// mutex admits one backup at a time, since each keeps deleted files on the disk.
+	mutex sync.Mutex
+}
+
+func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.ServerStreamingServer[pb.BackupPart]) error {
+	if request.MaxBytesPerSecond <= 0 {
+		return status.Errorf(codes.InvalidArgument, "max_bytes_per_second is %d, expected a positive number", request.MaxBytesPerSecond)
+	}
+	if !s.mutex.TryLock() {
+		return status.Errorf(codes.ResourceExhausted, "%s is already sending a backup", s.node.name)
+	}
+	defer s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(stream.Context(), backupCatchUpTimeout)
+	defer cancel()
+	if err := s.node.ledger.WaitUntilStored(ctx, request.MinIndex); err != nil {
+		return status.Errorf(codes.Unavailable, "%s has not stored log index %d: %v", s.node.name, request.MinIndex, err)
+	}
+	return s.node.log.UseSnapshot(func(directory string, index uint64) error {
+		files, err := snapshot.ListFiles(vfs.Default, directory)
+		if err != nil {
+			return err
+		}
+		header := &pb.BackupHeader{ClusterId: s.node.identity.ClusterID, Member: s.node.name, Index: index}
+		for _, file := range files {
+			header.Files = append(header.Files, &pb.BackupFile{Name: file.Path, SizeBytes: file.SizeBytes})
+		}
+		s.node.logger.Info("sending a backup", "index", index, "files", len(files))
+		if err := stream.Send(&pb.BackupPart{Header: header}); err != nil {
+			return err
+		}
+		limiter := rate.NewLimiter(rate.Limit(request.MaxBytesPerSecond), snapshot.ChunkBytes)
+		return snapshot.ReadChunks(vfs.Default, directory, files, func(chunk *logpb.SnapshotChunk) error {
+			if err := limiter.WaitN(stream.Context(), len(chunk.Data)); err != nil {
+				return err
+			}
+			return stream.Send(&pb.BackupPart{Data: chunk.Data, Checksum: chunk.Checksum})
+		})
+	})
+}

@@ -1,0 +1,88 @@
+// Package backup copies the cells of a running cluster to a directory, and creates a
+// cluster from such a copy.
+//
+// A backup is manifest.json and, for each cell N, the files of a ledger's snapshot in
+// cell-N. It appears under its name only once it is complete and durable. It holds
+// results, effects and the hashes of tokens, but no certificate or private key.
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	manifestFileName = "manifest.json"
+	formatVersion    = 1
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	Version   int        `json:"version"`
+	ClusterID string     `json:"cluster_id"`
+	Cells     []CellCopy `json:"cells"`
+}
+
+// CellCopy describes the copy of one cell.
+type CellCopy struct {
+	// The copy covers every answer that the cell gave before StartedAt.
+	StartedAt time.Time `json:"started_at"`
+	Member    string    `json:"member"`
+	Index     uint64    `json:"index"`
+	Files     []File    `json:"files"`
+}
+
+// File is one file of a cell.
+type File struct {
+	Name      string `json:"name"`
+	SizeBytes int64  `json:"size_bytes"`
+	CRC32C    uint32 `json:"crc32c"`
+}
+
+// CountBytes returns the size of the copy.
+func (c CellCopy) CountBytes() (sizeBytes int64) {
+	for _, file := range c.Files {
+		sizeBytes += file.SizeBytes
+	}
+	return sizeBytes
+}
+
+func getCellDirectory(directory string, cell int) string {
+	return filepath.Join(directory, fmt.Sprintf("cell-%d", cell))
+}
+
+func readManifest(directory string) (manifest Manifest, err error) {
+	path := filepath.Join(directory, manifestFileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return manifest, fmt.Errorf("expected a directory from `vireo backup`: %w", err)
+	}
+	if err = json.Unmarshal(content, &manifest); err == nil {
+		err = manifest.validate()
+	}
+	if err != nil {
+		return manifest, fmt.Errorf("%s: %w", path, err)
+	}
+	return manifest, nil
+}
+
+func (m Manifest) validate() error {
+	if m.Version != formatVersion {
+		return fmt.Errorf("version is %d, and this build supports %d", m.Version, formatVersion)
+	}
+	if m.ClusterID == "" || len(m.Cells) == 0 {
+		return errors.New("cluster_id and cells are required")
+	}
+	for _, cell := range m.Cells {
+		for _, file := range cell.Files {
+			if !filepath.IsLocal(file.Name) || filepath.Base(file.Name) != file.Name {
+				return fmt.Errorf("%q is not the name of a file", file.Name)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/storage/raftlog/logpb"
+	"example.com/vireo/internal/storage/raftlog/snapshot"
+)
+
+// TakeOptions configures Take.
+type TakeOptions struct {
+	// Directory must be absent or empty.
+	Directory         string
+	CellCount         int
+	MaxBytesPerSecond int64
+	// OnCell is called when a cell has been copied.
+	OnCell func(cell int, copied CellCopy)
+}
+
+// Take copies one cell after another. Cells share no keys, so their copies need not be of one moment.
+func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) error {
+	return provision.CreateDirectory(provision.Layout(options.Directory), func(layout provision.Layout) error {
+		staging := string(layout)
+		manifest := Manifest{Version: formatVersion}
+		for cell := range options.CellCount {
+			request := &pb.ReadBackupRequest{Cell: uint32(cell), MaxBytesPerSecond: options.MaxBytesPerSecond}
+			copied, clusterID, err := copyCell(ctx, client, request, getCellDirectory(staging, cell))
+			if err != nil {
+				return fmt.Errorf("copy cell %d: %s", cell, status.Convert(err).Message())
+			}
+			if cell > 0 && clusterID != manifest.ClusterID {
+				return fmt.Errorf("cell %d belongs to cluster %q, and cell 0 to %q", cell, clusterID, manifest.ClusterID)
+			}
+			manifest.ClusterID, manifest.Cells = clusterID, append(manifest.Cells, copied)
+			options.OnCell(cell, copied)
+		}
+		content, err := json.MarshalIndent(manifest, "", "  ")
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(staging, manifestFileName), append(content, '\n'), 0o600)
+	})
+}
+
+func copyCell(ctx context.Context, client pb.BackupsClient, request *pb.ReadBackupRequest, directory string) (copied CellCopy, clusterID string, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	copied.StartedAt = time.Now().UTC()
+	stream, err := client.ReadBackup(ctx, request)
+	if err != nil {
+		return copied, "", err
+	}
+	first, err := stream.Recv()
+	if err != nil {
+		return copied, "", err
+	}
+	header := first.GetHeader()
+	copied.Member, copied.Index = header.GetMember(), header.GetIndex()
+	var files []*logpb.SnapshotFile
+	for _, file := range header.GetFiles() {
+		files = append(files, &logpb.SnapshotFile{Path: file.Name, SizeBytes: file.SizeBytes})
+		copied.Files = append(copied.Files, File{Name: file.Name, SizeBytes: file.SizeBytes})
+	}
+	// WriteChunks verifies each checksum. A file's last one is that of the whole file.
+	fileIndex, receivedBytes := 0, int64(0)
+	err = snapshot.WriteChunks(vfs.Default, directory, files, func() (*logpb.SnapshotChunk, error) {
+		part, err := stream.Recv()
+		if err != nil {
+			return nil, err
+		}
+		for ; receivedBytes == files[fileIndex].SizeBytes; fileIndex++ {
+			receivedBytes = 0
+		}
+		copied.Files[fileIndex].CRC32C, receivedBytes = part.Checksum, receivedBytes+int64(len(part.Data))
+		return &logpb.SnapshotChunk{Data: part.Data, Checksum: part.Checksum}, nil
+	})
+	if err != nil {
+		return copied, "", err
+	}
+	// The stream ends once the log node has removed its snapshot.
+	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
+		return copied, "", errors.Join(errors.New("the stream did not end after the last file"), err)
+	}
+	return copied, header.GetClusterId(), nil
+}
