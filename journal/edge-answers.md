@@ -18,6 +18,14 @@ instead of accepted. The same run went from 16 violations to none. A goroutine c
 then waits behind thousands, so the connection repeats the verdict in `Write` and swaps the field for one of the same length.
 Closing the connection instead would have been simpler, but is a 502 behind a proxy.
 
+Refusals in that burst are still slow: 26 to 170 ms at p99, against 5 to 125 ms before, in single runs at load averages of 51 and 4. A new connection
+with one request costs the gateway about 130 µs in a flat profile, 40% of it in system calls, so 2,000 of them take 43 ms on its six threads.
+
+| tried, 2,000 connections to one gateway | p99 |
+| --- | --- |
+| Growing the descriptor table at the start, since each doubling waits for RCU | The first burst fell from 112 and 106 ms to 68 and 59 ms. Kept |
+| Six threads from the start, or sixteen | No difference above the noise. The wait for more threads was a wrong guess |
+
 ## A gateway's clock
 
 The leader kept the least offset between a link's timestamps and their arrival, and forgot it at 0.02%: 40 minutes for half a second.
@@ -53,4 +61,4 @@ client replaces its streams in time. Always doing so would split the gateway's r
 ## The PostgreSQL sink
 
 A fixed smaller page only moves the threshold. The sink learns a row limit for 5 s transactions, from one row upward by a factor of four, and
-starts again after any failure. A target of 1 s would have collapsed to one row behind a slow synchronous replica. PgBouncer needed only unnamed statements.
+starts again after any failure. A target of 1 s would have collapsed to one row behind a slow synchronous replica. The reported case, 14,000 effects and a 5 ms trigger, now takes 20 transactions and 77 s. PgBouncer needed only unnamed statements.

@@ -1,1 +1,27 @@
 # Choosing a gateway
+
+The Go client rotated over its gateways and avoided one only after 80 ms of silence. A gateway that is stopped for half of every 20 ms is never
+that silent, and so got half of all calls and put 10 ms on their refusals.
+
+| signal | verdict |
+| --- | --- |
+| The time to a call's first reply | Free, but a gateway that refuses everything looks fastest, and an avoided one gives no samples |
+| The existing ping, every 40 ms | A multiple of the 20 ms period, so it can hit the running half every time |
+| Its median, which the client already kept | Blind to a delay of half of the samples |
+| The mean of pings at random intervals of 10 ms on average, only while calls are made | Chosen. The gateway now echoes the oldest waiting ping instead of the newest |
+
+Sending everything to the fastest gateway was rejected without a trial: all clients would move together, and a gateway's credit follows
+its demand with a delay. Each gateway has a weight, which falls to 0 in 0.3 s and returns in 2 s, with a band between the two thresholds.
+
+`demo` with its first stream at 6,000 requests/s on 40 replicas, so that 60% are refused; one of two gateways throttled by 0.5 for 13 of 15 s.
+The builds differ only in whether the weights are used, and ran in turn on a shared 32-core machine at load averages of 39 to 62. Seeds 11, 12 and 13:
+
+| client | refusals at p99, ms | at p99.9, ms |
+| --- | --- | --- |
+| rotation, throttled | 12.2, 11.5, 11.6 | 16.1, 17.9, 15.6 |
+| weights, throttled | 5.6, 6.9, 6.7 | 10.1, 12.2, 12.2 |
+| weights, no fault | 5.9, 7.3, 5.4 | 9.1, 11.3, 8.3 |
+
+The throttled gateway no longer shows at p99. The target of 10 ms at p99.9 was missed, on a machine that barely met it without the fault.
+What is left probably comes from the half second before the weight has fallen. Two earlier pairs, at load averages of 76 to 181, gave 19.2 and 29.7 ms
+against 15.7 and 10.5 ms. Late results did not improve measurably: 1,395 to 1,993 against 1,597 to 2,931, and 1,267 to 2,226 without the fault.
