@@ -72,10 +72,10 @@ func TestFleetOfACutTraceHoldsTheWholeTrace(t *testing.T) {
 
 func TestLowerBoundIsNotAboveTheFleet(t *testing.T) {
 	for name, w := range map[string]*workload.Workload{
-		"sizes that are not log-normal":   readPeriods(t, 2*time.Second, period{"a", 0, 10, 400, 100}, period{"a", 0.01, 10, 100, 0}),
+		"sizes that are not log-normal":   readPeriods(t, 8*time.Second, period{"a", 0, 10, 450, 100}, period{"a", 0.01, 10, 50, 0}, period{"a", 5, 1, 1, 3000}),
 		"trace shorter than its deadline": readPeriods(t, 20*time.Second, period{"a", 0, 1, 200, 100}),
 	} {
-		t.Run(name, func(t *testing.T) { requirePlanHolds(t, w, 1e6) })
+		t.Run(name, func(t *testing.T) { require.LessOrEqual(t, requirePlanHolds(t, w, 1e6).Replicas, 6) })
 	}
 	t.Run("workload shorter than its deadline", func(t *testing.T) {
 		w := readPeriods(t, 20*time.Second, period{"a", 0, 1, 200, 100})

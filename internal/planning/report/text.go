@@ -89,6 +89,14 @@ func formatKnownCount(count int) string {
 	return strconv.Itoa(count)
 }
 
+// formatError formats a quantile of a histogram whose last bucket starts at 100% and has no upper limit.
+func formatError(share float64) string {
+	if share > 1 {
+		return ">100%"
+	}
+	return fmt.Sprintf("%.0f%%", 100*share)
+}
+
 func (r *Report) listStageRows() [][]string {
 	rows := [][]string{{"stage", "replicas", "utilization", "mean batch", "queue ms", "run ms", "error p50", "error p99"}}
 	for i, stage := range r.Stages {
@@ -96,8 +104,8 @@ func (r *Report) listStageRows() [][]string {
 			rows = append(rows, formatRow(stage.Name, "%s|?|?|?|?|?|?", formatKnownCount(r.ReplicasPerStage[i])))
 			continue
 		}
-		rows = append(rows, formatRow(stage.Name, "%d|%.1f%%|%.1f|%.1f|%.1f|%.0f%%|%.0f%%", r.ReplicasPerStage[i], 100*stage.Utilization,
-			stage.MeanBatch, stage.MeanQueueMs, stage.MeanRunMs, 100*stage.PredictionError.P50, 100*stage.PredictionError.P99))
+		rows = append(rows, formatRow(stage.Name, "%d|%.1f%%|%.1f|%.1f|%.1f|%s|%s", r.ReplicasPerStage[i], 100*stage.Utilization,
+			stage.MeanBatch, stage.MeanQueueMs, stage.MeanRunMs, formatError(stage.PredictionError.P50), formatError(stage.PredictionError.P99)))
 	}
 	return rows
 }

@@ -11,10 +11,9 @@ import (
 func addFaults(result *report.Report, w *workload.Workload) {
 	var faults []report.Fault
 	for _, fault := range w.Faults {
-		switch {
-		case fault.AtSeconds >= w.DurationSeconds:
+		if fault.AtSeconds >= w.DurationSeconds {
 			result.Warnings = append(result.Warnings, fmt.Sprintf("The run ended before the fault %q of %s at %g s.", fault.Kind, fault.Target, fault.AtSeconds))
-		default:
+		} else {
 			faults = append(faults, report.Fault{Seconds: fault.AtSeconds, ForSeconds: fault.ForSeconds, Kind: fault.Kind, Target: fault.Target})
 		}
 	}

@@ -1,0 +1,62 @@
+# Planning from a trace
+
+**Problem.** `vireo plan --trace` gave wrong fleets without a message, gave up on a bursty trace, and did not check its fleet on
+most of the trace. All figures are simulated, on a shared 32-core machine; CPU times were taken while it was overloaded.
+
+## Untidy input
+
+One stage, 2,400 requests in two minutes, and the same requests spelled in other ways:
+
+| the trace | replicas at 16da6b6 | now |
+| --- | --- | --- |
+| clean | 6 | 6 |
+| `application/pdf`, `.pdf` | 2 | 6 |
+| times of day across midnight | 13 | 6 |
+| one row from a week earlier | 15 | 6, and a warning with its line |
+| `1.80032E+09` | 11 | an error |
+| whole minutes | 10 | an error, unless `--time-resolution` is given |
+| Latin-1 names | 6, with two streams merged | an error |
+
+- **Types.** An error for every unknown type would be safest, but a profile need not list a type whose factor is 1, and
+  `vireo profile` did not list its most frequent type. It does now. An unknown type is a warning, and an error only if no type matches.
+- **Midnight.** Putting each row on the day nearest to the row before handles several days, but shuffled rows then drift over
+  many days and give a fleet that is too small. So only a gap of over 12 h counts as midnight, and an order that suggests more days is an error.
+- **A stray row** diluted the mean rate, which is also the reserved rate. Shortening idle periods alone would have left the result
+  dependent on the row, so such rows are left out too.
+- **Generated variants** of three traces and a profile (218 files) found one more silent error: with decimal points in the time column,
+  a deadline of `2.000` ms was read as 2 ms. A decimal mark now needs evidence in its own column.
+
+The lower bound exceeded the answer for two reasons. Mean costs came from a log-normal fit, which a few empty files and one large one
+inflate (a bound of 24 for a fleet of 4). And a trace that is shorter than its deadline can be worked off after its end (19 for 4). The bound now uses the requests themselves and
+adds the deadline; for other workloads the search does not go below it.
+
+## Bursts
+
+The search stopped at eight times an estimate from the mean rate: 24 replicas for the `code` stream of the Azure LLM trace of 2023, whose peak
+is 26 times its mean. The estimate now uses the highest load, with each request's work spread over half its deadline.
+
+| search, on both streams of that trace with `--admit-all` | `deadline` | `tiers` | `silo` |
+| --- | --- | --- | --- |
+| the ten minutes around the highest load | 20 | 21 | 24 |
+| the whole hour, with a margin of 1% on costs | 15 | 19 | 21 |
+| the whole hour, with the margin below | 16 | | |
+
+Ten minutes allow a sixth of the misses of the hour, so they overstate the fleet by a quarter. A trace of up to an hour is therefore searched
+whole, although that costs several times as much: the simulator's timers take 5 ms of CPU per simulated second, even when it is idle.
+A longer trace is searched around its peak, and only checked whole.
+
+I considered, and did not build, searching the hardest windows while crediting the omitted requests as on time. For even traffic the
+credit would excuse any number of misses, and capping it makes the baselines wrong in an unknown direction.
+
+**A wrong guess.** Three seeds seemed enough for a trace, whose arrivals are fixed. The fleet of 15 then failed on 3 of 12 other seeds (98.86% at
+worst), and 16 held on all 12. The mean speed of four replicas varies by more than the fixed margin of 1%. The margin is now two standard
+errors of that mean, which leaves large fleets as they were.
+
+Cutting a `rate_series` averaged each step with its neighbour, and so could halve a burst. The cut now has 16 steps for each of the original.
+
+## Tuning by default
+
+Tuning tried every parameter set at every failing size. It now bisects with the first set, and tries each other set once, just below the
+best size so far. The search uses one seed, and then adds replicas until all hold. Two faults of the tuning showed on
+[recorded costs](real-costs.md#a-recorded-workload): the limits of `tiers` put all deadlines of seconds into one tier, and no parameter set of `slack`
+suited a stage without setup time (151 replicas, where a set found by hand held at 120).
