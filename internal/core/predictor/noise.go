@@ -40,6 +40,11 @@ const (
 	replicaPriorVariance = 0.005
 	minReplicaGain       = 0.04
 	maxLogSlowdown       = 7
+	// A run of outliers means a change of speed once its probability by chance is below maxChanceProbability.
+	maxChanceProbability = 1e-6
+	// minOutlierShare makes that run two batches long where outliers are rare.
+	minOutlierShare  = 0.0009
+	outlierShareGain = 0.002
 )
 
 // Replica is the speed of one worker relative to its profile. The zero value
@@ -47,8 +52,9 @@ const (
 type Replica struct {
 	logSlowdown  float64
 	observations int
-	// lastOutlier is the previous residual if it was an outlier, otherwise 0.
-	lastOutlier float64
+	// smallestOutlier is the least residual of the current run of outliers on one side,
+	// or 0, and runProbability the probability of that run by chance.
+	smallestOutlier, runProbability float64
 }
 
 // Slowdown returns the replica's run time divided by the profile's.
@@ -56,21 +62,24 @@ func (r *Replica) Slowdown() float64 { return exponential(r.logSlowdown) }
 
 func (r *Replica) variance() float64 { return replicaPriorVariance / float64(1+r.observations) }
 
-// observe treats one outlier as a stall, and two in a row on the same side as
-// a change of the replica's speed.
-func (r *Replica) observe(residual, limit float64) {
-	isOutlier := math.Abs(residual) > limit
-	if isOutlier && residual*r.lastOutlier > 0 {
-		r.logSlowdown += math.Copysign(min(math.Abs(residual), math.Abs(r.lastOutlier)), residual)
-		r.observations, isOutlier = 0, false
+// observe treats an outlier as a stall, and an improbable run of them as a change of
+// the replica's speed. outlierShare is the share of the stage's batches that are outliers.
+func (r *Replica) observe(residual, limit, outlierShare float64) {
+	switch {
+	case math.Abs(residual) <= limit:
+		r.smallestOutlier, r.runProbability = 0, 1
+	case residual*r.smallestOutlier <= 0:
+		r.smallestOutlier, r.runProbability = residual, max(outlierShare, minOutlierShare)
+	default:
+		r.smallestOutlier = math.Copysign(min(math.Abs(residual), math.Abs(r.smallestOutlier)), residual)
+		r.runProbability *= max(outlierShare, minOutlierShare)
+	}
+	if r.runProbability < maxChanceProbability {
+		r.logSlowdown += r.smallestOutlier
+		r.observations, r.smallestOutlier = 0, 0
 	} else {
-		gain := max(minReplicaGain, 1/float64(r.observations+3))
-		r.logSlowdown += gain * clamp(residual, -limit, limit)
+		r.logSlowdown += max(minReplicaGain, 1/float64(r.observations+3)) * clamp(residual, -limit, limit)
 		r.observations++
 	}
 	r.logSlowdown = clamp(r.logSlowdown, -maxLogSlowdown, maxLogSlowdown)
-	r.lastOutlier = 0
-	if isOutlier {
-		r.lastOutlier = residual
-	}
 }

@@ -1,6 +1,7 @@
 package predictor
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -293,4 +294,58 @@ func TestVersion1EncodingStillOpens(t *testing.T) {
 	}
 	costs := model.SumRouteCosts([]*StageSnapshot{snapshot.Stage(0), snapshot.Stage(1)})
 	require.InEpsilon(t, 9*time.Millisecond, costs.ItemCost(model.DescribeDocument(100<<10, "scan")), 0.05)
+}
+
+// A new stage runs single requests first, which cannot tell its setup from its item
+// cost, and the shortest of them end first.
+func TestNoisyColdStartFindsTheSplitBetweenSetupAndItems(t *testing.T) {
+	type batch struct {
+		documents     []Document
+		meanMs, runMs float64
+	}
+	badCount := 0
+	for seed := range uint64(300) {
+		random, model := rand.New(rand.NewPCG(seed, 3)), NewModel()
+		profile, replica := model.ProfileOf(""), &Replica{}
+		setupMs, itemSigma := 100*math.Exp(5*random.Float64()-2), 0.1+0.6*random.Float64()
+		workerCount := 4 << random.IntN(6)
+		batches := make([]batch, 400+4*workerCount)
+		for index := range batches {
+			drawn := batch{meanMs: setupMs, runMs: setupMs}
+			for range 1 + random.IntN(min(1+index/workerCount, 12)) {
+				size := math.Exp(random.NormFloat64())
+				drawn.documents = append(drawn.documents, model.DescribeDocument(int64(1e5*size), []string{"pdf", "scan"}[random.IntN(2)]))
+				drawn.meanMs += 50 + 50*size
+				drawn.runMs += (50 + 50*size) * math.Exp(itemSigma*random.NormFloat64()-itemSigma*itemSigma/2)
+			}
+			batches[index] = drawn
+		}
+		slices.SortFunc(batches[:workerCount], func(a, b batch) int { return cmp.Compare(a.runMs, b.runMs) })
+		var errorSum float64
+		for index, next := range batches {
+			if index >= len(batches)-100 {
+				errorSum += math.Abs(profile.PredictBatch(next.documents, replica).Mean.Seconds()*1000/next.meanMs - 1)
+			}
+			profile.Observe(next.documents, replica, time.Duration(next.runMs*float64(time.Millisecond)))
+			profile.Recenter([]*Replica{replica})
+		}
+		if errorSum/100 > 0.12 {
+			badCount++
+		}
+	}
+	require.Zero(t, badCount, "cold starts of 300 whose mean error stayed above 12%")
+}
+
+func TestFrequentStallsDoNotMakeAReplicaSlow(t *testing.T) {
+	random, model := rand.New(rand.NewPCG(1, 2)), NewModel()
+	profile, replicas, documents := model.ProfileOf(""), make([]Replica, 8), make([]Document, 4)
+	for index := range 40_000 {
+		replica, runTime := &replicas[index%len(replicas)], time.Duration(float64(20*time.Millisecond)*(1+0.05*random.NormFloat64()))
+		if random.IntN(10) == 0 {
+			runTime += 60 * time.Millisecond
+		}
+		if profile.Observe(documents, replica, runTime); index > 1000 {
+			require.Less(t, replica.Slowdown(), 1.75, "after %d batches", index)
+		}
+	}
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// warmObservations is the number of batches after which a profile is trusted.
 	warmObservations = 32
+	// A cold profile is fitted again whenever its observations have doubled, up to lastRefitAt.
+	lastRefitAt = 1024
 	// outlierDeviations limits the influence of one batch, such as a stalled one.
 	outlierDeviations = 3
 	// shiftObservations consecutive outliers on one side mean that the costs
@@ -36,7 +38,17 @@ type Profile struct {
 	observations uint64
 	// outlierRun counts consecutive outliers; it is negative for fast ones.
 	outlierRun int
-	scratch    evaluation
+	// samples holds the batches since the last refit, while refitAt is at most lastRefitAt.
+	samples []sample
+	refitAt uint64
+	// outlierShare is the recent share of outliers among the batches that did not follow one on their replica.
+	outlierShare float64
+	scratch      evaluation
+}
+
+type sample struct {
+	documents []Document
+	runTime   time.Duration
 }
 
 // Prediction is the distribution of one batch's run time.
@@ -51,6 +63,7 @@ func newProfile(start curve, observations uint64) *Profile {
 	if profile.IsWarm() {
 		profile.covariance.blendWithPrior(restoredPriorShare)
 	} else {
+		profile.refitAt = 2 * warmObservations
 		profile.covariance.blendWithPrior(1)
 		profile.covariance.addScaleVariance(scaleVariance)
 	}
@@ -97,6 +110,31 @@ func (p *Profile) PredictBatch(documents []Document, replica *Replica) Predictio
 
 // Observe learns from the run time of documents, at least one, on a replica.
 func (p *Profile) Observe(documents []Document, replica *Replica, runTime time.Duration) {
+	p.updateFilter(documents, replica, runTime)
+	if p.refitAt == 0 || p.refitAt > lastRefitAt {
+		return
+	}
+	if 2*p.observations > p.refitAt {
+		p.samples = append(p.samples, sample{slices.Clone(documents), runTime})
+	}
+	if p.observations == p.refitAt {
+		p.refit()
+	}
+}
+
+// refit replaces the fit by one of the later half of the batches, newest first. The first
+// batches of a stage mislead the filter for good: they have one item each, so they do
+// not tell setup from item cost, and the shortest of them end first.
+func (p *Profile) refit() {
+	fitted := newProfile(newPriorCurve(), 0)
+	for _, batch := range slices.Backward(p.samples) {
+		fitted.updateFilter(batch.documents, &Replica{}, batch.runTime)
+	}
+	p.curve, p.covariance, p.noise = fitted.curve, fitted.covariance, fitted.noise
+	p.samples, p.refitAt = nil, 2*p.refitAt
+}
+
+func (p *Profile) updateFilter(documents []Document, replica *Replica, runTime time.Duration) {
 	batch := &p.scratch
 	p.curve.evaluate(documents, batch)
 	noiseVariance := p.noise.variance(batch.concentration)
@@ -121,7 +159,8 @@ func (p *Profile) Observe(documents []Document, replica *Replica, runTime time.D
 	p.observations++
 	if p.IsWarm() {
 		p.noise.observe(clipped, batch.concentration, p.observations-warmObservations)
-		replica.observe(residual, limit)
+		p.observeOutlierShare(replica, math.Abs(residual) > limit)
+		replica.observe(residual, limit, p.outlierShare)
 	}
 	p.detectShift(residual, limit)
 	if p.observations%forgetInterval == 0 {
@@ -149,6 +188,16 @@ func (p *Profile) Recenter(replicas []*Replica) {
 		}
 	}
 	p.curve.applyStep(&step)
+}
+
+func (p *Profile) observeOutlierShare(replica *Replica, isOutlier bool) {
+	if replica.smallestOutlier != 0 {
+		return
+	}
+	gain := max(outlierShareGain, 1/float64(p.observations))
+	if p.outlierShare *= 1 - gain; isOutlier {
+		p.outlierShare += gain
+	}
 }
 
 func (p *Profile) detectShift(residual, limit float64) {

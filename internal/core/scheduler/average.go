@@ -14,9 +14,9 @@ const (
 	minAverageWeight = 64
 	// A delay counts as at most delayOutlierFactor times the mean, or a millisecond.
 	delayOutlierFactor = 8
-	// A movingQuantile changes by at most minQuantileStep per sample once it has
-	// settled, which takes settlingSamples/minQuantileStep samples.
-	minQuantileStep, settlingSamples = 0.01, 4
+	// A movingMedian changes by at most minMedianStep per sample once it has
+	// settled, which takes settlingSamples/minMedianStep samples.
+	minMedianStep, settlingSamples = 0.01, 4
 )
 
 // movingAverage forgets by time, not by count: requests that share a batch or a
@@ -61,36 +61,36 @@ func (a *movingAverage) deviation() time.Duration {
 	return time.Duration(math.Sqrt(max(a.squareSum/max(a.weight, 1)-mean*mean, 0)))
 }
 
-// movingQuantile follows a quantile of a delay by stochastic approximation. Only
+// movingMedian follows the median of a delay by stochastic approximation. Only
 // the side of a sample counts, so the length of a pause has no effect on it. The
 // zero value is empty and reads 0.
-type movingQuantile struct {
+type movingMedian struct {
 	estimate    float64
 	sampleCount int
 }
 
-// newMovingQuantile continues from the value of another one.
-func newMovingQuantile(value time.Duration) movingQuantile {
+// newMovingMedian continues from the value of another one.
+func newMovingMedian(value time.Duration) movingMedian {
 	if value == 0 {
-		return movingQuantile{}
+		return movingMedian{}
 	}
-	return movingQuantile{float64(value), minAverageWeight}
+	return movingMedian{float64(value), minAverageWeight}
 }
 
-func (q *movingQuantile) add(sample time.Duration, share float64) {
-	step := max(settlingSamples/float64(q.sampleCount+settlingSamples), minQuantileStep)
+func (q *movingMedian) add(sample time.Duration) {
+	step := max(settlingSamples/float64(q.sampleCount+settlingSamples), minMedianStep)
 	switch value := float64(max(sample, time.Microsecond)); {
 	case q.sampleCount == 0:
 		q.estimate = value
 	case value > q.estimate:
-		q.estimate = min(q.estimate*(1+step*share), value)
+		q.estimate = min(q.estimate*(1+step/2), value)
 	default:
-		q.estimate = max(q.estimate/(1+step*(1-share)), value)
+		q.estimate = max(q.estimate/(1+step/2), value)
 	}
 	q.sampleCount++
 }
 
-func (q *movingQuantile) value() time.Duration { return time.Duration(q.estimate) }
+func (q *movingMedian) value() time.Duration { return time.Duration(q.estimate) }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)

@@ -6,18 +6,18 @@ import (
 	"time"
 )
 
-func TestMovingQuantileSettlesAndIgnoresTheLengthOfAPause(t *testing.T) {
+func TestMovingMedianSettlesAndIgnoresTheLengthOfAPause(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var quantile movingQuantile
+	var median movingMedian
 	addSamples := func(count int, longest time.Duration) time.Duration {
 		for range count {
-			quantile.add(scaleDuration(longest, random.Float64()), 0.8)
+			median.add(scaleDuration(longest, random.Float64()))
 		}
-		return quantile.value()
+		return median.value()
 	}
-	quantile.add(50*ms, 0.8)
-	if settled := addSamples(2000, ms); (settled - 800*time.Microsecond).Abs() > ms/10 {
-		t.Errorf("the estimate is %v, expected about 800µs", settled)
+	median.add(50 * ms)
+	if settled := addSamples(2000, ms); (settled - 500*time.Microsecond).Abs() > ms/10 {
+		t.Errorf("the estimate is %v, expected about 500µs", settled)
 	}
 	if afterPause := addSamples(100, time.Minute); afterPause > 2*ms {
 		t.Errorf("the estimate is %v after 100 paused samples, expected at most 2ms", afterPause)

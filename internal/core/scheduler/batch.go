@@ -31,7 +31,9 @@ type Batch struct {
 	// isReleased means that the batch no longer counts as a live attempt.
 	isReleased bool
 	isRevoked  bool
-	kind       batchKind
+	// isPredicted means that Predicted comes from a warm profile.
+	isPredicted bool
+	kind        batchKind
 }
 
 // batchKind names the queue that a batch came from.

@@ -16,7 +16,6 @@ import (
 //   - deadline_load.go prices the time of each stage's workers in missed deadlines.
 //   - deadline_limit.go bounds that price while a surge makes the tightest class late.
 //   - deadline_budget.go and deadline_plan.go divide slack at the least expected cost.
-//   - deadline_margin.go corrects the result for a class that still misses too often.
 //   - deadline_queue.go and deadline_candidate.go group requests with similar slack.
 //   - deadline_late.go moves requests that would only delay others out of the way.
 type deadlinePolicy struct {
@@ -43,8 +42,6 @@ type Tuning struct {
 	limitGain float64
 	// drainGain scales the least item time of a batch while urgent requests queue.
 	drainGain float64
-	// marginGain is the change of a margin per second at twice the target miss rate.
-	marginGain float64
 	// reservedWorkers scales the number of workers that run only short batches.
 	reservedWorkers float64
 }
@@ -59,12 +56,12 @@ func newDeadlinePolicy(parameters PolicyParameters) *deadlinePolicy {
 		priceGain:       parameters.Take("price_gain", 10),
 		limitGain:       parameters.Take("limit_gain", 1),
 		drainGain:       parameters.Take("drain_gain", 1),
-		marginGain:      parameters.Take("margin_gain", 0.012),
 		reservedWorkers: parameters.Take("reserved_workers", 1),
 	}
 	// A stored chain may name the parameters of mechanisms that no longer exist.
-	parameters.Take("spare_margin", 0)
-	parameters.Take("pressure_gain", 0)
+	for _, name := range []string{"spare_margin", "pressure_gain", "margin_gain"} {
+		delete(parameters, name)
+	}
 	return p
 }
 

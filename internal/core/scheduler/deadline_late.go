@@ -90,10 +90,22 @@ func (l *lateQueue) push(request *Request) {
 	l.work += request.cost
 }
 
-// demoteInfeasible removes the requests that would be late even if they started
-// at startAt and ran alone. They would force small batches for no gain.
-func (q *deadlineQueue) demoteInfeasible(startAt time.Duration) {
-	q.demote(startAt, func(_ windowEntry, request *Request) bool { return request.infeasibleAt < startAt })
+// demoteInfeasible removes the requests that would be late even if they started at startAt
+// and ran alone. In a backlog of more than one batch, it also removes those that waiting
+// has left without their keptItemTime. Either would delay the requests behind them for no gain.
+func (q *deadlineQueue) demoteInfeasible(now, startAt time.Duration) {
+	limit := startAt + maxKeptItemTimeShare*q.plan.setup
+	batchTime := min(q.plan.UrgentRunTime, time.Duration(q.pool.stage.maxBatch)*q.pool.stage.meanItemCost.value())
+	hasBacklog := q.waiting.sumWindowCostBefore(limit) > batchTime
+	if !hasBacklog {
+		limit = startAt
+	}
+	q.demote(limit, func(_ windowEntry, request *Request) bool {
+		if hasBacklog && now-request.enqueuedAt > request.keptItemTime {
+			return request.infeasibleAt < startAt+request.keptItemTime
+		}
+		return request.infeasibleAt < startAt
+	})
 }
 
 // shedOverload moves requests that waited for most of their slack to the late queue. Under a lasting
@@ -113,10 +125,7 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 		q.late.noOverloadAt = now
 	}
 	if now-q.late.noOverloadAt < shedDelay {
-		if !q.pool.stage.isChainOverloaded(now) {
-			return
-		}
-		excess = 0 // behind an overloaded stage, shed only what cannot afford its batch
+		return
 	}
 	q.demote(limit, func(entry windowEntry, request *Request) bool {
 		wait := request.History.EarlierWait + now - request.enqueuedAt

@@ -25,9 +25,6 @@ const (
 	// chainWeight is the part of a price that follows the whole chain. The first
 	// stage holds the backlog of a burst, and hides it from the others.
 	chainWeight = 0.5
-	// maxBatchRate, per second, saturates a stage's dispatcher. Near it smaller
-	// batches are not free, however many workers are idle.
-	maxBatchRate = 5000
 
 	// Admission keeps a backlog too short to raise the price as far as heavy-tailed
 	// delays require. So for shortageHoldTime after a refusal, the price also rises
@@ -35,12 +32,8 @@ const (
 	shortageHoldTime                 = 5 * time.Second
 	normalTailRisk, tailRiskExponent = 0.02, 1.5
 
-	// Margins rise freely below a logPrice of -headroomRange.
-	headroomRange = 0.5
 	// A wait of less than backlogBatches urgent batches is no sign of a backlog.
 	backlogBatches = 4
-	// overloadHoldTime is how long such a sign counts.
-	overloadHoldTime = time.Second
 )
 
 // stageLoad compares a stage's demand with its workers, and prices their time.
@@ -64,7 +57,7 @@ func (p *Planner) updatePrices(now, elapsed time.Duration) {
 	tailPenalty := shortage * tailRiskExponent * math.Log(max(p.tailRisk/normalTailRisk, 1))
 	for _, stage := range p.stages {
 		pressure := chainWeight*(busiest+chainBacklog) + (1-chainWeight)*(stage.utilization+stage.backlog)
-		stage.adjustPrice(elapsed, p.tuning.priceGain*(max(pressure, min(stage.measured.BatchRate/maxBatchRate, 1))-1)+tailPenalty)
+		stage.adjustPrice(elapsed, p.tuning.priceGain*(pressure-1)+tailPenalty)
 		stage.logPrice = min(stage.logPrice, p.limit.computeLogPrice())
 	}
 }
@@ -95,20 +88,6 @@ func (s *Stage) observeWait(now time.Duration, anchor *Request, latestStart time
 	if wait > backlogBatches*s.plan.UrgentRunTime && wait+anchor.History.EarlierWait > anchor.History.TotalTime/2 {
 		s.overloadedAt = now
 	}
-}
-
-// computeHeadroom returns 1 if the fleet could afford smaller batches, -1 if it
-// needs larger ones, and values in between near saturation.
-func (p *Planner) computeHeadroom() float64 {
-	highest := math.Inf(-1)
-	for _, stage := range p.stages {
-		highest = max(highest, stage.logPrice)
-	}
-	return clamp(-highest/headroomRange, -1, 1)
-}
-
-func (s *Stage) isChainOverloaded(now time.Duration) bool {
-	return now-max(s.overloadedAt, s.plan.overloadedAt) < overloadHoldTime
 }
 
 func smooth(mean, sample float64, elapsed, timeConstant time.Duration) float64 {

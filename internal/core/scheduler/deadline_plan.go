@@ -10,9 +10,12 @@ const (
 	BatchOverhead = 100 * time.Microsecond
 	// minRunTime is the shortest batch time that a request can insist on.
 	minRunTime = 20 * BatchOverhead
+	// maxUrgentBatchRate, per second, bounds the tightest class's batches at one stage,
+	// because each batch costs the dispatcher two messages however many workers are idle.
+	maxUrgentBatchRate = 3500
 	// minItemTimeShare times the setup cost is the least item time of any batch
 	// that has requests to fill it with.
-	minItemTimeShare = 0.3
+	minItemTimeShare = 0.1
 	// efficientItemTimeShare times the setup cost is the item time from which a
 	// larger batch saves little.
 	efficientItemTimeShare = 6
@@ -41,9 +44,10 @@ func (p *Planner) planItemTimes() {
 		}
 		setup, latency, itemCost := stage.costs.SetupCost(), stage.measured.MedianLatency, float64(max(stage.measured.MeanItemCost, 1))
 		// One prefetched batch cannot hide a latency that exceeds its run time.
-		stage.budget.MinItemTime = max(scaleDuration(setup, minItemTimeShare), max(minRunTime, latency)-setup)
+		stage.budget.MinItemTime = max(scaleDuration(setup, minItemTimeShare), max(minRunTime, latency)-setup,
+			scaleDuration(time.Second, stage.measured.UrgentDemand/maxUrgentBatchRate)-stage.measured.MeanItemCost/2)
 		problem := budgetProblem{
-			setupCost: stage.getPrice() * float64(setup+estimateBatchOverhead(latency)) / float64(max(requestWork, 1)),
+			setupCost: stage.getPrice() * float64(setup+estimateBatchOverhead(latency, stage.measured.MeanOverrun)) / float64(max(requestWork, 1)),
 			itemCost:  itemCost, minItemTime: float64(stage.budget.MinItemTime), fullItemTime: float64(stage.maxBatch-1) * itemCost,
 		}
 		problem.solve(&laterCost, &stage.itemTimes, &cost)
@@ -69,7 +73,7 @@ func (p *Planner) findUrgentClass() (class uint8, deadline time.Duration) {
 func (p *Planner) planUrgentBatches() {
 	class, slack := p.findUrgentClass()
 	if p.budget.UrgentClass = class; class != noClass {
-		slack -= p.budget.FixedTime + p.budget.computeMargin(class, slack)
+		slack -= p.budget.FixedTime
 	}
 	for _, stage := range p.stages {
 		slack -= stage.measured.MeanItemCost

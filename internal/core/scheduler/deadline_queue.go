@@ -71,7 +71,7 @@ func (q *deadlineQueue) TakeAll() []*Request {
 func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline time.Duration) {
 	stage, plan := q.pool.stage, q.plan
 	aloneTime := plan.setup + request.cost + plan.LaterFixedTime + plan.laterCosts.ItemCost(request.document)
-	latestStart := request.Deadline - aloneTime - plan.chain.computeMargin(request.class, request.History.TotalTime)
+	latestStart := request.Deadline - aloneTime
 	itemTime := plan.allotItemTime(latestStart - now)
 	undelayedItemTime := min(plan.allotItemTime(latestStart-now+request.History.EarlierWait), maxKeptItemTimeShare*plan.setup)
 
@@ -81,6 +81,7 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 	q.missingNeed -= need
 	if request.class == plan.chain.UrgentClass {
 		stage.urgentNeed += need
+		stage.urgentWork += float64(request.cost)
 	}
 	q.waiting.push(latestStart, request, q.windowSize())
 	return now + plan.setup + request.cost + itemTime
@@ -91,7 +92,7 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 		return q.heldUntil
 	}
 	q.heldUntil = 0
-	q.demoteInfeasible(builder.resultBase)
+	q.demoteInfeasible(now, builder.resultBase)
 	q.shedOverload(now)
 	q.candidate.begin(now, q, builder)
 

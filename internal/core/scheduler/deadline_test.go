@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -187,32 +186,8 @@ func TestDesiredReplicasFollowTheLoadAndNotTheFleet(t *testing.T) {
 	expectOnTime(t, sized.requests, 0.99)
 }
 
-func TestAdjustMargin(t *testing.T) {
-	for _, test := range []struct {
-		name         string
-		margin       float64
-		misses       int
-		isOverloaded bool
-		headroom     float64
-		expectedSign float64
-	}{
-		{"misses above the target", 0.1, 50, false, 1, 1},
-		{"misses below the target", 0.1, 0, false, 1, -1},
-		{"overload lowers it despite misses", 0.1, 900, true, 1, -1},
-		{"no headroom", 0.1, 50, false, 0, 0},
-		{"upper limit", maxMargin, 900, false, 1, 0},
-		{"lower limit", 0, 0, false, 1, 0},
-	} {
-		class := deadlineClass{margin: test.margin, outcomes: 1000, misses: test.misses}
-		class.adjustMargin(feedbackInterval, 0.01, test.headroom, test.isOverloaded)
-		if change := class.margin - test.margin; (change == 0) != (test.expectedSign == 0) || math.Signbit(change) != (test.expectedSign < 0) {
-			t.Errorf("%s: the margin changed by %v, expected the sign %v", test.name, change, test.expectedSign)
-		}
-	}
-}
-
 func TestStoredChainWithARetiredParameterStillOpens(t *testing.T) {
-	if _, err := ParsePolicy("deadline:spare_margin=0,pressure_gain=0"); err != nil {
+	if _, err := ParsePolicy("deadline:spare_margin=0,pressure_gain=0,margin_gain=0"); err != nil {
 		t.Error(err)
 	}
 }

@@ -106,8 +106,8 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 	s.lastBatchID++
 	batch := &Batch{
 		ID: s.lastBatchID, Stage: s.index, Worker: worker, Predicted: prediction.Mean,
-		Items:     slices.Grow(s.buffers.take(), len(builder.requests)),
-		deviation: prediction.Deviation, sentAt: now, expectedAt: builder.resultBase + prediction.Mean,
+		Items:       slices.Grow(s.buffers.take(), len(builder.requests)),
+		isPredicted: worker.profile.IsWarm(), deviation: prediction.Deviation, sentAt: now, expectedAt: builder.resultBase + prediction.Mean,
 	}
 	for i, request := range builder.requests {
 		request.attempts++
@@ -162,6 +162,9 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 		}
 		worker.profile.Observe(s.documents, &worker.replica, runTime)
 		s.plan.setup = s.profile().SetupCost()
+		if batch.isPredicted {
+			s.overrun.add(now, runTime-batch.Predicted)
+		}
 		s.observeLatency(now, now-batch.sentAt-waitTime-runTime)
 	}
 	worker.health.observeResult(now, batch)

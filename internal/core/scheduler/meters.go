@@ -71,30 +71,32 @@ type Measurements struct {
 	// MeanDeadline is the mean History.TotalTime, weighted by item cost.
 	MeanDeadline time.Duration
 	// These describe the dispatch latency: the time that a batch and its result spend in transit.
-	MedianLatency, PrefetchLead, MeanLatency, LatencyDeviation time.Duration
+	MedianLatency, MeanLatency, LatencyDeviation time.Duration
+	// MeanOverrun is the mean run time of a batch above its prediction, which leaves out stalls.
+	MeanOverrun time.Duration
 	// EntryDelay is the mean time from the previous stage's predicted result to Enqueue.
 	EntryDelay time.Duration
-	// Demand is the rate of work, in workers, and BatchRate is per second.
-	Demand, BatchRate float64
+	// Demand is the rate of work, in workers.
+	Demand float64
 	// Utilization is the share of time that the workers ran batches.
 	Utilization float64
 
 	// UrgentClass is the tightest deadline class in use that can be on time, or
 	// noClass. The remaining fields describe it; see stageMeters.
-	UrgentClass                     uint8
-	UrgentDeadline, UrgentWait      time.Duration
-	UrgentBatchRate, UrgentVariance float64
-	Delays                          packedCurve
+	UrgentClass                                   uint8
+	UrgentDeadline, UrgentWait                    time.Duration
+	UrgentBatchRate, UrgentDemand, UrgentVariance float64
+	Delays                                        packedCurve
 }
 
 // stageMeters is the state behind a stage's Measurements.
 type stageMeters struct {
-	totals                   stageTotals
-	meanItemCost, entryDelay movingAverage
-	// Dispatch is timed by two quantiles of its latency, because one pause
+	totals                            stageTotals
+	meanItemCost, entryDelay, overrun movingAverage
+	// Dispatch is timed by the median of its latency, because one pause
 	// inflates the mean and the deviation for seconds.
-	dispatchLatency             movingAverage
-	medianLatency, prefetchLead movingQuantile
+	dispatchLatency movingAverage
+	medianLatency   movingMedian
 	// workSum and deadlineWorkSum decay alike, and their ratio is MeanDeadline.
 	workSum, deadlineWorkSum float64
 	classes                  [classCount]classActivity
@@ -105,9 +107,8 @@ type stageMeters struct {
 
 	// The rates were updated at sampledAt, from the counters beside them.
 	firstSampledAt, sampledAt time.Duration
-	demand, batchRate         float64
+	demand                    float64
 	sampledWork               time.Duration
-	sampledBatchID            uint64
 	// utilization covers the interval that ended at busySampledAt.
 	utilization                    float64
 	busySampledAt, sampledBusyTime time.Duration
@@ -115,6 +116,8 @@ type stageMeters struct {
 	// urgentBatchRate, per nanosecond, is the smoothed sum of the needs of the
 	// tightest class. urgentNeed is that sum since sampledAt.
 	urgentBatchRate, urgentNeed float64
+	// urgentDemand, in workers, is the smoothed rate of that class's item work. urgentWork is its sum since sampledAt.
+	urgentDemand, urgentWork float64
 	// urgentVariance is the mean variance of the run time of that class's batches.
 	urgentVariance float64
 	// urgentWait is the queue time of those requests of that class that lead a batch.
@@ -149,13 +152,12 @@ func (s *Stage) measureArrival(now time.Duration, request *Request) {
 	s.totals.Requests++
 	s.totals.PlannedBatches += need
 	s.totals.ItemWork += request.cost
-	s.totals.SetupWork += scaleDuration(s.plan.setup+estimateBatchOverhead(s.medianLatency.value()), need)
+	s.totals.SetupWork += scaleDuration(s.plan.setup+estimateBatchOverhead(s.medianLatency.value(), s.overrun.value()), need)
 }
 
 func (m *stageMeters) observeLatency(now, latency time.Duration) {
 	m.dispatchLatency.addDelay(now, latency)
-	m.medianLatency.add(latency, 0.5)
-	m.prefetchLead.add(latency, prefetchQuantile)
+	m.medianLatency.add(latency)
 }
 
 // updateRates brings the smoothed values up to now.
@@ -168,9 +170,9 @@ func (s *Stage) updateRates(now time.Duration) {
 		return
 	}
 	s.demand = smooth(s.demand, float64(s.totals.sumWork()-s.sampledWork)/float64(elapsed), elapsed, demandTimeConstant)
-	s.batchRate = smooth(s.batchRate, float64(s.lastBatchID-s.sampledBatchID)/elapsed.Seconds(), elapsed, demandTimeConstant)
 	s.urgentBatchRate = smooth(s.urgentBatchRate, s.urgentNeed/float64(elapsed), elapsed, demandTimeConstant)
-	s.sampledAt, s.sampledWork, s.sampledBatchID, s.urgentNeed = now, s.totals.sumWork(), s.lastBatchID, 0
+	s.urgentDemand = smooth(s.urgentDemand, s.urgentWork/float64(elapsed), elapsed, demandTimeConstant)
+	s.sampledAt, s.sampledWork, s.urgentNeed, s.urgentWork = now, s.totals.sumWork(), 0, 0
 	kept := smooth(1, 0, elapsed, trafficTimeConstant)
 	s.workSum, s.deadlineWorkSum = kept*s.workSum, kept*s.deadlineWorkSum
 	s.delays.decay(elapsed)
@@ -183,10 +185,10 @@ func (s *Stage) updateRates(now time.Duration) {
 func (s *Stage) takeMeasurements() Measurements {
 	measured := Measurements{
 		MeanItemCost: s.meanItemCost.value(), MeanDeadline: time.Duration(s.deadlineWorkSum / max(s.workSum, 1)),
-		MedianLatency: s.medianLatency.value(), PrefetchLead: s.prefetchLead.value(),
+		MedianLatency: s.medianLatency.value(), MeanOverrun: s.overrun.value(),
 		MeanLatency: s.dispatchLatency.value(), LatencyDeviation: s.dispatchLatency.deviation(), EntryDelay: s.entryDelay.value(),
-		Demand: s.demand, BatchRate: s.batchRate, Utilization: s.utilization,
-		UrgentClass: noClass, UrgentWait: s.urgentWait.value(), UrgentBatchRate: s.urgentBatchRate, UrgentVariance: s.urgentVariance,
+		Demand: s.demand, Utilization: s.utilization,
+		UrgentClass: noClass, UrgentWait: s.urgentWait.value(), UrgentBatchRate: s.urgentBatchRate, UrgentDemand: s.urgentDemand, UrgentVariance: s.urgentVariance,
 		Delays: s.delays.weights.pack(),
 	}
 	for index := range s.classes {
@@ -202,10 +204,10 @@ func (s *Stage) takeMeasurements() Measurements {
 func (m *stageMeters) restoreMeasurements(now time.Duration, saved *Measurements) {
 	m.meanItemCost, m.entryDelay = newMovingAverage(now, saved.MeanItemCost, 0), newMovingAverage(now, saved.EntryDelay, 0)
 	m.dispatchLatency = newMovingAverage(now, saved.MeanLatency, saved.LatencyDeviation)
-	m.medianLatency, m.prefetchLead = newMovingQuantile(saved.MedianLatency), newMovingQuantile(saved.PrefetchLead)
+	m.medianLatency, m.overrun = newMovingMedian(saved.MedianLatency), newMovingAverage(now, saved.MeanOverrun, 0)
 	m.workSum = saved.Demand * float64(trafficTimeConstant)
 	m.deadlineWorkSum = m.workSum * float64(saved.MeanDeadline)
-	m.demand, m.batchRate, m.utilization = saved.Demand, saved.BatchRate, saved.Utilization
+	m.demand, m.urgentDemand, m.utilization = saved.Demand, saved.UrgentDemand, saved.Utilization
 	if saved.UrgentClass < noClass {
 		m.classes[saved.UrgentClass] = classActivity{newMovingAverage(now, saved.UrgentDeadline, 0), now}
 	}

@@ -24,10 +24,6 @@ type chainBudget struct {
 	FixedTime time.Duration
 	// UrgentClass is the tightest class in use, or noClass.
 	UrgentClass uint8
-	// Margins holds each class's margin, where 255 is maxMargin.
-	Margins [classCount]uint8
-	// SinceOverload is the least Summary.SinceOverload.
-	SinceOverload time.Duration
 	// OutcomeDelay is the mean time from the last stage's result to the committed
 	// outcome. OutcomeDelays is stageMeters.delays for that step.
 	OutcomeDelay  time.Duration
@@ -92,15 +88,13 @@ type stagePlan struct {
 	stageBudget
 	itemTimes  gridCurve
 	laterCosts predictor.RouteCosts
-	// overloadedAt is chain.SinceOverload on the stage's clock.
-	overloadedAt time.Duration
 	// setup follows the stage's own cost model.
 	setup time.Duration
 }
 
 // initialize gives each of the remaining stages an equal part of half of the slack.
 func (p *stagePlan) initialize(remainingStages int, setup time.Duration) {
-	p.chain.UrgentClass, p.overloadedAt, p.setup = noClass, -Never, setup
+	p.chain.UrgentClass, p.setup = noClass, setup
 	p.MinItemTime, p.MaxBlockingTime = minRunTime, time.Hour
 	for index := range p.itemTimes {
 		p.itemTimes[index] = max(computeGridPoint(index)/float64(2*remainingStages), float64(minRunTime))
@@ -137,7 +131,7 @@ func (s *Stage) SetPlan(now time.Duration, plan *Plan) {
 		return
 	}
 	current.chain, current.stageBudget, current.itemTimes = plan.chain, record.Budget, record.Budget.ItemTimes.unpack()
-	current.laterCosts, current.overloadedAt = s.model.SumRouteCosts(plan.costs[s.index+1:]), now-plan.chain.SinceOverload
+	current.laterCosts = s.model.SumRouteCosts(plan.costs[s.index+1:])
 }
 
 // Plan returns the last one that SetPlan accepted, or nil.

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -30,13 +29,13 @@ type Planner struct {
 	reservedRate float64
 	stages       []*plannedStage
 
-	budget        chainBudget
-	outcomeDelay  movingAverage
-	outcomeDelays delayHistogram
-	tailRisk      float64
-	classes       [classCount]deadlineClass
-	limit         priceLimit
-	replicas      *autoscale.Estimator
+	budget         chainBudget
+	outcomeDelay   movingAverage
+	outcomeDelays  delayHistogram
+	tailRisk       float64
+	urgentOutcomes outcomeCounter
+	limit          priceLimit
+	replicas       *autoscale.Estimator
 
 	// isRefusing means that RecordOverload has reported requests since updatedAt.
 	isRefusing                                   bool
@@ -158,22 +157,21 @@ func (p *Planner) ObserveOutcome(now time.Duration, stream int, deadline time.Du
 	p.outcomeDelay.addDelay(now, history.ResultSlack-(deadline-now))
 	nominalDeadline := getNominalDeadline(p.chain, stream, history.TotalTime)
 	if history.TotalTime < nominalDeadline/4*3 {
-		return // a failover or a pause took more of its time than any margin covers
+		return // a failover or a pause took more of its time than any reserve covers
 	}
-	classIndex := computeClassIndex(nominalDeadline)
-	class, isUrgent := &p.classes[classIndex], classIndex == p.budget.UrgentClass
-	if isUrgent {
-		p.outcomeDelays.addSincePlan(deadline-now, history)
-	}
-	if !class.countOutcome(now, now > deadline) {
+	if computeClassIndex(nominalDeadline) != p.budget.UrgentClass {
 		return
 	}
-	if elapsed := now - class.adjustedAt; isUrgent {
-		p.limit.observeOutcomes(elapsed, class.outcomes, class.misses, p.tuning.limitGain)
-		p.replicas.ObserveOutcomes(elapsed, class.outcomes, class.misses)
+	p.outcomeDelays.addSincePlan(deadline-now, history)
+	counter := &p.urgentOutcomes
+	if counter.outcomes++; now > deadline {
+		counter.misses++
 	}
-	class.adjustMargin(now, p.tuning.marginGain, p.computeHeadroom(), now-p.overloadedAt < overloadHoldTime)
-	p.budget.Margins[classIndex] = uint8(math.Round(class.margin / maxMargin * math.MaxUint8))
+	if elapsed := now - counter.startedAt; elapsed >= feedbackInterval {
+		p.limit.observeOutcomes(elapsed, counter.outcomes, counter.misses, p.tuning.limitGain)
+		p.replicas.ObserveOutcomes(elapsed, counter.outcomes, counter.misses)
+		*counter = outcomeCounter{startedAt: now}
+	}
 }
 
 // Update returns the current Plan, which is never nil. Call it every
@@ -193,7 +191,6 @@ func (p *Planner) Update(now time.Duration) *Plan {
 		p.solveIfDue(now)
 		p.updateReplicaEstimates(elapsed)
 	}
-	p.budget.SinceOverload = min(now-p.overloadedAt, maxReportedAge)
 	p.budget.OutcomeDelay, p.budget.OutcomeDelays = p.outcomeDelay.value(), p.outcomeDelays.weights.pack()
 	plan := &Plan{chain: p.budget, stages: make([]planRecord, len(p.stages)), costs: p.listCosts()}
 	for index, stage := range p.stages {

@@ -104,9 +104,9 @@ func (s *Stage) SelectPool(stream int) int {
 func (s *Stage) profile() *predictor.Profile { return s.model.Primary() }
 
 // estimateBatchOverhead returns the worker time that a batch costs beyond its
-// run time. Prefetching hides about half of the dispatch latency.
-func estimateBatchOverhead(medianLatency time.Duration) time.Duration {
-	return BatchOverhead + medianLatency/2
+// predicted run time. Prefetching hides about half of the dispatch latency.
+func estimateBatchOverhead(medianLatency, meanOverrun time.Duration) time.Duration {
+	return BatchOverhead + medianLatency/2 + max(meanOverrun, 0)
 }
 
 // computeMaxRunTime returns the longest batch to plan. Its items could take twice

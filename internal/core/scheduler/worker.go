@@ -14,8 +14,6 @@ const (
 	// maxPrefetchDeviation is in dispatch latencies. Behind a batch whose end is
 	// less certain than that, a prefetched batch loses more than the worker gains.
 	maxPrefetchDeviation = 2
-	// A prefetched batch is sent early enough for this quantile of the dispatch latency.
-	prefetchQuantile = 0.8
 	// maxBatchesInFlight matters only for batches that are shorter than the dispatch latency.
 	maxBatchesInFlight = 8
 )
@@ -173,7 +171,7 @@ func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Du
 	case !w.canPrefetch():
 		return nil, Never
 	}
-	if prefetchAt := w.lastBatch().expectedAt - pool.stage.prefetchLead.value(); now < prefetchAt {
+	if prefetchAt := w.lastBatch().expectedAt - pool.stage.medianLatency.value(); now < prefetchAt {
 		return nil, prefetchAt
 	}
 	return &pool.prefetchable, Never
