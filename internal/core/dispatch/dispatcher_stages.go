@@ -246,6 +246,7 @@ func (d *Dispatcher) drainStage(now time.Duration, stage *hostedStage) (wakeAt t
 	for _, session := range stage.sessions {
 		session.worker.sessions = slices.DeleteFunc(session.worker.sessions, func(other *workerSession) bool { return other == session })
 	}
+	d.releaseWorkers(stage.id)
 	return Never
 }
 

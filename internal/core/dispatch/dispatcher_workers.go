@@ -105,6 +105,18 @@ func (d *Dispatcher) announceClaim(stage *hostedStage) {
 	}
 }
 
+// releaseWorkers lets a stage's workers close their links, once its last stay here has closed.
+func (d *Dispatcher) releaseWorkers(stageID uint32) {
+	if slices.ContainsFunc(d.stages, func(stage *hostedStage) bool { return stage.id == stageID && !stage.isClosed }) {
+		return
+	}
+	for _, worker := range d.workers {
+		if worker.isResolved && worker.stageID == stageID {
+			d.sendToWorker(worker, &wire.ToWorker{Claim: &wire.Claim{}})
+		}
+	}
+}
+
 func (d *Dispatcher) sendClaim(worker *workerLink, stage *hostedStage) {
 	d.sendToWorker(worker, &wire.ToWorker{Claim: &wire.Claim{Epoch: stage.epoch, IsActive: !stage.isRetired}})
 }

@@ -55,8 +55,6 @@ type Session[Link comparable] struct {
 	directory *wire.Directory
 	// dispatcher is nil while no host claims the stage.
 	dispatcher *dispatcher[Link]
-	// lastHost sent the last batch that started, so its link must stay for the result.
-	lastHost *host[Link]
 	// isLeaving is set by a drain or by an unavailable handler. In the second case
 	// isUnavailable is set too, and batches are returned instead of run.
 	isLeaving, isUnavailable bool
@@ -71,6 +69,9 @@ type host[Link comparable] struct {
 	address string
 	// epoch is that of the host's claim, or 0 if it has none.
 	epoch uint64
+	// awaitsAnswers holds from a claim until its release. Closing the link before that
+	// would put the host's batches in doubt.
+	awaitsAnswers bool
 }
 
 // dispatcher is the worker's state under one claim.
@@ -123,11 +124,10 @@ func (s *Session[Link]) TakeAddresses() []string {
 	if s.dispatcher == nil || slices.Contains(s.seeds, s.dispatcher.host.address) {
 		addresses = append(addresses, s.seeds...)
 	}
-	if s.dispatcher != nil {
-		addresses = append(addresses, s.dispatcher.host.address)
-	}
-	if s.lastHost != nil {
-		addresses = append(addresses, s.lastHost.address)
+	for _, h := range s.hosts {
+		if h.awaitsAnswers {
+			addresses = append(addresses, h.address)
+		}
 	}
 	return addresses
 }
@@ -167,7 +167,7 @@ func (s *Session[Link]) HandleMessage(now time.Duration, link Link, message *wir
 			s.dispatcher.queue = append(s.dispatcher.queue, Batch[Link]{message.Batch, now, h})
 		}
 	case message.Claim != nil:
-		if h.epoch = 0; message.Claim.IsActive {
+		if h.epoch, h.awaitsAnswers = 0, message.Claim.Epoch != 0; message.Claim.IsActive {
 			h.epoch = message.Claim.Epoch
 		}
 		s.followClaims()
@@ -215,7 +215,6 @@ func (s *Session[Link]) StartBatch() (batch Batch[Link], found bool) {
 	case len(current.queue) > 0:
 		batch = current.queue[0]
 		current.queue = slices.Delete(current.queue, 0, 1)
-		s.lastHost, s.hasNewAddresses = batch.host, s.hasNewAddresses || s.lastHost != batch.host
 		return batch, true
 	case !current.hasJoined && !s.isLeaving:
 		current.hasJoined = true

@@ -366,9 +366,10 @@ func (x *ToWorker) GetDirectory() *Directory {
 // Claim says that the sender begins or ceases to dispatch the worker's stage. Among
 // its open links, a worker obeys the active claim with the highest epoch.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	IsActive      bool                   `protobuf:"varint,2,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 releases the link: the sender has no batch left. Until then the worker keeps it open.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	IsActive      bool   `protobuf:"varint,2,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
