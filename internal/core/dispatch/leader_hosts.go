@@ -146,7 +146,8 @@ func (l *Leader) detectSilentHosts(now time.Duration) {
 func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	hasNewPlacements := !slices.Equal(h.placements, l.placements)
 	isBusy := l.placements.countStages(h.Address) > 0 || h.unansweredProbes > 0 || h.committedSequence != 0 || h.inventoryState == inventoryDue
-	if !isBusy && !hasNewPlacements && now < h.probedAt+idleProbeInterval {
+	// The first placement needs current answers, since the first ones may precede another cell's probe.
+	if !isBusy && !hasNewPlacements && len(l.placements) > 0 && now < h.probedAt+idleProbeInterval {
 		return
 	}
 	probe := &wire.Probe{
