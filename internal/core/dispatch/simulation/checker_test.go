@@ -1,0 +1,190 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file holds the safety rules, which are checked at each event.
+
+// minIntentOutage is how long a live dispatcher can be unreachable without losing its intents.
+const minIntentOutage = 1500 * time.Millisecond
+
+func (w *world) checkExecution(r *request, step int, input string) {
+	stage := w.table.Chain.Stages[step]
+	if step > 0 && (!r.outputs[input] || strings.Count(input, "/") != step) {
+		w.reportViolation("wrong_input", "%s runs %s on %q", stage.Name, r.name, input)
+	}
+	if committed, isLogged := r.checkpoints[uint32(step)]; stage.Effect.IsExternal() && (!r.isAccepted || (step > 0 && (!isLogged || committed != input))) {
+		w.reportViolation("uncommitted_input", "external %s runs %s on %q, but %q has committed", stage.Name, r.name, input, committed)
+	}
+	if isAtMostOnce(stage) && r.runCounts[step] > 0 {
+		w.reportViolation("effect_twice", "at_most_once %s runs %s again", stage.Name, r.name)
+	}
+	if isAtMostOnce(stage) && (!r.logged.HasIntent || int(r.logged.Step) != step) {
+		w.reportViolation("no_intent", "at_most_once %s runs %s without a committed intent", stage.Name, r.name)
+	}
+	unitIndex := w.findUnitIndex(step)
+	if r.runCounts[step] > r.failedCounts[unitIndex] {
+		if w.counters["repeated executions"]++; w.level == levelNone {
+			w.reportViolation("repeated_execution", "%s runs %s again", stage.Name, r.name)
+		}
+	}
+	if limit := w.computeRunLimit(unitIndex); r.runCounts[step] >= limit {
+		w.reportViolation("attempt_limit", "%s runs %s more than %d times", stage.Name, r.name, limit)
+	}
+}
+
+// computeRunLimit returns how often a unit may run one request. The attempts in batches of
+// several, and the first one on a worker in doubt, do not count against max_attempts. Each
+// fault can make another copy, and each fault of a worker another attempt.
+func (w *world) computeRunLimit(unitIndex int) int {
+	const uncountedAttempts = 6
+	limit := int(w.table.Units[unitIndex].Stage.MaxAttempts) + uncountedAttempts
+	if w.level == levelAll {
+		limit *= 1 + w.faultCount + w.counters["crashes by a poison document"]
+	}
+	return limit
+}
+
+// checkProgress checks that a checkpoint or an outcome continues the execution that has committed so far.
+func (w *world) checkProgress(r *request, item *wire.Item) {
+	extend := func(output []byte) {
+		if !r.outputs[string(output)] || !strings.HasPrefix(string(output)+"/", r.lineage+"/") {
+			w.reportViolation("mixed_executions", "%s commits %q after %q", r.name, output, r.lineage)
+		}
+		r.lineage = string(output)
+	}
+	for _, effect := range item.Effects {
+		extend(effect.Data)
+		r.effectSteps = append(r.effectSteps, effect.Stage)
+	}
+	switch failure := item.Failure; {
+	case failure == nil:
+		extend(item.Input)
+	case failure.Code == pb.CodeStageError:
+		extend([]byte(failure.Message))
+	}
+	// The last stage of a request that fails has no effect.
+	succeededCount := int(max(item.Step, r.logged.Step))
+	if item.Failure.GetCode() == pb.CodeStageError {
+		succeededCount--
+	}
+	var expected []uint32
+	for step, stage := range w.table.Chain.Stages[:succeededCount] {
+		if stage.Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL {
+			expected = append(expected, uint32(step))
+		}
+	}
+	if !slices.Equal(r.effectSteps, expected) {
+		w.reportViolation("wrong_effects", "%s has the effects of steps %v, expected %v", r.name, r.effectSteps, expected)
+	}
+	if item.Failure == nil && (item.Step <= r.logged.Step || strings.Count(r.lineage, "/") != int(item.Step)) {
+		w.reportViolation("mixed_executions", "%s goes from step %d to step %d with %q", r.name, r.logged.Step, item.Step, r.lineage)
+	}
+}
+
+func (w *world) checkOutcome(r *request, outcome *wire.Item) {
+	w.checkProgress(r, outcome)
+	code, step := outcome.Failure.GetCode(), int(max(outcome.Step, r.logged.Step))
+	w.counters["outcome: "+code]++
+	switch {
+	case r.behavior == behaviorSuccess && (code == pb.CodeStageError || (code == "" && step < len(w.table.Chain.Stages))):
+		w.reportViolation("wrong_outcome", "%s ends early with %v", r.name, outcome)
+	case code != pb.CodeEffectUnknown && code != pb.CodeAttemptsExhausted:
+	case outcome.Term == 0: // the leader's own outcome, which no dispatcher reported
+		w.counters["intents lost with their dispatcher"]++
+		if !slices.ContainsFunc(r.intentRequests, func(sent intentRequest) bool { return sent.machine.sumOutages(sent.at) >= minIntentOutage }) {
+			w.reportViolation("failure_without_cause", "%s fails although its dispatcher was not lost: %v", r.name, outcome.Failure)
+		}
+	case !w.hasCauseOfFailure(r, w.findUnitIndex(step)):
+		w.reportViolation("failure_without_cause", "%s fails although no worker was lost: %v", r.name, outcome.Failure)
+	}
+}
+
+// hasCauseOfFailure reports whether the handler has used up the attempts of r at a unit,
+// or a worker or a host has had an outage since r arrived.
+func (w *world) hasCauseOfFailure(r *request, unitIndex int) bool {
+	stage := w.table.Units[unitIndex].Stage
+	if r.failedCounts[unitIndex] >= int(stage.MaxAttempts) || (isAtMostOnce(stage) && r.failedCounts[unitIndex] > 0) {
+		return true
+	}
+	w.counters["failures by a lost worker"]++
+	return slices.ContainsFunc(w.workers, func(k *worker) bool { return k.unitIndex == unitIndex && k.sumOutages(r.submittedAt) > 0 }) ||
+		slices.ContainsFunc(w.nodes, func(n *node) bool { return n.sumOutages(r.submittedAt) >= stageTimeout })
+}
+
+// isBehind reports whether next lacks attempts that previous has. Either may be nil.
+func isBehind(next, previous *wire.Retry) bool {
+	return next.GetStep() < previous.GetStep() || (next.GetStep() == previous.GetStep() &&
+		(next.GetFailedAttempts() < previous.GetFailedAttempts() || next.GetLostAttempts() < previous.GetLostAttempts()))
+}
+
+// checkSend checks that a request of an earlier term is sent with the attempts that it was recovered with.
+func (l *leader) checkSend(sent *wire.DispatchMessage) {
+	w := l.cell.world
+	for _, item := range sent.Transfer.GetItems() {
+		if recovered := l.recoveredRetries[item.Sequence]; recovered != nil && recovered.Step >= item.Step {
+			if w.counters["attempts resent in a later term"]++; isBehind(item.Retry, recovered) {
+				w.reportViolation("attempts_forgotten", "%s is sent with %v, expected %v", w.findRequestOfItem(item).name, item.Retry, recovered)
+			}
+		}
+	}
+	for _, verdict := range sent.Verdicts {
+		if !verdict.IsGranted {
+			w.counters["denied intents"]++
+		}
+	}
+}
+
+// observeReports takes the reports that a leader gets from source. transfer may be nil.
+func (w *world) observeReports(source *process, transfer *wire.Transfer) {
+	for _, report := range transfer.GetItems() {
+		r := w.findRequestOfItem(report)
+		if report.Kind == wire.ItemKind_ITEM_KIND_INTENT {
+			r.intentRequests = append(r.intentRequests, intentRequest{source.machine, r.submittedAt})
+		}
+		if report.Base < r.logged.Step {
+			w.counters["reports with an old base"]++
+		}
+	}
+}
+
+func (w *world) observeMove(description string) {
+	w.trace("%s", description)
+	_, cause, _ := strings.Cut(description, ": ")
+	if strings.Contains(cause, "could not reach") {
+		cause = "isolation"
+	} else if strings.Contains(cause, "round trip") {
+		cause = "slow host"
+	}
+	w.counters["move: "+cause]++
+	if w.movedAt = w.now; w.level == levelNone {
+		w.reportViolation("move_without_cause", "%s", description)
+	}
+}
+
+// observeBatch counts the batches that a host sends while another has a later epoch of the stage.
+func (w *world) observeBatch(unitIndex int, epoch uint64) {
+	if w.epochs[unitIndex] = max(w.epochs[unitIndex], epoch); epoch < w.epochs[unitIndex] {
+		w.counters["batches of a replaced dispatcher"]++
+	}
+}
+
+// traceMessage leaves out the periodic parts of a message.
+func (w *world) traceMessage(receiver *endpoint, received message) {
+	if w.traceOutput == nil {
+		return
+	}
+	if m, isDispatch := received.(*wire.DispatchMessage); isDispatch && (m.Probe != nil || m.Status != nil) {
+		if m.Status.GetInventory() == nil && (m.Probe == nil || len(m.Placements)+len(m.Acknowledgements) == 0) {
+			return
+		}
+		received = &wire.DispatchMessage{Term: m.Term, Placements: m.Placements, Acknowledgements: m.Acknowledgements, Status: &wire.HostStatus{Inventory: m.Status.GetInventory()}}
+	}
+	w.trace("%s -> %s on link %d: %v", receiver.peer.process.name, receiver.process.name, receiver.id, received)
+}

@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/replica"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file holds the liveness rules, which are checked once the faults have healed.
+
+const (
+	// maxRecoveryTime covers a batch's timeout or a lost intent, and the retries after it.
+	maxRecoveryTime = 5 * time.Second
+	// A placement has settled once no stage has moved for settleTime.
+	settleTime = 500 * time.Millisecond
+)
+
+func (w *world) checkConvergence() {
+	for w.now < w.healedAt && w.violation == nil {
+		w.runUntil(w.healedAt)
+	}
+	if w.finishRequests() {
+		w.recoveryTime = w.now - w.healedAt
+	}
+	// The cluster must also serve new requests, of every cell.
+	for range 4 * len(w.cells) {
+		w.submit(behaviorSuccess)
+	}
+	w.runUntil(w.now + 50*time.Millisecond)
+	w.finishRequests()
+	if !w.waitUntil(w.now+maxRecoveryTime, func() bool { return w.findUnsettledPlacement() == "" }) {
+		w.reportViolation("unsettled_placement", "%s", w.findUnsettledPlacement())
+	}
+	for end := w.now + maxRecoveryTime; w.violation == nil; w.runUntil(w.now + 100*time.Millisecond) {
+		leak := w.findLeak()
+		if leak == "" {
+			break
+		}
+		if w.now >= end {
+			w.reportViolation("leak", "%s", leak)
+		}
+	}
+	for _, c := range w.cells {
+		if c.leader != nil {
+			w.counters["resent requests"] += int(c.leader.core.CountResentRequests())
+		}
+	}
+}
+
+func (w *world) finishRequests() bool {
+	isUnfinished := func(r *request) bool { return r.cell.unfinished[r.id] == r }
+	isFinished := w.waitUntil(w.now+maxRecoveryTime, func() bool { return !slices.ContainsFunc(w.requests, isUnfinished) })
+	if index := slices.IndexFunc(w.requests, isUnfinished); index >= 0 {
+		w.reportViolation("no_outcome", "%s is at step %d, and the faults ended at %v", w.requests[index].name, w.requests[index].logged.Step, w.healedAt)
+	}
+	return isFinished
+}
+
+// findUnsettledPlacement returns "" if all nodes agree on the placement, and all workers serve it.
+func (w *world) findUnsettledPlacement() string {
+	if w.now < w.movedAt+settleTime {
+		return fmt.Sprintf("a stage moved at %v", w.movedAt)
+	}
+	workerCounts := make([]uint32, len(w.table.Units))
+	for _, k := range w.workers {
+		if workerCounts[k.unitIndex]++; k.session == nil || k.session.core.GetState() != replica.StateServing {
+			return k.name + " does not serve"
+		}
+	}
+	expected := w.nodes[0].host.lastStatus.GetPlacements()
+	for _, n := range w.nodes {
+		if actual := n.host.lastStatus.GetPlacements(); len(actual) != len(w.table.Units) || slices.ContainsFunc(actual, func(a *wire.Placement) bool {
+			return a.StandbyAddress == "" || !slices.ContainsFunc(expected, func(b *wire.Placement) bool { return proto.Equal(a, b) })
+		}) {
+			return fmt.Sprintf("%s has the placements %v, and %s has %v", n.name, actual, w.nodes[0].name, expected)
+		}
+	}
+	for _, c := range w.cells {
+		for unitIndex, status := range c.leader.core.ListStageStatus() {
+			if status.Workers != workerCounts[unitIndex] || status.Queued+status.Running > 0 {
+				return fmt.Sprintf("cell %d sees %d workers of %d, %d queued and %d running requests at %s",
+					c.index, status.Workers, workerCounts[unitIndex], status.Queued, status.Running, status.Name)
+			}
+		}
+	}
+	return ""
+}
+
+// findLeak returns "" if no state machine holds a request or counts its bytes.
+func (w *world) findLeak() string {
+	roots := map[string]any{}
+	for _, c := range w.cells {
+		if sizeBytes := c.leader.core.CountUnfinishedBytes(); sizeBytes != 0 {
+			return fmt.Sprintf("cell %d counts %d unfinished bytes", c.index, sizeBytes)
+		}
+		roots[fmt.Sprint("cell ", c.index)] = c.leader.core
+	}
+	for _, n := range w.nodes {
+		roots[n.name] = n.host.core
+	}
+	for name, root := range roots {
+		if path := findRetainedState(reflect.ValueOf(root), map[uintptr]bool{}); path != "" {
+			return name + path
+		}
+	}
+	return ""
+}
+
+// findRetainedState returns the path from value to an item, a request, a batch, a retired stage or
+// a byte count that is not 0. It does not enter the structs of other packages than dispatch.
+func findRetainedState(value reflect.Value, visited map[uintptr]bool) (path string) {
+	switch value.Kind() {
+	case reflect.Pointer:
+		if value.IsNil() || visited[value.Pointer()] {
+			return ""
+		}
+		visited[value.Pointer()] = true
+		return findRetainedState(value.Elem(), visited)
+	case reflect.Slice, reflect.Map:
+		if kind := value.Type().Elem().Kind(); kind != reflect.Pointer && kind != reflect.Struct {
+			return ""
+		}
+		for _, element := range value.Seq2() {
+			if path = findRetainedState(element, visited); path != "" {
+				break
+			}
+		}
+	case reflect.Struct:
+		if name := value.Type().Name(); slices.Contains([]string{"Item", "Transfer", "Request", "item", "batch"}, name) {
+			return " holds a " + name
+		}
+		for index := 0; index < value.NumField() && value.Type().PkgPath() == reflect.TypeFor[dispatch.Leader]().PkgPath(); index++ {
+			field, name := value.Field(index), value.Type().Field(index).Name
+			if (strings.HasSuffix(name, "Bytes") || name == "uncommittedCount" || name == "isRetired") && !field.IsZero() {
+				return fmt.Sprintf(".%s is %v", name, field)
+			}
+			if path = findRetainedState(field, visited); path != "" {
+				return "." + name + path
+			}
+		}
+	}
+	return path
+}

@@ -1,0 +1,11 @@
+// Package simulation tests the whole dispatch protocol: the real Leader, Dispatcher and
+// replica.Session on a virtual clock, a faulty network and a modelled log. A seed
+// determines the chain, the cluster, the faults and every delay.
+//
+//	go test ./internal/core/dispatch/simulation -run TestRandomFaults -seeds 10000 -v
+//	go test ./internal/core/dispatch/simulation -run TestRandomFaults -first-seed 7 -seeds 1 -trace-events
+//
+// A run has no faults, only planned changes, or faults of every kind. The fewer it has,
+// the more its checks demand. It then heals, and must finish every request, settle its
+// placement and release every item.
+package simulation

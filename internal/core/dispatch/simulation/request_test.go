@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// behavior is how the handlers treat a request.
+type behavior uint8
+
+const (
+	behaviorSuccess behavior = iota
+	// behaviorFixed returns oddStatus at oddStep, every time.
+	behaviorFixed
+	// behaviorRandom draws a status for each execution, so two copies can end differently.
+	behaviorRandom
+	// behaviorSlow and behaviorCrash are faults of the worker at oddStep.
+	behaviorSlow
+	behaviorCrash
+)
+
+var oddStatuses = []wire.ItemStatus{
+	wire.ItemStatus_ITEM_STATUS_FINAL, wire.ItemStatus_ITEM_STATUS_FAILED, wire.ItemStatus_ITEM_STATUS_RETRYABLE, wire.ItemStatus_ITEM_STATUS_IN_DOUBT,
+}
+
+// request is all that has happened to one submission.
+type request struct {
+	name     string
+	cell     *cell
+	id       dispatch.RequestID
+	accept   []byte
+	stream   int
+	deadline time.Duration
+
+	behavior  behavior
+	oddStep   int
+	oddStatus wire.ItemStatus
+
+	// runCounts is indexed by step, and failedCounts, which counts retryable and in-doubt attempts, by unit.
+	runCounts, failedCounts []int
+	outputs                 map[string]bool
+	// intentRequests holds each host's first request for an intent at the current step.
+	intentRequests []intentRequest
+	submittedAt    time.Duration
+
+	// The remaining fields describe what has committed.
+	isAccepted bool
+	logged     dispatch.LoggedState
+	// checkpoints holds the input at each step that has one.
+	checkpoints map[uint32]string
+	// lineage is the last output in a checkpoint or an effect.
+	lineage     string
+	effectSteps []uint32
+}
+
+type intentRequest struct {
+	machine *machine
+	at      time.Duration
+}
+
+func (w *world) findUnitIndex(step int) int { return route.IndexUnits(w.table.Units)[step] }
+
+func (w *world) findRequest(encodedAccept []byte) *request {
+	accept, err := new(wire.AcceptDecoder).Decode(encodedAccept)
+	if err != nil {
+		panic(err)
+	}
+	return w.requests[accept.Request.SizeBytes]
+}
+
+// findRequestOfItem relies on submit, which makes the sequences of different cells collide.
+func (w *world) findRequestOfItem(item *wire.Item) *request {
+	return w.cells[item.Cell].submitted[item.Sequence]
+}
+
+// scheduleRequests submits bursts over loadTime.
+func (w *world) scheduleRequests(loadTime time.Duration) {
+	for range 20 + w.random.IntN(80) {
+		w.schedule(w.drawDuration(0, loadTime), func() {
+			for range drawElement(w, []int{1, 1, 2, 8}) {
+				w.submit(w.drawBehavior())
+			}
+		})
+	}
+}
+
+func (w *world) drawBehavior() behavior {
+	switch isFaulty := w.level == levelAll; {
+	case w.drawChance(0.05):
+		return behaviorFixed
+	case w.drawChance(0.15):
+		return behaviorRandom
+	case isFaulty && w.drawChance(0.01):
+		return behaviorSlow
+	case isFaulty && w.drawChance(0.002):
+		return behaviorCrash
+	}
+	return behaviorSuccess
+}
+
+// submit gives a request to a random log node that believes it leads the cell, if there is one.
+func (w *world) submit(b behavior) {
+	c := drawElement(w, w.cells)
+	var leaders []*leader
+	for _, n := range w.logNodes {
+		if n.host != nil && n.host.members[c.index].leader != nil && w.now >= n.pausedUntil {
+			leaders = append(leaders, n.host.members[c.index].leader)
+		}
+	}
+	if len(leaders) == 0 {
+		return
+	}
+	l, stageCount := drawElement(w, leaders), len(w.table.Chain.Stages)
+	r := &request{
+		name: fmt.Sprint("request", len(w.requests)), cell: c, id: dispatch.RequestID{Term: l.term, Sequence: uint64(len(c.submitted))}, stream: w.random.IntN(2),
+		behavior: b, oddStep: w.random.IntN(stageCount), oddStatus: drawElement(w, oddStatuses), submittedAt: w.now,
+		runCounts: make([]int, stageCount), failedCounts: make([]int, len(w.table.Units)), outputs: map[string]bool{}, checkpoints: map[uint32]string{},
+	}
+	r.deadline, r.lineage = w.now+time.Duration(c.chain.Streams[r.stream].DeadlineUs)*time.Microsecond, r.name
+	r.accept = wire.EncodeAccept(&wire.Accept{Request: &pb.Request{SizeBytes: int64(len(w.requests))}})
+	w.requests, c.submitted = append(w.requests, r), append(c.submitted, r)
+	w.trace("%s is sequence %d of term %d of cell %d", r.name, r.id.Sequence, l.term, c.index)
+	l.core.Accept(l.host.getTime(), l.newRequest(r))
+	l.host.requestWake(w.now)
+}

@@ -1,0 +1,159 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/replica"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// worker is a machine that runs one unit of the chain.
+type worker struct {
+	*machine
+	unitIndex int
+	// session is nil while the process is down.
+	session *session
+}
+
+// session is a worker's process, driven as node/worker does.
+type session struct {
+	*process
+	worker    *worker
+	core      *replica.Session[*endpoint]
+	peers     *peerSet
+	isRunning bool
+	// refusesBatch means that the handler is unavailable for the next batch.
+	refusesBatch bool
+}
+
+func (k *worker) start() {
+	w := k.world
+	unit := w.table.Units[k.unitIndex]
+	hello := &wire.WorkerHello{Name: k.name, Incarnation: w.random.Uint64(), Stage: unit.Stage.Name}
+	if unit.Count > 1 {
+		hello.Members = unit.ListMemberNames(w.table.Chain)
+	}
+	s := &session{worker: k, core: replica.NewSession[*endpoint](hello, w.listLogAddresses(), nil)}
+	s.process, k.session = k.newProcess(s.takeOutput), s
+	s.peers = &peerSet{process: s.process, serve: func(target *node, local, remote *endpoint) {
+		target.host.serveWorker(remote)
+		listen(local, func(received *wire.ToWorker) {
+			if received.Rejection != "" {
+				w.reportViolation("rejected_worker", "%s: %s", k.name, received.Rejection)
+			}
+			s.core.HandleMessage(s.getTime(), local, received)
+		}, func() { s.core.CloseLink(local) })
+		s.core.AddLink(local, target.name)
+	}}
+	s.requestWake(w.now)
+}
+
+func (s *session) stop(closeDelay, downtime time.Duration) {
+	s.world.trace("%s exits", s.name)
+	s.exit(closeDelay)
+	s.worker.session = nil
+	s.world.schedule(downtime, s.worker.start)
+}
+
+func (s *session) takeOutput() (wakeAt time.Duration) {
+	s.sendMessages()
+	for !s.isRunning {
+		batch, found := s.core.StartBatch()
+		if !found {
+			break
+		}
+		if s.refusesBatch {
+			s.core.MarkUnavailable(batch)
+		} else {
+			s.runBatch(batch)
+		}
+	}
+	s.sendMessages()
+	s.peers.setAddresses(s.core.TakeAddresses())
+	if !s.isRunning && s.core.HasLeft() {
+		s.isRunning = true // while it flushes its links
+		s.post(time.Microsecond, func() { s.stop(0, s.world.drawDuration(0, 100*time.Millisecond)) })
+	}
+	return dispatch.Never
+}
+
+func (s *session) sendMessages() {
+	for _, send := range s.core.TakeSends() {
+		if send.Link.send(send.Message); send.Message.Transfer != nil {
+			s.world.counters["forwarded items"] += len(send.Message.Transfer.Items)
+		}
+	}
+}
+
+func (s *session) runBatch(batch replica.Batch[*endpoint]) {
+	w, unit, startedAt := s.world, s.world.table.Units[s.worker.unitIndex], s.getTime()
+	result := wire.NewGroupResult(len(batch.Accepts), unit.Count)
+	runTime := w.drawDuration(2000*time.Microsecond, 2200*time.Microsecond) + time.Duration(len(batch.Accepts))*500*time.Microsecond
+	crashes := false
+	w.observeBatch(s.worker.unitIndex, batch.Epoch)
+	for index, accept := range batch.Accepts {
+		r, data := w.findRequest(accept), string(batch.Inputs[index])
+		w.trace("%s runs attempt %d of %s on %q", s.name, batch.Attempts[index], r.name, data)
+		for member := range unit.Count {
+			step := unit.First + member
+			if unit.Count > 1 {
+				result.EnteredStages[index]++
+			}
+			if result.Statuses[index], data = w.runHandler(r, step, data); w.table.Chain.Stages[step].Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL &&
+				result.GetItemError(index) == nil {
+				result.Effects[index*unit.Count+member] = []byte(data)
+			}
+			if step == r.oddStep && r.behavior == behaviorSlow {
+				runTime += w.drawDuration(0, 200*time.Millisecond)
+			}
+			crashes = crashes || (step == r.oddStep && r.behavior == behaviorCrash)
+			if result.Statuses[index] != wire.ItemStatus_ITEM_STATUS_SUCCEEDED {
+				break
+			}
+		}
+		result.Outputs[index] = []byte(data)
+	}
+	s.isRunning = true
+	s.post(runTime, func() {
+		if s.isRunning = false; crashes {
+			w.counters["crashes by a poison document"]++
+			s.outages = append(s.outages, interval{w.now, w.now + 100*time.Millisecond})
+			s.stop(0, 10*time.Millisecond)
+			return
+		}
+		s.core.FinishBatch(s.getTime(), startedAt, batch, result)
+		s.sendMessages()
+	})
+}
+
+// runHandler runs the stage at step. Its output extends input by a number that no other
+// execution has, so an output names every execution that led to it.
+func (w *world) runHandler(r *request, step int, input string) (status wire.ItemStatus, output string) {
+	w.checkExecution(r, step, input)
+	if step == 0 {
+		input = r.name
+	}
+	r.runCounts[step]++
+	status, output = w.drawStatus(r, step), fmt.Sprintf("%s/%d.%d", input, step, r.runCounts[step])
+	switch {
+	case status == wire.ItemStatus_ITEM_STATUS_RETRYABLE || status == wire.ItemStatus_ITEM_STATUS_IN_DOUBT:
+		r.failedCounts[w.findUnitIndex(step)]++
+	case w.table.Chain.Stages[step].Effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT:
+		output = input + fmt.Sprintf("/%d.first", step) // the outside system keeps the first write
+	}
+	r.outputs[output] = true
+	return status, output
+}
+
+func (w *world) drawStatus(r *request, step int) wire.ItemStatus {
+	switch {
+	case r.behavior == behaviorRandom && w.drawChance(0.4):
+		return drawElement(w, oddStatuses)
+	case r.behavior == behaviorFixed && step == r.oddStep:
+		return r.oddStatus
+	}
+	return wire.ItemStatus_ITEM_STATUS_SUCCEEDED
+}
