@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ import (
 
 const (
 	reconnectDelay = 100 * time.Millisecond
+	// successorDelay allows several tries within a gateway's default drain delay.
+	successorDelay = 25 * time.Millisecond
 	// windowBytes replaces gRPC's window estimation, which costs a ping per message.
 	windowBytes = 4 << 20
 	// maxMessageBytes admits control-plane replies, such as a page of effects.
@@ -33,7 +36,7 @@ type gateway struct {
 	target      string
 	usesTLS     bool
 	dialOptions []grpc.DialOption
-	// session is nil unless the gateway has answered on an open stream.
+	// session is the newest open one that the gateway has answered, or nil.
 	session     atomic.Pointer[session]
 	lastFailure atomic.Pointer[Error]
 	// maxStreamBytes is how much one stream may carry; 0 until a proxy has reset one.
@@ -85,26 +88,40 @@ func parseAddress(address string) (target string, usesTLS bool, err error) {
 	return net.JoinHostPort(host, port), usesTLS, nil
 }
 
+// run opens a new session when the last one has ended, or its gateway drains. Behind a
+// load balancer the address then leads to another gateway, before the first refuses calls.
 func (g *gateway) run(ctx context.Context, client *Client) {
 	for {
-		g.lastFailure.Store(g.describeFailure(g.runSession(ctx, client)))
+		replaceable := make(chan struct{})
+		requestSuccessor := sync.OnceFunc(func() { close(replaceable) })
+		client.tasks.Go(func() {
+			defer requestSuccessor()
+			g.lastFailure.Store(g.describeFailure(g.runSession(ctx, client, requestSuccessor)))
+		})
+		<-replaceable
+		delay := reconnectDelay
+		if g.session.Load() != nil {
+			delay = successorDelay
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(reconnectDelay + rand.N(reconnectDelay)):
+		case <-time.After(delay + rand.N(delay)):
 		}
 	}
 }
 
 // runSession uses a new connection, because the previous one may lead to a
 // host that has vanished.
-func (g *gateway) runSession(ctx context.Context, client *Client) error {
+func (g *gateway) runSession(ctx context.Context, client *Client, requestSuccessor func()) error {
 	conn, err := grpc.NewClient("passthrough:///"+g.target, g.dialOptions...)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = conn.Close() }()
-	return newSession(client, g, conn).run(ctx)
+	s := newSession(client, g, conn)
+	s.requestSuccessor = requestSuccessor
+	return s.run(ctx)
 }
 
 func (g *gateway) describeFailure(err error) *Error {

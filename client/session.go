@@ -44,9 +44,10 @@ type session struct {
 	// queue holds the calls that are certainly unsent.
 	queue *coalesce.Queue[*call]
 	// ctx ends with the session.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	tasks  sync.WaitGroup
+	ctx              context.Context
+	cancel           context.CancelCauseFunc
+	tasks            sync.WaitGroup
+	requestSuccessor func()
 
 	state       atomic.Int32 // pb.GatewayState
 	silentTicks atomic.Int32
@@ -55,6 +56,8 @@ type session struct {
 	isSlow      atomic.Bool
 	roundTripUs atomic.Int64
 	balance     balance
+	// isPublished means that the session has been its gateway's current one.
+	isPublished atomic.Bool
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -120,7 +123,7 @@ func (s *session) end(cause error) {
 	if !s.isClosed {
 		s.isClosed = true
 		s.gateway.lastFailure.Store(s.gateway.describeFailure(context.Cause(s.ctx)))
-		s.gateway.session.Store(nil)
+		s.gateway.session.CompareAndSwap(s, nil)
 	}
 }
 
@@ -156,7 +159,7 @@ func (s *session) monitorGateway(ctx context.Context) error {
 			otherDelay = time.Duration(other.balance.delay.Load())
 		}
 		s.balance.updateWeight(otherDelay)
-		canMove := s.gateway.session.Load() == s && other != nil
+		canMove := s.isPublished.Load() && other != nil
 		if isUnusual := silence.observe(silentTicks); silentTicks > closeTicks || canMove && isUnusual {
 			return fmt.Errorf("no reply for %v", time.Duration(silentTicks-1)*pingInterval)
 		}
@@ -240,10 +243,23 @@ func (s *session) observeBatch(batch *pb.ReplyBatch) {
 	roundTrip := time.Since(s.openedAt) - time.Duration(batch.Pong-1)
 	s.recordRoundTrip(roundTrip)
 	s.balance.recordRoundTrip(roundTrip)
+	if !s.isPublished.Load() {
+		if s.gateway.session.Load() != nil && !s.isServing() {
+			s.end(errors.New("the address still leads to a gateway that is not serving"))
+		}
+		s.publish()
+	}
+	if batch.State == pb.GatewayState_GATEWAY_STATE_DRAINING && s.isPublished.Load() {
+		s.requestSuccessor()
+	}
+}
+
+func (s *session) publish() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isClosed {
 		s.gateway.session.Store(s)
+		s.isPublished.Store(true)
 	}
 }
 

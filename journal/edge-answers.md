@@ -58,6 +58,9 @@ nginx counts a gRPC stream as one body, and resets it after 1 MiB. The client th
 its stream. Resending is not free, since a call in doubt cannot be refused and an untimed one becomes late, so after one such reset the
 client replaces its streams in time. Always doing so would split the gateway's reply batches over dozens of streams for everyone.
 
+A client with one address, a proxy's, also stayed on a draining gateway until that refused its calls. It now connects again as soon as it hears of the
+drain, and switches once the new connection reaches a gateway that serves.
+
 ## The PostgreSQL sink
 
 A fixed smaller page only moves the threshold. The sink learns a row limit for 5 s transactions, from one row upward by a factor of four, and

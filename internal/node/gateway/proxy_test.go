@@ -79,29 +79,51 @@ func TestSDKLosesNoCallToTheBodyLimitOfNginx(t *testing.T) {
 
 func TestDrainFailsNoRequestBehindNginx(t *testing.T) {
 	requireLinux(t)
+	t.Run("HTTP", func(t *testing.T) {
+		t.Parallel()
+		drainUnderLoad(t, "", `proxy_pass http://gateways; proxy_http_version 1.1; proxy_set_header Connection "";`, func(proxy *testGateway) func() string {
+			return func() string { return proxy.post("wait=accept", "", "x").Status }
+		})
+	})
+	t.Run("SDK", func(t *testing.T) {
+		t.Parallel()
+		drainUnderLoad(t, "http2", "grpc_pass grpc://gateways;", func(proxy *testGateway) func() string {
+			sdk := dialClient(t, teamToken, proxy)
+			submitRequests(sdk, "keeps the draining stream open", 1)
+			return func() string {
+				answer, _ := sdk.Submit(t.Context(), client.Request{Stream: "team-a", NoWait: true})
+				return string(answer.Status)
+			}
+		})
+	})
+}
+
+// drainUnderLoad drains all gateways but the last. connect returns a function that makes one call and returns its status.
+func drainUnderLoad(t *testing.T, listenOptions, location string, connect func(proxy *testGateway) func() string) {
 	cluster := startCluster(t, 1)
+	cluster.cell.update(func() { cluster.cell.holdsOutcomes = true })
 	var gateways []*testGateway
-	for range 4 {
-		gateways = append(gateways, cluster.startGateway(Options{DrainDelay: DefaultDrainDelay, DrainTimeout: testTimeout}))
+	for range 3 {
+		gateways = append(gateways, cluster.startGateway(Options{DrainDelay: time.Second, DrainTimeout: 2 * time.Second}))
 	}
-	proxy := startNginx(t, "", `proxy_pass http://gateways; proxy_http_version 1.1; proxy_set_header Connection "";`, gateways...)
+	submit := connect(startNginx(t, listenOptions, location, gateways...))
 	var callers sync.WaitGroup
 	var isDone atomic.Bool
 	for range 8 {
 		callers.Go(func() {
 			for !isDone.Load() {
-				if answer := proxy.post("", "", "x"); answer.statusCode != 200 {
-					t.Errorf("got %d %s", answer.statusCode, answer.body)
+				if status := submit(); status != "accepted" {
+					t.Errorf("a call ended with the status %q", status)
 					return
 				}
 			}
 		})
 	}
 	testwait.Until(t, "requests flow", func() bool { return cluster.cell.countRequests() > 100 })
-	for _, g := range gateways[1:] {
+	for _, g := range gateways[:2] {
 		g.drain()
 	}
-	for _, g := range gateways[1:] {
+	for _, g := range gateways[:2] {
 		<-g.stopped
 	}
 	isDone.Store(true)
