@@ -26,6 +26,8 @@ type Batch struct {
 	expectedAt time.Duration
 	escalation escalation
 	hedgeAt    time.Duration
+	// isSilent means that the batch has waited too long for hedge credit to count on its worker.
+	isSilent bool
 	// The batch does not escalate before graceDeadline, which is 0 unless the caller has stalled.
 	graceDeadline time.Duration
 	// isReleased means that the batch no longer counts as a live attempt.

@@ -201,6 +201,18 @@ func TestSlowdownOfAWholeStageAddsFewHedges(t *testing.T) {
 	}
 }
 
+func TestStageWhoseWorkersAllStopHasNoUsableWorker(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(40))
+	c.offer(3000, time.Second, 300*ms)
+	for _, worker := range c.workers {
+		worker.slowdown = 1000
+	}
+	c.offer(3000, 1500*ms, 300*ms)
+	if workerCount := c.scheduler.Stats()[0].Workers; workerCount != 0 {
+		t.Errorf("Workers = %d after 1.5s without a result, expected 0", workerCount)
+	}
+}
+
 func TestStragglerIsTakenOutAndRampsBackIn(t *testing.T) {
 	c := newWarmCell(t, "", newTestStage(12))
 	c.offer(4000, time.Second, 50*ms)

@@ -32,6 +32,9 @@ const (
 	maxLiveAttempts = 3
 	// maxStallAllowance bounds the time that the caller gets to catch up after a stall.
 	maxStallAllowance = 50 * time.Millisecond
+	// A batch that is overdue by minSilentDelay and by silentRunTimes of its predicted
+	// time makes its worker unusable, also if no hedge credit is left.
+	minSilentDelay, silentRunTimes = 500 * time.Millisecond, 10
 	// timeoutGrace lets a worker's own timeout come first.
 	timeoutGrace = 500 * time.Millisecond
 
@@ -98,6 +101,7 @@ func (s *Stage) escalate(now time.Duration, worker *Worker) {
 			s.requeuePrefetched(now, worker)
 		default:
 			batch.hedgeAt = now + max(batch.Predicted, now-batch.expectedAt)
+			batch.isSilent = now-batch.expectedAt >= max(minSilentDelay, silentRunTimes*batch.Predicted)
 		}
 	default:
 		batch.escalation = escalationAbandoned

@@ -68,14 +68,18 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 
 // MarshalBinary encodes a version byte, a fixed-size record and the cost model.
 func (s *Summary) MarshalBinary() ([]byte, error) {
-	return s.costs.AppendBinary(appendRecord(append(make([]byte, 0, typicalStageBytes), encodingVersion), getFields(&s.record)))
+	data, err := appendRecord([]byte{encodingVersion}, &s.record)
+	if err != nil {
+		return nil, err
+	}
+	return s.costs.AppendBinary(data)
 }
 
 // UnmarshalBinary replaces s by the decoded data, or leaves it unchanged on an error.
 func (s *Summary) UnmarshalBinary(data []byte) error {
 	var decoded Summary
 	input := newDecoder(data)
-	input.readRecord(getFields(&decoded.record))
+	input.readRecord(&decoded.record)
 	decoded.Stage, decoded.costs = int(decoded.record.Stage), input.readCosts()
 	if err := input.finish(); err != nil {
 		return fmt.Errorf("decode a stage summary: %w", err)

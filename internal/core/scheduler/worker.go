@@ -129,7 +129,7 @@ func (s *Stage) updateWorker(now time.Duration, worker *Worker) {
 
 func (w *Worker) updateAvailability(now time.Duration) {
 	isUsable := !w.isRemoved && !w.isDraining && !w.failures.isBroken() &&
-		(len(w.batches) == 0 || w.batches[0].escalation < escalationHedged)
+		(len(w.batches) == 0 || w.batches[0].escalation < escalationHedged && !w.batches[0].isSilent)
 	updateCount(&w.pool.stage.usableWorkers, &w.isUsable, isUsable)
 	if isHealthy := isUsable && w.failures.isHealthy(); isHealthy != w.isHealthy {
 		updateCount(&w.pool.healthyWorkers, &w.isHealthy, isHealthy)
