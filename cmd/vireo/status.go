@@ -17,8 +17,8 @@ const statusTimeout = 5 * time.Second
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status",
-		Short:   "Show each cell's members, stages and streams",
-		Long:    "Show each cell's members, stages and streams. Counts start when a cell's leader does.\nThe exit status is 1 if a cell has no leader; the error then shows each of its members.",
+		Short:   "Show each cell's members and streams, and the stages",
+		Long:    "Show each cell's members and streams, and the stages with their dispatchers.\nCounts start when a cell's leader does.\nThe exit status is 1 if a cell has no leader; the error then shows each of its members.",
 		Example: "  vireo status --cluster ./data\n  vireo status --cluster ./data --safe-to-stop log-0-2\n  vireo status --url https://gateway.example:8443 --json",
 		Args:    cobra.NoArgs,
 	}

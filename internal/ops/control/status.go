@@ -50,7 +50,7 @@ func WriteStatusJSON(output io.Writer, cells []*pb.CellStatus) error {
 	return encoder.Encode(map[string]any{"cells": documents})
 }
 
-// WriteStatusText writes a summary and three tables for each cell.
+// WriteStatusText writes the members and streams of each cell, and then the stages, which all cells share.
 func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, cell := range cells {
@@ -59,9 +59,11 @@ func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 			cell.Term, cmp.Or(cell.Policy, pb.DefaultPolicy), cell.ChainVersion, cell.UnfinishedRequests)
 		fmt.Fprintf(table, "Gateways: %s\n", strings.Join(cell.Gateways, ", "))
 		writeMembers(table, cell)
-		writeStages(table, cell.Stages)
 		writeStreams(table, cell.Streams)
 		fmt.Fprintln(table)
+	}
+	if len(cells) > 0 {
+		writeStages(table, cells[0].Stages) // the lowest cell with a leader is the coordinator
 	}
 	return table.Flush()
 }
@@ -80,11 +82,12 @@ func writeMembers(table io.Writer, cell *pb.CellStatus) {
 }
 
 func writeStages(table io.Writer, stages []*pb.StageStatus) {
-	fmt.Fprintln(table, "\nSTAGE\tWORKERS\tDESIRED\tQUEUED\tRUNNING\tMEAN BATCH\tQUEUE MS\tRUN MS\tBUDGET MS")
+	fmt.Fprintln(table, "STAGE\tDISPATCHER\tWORKERS\tDESIRED\tQUEUED\tRUNNING\tMEAN BATCH\tQUEUE MS\tRUN MS\tBUDGET MS")
 	for _, stage := range stages {
 		itemCount := float64(max(stage.Items, 1))
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\n",
-			stage.Name, stage.Workers, stage.DesiredReplicas, stage.Queued, stage.Running, float64(stage.Items)/float64(max(stage.Batches, 1)),
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\n",
+			stage.Name, cmp.Or(stage.Dispatcher, "-"), stage.Workers, stage.DesiredReplicas, stage.Queued, stage.Running,
+			float64(stage.Items)/float64(max(stage.Batches, 1)),
 			float64(stage.QueueUs)/itemCount/1000, float64(stage.RunUs)/itemCount/1000, float64(stage.BudgetUs)/itemCount/1000)
 	}
 }
