@@ -96,24 +96,48 @@ paths:
       description: The data of the dashboard at /dashboard/. It lists only the streams that the token may use; an admin token sees all.
       responses:
         "200":
-          description: Streams, stages and refusals cover the last `summary_s` seconds. The dashboard defines the fields of the items, which may change.
+          description: Streams and stages cover the last `summary_s` seconds. The dashboard defines the fields of the items, which may change.
           content:
             application/json:
               schema:
                 type: object
                 additionalProperties: false
-                required: [from_unix_s, to_unix_s, summary_s, series, streams, stages, refusals, events]
+                required: [from_unix_s, to_unix_s, summary_s, series, alerts, streams, overruns, stages, moves, events]
                 properties:
                   from_unix_s: {type: integer, format: int64}
                   to_unix_s: {type: integer, format: int64}
                   summary_s: {type: integer}
                   series: {type: array, items: {type: object}}
+                  alerts: {type: array, items: {type: object}, description: Outages and lost redundancy.}
                   streams: {type: array, items: {type: object}}
+                  overruns: {type: array, items: {type: object}, description: The streams above their reservation.}
                   stages: {type: array, items: {type: object}}
-                  refusals: {type: object, additionalProperties: {type: integer}}
+                  moves: {type: array, items: {type: object}}
                   events: {type: array, items: {type: object}}
-                  warning: {type: string, description: Names the cells that did not answer.}
         "401": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/explanation:
+    get:
+      operationId: getExplanation
+      summary: Read what `vireo explain` prints for the last minute of a stream
+      description: It names no stream that the token may not use. Such a stream is a 404.
+      parameters:
+        - {name: stream, in: query, required: true, schema: {type: string}}
+        - {name: utc_offset_s, in: query, description: The time zone of the text., schema: {type: integer, default: 0}}
+      responses:
+        "200":
+          description: The text is for people, and may change.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [text]
+                properties:
+                  text: {type: string}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
   /healthz:
     get:

@@ -206,16 +206,22 @@ func (x *TimelinePage) GetNextUnixS() int64 {
 	return 0
 }
 
-// Interval describes one second. Every number in it can be added across
-// intervals. A request counts in the second in which it finished.
+// Interval describes one second of one cell. The numbers of its streams can be
+// added across intervals. A request counts in the second in which it finished.
 type Interval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	UnixS int64                  `protobuf:"varint,1,opt,name=unix_s,json=unixS,proto3" json:"unix_s,omitempty"`
 	// Only the streams that had traffic.
 	Streams []*StreamInterval `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
-	// Every stage, or none if the interval only reports refusals.
-	Stages        []*StageInterval `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
-	Events        []*Event         `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	// Every stage or group of fused stages if the leader is the coordinator, and otherwise none.
+	Stages []*StageInterval `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
+	Events []*Event         `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	// A leader closed this interval at the end of its second, and stages describes the
+	// pool of all cells. It is false for refusals that were reported after an outage, and
+	// in the second release's intervals, whose stages describe one cell's own pool.
+	Closed bool `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
+	// Not stored; set by the reader.
+	Cell          uint32 `protobuf:"varint,6,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +284,20 @@ func (x *Interval) GetEvents() []*Event {
 	return nil
 }
 
+func (x *Interval) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Interval) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 type StreamInterval struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Stream   uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -292,8 +312,10 @@ type StreamInterval struct {
 	// Bucket i counts successes that took [5i, 5i + 5) percent of their deadline.
 	// Bucket 40 has no upper limit.
 	DeadlineUseCounts []uint64 `protobuf:"varint,8,rep,packed,name=deadline_use_counts,json=deadlineUseCounts,proto3" json:"deadline_use_counts,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The failed requests, by stage and code.
+	Failures      []*FailureCount `protobuf:"bytes,9,rep,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamInterval) Reset() {
@@ -382,6 +404,73 @@ func (x *StreamInterval) GetDeadlineUseCounts() []uint64 {
 	return nil
 }
 
+func (x *StreamInterval) GetFailures() []*FailureCount {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+type FailureCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Code          string                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailureCount) Reset() {
+	*x = FailureCount{}
+	mi := &file_api_vireov1_timeline_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailureCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailureCount) ProtoMessage() {}
+
+func (x *FailureCount) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_timeline_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailureCount.ProtoReflect.Descriptor instead.
+func (*FailureCount) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_timeline_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FailureCount) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *FailureCount) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *FailureCount) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // RequestSums holds sums over a set of requests.
 type RequestSums struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -400,7 +489,7 @@ type RequestSums struct {
 
 func (x *RequestSums) Reset() {
 	*x = RequestSums{}
-	mi := &file_api_vireov1_timeline_proto_msgTypes[4]
+	mi := &file_api_vireov1_timeline_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +501,7 @@ func (x *RequestSums) String() string {
 func (*RequestSums) ProtoMessage() {}
 
 func (x *RequestSums) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_timeline_proto_msgTypes[4]
+	mi := &file_api_vireov1_timeline_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +514,7 @@ func (x *RequestSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestSums.ProtoReflect.Descriptor instead.
 func (*RequestSums) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_timeline_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_timeline_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RequestSums) GetCount() uint64 {
@@ -491,7 +580,7 @@ type StageInterval struct {
 
 func (x *StageInterval) Reset() {
 	*x = StageInterval{}
-	mi := &file_api_vireov1_timeline_proto_msgTypes[5]
+	mi := &file_api_vireov1_timeline_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +592,7 @@ func (x *StageInterval) String() string {
 func (*StageInterval) ProtoMessage() {}
 
 func (x *StageInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_timeline_proto_msgTypes[5]
+	mi := &file_api_vireov1_timeline_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +605,7 @@ func (x *StageInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageInterval.ProtoReflect.Descriptor instead.
 func (*StageInterval) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_timeline_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_timeline_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageInterval) GetWorkers() uint64 {
@@ -601,7 +690,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_vireov1_timeline_proto_msgTypes[6]
+	mi := &file_api_vireov1_timeline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +702,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_timeline_proto_msgTypes[6]
+	mi := &file_api_vireov1_timeline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +715,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_timeline_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_timeline_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Event) GetKind() EventKind {
@@ -661,12 +750,14 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"\tto_unix_s\x18\x03 \x01(\x03R\atoUnixS\"`\n" +
 	"\fTimelinePage\x120\n" +
 	"\tintervals\x18\x01 \x03(\v2\x12.vireo.v1.IntervalR\tintervals\x12\x1e\n" +
-	"\vnext_unix_s\x18\x02 \x01(\x03R\tnextUnixS\"\xaf\x01\n" +
+	"\vnext_unix_s\x18\x02 \x01(\x03R\tnextUnixS\"\xdb\x01\n" +
 	"\bInterval\x12\x15\n" +
 	"\x06unix_s\x18\x01 \x01(\x03R\x05unixS\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\x12/\n" +
 	"\x06stages\x18\x03 \x03(\v2\x17.vireo.v1.StageIntervalR\x06stages\x12'\n" +
-	"\x06events\x18\x04 \x03(\v2\x0f.vireo.v1.EventR\x06events\"\xfd\x02\n" +
+	"\x06events\x18\x04 \x03(\v2\x0f.vireo.v1.EventR\x06events\x12\x16\n" +
+	"\x06closed\x18\x05 \x01(\bR\x06closed\x12\x12\n" +
+	"\x04cell\x18\x06 \x01(\rR\x04cell\"\xb1\x03\n" +
 	"\x0eStreamInterval\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x04R\baccepted\x12.\n" +
@@ -675,10 +766,15 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"\x06failed\x18\x05 \x01(\x04R\x06failed\x12?\n" +
 	"\arefused\x18\x06 \x03(\v2%.vireo.v1.StreamInterval.RefusedEntryR\arefused\x12\x17\n" +
 	"\awork_us\x18\a \x01(\x04R\x06workUs\x12.\n" +
-	"\x13deadline_use_counts\x18\b \x03(\x04R\x11deadlineUseCounts\x1a:\n" +
+	"\x13deadline_use_counts\x18\b \x03(\x04R\x11deadlineUseCounts\x122\n" +
+	"\bfailures\x18\t \x03(\v2\x16.vireo.v1.FailureCountR\bfailures\x1a:\n" +
 	"\fRefusedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xad\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +
+	"\fFailureCount\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
+	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\xad\x01\n" +
 	"\vRequestSums\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1d\n" +
 	"\n" +
@@ -729,34 +825,36 @@ func file_api_vireov1_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_vireov1_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_vireov1_timeline_proto_goTypes = []any{
 	(EventKind)(0),              // 0: vireo.v1.EventKind
 	(*ReadTimelineRequest)(nil), // 1: vireo.v1.ReadTimelineRequest
 	(*TimelinePage)(nil),        // 2: vireo.v1.TimelinePage
 	(*Interval)(nil),            // 3: vireo.v1.Interval
 	(*StreamInterval)(nil),      // 4: vireo.v1.StreamInterval
-	(*RequestSums)(nil),         // 5: vireo.v1.RequestSums
-	(*StageInterval)(nil),       // 6: vireo.v1.StageInterval
-	(*Event)(nil),               // 7: vireo.v1.Event
-	nil,                         // 8: vireo.v1.StreamInterval.RefusedEntry
+	(*FailureCount)(nil),        // 5: vireo.v1.FailureCount
+	(*RequestSums)(nil),         // 6: vireo.v1.RequestSums
+	(*StageInterval)(nil),       // 7: vireo.v1.StageInterval
+	(*Event)(nil),               // 8: vireo.v1.Event
+	nil,                         // 9: vireo.v1.StreamInterval.RefusedEntry
 }
 var file_api_vireov1_timeline_proto_depIdxs = []int32{
-	3, // 0: vireo.v1.TimelinePage.intervals:type_name -> vireo.v1.Interval
-	4, // 1: vireo.v1.Interval.streams:type_name -> vireo.v1.StreamInterval
-	6, // 2: vireo.v1.Interval.stages:type_name -> vireo.v1.StageInterval
-	7, // 3: vireo.v1.Interval.events:type_name -> vireo.v1.Event
-	5, // 4: vireo.v1.StreamInterval.on_time:type_name -> vireo.v1.RequestSums
-	5, // 5: vireo.v1.StreamInterval.late:type_name -> vireo.v1.RequestSums
-	8, // 6: vireo.v1.StreamInterval.refused:type_name -> vireo.v1.StreamInterval.RefusedEntry
-	0, // 7: vireo.v1.Event.kind:type_name -> vireo.v1.EventKind
-	1, // 8: vireo.v1.Timeline.ReadTimeline:input_type -> vireo.v1.ReadTimelineRequest
-	2, // 9: vireo.v1.Timeline.ReadTimeline:output_type -> vireo.v1.TimelinePage
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: vireo.v1.TimelinePage.intervals:type_name -> vireo.v1.Interval
+	4,  // 1: vireo.v1.Interval.streams:type_name -> vireo.v1.StreamInterval
+	7,  // 2: vireo.v1.Interval.stages:type_name -> vireo.v1.StageInterval
+	8,  // 3: vireo.v1.Interval.events:type_name -> vireo.v1.Event
+	6,  // 4: vireo.v1.StreamInterval.on_time:type_name -> vireo.v1.RequestSums
+	6,  // 5: vireo.v1.StreamInterval.late:type_name -> vireo.v1.RequestSums
+	9,  // 6: vireo.v1.StreamInterval.refused:type_name -> vireo.v1.StreamInterval.RefusedEntry
+	5,  // 7: vireo.v1.StreamInterval.failures:type_name -> vireo.v1.FailureCount
+	0,  // 8: vireo.v1.Event.kind:type_name -> vireo.v1.EventKind
+	1,  // 9: vireo.v1.Timeline.ReadTimeline:input_type -> vireo.v1.ReadTimelineRequest
+	2,  // 10: vireo.v1.Timeline.ReadTimeline:output_type -> vireo.v1.TimelinePage
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_timeline_proto_init() }
@@ -770,7 +868,7 @@ func file_api_vireov1_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_timeline_proto_rawDesc), len(file_api_vireov1_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

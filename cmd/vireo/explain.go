@@ -79,11 +79,11 @@ func explainStream(ctx context.Context, cluster *client.Client, name string, fro
 	if stream < 0 {
 		return nil, fmt.Errorf("stream %q does not exist; \"vireo status\" lists the streams", name)
 	}
-	connect := func(int) (pb.TimelineClient, error) { return pb.NewTimelineClient(cluster.Conn()), nil }
-	intervals, err := timeline.Read(ctx, connect, cluster.CountCells(), fromSecond-timeline.BaselineSeconds, toSecond)
+	intervals, err := timeline.Read(ctx, pb.NewTimelineClient(cluster.Conn()), cluster.CountCells(), fromSecond-timeline.BaselineSeconds, toSecond)
 	if err != nil && len(intervals) == 0 {
 		return nil, err
 	}
-	explanation := timeline.Explain(chain, stream, intervals, fromSecond, toSecond)
+	history := timeline.History{Chain: chain, Token: &pb.Token{Admin: true}, CellCount: cluster.CountCells(), Intervals: intervals}
+	explanation := history.Explain(stream, fromSecond, toSecond)
 	return &explanation, err
 }

@@ -141,6 +141,7 @@ func (table *listenerTable) loadToken(name string, pathElements ...string) {
 func (table *listenerTable) addGateway(node *localcluster.Node) {
 	for request, accepted := range map[string][]string{
 		"POST /v1/streams/any/requests": {"client"}, "GET /v1/streams/any/requests/k1": {"client"}, "GET /v1/overview": {"client", "admin"},
+		"GET /v1/explanation?stream=any": {"client", "admin"},
 	} {
 		table.add(node.Name+", "+request, node.Address, probeHTTP(request, "Authorization", "Bearer "), accepted...)
 	}

@@ -19,11 +19,8 @@ type verdict uint8
 const (
 	verdictPending verdict = iota
 	verdictGranted
-	// verdictDenied is not final: the request is repeated until it is acknowledged, and
-	// may be granted then.
+	// verdictDenied means that the nonce has no intent for the item.
 	verdictDenied
-	// verdictOmitted means that the intent was never requested, or has been revoked.
-	verdictOmitted
 )
 
 // requestIntents reports whether the batch is still open.
@@ -40,7 +37,7 @@ func (d *Dispatcher) requestIntents(now time.Duration, b *batch) bool {
 	for index := range b.scheduled.Items {
 		message := getItem(b.scheduled.Items[index].Request).message
 		if message == nil || !d.getCell(message.Cell).isHeard(now) || isRequested[requestKey{getRequestID(message), message.Cell}] {
-			b.verdicts[index] = verdictOmitted
+			b.verdicts[index] = verdictDenied
 			continue
 		}
 		isRequested[requestKey{getRequestID(message), message.Cell}] = true
@@ -91,10 +88,10 @@ func (d *Dispatcher) releaseBatches(now time.Duration, stage *hostedStage) {
 // releaseBatch sends the granted items, and reports whether there were any.
 func (d *Dispatcher) releaseBatch(now time.Duration, b *batch) bool {
 	stage := b.session.stage
-	d.revokeIntents(now, b, func(v verdict) bool { return v == verdictPending || v == verdictDenied })
+	d.revokeIntents(now, b, func(v verdict) bool { return v == verdictPending })
 	for index := range b.scheduled.Items {
 		if visit := getItem(b.scheduled.Items[index].Request); b.verdicts[index] != verdictGranted || visit.message == nil {
-			b.verdicts[index] = verdictOmitted
+			b.verdicts[index] = verdictDenied
 			stage.removeItem(visit)
 		}
 	}

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -169,7 +170,8 @@ func (l *Leader) resend(now time.Duration, r *Request) {
 		l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
 		return
 	}
-	l.complete(now, r, &wire.Item{Timings: r.Timings, Failure: &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
+	timings := wire.AppendTiming(slices.Clip(r.Timings), &pb.StageTiming{Attempts: 1})
+	l.complete(now, r, &wire.Item{Timings: timings, Failure: &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
 		"the dispatcher of at_most_once stage %q was lost while the stage may have been running", l.table.GetStage(r.Route[r.Step]).GetName())}})
 }
 

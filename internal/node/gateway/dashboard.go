@@ -3,29 +3,38 @@ package gateway
 import (
 	"context"
 	"embed"
+	"fmt"
 	"net/http"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/timeline"
 )
 
 const (
 	// timelineDelay is how long after its end a second has been stored.
-	timelineDelay       = 200 * time.Millisecond
-	timelineReadTimeout = time.Second
+	timelineDelay   = 200 * time.Millisecond
+	cellReadTimeout = time.Second
+	// snapshotLifetime starts when a reading ends, so that viewers who waited for a slow one share it.
+	snapshotLifetime = 500 * time.Millisecond
+	maxUTCOffset     = 24 * 60 * 60
 )
 
 //go:embed dashboard
 var dashboardFiles embed.FS
 
-// timelineCache makes all viewers together cost each leader one read a second.
-type timelineCache struct {
+// snapshotCache makes all viewers together cost each leader at most two readings a second.
+type snapshotCache struct {
 	mutex     sync.Mutex
+	expiresAt time.Time
 	toSecond  int64
-	intervals []*pb.Interval
-	failure   error
+	// cells is replaced, never modified.
+	cells []timeline.CellReading
 }
 
 // serveDashboardFile needs no token, because the files hold no data.
@@ -41,32 +50,83 @@ func (g *Gateway) serveOverview(response http.ResponseWriter, request *http.Requ
 		g.writeError(response, getErrorStatusCode(cause), cause)
 		return
 	}
-	toSecond := time.Now().Add(-timelineDelay).Unix()
-	intervals, failure := g.readRecentIntervals(request.Context(), toSecond)
-	view := timeline.NewView(g.catalogs.current.Load().chain, token, intervals, toSecond)
-	if failure != nil {
-		view.Warning = failure.Error()
-	}
-	g.writeBody(response, http.StatusOK, encodeJSON(view))
+	cells, toSecond := g.takeSnapshot(request.Context())
+	g.writeBody(response, http.StatusOK, encodeJSON(timeline.NewView(g.catalogs.current.Load().chain, token, cells, toSecond)))
 }
 
-// readRecentIntervals keeps the previous intervals if no cell answers.
-func (g *Gateway) readRecentIntervals(ctx context.Context, toSecond int64) ([]*pb.Interval, error) {
-	cache := &g.timeline
+func (g *Gateway) serveExplanation(response http.ResponseWriter, request *http.Request) {
+	text, cause := g.explainStream(request)
+	if cause != nil {
+		g.writeError(response, getErrorStatusCode(cause), cause)
+		return
+	}
+	g.writeBody(response, http.StatusOK, encodeJSON(map[string]string{"text": text}))
+}
+
+// explainStream returns what `vireo explain` prints for the last minute.
+func (g *Gateway) explainStream(request *http.Request) (string, *pb.Error) {
+	token, cause := g.catalogs.authenticate(request.Header.Get("Authorization"))
+	if cause != nil {
+		return "", cause
+	}
+	query, location := request.URL.Query(), time.UTC
+	if text := query.Get("utc_offset_s"); text != "" {
+		offset, err := strconv.Atoi(text)
+		if err != nil || offset < -maxUTCOffset || offset > maxUTCOffset {
+			return "", newInvalidError("utc_offset_s is %q; expected an integer from %d to %d", text, -maxUTCOffset, maxUTCOffset)
+		}
+		location = time.FixedZone("", offset)
+	}
+	cells, toSecond := g.takeSnapshot(request.Context())
+	history := timeline.NewHistory(g.catalogs.current.Load().chain, token, cells)
+	stream := slices.IndexFunc(history.Chain.Streams, func(stream *pb.Stream) bool { return stream.Name == query.Get("stream") })
+	if !history.IsVisible(stream) {
+		return "", &pb.Error{Code: pb.CodeUnknownStream, Message: fmt.Sprintf("token %q sees no stream %q", token.Name, query.Get("stream"))}
+	}
+	var text strings.Builder
+	explanation := history.Explain(stream, toSecond-timeline.ViewSeconds+timeline.BaselineSeconds, toSecond)
+	_ = explanation.WriteText(&text, location) // a strings.Builder does not fail
+	return text.String(), nil
+}
+
+// takeSnapshot returns each cell's status, and its intervals of the ViewSeconds before toSecond.
+func (g *Gateway) takeSnapshot(ctx context.Context) (cells []timeline.CellReading, toSecond int64) {
+	cache := &g.snapshots
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if toSecond == cache.toSecond {
-		return cache.intervals, cache.failure
+	if time.Now().Before(cache.expiresAt) {
+		return cache.cells, cache.toSecond
 	}
 	// Other viewers share the result, so this one's departure must not cancel it.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timelineReadTimeout)
-	defer cancel()
-	intervals, err := timeline.Read(ctx, func(cell int) (pb.TimelineClient, error) {
-		conn, err := g.findControlConn(uint64(cell))
-		return pb.NewTimelineClient(conn), err
-	}, len(g.routes), toSecond-timeline.ViewSeconds, toSecond)
-	if cache.toSecond, cache.failure = toSecond, err; err == nil || len(intervals) > 0 {
-		cache.intervals = intervals
+	ctx = context.WithoutCancel(ctx)
+	cells, toSecond = make([]timeline.CellReading, len(g.routes)), time.Now().Add(-timelineDelay).Unix()
+	copy(cells, cache.cells)
+	var reads sync.WaitGroup
+	for cell := range cells {
+		reads.Go(func() {
+			reading, err := g.readLeader(ctx, cell, toSecond)
+			if err != nil {
+				states := control.AskMembers(ctx, g.options.Dialer, g.listMembers(uint32(cell)), &pb.GetMemberStatesRequest{Cell: uint32(cell)})
+				reading = timeline.CellReading{Members: states.Members, Intervals: cells[cell].Intervals}
+			}
+			cells[cell] = reading
+		})
 	}
-	return cache.intervals, cache.failure
+	reads.Wait()
+	cache.cells, cache.toSecond, cache.expiresAt = cells, toSecond, time.Now().Add(snapshotLifetime)
+	return cells, toSecond
+}
+
+func (g *Gateway) readLeader(ctx context.Context, cell int, toSecond int64) (reading timeline.CellReading, err error) {
+	ctx, cancel := context.WithTimeout(ctx, cellReadTimeout)
+	defer cancel()
+	conn, err := g.findControlConn(uint64(cell))
+	if err != nil {
+		return reading, err
+	}
+	if reading.Status, err = pb.NewAdminClient(conn).GetStatus(ctx, &pb.GetStatusRequest{Cell: uint32(cell)}); err != nil {
+		return reading, err
+	}
+	reading.Intervals, err = timeline.ReadCell(ctx, pb.NewTimelineClient(conn), cell, toSecond-timeline.ViewSeconds, toSecond)
+	return reading, err
 }

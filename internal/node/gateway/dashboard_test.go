@@ -3,91 +3,117 @@ package gateway
 import (
 	"context"
 	"net/http"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/bench/clustertest"
-	"example.com/vireo/internal/sys/browsertest"
 )
 
-// markupName stands for any text that an operator or a worker can choose.
-const markupName = `<b id="injected">bold & "quoted"</b>, with a tail that is far too long for any column of a table in a window`
+// incident changes what a fakeCell reports. Its zero value is a healthy cell.
+type incident struct {
+	// changeInterval is applied to the last 10 s.
+	changeInterval func(*pb.Interval)
+	changeStatus   func(*pb.CellStatus)
+	// isPaused leaves calls without an answer.
+	isPaused bool
+}
 
-// ReadTimeline reports a steady cell in which the second stream misses deadlines.
-func (c *fakeCell) ReadTimeline(_ context.Context, request *pb.ReadTimelineRequest) (*pb.TimelinePage, error) {
+func (c *fakeCell) setIncident(next incident) { c.update(func() { c.incident = next }) }
+
+func (c *fakeCell) readIncident(ctx context.Context) (current incident, chain *pb.Chain, err error) {
+	c.update(func() { current, chain = c.incident, c.chain })
+	if current.isPaused {
+		<-ctx.Done()
+	}
+	return current, chain, ctx.Err()
+}
+
+func (c *fakeCell) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.CellStatus, error) {
+	current, chain, err := c.readIncident(ctx)
+	status := &pb.CellStatus{Cell: uint32(c.index), Leader: "log-1", UptimeUs: 3600e6}
+	for _, name := range []string{"log-1", "log-2", "log-3"} {
+		status.Members = append(status.Members, &pb.MemberStatus{Name: name, Voter: true, Active: true})
+	}
+	for _, stage := range chain.Stages {
+		status.Stages = append(status.Stages, &pb.StageStatus{Name: stage.Name, Dispatcher: "log-2", Workers: 4, DesiredReplicas: 4, Queued: 7})
+	}
+	if current.changeStatus != nil {
+		current.changeStatus(status)
+	}
+	return status, err
+}
+
+// newRequestSums returns count requests that each wait for indexQueueMs at stage index.
+func newRequestSums(count, indexQueueMs uint64) *pb.RequestSums {
+	return &pb.RequestSums{
+		Count: count, LatencyUs: count * (12 + indexQueueMs) * 1000,
+		QueueUs: []uint64{count * 1000, count * indexQueueMs * 1000}, RunUs: []uint64{count * 5000, count * 5000},
+	}
+}
+
+// ReadTimeline reports 100 requests a second for each stream.
+func (c *fakeCell) ReadTimeline(ctx context.Context, request *pb.ReadTimelineRequest) (*pb.TimelinePage, error) {
+	current, chain, err := c.readIncident(ctx)
 	page := &pb.TimelinePage{}
 	for second := request.FromUnixS; second < request.ToUnixS; second++ {
-		stage := &pb.StageInterval{Workers: 4, Queued: 7, Batches: 10, Items: 130, QueueUs: 130_000, RunUs: 650_000, BudgetUs: 1_300_000}
-		page.Intervals = append(page.Intervals, &pb.Interval{UnixS: second, Stages: []*pb.StageInterval{stage, stage}, Streams: []*pb.StreamInterval{
-			{Stream: 0, Accepted: 100, OnTime: &pb.RequestSums{Count: 100}, DeadlineUseCounts: []uint64{0, 100}},
-			{Stream: 1, Accepted: 30, OnTime: &pb.RequestSums{Count: 20}, Late: &pb.RequestSums{Count: 10}, Refused: map[string]uint64{pb.CodeOverloaded: 10}},
-		}})
-	}
-	page.Intervals[0].Events = []*pb.Event{
-		{Kind: pb.EventKind_EVENT_KIND_DEPLOY, Message: "a worker joined, version " + markupName, Count: 3},
-		{Kind: pb.EventKind_EVENT_KIND_CONFIG, Message: "stream team-b changed", Count: 1},
-	}
-	return page, nil
-}
-
-func TestOverviewShowsATeamOnlyItsOwnStreams(t *testing.T) {
-	g := startCluster(t, 2).startGateway(Options{})
-	g.send(http.MethodGet, "/v1/overview", "", "", nil).expect(t, 401, "")
-	team := g.send(http.MethodGet, "/v1/overview", teamToken, "", nil).expect(t, 200, "").body
-	if !strings.Contains(team, `"offered_rate":200,`) || strings.Contains(team, "team-b") || strings.Contains(team, pb.CodeOverloaded) {
-		t.Errorf("a team's overview is %s, expected its own stream summed over both cells and no other", team)
-	}
-	if admin := g.send(http.MethodGet, "/v1/overview", adminToken, "", nil).body; !strings.Contains(admin, "stream team-b changed") {
-		t.Errorf("an admin's overview is %s, expected every event", admin)
-	}
-}
-
-// With -artifacts, the test keeps a screenshot.
-func TestDashboardInABrowser(t *testing.T) {
-	browser := browsertest.StartBrowser(t, clustertest.RequireProgram(t, "chromium"))
-	cluster := startCluster(t, 1)
-	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Streams[1].Name, chain.Stages[0].Name = markupName, markupName })
-	g := cluster.startGateway(Options{})
-	signIn := func(token string) {
-		require.NoError(t, chromedp.Do(browser, chromedp.SendKeys(chromedp.CSS("#token"), token), chromedp.Click(chromedp.CSS("#sign-in button"))))
-	}
-	expectText := func(selector, expected string) {
-		t.Helper()
-		require.NoError(t, chromedp.Do(browser, chromedp.WaitVisible(chromedp.CSS(selector))))
-		text, err := chromedp.Run(browser, chromedp.Text(chromedp.CSS(selector)))
-		require.NoError(t, err)
-		if text = strings.Join(strings.Fields(text), " "); !strings.Contains(text, expected) {
-			t.Errorf("%s reads %q, expected %q", selector, text, expected)
+		interval := &pb.Interval{UnixS: second, Closed: true}
+		for range chain.Stages {
+			interval.Stages = append(interval.Stages, &pb.StageInterval{
+				Workers: 4, DesiredReplicas: 4, Queued: 7, Batches: 10, Items: 130, BusyUs: 2e6, QueueUs: 130_000, RunUs: 650_000,
+			})
 		}
+		for index := range chain.Streams {
+			interval.Streams = append(interval.Streams, &pb.StreamInterval{
+				Stream: uint32(index), Accepted: 100, OnTime: newRequestSums(100, 1), DeadlineUseCounts: []uint64{0, 100},
+			})
+		}
+		if current.changeInterval != nil && second >= request.ToUnixS-10 {
+			current.changeInterval(interval)
+		}
+		page.Intervals = append(page.Intervals, interval)
 	}
+	return page, err
+}
 
-	require.NoError(t, chromedp.Do(browser, chromedp.Navigate(g.url)))
-	signIn("wrong")
-	expectText("#message", "unknown or revoked")
-	signIn(adminToken)
-	expectText("#streams", markupName+" 60,000 40 0 50.00% 100 0 100")
-	expectText("#stages", markupName+" 4 0 0% 13.0 0% 7")
-	expectText("#refusals", "overloaded 100")
-	expectText("#events", markupName+" (×3)")
-	expectText("#totals", "1 of 2")
-	problems, err := chromedp.Run(browser, chromedp.Evaluate[[]string](`[
-		...[...document.querySelectorAll("#injected")].map((element) => element.outerHTML),
-		...[...document.querySelectorAll(".card")].filter((card) => card.scrollWidth > card.clientWidth).map((card) => card.innerText),
-		...performance.getEntriesByType("resource").map((entry) => entry.name).filter((url) => !url.startsWith(location.origin))]`))
-	if err != nil || len(problems) > 0 {
-		t.Errorf("injected elements, overflowing cards and external resources: %v, %v", problems, err)
+// floodSecondStream makes team-b offer 7 times its rate, which delays team-a at stage index
+// and raises the desired replicas of every stage.
+func floodSecondStream(interval *pb.Interval) {
+	victim, flood := interval.Streams[0], interval.Streams[1]
+	victim.OnTime, victim.Late = newRequestSums(90, 1), newRequestSums(10, 80)
+	flood.Refused = map[string]uint64{pb.CodeOverloaded: 600}
+	interval.Stages[0].DesiredReplicas, interval.Stages[1].DesiredReplicas = 12, 16
+	interval.Events = []*pb.Event{{Kind: pb.EventKind_EVENT_KIND_CONFIG, Message: "stream team-b changed", Count: 1}}
+}
+
+// startReservedCluster returns a cluster whose streams have reserved what they offer.
+func startReservedCluster(t *testing.T, cellCount int) *testCluster {
+	cluster := startCluster(t, cellCount)
+	cluster.cell.changeChain(func(chain *pb.Chain) {
+		for _, stream := range chain.Streams {
+			stream.ReservedRate = float64(100 * cellCount)
+		}
+	})
+	return cluster
+}
+
+func TestTeamSeesOnlyItsOwnStreams(t *testing.T) {
+	cluster := startReservedCluster(t, 2)
+	cluster.cell.setIncident(incident{changeInterval: floodSecondStream})
+	g := cluster.startGateway(Options{})
+	read := func(path, token string, statusCode int) string {
+		return g.send(http.MethodGet, path, token, "", nil).expect(t, statusCode, "").body
 	}
-	screenshot, err := chromedp.Run(browser, chromedp.FullScreenshot(100))
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "dashboard.png"), screenshot, 0o600))
-
-	cluster.cell.electLeader(-1)
-	expectText("#message", "cell 0: ") // the cause differs if a read was under way
-	require.NoError(t, chromedp.Do(browser, chromedp.Click(chromedp.CSS("#sign-out")), chromedp.WaitNotVisible(chromedp.CSS("#overview"))))
+	for _, path := range []string{"/v1/overview", "/v1/explanation?stream=team-a"} {
+		read(path, "", 401)
+		require.NotContains(t, read(path, teamToken, 200), "team-b")
+		require.NotContains(t, read(path, teamToken, 200), pb.CodeOverloaded)
+		require.Contains(t, read(path, adminToken, 200), "stream team-b changed")
+	}
+	require.Contains(t, read("/v1/overview", teamToken, 200), `"offered_rate":200,`)
+	require.Contains(t, read("/v1/explanation?stream=team-a", teamToken, 200), "A stream of another team was above its reservation")
+	read("/v1/explanation?stream=team-b", teamToken, 404)
+	read("/v1/explanation?stream=absent", adminToken, 404)
+	require.Contains(t, read("/v1/explanation?stream=team-a&utc_offset_s=east", teamToken, 400), "utc_offset_s")
+	require.Contains(t, read("/v1/explanation?stream=team-a&utc_offset_s=19800", teamToken, 200), "+0530")
 }

@@ -68,6 +68,7 @@ type fakeCell struct {
 	holdsOutcomes bool
 	// dropsReplies commits requests without answering; dropsSubmissions ignores them.
 	dropsReplies, dropsSubmissions bool
+	incident                       incident
 }
 
 type fakeRequest struct {
@@ -254,10 +255,6 @@ func (c *fakeCell) finishRequests() {
 			request.finish()
 		}
 	})
-}
-
-func (c *fakeCell) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.CellStatus, error) {
-	return &pb.CellStatus{Cell: uint32(c.index)}, nil
 }
 
 func (c *fakeCell) ApplyChain(context.Context, *pb.ApplyChainRequest) (*pb.Chain, error) {

@@ -84,11 +84,11 @@ type Options struct {
 type Gateway struct {
 	options Options
 	// getTime returns the gateway's monotonic clock.
-	getTime  func() time.Duration
-	routes   []*route
-	metrics  *gatewayMetrics
-	catalogs *catalogStore
-	timeline timelineCache
+	getTime   func() time.Duration
+	routes    []*route
+	metrics   *gatewayMetrics
+	catalogs  *catalogStore
+	snapshots snapshotCache
 
 	bufferedBytes atomic.Int64
 	refusalCount  atomic.Int64

@@ -3,7 +3,6 @@ package timeline
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
@@ -27,9 +26,10 @@ type Explanation struct {
 	Stream         StreamSummary `json:"stream"`
 	FromUnixSecond int64         `json:"from_unix_s"`
 	ToUnixSecond   int64         `json:"to_unix_s"`
-	// RecordedSeconds is less than the window if the cluster was down or had no leader.
+	// RecordedSeconds is less than the window if some cell was down or had no leader.
 	RecordedSeconds int               `json:"recorded_s"`
 	AffectedSeconds []int64           `json:"affected_unix_s"`
+	Causes          []Cause           `json:"causes"`
 	Findings        []string          `json:"findings"`
 	Refusals        map[string]uint64 `json:"refusals"`
 	Stages          []StageComparison `json:"stages"`
@@ -68,14 +68,19 @@ type Competitor struct {
 	ReservedRate float64    `json:"reserved_rate"`
 }
 
-// Explain analyses stream, an index in chain, in [fromSecond, toSecond).
-// intervals should start BaselineSeconds earlier.
-func Explain(chain *pb.Chain, stream int, intervals []*pb.Interval, fromSecond, toSecond int64) Explanation {
-	intervals = selectRange(intervals, fromSecond-BaselineSeconds, toSecond)
-	window := sumIntervals(chain, selectRange(intervals, fromSecond, toSecond))
+// Explain analyses stream, an index in the chain, in [fromSecond, toSecond).
+// The intervals should start BaselineSeconds earlier.
+func (h History) Explain(stream int, fromSecond, toSecond int64) Explanation {
+	chain, intervals := h.Chain, selectRange(h.Intervals, fromSecond-BaselineSeconds, toSecond)
+	d := h.newDiagnosis(fromSecond, toSecond)
 	e := Explanation{
-		Stream: window.summarizeStream(stream, chain.Streams[stream]), FromUnixSecond: fromSecond, ToUnixSecond: toSecond,
-		RecordedSeconds: window.sampleCount, Refusals: window.streams[stream].Refused, Events: listEvents(intervals),
+		Stream: d.window.summarizeStream(chain, stream), FromUnixSecond: fromSecond, ToUnixSecond: toSecond,
+		Refusals: d.window.streams[stream].Refused, Events: h.listEvents(intervals), Causes: d.listCauses(stream),
+	}
+	for _, second := range groupBySecond(selectRange(intervals, fromSecond, toSecond)) {
+		if isComplete(second, h.CellCount) {
+			e.RecordedSeconds++
+		}
 	}
 	if e.Stream.countMisses() == 0 {
 		return e
@@ -85,21 +90,19 @@ func Explain(chain *pb.Chain, stream int, intervals []*pb.Interval, fromSecond, 
 		e.AffectedSeconds = append(e.AffectedSeconds, second[0].UnixS)
 	}
 	affected, normal := sumIntervals(chain, affectedIntervals), sumIntervals(chain, normalIntervals)
-	late, onTime := window.streams[stream].Late, normal.streams[stream].OnTime
-	if onTime.GetCount() == 0 {
-		onTime = window.streams[stream].OnTime
+	late, onTime := d.selectRequests(stream)
+	e.Stages, e.OutsideStages = compareStages(late, onTime, affected.summarizeStages(chain), normal.summarizeStages(chain))
+	e.Competitors = h.findCompetitors(stream, affected, normal)
+	for _, cause := range e.Causes {
+		e.addFinding("%s.", cause.describe())
 	}
-	e.compareStages(late, onTime, affected.summarizeStages(chain), normal.summarizeStages(chain))
-	e.Competitors = findCompetitors(chain, stream, affected, normal)
-	if e.Stream.Late > 0 {
-		e.explainLateness(late, onTime)
+	e.explainLateRequests(late, onTime)
+	e.explainLoad(h.listOverruns(affected))
+	for _, stage := range e.Stages {
+		for _, change := range listStageChanges(stage.Affected, stage.Normal) {
+			e.addFinding("Stage %s %s.", stage.Affected.Name, change)
+		}
 	}
-	e.explainRefusals()
-	if e.Stream.Failed > 0 {
-		e.addFinding("%d requests failed; `vireo get` shows the error of each.", e.Stream.Failed)
-	}
-	e.explainLoad(Comparison{affected.getOfferedRate(stream), normal.getOfferedRate(stream)})
-	e.explainStages()
 	e.explainEvents()
 	return e
 }
@@ -110,8 +113,7 @@ func splitSeconds(intervals []*pb.Interval, stream int, fromSecond int64) (affec
 	seconds := groupBySecond(intervals)
 	missShares, worstShare := make([]float64, len(seconds)), 0.0
 	for index, second := range seconds {
-		counts := countAnswers(second, func(other int) bool { return other == stream })
-		missShares[index] = divide(counts.countMisses(), counts.countMisses()+counts.OnTime)
+		missShares[index] = countAnswers(second, func(other int) bool { return other == stream }).getMissShare()
 		if second[0].UnixS >= fromSecond {
 			worstShare = max(worstShare, missShares[index])
 		}
@@ -130,26 +132,8 @@ func splitSeconds(intervals []*pb.Interval, stream int, fromSecond int64) (affec
 	return affected, normal
 }
 
-func (e *Explanation) compareStages(late, onTime *pb.RequestSums, affected, normal []StageSummary) {
-	compare := func(lateUs, onTimeUs uint64) Comparison {
-		return Comparison{divide(lateUs, late.GetCount()) / 1000, divide(onTimeUs, onTime.GetCount()) / 1000}
-	}
-	compareStage := func(lateUs, onTimeUs []uint64, stage int) Comparison {
-		return compare(grow(lateUs, stage+1)[stage], grow(onTimeUs, stage+1)[stage])
-	}
-	e.OutsideStages = compare(late.GetLatencyUs(), onTime.GetLatencyUs())
-	for index := range affected {
-		stage := StageComparison{
-			QueueMs: compareStage(late.GetQueueUs(), onTime.GetQueueUs(), index), RunMs: compareStage(late.GetRunUs(), onTime.GetRunUs(), index),
-			Affected: affected[index], Normal: normal[index],
-		}
-		e.Stages = append(e.Stages, stage)
-		e.OutsideStages.Affected = max(e.OutsideStages.Affected-stage.QueueMs.Affected-stage.RunMs.Affected, 0)
-		e.OutsideStages.Normal = max(e.OutsideStages.Normal-stage.QueueMs.Normal-stage.RunMs.Normal, 0)
-	}
-}
-
-func findCompetitors(chain *pb.Chain, stream int, affected, normal total) (competitors []Competitor) {
+func (h History) findCompetitors(stream int, affected, normal total) (competitors []Competitor) {
+	chain := h.Chain
 	getWorkers := func(t total, index int) float64 { return divide(t.streams[index].WorkUs, uint64(t.secondCount)) / 1e6 }
 	var totalWorkers float64
 	for index := range chain.Streams {
@@ -163,7 +147,7 @@ func findCompetitors(chain *pb.Chain, stream int, affected, normal total) (compe
 		// A slow stage raises every stream's work, so only a rise of its own traffic or documents counts.
 		isHeavier := competitor.OfferedRate.Affected >= significantRatio*cmp.Or(competitor.OfferedRate.Normal, other.ReservedRate) ||
 			Comparison{getMeanSize(affected.streams[index]), getMeanSize(normal.streams[index])}.hasRisen()
-		if index != stream && isHeavier && competitor.Workers.getIncrease() > totalWorkers/50 {
+		if index != stream && h.IsVisible(index) && isHeavier && competitor.Workers.getIncrease() > totalWorkers/50 {
 			competitors = append(competitors, competitor)
 		}
 	}
@@ -179,64 +163,23 @@ func (e *Explanation) addFinding(format string, values ...any) {
 	e.Findings = append(e.Findings, fmt.Sprintf(format, values...))
 }
 
-func (e *Explanation) explainLateness(late, onTime *pb.RequestSums) {
-	largest, location := e.OutsideStages, "outside the stages (commits, the network, lost attempts or a failover)"
-	for _, stage := range e.Stages {
-		if stage.QueueMs.getIncrease() > largest.getIncrease() {
-			largest, location = stage.QueueMs, "in the queue of stage "+stage.Affected.Name
-		}
-		if stage.RunMs.getIncrease() > largest.getIncrease() {
-			largest, location = stage.RunMs, "running at stage "+stage.Affected.Name
-		}
+func (e *Explanation) explainLateRequests(late, onTime *pb.RequestSums) {
+	if size := (Comparison{divide(late.GetSizeBytes(), late.GetCount()), divide(onTime.GetSizeBytes(), onTime.GetCount())}); size.hasRisen() {
+		e.addFinding("The late requests' documents were %.1f times as large as those of on-time requests.", size.Affected/size.Normal)
 	}
-	e.addFinding("Late requests took %.0f ms on average. They lost the most time %s: %.1f ms, against %.1f ms for on-time requests.",
-		divide(late.LatencyUs, late.Count)/1000, location, largest.Affected, largest.Normal)
-	if size := (Comparison{divide(late.SizeBytes, late.Count), divide(onTime.GetSizeBytes(), onTime.GetCount())}); size.hasRisen() {
-		e.addFinding("Their documents were %.1f times as large as those of on-time requests.", size.Affected/size.Normal)
-	}
-	if retries := divide(late.Retries, late.Count); retries >= 0.1 {
-		e.addFinding("They needed %.1f retries or hedged attempts each.", retries)
+	if retries := divide(late.GetRetries(), late.GetCount()); retries >= 0.1 {
+		e.addFinding("The late requests needed %.1f retries or hedged attempts each.", retries)
 	}
 }
 
-func (e *Explanation) explainRefusals() {
-	causes := map[string]string{
-		pb.CodeOverloaded:         "there was no room inside the deadline",
-		pb.CodeDeadlineInfeasible: "the document's predicted time exceeded the time left",
-		pb.CodeUnavailable:        "a gateway had no live leader or was stopping, or a stage had no worker",
-		pb.CodeRateLimited:        "the stream was above its max_rate",
-		pb.CodeStreamPaused:       "the stream was paused",
-		pb.CodeStorageFull:        "the log nodes' disks or memory were nearly full",
-	}
-	for _, reason := range slices.Sorted(maps.Keys(e.Refusals)) {
-		e.addFinding("%d requests were refused as %s: %s.", e.Refusals[reason], reason, causes[reason])
-	}
-}
-
-func (e *Explanation) explainLoad(offeredRate Comparison) {
-	if offeredRate.Affected >= e.Stream.ReservedRate*significantRatio {
-		e.addFinding("The stream offered %.0f requests/s, above its reserved rate of %.0f/s.", offeredRate.Affected, e.Stream.ReservedRate)
-	}
+func (e *Explanation) explainLoad(overruns []Overrun) {
 	for _, other := range e.Competitors {
 		e.addFinding("Stream %s competed: it offered %.0f requests/s (normally %.0f, reserved %.0f) and occupied %.1f workers (normally %.1f).",
 			other.Name, other.OfferedRate.Affected, other.OfferedRate.Normal, other.ReservedRate, other.Workers.Affected, other.Workers.Normal)
 	}
-}
-
-func (e *Explanation) explainStages() {
-	for _, stage := range e.Stages {
-		affected, normal := stage.Affected, stage.Normal
-		if normal.Workers-affected.Workers >= max(0.5, normal.Workers/50) {
-			e.addFinding("Stage %s had %.1f usable workers, down from %.1f.", affected.Name, affected.Workers, normal.Workers)
-		}
-		// Smaller batches raise the work per request by at most their own ratio.
-		batchRatio := max(normal.BatchSize/max(affected.BatchSize, 1), 1)
-		if (Comparison{affected.WorkMs / batchRatio, normal.WorkMs}).hasRisen() {
-			e.addFinding("Stage %s was slower: %.2f ms of work per request, up from %.2f ms.", affected.Name, affected.WorkMs, normal.WorkMs)
-		}
-		hasBacklog := affected.Queued > 2*normal.Queued+affected.Workers*affected.BatchSize
-		if hasBacklog && affected.DesiredReplicas >= affected.Workers*significantRatio {
-			e.addFinding("Stage %s needed about %.0f replicas and had %.0f.", affected.Name, affected.DesiredReplicas, affected.Workers)
+	for _, overrun := range overruns {
+		if !slices.ContainsFunc(e.Competitors, func(other Competitor) bool { return other.Name == overrun.Name }) {
+			e.addFinding("%s.", overrun.describe())
 		}
 	}
 }
@@ -253,11 +196,4 @@ func (e *Explanation) explainEvents() {
 			e.addFinding("The misses coincide with this event: %s.", event.describe())
 		}
 	}
-}
-
-func (event Event) describe() string {
-	if event.Count > 1 {
-		return fmt.Sprintf("%s (%d times)", event.Message, event.Count)
-	}
-	return event.Message
 }

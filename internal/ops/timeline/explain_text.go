@@ -20,7 +20,8 @@ func (e *Explanation) WriteText(output io.Writer, location *time.Location) error
 		formatTime(e.FromUnixSecond, time.DateTime), formatTime(e.ToUnixSecond, time.TimeOnly+" MST"))
 	fmt.Fprintf(table, "%d on time, %d late, %d failed, %d refused\n", stream.OnTime, stream.Late, stream.Failed, stream.Refused)
 	if windowSeconds := e.ToUnixSecond - e.FromUnixSecond; int64(e.RecordedSeconds) < windowSeconds {
-		fmt.Fprintf(table, "%d of these %d seconds have no record: the cluster was down or had no leader, or they are in the future or older than 7 days.\n",
+		fmt.Fprintf(table, "%d of these %d seconds have no record from some cell, so the counts are incomplete: "+
+			"it was down or had no leader, or they are in the future or older than 7 days.\n",
 			windowSeconds-int64(e.RecordedSeconds), windowSeconds)
 	}
 	if count := len(e.AffectedSeconds); count > 0 {
@@ -31,7 +32,7 @@ func (e *Explanation) WriteText(output io.Writer, location *time.Location) error
 		}
 		e.writeStages(table)
 	} else if stream.OnTime > 0 {
-		fmt.Fprintf(table, "The cluster missed nothing: 99%% of the requests used at most %.0f%% of their deadline.\n"+
+		fmt.Fprintf(table, "The recorded seconds have no miss: 99%% of the requests used at most %.0f%% of their deadline.\n"+
 			"If a client saw late results, the time was lost between the cluster and that client.\n", 100*stream.DeadlineUseP99)
 	}
 	if len(e.Events) > 0 {

@@ -6,48 +6,47 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"google.golang.org/grpc/status"
-
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 )
 
-// ConnectFunc returns the Timeline service of a cell.
-type ConnectFunc func(cell int) (pb.TimelineClient, error)
-
 // Read returns every cell's intervals in [fromSecond, toSecond), in order of
 // time. If some cells fail, it returns the others' intervals with the error.
-func Read(ctx context.Context, connect ConnectFunc, cellCount int, fromSecond, toSecond int64) ([]*pb.Interval, error) {
+func Read(ctx context.Context, service pb.TimelineClient, cellCount int, fromSecond, toSecond int64) ([]*pb.Interval, error) {
 	cells, failures := make([][]*pb.Interval, cellCount), make([]error, cellCount)
 	var reads sync.WaitGroup
 	for cell := range cellCount {
 		reads.Go(func() {
 			var err error
-			request := &pb.ReadTimelineRequest{Cell: uint32(cell), FromUnixS: fromSecond, ToUnixS: toSecond}
-			if cells[cell], err = readCell(ctx, connect, request); err != nil {
+			if cells[cell], err = ReadCell(ctx, service, cell, fromSecond, toSecond); err != nil {
 				failures[cell] = fmt.Errorf("cell %d: %s", cell, status.Convert(err).Message())
 			}
 		})
 	}
 	reads.Wait()
-	intervals := slices.Concat(cells...)
-	slices.SortStableFunc(intervals, func(a, b *pb.Interval) int { return cmp.Compare(a.UnixS, b.UnixS) })
-	return intervals, errors.Join(failures...)
+	return mergeCells(cells), errors.Join(failures...)
 }
 
-func readCell(ctx context.Context, connect ConnectFunc, request *pb.ReadTimelineRequest) (intervals []*pb.Interval, err error) {
-	service, err := connect(int(request.Cell))
-	if err != nil {
-		return nil, err
-	}
+func mergeCells(cells [][]*pb.Interval) []*pb.Interval {
+	intervals := slices.Concat(cells...)
+	slices.SortStableFunc(intervals, func(a, b *pb.Interval) int { return cmp.Compare(a.UnixS, b.UnixS) })
+	return intervals
+}
+
+// ReadCell returns one cell's intervals in [fromSecond, toSecond), in order of time.
+func ReadCell(ctx context.Context, service pb.TimelineClient, cell int, fromSecond, toSecond int64) (intervals []*pb.Interval, err error) {
+	request := &pb.ReadTimelineRequest{Cell: uint32(cell), FromUnixS: fromSecond, ToUnixS: toSecond}
 	for {
 		page, err := service.ReadTimeline(ctx, request)
 		if err != nil {
 			return nil, err
+		}
+		for _, interval := range page.Intervals {
+			interval.Cell = request.Cell
 		}
 		if intervals = append(intervals, page.Intervals...); page.NextUnixS == 0 {
 			return intervals, nil
@@ -78,23 +77,4 @@ func DecodePage(records [][]byte, maxBytes int) (*pb.TimelinePage, error) {
 		}
 	}
 	return page, nil
-}
-
-// Event is something that happened in a cell.
-type Event struct {
-	UnixSecond int64  `json:"unix_s"`
-	Kind       string `json:"kind"`
-	Message    string `json:"message"`
-	Count      uint32 `json:"count"`
-}
-
-func listEvents(intervals []*pb.Interval) []Event {
-	events := []Event{}
-	for _, interval := range intervals {
-		for _, event := range interval.Events {
-			kind := strings.ToLower(strings.TrimPrefix(event.Kind.String(), "EVENT_KIND_"))
-			events = append(events, Event{interval.UnixS, kind, event.Message, event.Count})
-		}
-	}
-	return events
 }

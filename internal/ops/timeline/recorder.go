@@ -2,7 +2,8 @@
 // records into the dashboard's view and the answer of `vireo explain`.
 //
 // A record holds only sums and counts, so records of different cells and
-// seconds combine by addition. They are diagnostic: no promise depends on them,
+// seconds combine by addition; only the stages, which all cells share, count
+// once a second. They are diagnostic: no promise depends on them,
 // and a crash loses the second that was being recorded.
 package timeline
 
@@ -28,7 +29,8 @@ type Completion struct {
 	SizeBytes         int64
 	Latency, Deadline time.Duration
 	Timings           []pb.StageTiming
-	HasFailed         bool
+	// Failure is nil for a success. It arose at the last stage in Timings.
+	Failure *pb.Error
 }
 
 // Recorder collects one interval at a time. Its zero value is ready for use. It
@@ -58,8 +60,9 @@ func (r *Recorder) RecordCompletion(completion Completion) {
 		timing := &timings[stage]
 		stream.WorkUs += uint64(timing.RunUs / max(timing.BatchSize, 1))
 	}
-	if completion.HasFailed {
+	if completion.Failure != nil {
 		stream.Failed++
+		addFailures(stream, uint32(max(len(timings)-1, 0)), completion.Failure.Code, 1)
 		return
 	}
 	latency := max(completion.Latency, 0)
@@ -101,7 +104,7 @@ func (r *Recorder) RecordEvent(kind pb.EventKind, message string) {
 // CloseInterval returns what was recorded since its last call. stages holds the
 // scheduler's cumulative counters, and must not be modified afterwards.
 func (r *Recorder) CloseInterval(unixSecond int64, stages []*pb.StageStatus) *pb.Interval {
-	interval := &pb.Interval{UnixS: unixSecond, Events: r.events}
+	interval := &pb.Interval{UnixS: unixSecond, Closed: true, Events: r.events}
 	for _, stream := range r.streams {
 		if stream != nil {
 			interval.Streams = append(interval.Streams, stream)

@@ -1,6 +1,9 @@
 package timeline
 
 import (
+	"slices"
+	"strings"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
 )
@@ -13,33 +16,32 @@ type total struct {
 	sampleCount int
 	streams     []*pb.StreamInterval
 	stages      []*pb.StageInterval
+	// hadNoWorker is true for the stages that had no worker in some second.
+	hadNoWorker []bool
 }
 
 // sumIntervals adds intervals, which are in order of time.
 func sumIntervals(chain *pb.Chain, intervals []*pb.Interval) total {
-	var sum total
+	units := route.ListUnits(chain)
+	sum := total{stages: newStageSums(len(units)), hadNoWorker: make([]bool, len(units))}
 	for range chain.Streams {
 		sum.streams = append(sum.streams, &pb.StreamInterval{})
 	}
-	units := route.ListUnits(chain)
-	for range units {
-		sum.stages = append(sum.stages, &pb.StageInterval{})
-	}
 	for _, second := range groupBySecond(intervals) {
 		sum.secondCount++
-		isSampled := false
 		for _, interval := range second {
 			for _, stream := range interval.Streams {
 				if int(stream.Stream) < len(sum.streams) { // a stream may be newer than chain
 					addStream(sum.streams[stream.Stream], stream)
 				}
 			}
-			for index, stage := range interval.Stages[:min(len(interval.Stages), len(sum.stages))] {
-				addStage(sum.stages[index], stage)
-				isSampled = true
-			}
 		}
-		if isSampled {
+		stages := readStages(second, len(units))
+		for index, stage := range stages {
+			addStage(sum.stages[index], stage)
+			sum.hadNoWorker[index] = sum.hadNoWorker[index] || stage.Workers == 0
+		}
+		if stages != nil {
 			sum.sampleCount++
 		}
 	}
@@ -51,6 +53,48 @@ func sumIntervals(chain *pb.Chain, intervals []*pb.Interval) total {
 		}
 	}
 	return sum
+}
+
+func newStageSums(unitCount int) []*pb.StageInterval {
+	sums := make([]*pb.StageInterval, unitCount)
+	for index := range sums {
+		sums[index] = &pb.StageInterval{}
+	}
+	return sums
+}
+
+// readStages returns the stages in the intervals of one second, or nil if none has them.
+// While the coordinator changes, two cells can describe the same pool.
+func readStages(second []*pb.Interval, unitCount int) (sums []*pb.StageInterval) {
+	for _, interval := range second {
+		if len(interval.Stages) != unitCount {
+			continue
+		}
+		if interval.Closed {
+			return interval.Stages
+		}
+		if sums == nil {
+			sums = newStageSums(unitCount)
+		}
+		for index, stage := range interval.Stages {
+			addStage(sums[index], stage)
+		}
+	}
+	return sums
+}
+
+// isLeaderRecord is false for an interval that only reports the refusals of an outage.
+func isLeaderRecord(interval *pb.Interval) bool { return interval.Closed || len(interval.Stages) > 0 }
+
+// isComplete reports whether the intervals of one second hold a record of every cell's leader.
+func isComplete(second []*pb.Interval, cellCount int) bool {
+	cells := map[uint32]bool{}
+	for _, interval := range second {
+		if isLeaderRecord(interval) {
+			cells[interval.Cell] = true
+		}
+	}
+	return len(cells) == cellCount
 }
 
 // sumByUnit adds up the requests' times, which are recorded by stage.
@@ -87,6 +131,19 @@ func addStream(sum, stream *pb.StreamInterval) {
 		}
 		sum.Refused[reason] += count
 	}
+	for _, failures := range stream.Failures {
+		addFailures(sum, failures.Stage, failures.Code, failures.Count)
+	}
+}
+
+// addFailures copies code, which may alias a whole message.
+func addFailures(sum *pb.StreamInterval, stage uint32, code string, count uint64) {
+	index := slices.IndexFunc(sum.Failures, func(other *pb.FailureCount) bool { return other.Stage == stage && other.Code == code })
+	if index >= 0 {
+		sum.Failures[index].Count += count
+		return
+	}
+	sum.Failures = append(sum.Failures, &pb.FailureCount{Stage: stage, Code: strings.Clone(strings.ToValidUTF8(code, "")), Count: count})
 }
 
 func addRequests(sum, requests *pb.RequestSums) *pb.RequestSums {
@@ -141,6 +198,8 @@ func (c *Counts) add(stream *pb.StreamInterval) {
 
 func (c Counts) countMisses() uint64 { return c.Late + c.Failed + c.Refused }
 
+func (c Counts) getMissShare() float64 { return divide(c.countMisses(), c.countMisses()+c.OnTime) }
+
 // countAnswers adds up the streams for which isIncluded is true.
 func countAnswers(intervals []*pb.Interval, isIncluded func(stream int) bool) (counts Counts) {
 	for _, interval := range intervals {
@@ -179,10 +238,10 @@ type StageSummary struct {
 
 func (t total) summarizeStages(chain *pb.Chain) []StageSummary {
 	summaries := make([]StageSummary, len(t.stages))
-	sampleCount := uint64(t.sampleCount)
+	sampleCount, units := uint64(t.sampleCount), route.ListUnits(chain)
 	for index, stage := range t.stages {
 		summaries[index] = StageSummary{
-			Name:    route.ListUnits(chain)[index].Stage.Name,
+			Name:    units[index].Stage.Name,
 			Workers: divide(stage.Workers, sampleCount), DesiredReplicas: divide(stage.DesiredReplicas, sampleCount),
 			Queued: divide(stage.Queued, sampleCount), Utilization: min(divide(stage.BusyUs, stage.Workers)/1e6, 1),
 			BatchSize: divide(stage.Items, stage.Batches), QueueMs: divide(stage.QueueUs, stage.Items) / 1000,

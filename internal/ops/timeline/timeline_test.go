@@ -27,6 +27,10 @@ func newTestChain() *pb.Chain {
 	}
 }
 
+func newTestHistory(intervals []*pb.Interval) History {
+	return History{Chain: newTestChain(), Token: &pb.Token{Admin: true}, CellCount: 1, Intervals: intervals}
+}
+
 // cellState is what a scripted cell does in one second.
 type cellState struct {
 	extractQueue, extractRun, outsideStages time.Duration
@@ -79,11 +83,11 @@ func TestExplanationNamesTheCauseAndNothingElse(t *testing.T) {
 		"no incident": {func(*cellState) {}, nil},
 		"slow stage": {
 			func(s *cellState) { s.extractRun = 120 * time.Millisecond },
-			[]string{"running at stage extract: 120.0 ms, against 20.0 ms", "Stage extract was slower: 120.00 ms"},
+			[]string{"120.0 ms running at stage extract, against 20.0 ms", "Stage extract was slower: 120.00 ms"},
 		},
 		"lost workers": {
 			func(s *cellState) { s.extractWorkers, s.extractQueue = 4, 90*time.Millisecond },
-			[]string{"in the queue of stage extract: 90.0 ms, against 5.0 ms", "4.0 usable workers, down from 10.0"},
+			[]string{"90.0 ms in the queue of stage extract, against 5.0 ms", "4.0 usable workers, down from 10.0"},
 		},
 		"flood from another stream": {
 			func(s *cellState) { s.bulkCount, s.refusals = 900, map[string]uint64{pb.CodeOverloaded: 7} },
@@ -91,15 +95,15 @@ func TestExplanationNamesTheCauseAndNothingElse(t *testing.T) {
 		},
 		"failover": {
 			func(s *cellState) { s.outsideStages, s.event = 300*time.Millisecond, "log-2 became the leader" },
-			[]string{"outside the stages (commits, the network, lost attempts or a failover): 300.0 ms", "log-2 became the leader"},
+			[]string{"300.0 ms outside the stages (commits, the network, lost attempts or a failover)", "log-2 became the leader"},
 		},
 	} {
-		explanation := Explain(newTestChain(), 0, recordIncident(test.disturb), 1060, 1080)
+		explanation := newTestHistory(recordIncident(test.disturb)).Explain(0, 1060, 1080)
 		var text strings.Builder
 		require.NoError(t, explanation.WriteText(&text, time.UTC))
 		expected := append([]string{"from 00:17:50 to 00:17:55"}, test.findings...)
 		if test.findings == nil {
-			expected = []string{"2000 on time, 0 late", "missed nothing"}
+			expected = []string{"2000 on time, 0 late", "have no miss"}
 		}
 		for _, phrase := range expected {
 			if !strings.Contains(text.String(), phrase) || len(explanation.Findings) != len(test.findings) {
@@ -114,27 +118,63 @@ func TestIdleSecondsDoNotMakeASteadyStreamACompetitor(t *testing.T) {
 	for _, interval := range intervals[:50] {
 		interval.Streams = nil
 	}
-	explanation := Explain(newTestChain(), 0, intervals, 1060, 1080)
+	explanation := newTestHistory(intervals).Explain(0, 1060, 1080)
 	require.Len(t, explanation.AffectedSeconds, incidentEnd-incidentStart)
 	require.Empty(t, explanation.Competitors)
 }
 
 func TestExplanationSaysWhenNothingIsRecorded(t *testing.T) {
-	explanation := Explain(newTestChain(), 0, nil, 1060, 1080)
+	explanation := newTestHistory(nil).Explain(0, 1060, 1080)
 	var text strings.Builder
-	if err := explanation.WriteText(&text, time.UTC); err != nil || !strings.Contains(text.String(), "20 of these 20 seconds have no record") || strings.Contains(text.String(), "missed nothing") {
+	if err := explanation.WriteText(&text, time.UTC); err != nil || !strings.Contains(text.String(), "20 of these 20 seconds have no record") || strings.Contains(text.String(), "have no miss") {
 		t.Errorf("got %v and:\n%s", err, text.String())
 	}
 }
 
-func TestViewAddsCellsAndAveragesSeconds(t *testing.T) {
-	var intervals []*pb.Interval
-	for _, interval := range recordIncident(func(s *cellState) { s.extractQueue = 80 * time.Millisecond }) {
-		intervals = append(intervals, interval, interval) // two identical cells
+// readCells returns identical cells that both take themselves for the coordinator.
+func readCells(cellCount int, disturb func(*cellState)) (cells []CellReading) {
+	for cell := range cellCount {
+		reading := CellReading{Status: &pb.CellStatus{UptimeUs: 80e6, Stages: []*pb.StageStatus{{Workers: 10}, {Workers: 10}}}, Intervals: recordIncident(disturb)}
+		for _, interval := range reading.Intervals {
+			interval.Cell = uint32(cell)
+		}
+		cells = append(cells, reading)
 	}
-	view := NewView(newTestChain(), &pb.Token{Admin: true}, intervals, 1080)
-	preview, extract := view.Streams[0], view.Stages[1]
-	if len(view.Series) != 80 || preview.OfferedRate != 200 || preview.OnTime != 1000 || preview.Late != 1000 || extract.Workers != 20 || extract.RunMs != 20 {
+	return cells
+}
+
+func TestExplanationCountsOnlySecondsThatEveryCellRecorded(t *testing.T) {
+	cells := readCells(2, func(*cellState) {})
+	cells[1].Intervals = append(cells[1].Intervals[:75], &pb.Interval{UnixS: 1077, Cell: 1}) // a report of refusals
+	require.Equal(t, 15, NewHistory(newTestChain(), &pb.Token{Admin: true}, cells).Explain(0, 1060, 1080).RecordedSeconds)
+}
+
+func TestStagesOfTheSecondReleaseAreAddedOverCells(t *testing.T) {
+	cells := readCells(2, func(*cellState) {})
+	for _, interval := range append(cells[0].Intervals, cells[1].Intervals...) {
+		interval.Closed = false
+	}
+	view := NewView(newTestChain(), &pb.Token{Admin: true}, cells, 1080)
+	require.Equal(t, 20.0, view.Stages[1].Recent.Workers)
+	require.True(t, view.Series[0].IsComplete)
+}
+
+func TestFailuresAreCountedAtTheLastStageThatTheyReached(t *testing.T) {
+	var recorder Recorder
+	for _, stageCount := range []int{2, 1, 2} {
+		recorder.RecordCompletion(Completion{Timings: make([]pb.StageTiming, stageCount), Failure: &pb.Error{Code: pb.CodeStageError}})
+	}
+	require.Equal(t, []string{
+		"2 requests failed as stage_error: the handler of stage extract returned an error.",
+		"1 requests failed as stage_error: the handler of stage decode returned an error.",
+	}, newTestHistory([]*pb.Interval{recorder.CloseInterval(1, nil)}).Explain(0, 1, 2).Findings)
+}
+
+func TestViewAddsStreamsOverCellsAndCountsStagesOnce(t *testing.T) {
+	cells := readCells(2, func(s *cellState) { s.extractQueue = 80 * time.Millisecond })
+	view := NewView(newTestChain(), &pb.Token{Admin: true}, cells, 1080)
+	preview, extract := view.Streams[0].Recent, view.Stages[1].Recent
+	if len(view.Series) != 80 || preview.OfferedRate != 200 || preview.OnTime != 1000 || preview.Late != 1000 || extract.Workers != 10 || extract.RunMs != 20 {
 		t.Errorf("got %d seconds, %+v and %+v", len(view.Series), preview, extract)
 	}
 	// Half of the requests use 37% of the deadline, and half 112%.
@@ -176,7 +216,7 @@ func TestChangesBecomeEvents(t *testing.T) {
 			map[string]string{"a": "is a voter", "b": "is a voter", "c": "is a voter"}, map[string]string{"a": "is a voter", "b": "is unreachable"})
 	}
 	var messages []string
-	for _, event := range listEvents([]*pb.Interval{recorder.CloseInterval(1, nil)}) {
+	for _, event := range newTestHistory(nil).listEvents([]*pb.Interval{recorder.CloseInterval(1, nil)}) {
 		messages = append(messages, event.Kind+": "+event.describe())
 	}
 	expected := "config: chain version 2 applied; ~ stream \"bulk\": paused false -> true; token \"t\" created\n" +

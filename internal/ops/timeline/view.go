@@ -1,117 +1,237 @@
 package timeline
 
 import (
+	"cmp"
 	"slices"
-	"sort"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/core/route"
 )
 
 const (
 	// ViewSeconds is the span of a View's series and events.
 	ViewSeconds = 120
-	// summarySeconds is the span of its streams, stages and refusals.
+	// summarySeconds is the span of its streams and stages.
 	summarySeconds = 10
 	maxViewEvents  = 100
+	// A stream is below its target if more than maxMissShare of its answers are misses.
+	maxMissShare = 0.01
+	// A cause with less than minCauseShare of a stream's misses is left to the explanation.
+	minCauseShare = 0.1
 )
 
-// View is what the dashboard shows.
+// View is what the dashboard shows. What is not known is absent from it, never 0.
 type View struct {
 	// The series covers [FromUnixSecond, ToUnixSecond).
 	FromUnixSecond int64 `json:"from_unix_s"`
 	ToUnixSecond   int64 `json:"to_unix_s"`
-	// Series omits the seconds that no leader recorded.
-	Series         []ViewSecond      `json:"series"`
-	SummarySeconds int               `json:"summary_s"`
-	Streams        []StreamSummary   `json:"streams"`
-	Stages         []StageSummary    `json:"stages"`
-	Refusals       map[string]uint64 `json:"refusals"`
-	// Events has the newest first.
+	// Series omits the seconds without any record.
+	Series         []ViewSecond `json:"series"`
+	SummarySeconds int          `json:"summary_s"`
+	Alerts         []Alert      `json:"alerts"`
+	// Streams has those below their target first, from the worst.
+	Streams []StreamView `json:"streams"`
+	// Overruns is empty unless a stream is below its target.
+	Overruns []Overrun   `json:"overruns"`
+	Stages   []StageView `json:"stages"`
+	// Moves and Events have the newest first.
+	Moves  []Event `json:"moves"`
 	Events []Event `json:"events"`
-	// Warning says which cells are missing from the view.
-	Warning string `json:"warning,omitempty"`
 }
 
 // ViewSecond is one second of a View.
 type ViewSecond struct {
 	UnixSecond int64 `json:"unix_s"`
+	// IsComplete is false if Counts lacks the outcomes of some cell.
+	IsComplete bool `json:"complete"`
 	Counts
 	// Queued is by stage.
-	Queued []uint64 `json:"queued"`
+	Queued []uint64 `json:"queued,omitempty"`
 }
 
-// StreamSummary describes a stream over some seconds.
-type StreamSummary struct {
+// StreamView is a stream's row.
+type StreamView struct {
+	StreamSettings
+	// Recent is nil during an outage of any cell, since the others' counts would look healthy.
+	Recent        *StreamFigures `json:"recent,omitempty"`
+	IsBelowTarget bool           `json:"below_target"`
+	Causes        []Cause        `json:"causes,omitempty"`
+}
+
+// StreamSettings is a stream's configuration.
+type StreamSettings struct {
 	Name         string  `json:"name"`
 	DeadlineMs   float64 `json:"deadline_ms"`
 	IsPaused     bool    `json:"paused"`
 	ReservedRate float64 `json:"reserved_rate"`
-	OfferedRate  float64 `json:"offered_rate"`
+	// Route names the stages that a new request passes.
+	Route []string `json:"route"`
+}
+
+// StreamFigures describes a stream's traffic over some seconds.
+type StreamFigures struct {
+	OfferedRate float64 `json:"offered_rate"`
 	Counts
 	// These are quantiles of latency over deadline.
 	DeadlineUseP50 float64 `json:"deadline_use_p50"`
 	DeadlineUseP99 float64 `json:"deadline_use_p99"`
 }
 
-// NewView summarizes the ViewSeconds before toSecond for the holder of token. It
-// omits the streams that token may not use, and the events that could name them.
-func NewView(chain *pb.Chain, token *pb.Token, intervals []*pb.Interval, toSecond int64) View {
-	seesEverything := token.Admin || slices.Contains(token.Streams, config.AllStreams)
-	visibility := make([]bool, len(chain.Streams))
-	for index, stream := range chain.Streams {
-		visibility[index] = seesEverything || slices.Contains(token.Streams, stream.Name)
+// StreamSummary describes a stream over some seconds.
+type StreamSummary struct {
+	StreamSettings
+	StreamFigures
+}
+
+// StageView is the row of a stage or a group of fused stages.
+type StageView struct {
+	Name    string   `json:"name"`
+	Members []string `json:"members"`
+	// Live is nil if no leader answers, and Recent if no coordinator has a recent record.
+	Live   *StageState   `json:"live,omitempty"`
+	Recent *StageSummary `json:"recent,omitempty"`
+	// Changes says how a stage that causes misses differs from the minute before.
+	Changes []string `json:"changes,omitempty"`
+}
+
+// StageState describes a stage at the time of the view.
+type StageState struct {
+	Dispatcher      string `json:"dispatcher"`
+	Workers         uint32 `json:"workers"`
+	DesiredReplicas uint32 `json:"desired_replicas"`
+	Queued          uint32 `json:"queued"`
+}
+
+// NewHistory merges the readings of all cells.
+func NewHistory(chain *pb.Chain, token *pb.Token, cells []CellReading) History {
+	intervals := make([][]*pb.Interval, len(cells))
+	for index, cell := range cells {
+		intervals[index] = cell.Intervals
 	}
-	recent := sumIntervals(chain, selectRange(intervals, toSecond-summarySeconds, toSecond))
-	view := View{
-		FromUnixSecond: toSecond - ViewSeconds, ToUnixSecond: toSecond, Series: []ViewSecond{}, SummarySeconds: summarySeconds,
-		Streams: []StreamSummary{}, Stages: recent.summarizeStages(chain), Refusals: map[string]uint64{},
+	return History{Chain: chain, Token: token, CellCount: len(cells), Intervals: mergeCells(intervals)}
+}
+
+// NewView summarizes the ViewSeconds before toSecond for the holder of token.
+func NewView(chain *pb.Chain, token *pb.Token, cells []CellReading, toSecond int64) View {
+	h := NewHistory(chain, token, cells)
+	d, stages := h.newDiagnosis(toSecond-summarySeconds, toSecond), selectStageStatus(cells)
+	view := View{FromUnixSecond: toSecond - ViewSeconds, ToUnixSecond: toSecond, SummarySeconds: summarySeconds, Overruns: []Overrun{}}
+	intervals := selectRange(h.Intervals, view.FromUnixSecond, toSecond)
+	view.Series = h.listSeconds(intervals, len(d.windowStages))
+
+	var isCurrent bool
+	view.Alerts, isCurrent = listAlerts(cells, stages, toSecond)
+	view.Streams = h.listStreams(d, isCurrent && d.window.secondCount > 0)
+	if len(view.Streams) > 0 && view.Streams[0].IsBelowTarget {
+		view.Overruns = h.listOverruns(d.window)
 	}
-	intervals = selectRange(intervals, view.FromUnixSecond, toSecond)
-	for _, second := range groupBySecond(intervals) {
-		view.Series = append(view.Series, ViewSecond{
-			UnixSecond: second[0].UnixS, Queued: sumQueued(second, len(recent.stages)),
-			Counts: countAnswers(second, func(stream int) bool { return stream < len(visibility) && visibility[stream] }),
-		})
-	}
-	for index, stream := range chain.Streams {
-		if visibility[index] {
-			view.Streams = append(view.Streams, recent.summarizeStream(index, stream))
-			for reason, count := range recent.streams[index].Refused {
-				view.Refusals[reason] += count
-			}
-		}
-	}
-	events := slices.DeleteFunc(listEvents(intervals), func(event Event) bool { return event.Kind == "config" && !seesEverything })
-	slices.Reverse(events)
-	view.Events = events[:min(len(events), maxViewEvents)]
+	view.Stages = d.listStages(stages, view.Streams)
+
+	events := h.listEvents(intervals)
+	view.Moves = selectNewestEvents(events, func(event Event) bool { return event.Kind == "move" })
+	view.Events = selectNewestEvents(events, func(event Event) bool { return event.Kind != "move" })
 	return view
 }
 
-func (t total) summarizeStream(index int, stream *pb.Stream) StreamSummary {
+// selectStageStatus returns the coordinator's view of the stages, or nil if no leader answers.
+func selectStageStatus(cells []CellReading) []*pb.StageStatus {
+	for _, cell := range cells {
+		if cell.Status != nil {
+			return cell.Status.Stages
+		}
+	}
+	return nil
+}
+
+func selectNewestEvents(events []Event, isIncluded func(Event) bool) []Event {
+	selected := []Event{}
+	for _, event := range slices.Backward(events) {
+		if isIncluded(event) && len(selected) < maxViewEvents {
+			selected = append(selected, event)
+		}
+	}
+	return selected
+}
+
+func (h History) listSeconds(intervals []*pb.Interval, unitCount int) []ViewSecond {
+	series := []ViewSecond{}
+	for _, second := range groupBySecond(intervals) {
+		entry := ViewSecond{UnixSecond: second[0].UnixS, IsComplete: isComplete(second, h.CellCount), Counts: countAnswers(second, h.IsVisible)}
+		for _, stage := range readStages(second, unitCount) {
+			entry.Queued = append(entry.Queued, stage.Queued)
+		}
+		series = append(series, entry)
+	}
+	return series
+}
+
+func (h History) listStreams(d diagnosis, isKnown bool) []StreamView {
+	streams := []StreamView{}
+	for index := range h.Chain.Streams {
+		if !h.IsVisible(index) {
+			continue
+		}
+		summary := d.window.summarizeStream(h.Chain, index)
+		stream := StreamView{StreamSettings: summary.StreamSettings}
+		if isKnown {
+			stream.Recent, stream.IsBelowTarget = &summary.StreamFigures, summary.getMissShare() > maxMissShare
+		}
+		if stream.IsBelowTarget {
+			causes := d.listCauses(index)
+			stream.Causes = slices.DeleteFunc(causes, func(cause Cause) bool {
+				return cause != causes[0] && divide(cause.Count, summary.countMisses()) < minCauseShare
+			})
+		}
+		streams = append(streams, stream)
+	}
+	// The streams that meet their target keep the order of the chain.
+	getRank := func(stream StreamView) float64 {
+		if !stream.IsBelowTarget {
+			return 0
+		}
+		return stream.Recent.getMissShare()
+	}
+	slices.SortStableFunc(streams, func(a, b StreamView) int { return cmp.Compare(getRank(b), getRank(a)) })
+	return streams
+}
+
+func (d diagnosis) listStages(statuses []*pb.StageStatus, streams []StreamView) (stages []StageView) {
+	isCause := map[string]bool{}
+	for _, stream := range streams {
+		for _, cause := range stream.Causes {
+			isCause[cause.Stage] = true
+		}
+	}
+	for index, unit := range route.ListUnits(d.chain) {
+		stage := StageView{Name: unit.Stage.Name, Members: unit.ListMemberNames(d.chain)}
+		if index < len(statuses) {
+			status := statuses[index]
+			stage.Live = &StageState{status.Dispatcher, status.Workers, status.DesiredReplicas, status.Queued}
+			if d.window.sampleCount > 0 {
+				stage.Recent = &d.windowStages[index]
+			}
+		}
+		if isCause[stage.Name] {
+			stage.Changes = listStageChanges(d.windowStages[index], d.baselineStages[index])
+		}
+		stages = append(stages, stage)
+	}
+	return stages
+}
+
+func (t total) summarizeStream(chain *pb.Chain, index int) StreamSummary {
+	stream := chain.Streams[index]
 	summary := StreamSummary{
-		Name: stream.Name, DeadlineMs: float64(stream.DeadlineUs) / 1000, IsPaused: stream.Paused,
-		ReservedRate: stream.ReservedRate, OfferedRate: t.getOfferedRate(index),
-		DeadlineUseP50: estimateDeadlineUse(t.streams[index], 0.5), DeadlineUseP99: estimateDeadlineUse(t.streams[index], 0.99),
+		StreamSettings{Name: stream.Name, DeadlineMs: float64(stream.DeadlineUs) / 1000, IsPaused: stream.Paused, ReservedRate: stream.ReservedRate},
+		StreamFigures{
+			OfferedRate:    t.getOfferedRate(index),
+			DeadlineUseP50: estimateDeadlineUse(t.streams[index], 0.5), DeadlineUseP99: estimateDeadlineUse(t.streams[index], 0.99),
+		},
+	}
+	table := route.NewTable(chain)
+	for _, id := range table.GetRoute() {
+		summary.Route = append(summary.Route, table.GetStage(id).Name)
 	}
 	summary.add(t.streams[index])
 	return summary
-}
-
-func sumQueued(intervals []*pb.Interval, stageCount int) []uint64 {
-	queued := make([]uint64, stageCount)
-	for _, interval := range intervals {
-		for index, stage := range interval.Stages[:min(len(interval.Stages), stageCount)] {
-			queued[index] += stage.Queued
-		}
-	}
-	return queued
-}
-
-// selectRange returns the intervals in [fromSecond, toSecond), from a list in order of time.
-func selectRange(intervals []*pb.Interval, fromSecond, toSecond int64) []*pb.Interval {
-	findIndex := func(second int64) int {
-		return sort.Search(len(intervals), func(index int) bool { return intervals[index].UnixS >= second })
-	}
-	return intervals[findIndex(fromSecond):findIndex(toSecond)]
 }

@@ -1,0 +1,110 @@
+package timeline
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// maxRecordAge is the age in seconds at which a cell's last record no longer describes the present.
+const maxRecordAge = 3
+
+// Alert is a standing condition of the cluster.
+type Alert struct {
+	// Severity is "outage" if requests are not served, and otherwise "warning".
+	Severity string `json:"severity"`
+	Title    string `json:"title"`
+	Detail   string `json:"detail"`
+}
+
+// CellReading is what a gateway last read from one cell.
+type CellReading struct {
+	// Status is nil if the leader did not answer. Members then holds the log nodes' own
+	// answers, and Intervals is from an earlier reading.
+	Status    *pb.CellStatus
+	Members   []*pb.MemberState
+	Intervals []*pb.Interval
+}
+
+// findOutage returns nil if the cell's records are current at toSecond.
+func (r CellReading) findOutage(cell, cellCount int, toSecond int64) *Alert {
+	if r.Status == nil {
+		return describeMissingLeader(cell, cellCount, r.Members)
+	}
+	if r.Status.UptimeUs < maxRecordAge*1e6 || slices.ContainsFunc(selectRange(r.Intervals, toSecond-maxRecordAge, toSecond), isLeaderRecord) {
+		return nil
+	}
+	return &Alert{"outage", fmt.Sprintf("Cell %d has no record of the last %d s", cell, maxRecordAge), fmt.Sprintf(
+		"Its leader %s answers, so either the log does not commit or that node's clock differs from this gateway's.", r.Status.Leader)}
+}
+
+func describeMissingLeader(cell, cellCount int, members []*pb.MemberState) *Alert {
+	title, keys := fmt.Sprintf("Cell %d has no leader", cell), "All new requests are"
+	if cellCount > 1 {
+		keys = fmt.Sprintf("New requests for 1 in %d keys are", cellCount)
+	}
+	lines := []string{keys + " refused, and accepted ones wait."}
+	for _, member := range members {
+		state := strings.TrimSuffix(member.State+"; "+member.WaitReason, "; ")
+		if member.Error != "" {
+			state = "no answer"
+		}
+		if lines = append(lines, cmp.Or(member.Name, member.Address)+": "+state); member.State == "leader" {
+			title = fmt.Sprintf("This gateway gets no answer from the leader of cell %d", cell)
+		}
+	}
+	return &Alert{"outage", title, strings.Join(lines, "\n")}
+}
+
+// findLostRedundancy returns nil if every member of the cell is a voter that the leader hears from.
+func findLostRedundancy(status *pb.CellStatus) *Alert {
+	var voterCount, healthyCount int
+	var states []string
+	for _, member := range status.GetMembers() {
+		if member.Voter {
+			voterCount++
+		}
+		switch {
+		case !member.Active:
+			states = append(states, member.Name+" is unreachable")
+		case !member.Voter:
+			states = append(states, member.Name+" is catching up")
+		default:
+			healthyCount++
+		}
+	}
+	if len(states) == 0 {
+		return nil
+	}
+	title := fmt.Sprintf("One more failure stops cell %d", status.Cell)
+	if spareCount := healthyCount - (voterCount/2 + 1); spareCount > 0 {
+		title = fmt.Sprintf("%d more failures stop cell %d", spareCount+1, status.Cell)
+	}
+	return &Alert{"warning", title, strings.Join(states, "; ") + ". Stop no other member. If a machine is gone for good, use `vireo member replace`."}
+}
+
+// listAlerts returns the outages first. If isCurrent is false, some cell's recent counts are unknown.
+func listAlerts(cells []CellReading, stages []*pb.StageStatus, toSecond int64) (alerts []Alert, isCurrent bool) {
+	alerts = []Alert{}
+	for index, cell := range cells {
+		if outage := cell.findOutage(index, len(cells), toSecond); outage != nil {
+			alerts = append(alerts, *outage)
+		}
+	}
+	isCurrent = len(alerts) == 0
+	for _, stage := range stages {
+		if stage.Workers == 0 {
+			alerts = append(alerts, Alert{"outage", fmt.Sprintf("Stage %s has no worker", stage.Name),
+				"New requests are refused, and accepted ones wait in its queue."})
+		}
+	}
+	for _, cell := range cells {
+		if warning := findLostRedundancy(cell.Status); warning != nil {
+			alerts = append(alerts, *warning)
+		}
+	}
+	return alerts, isCurrent
+}

@@ -1,0 +1,247 @@
+package timeline
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
+)
+
+// This file finds the stage and the cause of each stream's misses, for both the dashboard
+// and `vireo explain`. It adds up the records once for all streams.
+
+// minOverrunShare of all offered requests keeps the noise of small streams from being an overrun.
+const minOverrunShare = 0.02
+
+// Cause is one reason for which some of a stream's requests were not on time.
+type Cause struct {
+	// Answer is "late", "failed" or "refused". The last two have a Code.
+	Answer string `json:"answer"`
+	Code   string `json:"code,omitempty"`
+	Count  uint64 `json:"count"`
+	// Stage is empty if no stage accounts for the misses.
+	Stage  string `json:"stage,omitempty"`
+	Reason string `json:"reason"`
+}
+
+func (c Cause) describe() string {
+	verb := c.Answer
+	if c.Answer != "failed" {
+		verb = "were " + verb
+	}
+	if c.Code != "" {
+		verb += " as " + c.Code
+	}
+	return fmt.Sprintf("%d requests %s: %s", c.Count, verb, c.Reason)
+}
+
+// Overrun is a stream that offered more than its reserved rate. The zero value stands
+// for all such streams that the token may not see.
+type Overrun struct {
+	Name         string  `json:"name"`
+	OfferedRate  float64 `json:"offered_rate"`
+	ReservedRate float64 `json:"reserved_rate"`
+}
+
+func (o Overrun) describe() string {
+	if o.Name == "" {
+		return "A stream of another team was above its reservation"
+	}
+	return fmt.Sprintf("Stream %s was above its reservation: it offered %.0f requests/s and has reserved %.0f", o.Name, o.OfferedRate, o.ReservedRate)
+}
+
+func isAboveReservation(offeredRate float64, stream *pb.Stream) bool {
+	return offeredRate > stream.ReservedRate*significantRatio
+}
+
+// listOverruns returns the largest overruns first.
+func (h History) listOverruns(sum total) []Overrun {
+	var totalRate float64
+	for index := range h.Chain.Streams {
+		totalRate += sum.getOfferedRate(index)
+	}
+	overruns, hasHidden := []Overrun{}, false
+	for index, stream := range h.Chain.Streams {
+		switch rate := sum.getOfferedRate(index); {
+		case !isAboveReservation(rate, stream) || rate-stream.ReservedRate < totalRate*minOverrunShare:
+		case h.IsVisible(index):
+			overruns = append(overruns, Overrun{stream.Name, rate, stream.ReservedRate})
+		default:
+			hasHidden = true
+		}
+	}
+	slices.SortFunc(overruns, func(a, b Overrun) int { return cmp.Compare(b.OfferedRate-b.ReservedRate, a.OfferedRate-a.ReservedRate) })
+	if overruns = overruns[:min(len(overruns), maxCompetitors)]; hasHidden {
+		overruns = append(overruns, Overrun{})
+	}
+	return overruns
+}
+
+// diagnosis compares a window with the BaselineSeconds before it.
+type diagnosis struct {
+	chain                        *pb.Chain
+	window, baseline             total
+	windowStages, baselineStages []StageSummary
+}
+
+func (h History) newDiagnosis(fromSecond, toSecond int64) diagnosis {
+	d := diagnosis{
+		chain: h.Chain, window: sumIntervals(h.Chain, selectRange(h.Intervals, fromSecond, toSecond)),
+		baseline: sumIntervals(h.Chain, selectRange(h.Intervals, fromSecond-BaselineSeconds, fromSecond)),
+	}
+	d.windowStages, d.baselineStages = d.window.summarizeStages(h.Chain), d.baseline.summarizeStages(h.Chain)
+	return d
+}
+
+// selectRequests returns the stream's late requests, and the on-time ones to compare them with. Either may be nil.
+func (d diagnosis) selectRequests(stream int) (late, onTime *pb.RequestSums) {
+	if onTime = d.baseline.streams[stream].OnTime; onTime.GetCount() == 0 {
+		onTime = d.window.streams[stream].OnTime
+	}
+	return d.window.streams[stream].Late, onTime
+}
+
+// listCauses returns the most frequent cause first.
+func (d diagnosis) listCauses(stream int) []Cause {
+	causes, sum := []Cause{}, d.window.streams[stream]
+	if sum.Late.GetCount() > 0 {
+		causes = append(causes, d.findLatenessCause(stream))
+	}
+	for _, code := range slices.Sorted(maps.Keys(sum.Refused)) {
+		stage, reason := d.findRefusalCause(stream, code)
+		causes = append(causes, Cause{Answer: "refused", Code: code, Count: sum.Refused[code], Stage: stage, Reason: reason})
+	}
+	causes = append(causes, d.listFailureCauses(sum)...)
+	slices.SortStableFunc(causes, func(a, b Cause) int { return cmp.Compare(b.Count, a.Count) })
+	return causes
+}
+
+func (d diagnosis) findLatenessCause(stream int) Cause {
+	late, onTime := d.selectRequests(stream)
+	stages, largest := compareStages(late, onTime, d.windowStages, d.baselineStages)
+	cause := Cause{Answer: "late", Count: late.Count}
+	location := "outside the stages (commits, the network, lost attempts or a failover)"
+	for _, stage := range stages {
+		name := stage.Affected.Name
+		if stage.QueueMs.getIncrease() > largest.getIncrease() {
+			largest, cause.Stage, location = stage.QueueMs, name, "in the queue of stage "+name
+		}
+		if stage.RunMs.getIncrease() > largest.getIncrease() {
+			largest, cause.Stage, location = stage.RunMs, name, "running at stage "+name
+		}
+	}
+	cause.Reason = fmt.Sprintf("they spent %.1f ms %s", largest.Affected, location)
+	if onTime.GetCount() > 0 {
+		cause.Reason += fmt.Sprintf(", against %.1f ms when on time", largest.Normal)
+	}
+	return cause
+}
+
+// compareStages returns the requests' mean times at each stage, and outside the stages.
+func compareStages(late, onTime *pb.RequestSums, affected, normal []StageSummary) (stages []StageComparison, outside Comparison) {
+	compare := func(lateUs, onTimeUs uint64) Comparison {
+		return Comparison{divide(lateUs, late.GetCount()) / 1000, divide(onTimeUs, onTime.GetCount()) / 1000}
+	}
+	compareStage := func(lateUs, onTimeUs []uint64, stage int) Comparison {
+		return compare(grow(lateUs, stage+1)[stage], grow(onTimeUs, stage+1)[stage])
+	}
+	outside = compare(late.GetLatencyUs(), onTime.GetLatencyUs())
+	for index := range affected {
+		stage := StageComparison{
+			QueueMs: compareStage(late.GetQueueUs(), onTime.GetQueueUs(), index), RunMs: compareStage(late.GetRunUs(), onTime.GetRunUs(), index),
+			Affected: affected[index], Normal: normal[index],
+		}
+		stages = append(stages, stage)
+		outside.Affected = max(outside.Affected-stage.QueueMs.Affected-stage.RunMs.Affected, 0)
+		outside.Normal = max(outside.Normal-stage.QueueMs.Normal-stage.RunMs.Normal, 0)
+	}
+	return stages, outside
+}
+
+// findRefusalCause infers the stage from the stages' records, since a gateway refuses from a
+// credit that names none.
+func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason string) {
+	switch code {
+	case pb.CodeOverloaded:
+		return d.findOverloadCause(stream)
+	case pb.CodeUnavailable:
+		if index := slices.Index(d.window.hadNoWorker, true); index >= 0 {
+			return d.windowStages[index].Name, fmt.Sprintf("stage %s had no worker", d.windowStages[index].Name)
+		}
+		return "", "a gateway had no live leader or was stopping, or a stage briefly had no worker"
+	case pb.CodeDeadlineInfeasible:
+		reason = "the document's predicted time exceeded the time left"
+		for index, summary := range d.windowStages {
+			if isSlower(summary, d.baselineStages[index]) {
+				return summary.Name, fmt.Sprintf("%s, and stage %s was slower", reason, summary.Name)
+			}
+		}
+	case pb.CodeRateLimited:
+		reason = "the stream was above its max_rate"
+	case pb.CodeStreamPaused:
+		reason = "the stream was paused"
+	case pb.CodeStorageFull:
+		reason = "the log nodes' disks or memory were nearly full"
+	}
+	return "", reason
+}
+
+// findOverloadCause names one stage, although refused requests raise the desired replicas of all.
+func (d diagnosis) findOverloadCause(stream int) (stage, reason string) {
+	reason = "the stream was within its reservation"
+	if rate, reserved := d.window.getOfferedRate(stream), d.chain.Streams[stream]; isAboveReservation(rate, reserved) {
+		reason = fmt.Sprintf("the stream offered %.0f requests/s with %.0f reserved", rate, reserved.ReservedRate)
+	}
+	getShortage := func(stage StageSummary) float64 { return stage.DesiredReplicas / max(stage.Workers, 0.5) }
+	fullest := slices.MaxFunc(d.windowStages, func(a, b StageSummary) int { return cmp.Compare(getShortage(a), getShortage(b)) })
+	if getShortage(fullest) <= 1 {
+		return "", reason + ", and no stage was short of replicas"
+	}
+	return fullest.Name, fmt.Sprintf("%s, and stage %s was furthest from its desired replicas (%.0f of %.0f)", reason, fullest.Name, fullest.Workers, fullest.DesiredReplicas)
+}
+
+func (d diagnosis) listFailureCauses(sum *pb.StreamInterval) (causes []Cause) {
+	formats := map[string]string{
+		pb.CodeStageError:        "the handler of stage %s returned an error",
+		pb.CodeAttemptsExhausted: "every attempt at stage %s crashed, timed out or failed",
+		pb.CodeEffectUnknown:     "an attempt at stage %s was lost and may have had its effect",
+	}
+	unitIndexes, remainingCount := route.IndexUnits(route.ListUnits(d.chain)), sum.Failed
+	for _, failures := range sum.Failures {
+		if stage := int(failures.Stage); stage < len(unitIndexes) {
+			remainingCount -= failures.Count
+			causes = append(causes, Cause{
+				Answer: "failed", Code: failures.Code, Count: failures.Count, Stage: d.windowStages[unitIndexes[stage]].Name,
+				Reason: fmt.Sprintf(cmp.Or(formats[failures.Code], "stage %s ended them"), d.chain.Stages[stage].Name),
+			})
+		}
+	}
+	if remainingCount > 0 {
+		causes = append(causes, Cause{Answer: "failed", Count: remainingCount, Reason: "`vireo get` shows the error of each"})
+	}
+	return causes
+}
+
+func isSlower(affected, normal StageSummary) bool {
+	// Smaller batches raise the work per request by at most their own ratio.
+	batchRatio := max(normal.BatchSize/max(affected.BatchSize, 1), 1)
+	return Comparison{affected.WorkMs / batchRatio, normal.WorkMs}.hasRisen()
+}
+
+// listStageChanges returns predicates of sentences whose subject is the stage.
+func listStageChanges(affected, normal StageSummary) (changes []string) {
+	if normal.Workers-affected.Workers >= max(0.5, normal.Workers/50) {
+		changes = append(changes, fmt.Sprintf("had %.1f usable workers, down from %.1f", affected.Workers, normal.Workers))
+	}
+	if isSlower(affected, normal) {
+		changes = append(changes, fmt.Sprintf("was slower: %.2f ms of work per request, up from %.2f ms", affected.WorkMs, normal.WorkMs))
+	}
+	hasBacklog := affected.Queued > 2*normal.Queued+affected.Workers*affected.BatchSize
+	if hasBacklog && affected.DesiredReplicas >= affected.Workers*significantRatio {
+		changes = append(changes, fmt.Sprintf("needed about %.0f replicas and had %.0f", affected.DesiredReplicas, affected.Workers))
+	}
+	return changes
+}
