@@ -101,6 +101,32 @@ A follower's writer spent a fifth of its time finding requests in a Go map. Comm
 and reused empty pages. `BenchmarkStore` gave 3.7 and 4.4 µs per request with it, and 4.6 and 3.2 without. In a real leader at
 15,000 requests/s, finding and adding requests took 0.39 s with it and 0.36 s without. It was reverted.
 
+## Each part of `pacedfs`, and the prefetches, by itself
+
+One writer makes a direct write of 64 KiB and an `fdatasync` every millisecond, as the log does, while a file of 256 MiB is written or deleted on the
+same ext4 disk. Seven alternating runs at a load average of 55 to 60. Each figure is a run's longest sync, in ms:
+
+| beside the writer | paced | not paced | time that it takes, paced and not, at the median |
+| --- | --- | --- | --- |
+| nothing | | 3, 7, 5, 3, 8, 8, 19 | |
+| writing and syncing the file | 6, 6, 7, 7, 6, 7, 4 | 97, 149, 106, 75, 93, 99, 78 | 0.47 s, 0.50 s |
+| deleting it | 113, 8, 4, 3, 3, 4, 4 | 20, 40, 17, 10, 34, 18, 22 | 0.39 s, 0.06 s |
+
+Both stay. We have no cause for the 113; other programs used the disk. The paced writer had relied on Pebble's `SyncTo`, which is a full `fdatasync` on any
+file system but ext4, as Pebble's own table writes were. `pacedfs` now calls `sync_file_range` for both. This machine has no XFS, so that gain is not measured.
+
+The cache prefetches did not show. `BenchmarkStore` with 1.5 million requests, six alternating runs, CPU µs per request:
+
+| variant | runs | median |
+| --- | --- | --- |
+| all prefetches | 5.2, 4.9, 5.0, 5.2, 4.2, 4.6 | 5.0 |
+| without that of a request's key | 5.2, 4.2, 4.3, 5.6, 4.8, 4.6 | 4.7 |
+| without those of the key, the request and its page | 4.2, 4.7, 3.7, 4.4, 4.5, 4.7 | 4.5 |
+| without that of the hash index's slots before an insertion | 4.8, 5.1, 4.8, 5.2, 4.6, 3.1 | 4.8 |
+
+In three profiles each, `state.apply` took 1.24 to 1.39 s with its prefetches and 1.02 to 1.15 s without. A loop over a hash index of 300,000
+keys alone took 99 to 172 ns per insertion with the prefetch and 36 to 72 without, and 73 to 132 ns per lookup against 39 to 65. All were removed.
+
 ## Not done
 
 - Raft copies each proposal, at 0.5 to 1 µs a request. Only a change of the library or placeholder entries would avoid it.

@@ -111,6 +111,21 @@ The simulation gained witnesses, long absences, an operator who confirms only cu
 a final phase in which a minority is lost for good and the rest must serve. It withholds a plan with an absent member and two undetected old
 disks, and nothing else. Random search needed 275 seeds to lose an entry with a restored witness, and 45 with a wrong operator, so both became scripts.
 
+The first long run failed 8 of about 4,000 seeds, all by never converging. In six the harness had dropped a whole report to withhold its plan, which
+made the sender look absent. Two were a real fault, in code of the first round: a member that was away while a new ID became the leader reset its election timer on that
+leader's heartbeats, which it could not answer, and so never asked for the membership. After both fixes seeds 1 to 10,000 passed: 5,515 with three
+members and 3,367 with five, 2.0 million entries, 134,000 power losses, 25,700 old disks, 18,700 wipes, 44,800 resumed IDs, and 5,950 times that a node
+restarted its cell without an absent member.
+
+Each new rule was then removed in turn. Random faults again find little, and a scripted scenario fails for every one:
+
+| mutation | failing seeds of 500 |
+| --- | --- |
+| a bare majority restarts unconfirmed | 2 |
+| a missing witness, or another process's, counts as a match | 6 |
+| the witness's count is ignored | 0 |
+| empty and old disks count as current | 1 |
+
 ## A stale member with no room for a snapshot
 
 A snapshot was received beside the old store, so a store above half of the disk could never be replaced. Reusing the member's files does not work,

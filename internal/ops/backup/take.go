@@ -10,13 +10,13 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/storage/raftlog/snapshot"
+	"example.com/vireo/internal/sys/pacedfs"
 )
 
 // TakeOptions configures Take.
@@ -75,7 +75,7 @@ func copyCell(ctx context.Context, client pb.BackupsClient, request *pb.ReadBack
 	}
 	// WriteChunks verifies each checksum. A file's last one is that of the whole file.
 	fileIndex, receivedBytes := 0, int64(0)
-	err = snapshot.WriteChunks(vfs.Default, directory, files, func() (*logpb.SnapshotChunk, error) {
+	err = snapshot.WriteChunks(pacedfs.New(), directory, files, func() (*logpb.SnapshotChunk, error) {
 		part, err := stream.Recv()
 		if err != nil {
 			return nil, err

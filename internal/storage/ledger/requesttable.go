@@ -69,8 +69,8 @@ func locateRequest(id *pb.RequestID) (pageID, uint64) {
 	return pageID{term: id.GetTerm(), number: id.GetSequence() / requestsPerPage, cell: uint64(id.GetCell())}, id.GetSequence() % requestsPerPage
 }
 
-// requestRef is where a request is if it is unfinished. Making one does not touch
-// the page. It is valid until the next call of requestTable.add.
+// requestRef is where a request is if it is unfinished. It is valid until the
+// table changes.
 type requestRef struct {
 	key   pageID
 	page  *requestPage

@@ -9,7 +9,6 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
-	"example.com/vireo/internal/sys/prefetch"
 )
 
 // defaultRetention applies to a stream that the chain gives no retention.
@@ -50,8 +49,6 @@ type state struct {
 	outcomeFeeds map[string]*feedState
 	// streams holds the chain's streams by name.
 	streams map[string]*pb.Stream
-	// refs is the buffer of findRequests.
-	refs []requestRef
 }
 
 func newState(saved *wire.LedgerState) (*state, error) {
@@ -128,8 +125,8 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 	for index := range entry.accepts {
 		s.addRequest(&entry.accepts[index])
 	}
-	for index, ref := range s.findRequests(len(entry.checkpoints), func(index int) *pb.RequestID { return &entry.checkpoints[index].id }) {
-		s.applyCheckpoint(ref, &entry.checkpoints[index], out)
+	for index := range entry.checkpoints {
+		s.applyCheckpoint(&entry.checkpoints[index], out)
 	}
 	for _, intent := range entry.raw.Intents {
 		s.applyIntent(intent)
@@ -139,8 +136,8 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 			r.retry = retry
 		}
 	}
-	for index, ref := range s.findRequests(len(entry.completions), func(index int) *pb.RequestID { return &entry.completions[index].id }) {
-		s.applyCompletion(ref, &entry.completions[index], out)
+	for index := range entry.completions {
+		s.applyCompletion(&entry.completions[index], out)
 	}
 	for _, sinkChange := range entry.raw.SinkChanges {
 		if sinkChange.Stream == EffectFeed {
@@ -153,26 +150,6 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 	for _, feed := range s.outcomeFeeds {
 		feed.trim(s.clockUS)
 	}
-}
-
-// findRequests also loads the requests into the CPU cache, with overlapping misses.
-func (s *state) findRequests(requestCount int, getID func(index int) *pb.RequestID) []requestRef {
-	s.refs = s.refs[:0]
-	for index := range requestCount {
-		s.refs = append(s.refs, s.unfinished.find(getID(index)))
-	}
-	for _, ref := range s.refs {
-		if ref.page != nil {
-			prefetch.Object(&ref.page.requestCount)
-			prefetch.Object(&ref.page.requests[ref.index])
-		}
-	}
-	for _, ref := range s.refs {
-		if r := ref.get(); r != nil {
-			prefetch.String(r.key)
-		}
-	}
-	return s.refs
 }
 
 // addRequest returns nil if the accept is empty or its request is already unfinished.
@@ -194,7 +171,8 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 	return r
 }
 
-func (s *state) applyCheckpoint(ref requestRef, checkpoint *decodedCheckpoint, out *output) {
+func (s *state) applyCheckpoint(checkpoint *decodedCheckpoint, out *output) {
+	ref := s.unfinished.find(&checkpoint.id)
 	r := ref.get()
 	if r == nil || r.checkpoint != nil && checkpoint.message.Step <= r.checkpointStep {
 		return
@@ -221,7 +199,8 @@ func (s *state) applyIntent(logged *wire.Intent) {
 	}
 }
 
-func (s *state) applyCompletion(ref requestRef, completion *decodedCompletion, out *output) {
+func (s *state) applyCompletion(completion *decodedCompletion, out *output) {
+	ref := s.unfinished.find(&completion.id)
 	r := ref.get()
 	if r == nil {
 		return

@@ -5,8 +5,6 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
-
-	"example.com/vireo/internal/sys/prefetch"
 )
 
 const minHashIndexSlots = 64
@@ -48,10 +46,6 @@ func (h *hashIndex) reset() {
 func (h *hashIndex) getHomeSlot(key uint64) int {
 	index, _ := bits.Mul64(key*h.multiplier, uint64(len(h.slots)))
 	return int(index)
-}
-
-func (h *hashIndex) prefetchSlot(key uint64) {
-	prefetch.Object(&h.slots[h.getHomeSlot(key)])
 }
 
 // reserve returns an index with the entries of h and room for extraCount more.

@@ -208,9 +208,6 @@ func (s *Store) commitClass(c *class) error {
 		return err
 	}
 	c.newest = c.newest.reserve(len(c.pendingEntries))
-	for _, entry := range c.pendingEntries {
-		c.newest.prefetchSlot(entry.key)
-	}
 	s.mutex.Lock()
 	c.hashIndexes[len(c.hashIndexes)-1] = c.newest
 	for _, entry := range c.pendingEntries {
