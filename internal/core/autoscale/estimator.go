@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"gonum.org/v1/gonum/floats"
 )
 
 const (
@@ -23,6 +25,10 @@ const (
 	setupTimeConstant = 3 * time.Second
 	// A smoothed demand below idleDemand, in workers, is 0.
 	idleDemand = 1e-3
+
+	// Random arrivals alone lift the peak by about noiseDeviations of the smoothed demand.
+	// That is no burst, and the square roots below already cover it.
+	noiseDeviations = 2
 
 	// baseQuantile of a window is its demand between bursts.
 	baseQuantile = 0.3
@@ -55,6 +61,8 @@ type Sample struct {
 	// Work and SetupWork are running totals. Work charges each request its item cost and
 	// its SetupWork: its share of the setup of the largest batch that its budget allows.
 	Work, SetupWork time.Duration
+	// RequestCount is the running total of the requests behind Work.
+	RequestCount uint64
 	// LateWork is the cost of the queued requests that are past their stage budget.
 	LateWork time.Duration
 	// MeanDeadline is weighted by item cost.
@@ -106,6 +114,8 @@ type demandMeter struct {
 	// last is the sample at the start of the interval.
 	last       Sample
 	setupShare float64
+	// requestRate, per second, is smoothed like setupShare.
+	requestRate float64
 	// shortage, in [0, 1], is how far waits at this stage explain missed deadlines.
 	shortage float64
 	// history holds the smoothed demand of the last intervals, in workers, newest first.
@@ -119,11 +129,11 @@ func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample, offere
 	}
 	work := float64(sample.Work - previous.Work)
 	demand := offeredRatio*work/float64(elapsed) + float64(sample.LateWork)/float64(backlogDrainTime)
-	bufferTime := min(max(m.estimateBufferTime(), minBufferTime), maxBufferTime)
 	copy(m.history[1:], m.history[:])
-	if m.history[0] = smooth(m.history[0], demand, elapsed, bufferTime); m.history[0] < idleDemand {
+	if m.history[0] = smooth(m.history[0], demand, elapsed, m.selectSmoothingTime()); m.history[0] < idleDemand {
 		m.history[0] = 0
 	}
+	m.requestRate = smooth(m.requestRate, float64(sample.RequestCount-previous.RequestCount)/elapsed.Seconds(), elapsed, setupTimeConstant)
 	if work > 0 {
 		m.setupShare = smooth(m.setupShare, float64(sample.SetupWork-previous.SetupWork)/work, elapsed, setupTimeConstant)
 	}
@@ -132,6 +142,17 @@ func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample, offere
 // estimateBufferTime returns the length of a burst that the queues absorb.
 func (m *demandMeter) estimateBufferTime() time.Duration {
 	return time.Duration(bufferedDeadlineShare * float64(m.last.MeanDeadline))
+}
+
+func (m *demandMeter) selectSmoothingTime() time.Duration {
+	return min(max(m.estimateBufferTime(), minBufferTime), maxBufferTime)
+}
+
+// removeNoise returns peak without the part that Poisson arrivals explain, and at least the mean demand.
+func (m *demandMeter) removeNoise(peak float64) float64 {
+	mean := floats.Sum(m.history[:trendIntervals]) / trendIntervals
+	deviation := mean / math.Sqrt(max(2*m.requestRate*m.selectSmoothingTime().Seconds(), 1))
+	return max(peak-noiseDeviations*deviation, mean)
 }
 
 // estimateGrowth returns the share by which the demand between bursts rises per
@@ -158,6 +179,7 @@ func (m *demandMeter) estimateReplicas() int {
 		age := min(time.Duration(index)*demandInterval, maxTrendAge)
 		peak = max(peak, demand*(1+growthHeadroom*growth*(age+scalingDelay).Seconds()))
 	}
+	peak = m.removeNoise(peak)
 	unbufferedShare := 1 - float64(m.estimateBufferTime())/float64(minBufferTime)
 	rootCount := poolingHeadroom + tightnessHeadroom*max(m.setupShare, unbufferedShare) + shortageHeadroom*m.shortage
 	return max(int(math.Ceil(demandHeadroom*peak+rootCount*math.Sqrt(peak))), 1)

@@ -2,9 +2,12 @@ package autoscale
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/stat/distuv"
 )
 
 func TestOnlyASteadyRiseCountsAsGrowth(t *testing.T) {
@@ -26,4 +29,26 @@ func TestOnlyASteadyRiseCountsAsGrowth(t *testing.T) {
 		}
 		require.InDelta(t, test.expectedGrowth, meter.estimateGrowth(), 0.001, test.name)
 	}
+}
+
+// Eleven replicas hold this load: 125 requests/s of 80 ms each, with a deadline of 2 s.
+func TestRandomArrivalsAreNoBurst(t *testing.T) {
+	random, estimator := rand.New(rand.NewPCG(1, 2)), NewEstimator(1)
+	sample := Sample{IsWarm: true, MeanDeadline: 2 * time.Second}
+	estimateAfter := func(rate float64, intervalCount int) int {
+		for range intervalCount {
+			count := distuv.Poisson{Lambda: rate * demandInterval.Seconds(), Src: random}.Rand()
+			sample.RequestCount += uint64(count)
+			sample.Work += time.Duration(count) * 80 * time.Millisecond
+			estimator.Update(demandInterval, []Sample{sample}, time.Second)
+		}
+		return estimator.EstimateReplicas(0)
+	}
+	var sum int
+	for range 10 {
+		sum += estimateAfter(125, 2*demandIntervals)
+	}
+	require.InDelta(t, 12, float64(sum)/10, 0.7)
+	estimateAfter(250, 50)
+	require.GreaterOrEqual(t, estimateAfter(125, trendIntervals), 20, "a burst of 5 s is held")
 }

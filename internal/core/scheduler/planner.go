@@ -216,7 +216,7 @@ func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
 	for index, stage := range p.stages {
 		samples[index] = autoscale.Sample{
 			IsWarm: stage.costs.IsWarm(), Work: stage.totals.sumWork(), SetupWork: stage.totals.SetupWork,
-			MeanDeadline: stage.measured.MeanDeadline, UrgentWait: stage.measured.UrgentWait,
+			RequestCount: stage.totals.Requests, MeanDeadline: stage.measured.MeanDeadline, UrgentWait: stage.measured.UrgentWait,
 		}
 		if stage.workerCount > 0 {
 			samples[index].LateWork = stage.queue.LateWork
