@@ -349,3 +349,24 @@ func TestFrequentStallsDoNotMakeAReplicaSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestProfileFollowsAChangeOfTheItemCostAlone(t *testing.T) {
+	for _, replicaCount := range []int{2, 20} {
+		random, profile := rand.New(rand.NewPCG(1, 2)), NewModel().ProfileOf("")
+		replicas := make([]*Replica, replicaCount)
+		for index := range replicas {
+			replicas[index] = &Replica{}
+		}
+		observe := func(batchCount int, itemMs float64) {
+			for index := range batchCount {
+				documents := make([]Document, 1+random.IntN(4))
+				runMs := (2 + itemMs*float64(len(documents))) * (1 + 0.05*random.NormFloat64())
+				profile.Observe(documents, replicas[index%replicaCount], time.Duration(runMs*float64(time.Millisecond)))
+				profile.Recenter(replicas)
+			}
+		}
+		observe(5000, 0.1)
+		observe(150, 80)
+		require.InEpsilon(t, 80*time.Millisecond, profile.ItemCost(Document{}), 0.2)
+	}
+}

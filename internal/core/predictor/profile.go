@@ -10,8 +10,11 @@ import (
 const (
 	// warmObservations is the number of batches after which a profile is trusted.
 	warmObservations = 32
-	// A cold profile is fitted again whenever its observations have doubled, up to lastRefitAt.
-	lastRefitAt = 1024
+	// A profile is fitted again each time that its batches have doubled, from firstRefitAt to
+	// lastRefitAt. They are counted from its start, or from a change of its costs by more than
+	// the factor exp(maxScaleShift), which is unlikely to have left their proportions alone.
+	firstRefitAt, lastRefitAt = 64, 1024
+	maxScaleShift             = 1
 	// outlierDeviations limits the influence of one batch, such as a stalled one.
 	outlierDeviations = 3
 	// shiftObservations consecutive outliers on one side mean that the costs
@@ -38,9 +41,10 @@ type Profile struct {
 	observations uint64
 	// outlierRun counts consecutive outliers; it is negative for fast ones.
 	outlierRun int
-	// samples holds the batches since the last refit, while refitAt is at most lastRefitAt.
-	samples []sample
-	refitAt uint64
+	// The profile is fitted again when fitCount reaches refitAt, unless that is 0.
+	// samples holds the later half of those batches.
+	fitCount, refitAt int
+	samples           []sample
 	// outlierShare is the recent share of outliers among the batches that did not follow one on their replica.
 	outlierShare float64
 	scratch      evaluation
@@ -63,7 +67,7 @@ func newProfile(start curve, observations uint64) *Profile {
 	if profile.IsWarm() {
 		profile.covariance.blendWithPrior(restoredPriorShare)
 	} else {
-		profile.refitAt = 2 * warmObservations
+		profile.scheduleRefits()
 		profile.covariance.blendWithPrior(1)
 		profile.covariance.addScaleVariance(scaleVariance)
 	}
@@ -111,18 +115,20 @@ func (p *Profile) PredictBatch(documents []Document, replica *Replica) Predictio
 // Observe learns from the run time of documents, at least one, on a replica.
 func (p *Profile) Observe(documents []Document, replica *Replica, runTime time.Duration) {
 	p.updateFilter(documents, replica, runTime)
-	if p.refitAt == 0 || p.refitAt > lastRefitAt {
+	if p.refitAt == 0 {
 		return
 	}
-	if 2*p.observations > p.refitAt {
+	if p.fitCount++; 2*p.fitCount > p.refitAt {
 		p.samples = append(p.samples, sample{slices.Clone(documents), runTime})
 	}
-	if p.observations == p.refitAt {
+	if p.fitCount == p.refitAt {
 		p.refit()
 	}
 }
 
-// refit replaces the fit by one of the later half of the batches, newest first. The first
+func (p *Profile) scheduleRefits() { p.fitCount, p.refitAt, p.samples = 0, firstRefitAt, nil }
+
+// refit fits the later half of the batches, newest first, and keeps the better fit. The first
 // batches of a stage mislead the filter for good: they have one item each, so they do
 // not tell setup from item cost, and the shortest of them end first.
 func (p *Profile) refit() {
@@ -130,8 +136,20 @@ func (p *Profile) refit() {
 	for _, batch := range slices.Backward(p.samples) {
 		fitted.updateFilter(batch.documents, &Replica{}, batch.runTime)
 	}
-	p.curve, p.covariance, p.noise = fitted.curve, fitted.covariance, fitted.noise
-	p.samples, p.refitAt = nil, 2*p.refitAt
+	if fitted.sumErrors(p.samples) < p.sumErrors(p.samples) {
+		p.curve, p.covariance, p.noise = fitted.curve, fitted.covariance, fitted.noise
+	}
+	if p.samples, p.refitAt = nil, 2*p.refitAt; p.refitAt > lastRefitAt {
+		p.refitAt = 0
+	}
+}
+
+func (p *Profile) sumErrors(samples []sample) (sum float64) {
+	for _, batch := range samples {
+		p.curve.evaluate(batch.documents, &p.scratch)
+		sum += math.Abs(math.Log(float64(max(batch.runTime, minRunTime)) / p.scratch.runTime))
+	}
+	return sum
 }
 
 func (p *Profile) updateFilter(documents []Document, replica *Replica, runTime time.Duration) {
@@ -188,6 +206,9 @@ func (p *Profile) Recenter(replicas []*Replica) {
 		}
 	}
 	p.curve.applyStep(&step)
+	if math.Abs(median) > maxScaleShift {
+		p.scheduleRefits()
+	}
 }
 
 func (p *Profile) observeOutlierShare(replica *Replica, isOutlier bool) {
@@ -212,6 +233,9 @@ func (p *Profile) detectShift(residual, limit float64) {
 	if p.outlierRun >= shiftObservations || p.outlierRun <= -shiftObservations {
 		p.outlierRun = 0
 		p.covariance.addScaleVariance(residual * residual)
+		if math.Abs(residual) > maxScaleShift {
+			p.scheduleRefits()
+		}
 	}
 }
 

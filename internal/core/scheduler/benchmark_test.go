@@ -5,8 +5,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/sys/prefetch"
 )
@@ -89,4 +92,23 @@ func measureStageVisits(b *testing.B, stage testStage) {
 		}
 	}
 	b.ReportMetric(float64(visits)/float64(batches), "items/batch")
+}
+
+// BenchmarkExchange measures one round of summaries and plans between six idle stages and a planner.
+func BenchmarkExchange(b *testing.B) {
+	c := newWarmCell(b, "", slices.Repeat([]testStage{newTestStage(4)}, 6)...)
+	for b.Loop() {
+		c.now += ExchangeInterval
+		for _, stage := range c.scheduler.stages {
+			summary := new(Summary)
+			require.NoError(b, summary.UnmarshalBinary(encode(b, stage.Summarize(c.now))))
+			c.scheduler.ObserveSummary(c.now, summary)
+		}
+		encoded := encode(b, c.scheduler.Update(c.now))
+		for _, stage := range c.scheduler.stages {
+			plan := new(Plan)
+			require.NoError(b, plan.UnmarshalBinary(encoded))
+			stage.SetPlan(c.now, plan)
+		}
+	}
 }

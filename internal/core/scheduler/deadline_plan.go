@@ -12,7 +12,7 @@ const (
 	minRunTime = 20 * BatchOverhead
 	// maxUrgentBatchRate, per second, bounds the tightest class's batches at one stage,
 	// because each batch costs the dispatcher two messages however many workers are idle.
-	maxUrgentBatchRate = 3500
+	maxUrgentBatchRate = 4500
 	// minItemTimeShare times the setup cost is the least item time of any batch
 	// that has requests to fill it with.
 	minItemTimeShare = 0.1

@@ -5,15 +5,42 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"time"
 
 	"example.com/vireo/internal/core/predictor"
 )
 
 // encodingVersion must change with any record of a Summary or a Plan. Neither is stored.
-const encodingVersion = 1
+const encodingVersion = 2
 
-func appendRecord(data []byte, record any) ([]byte, error) {
-	return binary.Append(data, binary.LittleEndian, record)
+// typicalStageBytes is enough for one stage in a Summary or a Plan, unless its type names are long.
+const typicalStageBytes = 2048
+
+// appendRecord appends the fields of a struct in order, as encoding/binary would. That
+// package reflects on each element of an array, which takes several times as long.
+func appendRecord(data []byte, record reflect.Value) []byte {
+	for index := range record.NumField() {
+		if field := record.Field(index); field.Kind() == reflect.Struct {
+			data = appendRecord(data, field)
+		} else {
+			data, _ = binary.Append(data, binary.LittleEndian, getFixedSizeValue(field)) // it fails only for other types
+		}
+	}
+	return data
+}
+
+// getFixedSizeValue returns a pointer to field, or a slice of it, of a type that encoding/binary handles without reflection.
+func getFixedSizeValue(field reflect.Value) any {
+	switch pointer := field.Addr().Interface().(type) {
+	case *packedCurve:
+		return pointer[:]
+	case *[predictionErrorBuckets]uint64:
+		return pointer[:]
+	case *time.Duration:
+		return (*int64)(pointer)
+	default:
+		return pointer
+	}
 }
 
 // decoder reads the parts of a Summary or a Plan, and keeps the first error.
@@ -29,15 +56,25 @@ func newDecoder(data []byte) *decoder {
 	return &decoder{rest: data[1:]}
 }
 
-func (d *decoder) readRecord(record any) {
-	if d.err != nil {
-		return
-	}
-	var size int
-	if size, d.err = binary.Decode(d.rest, binary.LittleEndian, record); d.err == nil {
-		d.rest, d.err = d.rest[size:], checkFinite(reflect.ValueOf(record).Elem())
+// readRecord refuses a floating-point field that is not finite, which smoothing would never forget.
+func (d *decoder) readRecord(record reflect.Value) {
+	for index := 0; index < record.NumField() && d.err == nil; index++ {
+		field := record.Field(index)
+		if field.Kind() == reflect.Struct {
+			d.readRecord(field)
+			continue
+		}
+		size, err := binary.Decode(d.rest, binary.LittleEndian, getFixedSizeValue(field))
+		if d.rest = d.rest[size:]; err != nil {
+			d.err = fmt.Errorf("%s: %w", record.Type().Field(index).Name, err)
+		} else if field.CanFloat() && (math.IsNaN(field.Float()) || math.IsInf(field.Float(), 0)) {
+			d.err = fmt.Errorf("%s is %v, expected a finite number", record.Type().Field(index).Name, field.Float())
+		}
 	}
 }
+
+// getFields returns the struct at pointer.
+func getFields(pointer any) reflect.Value { return reflect.ValueOf(pointer).Elem() }
 
 func (d *decoder) readCosts() (costs *predictor.StageSnapshot) {
 	if d.err == nil {
@@ -51,20 +88,4 @@ func (d *decoder) finish() error {
 		return fmt.Errorf("%d bytes follow the last record", len(d.rest))
 	}
 	return d.err
-}
-
-// checkFinite returns an error if a floating-point field of record, at any depth,
-// is not finite. Smoothing would never forget such a value.
-func checkFinite(record reflect.Value) error {
-	for index := range record.NumField() {
-		switch field := record.Field(index); {
-		case field.Kind() == reflect.Struct:
-			if err := checkFinite(field); err != nil {
-				return err
-			}
-		case field.Kind() == reflect.Float64 && (math.IsNaN(field.Float()) || math.IsInf(field.Float(), 0)):
-			return fmt.Errorf("%s is %v, expected a finite number", record.Type().Field(index).Name, field.Float())
-		}
-	}
-	return nil
 }

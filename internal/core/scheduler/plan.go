@@ -54,12 +54,10 @@ type stageBudget struct {
 }
 
 // MarshalBinary encodes a version byte, the chain's record, and each stage's record and cost model.
-func (p *Plan) MarshalBinary() ([]byte, error) {
-	data, err := appendRecord([]byte{encodingVersion}, &p.chain)
+func (p *Plan) MarshalBinary() (data []byte, err error) {
+	data = appendRecord(append(make([]byte, 0, typicalStageBytes*len(p.stages)), encodingVersion), getFields(&p.chain))
 	for index := 0; index < len(p.stages) && err == nil; index++ {
-		if data, err = appendRecord(data, &p.stages[index]); err == nil {
-			data, err = p.costs[index].AppendBinary(data)
-		}
+		data, err = p.costs[index].AppendBinary(appendRecord(data, getFields(&p.stages[index])))
 	}
 	return data, err
 }
@@ -68,9 +66,9 @@ func (p *Plan) MarshalBinary() ([]byte, error) {
 func (p *Plan) UnmarshalBinary(data []byte) error {
 	var decoded Plan
 	input := newDecoder(data)
-	for input.readRecord(&decoded.chain); input.err == nil && len(input.rest) > 0; {
+	for input.readRecord(getFields(&decoded.chain)); input.err == nil && len(input.rest) > 0; {
 		var record planRecord
-		input.readRecord(&record)
+		input.readRecord(getFields(&record))
 		decoded.stages, decoded.costs = append(decoded.stages, record), append(decoded.costs, input.readCosts())
 	}
 	if err := input.finish(); err != nil {

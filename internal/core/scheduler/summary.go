@@ -68,18 +68,14 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 
 // MarshalBinary encodes a version byte, a fixed-size record and the cost model.
 func (s *Summary) MarshalBinary() ([]byte, error) {
-	data, err := appendRecord([]byte{encodingVersion}, &s.record)
-	if err != nil {
-		return nil, err
-	}
-	return s.costs.AppendBinary(data)
+	return s.costs.AppendBinary(appendRecord(append(make([]byte, 0, typicalStageBytes), encodingVersion), getFields(&s.record)))
 }
 
 // UnmarshalBinary replaces s by the decoded data, or leaves it unchanged on an error.
 func (s *Summary) UnmarshalBinary(data []byte) error {
 	var decoded Summary
 	input := newDecoder(data)
-	input.readRecord(&decoded.record)
+	input.readRecord(getFields(&decoded.record))
 	decoded.Stage, decoded.costs = int(decoded.record.Stage), input.readCosts()
 	if err := input.finish(); err != nil {
 		return fmt.Errorf("decode a stage summary: %w", err)
