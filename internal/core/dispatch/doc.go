@@ -38,7 +38,7 @@ import (
 const Never = scheduler.Never
 
 // LinkID names a connection that delivers messages in order. The caller chooses it.
-// It is never 0 and never recurs.
+// It is never 0, and is higher for each later connection of a process.
 type LinkID uint64
 
 // Send is a message for a leader or a dispatcher. Neither side modifies it afterwards.

@@ -88,8 +88,11 @@ func (l *Leader) findHost(address string) *host {
 }
 
 // addHost replaces an earlier link of the same host, which is dead but may not have closed yet.
+// The host greets a term once per link, so a late hello on a dead link must not replace the live one.
 func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) {
-	if previous := l.findHost(hello.Address); previous != nil {
+	if previous := l.findHost(hello.Address); previous != nil && previous.link > link {
+		return
+	} else if previous != nil {
 		l.CloseLink(now, previous.link)
 	}
 	added := &host{HostHello: hello, link: link, probedAt: -Never, minRoundTrip: maxRoundTripSample}

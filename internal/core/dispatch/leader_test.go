@@ -1,0 +1,114 @@
+package dispatch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+func newTestChain(effects ...pb.EffectMode) *pb.Chain {
+	chain := &pb.Chain{Version: 1, Streams: []*pb.Stream{{Name: "team", DeadlineUs: time.Second.Microseconds()}}}
+	for index, effect := range effects {
+		chain.Stages = append(chain.Stages, &pb.Stage{Name: string(rune('a' + index)), Effect: effect, MaxBatch: 1})
+	}
+	return chain
+}
+
+// scriptedHost answers each probe at once with status, unless that is nil.
+type scriptedHost struct {
+	link   LinkID
+	status *wire.HostStatus
+}
+
+// testLeader leads cell 1 of 2.
+type testLeader struct {
+	*Leader
+	now      time.Duration
+	scripted map[string]*scriptedHost
+}
+
+// startLeader returns once a chain of two stages is placed on the dedicated hosts with names.
+func startLeader(names ...string) *testLeader {
+	l := &testLeader{scripted: map[string]*scriptedHost{}, Leader: NewLeader(0, LeaderConfig{
+		Name: "leader", Cell: 1, CellCount: 2, Term: 1, ParsePolicy: scheduler.ParsePolicy,
+		Chain: newTestChain(pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_NONE),
+	})}
+	for index, name := range names {
+		l.scripted[name] = &scriptedHost{LinkID(10 + index), &wire.HostStatus{CellCount: 1, LowestCell: 1}}
+		l.greet(l.scripted[name].link, name)
+	}
+	l.runFor(time.Second)
+	return l
+}
+
+func (l *testLeader) greet(link LinkID, name string) {
+	l.HandleMessage(l.now, link, &wire.DispatchMessage{Hello: &wire.HostHello{Name: name, Address: name, IsDedicated: true}})
+}
+
+func (l *testLeader) runFor(duration time.Duration) {
+	for end := l.now + duration; l.now < end; l.now += scheduler.ExchangeInterval {
+		for _, send := range slices.Clone(l.TakeOutput(l.now).Sends) {
+			for _, h := range l.scripted {
+				if h.link == send.Link && h.status != nil && send.Message.Probe != nil {
+					h.status.ClockUs = l.now.Microseconds()
+					l.HandleMessage(l.now, h.link, &wire.DispatchMessage{Status: h.status})
+				}
+			}
+		}
+	}
+}
+
+func (l *testLeader) listDispatchers() (names []string) {
+	for _, status := range l.ListStageStatus() {
+		names = append(names, status.Dispatcher)
+	}
+	return names
+}
+
+func TestStageMovesOnlyForACause(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*testLeader)
+		expected []string
+	}{
+		"no change":                     {func(*testLeader) {}, []string{"x", "y"}},
+		"a closed link":                 {func(l *testLeader) { l.CloseLink(l.now, l.scripted["x"].link) }, []string{"z", "y"}},
+		"a silent host":                 {func(l *testLeader) { l.scripted["x"].status = nil }, []string{"z", "y"}},
+		"a stopping host":               {func(l *testLeader) { l.scripted["x"].status.IsLeaving = true }, []string{"z", "y"}},
+		"a host that leads a cell":      {func(l *testLeader) { l.scripted["x"].status.IsLeader = true }, []string{"z", "y"}},
+		"a host that is cut off":        {func(l *testLeader) { l.scripted["y"].status.BlockedAddresses = []string{"x"} }, []string{"z", "y"}},
+		"a stalled leader":              {func(l *testLeader) { l.now += time.Minute }, []string{"x", "y"}},
+		"a late hello on a former link": {func(l *testLeader) { l.greet(1, "x"); l.CloseLink(l.now, 1) }, []string{"x", "y"}},
+		"a lower cell coordinates": {func(l *testLeader) {
+			l.scripted["y"].status.LowestCell, l.scripted["x"].status = 0, nil
+		}, []string{"x", "y"}},
+		"a leader that commits nothing": {func(l *testLeader) {
+			l.Accept(l.now, &Request{Route: []uint32{0, 1}})
+			l.scripted["x"].status = nil
+		}, []string{"x", "y"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := startLeader("x", "y", "z")
+			require.Equal(t, []string{"x", "y"}, l.listDispatchers())
+			test.change(l)
+			l.runFor(3 * time.Second)
+			require.Equal(t, test.expected, l.listDispatchers())
+		})
+	}
+}
+
+func TestPlacementsMergeToTheSameInAnyOrder(t *testing.T) {
+	received := placements{{Version: 1, Epoch: 1, Address: "z"}, {Version: 2, Epoch: 2, Address: "y"}, {Version: 2, Epoch: 2, Address: "x"}}
+	var forward, backward placements
+	require.True(t, forward.merge(received))
+	slices.Reverse(received)
+	require.True(t, backward.merge(received))
+	require.Equal(t, placements{received[1]}, forward)
+	require.Equal(t, forward, backward)
+	require.False(t, forward.merge(received))
+}
