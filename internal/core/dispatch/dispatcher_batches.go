@@ -152,7 +152,7 @@ func (d *Dispatcher) revokeBatch(now time.Duration, scheduled *scheduler.Batch) 
 // withdrawBatch queues again the items of a batch that provably never started.
 func (d *Dispatcher) withdrawBatch(now time.Duration, b *batch) {
 	if b.close() {
-		d.revokeIntents(now, b, func(v verdict) bool { return v != verdictDenied })
+		d.revokeIntents(now, b, func(v verdict) bool { return v != verdictOmitted })
 		b.session.stage.scheduler.ConfirmRevocation(now, b.scheduled)
 	}
 }

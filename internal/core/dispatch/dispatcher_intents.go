@@ -19,8 +19,11 @@ type verdict uint8
 const (
 	verdictPending verdict = iota
 	verdictGranted
-	// verdictDenied means that the nonce has no intent for the item.
+	// verdictDenied is not final: the request is repeated until it is acknowledged, and
+	// may be granted then.
 	verdictDenied
+	// verdictOmitted means that the intent was never requested, or has been revoked.
+	verdictOmitted
 )
 
 // requestIntents reports whether the batch is still open.
@@ -37,7 +40,7 @@ func (d *Dispatcher) requestIntents(now time.Duration, b *batch) bool {
 	for index := range b.scheduled.Items {
 		message := getItem(b.scheduled.Items[index].Request).message
 		if message == nil || !d.getCell(message.Cell).isHeard(now) || isRequested[requestKey{getRequestID(message), message.Cell}] {
-			b.verdicts[index] = verdictDenied
+			b.verdicts[index] = verdictOmitted
 			continue
 		}
 		isRequested[requestKey{getRequestID(message), message.Cell}] = true
@@ -88,10 +91,10 @@ func (d *Dispatcher) releaseBatches(now time.Duration, stage *hostedStage) {
 // releaseBatch sends the granted items, and reports whether there were any.
 func (d *Dispatcher) releaseBatch(now time.Duration, b *batch) bool {
 	stage := b.session.stage
-	d.revokeIntents(now, b, func(v verdict) bool { return v == verdictPending })
+	d.revokeIntents(now, b, func(v verdict) bool { return v == verdictPending || v == verdictDenied })
 	for index := range b.scheduled.Items {
 		if visit := getItem(b.scheduled.Items[index].Request); b.verdicts[index] != verdictGranted || visit.message == nil {
-			b.verdicts[index] = verdictDenied
+			b.verdicts[index] = verdictOmitted
 			stage.removeItem(visit)
 		}
 	}

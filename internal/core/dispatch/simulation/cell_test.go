@@ -59,7 +59,6 @@ func (m *member) serveLink(end *endpoint) {
 	m.endpoints = append(m.endpoints, end)
 	listen(end, func(received *wire.DispatchMessage) {
 		if l := m.leader; l != nil && l.term == received.Term {
-			m.host.world.observeReports(end.peer.process, received.Transfer)
 			l.core.HandleMessage(m.host.getTime(), end.id, received)
 		}
 	}, func() {

@@ -98,7 +98,7 @@ func (w *world) checkOutcome(r *request, outcome *wire.Item) {
 	case code != pb.CodeEffectUnknown && code != pb.CodeAttemptsExhausted:
 	case outcome.Term == 0: // the leader's own outcome, which no dispatcher reported
 		w.counters["intents lost with their dispatcher"]++
-		if !slices.ContainsFunc(r.intentRequests, func(sent intentRequest) bool { return sent.machine.sumOutages(sent.at) >= minIntentOutage }) {
+		if r.intentSenders[r.logged.IntentNonce].sumOutages(r.submittedAt) < minIntentOutage {
 			w.reportViolation("failure_without_cause", "%s fails although its dispatcher was not lost: %v", r.name, outcome.Failure)
 		}
 	case !w.hasCauseOfFailure(r, w.findUnitIndex(step)):
@@ -141,14 +141,14 @@ func (l *leader) checkSend(sent *wire.DispatchMessage) {
 	}
 }
 
-// observeReports takes the reports that a leader gets from source. transfer may be nil.
+// observeReports takes a transfer that source sends, which may be nil.
 func (w *world) observeReports(source *process, transfer *wire.Transfer) {
 	for _, report := range transfer.GetItems() {
 		r := w.findRequestOfItem(report)
 		if report.Kind == wire.ItemKind_ITEM_KIND_INTENT {
-			r.intentRequests = append(r.intentRequests, intentRequest{source.machine, r.submittedAt})
+			r.intentSenders[report.Nonce] = source.machine
 		}
-		if report.Base < r.logged.Step {
+		if report.Kind != wire.ItemKind_ITEM_KIND_WORK && report.Base < r.logged.Step {
 			w.counters["reports with an old base"]++
 		}
 	}

@@ -95,6 +95,7 @@ func (h *host) takeOutput() (wakeAt time.Duration) {
 		h.links[send.Link].send(send.Message)
 	}
 	for _, send := range output.Sends {
+		h.world.observeReports(h.process, send.Message.Transfer)
 		if h.links[send.Link].send(send.Message); send.Message.Status != nil {
 			h.lastStatus = send.Message
 		}

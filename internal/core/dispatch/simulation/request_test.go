@@ -44,9 +44,9 @@ type request struct {
 	// runCounts is indexed by step, and failedCounts, which counts retryable and in-doubt attempts, by unit.
 	runCounts, failedCounts []int
 	outputs                 map[string]bool
-	// intentRequests holds each host's first request for an intent at the current step.
-	intentRequests []intentRequest
-	submittedAt    time.Duration
+	// intentSenders holds the sender of each nonce.
+	intentSenders map[uint64]*machine
+	submittedAt   time.Duration
 
 	// The remaining fields describe what has committed.
 	isAccepted bool
@@ -56,11 +56,6 @@ type request struct {
 	// lineage is the last output in a checkpoint or an effect.
 	lineage     string
 	effectSteps []uint32
-}
-
-type intentRequest struct {
-	machine *machine
-	at      time.Duration
 }
 
 func (w *world) findUnitIndex(step int) int { return route.IndexUnits(w.table.Units)[step] }
@@ -120,6 +115,7 @@ func (w *world) submit(b behavior) {
 		name: fmt.Sprint("request", len(w.requests)), cell: c, id: dispatch.RequestID{Term: l.term, Sequence: uint64(len(c.submitted))}, stream: w.random.IntN(2),
 		behavior: b, oddStep: w.random.IntN(stageCount), oddStatus: drawElement(w, oddStatuses), submittedAt: w.now,
 		runCounts: make([]int, stageCount), failedCounts: make([]int, len(w.table.Units)), outputs: map[string]bool{}, checkpoints: map[uint32]string{},
+		intentSenders: map[uint64]*machine{},
 	}
 	r.deadline, r.lineage = w.now+time.Duration(c.chain.Streams[r.stream].DeadlineUs)*time.Microsecond, r.name
 	r.accept = wire.EncodeAccept(&wire.Accept{Request: &pb.Request{SizeBytes: int64(len(w.requests))}})

@@ -1,0 +1,115 @@
+package dispatch
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const testLeaderLink, testWorkerLink LinkID = 1, 2
+
+// testDispatcher hosts a chain's only stage, with one worker and one request.
+type testDispatcher struct {
+	*Dispatcher
+	now time.Duration
+	// reports and batches hold all that it has sent.
+	reports []*wire.Item
+	batches []*wire.Batch
+}
+
+func startDispatcher(t *testing.T, effect pb.EffectMode) *testDispatcher {
+	chain, err := proto.Marshal(newTestChain(effect))
+	require.NoError(t, err)
+	d := &testDispatcher{Dispatcher: NewDispatcher(DispatcherConfig{Name: "x", Address: "x", ParsePolicy: scheduler.ParsePolicy, FirstNonce: 1})}
+	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{Chain: chain}, Placements: placements{{Version: 1, Epoch: 1, Address: "x"}}})
+	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a"}})
+	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{ReadyEpoch: 1})
+	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Transfer: &wire.Transfer{Sequence: 1, Items: []*wire.Item{
+		{Term: 1, Sequence: 1, Route: []uint32{0}, DueClockUs: time.Second.Microseconds(), TotalTimeUs: time.Second.Microseconds()},
+	}}})
+	d.runFor(10 * time.Millisecond)
+	return d
+}
+
+func (d *testDispatcher) runFor(duration time.Duration) {
+	for end := d.now + duration; d.now < end; d.now += time.Millisecond {
+		output := d.TakeOutput(d.now)
+		for _, send := range output.Sends {
+			d.reports = append(d.reports, send.Message.Transfer.GetItems()...)
+		}
+		for _, send := range output.WorkerSends {
+			if send.Message.Batch != nil {
+				d.batches = append(d.batches, send.Message.Batch)
+			}
+		}
+	}
+}
+
+func (d *testDispatcher) receiveResult(link LinkID, status wire.ItemStatus) {
+	result := wire.NewBatchResult(1)
+	result.Epoch, result.Id, result.Statuses[0], result.RunUs = 1, d.batches[0].Id, status, 100
+	d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Result: result})
+	d.runFor(10 * time.Millisecond)
+}
+
+// encodeModel returns the costs that a leader would learn from the dispatcher.
+func (d *testDispatcher) encodeModel(t *testing.T) []byte {
+	planner, err := scheduler.NewPlanner(d.table.Fused, nil, nil)
+	require.NoError(t, err)
+	planner.ObserveSummary(d.now, d.stages[0].scheduler.Summarize(d.now))
+	planner.Update(d.now)
+	return planner.EncodeModel()
+}
+
+// A handler that crashes or raises ends early, and would teach the model that the stage is free.
+func TestBatchInDoubtIsNoSampleOfTheCost(t *testing.T) {
+	for status, isSample := range map[wire.ItemStatus]bool{wire.ItemStatus_ITEM_STATUS_SUCCEEDED: true, wire.ItemStatus_ITEM_STATUS_IN_DOUBT: false} {
+		d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE)
+		modelBefore := d.encodeModel(t)
+		d.receiveResult(testWorkerLink, status)
+		d.runFor(time.Second)
+		require.Equal(t, isSample, !bytes.Equal(modelBefore, d.encodeModel(t)), status)
+	}
+}
+
+func TestResultCountsOnlyOnTheLinkOfItsBatch(t *testing.T) {
+	const otherLink = testWorkerLink + 1
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE)
+	d.HandleWorkerMessage(d.now, otherLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a"}})
+	d.HandleWorkerMessage(d.now, otherLink, &wire.FromWorker{ReadyEpoch: 1})
+	d.receiveResult(otherLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
+	require.Empty(t, d.reports)
+	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
+	require.Len(t, d.reports, 1)
+}
+
+// A request for an intent is repeated until it is acknowledged, so a later leader may grant one that was denied.
+func TestIntentIsRevokedUnlessItsBatchRuns(t *testing.T) {
+	for name, test := range map[string]struct {
+		verdicts []*wire.IntentVerdict
+		isSent   bool
+	}{
+		"granted":                  {[]*wire.IntentVerdict{{Nonce: 2, Term: 1, Sequence: 1, IsGranted: true}}, true},
+		"denied":                   {[]*wire.IntentVerdict{{Nonce: 2, Term: 1, Sequence: 1}}, false},
+		"granted to another nonce": {[]*wire.IntentVerdict{{Nonce: 3, Term: 1, Sequence: 1, IsGranted: true}}, false},
+		"not answered":             {nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE)
+			require.Empty(t, d.batches)
+			d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Verdicts: test.verdicts})
+			d.runFor(intentTimeout + 10*time.Millisecond)
+			require.Equal(t, test.isSent, len(d.batches) == 1)
+			last := d.reports[len(d.reports)-1]
+			require.EqualValues(t, 2, last.Nonce)
+			require.Equal(t, test.isSent, last.Kind != wire.ItemKind_ITEM_KIND_REVOCATION)
+		})
+	}
+}
