@@ -11,6 +11,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,8 +51,9 @@ type Batch[Link comparable] struct {
 type Session[Link comparable] struct {
 	hello *wire.WorkerHello
 	// seeds are the addresses of the log nodes that the worker asks first.
-	seeds     []string
-	hosts     []*host[Link]
+	seeds []string
+	hosts []*host[Link]
+	// directory is the highest of the open links, or else the last that was.
 	directory *wire.Directory
 	// dispatcher is nil while no host claims the stage.
 	dispatcher *dispatcher[Link]
@@ -72,15 +74,18 @@ type host[Link comparable] struct {
 	// awaitsAnswers holds from a claim until its release. Closing the link before that
 	// would put the host's batches in doubt.
 	awaitsAnswers bool
+	// The host may send batches from hasJoined until it answers a drain, even under an old claim.
+	hasJoined, isDraining bool
+	// directory is nil until the host has sent one.
+	directory *wire.Directory
 }
 
 // dispatcher is the worker's state under one claim.
 type dispatcher[Link comparable] struct {
-	host  *host[Link]
-	epoch uint64
-	queue []Batch[Link]
-	// The steps of joining and leaving, in order.
-	hasJoined, hasSentDrain, isDrained bool
+	host      *host[Link]
+	epoch     uint64
+	queue     []Batch[Link]
+	hasJoined bool
 }
 
 // NewSession returns a session without links. knownAddresses come from an earlier
@@ -145,11 +150,20 @@ func (s *Session[Link]) AddLink(link Link, address string) {
 
 // CloseLink reports the end of a link.
 func (s *Session[Link]) CloseLink(link Link) {
-	if s.hosts = slices.DeleteFunc(s.hosts, func(h *host[Link]) bool { return h.link == link }); len(s.hosts) == 0 {
-		// The hosts may all restart, and with them the versions.
-		s.directory = &wire.Directory{Addresses: s.directory.Addresses}
-	}
+	s.hosts = slices.DeleteFunc(s.hosts, func(h *host[Link]) bool { return h.link == link })
+	s.followDirectories()
 	s.followClaims()
+}
+
+// followDirectories forgets the version of a closed link, which no other host may ever reach.
+func (s *Session[Link]) followDirectories() {
+	var highest *wire.Directory
+	for _, h := range s.hosts {
+		if h.directory != nil && (highest == nil || h.directory.Version > highest.Version) {
+			highest = h.directory
+		}
+	}
+	s.directory, s.hasNewAddresses = cmp.Or(highest, s.directory), true
 }
 
 // HandleMessage takes any message but a rejection.
@@ -170,13 +184,15 @@ func (s *Session[Link]) HandleMessage(now time.Duration, link Link, message *wir
 		if h.epoch, h.awaitsAnswers = 0, message.Claim.Epoch != 0; message.Claim.IsActive {
 			h.epoch = message.Claim.Epoch
 		}
+		h.hasJoined = h.hasJoined && h.awaitsAnswers
 		s.followClaims()
-	case message.Directory != nil && message.Directory.Version >= s.directory.Version:
-		s.directory, s.hasNewAddresses = message.Directory, true
+	case message.Directory != nil:
+		h.directory = message.Directory
+		s.followDirectories()
 	case isObeyed && message.RevokeBatch != 0:
 		s.revokeBatches(func(batch Batch[Link]) bool { return batch.Id == message.RevokeBatch })
-	case isObeyed && message.Drained:
-		s.dispatcher.isDrained = true
+	case message.Drained:
+		h.isDraining = false
 	}
 }
 
@@ -217,7 +233,7 @@ func (s *Session[Link]) StartBatch() (batch Batch[Link], found bool) {
 		current.queue = slices.Delete(current.queue, 0, 1)
 		return batch, true
 	case !current.hasJoined && !s.isLeaving:
-		current.hasJoined = true
+		current.hasJoined, current.host.hasJoined = true, true
 		s.send(current.host, &wire.FromWorker{ReadyEpoch: current.epoch})
 	}
 	return batch, false
@@ -239,15 +255,17 @@ func (s *Session[Link]) FinishBatch(now, startedAt time.Duration, batch Batch[Li
 // Leave asks for no more batches. Those already dispatched still run.
 func (s *Session[Link]) Leave() {
 	s.isLeaving = true
-	if current := s.dispatcher; current != nil && current.hasJoined && !current.hasSentDrain {
-		current.hasSentDrain = true
-		s.send(current.host, &wire.FromWorker{Drain: true})
+	for _, h := range s.hosts {
+		if h.hasJoined {
+			h.hasJoined, h.isDraining = false, true
+			s.send(h, &wire.FromWorker{Drain: true})
+		}
 	}
 }
 
 // HasLeft reports whether no batch can follow, once StartBatch has found none.
 func (s *Session[Link]) HasLeft() bool {
-	return s.isLeaving && (s.dispatcher == nil || !s.dispatcher.hasJoined || s.dispatcher.isDrained)
+	return s.isLeaving && !slices.ContainsFunc(s.hosts, func(h *host[Link]) bool { return h.isDraining })
 }
 
 // MarkUnavailable leaves the dispatcher and returns its batches, beginning with those

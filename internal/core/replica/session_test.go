@@ -99,3 +99,28 @@ func TestWorkerWithoutADispatcherAsksTheSeeds(t *testing.T) {
 	s.CloseLink("a")
 	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
 }
+
+// A coordinator that is cut off can issue versions that no other node ever learns.
+func TestDirectoryEndsWithItsLink(t *testing.T) {
+	s := newTestSession("seed", "isolated")
+	s.receiveDirectory("isolated", 9, "isolated")
+	s.receiveDirectory("seed", 5, "a")
+	require.Equal(t, []string{"isolated", "seed"}, s.takeSortedAddresses())
+	s.CloseLink("isolated")
+	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
+	s.CloseLink("seed")
+	require.Equal(t, []string{"a"}, s.ListKnownAddresses(), "the last directory stays, in case the seeds are gone")
+}
+
+func TestWorkerLeavesOnlyOnceEveryHostThatItJoinedHasAnswered(t *testing.T) {
+	s := newTestSession("old", "new", "standby")
+	s.receiveClaim("old", 1, true)
+	s.StartBatch()
+	s.receiveClaim("new", 2, true)
+	s.Leave()
+	require.False(t, s.HasLeft(), "a batch of the old host may be in transit")
+	s.receiveBatch("old", 1, 7)
+	s.HandleMessage(0, "old", &wire.ToWorker{Drained: true})
+	require.True(t, s.HasLeft())
+	require.Equal(t, []uint64{7}, s.takeRevokedIDs())
+}

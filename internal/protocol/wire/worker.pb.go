@@ -418,7 +418,7 @@ func (x *Claim) GetIsActive() bool {
 	return false
 }
 
-// Directory lists the hosts that the worker should keep links to. The highest version wins.
+// Directory lists the hosts that the worker should keep links to. Among its open links, the highest version wins.
 type Directory struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
