@@ -72,7 +72,8 @@ var mutants = map[string]mutant{
 	}, []string{"late_not_flagged"}},
 }
 
-func buildMutant(t *testing.T, directory string, edits []edit) string {
+// writeOverlay returns the path for the go command's -overlay flag.
+func writeOverlay(t *testing.T, directory string, edits []edit) string {
 	t.Helper()
 	replacements := map[string]string{}
 	for index, edit := range edits {
@@ -84,8 +85,14 @@ func buildMutant(t *testing.T, directory string, edits []edit) string {
 		replacements[edit.path] = filepath.Join(directory, fmt.Sprint(index, ".go"))
 		require.NoError(t, os.WriteFile(replacements[edit.path], []byte(strings.Replace(string(source), edit.original, edit.replacement, 1)), 0o600))
 	}
-	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "vireo")
+	overlayPath := filepath.Join(directory, "overlay.json")
 	require.NoError(t, report.WriteJSON(overlayPath, map[string]any{"Replace": replacements}))
+	return overlayPath
+}
+
+func buildMutant(t *testing.T, directory string, edits []edit) string {
+	t.Helper()
+	overlayPath, binary := writeOverlay(t, directory, edits), filepath.Join(directory, "vireo")
 	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlayPath, "-o", binary, "./cmd/vireo")
 	build.Dir = ".."
 	if output, err := build.CombinedOutput(); err != nil {

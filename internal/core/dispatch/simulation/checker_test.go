@@ -30,20 +30,23 @@ func (w *world) checkExecution(r *request, step int, input string) {
 	}
 	unitIndex := w.findUnitIndex(step)
 	if r.runCounts[step] > r.failedCounts[unitIndex] {
-		if w.counters["repeated executions"]++; w.level == levelNone {
+		if w.counters["repeated executions"]++; w.level != levelAll {
 			w.reportViolation("repeated_execution", "%s runs %s again", stage.Name, r.name)
 		}
 	}
-	if limit := w.computeRunLimit(unitIndex); r.runCounts[step] >= limit {
+	if limit := w.computeRunLimit(r, unitIndex); r.runCounts[step] >= limit {
 		w.reportViolation("attempt_limit", "%s runs %s more than %d times", stage.Name, r.name, limit)
 	}
 }
 
-// computeRunLimit returns how often a unit may run one request. The attempts in batches of
+// computeRunLimit returns how often a unit may run one request. Attempts in doubt in batches of
 // several, and the first one on a worker in doubt, do not count against max_attempts. Each
 // fault can make another copy, and each fault of a worker another attempt.
-func (w *world) computeRunLimit(unitIndex int) int {
-	const uncountedAttempts = 6
+func (w *world) computeRunLimit(r *request, unitIndex int) int {
+	uncountedAttempts := 6
+	if w.level != levelAll && r.behavior == behaviorFixed && r.oddStatus == wire.ItemStatus_ITEM_STATUS_RETRYABLE {
+		uncountedAttempts = 1
+	}
 	limit := int(w.table.Units[unitIndex].Stage.MaxAttempts) + uncountedAttempts
 	if w.level == levelAll {
 		limit *= 1 + w.faultCount + w.counters["crashes by a poison document"]
