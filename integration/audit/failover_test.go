@@ -269,3 +269,19 @@ func TestLeaderWithoutAMajorityNeitherAcceptsNorDeniesAKey(t *testing.T) {
 		return submission.Status != "refused"
 	})
 }
+
+func TestDrainOfADispatcherFailsNoAtMostOnceBatch(t *testing.T) {
+	t.Parallel()
+	name, modes := keyName{streamBulk, "gated"}, []string{modeTransactional, modeAtMostOnce}
+	h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
+	dispatcher, drained := h.findDispatcher(1), make(chan error, 1)
+	go func() { drained <- dispatcher.Terminate(h.newTimeoutContext()) }()
+	h.waitUntil("the stage moves", func() bool { return h.findDispatcher(1) != dispatcher })
+	// This outlasts the waits for other batches and for a lost intent.
+	time.Sleep(3 * time.Second)
+	g.release()
+	if outcome := h.readOutcome(name); outcome.Error.Code != "" || g.executionCount.Load() != 1 {
+		t.Errorf("got %+v after %d executions, expected a result after 1", outcome.response, g.executionCount.Load())
+	}
+	require.NoError(t, <-drained)
+}

@@ -24,7 +24,8 @@ type testDispatcher struct {
 	batches []*wire.Batch
 }
 
-func startDispatcher(t *testing.T, effect pb.EffectMode) *testDispatcher {
+// startDispatcher gives the request retry, which may be nil.
+func startDispatcher(t *testing.T, effect pb.EffectMode, retry *wire.Retry) *testDispatcher {
 	chain, err := proto.Marshal(newTestChain(effect))
 	require.NoError(t, err)
 	d := &testDispatcher{Dispatcher: NewDispatcher(DispatcherConfig{Name: "x", Address: "x", ParsePolicy: scheduler.ParsePolicy, FirstNonce: 1})}
@@ -32,7 +33,7 @@ func startDispatcher(t *testing.T, effect pb.EffectMode) *testDispatcher {
 	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a"}})
 	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{ReadyEpoch: 1})
 	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Transfer: &wire.Transfer{Sequence: 1, Items: []*wire.Item{
-		{Term: 1, Sequence: 1, Route: []uint32{0}, DueClockUs: time.Second.Microseconds(), TotalTimeUs: time.Second.Microseconds()},
+		{Term: 1, Sequence: 1, Route: []uint32{0}, Retry: retry, DueClockUs: time.Second.Microseconds(), TotalTimeUs: time.Second.Microseconds()},
 	}}})
 	d.runFor(10 * time.Millisecond)
 	return d
@@ -71,7 +72,7 @@ func (d *testDispatcher) encodeModel(t *testing.T) []byte {
 // A handler that crashes or raises ends early, and would teach the model that the stage is free.
 func TestBatchInDoubtIsNoSampleOfTheCost(t *testing.T) {
 	for status, isSample := range map[wire.ItemStatus]bool{wire.ItemStatus_ITEM_STATUS_SUCCEEDED: true, wire.ItemStatus_ITEM_STATUS_IN_DOUBT: false} {
-		d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE)
+		d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
 		modelBefore := d.encodeModel(t)
 		d.receiveResult(testWorkerLink, status)
 		d.runFor(time.Second)
@@ -79,9 +80,17 @@ func TestBatchInDoubtIsNoSampleOfTheCost(t *testing.T) {
 	}
 }
 
+func TestAttemptsOfEarlierCopiesCountAtTheirStep(t *testing.T) {
+	for step, expected := range []wire.ItemKind{wire.ItemKind_ITEM_KIND_COMPLETION, wire.ItemKind_ITEM_KIND_RETRY} {
+		d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, &wire.Retry{Step: uint32(step), FailedAttempts: 2})
+		d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_RETRYABLE)
+		require.Equal(t, expected, d.reports[0].Kind, "step %d", step)
+	}
+}
+
 func TestResultCountsOnlyOnTheLinkOfItsBatch(t *testing.T) {
 	const otherLink = testWorkerLink + 1
-	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE)
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
 	d.HandleWorkerMessage(d.now, otherLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a"}})
 	d.HandleWorkerMessage(d.now, otherLink, &wire.FromWorker{ReadyEpoch: 1})
 	d.receiveResult(otherLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
@@ -102,7 +111,7 @@ func TestIntentIsRevokedUnlessItsBatchRuns(t *testing.T) {
 		"not answered":             {nil, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE)
+			d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE, nil)
 			require.Empty(t, d.batches)
 			d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Verdicts: test.verdicts})
 			d.runFor(intentTimeout + 10*time.Millisecond)

@@ -64,6 +64,10 @@ func (w *world) finishRequests() bool {
 	return isFinished
 }
 
+func (w *world) listRunningNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == w.lostNode })
+}
+
 // findUnsettledPlacement returns "" if all nodes agree on the placement, and all workers serve it.
 func (w *world) findUnsettledPlacement() string {
 	if w.now < w.movedAt+settleTime {
@@ -75,12 +79,13 @@ func (w *world) findUnsettledPlacement() string {
 			return k.name + " does not serve"
 		}
 	}
-	expected := w.nodes[0].host.lastStatus.GetPlacements()
-	for _, n := range w.nodes {
+	nodes := w.listRunningNodes()
+	expected := nodes[0].host.lastStatus.GetPlacements()
+	for _, n := range nodes {
 		if actual := n.host.lastStatus.GetPlacements(); len(actual) != len(w.table.Units) || slices.ContainsFunc(actual, func(a *wire.Placement) bool {
 			return a.StandbyAddress == "" || !slices.ContainsFunc(expected, func(b *wire.Placement) bool { return proto.Equal(a, b) })
 		}) {
-			return fmt.Sprintf("%s has the placements %v, and %s has %v", n.name, actual, w.nodes[0].name, expected)
+			return fmt.Sprintf("%s has the placements %v, and %s has %v", n.name, actual, nodes[0].name, expected)
 		}
 	}
 	for _, c := range w.cells {
@@ -103,7 +108,7 @@ func (w *world) findLeak() string {
 		}
 		roots[fmt.Sprint("cell ", c.index)] = c.leader.core
 	}
-	for _, n := range w.nodes {
+	for _, n := range w.listRunningNodes() {
 		roots[n.name] = n.host.core
 	}
 	for name, root := range roots {

@@ -123,11 +123,18 @@ func (w *world) loseConnections(p *process) (closeDelay time.Duration) {
 	return closeDelay
 }
 
+// crashHost may lose one node for good, if two others remain.
 func (w *world) crashHost() {
-	if h := drawElement(w, w.nodes).host; h != nil {
-		h.recordOutage(lostOutage)
-		h.stop(w.loseConnections(h.process), w.drawFaultTime())
+	h := drawElement(w, w.nodes).host
+	if h == nil {
+		return
 	}
+	if w.lostNode == nil && len(w.nodes) > 2 && w.drawChance(0.3) {
+		w.lostNode = h.node
+		w.counters["nodes lost for good"]++
+	}
+	h.recordOutage(lostOutage)
+	h.stop(w.loseConnections(h.process), w.drawFaultTime())
 }
 
 func (w *world) crashWorker() {

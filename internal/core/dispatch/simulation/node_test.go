@@ -37,6 +37,9 @@ func (w *world) findNode(address string) *node {
 
 func (n *node) start() {
 	w := n.world
+	if n == w.lostNode {
+		return
+	}
 	w.trace("%s starts", n.name)
 	h := &host{node: n, startedAt: w.now, links: map[dispatch.LinkID]*endpoint{}}
 	h.process, n.host = n.newProcess(h.takeOutput), h

@@ -27,7 +27,7 @@ var (
 var rarePaths = []string{
 	"attempts resent in a later term", "batches of a replaced dispatcher", "crashes by a poison document", "denied intents",
 	"failures by a lost worker", "forwarded items", "intents lost with their dispatcher", "move: isolation", "move: it is stopping",
-	"move: it stopped answering", "move: its link closed", "move: slow host", "outcome: attempts_exhausted", "records lost with their term",
+	"move: it stopped answering", "move: its link closed", "move: slow host", "nodes lost for good", "outcome: attempts_exhausted", "records lost with their term",
 	"records that survived their leader", "repeated executions", "reports with an old base", "resent requests", "revocations",
 }
 

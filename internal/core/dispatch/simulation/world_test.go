@@ -72,6 +72,8 @@ type world struct {
 
 	nodes    []*node
 	logNodes []*node
+	// lostNode never restarts. It may be nil.
+	lostNode *node
 	cells    []*cell
 	workers  []*worker
 	// connections holds the dialling end of each connection that may be open.

@@ -1,0 +1,59 @@
+//go:build mutation
+
+package integration
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+)
+
+// dispatchMutants must each violate a rule of internal/core/dispatch/simulation. Their
+// paths are relative to internal/core.
+var dispatchMutants = map[string]struct {
+	edit
+	rule string
+}{
+	"reports count whatever their base": {edit{"dispatch/leader_requests.go", " && report.Base == r.Step", ""}, "mixed_executions"},
+	"reports count after the outcome":   {edit{"dispatch/leader_requests.go", "r.state = stateEnded", ""}, "second_outcome"},
+	"an external first stage starts before its accept commits": {
+		edit{"dispatch/leader_requests.go", "if !l.table.GetStage(r.Route[0]).GetEffect().IsExternal() {", "if true {"}, "uncommitted_input"},
+	"an external stage needs no checkpoint": {edit{"dispatch/dispatcher_batches.go", "next.GetEffect().IsExternal() || ", ""}, "uncommitted_input"},
+	"every nonce gets an intent":            {edit{"dispatch/leader_requests.go", " && (!r.HasIntent || r.IntentNonce == report.Nonce)", ""}, "effect_twice"},
+	"any nonce revokes an intent":           {edit{"dispatch/leader_requests.go", " && report.Nonce == r.IntentNonce", ""}, "no_intent"},
+	"a lost intent is ignored":              {edit{"dispatch/leader_requests.go", "if !r.HasIntent {", "if r.HasIntent = false; true {"}, "effect_twice"},
+	"a denied intent counts as granted":     {edit{"dispatch/dispatcher_intents.go", "; received.IsGranted {", "; true {"}, "effect_twice"},
+	"a revoked batch stays queued": {
+		edit{"replica/session.go", "RevokedBatch: batch.Id})\n\t\treturn true", "RevokedBatch: batch.Id})\n\t\treturn false"}, "effect_twice"},
+	"effects are lost between stages":  {edit{"dispatch/dispatcher_batches.go", "slices.Clip(source.Effects)", "nil"}, "wrong_effects"},
+	"lost requests are not sent again": {edit{"dispatch/leader_inventory.go", "\t\tl.resend(now, r)", "_ = r"}, "no_outcome"},
+	"inventories omit the stages":      {edit{"dispatch/dispatcher_cells.go", "add(visit.message)", "_ = visit"}, "repeated_execution"},
+	"reports are acknowledged before they commit": {
+		edit{"dispatch/leader.go", "l.log(now, Record{Kind: RecordBarrier, link: link, sequence: transfer.Sequence})", "h.committedSequence = transfer.Sequence"},
+		"failure_without_cause"},
+	"intents are not revoked": {
+		edit{"dispatch/dispatcher_batches.go", "return v != verdictOmitted", "return false"}, "failure_without_cause"},
+	"a stopping host does not wait for its batches": {
+		edit{"dispatch/dispatcher.go", "return stage.isRetired && d.countHeardCells(now) > 0", "return false"}, "repeated_execution"},
+	"a resend forgets its attempts": {edit{"dispatch/leader_requests.go", ", Retry: r.Retry,", ","}, "attempts_forgotten"},
+	"a lost host is not replaced":   {edit{"dispatch/leader_placement.go", "l.replaceLostHost(now, placement)", "_ = placement"}, "no_outcome"},
+	"bytes of reports stay counted": {edit{"dispatch/outbox.go", "o.outputBytes-transfer.outputBytes", "o.outputBytes"}, "leak"},
+}
+
+func TestDispatchMutantsAreCaught(t *testing.T) {
+	for name, mutant := range dispatchMutants {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mutant.path = "internal/core/" + mutant.path
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, t.TempDir(), []edit{mutant.edit}),
+				"./internal/core/dispatch/simulation", "-run", "TestRandomFaults", "-cpu", "2", "-seeds", "2000", "-stop-at-rule", mutant.rule)
+			command.Dir = ".."
+			output, _ := command.CombinedOutput() // it is expected to fail
+			violation := regexp.MustCompile(`seed \d+ violates ` + mutant.rule + `:.*`).Find(output)
+			if violation == nil {
+				t.Fatalf("no seed violates %s:\n%.2000s", mutant.rule, output)
+			}
+			t.Logf("%.200s", violation)
+		})
+	}
+}
