@@ -25,7 +25,10 @@ var faults = []fault{
 	{"worker crash", false, (*world).crashWorker},
 	{"unavailable handler", false, (*world).disableHandler},
 	{"pause", false, (*world).pauseMachine},
-	{"partition", false, (*world).partitionNetwork},
+	{"partition", false, func(w *world) { w.partitionNetwork(w.drawMachine(), w.drawFaultTime()) }},
+	{"long partition", false, func(w *world) {
+		w.partitionNetwork(drawElement(w, w.nodes).machine, w.drawDuration(time.Second, 2*time.Second))
+	}},
 	{"broken links", false, (*world).breakLinks},
 	{"slow network", false, (*world).slowMachine},
 	{"stalled log", false, (*world).stallLog},
@@ -165,9 +168,8 @@ func (w *world) pauseMachine() {
 
 // partitionNetwork blocks one or both directions between a machine and some others. The
 // workers may still reach a host that the coordinator has replaced, which gives a stage two live dispatchers.
-func (w *world) partitionNetwork() {
-	m, duration := w.drawMachine(), w.drawFaultTime()
-	direction, nodeShare, workerShare := w.random.IntN(3), drawElement(w, []float64{0.4, 1}), drawElement(w, []float64{0, 0.5, 1})
+func (w *world) partitionNetwork(m *machine, duration time.Duration) {
+	direction, nodeShare, workerShare := w.random.IntN(3), drawElement(w, []float64{0, 0.4, 1}), drawElement(w, []float64{0, 0.5, 1})
 	block := func(other *machine, share float64) {
 		if other == m || !w.drawChance(share) {
 			return
