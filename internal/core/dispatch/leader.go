@@ -56,7 +56,6 @@ type Leader struct {
 	table  *route.Table
 	// encodedChain is what hosts are sent.
 	encodedChain []byte
-	startedAt    time.Duration
 
 	requests        map[RequestID]*Request
 	unfinishedBytes int64
@@ -71,8 +70,10 @@ type Leader struct {
 	hosts      []*host
 	placements placements
 	placer     placer
-	// tickAt is the time of the next round of planning and probes.
-	tickAt time.Duration
+	// tickAt is the time of the next round of planning and probes, and tickedAt that of the last.
+	tickAt, tickedAt time.Duration
+	// Until joinedAt a host may be missing only because it has not greeted this leader yet.
+	joinedAt time.Duration
 
 	planner   *scheduler.Planner
 	admission *admission.Controller
@@ -83,7 +84,7 @@ type Leader struct {
 // NewLeader returns a leader without hosts or requests.
 func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	l := &Leader{
-		config: config, startedAt: now, tickAt: now, requests: map[RequestID]*Request{}, inventory: inventory{startAt: now, expectsLosses: true},
+		config: config, tickAt: now, tickedAt: now, joinedAt: now + joinTime, requests: map[RequestID]*Request{}, inventory: inventory{startAt: now, expectsLosses: true},
 		pending: &LeaderOutput{}, returned: &LeaderOutput{},
 	}
 	l.setChain(config.Chain)
@@ -220,7 +221,10 @@ func (l *Leader) selectTransferInterval(h *host) time.Duration {
 }
 
 func (l *Leader) tick(now time.Duration) {
-	l.tickAt = now + scheduler.ExchangeInterval
+	if now-l.tickedAt > leaseTimeout {
+		l.joinedAt = now + redialTime
+	}
+	l.tickAt, l.tickedAt = now+scheduler.ExchangeInterval, now
 	l.detectSilentHosts(now)
 	plan := l.planner.Update(now)
 	var encodedPlan []byte

@@ -42,6 +42,8 @@ const (
 	moveDelay = 200 * time.Millisecond
 	// joinTime is how long the hosts take to greet a new leader.
 	joinTime = 100 * time.Millisecond
+	// After a long pause a leader's links have timed out, and it has probably been replaced. The hosts get redialTime.
+	redialTime = 1500 * time.Millisecond
 	// A leader whose records have waited for maxCommitStall may be cut off, and moves nothing.
 	maxCommitStall = 100 * time.Millisecond
 	// readyWorkerShare of a stage's workers must have a link to a standby before a planned move.
@@ -69,7 +71,7 @@ type placer struct {
 }
 
 func (l *Leader) placeStages(now time.Duration) {
-	if now-l.startedAt < joinTime || (l.uncommittedCount > 0 && now-l.committedAt > maxCommitStall) {
+	if now < l.joinedAt || (l.uncommittedCount > 0 && now-l.committedAt > maxCommitStall) {
 		return
 	}
 	l.rateHosts(now)

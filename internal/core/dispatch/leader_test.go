@@ -29,8 +29,9 @@ type scriptedHost struct {
 // testLeader leads cell 1 of 2.
 type testLeader struct {
 	*Leader
-	now      time.Duration
-	scripted map[string]*scriptedHost
+	now       time.Duration
+	scripted  map[string]*scriptedHost
+	moveCount int
 }
 
 // startLeader returns once a chain of two stages is placed on the dedicated hosts with names.
@@ -53,7 +54,9 @@ func (l *testLeader) greet(link LinkID, name string) {
 
 func (l *testLeader) runFor(duration time.Duration) {
 	for end := l.now + duration; l.now < end; l.now += scheduler.ExchangeInterval {
-		for _, send := range slices.Clone(l.TakeOutput(l.now).Sends) {
+		output := l.TakeOutput(l.now)
+		l.moveCount += len(output.Events)
+		for _, send := range slices.Clone(output.Sends) {
 			for _, h := range l.scripted {
 				if h.link == send.Link && h.status != nil && send.Message.Probe != nil {
 					h.status.ClockUs = l.now.Microseconds()
@@ -84,6 +87,12 @@ func TestStageMovesOnlyForACause(t *testing.T) {
 		"a host that is cut off":        {func(l *testLeader) { l.scripted["y"].status.BlockedAddresses = []string{"x"} }, []string{"z", "y"}},
 		"a stalled leader":              {func(l *testLeader) { l.now += time.Minute }, []string{"x", "y"}},
 		"a late hello on a former link": {func(l *testLeader) { l.greet(1, "x"); l.CloseLink(l.now, 1) }, []string{"x", "y"}},
+		"links that timed out while the leader was paused": {func(l *testLeader) {
+			l.now += time.Minute
+			l.CloseLink(l.now, l.scripted["x"].link)
+			l.runFor(500 * time.Millisecond)
+			l.greet(l.scripted["x"].link, "x")
+		}, []string{"x", "y"}},
 		"a lower cell coordinates": {func(l *testLeader) {
 			l.scripted["y"].status.LowestCell, l.scripted["x"].status = 0, nil
 		}, []string{"x", "y"}},
@@ -98,6 +107,7 @@ func TestStageMovesOnlyForACause(t *testing.T) {
 			test.change(l)
 			l.runFor(3 * time.Second)
 			require.Equal(t, test.expected, l.listDispatchers())
+			require.Equal(t, test.expected[0] != "x", l.moveCount > 0)
 		})
 	}
 }
