@@ -25,6 +25,9 @@ const (
 	maxUTCOffset     = 24 * 60 * 60
 )
 
+// The query parameters of an explanation.
+const streamParameter, utcOffsetParameter = "stream", "utc_offset_s"
+
 //go:embed dashboard
 var dashboardFiles embed.FS
 
@@ -70,7 +73,7 @@ func (g *Gateway) explainStream(request *http.Request) (string, *pb.Error) {
 		return "", cause
 	}
 	query, location := request.URL.Query(), time.UTC
-	if text := query.Get("utc_offset_s"); text != "" {
+	if text := query.Get(utcOffsetParameter); text != "" {
 		offset, err := strconv.Atoi(text)
 		if err != nil || offset < -maxUTCOffset || offset > maxUTCOffset {
 			return "", newInvalidError("utc_offset_s is %q; expected an integer from %d to %d", text, -maxUTCOffset, maxUTCOffset)
@@ -79,9 +82,9 @@ func (g *Gateway) explainStream(request *http.Request) (string, *pb.Error) {
 	}
 	cells, toSecond := g.takeSnapshot(request.Context())
 	history := timeline.NewHistory(g.catalogs.current.Load().chain, token, cells)
-	stream := slices.IndexFunc(history.Chain.Streams, func(stream *pb.Stream) bool { return stream.Name == query.Get("stream") })
+	stream := slices.IndexFunc(history.Chain.Streams, func(stream *pb.Stream) bool { return stream.Name == query.Get(streamParameter) })
 	if !history.IsVisible(stream) {
-		return "", &pb.Error{Code: pb.CodeUnknownStream, Message: fmt.Sprintf("token %q sees no stream %q", token.Name, query.Get("stream"))}
+		return "", &pb.Error{Code: pb.CodeUnknownStream, Message: fmt.Sprintf("token %q sees no stream %q", token.Name, query.Get(streamParameter))}
 	}
 	var text strings.Builder
 	explanation := history.Explain(stream, toSecond-timeline.ViewSeconds+timeline.BaselineSeconds, toSecond)
