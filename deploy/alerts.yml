@@ -35,12 +35,21 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the requests of stream {{ $labels.stream }} fail"
           runbook: docs/monitoring.md#vireostreamfailing
 
+      # Only the coordinator reports the stages. Dropping its labels keeps an alert across a change of coordinator.
+      - alert: VireoStageWithoutWorkers
+        expr: max by (stage) (vireo_stage_workers) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Stage {{ $labels.stage }} has no worker"
+          runbook: docs/monitoring.md#vireostagewithoutworkers
+
       - alert: VireoStageShortOfReplicas
-        expr: vireo_stage_desired_replicas > 1.1 * vireo_stage_workers
+        expr: max by (stage) (vireo_stage_desired_replicas) > 1.1 * max by (stage) (vireo_stage_workers)
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Stage {{ $labels.stage }} of cell {{ $labels.cell }} needs {{ $value }} replicas"
+          summary: "Stage {{ $labels.stage }} needs {{ $value }} replicas"
           runbook: docs/monitoring.md#vireostageshortofreplicas
 
       - alert: VireoPredictionErrorHigh
@@ -51,6 +60,22 @@ groups:
         annotations:
           summary: "Half of the batches of stage {{ $labels.stage }} are mispredicted by {{ $value | humanizePercentage }} or more"
           runbook: docs/monitoring.md#vireopredictionerrorhigh
+
+      - alert: VireoFrequentMoves
+        expr: sum(increase(vireo_stage_moves_total[15m])) > 30
+        labels: {severity: ticket}
+        annotations:
+          summary: "Stages moved to another dispatcher {{ $value | humanize }} times in 15 minutes"
+          runbook: docs/monitoring.md#vireofrequentmoves
+
+      # One lost dispatcher causes a single burst, which ends before this fires.
+      - alert: VireoRequestsLost
+        expr: sum by (cell) (rate(vireo_lost_requests_total[2m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Cell {{ $labels.cell }} keeps sending requests again that its dispatchers lost"
+          runbook: docs/monitoring.md#vireorequestslost
 
       - alert: VireoNoLeader
         expr: max by (cell) (vireo_gateway_leader_live) == 0

@@ -129,7 +129,7 @@ func TestAlertRulesAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 		require.NoError(t, errors.Join(err, response.Body.Close()))
 		exported = append(exported, body...)
 	}
-	for _, path := range []string{"../deploy/alerts.yml", "../docs/monitoring.md"} {
+	for _, path := range []string{"../deploy/alerts.yml", "../deploy/grafana.json", "../docs/monitoring.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, name := range regexp.MustCompile(`\bvireo_[a-z_]+`).FindAllString(string(content), -1) {

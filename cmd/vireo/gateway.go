@@ -49,6 +49,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.DurationVar(&options.LateMargin, "late-margin", gateway.DefaultLateMargin, "network round trip to HTTP clients; an outcome with less time left is late")
 	flags.DurationVar(&options.DrainDelay, "drain-delay", gateway.DefaultDrainDelay, "time after SIGTERM in which /readyz fails but new connections are still accepted")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout, "time to wait for open calls after --drain-delay")
+	traces := addTracingFlags(command)
 	command.MarkFlagsMutuallyExclusive("tls-certificate", "allow-plaintext")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -76,6 +77,9 @@ func newGatewayCommand() *cobra.Command {
 				options.GetCertificate = certificate.Get
 				registerExpiry(environment.Registry, "server", func() time.Time { return certificate.Get().Leaf.NotAfter })
 				go certificate.Watch(ctx, reloadSignals, environment.Logger)
+			}
+			if options.Tracer, err = traces.newTracer(ctx, environment); err != nil {
+				return err
 			}
 			options.Name, options.Cells, options.Dialer = environment.Name, environment.Cells, environment.Dialer
 			options.Dialer.DialSocket = rawio.Dial

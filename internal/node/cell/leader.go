@@ -61,6 +61,7 @@ type leader struct {
 	proposals proposals
 	index     requestIndex
 	timeline  timeline.Recorder
+	moveCount uint64
 	// timings is the buffer of recordCompletion.
 	timings []pb.StageTiming
 
@@ -125,6 +126,7 @@ func (l *leader) carryOut(output *dispatch.LeaderOutput) (wakeAt time.Duration) 
 	}
 	for _, event := range output.Events {
 		if l.timeline.RecordEvent(event.Kind, event.Message); event.Kind == pb.EventKind_EVENT_KIND_MOVE {
+			l.moveCount++
 			l.node.logger.Info(event.Message)
 		}
 	}

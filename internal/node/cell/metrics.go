@@ -53,32 +53,25 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
-	var commitDelay time.Duration
-	var resentCount uint64
-	status, err := callLeader(ctx, n, func(l *leader, finish func(*pb.CellStatus, error)) {
-		commitDelay, resentCount = l.proposals.getCommitDelay(l.now), l.core.CountResentRequests()
-		status := l.buildStatus()
-		if !l.core.IsCoordinator() {
-			status.Stages = nil
-		}
-		finish(status, nil)
-	})
+	sample, err := callLeader(ctx, n, func(l *leader, finish func(leaderSample, error)) { finish(l.takeSample(), nil) })
 	cell.writeGauge("vireo_leader", "1 if the node leads its cell.", toGaugeValue(err == nil))
 	if err != nil {
 		return
 	}
-	cell.writeGauge("vireo_raft_commit_delay_seconds", "The age of the oldest uncommitted entry.", commitDelay.Seconds())
+	status := sample.status
+	cell.writeGauge("vireo_raft_commit_delay_seconds", "The age of the oldest uncommitted entry.", sample.commitDelay.Seconds())
 	cell.writeGauge("vireo_chain_version", "The version of the chain's configuration.", float64(status.ChainVersion))
 	cell.writeGauge("vireo_unfinished_requests", "Accepted requests without an outcome.", float64(status.UnfinishedRequests))
 	cell.writeGauge("vireo_unfinished_bytes", "The payloads, inputs and effects of unfinished requests.", float64(status.UnfinishedBytes))
-	cell.writeCounter("vireo_lost_requests_total", "Requests that no dispatcher held, and that were sent again or failed.", float64(resentCount))
+	cell.writeCounter("vireo_lost_requests_total", "Requests that no dispatcher held, and that were sent again or failed.", float64(sample.resentCount))
+	cell.writeCounter("vireo_stage_moves_total", "Moves of a stage to another dispatcher that this leader made as the coordinator.", float64(sample.moveCount))
 	for _, member := range raft.Members {
 		writer := cell.withLabel("member", member.Name)
 		writer.writeGauge("vireo_raft_member_healthy", "1 if the member is a voter that the leader hears from.", toGaugeValue(member.Voter && member.Active))
 		writer.writeGauge("vireo_raft_member_lag_entries", "Committed entries that the member has not applied.", float64(member.LagEntries))
 	}
-	for _, stream := range status.Streams {
-		cell.withLabel("stream", stream.Name).writeStream(stream)
+	for index, stream := range status.Streams {
+		cell.withLabel("stream", stream.Name).writeStream(stream, &sample.totals[index], sample.stages)
 	}
 	for _, stage := range status.Stages {
 		cell.withLabel("stage", stage.Name).writeStage(stage)
@@ -90,6 +83,27 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 			writer.withLabel("sink", sink.Name).writeGauge("vireo_sink_lag_effects", "Records that the sink has not acknowledged.", float64(feed.CountFrom(sink.Offset)))
 		}
 	}
+}
+
+// leaderSample is what a scrape copies from the leader's event loop.
+type leaderSample struct {
+	status *pb.CellStatus
+	// totals is by stream, and its work by the index in stages.
+	totals                 []timeline.StreamTotals
+	stages                 []*pb.Stage
+	commitDelay            time.Duration
+	resentCount, moveCount uint64
+}
+
+func (l *leader) takeSample() leaderSample {
+	sample := leaderSample{
+		status: l.buildStatus(), totals: l.timeline.CopyTotals(len(l.chain.Streams), len(l.chain.Stages)), stages: l.chain.Stages,
+		commitDelay: l.proposals.getCommitDelay(l.now), resentCount: l.core.CountResentRequests(), moveCount: l.moveCount,
+	}
+	if !l.core.IsCoordinator() {
+		sample.status.Stages = nil
+	}
+	return sample
 }
 
 // metricWriter sends metrics that share labels.
@@ -112,14 +126,25 @@ func (w metricWriter) writeCounter(name, help string, value float64) {
 	w.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, w.labels), prometheus.CounterValue, value)
 }
 
-func (w metricWriter) writeStream(stream *pb.StreamStatus) {
+func (w metricWriter) writeHistogram(name, help string, count uint64, sum float64, buckets map[float64]uint64) {
+	w.metrics <- prometheus.MustNewConstHistogram(prometheus.NewDesc(name, help, nil, w.labels), count, sum, buckets)
+}
+
+func (w metricWriter) writeStream(stream *pb.StreamStatus, totals *timeline.StreamTotals, stages []*pb.Stage) {
 	w.writeCounter("vireo_accepted_total", "Requests whose accept has committed.", float64(stream.Accepted))
 	for outcome, count := range map[string]uint64{"on_time": stream.OnTime, "late": stream.Late, "failed": stream.Failed} {
 		w.withLabel("outcome", outcome).writeCounter("vireo_outcomes_total", "Committed outcomes.", float64(count))
 	}
+	for index, stage := range stages {
+		w.withLabel("stage", stage.Name).writeCounter("vireo_replica_seconds_total",
+			"The finished requests' share of their batches' run time.", float64(totals.WorkUs[index])/1e6)
+	}
+	count, buckets := totals.CountLatencies()
+	w.writeHistogram("vireo_request_duration_seconds", "From a request's first attempt to the commit of its success.", count, totals.LatencySeconds, buckets)
 }
 
 func (w metricWriter) writeStage(stage *pb.StageStatus) {
+	w.withLabel("dispatcher", stage.Dispatcher).writeGauge("vireo_stage_dispatcher", "1 for the node that dispatches the stage.", 1)
 	w.writeGauge("vireo_stage_workers", "Workers that accept batches.", float64(stage.Workers))
 	w.writeGauge("vireo_stage_desired_replicas", "The replicas that the offered load needs; the signal for an autoscaler.", float64(stage.DesiredReplicas))
 	w.writeGauge("vireo_stage_queued_requests", "Requests that wait for a worker.", float64(stage.Queued))
@@ -139,8 +164,7 @@ func (w metricWriter) writeStage(stage *pb.StageStatus) {
 			buckets[float64(percent)/100] = batchCount
 		}
 	}
-	w.metrics <- prometheus.MustNewConstHistogram(
-		prometheus.NewDesc("vireo_stage_prediction_error_ratio", "|actual - predicted| / predicted run time of a batch.", nil, w.labels),
+	w.writeHistogram("vireo_stage_prediction_error_ratio", "|actual - predicted| / predicted run time of a batch.",
 		batchCount, float64(timeline.SumPredictionErrors(stage))/100, buckets)
 }
 

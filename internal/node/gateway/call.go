@@ -7,6 +7,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/slot"
 )
 
@@ -39,8 +40,11 @@ type call struct {
 	isResend bool
 	deadline time.Duration
 	// startedAt is when the deadline began, on the gateway's clock.
-	startedAt time.Duration
-	transit   time.Duration
+	startedAt  time.Duration
+	transit    time.Duration
+	receivedAt time.Duration
+	// trace is nil unless the call is a sampled submission.
+	trace *tracing.Submission
 
 	tag uint64
 	// isAdmitted means that the call has been charged to the admission gate.
@@ -74,7 +78,7 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 		clientTag: message.Tag, route: g.routes[0], stream: stream, key: request.Key,
 		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend,
 		deadline:  fromMicroseconds(stream.DeadlineUs),
-		startedAt: receivedAt - fromMicroseconds(message.ElapsedUs),
+		startedAt: receivedAt - fromMicroseconds(message.ElapsedUs), receivedAt: receivedAt,
 	}
 	if len(g.routes) > 1 {
 		c.route = g.routes[slot.Hash(request.Stream, request.Key).FindCell(len(g.routes))]
@@ -91,6 +95,7 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 		if !isPrintable(request.Traceparent) || len(request.Traceparent) > pb.MaxTraceparentBytes {
 			request.Traceparent = "" // W3C trace context: an invalid header is ignored
 		}
+		c.trace = g.options.Tracer.Sample(request.Traceparent)
 	}
 	return c, nil
 }

@@ -28,6 +28,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/grpccodec"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/sys/rawio"
@@ -78,6 +79,8 @@ type Options struct {
 	DrainTimeout time.Duration
 	Logger       *slog.Logger
 	Registerer   prometheus.Registerer
+	// Tracer is optional. Serve runs it.
+	Tracer *tracing.Tracer
 }
 
 // Gateway is one gateway node.
@@ -137,6 +140,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer closeLinks()
 	for _, route := range g.routes {
 		tasks.Go(func() { route.run(linkContext) })
+	}
+	if tracer := g.options.Tracer; tracer != nil {
+		tasks.Go(func() { tracer.Run(linkContext) })
 	}
 
 	rawio.ReserveDescriptors(maxConnections)

@@ -11,8 +11,9 @@ import (
 
 // gatewayMetrics has labels from the chain and from fixed sets only, never from a call.
 type gatewayMetrics struct {
-	answers  *prometheus.CounterVec
-	refusals *prometheus.CounterVec
+	answers     *prometheus.CounterVec
+	refusals    *prometheus.CounterVec
+	acceptTimes *prometheus.HistogramVec
 }
 
 // streamMetrics holds one stream's counters, resolved once per chain version.
@@ -29,11 +30,15 @@ func newMetrics() *gatewayMetrics {
 		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "vireo_gateway_refusals_total", Help: "Refused submissions.",
 		}, []string{"stream", "reason"}),
+		acceptTimes: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "vireo_gateway_accept_duration_seconds", Help: "From a submission's arrival to the news that its accept has committed.",
+			Buckets: []float64{0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2},
+		}, []string{"cell"}),
 	}
 }
 
 func (m *gatewayMetrics) register(registerer prometheus.Registerer, g *Gateway) {
-	registerer.MustRegister(m.answers, m.refusals, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+	registerer.MustRegister(m.answers, m.refusals, m.acceptTimes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vireo_gateway_buffered_bytes", Help: "Bytes held for clients that are sending or reading.",
 	}, func() float64 { return float64(g.bufferedBytes.Load()) }))
 	for _, route := range g.routes {

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
@@ -28,8 +31,9 @@ const (
 
 // route holds the open calls of one cell, and sends them to its leader.
 type route struct {
-	gateway *Gateway
-	cell    int
+	gateway     *Gateway
+	cell        int
+	acceptTimes prometheus.Observer
 	// isLive means that the leader has recently granted credit.
 	isLive atomic.Bool
 	// memberAddresses is nil until a leader has announced them.
@@ -78,7 +82,10 @@ type waitingLookup struct {
 }
 
 func newRoute(gateway *Gateway, cell int) *route {
-	return &route{gateway: gateway, cell: cell, gate: admission.NewGate(), open: make(map[uint64]*call)}
+	return &route{
+		gateway: gateway, cell: cell, gate: admission.NewGate(), open: make(map[uint64]*call),
+		acceptTimes: gateway.metrics.acceptTimes.WithLabelValues(strconv.Itoa(cell)),
+	}
 }
 
 // startCalls refuses, sends or queues each call.
@@ -268,7 +275,9 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 		if isFirstProof {
 			// The key and the payload alias a whole batch of calls.
 			c.isAccepted, c.isDuplicate, c.request, c.key = true, reply.Duplicate, nil, strings.Clone(c.key)
-			c.acceptedID = reply.RequestId
+			if c.acceptedID = reply.RequestId; c.isSubmission {
+				r.recordAccept(c, now)
+			}
 		} else if reply.RequestId != nil && !reply.RequestId.IsSame(c.acceptedID) {
 			reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewKeyReusedError()}
 		}
@@ -297,6 +306,9 @@ func (r *route) finishLocked(c *call, reply *pb.Reply, now time.Duration) {
 		c.stream.metrics.recordAnswer(c, reply, now)
 	}
 	reply.Tag = c.clientTag
+	if c.trace != nil {
+		r.gateway.exportTrace(c, reply, now)
+	}
 	c.responder.sendReply(reply, true)
 }
 

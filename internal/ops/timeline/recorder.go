@@ -38,6 +38,7 @@ type Completion struct {
 type Recorder struct {
 	streams []*pb.StreamInterval // by index; nil without traffic
 	events  []*pb.Event
+	totals  []StreamTotals // by index
 	// previousStages holds the cumulative counters at the last CloseInterval.
 	previousStages []*pb.StageStatus
 }
@@ -45,6 +46,7 @@ type Recorder struct {
 func (r *Recorder) getStream(index int) *pb.StreamInterval {
 	r.streams = grow(r.streams, index+1)
 	if r.streams[index] == nil {
+		r.totals = grow(r.totals, index+1)
 		r.streams[index] = &pb.StreamInterval{Stream: uint32(index), OnTime: &pb.RequestSums{}, Late: &pb.RequestSums{}}
 	}
 	return r.streams[index]
@@ -56,9 +58,12 @@ func (r *Recorder) RecordAccept(stream int) { r.getStream(stream).Accepted++ }
 // RecordCompletion counts a request whose outcome has committed.
 func (r *Recorder) RecordCompletion(completion Completion) {
 	stream, timings := r.getStream(completion.Stream), completion.Timings
+	totals := &r.totals[completion.Stream]
+	totals.WorkUs = grow(totals.WorkUs, len(timings))
 	for stage := range timings {
-		timing := &timings[stage]
-		stream.WorkUs += uint64(timing.RunUs / max(timing.BatchSize, 1))
+		workUs := uint64(timings[stage].RunUs / max(timings[stage].BatchSize, 1))
+		stream.WorkUs += workUs
+		totals.WorkUs[stage] += workUs
 	}
 	if completion.Failure != nil {
 		stream.Failed++
@@ -66,6 +71,7 @@ func (r *Recorder) RecordCompletion(completion Completion) {
 		return
 	}
 	latency := max(completion.Latency, 0)
+	totals.observeLatency(latency)
 	bucket := int(min(float64(latency)/float64(max(completion.Deadline, 1))/deadlineUseStep, maxDeadlineUseBucket))
 	stream.DeadlineUseCounts = grow(stream.DeadlineUseCounts, bucket+1)
 	stream.DeadlineUseCounts[bucket]++

@@ -1,0 +1,3 @@
+// Package monitoring tests a real cluster's metrics, alerts, Grafana queries and traces
+// against the programs that consume them.
+package monitoring
