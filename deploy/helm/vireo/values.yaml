@@ -57,7 +57,7 @@ workers: {}
 workerDefaults:
   # The stage or group. Empty means the entry's key.
   stage: ""
-  # The version of the stage's code, which has its own cost model. Empty means the image.
+  # Each version has its own cost model. Empty means the image and a hash of the container.
   version: ""
   # Required: the team's container, as in a pod spec, without a name.
   container: {}

@@ -2,7 +2,8 @@
 {{- $worker := mergeOverwrite (deepCopy $.Values.workerDefaults) $overrides }}
 {{- $_ := set $worker "stage" ($worker.stage | default $key) }}
 {{- $image := required (printf "workers.%s.container.image is required" $key) $worker.container.image }}
-{{- $_ := set $worker "version" ($worker.version | default $image) }}
+{{- $version := printf "%s-%s" (base $image | trunc 50) (toJson $worker.container | sha256sum | trunc 8) }}
+{{- $_ := set $worker "version" ($worker.version | default $version) }}
 {{- $_ := set $worker "members" list }}
 {{- range $.Values.stages }}
 {{- if eq (.group | default "") $worker.stage }}
