@@ -154,6 +154,7 @@ start_node() {
   start_daemon "$name-kube-proxy" "${enter[@]}" kube-proxy --kubeconfig "$KUBECONFIG" --hostname-override "$name" \
     --cluster-cidr 10.244.0.0/16 --conntrack-max-per-core 0 --oom-score-adj 0
   wait_until 60 kubectl wait --for condition=Ready "node/$name"
+  wait_until 60 "${enter[@]}" curl --silent --max-time 2 --noproxy '*' --cacert "$state/certificate.pem" https://10.96.0.1/livez
 }
 
 # create_volumes adds $1 empty volumes to each node, in the default storage class.

@@ -30,8 +30,8 @@ metadata:
   labels: {{- include "vireo.labels" (list $ $job) | nindent 4 }}
   annotations: {{ merge (dict "helm.sh/hook-weight" "1") $annotations | toJson }}
 spec:
-  # "apply" may start before the gateways are ready.
-  backoffLimit: {{ eq $job "apply" | ternary 4 0 }}
+  # A new node may not reach the API server yet, and "apply" may start before the gateways are ready.
+  backoffLimit: {{ eq $job "apply" | ternary 4 1 }}
   template:
     spec: {{- include "vireo.pod" (list $ (pick $.Values.gateway.pod "nodeSelector" "tolerations" "securityContext") (include (printf "vireo.%sPod" $job) $)) | nindent 6 }}
 {{- end }}
