@@ -133,7 +133,7 @@ failSwapOn: false
 oomScoreAdj: 0
 evictionHard: {nodefs.available: 100Mi}
 imageGCHighThresholdPercent: 100
-podLogsDir: $state/logs/pods
+podLogsDir: $state/logs/node-$1-pods
 volumePluginDir: /run/plugins
 EOF
 }
