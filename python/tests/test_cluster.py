@@ -6,6 +6,7 @@ import json
 import multiprocessing
 import os
 import signal
+import time
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
@@ -70,23 +71,24 @@ def test_key_names_one_request_in_both_clients(
 def test_children_of_a_fork_get_their_own_answers(
     client: vireo.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def submit_in_child(number: int) -> None:
+    def submit_documents(number: int) -> None:
         for index in range(20):
             name = f"child-{number}-{index}"
-            answer = client.submit("team", b"", type=name)
+            while (answer := client.submit("team", b"", type=name)).status == "refused":
+                time.sleep(0.02)  # the one replica may have no room for four callers
             assert name.encode() in answer.result
 
     # A resend would hide that an attempt got another process's answer.
     monkeypatch.delattr("vireo._call.Call._retry")
     client.submit("team", b"")  # leaves an idle connection
     context = multiprocessing.get_context("fork")
-    children = [context.Process(target=submit_in_child, args=[number]) for number in range(4)]
+    children = [context.Process(target=submit_documents, args=[number]) for number in range(4)]
     for child in children:
         child.start()
     for child in children:
         child.join()
     assert [child.exitcode for child in children] == [0] * 4
-    assert client.submit("team", b"").status == "succeeded"
+    submit_documents(4)  # the parent's connection is intact too
 
 
 def test_async_client_raises_after_a_fork(
