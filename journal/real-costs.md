@@ -35,3 +35,29 @@ load average near 80 on 32 cores, which adds noise of its own. Separately, the C
   each input's length, but at that commit the predictor did not use it. That is the feature to add.
 - One file took longer than the whole deadline by itself. Such a request can only be late, and should delay
   few others.
+
+## A recorded workload
+
+The run above could not be repeated without the programs, and had no baselines. `workloads/recorded.json` now holds the times of eight
+programs on 300 documents (36 KB), so that the simulator and `bench` can replay them. The streams and deadlines were fixed before any policy was run.
+
+A program's time for one document includes its start. So `scripts/record-documents` runs each document once, and three times in one
+process, and takes half the difference as its item time. It uses the least CPU time of three runs, because the machine was busy. Real
+batches of 16 different documents then took 1.01 to 1.15 times the replayed sum (the median of each stage; single batches 0.74 to 1.66).
+Copies share caches, which may explain why the replay is low. Items of under a millisecond are mostly measurement noise.
+
+The share of the variance in item time that the best `a + b * size^c` explains, fitted afterwards for each type:
+
+| | `decode` | `scan` | `extract` | `classify` | `redact` | `index` |
+| --- | --- | --- | --- | --- | --- | --- |
+| HTML | 0.31 | 0.00 | 0.46 | 0.50 | 0.02 | 0.43 |
+| PDF | 0.14 | 0.01 | 0.70 | 0.45 | 0.20 | 0.44 |
+| PNG | 0.22 | 0.57 | 0.23 | 0.14 | 0.32 | 0.03 |
+
+[Performance](../docs/performance.md#recorded-costs) has the fleets and the prediction error.
+
+- `deadline` needs 8% fewer replicas than the best baseline, and 39% fewer than a chain per stream. The gain over `slack` is half of that on
+  the reference: 86% of this fleet is the lower bound, and the largest stage gains nothing from batches.
+- The first comparison was unfair. `slack` needed 151 with the planner's five other parameter sets. Of 24 more that I tried at one fleet size,
+  four held at 120, and one of them is now in the planner's list. Shares below 0.58 for `fifo` and `priority` were worse.
+- With the admission control of 16da6b6, no fleet held: at 1,264 replicas it still refused 1.5% of one stream, with none late.
