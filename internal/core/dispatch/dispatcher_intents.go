@@ -31,19 +31,13 @@ func (d *Dispatcher) requestIntents(now time.Duration, b *batch) bool {
 	d.lastNonce++
 	b.nonce, b.verdicts, b.expiresAt = d.lastNonce, make([]verdict, len(b.scheduled.Items)), now+intentTimeout
 	b.session.stage.awaitingIntent = append(b.session.stage.awaitingIntent, b)
-	// A leader grants a nonce any number of times, so a second copy must not share one.
-	type requestKey struct {
-		RequestID
-		cell uint32
-	}
-	isRequested := map[requestKey]bool{}
+	// A leader grants a nonce any number of times, but a stage has one copy of a request at most.
 	for index := range b.scheduled.Items {
 		message := getItem(b.scheduled.Items[index].Request).message
-		if message == nil || !d.getCell(message.Cell).isHeard(now) || isRequested[requestKey{getRequestID(message), message.Cell}] {
+		if message == nil || !d.getCell(message.Cell).isHeard(now) {
 			b.verdicts[index] = verdictOmitted
 			continue
 		}
-		isRequested[requestKey{getRequestID(message), message.Cell}] = true
 		d.report(now, wire.ItemKind_ITEM_KIND_INTENT, message).Nonce = b.nonce
 	}
 	return slices.Contains(b.verdicts, verdictPending) || d.releaseBatch(now, b)

@@ -33,6 +33,7 @@ type hostedStage struct {
 	// items holds the queued and running requests, and outputBytes sums their CountOutputBytes.
 	items       []*item
 	outputBytes int
+	itemKeys    map[itemKey]struct{}
 	// awaitingIntent holds the at_most_once batches that have not been sent, oldest first.
 	awaitingIntent []*batch
 
@@ -52,6 +53,16 @@ type item struct {
 	index int
 	// lastError is the most recent retryable error.
 	lastError *pb.Error
+}
+
+// itemKey is the same for all copies that started from one checkpoint of a request.
+type itemKey struct {
+	RequestID
+	cell, base uint32
+}
+
+func getItemKey(message *wire.Item) itemKey {
+	return itemKey{getRequestID(message), message.Cell, message.Base}
 }
 
 func getItem(scheduled *scheduler.Request) *item {
@@ -109,7 +120,7 @@ func (d *Dispatcher) startStage(now time.Duration, placement *wire.Placement) {
 		return
 	}
 	stage := &hostedStage{
-		id: placement.Stage, unitIndex: unitIndex, epoch: placement.Epoch, startedAt: now,
+		id: placement.Stage, unitIndex: unitIndex, epoch: placement.Epoch, startedAt: now, itemKeys: map[itemKey]struct{}{},
 		scheduler: scheduler.NewStage(d.table.Fused, unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
 	for _, member := range d.table.ListMembers(unitIndex) {
@@ -143,11 +154,13 @@ func (d *Dispatcher) retireStage(now time.Duration, stage *hostedStage) {
 	d.announceClaim(stage)
 }
 
-// enqueue drops an item whose route does not lead through stage. It does not look for
-// duplicates: they are rare, the original has usually moved on, and their leader drops
-// the second report.
+// enqueue drops an item whose route does not lead through stage. It also drops a second copy:
+// each move of a backlog can double it, and a longer backlog causes more moves.
 func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wire.Item) {
 	if message.Cell >= maxCellCount || len(message.Route) < d.getUnit(stage).Count || message.Route[0] != stage.id {
+		return
+	}
+	if stage.itemKeys[getItemKey(message)] = struct{}{}; len(stage.itemKeys) == len(stage.items) {
 		return
 	}
 	added := &item{message: message, index: len(stage.items)}
@@ -179,6 +192,7 @@ func (s *hostedStage) removeItem(removed *item) *wire.Item {
 		s.items[removed.index] = s.items[last]
 		s.items[last], s.items = nil, s.items[:last]
 		s.outputBytes -= CountOutputBytes(message)
+		delete(s.itemKeys, getItemKey(message))
 		removed.message = nil
 	}
 	return message

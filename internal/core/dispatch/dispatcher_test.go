@@ -122,3 +122,17 @@ func TestIntentIsRevokedUnlessItsBatchRuns(t *testing.T) {
 		})
 	}
 }
+
+func TestStageHoldsOneCopyOfARequest(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	deliver := func(cell uint32) int {
+		d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Transfer: &wire.Transfer{Items: []*wire.Item{
+			{Cell: cell, Term: 1, Sequence: 1, Route: []uint32{0}},
+		}}})
+		return len(d.stages[0].items)
+	}
+	require.Equal(t, 1, deliver(0))
+	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
+	require.Equal(t, 1, deliver(0), "the first copy may have been lost after it left")
+	require.Equal(t, 2, deliver(1), "another cell's request has the same term and sequence")
+}

@@ -70,6 +70,9 @@ type Leader struct {
 	hosts      []*host
 	placements placements
 	placer     placer
+	// silenceBackoff is the exponent of minSilentProbes, and last changed at silenceBackoffAt.
+	silenceBackoff   int
+	silenceBackoffAt time.Duration
 	// tickAt is the time of the next round of planning and probes, and tickedAt that of the last.
 	tickAt, tickedAt time.Duration
 	// Until joinedAt a host may be missing only because it has not greeted this leader yet.

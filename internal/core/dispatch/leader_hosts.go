@@ -14,9 +14,13 @@ import (
 const (
 	// A host is probed at every tick, or once per idleProbeInterval while it has no stage.
 	idleProbeInterval = 4 * scheduler.ExchangeInterval
-	// maxUnansweredProbes make a host silent. Probes are counted, not time, so that a
-	// leader that has stalled does not blame the hosts.
-	maxUnansweredProbes = 6
+	// A host is silent after minSilentProbes without an answer. Probes are counted, not time, so
+	// that a leader that has stalled does not blame the hosts.
+	minSilentProbes = 6
+	// A backlog can make one host after another look silent, and each move adds to it. So the count
+	// doubles whenever a silent dispatcher answers after all, and halves after silenceBackoffTime without that.
+	maxSilenceBackoff  = 5
+	silenceBackoffTime = 5 * time.Second
 	// A round trip counts as at most maxRoundTripSample, so that one pause does not look
 	// like a slow machine. Their mean follows with roundTripTimeConstant.
 	maxRoundTripSample    = 20 * time.Millisecond
@@ -39,7 +43,8 @@ type host struct {
 	status               *wire.HostStatus
 	probedAt, answeredAt time.Duration
 	unansweredProbes     int
-	isSilent             bool
+	// wasDispatcher means that the host had a stage when it fell silent.
+	isSilent, wasDispatcher bool
 
 	roundTrip, minRoundTrip time.Duration
 	sampleCount             int
@@ -137,9 +142,12 @@ func (l *Leader) IsCoordinator() bool {
 }
 
 func (l *Leader) detectSilentHosts(now time.Duration) {
+	if l.silenceBackoff > 0 && now-l.silenceBackoffAt >= silenceBackoffTime {
+		l.silenceBackoff, l.silenceBackoffAt = l.silenceBackoff-1, now
+	}
 	for _, h := range l.hosts {
-		if !h.isSilent && h.unansweredProbes >= maxUnansweredProbes {
-			h.isSilent = true
+		if !h.isSilent && h.unansweredProbes >= minSilentProbes<<l.silenceBackoff {
+			h.isSilent, h.wasDispatcher = true, l.placements.countStages(h.Address) > 0
 			l.restartInventory(now)
 		}
 	}
@@ -184,6 +192,9 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 }
 
 func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatus) {
+	if h.isSilent && h.wasDispatcher {
+		l.silenceBackoff, l.silenceBackoffAt = min(l.silenceBackoff+1, maxSilenceBackoff), now
+	}
 	h.observeRoundTrip(now, now+l.config.ClockOffset-toDuration(status.ClockUs))
 	h.status, h.answeredAt, h.unansweredProbes, h.isSilent = status, now, 0, false
 	for _, report := range status.Stages {

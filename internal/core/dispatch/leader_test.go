@@ -122,3 +122,25 @@ func TestPlacementsMergeToTheSameInAnyOrder(t *testing.T) {
 	require.Equal(t, forward, backward)
 	require.False(t, forward.merge(received))
 }
+
+// Each dispatcher takes as long to absorb the backlog as made its predecessor look silent.
+func TestMovesOfABacklogComeToAnEnd(t *testing.T) {
+	l := startLeader("x", "y", "z")
+	for range 20 {
+		busy := l.scripted[l.listDispatchers()[0]]
+		status := busy.status
+		busy.status, l.moveCount = nil, 0
+		l.runFor(time.Second)
+		busy.status = status
+		l.runFor(100 * time.Millisecond)
+		if l.scripted[l.listDispatchers()[0]] != busy {
+			continue
+		}
+		l.runFor(time.Minute)
+		l.scripted[l.listDispatchers()[0]].status, l.moveCount = nil, 0
+		l.runFor(200 * time.Millisecond)
+		require.Positive(t, l.moveCount, "a silent host is soon found again, once the backlog is gone")
+		return
+	}
+	t.Fatal("the stage still moves")
+}
