@@ -123,6 +123,7 @@ func (p *Plan) listFusionAdvice() []string {
 		100*(1-float64(fusion.Replicas)/float64(p.Replicas)), fusion.formatUsage())}
 }
 
+// formatUsage omits --replicas, so that a script finds only the plan's own fleet after it.
 func (f *Fusion) formatUsage() string {
-	return fmt.Sprintf("%d replicas hold with --fuse %s --replicas %s", f.Replicas, f.Groups, strings.Join(formatCounts(f.ReplicasPerStage), ","))
+	return fmt.Sprintf("%d replicas hold with --fuse %s, split as %s", f.Replicas, f.Groups, strings.Join(formatCounts(f.ReplicasPerStage), ","))
 }
