@@ -43,3 +43,8 @@ A sink can be ahead of the restored feed. Without a change it stops until the fe
 
 The feed continues at the time in microseconds, so that a second restore of the same backup also skips what the first one used. Microseconds keep
 offsets below 2^53 for JSON readers.
+
+## Not measured
+
+The cost of a backup in deadlines at peak. The one attempt, the reference at 800 replicas, ran at a load average of 80 to 110, where no request was on time before the
+backup began either. It copied 33 MiB with 72,729 unfinished requests in 2.9 s, and `vireo restore` accepted that copy.
