@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"example.com/vireo/internal/sys/prefetch"
 )
 
 // timeline is a ring of time steps, each with the batches that end in it.
@@ -71,9 +69,6 @@ func measureStageVisits(b *testing.B, stage testStage) {
 		}
 		ending := &ends[int(now/step)%len(ends)]
 		for _, batch := range *ending {
-			for i := range batch.Items {
-				prefetch.Object(batch.Items[i].Request) // as the log node does
-			}
 			s.Stage(batch.Stage).CompleteBatch(now, batch, computeRunTime(batch), 0)
 			visits, batches = visits+len(batch.Items), batches+1
 			for _, item := range batch.Items {

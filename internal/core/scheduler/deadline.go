@@ -52,7 +52,7 @@ func newDeadlinePolicy(parameters PolicyParameters) *deadlinePolicy {
 		readyScore:      parameters.Take("ready_score", 0.9),
 		keptItemTime:    parameters.Take("kept_item_time", 0.7),
 		dispatchGap:     scaleDuration(time.Millisecond, parameters.Take("dispatch_gap_ms", 1)),
-		regroupGain:     parameters.Take("regroup_gain", 2),
+		regroupGain:     parameters.Take("regroup_gain", 6),
 		priceGain:       parameters.Take("price_gain", 10),
 		limitGain:       parameters.Take("limit_gain", 1),
 		drainGain:       parameters.Take("drain_gain", 1),

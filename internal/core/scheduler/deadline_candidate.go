@@ -4,21 +4,18 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"example.com/vireo/internal/sys/prefetch"
 )
 
 const (
 	// maxSkips requests that do not fit end the search for one that does.
-	maxSkips      = 8
-	prefetchCount = 16
+	maxSkips = 8
 	// The next anchor is the first request with anchorStep times the item time.
 	anchorStep = 1.4
 	// waitWeight converts the slack that waiting has used up into score.
 	waitWeight = 4
 	// errorDeviations of a batch's run time must fit into the slack that it leaves.
 	errorDeviations = 2.5
-	// maxDrainItemTimeShare times the setup cost bounds candidate.drainItemTime.
+	// maxDrainItemTimeShare times the fixed cost of a batch bounds candidate.drainItemTime.
 	maxDrainItemTimeShare = 2
 	// A request with less slack than minPassOverGaps worker gaps is never passed over.
 	minPassOverGaps = 4
@@ -46,8 +43,6 @@ type candidate struct {
 	batchVariance, itemVariance float64
 
 	anchor int
-	// The requests before prefetchedEnd in the window have been read since begin, or passed over.
-	prefetchedEnd int
 	// Requests with up to groupItemTime are about as urgent as the anchor. Others
 	// only top the batch up, to topUpLimit, which ignores the anchor's keptItemTime.
 	groupItemTime, topUpLimit time.Duration
@@ -76,7 +71,7 @@ func computeNeed(cost, itemTime time.Duration, maxCount int) float64 {
 
 func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *BatchBuilder) {
 	stage := queue.pool.stage
-	c.queue, c.builder, c.anchor, c.prefetchedEnd = queue, builder, -1, 0
+	c.queue, c.builder, c.anchor = queue, builder, -1
 	c.now, c.workerGap = now, queue.plan.UrgentRunTime/time.Duration(max(stage.usableWorkers, 1))
 	c.maxRunTime = stage.computeMaxRunTime()
 	c.batchVariance, c.itemVariance = stage.profile().Variances()
@@ -84,7 +79,7 @@ func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *Batc
 	// the last of them after x + g*w/x, which is least at the square root of g*w.
 	urgentWork := queue.waiting.sumWindowCostBefore(builder.resultBase + queue.plan.UrgentSlack)
 	drainItemTime := time.Duration(queue.tuning.drainGain * math.Sqrt(float64(urgentWork)*float64(c.workerGap)))
-	c.drainItemTime = min(drainItemTime, maxDrainItemTimeShare*queue.plan.setup)
+	c.drainItemTime = min(drainItemTime, maxDrainItemTimeShare*queue.plan.batchCost)
 }
 
 func (c *candidate) getRequest(index int) *Request { return c.queue.waiting.getRequest(index) }
@@ -128,9 +123,6 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 	c.anchor, nextAnchor = anchor, len(window)
 	c.clear()
 	for index, skips := anchor, 0; index < len(window); index++ {
-		if index >= c.prefetchedEnd {
-			c.prefetchFrom(index)
-		}
 		if !c.shape.HasRoomFor(c.getRequest(index)) {
 			if c.shape.count < c.shape.maxCount {
 				c.score = max(c.score, 1) // full by bytes, which the needs do not count
@@ -151,13 +143,6 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 		return len(window) // every later candidate is a subset of this one
 	}
 	return nextAnchor
-}
-
-// prefetchFrom overlaps the cache misses on the next requests of the window.
-func (c *candidate) prefetchFrom(index int) {
-	for c.prefetchedEnd = min(index+prefetchCount, len(c.queue.waiting.window)); index < c.prefetchedEnd; index++ {
-		prefetch.Object(c.getRequest(index))
-	}
 }
 
 // tryAdd adds the request at index unless the batch would become too long for

@@ -94,7 +94,7 @@ func (l *lateQueue) push(request *Request) {
 // and ran alone. In a backlog of more than one batch, it also removes those that waiting
 // has left without their keptItemTime. Either would delay the requests behind them for no gain.
 func (q *deadlineQueue) demoteInfeasible(now, startAt time.Duration) {
-	limit := startAt + maxKeptItemTimeShare*q.plan.setup
+	limit := startAt + maxKeptItemTimeShare*q.plan.batchCost
 	batchTime := min(q.plan.UrgentRunTime, time.Duration(q.pool.stage.maxBatch)*q.pool.stage.meanItemCost.value())
 	hasBacklog := q.waiting.sumWindowCostBefore(limit) > batchTime
 	if !hasBacklog {

@@ -21,7 +21,7 @@ const (
 
 	// A price is the number of missed deadlines that the work of one request is
 	// worth. It is saturatedPrice at a stage that just keeps up.
-	minPrice, saturatedPrice, maxPrice = 0.003, 0.03, 3
+	minPrice, saturatedPrice, maxPrice = 0.003, 0.045, 3
 	// chainWeight is the part of a price that follows the whole chain. The first
 	// stage holds the backlog of a burst, and hides it from the others.
 	chainWeight = 0.5

@@ -16,7 +16,7 @@ const (
 	// minItemTimeShare times the setup cost is the least item time of any batch
 	// that has requests to fill it with.
 	minItemTimeShare = 0.1
-	// efficientItemTimeShare times the setup cost is the item time from which a
+	// efficientItemTimeShare times the fixed cost of a batch is the item time from which a
 	// larger batch saves little.
 	efficientItemTimeShare = 6
 	// baseDelayQuantile of a delay is taken to be unavoidable.
@@ -88,7 +88,7 @@ func (p *Planner) planUrgentBatches() {
 	efficientSlack := reserve
 	for _, stage := range slices.Backward(p.stages) {
 		budget, setup, itemCost := &stage.budget, stage.costs.SetupCost(), stage.measured.MeanItemCost
-		efficientSlack += min(efficientItemTimeShare*(setup+BatchOverhead), time.Duration(stage.maxBatch-1)*itemCost)
+		efficientSlack += min(efficientItemTimeShare*(setup+estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun)), time.Duration(stage.maxBatch-1)*itemCost)
 		budget.Reserve, budget.EfficientSlack = reserve, efficientSlack
 		budget.MaxBlockingTime = max(min(budget.UrgentRunTime, totalSlack-reserve), setup+itemCost+budget.MinItemTime)
 	}

@@ -10,7 +10,7 @@ const (
 	// passed over, a batch behind them, and a choice of document sizes.
 	windowBatches = 6
 	minWindowSize = 48
-	// maxKeptItemTimeShare times the setup cost bounds the item time that a
+	// maxKeptItemTimeShare times the fixed cost of a batch bounds the item time that a
 	// request keeps while it waits.
 	maxKeptItemTimeShare = 5
 	// A request is infeasible once it would be late even if the rest of the chain
@@ -73,7 +73,7 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 	aloneTime := plan.setup + request.cost + plan.LaterFixedTime + plan.laterCosts.ItemCost(request.document)
 	latestStart := request.Deadline - aloneTime
 	itemTime := plan.allotItemTime(latestStart - now)
-	undelayedItemTime := min(plan.allotItemTime(latestStart-now+request.History.EarlierWait), maxKeptItemTimeShare*plan.setup)
+	undelayedItemTime := min(plan.allotItemTime(latestStart-now+request.History.EarlierWait), maxKeptItemTimeShare*plan.batchCost)
 
 	request.infeasibleAt = request.Deadline - aloneTime + aloneTime/infeasibilityTolerance
 	request.keptItemTime = scaleDuration(undelayedItemTime, q.tuning.keptItemTime)

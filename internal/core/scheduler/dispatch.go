@@ -3,8 +3,6 @@ package scheduler
 import (
 	"slices"
 	"time"
-
-	"example.com/vireo/internal/sys/prefetch"
 )
 
 // limitedWorkerDivisor limits isolated batches to a quarter of a pool, and likewise
@@ -93,9 +91,6 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 	worker := builder.worker
 	s.documents = s.documents[:0]
 	for _, request := range builder.requests {
-		prefetch.Object(request)
-	}
-	for _, request := range builder.requests {
 		s.documents = append(s.documents, request.document)
 	}
 	prediction := worker.profile.PredictBatch(s.documents, &worker.replica)
@@ -161,11 +156,11 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 			s.documents = append(s.documents, batch.Items[i].document)
 		}
 		worker.profile.Observe(s.documents, &worker.replica, runTime)
-		s.plan.setup = s.profile().SetupCost()
 		if batch.isPredicted {
 			s.overrun.add(now, runTime-batch.Predicted)
 		}
 		s.observeLatency(now, now-batch.sentAt-waitTime-runTime)
+		s.updateBatchCost()
 	}
 	worker.health.observeResult(now, batch)
 	if now-s.reviewedAt >= reviewInterval {

@@ -152,7 +152,7 @@ func (s *Stage) measureArrival(now time.Duration, request *Request) {
 	s.totals.Requests++
 	s.totals.PlannedBatches += need
 	s.totals.ItemWork += request.cost
-	s.totals.SetupWork += scaleDuration(s.plan.setup+estimateBatchOverhead(s.medianLatency.value(), s.overrun.value()), need)
+	s.totals.SetupWork += scaleDuration(s.plan.batchCost, need)
 }
 
 func (m *stageMeters) observeLatency(now, latency time.Duration) {

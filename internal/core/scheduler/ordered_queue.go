@@ -3,8 +3,6 @@ package scheduler
 import (
 	"slices"
 	"time"
-
-	"example.com/vireo/internal/sys/prefetch"
 )
 
 // orderedQueue is a priority queue whose front can be read in order and removed
@@ -101,12 +99,8 @@ func (q *orderedQueue) centerWindow() {
 
 // refillWindow moves entries from the backlog until the window has windowSize.
 func (q *orderedQueue) refillWindow(windowSize int) {
-	oldCount := len(q.window)
 	for len(q.window) < windowSize && len(q.backlog) > 0 {
 		q.insert(len(q.window), q.backlog.pop())
-	}
-	for _, entry := range q.window[oldCount:] {
-		prefetch.Object(q.slots[entry.slot])
 	}
 }
 

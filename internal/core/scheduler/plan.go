@@ -86,14 +86,13 @@ type stagePlan struct {
 	stageBudget
 	itemTimes  gridCurve
 	laterCosts predictor.RouteCosts
-	// setup follows the stage's own cost model.
-	setup time.Duration
+	// setup follows the stage's own cost model. batchCost adds the overhead of a batch.
+	setup, batchCost time.Duration
 }
 
 // initialize gives each of the remaining stages an equal part of half of the slack.
-func (p *stagePlan) initialize(remainingStages int, setup time.Duration) {
-	p.chain.UrgentClass, p.setup = noClass, setup
-	p.MinItemTime, p.MaxBlockingTime = minRunTime, time.Hour
+func (p *stagePlan) initialize(remainingStages int) {
+	p.chain.UrgentClass, p.MinItemTime, p.MaxBlockingTime = noClass, minRunTime, time.Hour
 	for index := range p.itemTimes {
 		p.itemTimes[index] = max(computeGridPoint(index)/float64(2*remainingStages), float64(minRunTime))
 	}
@@ -119,17 +118,22 @@ func (s *Stage) SetPlan(now time.Duration, plan *Plan) {
 	record, current := &plan.stages[s.index], &s.plan
 	if costs := plan.costs[s.index]; costs.IsWarm() && !s.profile().IsWarm() {
 		s.model.Restore(costs)
-		current.setup = s.profile().SetupCost()
 		s.endRampUp(now)
 	}
 	if current.source == nil && record.Measured.MeanItemCost > 0 {
 		s.restoreMeasurements(now, &record.Measured)
 	}
+	s.updateBatchCost()
 	if current.source = plan; !plan.chain.IsComplete || record.Measured.MeanItemCost == 0 {
 		return
 	}
 	current.chain, current.stageBudget, current.itemTimes = plan.chain, record.Budget, record.Budget.ItemTimes.unpack()
 	current.laterCosts = s.model.SumRouteCosts(plan.costs[s.index+1:])
+}
+
+func (s *Stage) updateBatchCost() {
+	s.plan.setup = s.profile().SetupCost()
+	s.plan.batchCost = s.plan.setup + estimateBatchOverhead(s.medianLatency.value(), s.overrun.value())
 }
 
 // Plan returns the last one that SetPlan accepted, or nil.

@@ -76,7 +76,8 @@ func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 	}
 	s.UpdateChain(chain)
 	s.poolOfStream = s.policy.AssignPools(chain)
-	s.plan.initialize(len(chain.GetStages())-index, s.profile().SetupCost())
+	s.plan.initialize(len(chain.GetStages()) - index)
+	s.updateBatchCost()
 	return s
 }
 
