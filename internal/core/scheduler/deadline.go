@@ -36,7 +36,7 @@ type Tuning struct {
 	// regroupGain times the padding of a batch must exceed its setup cost for
 	// the batch to be rebuilt from documents of similar size.
 	regroupGain float64
-	// priceGain is the change of the logarithm of a price per unit of utilization.
+	// priceGain is the change of the logarithm of a price per unit of backlog.
 	priceGain float64
 	// limitGain scales the speed of the limit on prices during a surge.
 	limitGain float64

@@ -22,6 +22,8 @@ const (
 	// A price is the number of missed deadlines that the work of one request is
 	// worth. It is saturatedPrice at a stage that just keeps up.
 	minPrice, saturatedPrice, maxPrice = 0.003, 0.045, 3
+	// Spare capacity lowers a price spareWeight times as much as the same share of backlog raises it.
+	spareWeight = 2
 	// chainWeight is the part of a price that follows the whole chain. The first
 	// stage holds the backlog of a burst, and hides it from the others.
 	chainWeight = 0.5
@@ -56,8 +58,8 @@ func (p *Planner) updatePrices(now, elapsed time.Duration) {
 	shortage := max(1-float64(now-max(p.refusedAt, p.overloadedAt))/float64(shortageHoldTime), 0)
 	tailPenalty := shortage * tailRiskExponent * math.Log(max(p.tailRisk/normalTailRisk, 1))
 	for _, stage := range p.stages {
-		pressure := chainWeight*(busiest+chainBacklog) + (1-chainWeight)*(stage.utilization+stage.backlog)
-		stage.adjustPrice(elapsed, p.tuning.priceGain*(pressure-1)+tailPenalty)
+		pressure := chainWeight*(chainBacklog-spareWeight*(1-busiest)) + (1-chainWeight)*(stage.backlog-spareWeight*(1-stage.utilization))
+		stage.adjustPrice(elapsed, p.tuning.priceGain*pressure+tailPenalty)
 		stage.logPrice = min(stage.logPrice, p.limit.computeLogPrice())
 	}
 }
