@@ -16,6 +16,9 @@ type DispatcherConfig struct {
 	ParsePolicy   scheduler.PolicyParser
 	// FirstNonce must be random and not 0, so that no two processes use the same nonce.
 	FirstNonce uint64
+	// OwnsMessages means that nothing else refers to the items of a received message, as
+	// after decoding. They are then modified in place instead of copied at each stage.
+	OwnsMessages bool
 }
 
 // WorkerSend is a message for a worker.
@@ -190,6 +193,9 @@ func (d *Dispatcher) TakeOutput(now time.Duration) *DispatcherOutput {
 // deliver queues items at their stage, which is here or behind an outbox.
 func (d *Dispatcher) deliver(now time.Duration, stageID uint32, items ...*wire.Item) {
 	if stage := d.findActiveStage(stageID); stage != nil {
+		if len(items) > 1 {
+			wire.PrefetchItems(items)
+		}
 		for _, item := range items {
 			d.enqueue(now, stage, item)
 		}

@@ -49,6 +49,7 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 
 func (d *Dispatcher) sendBatch(b *batch) {
 	stage := b.session.stage
+	prefetchMessages(b.scheduled.Items)
 	message := wire.NewBatch(stage.epoch, b.id, toDuration(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
 	for index := range b.scheduled.Items {
 		if scheduled := &b.scheduled.Items[index]; !b.isOmitted(index) {
@@ -181,6 +182,7 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 	if result.HasItemInDoubt() || b.sentCount < len(b.scheduled.Items) {
 		costSample = 0 // the handler did not finish the batch that was predicted
 	}
+	prefetchVisits(b.scheduled.Items)
 	stage.scheduler.CompleteBatch(now, b.scheduled, costSample, toDuration(result.WaitUs))
 	timing, resultIndex := pb.StageTiming{RunUs: toMicroseconds(runTime), BatchSize: uint32(b.sentCount)}, -1
 	for index := range b.scheduled.Items {
@@ -217,9 +219,15 @@ func copyWork(target, source *wire.Item, history scheduler.History) *wire.Item {
 	return target
 }
 
+// cloneWork returns a copy of source that the caller may modify.
+func cloneWork(source *wire.Item) *wire.Item {
+	return copyWork(&wire.Item{}, source, readHistory(source))
+}
+
 // advance applies the item of result at index, which ends visit.
 func (d *Dispatcher) advance(now time.Duration, stage *hostedStage, visit *item, result *wire.BatchResult, index int, timing *pb.StageTiming) {
-	next := copyWork(&wire.Item{}, stage.removeItem(visit), visit.scheduled.History)
+	next := stage.removeItem(visit)
+	writeHistory(next, visit.scheduled.History)
 	next.Failure = result.GetItemError(index)
 	if member := result.FindForbiddenEffect(index, stage.isTransactional); member >= 0 {
 		next.Failure = cmp.Or(next.Failure, &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(

@@ -47,8 +47,10 @@ type hostedStage struct {
 // item is a request's visit to a hostedStage.
 type item struct {
 	scheduled scheduler.Request
-	// message is nil once the visit has ended, although the scheduler may still refer to it.
-	message *wire.Item
+	// message belongs to the visit, and is nil once that has ended, although the scheduler
+	// may still refer to it. outputBytes is its CountOutputBytes.
+	message     *wire.Item
+	outputBytes int
 	// index is the position in hostedStage.items.
 	index int
 	// lastError is the most recent retryable error.
@@ -163,9 +165,12 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	if stage.itemKeys[getItemKey(message)] = struct{}{}; len(stage.itemKeys) == len(stage.items) {
 		return
 	}
-	added := &item{message: message, index: len(stage.items)}
+	if !d.config.OwnsMessages {
+		message = cloneWork(message)
+	}
+	added := &item{message: message, index: len(stage.items), outputBytes: CountOutputBytes(message)}
 	stage.items = append(stage.items, added)
-	stage.outputBytes += CountOutputBytes(message)
+	stage.outputBytes += added.outputBytes
 
 	request := &added.scheduled
 	request.Owner, request.SizeBytes, request.Type, request.History = added, message.SizeBytes, message.Type, readHistory(message)
@@ -191,8 +196,8 @@ func (s *hostedStage) removeItem(removed *item) *wire.Item {
 		s.items[last].index = removed.index
 		s.items[removed.index] = s.items[last]
 		s.items[last], s.items = nil, s.items[:last]
-		s.outputBytes -= CountOutputBytes(message)
 		delete(s.itemKeys, getItemKey(message))
+		s.outputBytes -= removed.outputBytes
 		removed.message = nil
 	}
 	return message

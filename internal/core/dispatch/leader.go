@@ -78,6 +78,9 @@ type Leader struct {
 	// Until joinedAt a host may be missing only because it has not greeted this leader yet.
 	joinedAt time.Duration
 
+	// prefetchedRequests is the buffer of prefetchReports.
+	prefetchedRequests []*Request
+
 	planner   *scheduler.Planner
 	admission *admission.Controller
 
@@ -178,6 +181,7 @@ func (l *Leader) HandleMessage(now time.Duration, link LinkID, message *wire.Dis
 	l.mergePlacements(now, message.Placements)
 	l.outboxes.acknowledge(now, link, message.Acknowledgements)
 	if transfer := message.Transfer; transfer != nil {
+		l.prefetchReports(transfer.Items)
 		for _, report := range transfer.Items {
 			l.handleReport(now, h, report)
 		}

@@ -112,12 +112,14 @@ func (o *outbox) replayExpired(now time.Duration) (wakeAt time.Duration) {
 	return Never
 }
 
-// takeQueue removes and returns the items that have not been sent.
+// takeQueue removes and returns the items that have not been sent on the present link. It
+// returns copies, since a former link may still be encoding them.
 func (o *outbox) takeQueue() []*wire.Item {
 	items := o.queue
 	o.queue = nil
-	for _, item := range items {
+	for index, item := range items {
 		o.outputBytes -= CountOutputBytes(item)
+		items[index] = cloneWork(item)
 	}
 	return items
 }

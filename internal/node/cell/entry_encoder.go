@@ -12,8 +12,10 @@ import (
 // entryEncoder turns proposals into log entries. It reuses its messages and its
 // buffer, so an entry allocates only its outcomes.
 type entryEncoder struct {
-	buffer      []byte
-	accepts     [][]byte
+	buffer  []byte
+	accepts [][]byte
+	// items is the buffer of prefetchRecords.
+	items       []*wire.Item
 	checkpoints pointerList[wire.Checkpoint]
 	completions pointerList[wire.Completion]
 	outcomes    pointerList[wire.PackedOutcome]
@@ -23,6 +25,7 @@ type entryEncoder struct {
 // until the next call.
 func (e *entryEncoder) encode(proposed *proposal) ([]byte, error) {
 	entry := proposed.entry
+	e.prefetchRecords(proposed.records)
 	for _, record := range proposed.records {
 		if record.Kind != dispatch.RecordBarrier {
 			e.addRecord(entry, getRequest(record.Request), record)

@@ -104,6 +104,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		l.node.tasks.Go(func() { l.lookUpKeys(batch, floor) })
 		return
 	}
+	l.prefetchSubmissions(batch)
 	var absentTags []uint64
 	for index, submission := range batch.submissions {
 		candidate := batch.candidates[index]

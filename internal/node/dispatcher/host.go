@@ -52,7 +52,7 @@ func New(options Options) *Host {
 	h := &Host{options: options}
 	h.peers = transport.NewPeerSet(options.Dialer, transport.ChannelTransfer, nil, h.servePeer, options.Logger)
 	h.loop = newEventLoop(h.peers, options.Logger, dispatch.NewDispatcher(dispatch.DispatcherConfig{
-		Name: options.Name, Address: options.Address, ParsePolicy: options.ParsePolicy, FirstNonce: rand.Uint64()>>1 + 1,
+		Name: options.Name, Address: options.Address, ParsePolicy: options.ParsePolicy, FirstNonce: rand.Uint64()>>1 + 1, OwnsMessages: true,
 	}))
 	return h
 }

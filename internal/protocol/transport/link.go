@@ -48,13 +48,22 @@ type Message interface {
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
+// BulkMessage is a Message with many items. Whoever queues it only estimates its size,
+// and the goroutine that writes it prefetches it.
+type BulkMessage interface {
+	// EstimateSize is what the message counts against the limit of the send queue.
+	EstimateSize() int
+	Prefetch()
+}
+
 // Unmarshaler is a protobuf message with vtprotobuf's aliasing decoder.
 type Unmarshaler interface {
 	UnmarshalVTUnsafe(buffer []byte) error
 }
 
 type queuedMessage struct {
-	message   Message
+	message Message
+	// sizeBytes is an estimate for a BulkMessage.
 	sizeBytes int
 }
 
@@ -218,9 +227,14 @@ func (link *Link) fail(cause error) error {
 
 // Queue is Send for a caller that calls TryFlush next.
 func (link *Link) Queue(message Message) error {
-	sizeBytes := message.SizeVT()
-	if sizeBytes > MaxFrameBytes {
-		return link.fail(fmt.Errorf("%T has %d bytes, limit is %d", message, sizeBytes, MaxFrameBytes))
+	var sizeBytes int
+	if bulk, isBulk := message.(BulkMessage); isBulk {
+		sizeBytes = bulk.EstimateSize()
+	} else {
+		sizeBytes = message.SizeVT()
+	}
+	if err := checkFrameSize(message, sizeBytes); err != nil {
+		return link.fail(err)
 	}
 	link.mutex.Lock()
 	if link.err != nil || len(link.queue) == maxQueuedMessages || link.queuedBytes+sizeBytes > maxQueuedBytes {
@@ -230,6 +244,13 @@ func (link *Link) Queue(message Message) error {
 	link.queue = append(link.queue, queuedMessage{message, sizeBytes})
 	link.queuedBytes += sizeBytes
 	link.mutex.Unlock()
+	return nil
+}
+
+func checkFrameSize(message Message, sizeBytes int) error {
+	if sizeBytes > MaxFrameBytes {
+		return fmt.Errorf("%T has %d bytes, limit is %d", message, sizeBytes, MaxFrameBytes)
+	}
 	return nil
 }
 
@@ -310,6 +331,13 @@ func (link *Link) writeMessages(messages []queuedMessage, write func([]byte) err
 }
 
 func appendFrame(buffer []byte, queued queuedMessage) ([]byte, error) {
+	if bulk, isBulk := queued.message.(BulkMessage); isBulk {
+		bulk.Prefetch()
+		queued.sizeBytes = queued.message.SizeVT()
+	}
+	if err := checkFrameSize(queued.message, queued.sizeBytes); err != nil {
+		return nil, err
+	}
 	buffer = slices.Grow(buffer, headerBytes+queued.sizeBytes)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(queued.sizeBytes))
 	end := len(buffer) + queued.sizeBytes

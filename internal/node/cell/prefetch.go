@@ -1,0 +1,62 @@
+package cell
+
+import (
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/prefetch"
+)
+
+// The functions of this file change no state. They overlap the cache misses of a group of
+// requests, each loop loading what the next one dereferences.
+
+func (l *leader) prefetchSubmissions(batch *submissionBatch) {
+	for index, submission := range batch.submissions {
+		prefetch.Object(submission)
+		if candidate := batch.candidates[index]; candidate != nil {
+			prefetch.Object(candidate)
+		}
+	}
+	for _, submission := range batch.submissions {
+		prefetch.Object(&submission.Request.Stream)
+	}
+	for _, submission := range batch.submissions {
+		prefetch.String(submission.Request.Stream)
+	}
+	for _, candidate := range batch.candidates {
+		if candidate != nil && l.index.byDigest[candidate.digest] != nil {
+			prefetch.Object(l.index.byDigest[candidate.digest])
+		}
+	}
+}
+
+// prefetchRecords is for the event loop.
+func prefetchRecords(records []dispatch.Record) {
+	dispatch.PrefetchRecords(records)
+	for index := range records {
+		if r := records[index].Request; r != nil {
+			prefetch.Object(getRequest(r))
+		}
+	}
+}
+
+// prefetchRecords avoids the fields of a request that the event loop writes meanwhile.
+func (e *entryEncoder) prefetchRecords(records []dispatch.Record) {
+	for index := range records {
+		if r := records[index].Request; r != nil {
+			prefetch.Object(&r.Owner)
+		}
+		if item := records[index].Item; item != nil {
+			e.items = append(e.items, item)
+		}
+	}
+	for index := range records {
+		if r := records[index].Request; r != nil {
+			if prefetch.Object(&getRequest(r).id); records[index].Kind == dispatch.RecordAccept {
+				prefetch.Slice(r.Accept)
+			}
+		}
+	}
+	wire.PrefetchItems(e.items)
+	wire.PrefetchPayloads(e.items)
+	e.items = truncate(e.items)
+}
