@@ -33,14 +33,13 @@ func newBenchCommand() *cobra.Command {
 			"  vireo bench --workload demo --target 127.0.0.1:7400 --token \"$TOKEN\"",
 		Args: cobra.NoArgs,
 	}
-	o := &benchOptions{workloadFlags: addWorkloadFlags(command).addReplicasFlag()}
+	o := &benchOptions{workloadFlags: addWorkloadFlags(command).addReplicasFlag().addDispatchersFlag()}
 	o.trace = addTraceFlags(command)
 	files := addReportFileFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&o.run.HistoryPath, "history", "", "keep the history in `file`, for \"vireo check\"")
 	flags.DurationVar(&o.run.DrainTimeout, "drain-timeout", bench.DefaultDrainTimeout, "longest wait for outcomes after the last arrival")
 	addWorkFlag(command, &o.local.Work)
-	addDispatchersFlag(flags, &o.local.DispatcherCount)
 	flags.StringVar(&o.local.DataDirectory, "data-dir", "", "keep the cluster's data and logs in this new `directory` (default: a temporary one)")
 	flags.BoolVar(&o.local.Profile, "cpu-profile", false, "write CPU profiles to the profiles directory of --data-dir")
 	flags.StringVar(&o.connection.urls, "target", "", "comma-separated gateway `addresses` of a running cluster")
@@ -84,7 +83,7 @@ func (o *benchOptions) runLocal(command *cobra.Command) (*bench.Report, error) {
 		return nil, errors.New("--cpu-profile needs --data-dir")
 	}
 	var err error
-	o.local.Policy = o.policy
+	o.local.Policy, o.local.DispatcherCount = o.policy, o.selectDispatcherCount(o.run.Workload)
 	if o.local.Fleet, err = o.buildFleet(o.run.Workload); err != nil {
 		return nil, err
 	}

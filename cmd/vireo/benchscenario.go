@@ -28,7 +28,7 @@ Scenarios:`,
 		command.ValidArgs = append(command.ValidArgs, cobra.CompletionWithDesc(change.Name, change.Summary))
 	}
 	var local bench.Local
-	workloadFlags, files := addWorkloadFlags(command).addReplicasFlag(), addReportFileFlags(command)
+	workloadFlags, files := addWorkloadFlags(command).addReplicasFlag().addDispatchersFlag(), addReportFileFlags(command)
 	command.Flags().StringVar(&local.DataDirectory, "data-dir", "", "keep the cluster's data and logs in this new `directory` (default: a temporary one)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		change, err := scenario.Find(arguments[0])
@@ -39,7 +39,7 @@ Scenarios:`,
 		if options.Workload, err = workloadFlags.loadWorkload(); err != nil {
 			return err
 		}
-		local.Policy = workloadFlags.policy
+		local.Policy, local.DispatcherCount = workloadFlags.policy, workloadFlags.selectDispatcherCount(options.Workload)
 		if local.Fleet, err = workloadFlags.buildFleet(options.Workload); err != nil {
 			return err
 		}

@@ -33,7 +33,7 @@ away before it stops.`,
 		Example: "  vireo dispatcher --cluster-dir /etc/vireo/dispatcher --name dispatcher-1 --advertise 10.0.0.7:7400",
 		Args:    cobra.NoArgs,
 	}
-	node, heap := addNodeFlags(command), addHeapFlag(command, "none")
+	node, heap := addNodeFlags(command), addHeapFlag(command, "8 per 1,000 reserved requests/s, up to 2,048")
 	address := command.Flags().String("advertise", "", "`address` at which workers and other nodes reach this one")
 	listenAddress := command.Flags().String("listen", "", "`address` to listen on (default: --advertise)")
 	requireFlags(command, "advertise")
@@ -54,6 +54,11 @@ away before it stops.`,
 				Name: environment.Name, Address: *address, IsDedicated: true, Cells: environment.Cells,
 				Mux: mux, Dialer: environment.Dialer, ParsePolicy: baseline.ParsePolicy, Logger: environment.Logger,
 			})
+			memoryLimitBytes, err := readMemoryLimit()
+			if err != nil {
+				return err
+			}
+			go heap.reserveByRate(ctx, host.WaitForReservedRate, dispatcherHeapBytesPerRate, memoryLimitBytes)
 			environment.Readiness.SetCheck(host.CheckReadiness)
 			environment.Logger.Info("the dispatcher is listening", "address", mux.Addr().String())
 			return runDispatcher(ctx, host)

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// heapBytesPerRate is about three seconds of a leader's garbage, per request/s.
-	heapBytesPerRate = 24 << 10
+	// These are about three seconds of a leader's and of one stage's garbage, per request/s.
+	logNodeHeapBytesPerRate, dispatcherHeapBytesPerRate = 24 << 10, 8 << 10
 	// A default reservation is at most maxDefaultHeapBytes and a memoryDivisor-th
 	// of the available memory, since the nodes of a local cluster share a machine.
 	// In a container, it is also at most a limitDivisor-th of the memory limit.
@@ -43,12 +43,12 @@ func (heap *heapFlag) reserve(ctx context.Context) {
 	}
 }
 
-// reserveByRate makes the default reservation of a log node, unless the flag is set.
-func (heap *heapFlag) reserveByRate(ctx context.Context, waitForRate func(context.Context) float64, memoryLimitBytes uint64) {
+// reserveByRate makes the default reservation, unless the flag is set.
+func (heap *heapFlag) reserveByRate(ctx context.Context, waitForRate func(context.Context) float64, bytesPerRate float64, memoryLimitBytes uint64) {
 	if heap.flag.Changed {
 		return
 	}
-	sizeBytes := min(waitForRate(ctx)*heapBytesPerRate, maxDefaultHeapBytes)
+	sizeBytes := min(waitForRate(ctx)*bytesPerRate, maxDefaultHeapBytes)
 	if memory, err := mem.VirtualMemoryWithContext(ctx); err == nil {
 		goruntime.ReserveHeap(ctx, int(min(sizeBytes, float64(min(memory.Available/memoryDivisor, memoryLimitBytes/limitDivisor)))))
 	}

@@ -60,7 +60,7 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 			}
 			environment.Registry.MustRegister(logNode.NewCollector())
 			environment.Readiness.SetCheck(logNode.CheckReadiness)
-			go heap.reserveByRate(command.Context(), logNode.WaitForReservedRate, options.MemoryLimitBytes)
+			go heap.reserveByRate(command.Context(), logNode.WaitForReservedRate, logNodeHeapBytesPerRate, options.MemoryLimitBytes)
 			if err = logNode.Run(command.Context()); errors.Is(err, raftlog.ErrDataInTheWay) && command.Context().Err() == nil {
 				environment.Logger.Warn("emptying the data directory and restarting; a quorum of other members holds all of it", "reason", err)
 				return restartWithoutData(options.DataDirectory)

@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"example.com/vireo/internal/bench/testbed"
 	"example.com/vireo/internal/core/route"
@@ -21,14 +20,13 @@ import (
 )
 
 type upFlags struct {
-	workload        *workloadFlags
-	configPath      string
-	dataDirectory   string
-	listenAddress   string
-	work            string
-	dispatcherCount int
-	noRestart       bool
-	logLevel        slog.Level
+	workload      *workloadFlags
+	configPath    string
+	dataDirectory string
+	listenAddress string
+	work          string
+	noRestart     bool
+	logLevel      slog.Level
 }
 
 func newUpCommand() *cobra.Command {
@@ -48,18 +46,16 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 				return err
 			}
 			options.DataDirectory, options.ListenAddress, options.NoRestart = up.dataDirectory, up.listenAddress, up.noRestart
-			options.DispatcherCount = up.dispatcherCount
 			options.LogLevel, options.Logger = up.logLevel, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			return runCluster(command.Context(), options, command.OutOrStdout())
 		},
 	}
-	up.workload = addWorkloadFlags(command).addReplicasFlag()
+	up.workload = addWorkloadFlags(command).addReplicasFlag().addDispatchersFlag()
 	flags := command.Flags()
 	flags.StringVar(&up.configPath, "config", "", "cluster `file` in YAML, with a handler_url or a command for each stage")
 	flags.StringVar(&up.dataDirectory, "data-dir", "", "`directory` for the cluster's data, credentials and logs")
 	flags.StringVar(&up.listenAddress, "listen", "", "`address` of the first gateway; uses TLS unless it is loopback (default: a free loopback port)")
 	addWorkFlag(command, &up.work)
-	addDispatchersFlag(flags, &up.dispatcherCount)
 	flags.BoolVar(&up.noRestart, "no-restart", false, "leave a dead node down instead of restarting it after 1s")
 	flags.TextVar(&up.logLevel, "log-level", slog.LevelInfo, "lowest `level` that the nodes log: debug, info, warn or error")
 	requireFlags(command, "data-dir")
@@ -72,7 +68,9 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 
 func (up *upFlags) buildOptions() (localcluster.Options, error) {
 	if up.configPath != "" {
-		return up.buildFileOptions()
+		options, err := up.buildFileOptions()
+		options.DispatcherCount = up.workload.dispatcherCount
+		return options, err
 	}
 	simulated, err := up.workload.loadWorkload()
 	if err != nil {
@@ -83,6 +81,7 @@ func (up *upFlags) buildOptions() (localcluster.Options, error) {
 		return localcluster.Options{}, err
 	}
 	options, _, err := testbed.NewOptions(simulated, up.workload.policy, fleet, up.work)
+	options.DispatcherCount = up.workload.selectDispatcherCount(simulated)
 	return options, err
 }
 
@@ -154,7 +153,3 @@ The tokens are in %s. In another terminal:
 }
 
 func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
-
-func addDispatchersFlag(flags *pflag.FlagSet, count *int) {
-	flags.IntVar(count, "dispatchers", 0, "`number` of \"vireo dispatcher\" processes; with none, the log nodes dispatch")
-}

@@ -10,9 +10,12 @@ import (
 	"github.com/spf13/pflag"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/bench/testbed"
 	"example.com/vireo/internal/planning/plan"
 	"example.com/vireo/internal/planning/workload"
 )
+
+const dispatchersUsage = "`number` of \"vireo dispatcher\" processes; with none, the log nodes dispatch"
 
 // workloadFlags selects a workload and the fleet that runs it.
 type workloadFlags struct {
@@ -20,6 +23,7 @@ type workloadFlags struct {
 	path             string
 	replicas         string
 	cellCount        int
+	dispatcherCount  int
 	policy           string
 	groups           string
 	seed             uint64
@@ -44,6 +48,19 @@ func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 func (f *workloadFlags) addReplicasFlag() *workloadFlags {
 	f.flags.StringVar(&f.replicas, "replicas", "", "fleet size as a total `N`, or N1,N2,... per stage or group (default: an estimate with room to spare)")
 	return f
+}
+
+// addDispatchersFlag is for the commands that start a cluster on this machine.
+func (f *workloadFlags) addDispatchersFlag() *workloadFlags {
+	f.flags.IntVar(&f.dispatcherCount, "dispatchers", 0, dispatchersUsage+" (default: as many as the workload needs)")
+	return f
+}
+
+func (f *workloadFlags) selectDispatcherCount(w *workload.Workload) int {
+	if f.flags.Changed("dispatchers") {
+		return f.dispatcherCount
+	}
+	return testbed.ChooseDispatcherCount(w, f.cellCount)
 }
 
 // loadWorkload reads the workload and applies the flags that override it.

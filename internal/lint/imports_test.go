@@ -23,7 +23,7 @@ var (
 
 	// coreImports is all that a package of internal/core may import. The message
 	// packages are data to it, although generated gRPC stubs share api/vireov1.
-	coreImports = []string{"internal/core", "api/vireov1", "internal/protocol/wire", "internal/protocol/slot",
+	coreImports = []string{"internal/core", "api/vireov1", "internal/protocol/wire", "internal/protocol/slot", "internal/sys/prefetch",
 		"bytes", "cmp", "container", "encoding", "errors", "fmt", "hash", "iter", "maps", "math", "reflect", "slices", "sort", "strconv",
 		"strings", "time", "unicode", "unsafe", "gonum.org/v1/gonum", "google.golang.org/protobuf"}
 )

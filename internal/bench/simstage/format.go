@@ -63,8 +63,11 @@ func fillPadding(padding []byte, seed uint64) {
 		seed += 0x9e3779b97f4a7c15
 		z := (seed ^ seed>>30) * 0xbf58476d1ce4e5b9
 		z = (z ^ z>>27) * 0x94d049bb133111eb
-		var word [wordBytes]byte
-		binary.LittleEndian.PutUint64(word[:], z^z>>31)
-		padding = padding[copy(padding, word[:]):]
+		if z ^= z >> 31; len(padding) < wordBytes {
+			copy(padding, binary.LittleEndian.AppendUint64(make([]byte, 0, wordBytes), z))
+			return
+		}
+		binary.LittleEndian.PutUint64(padding, z)
+		padding = padding[wordBytes:]
 	}
 }

@@ -153,6 +153,17 @@ func (d *Dispatcher) Leave(now time.Duration) {
 // HasLeader reports whether the host hears the leader of some cell.
 func (d *Dispatcher) HasLeader(now time.Duration) bool { return d.countHeardCells(now) > 0 }
 
+// SumReservedRates returns the requests/s of all streams, if a leader has sent the chain.
+func (d *Dispatcher) SumReservedRates() (rate float64, isKnown bool) {
+	if d.table == nil {
+		return 0, false
+	}
+	for _, stream := range d.table.Chain.Streams {
+		rate += stream.ReservedRate
+	}
+	return rate, true
+}
+
 // CanMoveStage reports whether a stage that is placed here has another host to go to.
 func (d *Dispatcher) CanMoveStage() bool {
 	return slices.ContainsFunc(d.stages, func(stage *hostedStage) bool {

@@ -97,6 +97,22 @@ func (h *Host) CheckReadiness() (state string, isReady bool) {
 	return "serving", true
 }
 
+// WaitForReservedRate returns the sum of the streams' reserved rates, once a leader has
+// sent the chain, or 0 when ctx ends.
+func (h *Host) WaitForReservedRate(ctx context.Context) float64 {
+	rates := make(chan float64, 1)
+	if !h.waitUntil(ctx, dispatch.Never, func(_ time.Duration, core *dispatch.Dispatcher) bool {
+		rate, isKnown := core.SumReservedRates()
+		if isKnown {
+			rates <- rate
+		}
+		return isKnown
+	}) {
+		return 0
+	}
+	return <-rates
+}
+
 // waitUntil reports whether condition, which runs on the loop, held before the timeout.
 func (h *Host) waitUntil(ctx context.Context, timeout time.Duration, condition func(time.Duration, *dispatch.Dispatcher) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
