@@ -112,6 +112,7 @@ func (g *Gateway) takeSnapshot(ctx context.Context) (cells []timeline.CellReadin
 				states := control.AskMembers(ctx, g.options.Dialer, g.listMembers(uint32(cell)), &pb.GetMemberStatesRequest{Cell: uint32(cell)})
 				reading = timeline.CellReading{Members: states.Members, Intervals: cells[cell].Intervals}
 			}
+			reading.IsServing = g.routes[cell].isLive.Load()
 			cells[cell] = reading
 		})
 	}

@@ -134,14 +134,17 @@ func checkOutage(p *dashboardPage) {
 	p.openDashboard(cluster, adminToken)
 	p.waitForText("#status", "Every stream is at least 99% on time")
 
-	cluster.cell.setIncident(incident{isPaused: true})
+	cluster.cell.setIncident(incident{isSlow: true})
+	p.waitForText("#status.warning", "Cell 0 is too slow to report")
+	require.NotContains(p.t, p.readText("#streams"), "%")
+
+	cluster.cell.electLeader(-1)
 	p.waitForText("#status", "Outage: Cell 0 has no leader")
 	p.waitForText("#alerts", "New requests for 1 in 2 keys are refused")
 	require.Equal(p.t, "unknown unknown 8 unknown unknown unknown", p.readText("#totals strong"))
 	require.NotContains(p.t, p.readText("#streams"), "%")
 	testwait.Until(p.t, "the chart marks a second", func() bool { return len(mapElements[int](p, "#answer-chart .incomplete", "1")) > 0 })
 
-	cluster.cell.electLeader(-1)
 	cluster.cells[1].electLeader(-1)
 	p.waitForText("#totals strong", "unknown unknown unknown unknown unknown unknown")
 	require.NotRegexp(p.t, `\d`, p.readText("#stages"))

@@ -15,15 +15,15 @@ type incident struct {
 	// changeInterval is applied to the last 10 s.
 	changeInterval func(*pb.Interval)
 	changeStatus   func(*pb.CellStatus)
-	// isPaused leaves calls without an answer.
-	isPaused bool
+	// isSlow leaves calls without an answer.
+	isSlow bool
 }
 
 func (c *fakeCell) setIncident(next incident) { c.update(func() { c.incident = next }) }
 
 func (c *fakeCell) readIncident(ctx context.Context) (current incident, chain *pb.Chain, err error) {
 	c.update(func() { current, chain = c.incident, c.chain })
-	if current.isPaused {
+	if current.isSlow {
 		<-ctx.Done()
 	}
 	return current, chain, ctx.Err()

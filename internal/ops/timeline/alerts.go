@@ -27,10 +27,15 @@ type CellReading struct {
 	Status    *pb.CellStatus
 	Members   []*pb.MemberState
 	Intervals []*pb.Interval
+	// IsServing means that the leader grants credit to the gateway.
+	IsServing bool
 }
 
 // findOutage returns nil if the cell's records are current at toSecond.
 func (r CellReading) findOutage(cell, cellCount int, toSecond int64) *Alert {
+	if r.Status == nil && r.IsServing {
+		return &Alert{"warning", fmt.Sprintf("Cell %d is too slow to report", cell), "Its leader admits requests, but did not send its figures in time."}
+	}
 	if r.Status == nil {
 		return describeMissingLeader(cell, cellCount, r.Members)
 	}
@@ -86,7 +91,7 @@ func findLostRedundancy(status *pb.CellStatus) *Alert {
 	return &Alert{"warning", title, strings.Join(states, "; ") + ". Stop no other member. If a machine is gone for good, use `vireo member replace`."}
 }
 
-// listAlerts returns the outages first. If isCurrent is false, some cell's recent counts are unknown.
+// listAlerts returns the standing conditions. If isCurrent is false, some cell's recent counts are unknown.
 func listAlerts(cells []CellReading, stages []*pb.StageStatus, toSecond int64) (alerts []Alert, isCurrent bool) {
 	alerts = []Alert{}
 	for index, cell := range cells {

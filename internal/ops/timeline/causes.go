@@ -53,10 +53,6 @@ func (o Overrun) describe() string {
 	return fmt.Sprintf("Stream %s was above its reservation: it offered %.0f requests/s and has reserved %.0f", o.Name, o.OfferedRate, o.ReservedRate)
 }
 
-func isAboveReservation(offeredRate float64, stream *pb.Stream) bool {
-	return offeredRate > stream.ReservedRate*significantRatio
-}
-
 // listOverruns returns the largest overruns first.
 func (h History) listOverruns(sum total) []Overrun {
 	var totalRate float64
@@ -66,7 +62,7 @@ func (h History) listOverruns(sum total) []Overrun {
 	overruns, hasHidden := []Overrun{}, false
 	for index, stream := range h.Chain.Streams {
 		switch rate := sum.getOfferedRate(index); {
-		case !isAboveReservation(rate, stream) || rate-stream.ReservedRate < totalRate*minOverrunShare:
+		case rate <= stream.ReservedRate*significantRatio || rate-stream.ReservedRate < totalRate*minOverrunShare:
 		case h.IsVisible(index):
 			overruns = append(overruns, Overrun{stream.Name, rate, stream.ReservedRate})
 		default:
@@ -191,10 +187,7 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 
 // findOverloadCause names one stage, although refused requests raise the desired replicas of all.
 func (d diagnosis) findOverloadCause(stream int) (stage, reason string) {
-	reason = "the stream was within its reservation"
-	if rate, reserved := d.window.getOfferedRate(stream), d.chain.Streams[stream]; isAboveReservation(rate, reserved) {
-		reason = fmt.Sprintf("the stream offered %.0f requests/s with %.0f reserved", rate, reserved.ReservedRate)
-	}
+	reason = fmt.Sprintf("the stream offered %.0f requests/s with %.0f reserved", d.window.getOfferedRate(stream), d.chain.Streams[stream].ReservedRate)
 	getShortage := func(stage StageSummary) float64 { return stage.DesiredReplicas / max(stage.Workers, 0.5) }
 	fullest := slices.MaxFunc(d.windowStages, func(a, b StageSummary) int { return cmp.Compare(getShortage(a), getShortage(b)) })
 	if getShortage(fullest) <= 1 {

@@ -170,6 +170,26 @@ func TestFailuresAreCountedAtTheLastStageThatTheyReached(t *testing.T) {
 	}, newTestHistory([]*pb.Interval{recorder.CloseInterval(1, nil)}).Explain(0, 1, 2).Findings)
 }
 
+func TestRefusalNamesAStageOnlyWithEvidence(t *testing.T) {
+	for name, test := range map[string]struct {
+		code, expectedStage string
+		disturb             func(*cellState)
+	}{
+		"no worker":         {pb.CodeUnavailable, "extract", func(s *cellState) { s.extractWorkers = 0 }},
+		"no leader":         {pb.CodeUnavailable, "", func(*cellState) {}},
+		"slow stage":        {pb.CodeDeadlineInfeasible, "extract", func(s *cellState) { s.extractRun *= 3 }},
+		"large documents":   {pb.CodeDeadlineInfeasible, "", func(*cellState) {}},
+		"no stage is short": {pb.CodeOverloaded, "", func(*cellState) {}},
+	} {
+		view := NewView(newTestChain(), &pb.Token{Admin: true}, readCells(1, func(s *cellState) {
+			s.refusals = map[string]uint64{test.code: 50}
+			test.disturb(s)
+		}), 1080)
+		require.Len(t, view.Streams[0].Causes, 1, name)
+		require.Equal(t, test.expectedStage, view.Streams[0].Causes[0].Stage, name)
+	}
+}
+
 func TestViewAddsStreamsOverCellsAndCountsStagesOnce(t *testing.T) {
 	cells := readCells(2, func(s *cellState) { s.extractQueue = 80 * time.Millisecond })
 	view := NewView(newTestChain(), &pb.Token{Admin: true}, cells, 1080)
