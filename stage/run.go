@@ -20,7 +20,6 @@ import (
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
-	"example.com/vireo/internal/sys/rawio"
 )
 
 // ErrBatchTimeout is wrapped in the error of Run when a batch runs longer than
@@ -120,7 +119,7 @@ func RunStages(ctx context.Context, options Options, handlers map[string]Handler
 			Name: options.Name, Incarnation: rand.Uint64(), Stage: options.Stage, Members: options.Members, Version: options.Version,
 			Cell: uint32(options.Cell), Pool: uint32(options.Pool),
 		},
-		Dialer:        transport.Dialer{Credentials: node.Credentials, Proxy: options.DialProxy, DialSocket: rawio.Dial},
+		Dialer:        transport.Dialer{Credentials: node.Credentials, Proxy: options.DialProxy},
 		Addresses:     node.Cells[options.Cell].ListAddresses(),
 		Executor:      &executor{members: members, clusterID: node.ClusterID, logger: logger},
 		AsyncResults:  options.AsyncResults,

@@ -59,6 +59,7 @@ away before it stops.`,
 				return err
 			}
 			go heap.reserveByRate(ctx, host.WaitForReservedRate, dispatcherHeapBytesPerRate, memoryLimitBytes)
+			go goruntime.FollowLoad(ctx, func() bool { return false })
 			environment.Readiness.SetCheck(host.CheckReadiness)
 			environment.Logger.Info("the dispatcher is listening", "address", mux.Addr().String())
 			return runDispatcher(ctx, host)

@@ -16,7 +16,6 @@ import (
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/goruntime"
-	"example.com/vireo/internal/sys/rawio"
 )
 
 const (
@@ -82,7 +81,6 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			options.Name, options.Cells, options.Dialer = environment.Name, environment.Cells, environment.Dialer
-			options.Dialer.DialSocket = rawio.Dial
 			options.Logger, options.Registerer = environment.Logger, environment.Registry
 			server := gateway.New(options)
 			environment.Readiness.SetCheck(server.CheckReadiness)

@@ -70,6 +70,8 @@ type Dispatcher struct {
 	acknowledgements []pendingAcknowledgement
 	acknowledgeAt    time.Duration
 	events           []*wire.HostEvent
+	// hop is the time that batches and their results spend in transit, since the host last had no stage.
+	hop delayMean
 	// receivedAt is when items last arrived.
 	receivedAt time.Duration
 
@@ -106,18 +108,22 @@ func (d *Dispatcher) HandleMessage(now time.Duration, link LinkID, message *wire
 		d.receivedAt = now
 		d.deliver(now, transfer.Stage, transfer.Items...)
 		d.scheduleAcknowledgement(now, pendingAcknowledgement{link, message.Term, transfer.Stage, transfer.Sequence})
-	}
-	if cell := d.findCell(link); cell != nil && cell.term == message.Term && message.Probe != nil {
-		for _, acknowledgement := range message.Acknowledgements {
-			cell.reports.acknowledge(now, link, acknowledgement.Sequence)
+		if transfer.NeedsAcknowledgement {
+			d.acknowledgeAt = now
 		}
-		d.answerProbe(now, cell, message.Probe)
-	} else if message.Probe == nil {
+	}
+	cell := d.findCell(link)
+	if cell == nil || cell.term != message.Term {
 		d.outboxes.acknowledge(now, link, message.Acknowledgements)
+		return
 	}
-	if cell := d.findCell(link); cell != nil {
-		d.handleVerdicts(now, cell, message.Verdicts)
+	for _, acknowledgement := range message.Acknowledgements {
+		cell.reports.acknowledge(now, link, acknowledgement.Sequence)
 	}
+	if message.Probe != nil {
+		d.answerProbe(now, cell, message.Probe)
+	}
+	d.handleVerdicts(now, cell, message.Verdicts)
 }
 
 // AddPeerLink reports a link to one of DispatcherOutput.PeerAddresses.
@@ -195,6 +201,9 @@ func (d *Dispatcher) TakeOutput(now time.Duration) *DispatcherOutput {
 		wakeAt = min(wakeAt, d.runStage(now, stage))
 	}
 	d.stages = slices.DeleteFunc(d.stages, func(stage *hostedStage) bool { return stage.isClosed })
+	if len(d.stages) == 0 {
+		d.hop = delayMean{}
+	}
 	d.pending.WakeAt = min(wakeAt, d.flushOutboxes(now))
 	d.returned.reset()
 	d.pending, d.returned = d.returned, d.pending
@@ -235,8 +244,6 @@ func (d *Dispatcher) flushOutboxes(now time.Duration) (wakeAt time.Duration) {
 			d.send(box.link, &wire.DispatchMessage{Placements: d.placements.selectStage(box.stage), Transfer: transfer})
 		}))
 	}
-	// Every batch has items of every cell, so more cells would otherwise mean more messages.
-	interval = max(interval, interval*time.Duration(len(d.cells))/2)
 	for _, cell := range d.cells {
 		wakeAt = min(wakeAt, cell.reports.flush(now, interval, func(transfer *wire.Transfer) {
 			d.send(cell.reports.link, &wire.DispatchMessage{Term: cell.term, Transfer: transfer})

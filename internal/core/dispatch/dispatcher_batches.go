@@ -19,6 +19,7 @@ type batch struct {
 	session   *workerSession
 	scheduled *scheduler.Batch
 	isSent    bool
+	sentAt    time.Duration
 	// sentCount is the number of items that the worker was sent. They are all of them,
 	// unless verdicts is set.
 	sentCount int
@@ -43,11 +44,11 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 	if d.isAtMostOnce(stage) {
 		return d.requestIntents(now, started)
 	}
-	d.sendBatch(started)
+	d.sendBatch(now, started)
 	return true
 }
 
-func (d *Dispatcher) sendBatch(b *batch) {
+func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	stage := b.session.stage
 	prefetchMessages(b.scheduled.Items)
 	message := wire.NewBatch(stage.epoch, b.id, toDuration(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
@@ -58,65 +59,8 @@ func (d *Dispatcher) sendBatch(b *batch) {
 		}
 	}
 	message.Forwarding = d.prepareForwarding(b)
-	b.isSent, b.sentCount = true, len(message.Accepts)
+	b.isSent, b.sentAt, b.sentCount = true, now, len(message.Accepts)
 	d.pending.WorkerSends = append(d.pending.WorkerSends, WorkerSend{b.session.worker.link, &wire.ToWorker{Batch: message}, b.scheduled.Predicted})
-}
-
-// findForwardingTarget returns the placement of the stage that the workers of the unit
-// with id may send their outputs to, or nil. Around a stage with an external effect,
-// outputs go to the log first.
-func (d *Dispatcher) findForwardingTarget(id uint32) *wire.Placement {
-	index, found := d.table.FindUnit(id)
-	if !found || index+1 == len(d.table.Units) || needsCheckpoint(d.table.Units[index].Stage, d.table.Units[index+1].Stage) {
-		return nil
-	}
-	return d.placements.find(d.table.GetUnitID(index + 1))
-}
-
-// needsCheckpoint reports whether a request is logged between two stages. After an
-// at_most_once stage that closes its intent, so that a later loss resumes the request
-// instead of failing it.
-func needsCheckpoint(finished, next *pb.Stage) bool {
-	return next.GetEffect().IsExternal() || finished.GetEffect() == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
-}
-
-// prepareForwarding returns nil if the outputs of b should come back here.
-func (d *Dispatcher) prepareForwarding(b *batch) *wire.Forwarding {
-	stage, items := b.session.stage, b.scheduled.Items
-	target := d.findForwardingTarget(stage.id)
-	if target == nil || target.Address == d.config.Address {
-		return nil
-	}
-	carriedBytes := 0
-	for index := range items {
-		carriedBytes += CountOutputBytes(getItem(items[index].Request).message)
-	}
-	if carriedBytes > wire.MaxForwardedBytes {
-		return nil
-	}
-	forwarding := &wire.Forwarding{
-		Stage: target.Stage, IsTransactional: stage.isTransactional, Items: make([]*wire.Item, len(items)), QueueUs: make([]uint32, len(items)),
-	}
-	states := make([]wire.Item, len(items))
-	for index := range items {
-		request, state := items[index].Request, &states[index]
-		copyWork(state, getItem(request).message, request.History)
-		state.Accept, state.Input = nil, nil
-		forwarding.Items[index], forwarding.QueueUs[index] = state, toMicroseconds(items[index].QueueTime)
-	}
-	return forwarding
-}
-
-// receiveForwarded takes the outputs of a worker of the previous stage. It drops any
-// that are not for the stage which that worker may send to.
-func (d *Dispatcher) receiveForwarded(now time.Duration, worker *workerLink, transfer *wire.Transfer) {
-	if !worker.isResolved {
-		return
-	}
-	if target := d.findForwardingTarget(worker.stageID); target != nil && target.Stage == transfer.Stage {
-		d.receivedAt = now
-		d.deliver(now, transfer.Stage, transfer.Items...)
-	}
 }
 
 // findBatch returns the sent batch with id, or nil.
@@ -178,6 +122,9 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 	}
 	b.close()
 	runTime := toDuration(result.RunUs)
+	if now-stage.startedAt > settlingTime {
+		d.hop.add(now, now-b.sentAt-runTime-toDuration(result.WaitUs))
+	}
 	costSample := max(runTime, 1)
 	if result.HasItemInDoubt() || b.sentCount < len(b.scheduled.Items) {
 		costSample = 0 // the handler did not finish the batch that was predicted
@@ -234,24 +181,47 @@ func (d *Dispatcher) advance(now time.Duration, stage *hostedStage, visit *item,
 			"stage %q returned an effect, but its effect mode is not transactional", d.table.GetStage(next.Route[member]).GetName())})
 	}
 	next.Advance(result, index, timing, stage.isTransactional)
-	switch {
-	case next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL || len(next.Route) == 0:
-		d.reportProgress(now, wire.ItemKind_ITEM_KIND_COMPLETION, next)
-	case needsCheckpoint(d.getUnit(stage).Stage, d.table.GetStage(next.Route[0])):
-		d.reportProgress(now, wire.ItemKind_ITEM_KIND_CHECKPOINT, next)
-	default:
+	next.Kind = d.selectNextKind(stage, next.Route)
+	if next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL {
+		next.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
+	}
+	if next.Kind == wire.ItemKind_ITEM_KIND_WORK {
 		d.deliver(now, next.Route[0], next)
+	} else {
+		d.reportProgress(now, next)
 	}
 }
 
-// reportProgress turns progress, which has not been sent anywhere, into a report.
-func (d *Dispatcher) reportProgress(now time.Duration, kind wire.ItemKind, progress *wire.Item) {
-	progress.Kind, progress.Route, progress.Accept, progress.Retry = kind, nil, nil, nil
-	progress.Stream, progress.SizeBytes, progress.Type, progress.DueClockUs = 0, 0, "", 0
-	if progress.Failure != nil {
+// selectNextKind returns what becomes of an item that has succeeded at stage, with route ahead of it.
+func (d *Dispatcher) selectNextKind(stage *hostedStage, route []uint32) wire.ItemKind {
+	switch {
+	case len(route) == 0:
+		return wire.ItemKind_ITEM_KIND_COMPLETION
+	case needsCheckpoint(d.getUnit(stage).Stage, d.table.GetStage(route[0])):
+		return wire.ItemKind_ITEM_KIND_CHECKPOINT
+	}
+	return wire.ItemKind_ITEM_KIND_WORK
+}
+
+// needsCheckpoint reports whether a request is logged between two stages. After an
+// at_most_once stage that closes its intent, so that a later loss resumes the request
+// instead of failing it.
+func needsCheckpoint(finished, next *pb.Stage) bool {
+	return next.GetEffect().IsExternal() || finished.GetEffect() == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
+}
+
+// reportProgress queues a checkpoint or a completion, to which nothing else refers.
+func (d *Dispatcher) reportProgress(now time.Duration, progress *wire.Item) {
+	clearWorkFields(progress)
+	if progress.Route = nil; progress.Failure != nil {
 		progress.Input = nil
 	}
 	d.getCell(progress.Cell).reports.add(now, progress)
+}
+
+// clearWorkFields removes what a leader does not need, except for the route.
+func clearWorkFields(item *wire.Item) {
+	item.Accept, item.Retry, item.Stream, item.SizeBytes, item.Type, item.DueClockUs = nil, nil, 0, 0, "", 0
 }
 
 // failItem ends a request that will not be attempted again.
@@ -267,5 +237,6 @@ func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, visit *item
 	failed.Failure = &pb.Error{Code: code, Message: fmt.Sprintf("stage %q: %s", d.getUnit(stage).Stage.Name, cause)}
 	attemptCount := max(visit.scheduled.LostAttempts, visit.scheduled.FailedAttempts)
 	failed.Timings = wire.AppendTiming(failed.Timings, &pb.StageTiming{Attempts: uint32(attemptCount)})
-	d.reportProgress(now, wire.ItemKind_ITEM_KIND_COMPLETION, failed)
+	failed.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
+	d.reportProgress(now, failed)
 }

@@ -112,7 +112,7 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 		cell.reports.redirect(now, link)
 		cell.term, cell.clockOffset, cell.windowOffset, cell.windowStart = term, offset, offset, now
 	}
-	cell.heardAt, cell.isLocal, cell.roundTrip = now, probe.LeaderName == d.config.Name, toDuration(probe.MeanRoundTripUs)
+	cell.heardAt, cell.isLocal, cell.roundTrip = now, probe.LeaderName == d.config.Name, toDuration(probe.MinRoundTripUs)
 	cell.observeClock(now, offset)
 	if len(probe.Plan) > 0 {
 		d.plan = probe.Plan
@@ -177,6 +177,7 @@ func (d *Dispatcher) getLeaseEnd() time.Duration {
 func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wire.Probe) {
 	status := &wire.HostStatus{
 		ClockUs: probe.ClockUs, CellCount: d.countHeardCells(now), IsLeaving: d.leaveAt != Never, Stages: d.reportStages(now),
+		HopUs:      d.hop.get(now).Microseconds(),
 		LowestCell: uint32(slices.IndexFunc(d.cells, func(other *cellSession) bool { return other.isHeard(now) })),
 	}
 	for _, other := range d.cells {

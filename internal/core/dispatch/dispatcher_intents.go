@@ -98,7 +98,7 @@ func (d *Dispatcher) releaseBatch(now time.Duration, b *batch) bool {
 		return false
 	}
 	stage.awaitingIntent = slices.DeleteFunc(stage.awaitingIntent, func(other *batch) bool { return other == b })
-	d.sendBatch(b)
+	d.sendBatch(now, b)
 	return true
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// A host that is stopping waits maxLeavingTime for its batches, and then passes their items on.
 	maxLeavingTime = time.Second
+	// For settlingTime after a stage arrives, its hops show the move and not the host.
+	settlingTime = 500 * time.Millisecond
 	// summaryLifetime lets the leaders of all cells share one summary.
 	summaryLifetime = scheduler.ExchangeInterval * 3 / 4
 )

@@ -84,15 +84,15 @@ func (d *Dispatcher) sendDirectory(worker *workerLink) {
 	if !worker.isResolved {
 		return
 	}
-	placement, next := d.placements.find(worker.stageID), d.findForwardingTarget(worker.stageID)
-	if placement == nil || (placement == worker.placement && next == worker.nextPlacement) {
+	placement, target := d.placements.find(worker.stageID), d.findForwardingTarget(worker.stageID)
+	if placement == nil || (placement == worker.placement && target.next == worker.nextPlacement) {
 		return
 	}
-	worker.placement, worker.nextPlacement = placement, next
+	worker.placement, worker.nextPlacement = placement, target.next
 	// The sum rises with either version.
-	directory := &wire.Directory{Version: placement.Version + next.GetVersion(), Addresses: listAddresses(placement), NextAddress: next.GetAddress()}
-	if next != nil {
-		directory.Addresses = append(directory.Addresses, listAddresses(next)...)
+	directory := &wire.Directory{Version: placement.Version + target.next.GetVersion(), Addresses: listAddresses(placement), NextAddress: target.address}
+	if target.next != nil {
+		directory.Addresses = append(directory.Addresses, listAddresses(target.next)...)
 	}
 	d.sendToWorker(worker, &wire.ToWorker{Directory: directory})
 }

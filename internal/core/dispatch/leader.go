@@ -69,7 +69,7 @@ type Leader struct {
 
 	hosts      []*host
 	placements placements
-	placer     placer
+	histories  map[uint32]*stageHistory
 	// silenceBackoff is the exponent of minSilentProbes, and last changed at silenceBackoffAt.
 	silenceBackoff   int
 	silenceBackoffAt time.Duration
@@ -91,7 +91,8 @@ type Leader struct {
 func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	l := &Leader{
 		config: config, tickAt: now, tickedAt: now, joinedAt: now + joinTime, requests: map[RequestID]*Request{}, inventory: inventory{startAt: now, expectsLosses: true},
-		pending: &LeaderOutput{}, returned: &LeaderOutput{},
+		histories: map[uint32]*stageHistory{},
+		pending:   &LeaderOutput{}, returned: &LeaderOutput{},
 	}
 	l.setChain(config.Chain)
 	l.admission = admission.NewController(l.table.Fused, config.CellCount)
@@ -178,6 +179,7 @@ func (l *Leader) HandleMessage(now time.Duration, link LinkID, message *wire.Dis
 	if h == nil {
 		return
 	}
+	l.markAlive(now, h)
 	l.mergePlacements(now, message.Placements)
 	l.outboxes.acknowledge(now, link, message.Acknowledgements)
 	if transfer := message.Transfer; transfer != nil {
@@ -185,7 +187,7 @@ func (l *Leader) HandleMessage(now time.Duration, link LinkID, message *wire.Dis
 		for _, report := range transfer.Items {
 			l.handleReport(now, h, report)
 		}
-		l.log(now, Record{Kind: RecordBarrier, link: link, sequence: transfer.Sequence})
+		l.log(now, Record{Kind: RecordBarrier, link: link, sequence: transfer.Sequence, needsAcknowledgement: transfer.NeedsAcknowledgement})
 	}
 	if message.Status != nil {
 		l.handleStatus(now, h, message.Status)
@@ -200,14 +202,18 @@ func (l *Leader) TakeOutput(now time.Duration) *LeaderOutput {
 	}
 	wakeAt := l.tickAt
 	for _, h := range l.hosts {
-		if len(h.verdicts) > 0 {
-			l.send(h, &wire.DispatchMessage{Verdicts: h.verdicts})
+		if len(h.verdicts) > 0 || h.needsAcknowledgement {
+			l.send(h, &wire.DispatchMessage{Verdicts: h.verdicts, Acknowledgements: h.takeAcknowledgements()})
 			h.verdicts = nil
 		}
 	}
 	for _, box := range l.outboxes {
 		h := l.findHostByLink(box.link)
-		wakeAt = min(wakeAt, box.flush(now, l.selectTransferInterval(h), func(transfer *wire.Transfer) {
+		var interval time.Duration
+		if h != nil {
+			interval = computeTransferInterval(h.minRoundTrip)
+		}
+		wakeAt = min(wakeAt, box.flush(now, interval, func(transfer *wire.Transfer) {
 			l.send(h, &wire.DispatchMessage{Placements: l.placements.selectStage(box.stage), Transfer: transfer})
 		}))
 	}
@@ -215,16 +221,6 @@ func (l *Leader) TakeOutput(now time.Duration) *LeaderOutput {
 	l.returned.reset()
 	l.pending, l.returned = l.returned, l.pending
 	return l.returned
-}
-
-// selectTransferInterval keeps the messages that a dispatcher gets from all cells
-// together independent of their number. h may be nil.
-func (l *Leader) selectTransferInterval(h *host) time.Duration {
-	if h == nil {
-		return 0
-	}
-	interval := computeTransferInterval(h.roundTrip)
-	return max(interval, interval*time.Duration(l.config.CellCount)/2)
 }
 
 func (l *Leader) tick(now time.Duration) {

@@ -21,10 +21,6 @@ const (
 	// doubles whenever a silent dispatcher answers after all, and halves after silenceBackoffTime without that.
 	maxSilenceBackoff  = 5
 	silenceBackoffTime = 5 * time.Second
-	// A round trip counts as at most maxRoundTripSample, so that one pause does not look
-	// like a slow machine. Their mean follows with roundTripTimeConstant.
-	maxRoundTripSample    = 20 * time.Millisecond
-	roundTripTimeConstant = 400 * time.Millisecond
 )
 
 type inventoryState uint8
@@ -39,24 +35,25 @@ const (
 type host struct {
 	*wire.HostHello
 	link LinkID
-	// status is the last answer, from answeredAt, or nil.
-	status               *wire.HostStatus
-	probedAt, answeredAt time.Duration
-	unansweredProbes     int
+	// status is the last answer, or nil.
+	status           *wire.HostStatus
+	probedAt         time.Duration
+	unansweredProbes int
 	// wasDispatcher means that the host had a stage when it fell silent.
 	isSilent, wasDispatcher bool
 
-	roundTrip, minRoundTrip time.Duration
-	sampleCount             int
-	rating                  hostRating
+	roundTrip    delayMean
+	minRoundTrip time.Duration
+	rating       hostRating
 
 	// chainVersion and placements are the last that the host was sent.
 	chainVersion uint64
 	placements   placements
 	// committedSequence is the next acknowledgement of the host's reports, or 0.
-	committedSequence uint64
-	verdicts          []*wire.IntentVerdict
-	inventoryState    inventoryState
+	committedSequence    uint64
+	needsAcknowledgement bool
+	verdicts             []*wire.IntentVerdict
+	inventoryState       inventoryState
 }
 
 // isResponsive accepts a nil host.
@@ -72,6 +69,14 @@ func (h *host) countLinkedWorkers(stage uint32) uint32 {
 		}
 	}
 	return 0
+}
+
+func (h *host) takeAcknowledgements() (acknowledgements []*wire.Acknowledgement) {
+	if h.committedSequence != 0 {
+		acknowledgements = []*wire.Acknowledgement{{Sequence: h.committedSequence}}
+	}
+	h.committedSequence, h.needsAcknowledgement = 0, false
+	return acknowledgements
 }
 
 func (l *Leader) findHostByLink(link LinkID) *host {
@@ -100,7 +105,7 @@ func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) 
 	} else if previous != nil {
 		l.CloseLink(now, previous.link)
 	}
-	added := &host{HostHello: hello, link: link, probedAt: -Never, minRoundTrip: maxRoundTripSample}
+	added := &host{HostHello: hello, link: link, probedAt: -Never, minRoundTrip: maxDelaySample}
 	l.hosts = append(l.hosts, added)
 	l.probeHost(now, added, nil)
 	l.redirectOutboxes(now)
@@ -163,13 +168,12 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	}
 	probe := &wire.Probe{
 		Cell: uint32(l.config.Cell), LeaderName: l.config.Name, ClockUs: (now + l.config.ClockOffset).Microseconds(),
-		MeanRoundTripUs: h.roundTrip.Microseconds(),
 	}
 	message := &wire.DispatchMessage{Probe: probe}
 	if !h.isSilent {
 		probe.Plan = plan
 	}
-	if h.sampleCount > 0 {
+	if h.status != nil {
 		probe.MinRoundTripUs = h.minRoundTrip.Microseconds()
 	}
 	// A host drops the probes of a leader that it takes to be deposed, so what it must
@@ -183,20 +187,26 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	if h.inventoryState == inventoryDue {
 		probe.InventoryRound, h.inventoryState = l.inventory.round, inventoryRequested
 	}
-	if h.committedSequence != 0 {
-		message.Acknowledgements, h.committedSequence = []*wire.Acknowledgement{{Sequence: h.committedSequence}}, 0
-	}
+	message.Acknowledgements = h.takeAcknowledgements()
 	h.probedAt = now
 	h.unansweredProbes++
 	l.send(h, message)
 }
 
-func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatus) {
+// markAlive follows any message: a host with a backlog answers probes late, but keeps
+// acknowledging and reporting.
+func (l *Leader) markAlive(now time.Duration, h *host) {
 	if h.isSilent && h.wasDispatcher {
 		l.silenceBackoff, l.silenceBackoffAt = min(l.silenceBackoff+1, maxSilenceBackoff), now
 	}
-	h.observeRoundTrip(now, now+l.config.ClockOffset-toDuration(status.ClockUs))
-	h.status, h.answeredAt, h.unansweredProbes, h.isSilent = status, now, 0, false
+	h.unansweredProbes, h.isSilent = 0, false
+}
+
+func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatus) {
+	roundTrip := now + l.config.ClockOffset - toDuration(status.ClockUs)
+	h.roundTrip.add(now, roundTrip)
+	h.minRoundTrip = min(h.minRoundTrip, max(roundTrip, 0))
+	h.status = status
 	for _, report := range status.Stages {
 		summary := new(scheduler.Summary)
 		if len(report.Summary) > 0 && l.placements.find(report.Stage).GetAddress() == h.Address && summary.UnmarshalBinary(report.Summary) == nil {
@@ -209,13 +219,4 @@ func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatu
 	if status.Inventory != nil {
 		l.handleInventory(now, h, status.Inventory)
 	}
-}
-
-func (h *host) observeRoundTrip(now, roundTrip time.Duration) {
-	const maxWeight = 0.15
-	roundTrip = min(max(roundTrip, 0), maxRoundTripSample)
-	h.sampleCount++
-	weight := max(min(float64(now-h.answeredAt)/float64(roundTripTimeConstant), maxWeight), 1/float64(h.sampleCount))
-	h.roundTrip += time.Duration(weight * float64(roundTrip-h.roundTrip))
-	h.minRoundTrip = min(h.minRoundTrip, roundTrip)
 }

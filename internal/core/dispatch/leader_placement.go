@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -16,30 +17,38 @@ import (
 //	cost(host, stage) = penalty(host) * (1 + role + stageCost * other stages) - neighbourBonus * neighbours
 //
 // A stage moves at once if its host is lost, and otherwise only to its standby, once
-// that has been cheaper for moveDelay and has links to the stage's workers.
+// that has been cheaper for long enough and has links to the stage's workers.
 
 const (
 	// The costs of a host's other work, relative to an idle dedicated one.
-	followerCost, leaderCost, stageCost = 0.4, 2.2, 0.5
+	followerCost, leaderCost, stageCost = 2, 9, 2
+	// collectorCost is that of a standby that collects another stage's reports.
+	collectorCost = 1
 	// neighbourBonus prefers adjacent stages on one host, which saves messages.
 	neighbourBonus = 0.05
 	// minGain is the difference in cost that justifies a move or another standby.
 	minGain = 0.25
 
-	// A host is slow if its round trip is slowRatio times that of the other dispatchers,
-	// after roundTripFloor is added to both. Its penalty is the square of that ratio.
-	slowRatio      = 1.5
-	roundTripFloor = 2 * time.Millisecond
-	// minRoundTripSamples keep the delays of a start from counting.
-	minRoundTripSamples = 16
+	// A host is slow if its hop to the workers is slowHopRatio times that of the other
+	// hosts, after delayFloor is added to both. Without a hop, its round trip to this
+	// leader is compared, which is noisier. The penalty is the ratio to the power slowExponent.
+	slowHopRatio, slowRoundTripRatio = 1.3, 1.5
+	delayFloor                       = 2 * time.Millisecond
+	slowExponent                     = 1.5
 	// A host that some nodes cannot reach for isolationDelay has isolationPenalty.
 	isolationDelay   = 500 * time.Millisecond
 	isolationPenalty = 100
-	// A host without stages looks better than it is, so it keeps the penalty that it had
-	// under load for penaltyLifetime.
-	penaltyLifetime = 15 * time.Second
+	// A host looks better once a stage has left it, so for penaltyLifetime it is a target
+	// only at the penalty that it had.
+	penaltyLifetime = 20 * time.Second
 
-	moveDelay = 200 * time.Millisecond
+	// A change is made once its gain, summed over time, has reached its cost: a move costs a
+	// short backlog, and a standby a handshake with each of the workers of two stages.
+	// Gains count up to maxGain, so that no change takes less than a few probes.
+	moveCost, standbyCost = 700 * time.Millisecond, 1500 * time.Millisecond
+	maxGain               = 4
+	// For residenceTime after a move, a stage leaves only a host that is lost.
+	residenceTime = time.Second
 	// joinTime is how long the hosts take to greet a new leader.
 	joinTime = 100 * time.Millisecond
 	// After a long pause a leader's links have timed out, and it has probably been replaced. The hosts get redialTime.
@@ -55,7 +64,7 @@ type hostRating struct {
 	// penalty is at least 1, and cause explains a higher one.
 	penalty float64
 	cause   string
-	// A host without stages has at least loadedPenalty until loadedUntil.
+	// As a target, the host has at least loadedPenalty until loadedUntil.
 	loadedPenalty float64
 	loadedUntil   time.Duration
 	// isolatedAt is when the present signs of isolation began, if isIsolated is set.
@@ -63,11 +72,32 @@ type hostRating struct {
 	isolatedAt time.Duration
 }
 
-// placer is the planned move that is being considered. One is made at a time.
-type placer struct {
-	// placement is nil if there is none.
-	placement *wire.Placement
-	dueAt     time.Duration
+func (r *hostRating) rememberPenalty(now time.Duration) {
+	if r.penalty > max(r.loadedPenalty, 1) {
+		r.loadedPenalty, r.loadedUntil = r.penalty, now+penaltyLifetime
+	}
+}
+
+// stageHistory is the coordinator's memory of one stage.
+type stageHistory struct {
+	residentUntil time.Duration
+	// moveGain and standbyGain sum, while they last, the gains of a move and of another standby.
+	moveGain, standbyGain time.Duration
+}
+
+func (l *Leader) getHistory(stage uint32) *stageHistory {
+	if l.histories[stage] == nil {
+		l.histories[stage] = &stageHistory{}
+	}
+	return l.histories[stage]
+}
+
+// accumulateGain adds one tick of gain to sum, or clears it if the gain is too small.
+func accumulateGain(sum *time.Duration, gain float64) time.Duration {
+	if *sum += time.Duration(min(gain, maxGain) * float64(scheduler.ExchangeInterval)); gain < minGain {
+		*sum = 0
+	}
+	return *sum
 }
 
 func (l *Leader) placeStages(now time.Duration) {
@@ -95,10 +125,9 @@ func (l *Leader) rateHosts(now time.Duration) {
 		if !h.isResponsive() {
 			continue
 		}
-		reference := l.findReferenceRoundTrip(h)
-		if ratio := float64(h.roundTrip+roundTripFloor) / float64(reference+roundTripFloor); ratio > slowRatio && h.sampleCount >= minRoundTripSamples {
-			rating.penalty = ratio * ratio
-			rating.cause = fmt.Sprintf("its round trip was %.1f ms against %.1f ms", 1e3*h.roundTrip.Seconds(), 1e3*reference.Seconds())
+		isRated := l.rateDelay(h, "hop", slowHopRatio, func(rated *host) time.Duration { return toDuration(rated.status.HopUs) })
+		if !isRated {
+			l.rateDelay(h, "round trip", slowRoundTripRatio, func(rated *host) time.Duration { return rated.roundTrip.get(now) })
 		}
 		cause := l.findIsolation(h)
 		if cause != "" && !rating.isIsolated {
@@ -107,31 +136,31 @@ func (l *Leader) rateHosts(now time.Duration) {
 		if rating.isIsolated = cause != ""; rating.isIsolated && now-rating.isolatedAt >= isolationDelay {
 			rating.penalty, rating.cause = isolationPenalty, cause
 		}
-		if l.placements.countStages(h.Address) == 0 && now < rating.loadedUntil {
-			rating.penalty = max(rating.penalty, rating.loadedPenalty)
+		if now >= rating.loadedUntil {
+			rating.loadedPenalty = 0
 		}
 	}
 }
 
-// findReferenceRoundTrip returns the lower median over the other hosts that have stages,
-// or over all others if none has. The leader's own host is no reference for a network.
-func (l *Leader) findReferenceRoundTrip(h *host) time.Duration {
-	var loaded, all []time.Duration
+// rateDelay compares a delay of h with the lower median of the other hosts', and reports
+// whether both are known. The leader's own host is no reference for a network.
+func (l *Leader) rateDelay(h *host, name string, slowRatio float64, getDelay func(*host) time.Duration) bool {
+	var delays []time.Duration
 	for _, other := range l.hosts {
-		if other != h && other.isResponsive() && other.Name != l.config.Name {
-			if all = append(all, other.roundTrip); l.placements.countStages(other.Address) > 0 {
-				loaded = append(loaded, other.roundTrip)
-			}
+		if other != h && other.isResponsive() && other.Name != l.config.Name && getDelay(other) > 0 {
+			delays = append(delays, getDelay(other))
 		}
 	}
-	if len(loaded) > 0 {
-		all = loaded
+	if len(delays) == 0 || getDelay(h) == 0 {
+		return false
 	}
-	if len(all) == 0 {
-		return h.roundTrip
+	slices.Sort(delays)
+	delay, reference := getDelay(h), delays[(len(delays)-1)/2]
+	if ratio := float64(delay+delayFloor) / float64(reference+delayFloor); ratio > slowRatio {
+		h.rating.penalty = math.Pow(ratio, slowExponent)
+		h.rating.cause = fmt.Sprintf("its %s took %.1f ms against %.1f ms elsewhere", name, 1e3*delay.Seconds(), 1e3*reference.Seconds())
 	}
-	slices.Sort(all)
-	return all[(len(all)-1)/2]
+	return true
 }
 
 // findIsolation returns the sign that some nodes cannot reach h, or "".
@@ -163,15 +192,23 @@ func (l *Leader) computeCost(h *host, stage uint32) float64 {
 		load += followerCost
 	}
 	index, _ := l.table.FindUnit(stage)
+	penalty := max(h.rating.penalty, h.rating.loadedPenalty, 1)
 	for _, placement := range l.placements {
-		if placement.Address == h.Address && placement.Stage != stage {
+		switch {
+		case placement.Stage == stage:
+			if placement.Address == h.Address {
+				penalty = max(h.rating.penalty, 1)
+			}
+		case placement.StandbyCollects && placement.StandbyAddress == h.Address:
+			load += collectorCost
+		case placement.Address == h.Address:
 			load += stageCost
 			if otherIndex, _ := l.table.FindUnit(placement.Stage); otherIndex == index-1 || otherIndex == index+1 {
 				bonus += neighbourBonus
 			}
 		}
 	}
-	return max(h.rating.penalty, 1)*load - bonus
+	return penalty*load - bonus
 }
 
 // findCheapestHost returns nil if no host but the one at excludedAddress can take stage.
@@ -182,11 +219,11 @@ func (l *Leader) findCheapestHost(stage uint32, excludedAddress string) (cheapes
 			continue
 		}
 		// Ties go to the host that is standby for the fewest stages, which spreads the workers' links.
-		const standbyCost = 1e-3
+		const tieBreak = 1e-3
 		cost := l.computeCost(h, stage)
 		for _, placement := range l.placements {
 			if placement.StandbyAddress == h.Address {
-				cost += standbyCost
+				cost += tieBreak
 			}
 		}
 		if cost < leastCost {
@@ -236,9 +273,10 @@ func (l *Leader) assign(now time.Duration, stage uint32, h *host, standbyAddress
 // move keeps the former host as the standby for now, since the workers have links to it.
 func (l *Leader) move(now time.Duration, placement *wire.Placement, target *host, cause string) {
 	if source := l.findHost(placement.Address); source != nil {
-		source.rating.loadedPenalty, source.rating.loadedUntil = source.rating.penalty, now+penaltyLifetime
+		source.rating.rememberPenalty(now)
 	}
 	l.assign(now, placement.Stage, target, placement.Address)
+	l.histories[placement.Stage] = &stageHistory{residentUntil: now + residenceTime}
 	index, _ := l.table.FindUnit(placement.Stage)
 	l.pending.Events = append(l.pending.Events, Event{pb.EventKind_EVENT_KIND_MOVE, fmt.Sprintf(
 		"stage %s moved from %s to %s: %s", l.table.Units[index].Stage.Name, placement.HostName, target.Name, cause)})
@@ -264,20 +302,33 @@ func (l *Leader) replaceLostHost(now time.Duration, placement *wire.Placement) {
 }
 
 func (l *Leader) updateStandby(now time.Duration, placement *wire.Placement) {
-	current, best := l.findHost(placement.StandbyAddress), l.findCheapestHost(placement.Stage, placement.Address)
-	if current.canTakeStages() && (best == nil || l.computeCost(current, placement.Stage)-l.computeCost(best, placement.Stage) < minGain) {
-		return
+	standby, best := l.findHost(placement.StandbyAddress), l.findCheapestHost(placement.Stage, placement.Address)
+	history := l.getHistory(placement.Stage)
+	if !standby.canTakeStages() || best == nil {
+		standby, history.standbyGain = best, 0
+	} else if gain := l.computeCost(standby, placement.Stage) - l.computeCost(best, placement.Stage); accumulateGain(&history.standbyGain, gain) >= standbyCost {
+		standby.rating.rememberPenalty(now)
+		standby, history.standbyGain, history.moveGain = best, 0, 0
 	}
 	var address string
-	if best != nil {
-		address = best.Address
+	if standby != nil {
+		address = standby.Address
 	}
-	if address != placement.StandbyAddress {
+	if collects := l.canCollect(placement.Stage, standby); address != placement.StandbyAddress || collects != placement.StandbyCollects {
 		l.mergePlacements(now, placements{{
 			Stage: placement.Stage, Version: l.drawVersion(), Epoch: placement.Epoch, HostName: placement.HostName, Address: placement.Address,
-			StandbyAddress: address,
+			StandbyAddress: address, StandbyCollects: collects,
 		}})
 	}
+}
+
+// canCollect reports whether standby, which may be nil, should take the reports of stage.
+func (l *Leader) canCollect(stage uint32, standby *host) bool {
+	index, found := l.table.FindUnit(stage)
+	return found && canCollect(l.table.Fused.Stages, index) && standby != nil && standby.IsDedicated &&
+		!slices.ContainsFunc(l.placements, func(other *wire.Placement) bool {
+			return other.Address == standby.Address || (other.Stage != stage && other.StandbyCollects && other.StandbyAddress == standby.Address)
+		})
 }
 
 // computeGain returns what moving a stage to its standby saves, or 0 if that is not ready.
@@ -290,19 +341,22 @@ func (l *Leader) computeGain(placement *wire.Placement) float64 {
 	return l.computeCost(current, placement.Stage) - l.computeCost(standby, placement.Stage)
 }
 
+// considerMove makes the move with the highest gain among those that are due. The gains
+// of the others are then summed anew, since they may be for the same host.
 func (l *Leader) considerMove(now time.Duration) {
 	var best *wire.Placement
-	bestGain := minGain
+	var bestGain float64
 	for _, placement := range l.placements {
-		if gain := l.computeGain(placement); gain > bestGain {
+		gain, history := l.computeGain(placement), l.getHistory(placement.Stage)
+		if accumulateGain(&history.moveGain, gain) >= moveCost && now >= history.residentUntil && gain > bestGain {
 			best, bestGain = placement, gain
 		}
 	}
-	switch {
-	case best == nil || best.Address != l.placer.placement.GetAddress():
-		l.placer = placer{best, now + moveDelay}
-	case now >= l.placer.dueAt:
-		l.placer = placer{}
-		l.move(now, best, l.findHost(best.StandbyAddress), cmp.Or(l.findHost(best.Address).rating.cause, "the new host has less other work"))
+	if best == nil {
+		return
 	}
+	for _, history := range l.histories {
+		history.moveGain = 0
+	}
+	l.move(now, best, l.findHost(best.StandbyAddress), cmp.Or(l.findHost(best.Address).rating.cause, "the new host has less other work"))
 }

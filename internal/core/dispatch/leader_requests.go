@@ -112,8 +112,9 @@ type Record struct {
 	Item    *wire.Item
 
 	// link takes the answer to an intent, or the acknowledgement of sequence.
-	link     LinkID
-	sequence uint64
+	link                 LinkID
+	sequence             uint64
+	needsAcknowledgement bool
 }
 
 func (l *Leader) log(now time.Duration, record Record) {
@@ -241,7 +242,7 @@ func (l *Leader) CommitRecords(now time.Duration, records []Record) {
 			}
 		case RecordBarrier:
 			if h := l.findHostByLink(record.link); h != nil {
-				h.committedSequence = record.sequence
+				h.committedSequence, h.needsAcknowledgement = record.sequence, h.needsAcknowledgement || record.needsAcknowledgement
 			}
 		case RecordRetry, RecordRevocation:
 		}

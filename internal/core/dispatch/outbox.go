@@ -10,9 +10,9 @@ import (
 
 const (
 	// maxTransferBytes closes a transfer; its last item may take it past this.
-	maxTransferBytes = 1 << 20
-	// maxUnacknowledgedBytes keeps an outbox far below the limit of a link's send queue.
-	maxUnacknowledgedBytes = 16 << 20
+	maxTransferBytes = 512 << 10
+	// maxUnacknowledgedBytes bounds how long a probe waits behind items on their link.
+	maxUnacknowledgedBytes = 4 << 20
 	// itemOverheadBytes is an upper estimate of an encoded item without its payloads.
 	itemOverheadBytes = 256
 	// acknowledgementInterval is the longest time for which a receiver withholds an acknowledgement.
@@ -144,8 +144,14 @@ func (o *outbox) flush(now, interval time.Duration, send func(*wire.Transfer)) (
 		}
 		o.lastSequence++
 		next.Transfer = &wire.Transfer{Stage: o.stage, Sequence: o.lastSequence, Items: slices.Clone(o.queue[:count])}
-		o.queue = slices.Delete(o.queue, 0, count)
+		clear(o.queue[:count])
+		if count == len(o.queue) {
+			o.queue = o.queue[:0]
+		} else {
+			o.queue = o.queue[count:]
+		}
 		o.sent, o.sentBytes, o.sentAt = append(o.sent, next), o.sentBytes+next.sizeBytes, now
+		next.NeedsAcknowledgement = o.sentBytes > maxUnacknowledgedBytes/4
 		send(next.Transfer)
 	}
 	return wakeAt
@@ -194,8 +200,8 @@ func (s stageOutboxes) acknowledge(now time.Duration, link LinkID, acknowledgeme
 }
 
 // computeTransferInterval coalesces more on a slow network, where a message also costs
-// more, and where a saturated machine shows as a longer round trip.
-func computeTransferInterval(roundTrip time.Duration) time.Duration {
-	const roundTripDivisor, minInterval, maxInterval = 4, 100 * time.Microsecond, 2 * time.Millisecond
-	return min(max(roundTrip/roundTripDivisor, minInterval), maxInterval)
+// more. It takes the shortest round trip: with the mean, a busy machine would add waits.
+func computeTransferInterval(minRoundTrip time.Duration) time.Duration {
+	const minInterval, maxInterval = 200 * time.Microsecond, time.Millisecond
+	return min(max(minRoundTrip/2, minInterval), maxInterval)
 }

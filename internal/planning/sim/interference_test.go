@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -40,5 +42,19 @@ func TestHeavyTailedDelaysDoNotOverloadTheFleet(t *testing.T) {
 	// Without the price's surcharge for the tail, 6% are refused.
 	if result := runAndCheck(t, config); result.Refused > result.Offered/100 {
 		t.Errorf("counts are %+v, expected at most 1%% refused", result.Counts)
+	}
+}
+
+// Probes wait behind the items on a saturated link. Its host must not be taken for dead,
+// since each move would repeat the work in its queue.
+func TestSaturatedLinksCauseNoRepeatedWork(t *testing.T) {
+	config := newDemoConfig(t)
+	config.Workload.PayloadBytes, config.AdmitAll = 32<<10, true
+	config.Platform.DispatcherCount, config.Platform.LinkBytesPerSecond = 8, 20e6
+	simulated := newCluster(&config)
+	require.NoError(t, simulated.run(t.Context()))
+	require.Zero(t, simulated.requests.countLive())
+	for _, status := range simulated.listStageStatus() {
+		require.Less(t, status.Items, simulated.requests.lastSequence*11/10, status.Name)
 	}
 }

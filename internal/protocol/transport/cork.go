@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"example.com/vireo/internal/sys/rawio"
 )
 
 // buffers holds write buffers. They are shared between links because a buffer that
@@ -61,13 +63,9 @@ func (c *corkedConnection) uncork() error {
 func (c *corkedConnection) tryUncork(descriptor syscall.RawConn) (isComplete bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var count int
-	_ = descriptor.Write(func(fd uintptr) (isDone bool) {
-		count, _ = syscall.Write(int(fd), *c.pending)
-		return true
-	})
+	count := rawio.TryWrite(descriptor, *c.pending)
 	if count < len(*c.pending) {
-		*c.pending = slices.Delete(*c.pending, 0, max(count, 0))
+		*c.pending = slices.Delete(*c.pending, 0, count)
 		return false
 	}
 	releaseBuffer(c.pending)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/proxy"
 
 	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/sys/rawio"
 )
 
 // SocketDialFunc has the signature of net.Dialer.DialContext.
@@ -33,7 +34,7 @@ type Dialer struct {
 	Credentials *pki.Credentials
 	// Proxy is the URL of a SOCKS5 proxy, or "" to connect directly.
 	Proxy string
-	// DialSocket, if set, replaces net.Dialer.DialContext.
+	// DialSocket, if set, replaces rawio.Dial.
 	DialSocket SocketDialFunc
 }
 
@@ -86,7 +87,7 @@ func (dialer Dialer) verifyServer(state tls.ConnectionState, channel Channel) er
 func (dialer Dialer) DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	direct := dialer.DialSocket
 	if direct == nil {
-		direct = new(net.Dialer).DialContext
+		direct = rawio.Dial
 	}
 	if dialer.Proxy == "" {
 		return direct.DialContext(ctx, "tcp", address)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/sys/rawio"
 )
 
 const (
@@ -130,7 +131,7 @@ func (mux *Mux) acceptConnections(ctx context.Context) {
 		pending <- struct{}{}
 		mux.goroutines.Go(func() {
 			defer func() { <-pending }()
-			if err := mux.routeConnection(ctx, connection); err != nil {
+			if err := mux.routeConnection(ctx, rawio.Wrap(connection)); err != nil {
 				_ = connection.Close()
 				if ctx.Err() == nil {
 					mux.warnings.Do(func() { mux.logger.Warn("connection refused", "peer", connection.RemoteAddr(), "error", err) })

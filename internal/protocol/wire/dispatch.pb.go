@@ -276,8 +276,10 @@ type Placement struct {
 	Address  string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	// The host that workers keep a second link to, or empty.
 	StandbyAddress string `protobuf:"bytes,6,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The standby is otherwise idle, so the workers send it what goes to the leaders.
+	StandbyCollects bool `protobuf:"varint,7,opt,name=standby_collects,json=standbyCollects,proto3" json:"standby_collects,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -352,17 +354,26 @@ func (x *Placement) GetStandbyAddress() string {
 	return ""
 }
 
+func (x *Placement) GetStandbyCollects() bool {
+	if x != nil {
+		return x.StandbyCollects
+	}
+	return false
+}
+
 // Transfer carries items to the dispatcher of a stage, or reports to a cell's leader.
 // The sender keeps them until the receiver acknowledges the sequence: a dispatcher on
 // receipt, and a leader once the records that they cause have committed.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stage's ID; 0 in a transfer to a leader.
-	Stage         uint32  `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Sequence      uint64  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Items         []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stage    uint32  `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Sequence uint64  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Items    []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	// The sender is near its limit of unacknowledged bytes, so the receiver must not wait.
+	NeedsAcknowledgement bool `protobuf:"varint,4,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
@@ -414,6 +425,13 @@ func (x *Transfer) GetItems() []*Item {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *Transfer) GetNeedsAcknowledgement() bool {
+	if x != nil {
+		return x.NeedsAcknowledgement
+	}
+	return false
 }
 
 // Acknowledgement covers the transfers for stage on this link, up to sequence.
@@ -768,10 +786,9 @@ type Probe struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Cell       uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	LeaderName string                 `protobuf:"bytes,2,opt,name=leader_name,json=leaderName,proto3" json:"leader_name,omitempty"`
-	// The cell's log clock, and the leader's measurements of the round trip to the host.
-	ClockUs         int64 `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	MinRoundTripUs  int64 `protobuf:"varint,4,opt,name=min_round_trip_us,json=minRoundTripUs,proto3" json:"min_round_trip_us,omitempty"`
-	MeanRoundTripUs int64 `protobuf:"varint,5,opt,name=mean_round_trip_us,json=meanRoundTripUs,proto3" json:"mean_round_trip_us,omitempty"`
+	// The cell's log clock, and the shortest round trip to the host that the leader has measured.
+	ClockUs        int64 `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	MinRoundTripUs int64 `protobuf:"varint,4,opt,name=min_round_trip_us,json=minRoundTripUs,proto3" json:"min_round_trip_us,omitempty"`
 	// An encoded vireo.v1.Chain without tokens, in the first probe and after each change.
 	Chain []byte `protobuf:"bytes,6,opt,name=chain,proto3" json:"chain,omitempty"`
 	// An encoded scheduler.Plan, from the coordinator only.
@@ -840,13 +857,6 @@ func (x *Probe) GetMinRoundTripUs() int64 {
 	return 0
 }
 
-func (x *Probe) GetMeanRoundTripUs() int64 {
-	if x != nil {
-		return x.MeanRoundTripUs
-	}
-	return 0
-}
-
 func (x *Probe) GetChain() []byte {
 	if x != nil {
 		return x.Chain
@@ -886,7 +896,10 @@ type HostStatus struct {
 	HeldBytes int64      `protobuf:"varint,8,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
 	Inventory *Inventory `protobuf:"bytes,9,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	// Only to lowest_cell.
-	Events        []*HostEvent `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`
+	Events []*HostEvent `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`
+	// The recent mean time from a batch's dispatch to its result, less the worker's own
+	// time, or 0 if the host has had too few batches.
+	HopUs         int64 `protobuf:"varint,11,opt,name=hop_us,json=hopUs,proto3" json:"hop_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,6 +1002,13 @@ func (x *HostStatus) GetEvents() []*HostEvent {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *HostStatus) GetHopUs() int64 {
+	if x != nil {
+		return x.HopUs
+	}
+	return 0
 }
 
 type StageReport struct {
@@ -1199,18 +1219,20 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\tHostHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
-	"\fis_dedicated\x18\x03 \x01(\bR\visDedicated\"\xb1\x01\n" +
+	"\fis_dedicated\x18\x03 \x01(\bR\visDedicated\"\xdc\x01\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\thost_name\x18\x04 \x01(\tR\bhostName\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12'\n" +
-	"\x0fstandby_address\x18\x06 \x01(\tR\x0estandbyAddress\"d\n" +
+	"\x0fstandby_address\x18\x06 \x01(\tR\x0estandbyAddress\x12)\n" +
+	"\x10standby_collects\x18\a \x01(\bR\x0fstandbyCollects\"\x99\x01\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
-	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\"C\n" +
+	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\x123\n" +
+	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"C\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa2\x05\n" +
@@ -1245,17 +1267,16 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x06R\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\x04 \x01(\bR\tisGranted\"\x82\x02\n" +
+	"is_granted\x18\x04 \x01(\bR\tisGranted\"\xd5\x01\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vleader_name\x18\x02 \x01(\tR\n" +
 	"leaderName\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\x12)\n" +
-	"\x11min_round_trip_us\x18\x04 \x01(\x03R\x0eminRoundTripUs\x12+\n" +
-	"\x12mean_round_trip_us\x18\x05 \x01(\x03R\x0fmeanRoundTripUs\x12\x14\n" +
+	"\x11min_round_trip_us\x18\x04 \x01(\x03R\x0eminRoundTripUs\x12\x14\n" +
 	"\x05chain\x18\x06 \x01(\fR\x05chain\x12\x12\n" +
 	"\x04plan\x18\a \x01(\fR\x04plan\x12'\n" +
-	"\x0finventory_round\x18\b \x01(\x04R\x0einventoryRound\"\x84\x03\n" +
+	"\x0finventory_round\x18\b \x01(\x04R\x0einventoryRound\"\x9b\x03\n" +
 	"\n" +
 	"HostStatus\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x1d\n" +
@@ -1272,7 +1293,8 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"held_bytes\x18\b \x01(\x03R\theldBytes\x123\n" +
 	"\tinventory\x18\t \x01(\v2\x15.vireo.wire.InventoryR\tinventory\x12-\n" +
 	"\x06events\x18\n" +
-	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\"d\n" +
+	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\x12\x15\n" +
+	"\x06hop_us\x18\v \x01(\x03R\x05hopUs\"d\n" +
 	"\vStageReport\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12%\n" +
 	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12\x18\n" +

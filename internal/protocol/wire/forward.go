@@ -35,7 +35,7 @@ func (i *Item) Advance(result *BatchResult, index int, timing *pb.StageTiming, i
 }
 
 // TakeForwarded moves the outputs and effects of the items that simply succeeded from
-// result to a transfer for the next stage. It returns nil if there are none. It consumes
+// result to a transfer for the next host. It returns nil if there are none. It consumes
 // b.Forwarding, and needs the times of result to be set.
 func (b *Batch) TakeForwarded(result *BatchResult) *Transfer {
 	forwarding, itemCount := b.Forwarding, len(b.Accepts)
@@ -48,13 +48,15 @@ func (b *Batch) TakeForwarded(result *BatchResult) *Transfer {
 	timing := pb.StageTiming{RunUs: uint32(result.RunUs), BatchSize: uint32(itemCount)}
 	for index, item := range forwarding.Items {
 		if result.Statuses[index] != ItemStatus_ITEM_STATUS_SUCCEEDED || result.FindForbiddenEffect(index, forwarding.IsTransactional) >= 0 ||
-			len(item.Route) <= memberCount || item.Route[memberCount] != forwarding.Stage {
+			len(item.Route) < memberCount {
 			continue
 		}
 		timing.QueueUs, timing.Attempts = forwarding.QueueUs[index], b.Attempts[index]
 		timing.BudgetUs = uint32(max(b.BudgetsUs[index]+int64(timing.QueueUs), 0))
 		item.Advance(result, index, &timing, forwarding.IsTransactional)
-		item.Accept = b.Accepts[index]
+		if item.Kind == ItemKind_ITEM_KIND_WORK {
+			item.Accept = b.Accepts[index]
+		}
 		transfer.Items = append(transfer.Items, item)
 
 		result.Statuses[index], result.Outputs[index] = ItemStatus_ITEM_STATUS_FORWARDED, nil

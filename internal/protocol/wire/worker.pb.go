@@ -98,7 +98,7 @@ type FromWorker struct {
 	RevokedBatch uint64 `protobuf:"varint,4,opt,name=revoked_batch,json=revokedBatch,proto3" json:"revoked_batch,omitempty"`
 	// The worker asks for no more batches and waits for ToWorker.drained.
 	Drain bool `protobuf:"varint,5,opt,name=drain,proto3" json:"drain,omitempty"`
-	// To the next stage's dispatcher, before the result that names its items as
+	// To Directory.next_address, before the result that names its items as
 	// forwarded. It is not acknowledged.
 	Transfer      *Transfer `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -424,7 +424,7 @@ type Directory struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The dispatchers and standbys of the worker's stage and of the next one.
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// The next stage's dispatcher, or empty.
+	// The next stage's dispatcher, or the standby that collects reports for the leaders, or empty.
 	NextAddress   string `protobuf:"bytes,3,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -591,11 +591,12 @@ func (x *Batch) GetForwarding() *Forwarding {
 // Forwarding has what a worker needs to build the next stage's items.
 type Forwarding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The next stage's ID. Items whose route leads elsewhere go back in the result.
+	// The next stage's ID, if items go there.
 	Stage uint32 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	// For each stage that the worker runs, whether it may return an effect.
 	IsTransactional []bool `protobuf:"varint,2,rep,packed,name=is_transactional,json=isTransactional,proto3" json:"is_transactional,omitempty"`
 	// For each item of the batch, its state without accept and input, and its queue time.
+	// The state's kind is the one to forward. An item without a route goes back in the result.
 	Items         []*Item  `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	QueueUs       []uint32 `protobuf:"varint,4,rep,packed,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -77,6 +77,20 @@ func Wrap(connection net.Conn) net.Conn {
 	return connection
 }
 
+// SyscallConn implements syscall.Conn.
+func (connection *rawConnection) SyscallConn() (syscall.RawConn, error) { return connection.raw, nil }
+
+// TryWrite writes what the kernel takes at once, and returns 0 after an error.
+func TryWrite(descriptor syscall.RawConn, data []byte) (count int) {
+	_ = descriptor.Write(func(fd uintptr) (isDone bool) {
+		if written, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data))); errno == 0 {
+			count = int(written)
+		}
+		return true
+	})
+	return count
+}
+
 func (connection *rawConnection) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil

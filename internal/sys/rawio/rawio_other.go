@@ -5,6 +5,7 @@ package rawio
 import (
 	"errors"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -49,3 +50,6 @@ func ReadTimed(connection net.Conn, buffer []byte) (count int, waited time.Durat
 
 // ReserveDescriptors does nothing.
 func ReserveDescriptors(int) {}
+
+// TryWrite writes nothing, which leaves data to an ordinary write.
+func TryWrite(syscall.RawConn, []byte) (count int) { return 0 }
