@@ -103,7 +103,7 @@ func listAlerts(cells []CellReading, stages []*pb.StageStatus, toSecond int64) (
 	for _, stage := range stages {
 		if stage.Workers == 0 {
 			alerts = append(alerts, Alert{"outage", fmt.Sprintf("Stage %s has no worker", stage.Name),
-				"New requests are refused, and accepted ones wait in its queue."})
+				"New requests that need it are refused, and accepted ones wait in its queue."})
 		}
 	}
 	for _, cell := range cells {

@@ -157,6 +157,18 @@ func compareStages(late, onTime *pb.RequestSums, affected, normal []StageSummary
 	return stages, outside
 }
 
+// listRoute returns the indexes of the stages that a new request of a stream passes.
+func listRoute(chain *pb.Chain, _ int) []uint32 { return route.NewTable(chain).GetRoute() }
+
+// listRouteUnits returns the indexes in windowStages of the stream's route.
+func (d diagnosis) listRouteUnits(stream int) (units []int) {
+	unitIndexes := route.IndexUnits(route.ListUnits(d.chain))
+	for _, stage := range listRoute(d.chain, stream) {
+		units = append(units, unitIndexes[stage])
+	}
+	return slices.Compact(units)
+}
+
 // findRefusalCause infers the stage from the stages' records, since a gateway refuses from a
 // credit that names none.
 func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason string) {
@@ -164,14 +176,16 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 	case pb.CodeOverloaded:
 		return d.findOverloadCause(stream)
 	case pb.CodeUnavailable:
-		if index := slices.Index(d.window.hadNoWorker, true); index >= 0 {
-			return d.windowStages[index].Name, fmt.Sprintf("stage %s had no worker", d.windowStages[index].Name)
+		for _, index := range d.listRouteUnits(stream) {
+			if name := d.windowStages[index].Name; d.window.hadNoWorker[index] {
+				return name, fmt.Sprintf("stage %s had no worker", name)
+			}
 		}
 		return "", "a gateway had no live leader or was stopping, or a stage briefly had no worker"
 	case pb.CodeDeadlineInfeasible:
 		reason = "the document's predicted time exceeded the time left"
-		for index, summary := range d.windowStages {
-			if isSlower(summary, d.baselineStages[index]) {
+		for _, index := range d.listRouteUnits(stream) {
+			if summary := d.windowStages[index]; isSlower(summary, d.baselineStages[index]) {
 				return summary.Name, fmt.Sprintf("%s, and stage %s was slower", reason, summary.Name)
 			}
 		}
@@ -188,11 +202,14 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 // findOverloadCause names one stage, although refused requests raise the desired replicas of all.
 func (d diagnosis) findOverloadCause(stream int) (stage, reason string) {
 	reason = fmt.Sprintf("the stream offered %.0f requests/s with %.0f reserved", d.window.getOfferedRate(stream), d.chain.Streams[stream].ReservedRate)
-	getShortage := func(stage StageSummary) float64 { return stage.DesiredReplicas / max(stage.Workers, 0.5) }
-	fullest := slices.MaxFunc(d.windowStages, func(a, b StageSummary) int { return cmp.Compare(getShortage(a), getShortage(b)) })
-	if getShortage(fullest) <= 1 {
+	getShortage := func(unit int) float64 {
+		return d.windowStages[unit].DesiredReplicas / max(d.windowStages[unit].Workers, 0.5)
+	}
+	index := slices.MaxFunc(d.listRouteUnits(stream), func(a, b int) int { return cmp.Compare(getShortage(a), getShortage(b)) })
+	if getShortage(index) <= 1 {
 		return "", reason + ", and no stage was short of replicas"
 	}
+	fullest := d.windowStages[index]
 	return fullest.Name, fmt.Sprintf("%s, and stage %s was furthest from its desired replicas (%.0f of %.0f)", reason, fullest.Name, fullest.Workers, fullest.DesiredReplicas)
 }
 

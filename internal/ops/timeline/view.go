@@ -228,9 +228,8 @@ func (t total) summarizeStream(chain *pb.Chain, index int) StreamSummary {
 			DeadlineUseP50: estimateDeadlineUse(t.streams[index], 0.5), DeadlineUseP99: estimateDeadlineUse(t.streams[index], 0.99),
 		},
 	}
-	table := route.NewTable(chain)
-	for _, id := range table.GetRoute() {
-		summary.Route = append(summary.Route, table.GetStage(id).Name)
+	for _, id := range listRoute(chain, index) {
+		summary.Route = append(summary.Route, chain.Stages[id].Name)
 	}
 	summary.add(t.streams[index])
 	return summary

@@ -50,6 +50,9 @@ func (s *Submission) recordSpans(tracer trace.Tracer) {
 	}
 	var offset time.Duration
 	for index, timing := range outcome.Stages[:min(len(outcome.Stages), len(s.StageNames))] {
+		if timing.GetAttempts() == 0 {
+			continue // the request's route omits the stage
+		}
 		offset = recordChild("queue "+s.StageNames[index], offset, time.Duration(timing.QueueUs)*time.Microsecond,
 			attribute.Float64("vireo.budget_ms", float64(timing.BudgetUs)/1000))
 		offset = recordChild("run "+s.StageNames[index], offset, time.Duration(timing.RunUs)*time.Microsecond,

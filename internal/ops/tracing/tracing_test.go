@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/sdk/trace/tracetest"
 
 	pb "example.com/vireo/api/vireov1"
 )
@@ -53,6 +55,17 @@ func TestExportDropsWhatItCannotQueue(t *testing.T) {
 	require.Len(t, tracer.submissions, maxQueuedSubmissions)
 }
 
+func TestStageOutsideTheRouteHasNoSpan(t *testing.T) {
+	recorder := tracetest.NewSpanRecorder()
+	submission := Submission{StageNames: []string{"scan", "index"}, Reply: &pb.Reply{Outcome: &pb.Outcome{Stages: []*pb.StageTiming{{}, {Attempts: 1}}}}}
+	submission.recordSpans(sdktrace.NewTracerProvider(sdktrace.WithSpanProcessor(recorder)).Tracer("test"))
+	var names []string
+	for _, span := range recorder.Ended() {
+		names = append(names, span.Name())
+	}
+	require.Equal(t, []string{"queue index", "run index", "commit", "submit"}, names)
+}
+
 func TestInvalidOptionsAreNamed(t *testing.T) {
 	for expected, options := range map[string]Options{
 		`endpoint is "localhost:4318"`: {Endpoint: "localhost:4318", MaxRate: 1},
@@ -80,7 +93,7 @@ func BenchmarkTrace(b *testing.B) {
 	}
 	for range 6 {
 		submission.StageNames = append(submission.StageNames, "stage")
-		submission.Reply.Outcome.Stages = append(submission.Reply.Outcome.Stages, &pb.StageTiming{QueueUs: 100, RunUs: 100})
+		submission.Reply.Outcome.Stages = append(submission.Reply.Outcome.Stages, &pb.StageTiming{QueueUs: 100, RunUs: 100, Attempts: 1})
 	}
 	const tracesPerExport = DefaultMaxRate * int(exportInterval/time.Second)
 	for index := 1; b.Loop(); index++ {
