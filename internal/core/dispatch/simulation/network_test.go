@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // maxRedialDelay is shorter than the transport's, which keeps the runs short.
@@ -62,6 +64,19 @@ func (e *endpoint) send(sent message) {
 	}
 	e.unwrittenCount++
 	e.transmit(append([]byte{}, encoded...), 0)
+	if dispatched, isDispatch := sent.(*wire.DispatchMessage); !isDispatch || dispatched.Transfer != nil {
+		e.checkUnmodified(sent, encoded)
+	}
+}
+
+// checkUnmodified covers the longest time for which a real link could put off encoding sent.
+func (e *endpoint) checkUnmodified(sent message, encoded []byte) {
+	w := e.process.world
+	w.schedule(time.Second, func() {
+		if later, _ := sent.MarshalVT(); !bytes.Equal(later, encoded) {
+			w.reportViolation("modified_message", "%s has changed a message after sending it: %v", e.process.name, sent)
+		}
+	})
 }
 
 func (e *endpoint) transmit(encoded []byte, delay time.Duration) {

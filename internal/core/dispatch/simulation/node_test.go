@@ -45,6 +45,7 @@ func (n *node) start() {
 	h.process, n.host = n.newProcess(h.takeOutput), h
 	h.core = dispatch.NewDispatcher(dispatch.DispatcherConfig{
 		Name: n.name, Address: n.name, ParsePolicy: baseline.ParsePolicy, FirstNonce: w.random.Uint64()>>1 + 1,
+		OwnsMessages: w.drawChance(0.8),
 	})
 	h.peers = &peerSet{process: h.process, serve: func(target *node, local, remote *endpoint) {
 		h.serveLink(local)
