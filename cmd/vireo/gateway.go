@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/goruntime"
+	"example.com/vireo/internal/sys/rawio"
 )
 
 const (
@@ -61,7 +61,7 @@ func newGatewayCommand() *cobra.Command {
 		return node.runNode(ctx, pki.RoleGateway, func(environment nodeEnvironment) error {
 			goruntime.Tune(gatewayThreads, gatewayHugePageBytes)
 			heap.reserve(ctx)
-			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", *address)
+			listener, err := rawio.ListenWithTimestamps(ctx, *address)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
 			}

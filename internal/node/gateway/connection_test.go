@@ -49,13 +49,14 @@ func postOnConnection(t *testing.T, connection net.Conn, query, headers string) 
 func TestArrivalTimeIncludesTheWaitInTheListenQueueAndTheSocket(t *testing.T) {
 	requireLinux(t)
 	const wait = 100 * time.Millisecond
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	listener, err := rawio.ListenWithTimestamps(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	require.NoError(t, rawio.EnableTimestamps(listener))
 	startedAt := time.Now()
 	getTime := func() time.Duration { return time.Since(startedAt) }
 	sender := dialAddress(t, listener.Addr().String())
+	// A client of a restarting gateway connects before Serve has begun.
+	require.NoError(t, rawio.EnableTimestamps(listener))
 	var receiver *clientConn
 	for _, location := range []string{"listen queue", "socket"} {
 		time.Sleep(wait) // the kernel also takes a moment to start its timestamps

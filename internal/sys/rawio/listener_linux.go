@@ -1,6 +1,7 @@
 package rawio
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -12,8 +13,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// ListenWithTimestamps listens on a TCP address, with EnableTimestamps in effect from the
+// first connection on. It ignores a failure of that, which EnableTimestamps then reports.
+func ListenWithTimestamps(ctx context.Context, address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		_ = setOption(raw, unix.SO_TIMESTAMPNS, 1)
+		return nil
+	}}
+	return config.Listen(ctx, "tcp", address)
+}
+
 // EnableTimestamps makes the kernel record when data arrives on listener's connections,
-// including those that wait to be accepted.
+// including those that wait to be accepted. One that is already established never has timestamps.
 func EnableTimestamps(listener net.Listener) error {
 	return setListenerOption(listener, unix.SO_TIMESTAMPNS, 1)
 }
@@ -34,8 +45,12 @@ func setListenerOption(listener net.Listener, option, value int) error {
 	if err != nil {
 		return err
 	}
+	return setOption(raw, option, value)
+}
+
+func setOption(raw syscall.RawConn, option, value int) error {
 	var optionError error
-	err = raw.Control(func(descriptor uintptr) {
+	err := raw.Control(func(descriptor uintptr) {
 		optionError = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, option, value)
 	})
 	return errors.Join(err, optionError)

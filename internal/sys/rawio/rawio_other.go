@@ -3,6 +3,7 @@
 package rawio
 
 import (
+	"context"
 	"errors"
 	"net"
 	"syscall"
@@ -35,6 +36,11 @@ func ReadThreadCPUTime() (time.Duration, error) {
 
 // Wrap returns connection.
 func Wrap(connection net.Conn) net.Conn { return connection }
+
+// ListenWithTimestamps listens on a TCP address, without timestamps.
+func ListenWithTimestamps(ctx context.Context, address string) (net.Listener, error) {
+	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+}
 
 // EnableTimestamps is not supported.
 func EnableTimestamps(net.Listener) error { return errors.ErrUnsupported }
