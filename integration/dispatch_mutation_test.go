@@ -29,7 +29,7 @@ var dispatchMutants = map[string]struct {
 	"lost requests are not sent again": {edit{"dispatch/leader_inventory.go", "\t\tl.resend(now, r)", "_ = r"}, "no_outcome"},
 	"inventories omit the stages":      {edit{"dispatch/dispatcher_cells.go", "add(visit.message)", "_ = visit"}, "repeated_execution"},
 	"reports are acknowledged before they commit": {
-		edit{"dispatch/leader.go", "l.log(now, Record{Kind: RecordBarrier, link: link, sequence: transfer.Sequence})", "h.committedSequence = transfer.Sequence"},
+		edit{"dispatch/leader.go", "l.log(now, Record{Kind: RecordBarrier,", "h.committedSequence = transfer.Sequence\nl.log(now, Record{Kind: RecordBarrier,"},
 		"failure_without_cause"},
 	"intents are not revoked": {
 		edit{"dispatch/dispatcher_batches.go", "return v != verdictOmitted", "return false"}, "failure_without_cause"},
