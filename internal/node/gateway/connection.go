@@ -41,10 +41,12 @@ func (s *timedSocket) Read(buffer []byte) (int, error) {
 	if !s.isAwaitingRequest.Load() {
 		return s.Conn.Read(buffer)
 	}
-	count, waited, err := rawio.ReadTimed(s.Conn, buffer)
+	count, timestamp, err := rawio.ReadTimed(s.Conn, buffer)
 	if count > 0 {
 		s.isAwaitingRequest.Store(false)
-		if arrivedAt := s.getTime() - waited; s.handshakeGapEndsAt == 0 || arrivedAt > s.handshakeGapEndsAt {
+		// In this order, a pause between the two clock readings makes the arrival earlier, never later.
+		now := s.getTime()
+		if arrivedAt := now - max(time.Since(timestamp), 0); s.handshakeGapEndsAt == 0 || arrivedAt > s.handshakeGapEndsAt {
 			s.arrivedAt.Store(int64(arrivedAt))
 		}
 		s.handshakeGapEndsAt = 0

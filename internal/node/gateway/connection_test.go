@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -49,35 +51,55 @@ func postOnConnection(t *testing.T, connection net.Conn, query, headers string) 
 func TestArrivalTimeIncludesTheWaitInTheListenQueueAndTheSocket(t *testing.T) {
 	requireLinux(t)
 	const wait = 100 * time.Millisecond
-	listener, err := rawio.ListenWithTimestamps(t.Context(), "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	startedAt := time.Now()
-	getTime := func() time.Duration { return time.Since(startedAt) }
-	sender := dialAddress(t, listener.Addr().String())
-	// A client of a restarting gateway connects before Serve has begun.
-	require.NoError(t, rawio.EnableTimestamps(listener))
-	var receiver *clientConn
-	for _, location := range []string{"listen queue", "socket"} {
-		time.Sleep(wait) // the kernel also takes a moment to start its timestamps
-		sentAfter := getTime()
-		_, err = sender.Write([]byte("x"))
-		require.NoError(t, err)
-		sentBefore := getTime()
-		time.Sleep(wait)
-		if receiver == nil {
-			accepted, err := listener.Accept()
+	// maxEstimateError is two ticks of a kernel with HZ=100, and rounding.
+	const maxEstimateError = 21 * time.Millisecond
+	for name, test := range map[string]struct {
+		lacksTimestamps bool
+		// pause stops the reader just before it reads the gateway's clock.
+		pause time.Duration
+	}{
+		"connection with timestamps":    {},
+		"connection without timestamps": {lacksTimestamps: true},
+		"pause after the read":          {pause: wait},
+	} {
+		t.Run(name, func(t *testing.T) {
+			listen, tolerance := rawio.ListenWithTimestamps, time.Millisecond
+			if test.lacksTimestamps {
+				tolerance = maxEstimateError
+				listen = func(ctx context.Context, address string) (net.Listener, error) {
+					return new(net.ListenConfig).Listen(ctx, "tcp", address)
+				}
+			}
+			listener, err := listen(t.Context(), "127.0.0.1:0")
 			require.NoError(t, err)
-			socket := newTimedSocket(accepted, getTime, func() {})
-			defer socket.Close()
-			receiver = &clientConn{Conn: socket, socket: socket}
-		}
-		_, err = receiver.Read(make([]byte, 1))
-		require.NoError(t, err)
-		if arrivedAt := receiver.getArrivalTime(); arrivedAt < sentAfter-time.Millisecond || arrivedAt > sentBefore+wait/2 {
-			t.Errorf("%s: the arrival time is %v, expected %v to %v", location, arrivedAt, sentAfter, sentBefore)
-		}
-		observeConnectionState(receiver, http.StateIdle)
+			defer listener.Close()
+			// A client of a restarting gateway connects before Serve has begun.
+			startedAt, sender := time.Now(), dialAddress(t, listener.Addr().String())
+			require.NoError(t, rawio.EnableTimestamps(listener))
+			accept := sync.OnceValue(func() *clientConn {
+				accepted, err := listener.Accept()
+				require.NoError(t, err)
+				t.Cleanup(func() { _ = accepted.Close() })
+				socket := newTimedSocket(accepted, func() time.Duration { time.Sleep(test.pause); return time.Since(startedAt) }, func() {})
+				return &clientConn{Conn: socket, socket: socket}
+			})
+			for _, location := range []string{"listen queue", "socket"} {
+				time.Sleep(wait) // the kernel also takes a moment to start its timestamps
+				sentAfter := time.Since(startedAt)
+				_, err = sender.Write([]byte("x"))
+				require.NoError(t, err)
+				sentBefore := time.Since(startedAt)
+				time.Sleep(wait)
+				receiver := accept()
+				_, err = receiver.Read(make([]byte, 1))
+				require.NoError(t, err)
+				if arrivedAt := receiver.getArrivalTime(); arrivedAt < sentAfter-tolerance || arrivedAt > sentBefore+wait/2 {
+					t.Errorf("%s: the arrival time is %v, expected %v to %v", location, arrivedAt, sentAfter, sentBefore)
+				}
+				observeConnectionState(receiver, http.StateIdle)
+				tolerance = time.Millisecond // every connection has timestamps after its first read
+			}
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package rawio
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -24,7 +25,7 @@ func ListenWithTimestamps(ctx context.Context, address string) (net.Listener, er
 }
 
 // EnableTimestamps makes the kernel record when data arrives on listener's connections,
-// including those that wait to be accepted. One that is already established never has timestamps.
+// including those that wait to be accepted. It has no effect on those already established.
 func EnableTimestamps(listener net.Listener) error {
 	return setListenerOption(listener, unix.SO_TIMESTAMPNS, 1)
 }
@@ -66,13 +67,14 @@ type timestampMessage struct {
 	}
 }
 
-// ReadTimed is connection.Read, and also returns how long the data waited in the socket.
-// That is 0 unless connection comes from Wrap, and its listener had EnableTimestamps.
-func ReadTimed(connection net.Conn, buffer []byte) (count int, waited time.Duration, err error) {
+// ReadTimed is connection.Read, and also returns when the data reached this machine. For data
+// that waited in several segments, the kernel may give the time of the last one. Unless
+// connection comes from Wrap, arrivedAt is the time of the read.
+func ReadTimed(connection net.Conn, buffer []byte) (count int, arrivedAt time.Time, err error) {
 	socket, isRaw := connection.(*rawConnection)
 	if !isRaw || len(buffer) == 0 {
 		count, err = connection.Read(buffer)
-		return count, 0, err
+		return count, time.Now(), err
 	}
 	message := &timestampMessage{vector: unix.Iovec{Base: &buffer[0]}}
 	message.vector.SetLen(len(buffer))
@@ -80,14 +82,31 @@ func ReadTimed(connection net.Conn, buffer []byte) (count int, waited time.Durat
 	message.header.SetIovlen(1)
 	message.header.SetControllen(int(unsafe.Sizeof(message.control)))
 	count, err = transferBytes(socket.raw.Read, unix.SYS_RECVMSG, unsafe.Pointer(&message.header), 0)
-	if count == 0 && err == nil {
-		return 0, 0, io.EOF
-	}
-	if message.control.header.Type == unix.SCM_TIMESTAMPNS {
+	switch {
+	case count == 0:
+		return 0, time.Now(), cmp.Or(err, io.EOF)
+	case message.control.header.Type == unix.SCM_TIMESTAMPNS:
 		// The kernel offers only the system time, so a step of it distorts the reads that span the step.
-		waited = max(time.Since(time.Unix(message.control.arrivedAt.Unix())), 0)
+		return count, time.Unix(message.control.arrivedAt.Unix()), nil
+	default:
+		return count, socket.estimateArrivalTime(), nil
 	}
-	return count, waited, err
+}
+
+// estimateArrivalTime dates data that has no timestamp, at most two kernel ticks too early, and
+// enables timestamps for the next read. Data has none if its connection was established before
+// EnableTimestamps, or if it arrived before the kernel had started to record them.
+func (connection *rawConnection) estimateArrivalTime() time.Time {
+	arrivedAt := time.Now() // a pause after this line makes the result earlier
+	_ = connection.raw.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		var tick unix.Timespec
+		if err == nil && unix.ClockGetres(unix.CLOCK_MONOTONIC_COARSE, &tick) == nil {
+			arrivedAt = arrivedAt.Add(-time.Duration(info.Last_data_recv)*time.Millisecond - time.Duration(tick.Nano()))
+		}
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	})
+	return arrivedAt
 }
 
 // ReserveDescriptors grows the process's descriptor table to count entries, if its limit allows.

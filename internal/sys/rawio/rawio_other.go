@@ -48,10 +48,10 @@ func EnableTimestamps(net.Listener) error { return errors.ErrUnsupported }
 // RefuseConnections is not supported.
 func RefuseConnections(net.Listener) error { return errors.ErrUnsupported }
 
-// ReadTimed is connection.Read, with a wait of 0.
-func ReadTimed(connection net.Conn, buffer []byte) (count int, waited time.Duration, err error) {
+// ReadTimed is connection.Read, with the time of the read.
+func ReadTimed(connection net.Conn, buffer []byte) (count int, arrivedAt time.Time, err error) {
 	count, err = connection.Read(buffer)
-	return count, 0, err
+	return count, time.Now(), err
 }
 
 // ReserveDescriptors does nothing.
