@@ -63,3 +63,15 @@ Each team had to write an adapter to the batch protocol. Two more protocols now 
 
 Neither MLServer, KServe nor Triton's server is in conda-forge here. The client follows `inference_rest.md` of kserve/open-inference-protocol, and was tested only
 against a mock written from it.
+
+## Status 429
+
+A retryable item is dispatched again at once, so a rate-limited service saw all of `max_attempts` within milliseconds, and the request failed.
+
+| option | verdict |
+| --- | --- |
+| Repeat the call inside the attempt | `max_attempts` would no longer bound the calls |
+| Return the batch, and pause this replica | The other replicas call the same service, and use up the attempts |
+| Wait before each further call of the batch | The waits add up, and can push a batch past its timeout, which ends the worker |
+| A not-before time on the item, kept by the dispatcher | Best: it delays no other item. It needs a wire field and a timer in the stage's queue, and was not built |
+| Hold the batch once, until its latest retry time | Chosen. It delays the batch's successful items too. Its effect on the on-time share was not measured |

@@ -51,7 +51,9 @@ func (documentProtocol) decodeResponse(received *response, results []*stage.Resu
 		return errors.New("the response has a Content-Encoding that the call did not ask for")
 	case status/100 == 2:
 		results[0].Output = received.body
-	case slices.Contains([]int{http.StatusRequestTimeout, http.StatusTooEarly, http.StatusTooManyRequests}, status):
+	case status == http.StatusTooManyRequests:
+		results[0].Err = stage.Retryable(newRateLimitError(received.header))
+	case status == http.StatusRequestTimeout || status == http.StatusTooEarly:
 		results[0].Err = stage.Retryable(fmt.Errorf("the service answered status %d", status))
 	// A refused credential is no fault of the document.
 	case status/100 == 4 && !slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusProxyAuthRequired}, status):

@@ -169,6 +169,7 @@ func (h *Handler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.
 	if len(results) > 0 && !slices.ContainsFunc(results, wasSent) {
 		return nil, results[0].Err
 	}
+	waitForRetryTime(ctx, items, results)
 	return results, nil
 }
 
