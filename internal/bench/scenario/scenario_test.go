@@ -60,14 +60,29 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 			require.Positive(t, result.DuringChange.OnTime)
 			require.Zero(t, result.Late)
 			require.Zero(t, countUnexplainedFailures(result), result.Elections)
+			requireCompleteTimeline(t, result)
 			require.NoError(t, checkRefusalsAreBrief(result.Timeline))
 			// The checks above hold at any speed. A machine that kept up must also meet the target.
 			if lag := result.Generator.LagMs; lag.P99 <= bench.MaxLagMs && lag.Max <= maxStallMs {
 				require.Zero(t, result.Failed)
 				require.GreaterOrEqual(t, result.DuringChange.OnTimeShare(), report.RequiredOnTime)
+			} else {
+				t.Logf("the on-time share of %.4f is not judged: the load generator's lag was %.0f ms at p99 and %.0f ms at most",
+					result.DuringChange.OnTimeShare(), lag.P99, lag.Max)
 			}
 		})
 	}
+}
+
+// requireCompleteTimeline keeps checkRefusalsAreBrief from passing on a timeline that omits requests.
+func requireCompleteTimeline(t *testing.T, result *Result) {
+	t.Helper()
+	var offeredCount, refusedCount int64
+	for _, entry := range result.Timeline {
+		offeredCount, refusedCount = offeredCount+entry.Offered, refusedCount+entry.Refused
+	}
+	require.Equal(t, result.Offered, offeredCount)
+	require.Equal(t, result.Refused, refusedCount)
 }
 
 // checkRefusalsAreBrief judges refusals by when they occur, since their number depends
