@@ -72,7 +72,7 @@ type Dispatcher struct {
 	events           []*wire.HostEvent
 	// hop is the time that batches and their results spend in transit, since the host last had no stage.
 	hop delayMean
-	// receivedAt is when items last arrived.
+	// receivedAt is when items last arrived, or the placements changed, which workers learn later.
 	receivedAt time.Duration
 
 	lastBatchID, lastNonce uint64
@@ -181,6 +181,9 @@ func (d *Dispatcher) CanMoveStage() bool {
 // is ready to take.
 func (d *Dispatcher) IsDrained(now time.Duration) bool {
 	return (now-d.receivedAt >= replayDelay || len(d.stages) > 0) &&
+		!slices.ContainsFunc(d.placements, func(placement *wire.Placement) bool {
+			return placement.StandbyCollects && placement.StandbyAddress == d.config.Address && now < d.leaveAt
+		}) &&
 		!slices.ContainsFunc(d.stages, func(stage *hostedStage) bool { return stage.isRetired && d.countHeardCells(now) > 0 }) &&
 		!slices.ContainsFunc(d.outboxes, func(box *outbox) bool { return !box.isEmpty() && now-box.progressAt < blockedTimeout }) &&
 		!slices.ContainsFunc(d.cells, func(cell *cellSession) bool { return !cell.reports.isEmpty() && now-cell.heardAt < heardTimeout })

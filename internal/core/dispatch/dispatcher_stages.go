@@ -111,7 +111,7 @@ func (d *Dispatcher) applyPlacements(now time.Duration) {
 	}
 	slices.Sort(addresses)
 	d.pending.PeerAddresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == d.config.Address })
-	d.announced = d.placements
+	d.announced, d.receivedAt = d.placements, now
 	d.redirectOutboxes(now)
 	for _, worker := range d.workers {
 		d.sendDirectory(worker)

@@ -136,3 +136,22 @@ func TestStageHoldsOneCopyOfARequest(t *testing.T) {
 	require.Equal(t, 1, deliver(0), "the first copy may have been lost after it left")
 	require.Equal(t, 2, deliver(1), "another cell's request has the same term and sequence")
 }
+
+// Workers forward to a host until they learn of a move, and no one keeps what they send.
+func TestStoppingHostOutlastsWhatWorkersMayStillForward(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Acknowledgements: []*wire.Acknowledgement{{Sequence: 1}}})
+	d.Leave(d.now)
+	for version, isCollector := range []bool{true, false} {
+		d.runFor(2 * replayDelay)
+		require.False(t, version > 0 && d.IsDrained(d.now), "the host still collects reports")
+		d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Placements: placements{
+			{Version: uint64(2 + version), Epoch: 2, Address: "y", StandbyAddress: "x", StandbyCollects: isCollector},
+		}})
+		d.runFor(time.Millisecond)
+		require.False(t, d.IsDrained(d.now))
+	}
+	d.runFor(replayDelay)
+	require.True(t, d.IsDrained(d.now))
+}

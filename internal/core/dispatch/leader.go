@@ -90,7 +90,7 @@ type Leader struct {
 // NewLeader returns a leader without hosts or requests.
 func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	l := &Leader{
-		config: config, tickAt: now, tickedAt: now, joinedAt: now + joinTime, requests: map[RequestID]*Request{}, inventory: inventory{startAt: now, expectsLosses: true},
+		config: config, tickAt: now, tickedAt: now, joinedAt: now + joinTime, requests: map[RequestID]*Request{}, inventory: inventory{startAt: now, quickRoundCount: quickRoundsAfterLoss},
 		histories: map[uint32]*stageHistory{},
 		pending:   &LeaderOutput{}, returned: &LeaderOutput{},
 	}

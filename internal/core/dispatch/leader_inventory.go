@@ -22,6 +22,8 @@ const (
 	// be sent again, so a paused host gets intentLossDelay to deliver its result.
 	lossDelay       = 40 * time.Millisecond
 	intentLossDelay = 2 * time.Second
+	// The first inventory after a loss still lists what workers are about to forward to the lost host.
+	quickRoundsAfterLoss = 2
 )
 
 type inventory struct {
@@ -30,14 +32,14 @@ type inventory struct {
 	isOpen bool
 	// startAt is the earliest time for the next one.
 	startAt time.Duration
-	// expectsLosses makes the next one follow after lossDelay. Under load a few requests
+	// The next quickRoundCount follow after lossDelay. Under load a few requests
 	// escape every inventory, so they alone are no reason to hurry.
-	expectsLosses bool
+	quickRoundCount int
 }
 
 // restartInventory discards an open inventory, which may wait for a host that is gone.
 func (l *Leader) restartInventory(now time.Duration) {
-	l.inventory.isOpen, l.inventory.startAt, l.inventory.expectsLosses = false, now, true
+	l.inventory.isOpen, l.inventory.startAt, l.inventory.quickRoundCount = false, now, quickRoundsAfterLoss
 	for _, h := range l.hosts {
 		h.inventoryState = inventoryAnswered
 	}
@@ -89,8 +91,8 @@ func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventor
 
 func (l *Leader) finishInventory(now time.Duration) {
 	l.inventory.isOpen, l.inventory.startAt = false, now+max(inventoryInterval, time.Duration(len(l.requests))*inventoryTimePerRequest)
-	if l.inventory.expectsLosses {
-		l.inventory.startAt, l.inventory.expectsLosses = now+lossDelay, false
+	if l.inventory.quickRoundCount > 0 {
+		l.inventory.startAt, l.inventory.quickRoundCount = now+lossDelay, l.inventory.quickRoundCount-1
 	}
 	var lost []*Request
 	for _, r := range l.requests {

@@ -162,7 +162,7 @@ func (w *world) observeMove(description string) {
 	_, cause, _ := strings.Cut(description, ": ")
 	if strings.Contains(cause, "could not reach") {
 		cause = "isolation"
-	} else if strings.Contains(cause, "round trip") {
+	} else if strings.Contains(cause, " ms against ") {
 		cause = "slow host"
 	}
 	w.counters["move: "+cause]++

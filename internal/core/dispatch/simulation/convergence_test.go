@@ -35,7 +35,9 @@ func (w *world) checkConvergence() {
 		w.submit(behaviorSuccess)
 	}
 	w.runUntil(w.now + 50*time.Millisecond)
-	w.finishRequests()
+	if w.finishRequests(); w.violation != nil {
+		return
+	}
 	if !w.waitUntil(w.now+maxRecoveryTime, func() bool { return w.findUnsettledPlacement() == "" }) {
 		w.reportViolation("unsettled_placement", "%s", w.findUnsettledPlacement())
 	}
