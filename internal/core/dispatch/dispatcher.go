@@ -71,7 +71,8 @@ type Dispatcher struct {
 	acknowledgeAt    time.Duration
 	events           []*wire.HostEvent
 	// hop is the time that batches and their results spend in transit, since the host last had no stage.
-	hop delayMean
+	hop        delayMean
+	stallRatio float32
 	// receivedAt is when items last arrived, or the placements changed, which workers learn later.
 	receivedAt time.Duration
 
@@ -155,6 +156,9 @@ func (d *Dispatcher) CloseLink(now time.Duration, link LinkID) {
 func (d *Dispatcher) Leave(now time.Duration) {
 	d.leaveAt = min(d.leaveAt, now+maxLeavingTime)
 }
+
+// SetStallRatio reports the share of the recent time in which the process could not run.
+func (d *Dispatcher) SetStallRatio(ratio float64) { d.stallRatio = float32(ratio) }
 
 // HasLeader reports whether the host hears the leader of some cell.
 func (d *Dispatcher) HasLeader(now time.Duration) bool { return d.countHeardCells(now) > 0 }

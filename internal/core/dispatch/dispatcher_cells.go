@@ -177,7 +177,7 @@ func (d *Dispatcher) getLeaseEnd() time.Duration {
 func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wire.Probe) {
 	status := &wire.HostStatus{
 		ClockUs: probe.ClockUs, CellCount: d.countHeardCells(now), IsLeaving: d.leaveAt != Never, Stages: d.reportStages(now),
-		HopUs:      d.hop.get(now).Microseconds(),
+		StallRatio: d.stallRatio, HopUs: d.hop.get(now).Microseconds(),
 		LowestCell: uint32(slices.IndexFunc(d.cells, func(other *cellSession) bool { return other.isHeard(now) })),
 	}
 	for _, other := range d.cells {
@@ -231,7 +231,7 @@ func (d *Dispatcher) takeInventory(cell *cellSession, round uint64) *wire.Invent
 		}
 	}
 	for _, stage := range d.stages {
-		for _, visit := range stage.items {
+		for visit := range stage.items.All() {
 			add(visit.message)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/hashindex"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
@@ -33,9 +34,8 @@ type hostedStage struct {
 	isTransactional []bool
 
 	// items holds the queued and running requests, and outputBytes sums their CountOutputBytes.
-	items       []*item
+	items       hashindex.Index[itemKey, item]
 	outputBytes int
-	itemKeys    map[itemKey]struct{}
 	// awaitingIntent holds the at_most_once batches that have not been sent, oldest first.
 	awaitingIntent []*batch
 
@@ -53,8 +53,7 @@ type item struct {
 	// may still refer to it. outputBytes is its CountOutputBytes.
 	message     *wire.Item
 	outputBytes int
-	// index is the position in hostedStage.items.
-	index int
+	entry       hashindex.Entry[itemKey, item]
 	// lastError is the most recent retryable error.
 	lastError *pb.Error
 }
@@ -124,7 +123,7 @@ func (d *Dispatcher) startStage(now time.Duration, placement *wire.Placement) {
 		return
 	}
 	stage := &hostedStage{
-		id: placement.Stage, unitIndex: unitIndex, epoch: placement.Epoch, startedAt: now, itemKeys: map[itemKey]struct{}{},
+		id: placement.Stage, unitIndex: unitIndex, epoch: placement.Epoch, startedAt: now,
 		scheduler: scheduler.NewStage(d.table.Fused, unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
 	for _, member := range d.table.ListMembers(unitIndex) {
@@ -164,14 +163,15 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	if message.Cell >= maxCellCount || len(message.Route) < d.getUnit(stage).Count || message.Route[0] != stage.id {
 		return
 	}
-	if stage.itemKeys[getItemKey(message)] = struct{}{}; len(stage.itemKeys) == len(stage.items) {
+	key := getItemKey(message)
+	if stage.items.Find(key.computeHash(), key) != nil {
 		return
 	}
 	if !d.config.OwnsMessages {
 		message = cloneWork(message)
 	}
-	added := &item{message: message, index: len(stage.items), outputBytes: CountOutputBytes(message)}
-	stage.items = append(stage.items, added)
+	added := &item{message: message, outputBytes: CountOutputBytes(message)}
+	stage.items.Insert(key.computeHash(), key, added, &added.entry)
 	stage.outputBytes += added.outputBytes
 
 	request := &added.scheduled
@@ -194,11 +194,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 func (s *hostedStage) removeItem(removed *item) *wire.Item {
 	message := removed.message
 	if message != nil {
-		last := len(s.items) - 1
-		s.items[last].index = removed.index
-		s.items[removed.index] = s.items[last]
-		s.items[last], s.items = nil, s.items[:last]
-		delete(s.itemKeys, getItemKey(message))
+		s.items.Remove(&removed.entry)
 		s.outputBytes -= removed.outputBytes
 		removed.message = nil
 	}
@@ -248,7 +244,7 @@ func (d *Dispatcher) drainStage(now time.Duration, stage *hostedStage) (wakeAt t
 		wakeAt = d.leaveAt
 	}
 	if now >= wakeAt {
-		moved = slices.Clone(stage.items)
+		moved = slices.Collect(stage.items.All())
 	}
 	for _, next := range moved {
 		if next.message != nil {
@@ -260,7 +256,7 @@ func (d *Dispatcher) drainStage(now time.Duration, stage *hostedStage) (wakeAt t
 			d.deliver(now, stage.id, message)
 		}
 	}
-	if len(stage.items) > 0 {
+	if stage.items.Len() > 0 {
 		return wakeAt
 	}
 	stage.isClosed = true

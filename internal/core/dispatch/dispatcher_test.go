@@ -129,7 +129,7 @@ func TestStageHoldsOneCopyOfARequest(t *testing.T) {
 		d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Transfer: &wire.Transfer{Items: []*wire.Item{
 			{Cell: cell, Term: 1, Sequence: 1, Route: []uint32{0}},
 		}}})
-		return len(d.stages[0].items)
+		return d.stages[0].items.Len()
 	}
 	require.Equal(t, 1, deliver(0))
 	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)

@@ -52,6 +52,9 @@ type RequestID struct{ Term, Sequence uint64 }
 
 func getRequestID(item *wire.Item) RequestID { return RequestID{item.Term, item.Sequence} }
 
+// computeHash gives the consecutive requests of a term consecutive hashes.
+func (id RequestID) computeHash() uint64 { return id.Sequence }
+
 func toDuration(microseconds int64) time.Duration {
 	return time.Duration(microseconds) * time.Microsecond
 }

@@ -7,6 +7,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/core/hashindex"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
@@ -57,7 +58,7 @@ type Leader struct {
 	// encodedChain is what hosts are sent.
 	encodedChain []byte
 
-	requests        map[RequestID]*Request
+	requests        hashindex.Index[RequestID, Request]
 	unfinishedBytes int64
 	outboxes        stageOutboxes
 	inventory       inventory
@@ -78,9 +79,6 @@ type Leader struct {
 	// Until joinedAt a host may be missing only because it has not greeted this leader yet.
 	joinedAt time.Duration
 
-	// prefetchedRequests is the buffer of prefetchReports.
-	prefetchedRequests []*Request
-
 	planner   *scheduler.Planner
 	admission *admission.Controller
 
@@ -90,7 +88,7 @@ type Leader struct {
 // NewLeader returns a leader without hosts or requests.
 func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	l := &Leader{
-		config: config, tickAt: now, tickedAt: now, joinedAt: now + joinTime, requests: map[RequestID]*Request{}, inventory: inventory{startAt: now, quickRoundCount: quickRoundsAfterLoss},
+		config: config, tickAt: now, tickedAt: now, joinedAt: now + joinTime, inventory: inventory{startAt: now, quickRoundCount: quickRoundsAfterLoss},
 		histories: map[uint32]*stageHistory{},
 		pending:   &LeaderOutput{}, returned: &LeaderOutput{},
 	}
@@ -156,7 +154,7 @@ func (l *Leader) CountUnfinishedBytes() int64 {
 }
 
 // CountUnfinishedRequests counts the requests whose outcome has not committed.
-func (l *Leader) CountUnfinishedRequests() int { return len(l.requests) }
+func (l *Leader) CountUnfinishedRequests() int { return l.requests.Len() }
 
 // EncodeModel returns the learned costs, for LeaderConfig.Model.
 func (l *Leader) EncodeModel() []byte { return l.planner.EncodeModel() }

@@ -24,6 +24,8 @@ const (
 	intentLossDelay = 2 * time.Second
 	// The first inventory after a loss still lists what workers are about to forward to the lost host.
 	quickRoundsAfterLoss = 2
+
+	inventoryPrefetchDistance = 8
 )
 
 type inventory struct {
@@ -48,7 +50,7 @@ func (l *Leader) restartInventory(now time.Duration) {
 // beginInventory waits until every stage has a host that answers. Before that, a request
 // that it finds to be lost could go nowhere.
 func (l *Leader) beginInventory(now time.Duration) {
-	if l.inventory.isOpen || now < l.inventory.startAt || len(l.requests) == 0 {
+	if l.inventory.isOpen || now < l.inventory.startAt || l.requests.Len() == 0 {
 		return
 	}
 	for index := range l.table.Units {
@@ -71,7 +73,7 @@ func (l *Leader) beginInventory(now time.Duration) {
 }
 
 func (l *Leader) markHeld(id RequestID, base uint32) {
-	if r := l.requests[id]; r != nil && r.Step == base {
+	if r := l.findRequest(id); r != nil && r.Step == base {
 		r.seenRound, r.missingAt = l.inventory.round, Never
 	}
 }
@@ -81,7 +83,11 @@ func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventor
 		return
 	}
 	h.inventoryState = inventoryAnswered
-	for index := range min(len(held.Terms), len(held.Sequences), len(held.Bases)) {
+	itemCount := min(len(held.Terms), len(held.Sequences), len(held.Bases))
+	for index := range itemCount {
+		if ahead := index + inventoryPrefetchDistance; ahead < itemCount {
+			l.requests.PrefetchEntry(RequestID{held.Terms[ahead], held.Sequences[ahead]}.computeHash())
+		}
 		l.markHeld(RequestID{held.Terms[index], held.Sequences[index]}, held.Bases[index])
 	}
 	if !slices.ContainsFunc(l.hosts, func(other *host) bool { return other.inventoryState != inventoryAnswered }) {
@@ -90,12 +96,12 @@ func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventor
 }
 
 func (l *Leader) finishInventory(now time.Duration) {
-	l.inventory.isOpen, l.inventory.startAt = false, now+max(inventoryInterval, time.Duration(len(l.requests))*inventoryTimePerRequest)
+	l.inventory.isOpen, l.inventory.startAt = false, now+max(inventoryInterval, time.Duration(l.requests.Len())*inventoryTimePerRequest)
 	if l.inventory.quickRoundCount > 0 {
 		l.inventory.startAt, l.inventory.quickRoundCount = now+lossDelay, l.inventory.quickRoundCount-1
 	}
 	var lost []*Request
-	for _, r := range l.requests {
+	for r := range l.requests.All() {
 		if r.state != stateDispatched || r.seenRound == l.inventory.round {
 			continue
 		}

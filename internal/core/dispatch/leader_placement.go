@@ -35,6 +35,9 @@ const (
 	slowHopRatio, slowRoundTripRatio = 1.3, 1.5
 	delayFloor                       = 2 * time.Millisecond
 	slowExponent                     = 1.5
+	// A host is stalled if its process cannot run for minStallRatio of the time, and stallContrast
+	// times as much as most others. Unlike a delay, that shows on an idle host too.
+	minStallRatio, stallContrast, stallPenalty = 0.1, 4, 20
 	// A host that some nodes cannot reach for isolationDelay has isolationPenalty.
 	isolationDelay   = 500 * time.Millisecond
 	isolationPenalty = 100
@@ -64,6 +67,8 @@ type hostRating struct {
 	// penalty is at least 1, and cause explains a higher one.
 	penalty float64
 	cause   string
+	// isStalled means that the penalty is for stalls. It needs no memory, since they show without load.
+	isStalled bool
 	// As a target, the host has at least loadedPenalty until loadedUntil.
 	loadedPenalty float64
 	loadedUntil   time.Duration
@@ -73,7 +78,7 @@ type hostRating struct {
 }
 
 func (r *hostRating) rememberPenalty(now time.Duration) {
-	if r.penalty > max(r.loadedPenalty, 1) {
+	if r.penalty > max(r.loadedPenalty, 1) && !r.isStalled {
 		r.loadedPenalty, r.loadedUntil = r.penalty, now+penaltyLifetime
 	}
 }
@@ -129,6 +134,7 @@ func (l *Leader) rateHosts(now time.Duration) {
 		if !isRated {
 			l.rateDelay(h, "round trip", slowRoundTripRatio, func(rated *host) time.Duration { return rated.roundTrip.get(now) })
 		}
+		l.rateStalls(h)
 		cause := l.findIsolation(h)
 		if cause != "" && !rating.isIsolated {
 			rating.isolatedAt = now
@@ -161,6 +167,22 @@ func (l *Leader) rateDelay(h *host, name string, slowRatio float64, getDelay fun
 		h.rating.cause = fmt.Sprintf("its %s took %.1f ms against %.1f ms elsewhere", name, 1e3*delay.Seconds(), 1e3*reference.Seconds())
 	}
 	return true
+}
+
+func (l *Leader) rateStalls(h *host) {
+	ratio, lead := h.status.StallRatio, 0
+	for _, other := range l.hosts {
+		switch {
+		case other == h || !other.isResponsive():
+		case ratio >= stallContrast*other.status.StallRatio:
+			lead++
+		default:
+			lead--
+		}
+	}
+	if h.rating.isStalled = ratio >= minStallRatio && lead > 0; h.rating.isStalled {
+		h.rating.penalty, h.rating.cause = stallPenalty, fmt.Sprintf("it could not run for %.0f%% of the time", 100*ratio)
+	}
 }
 
 // findIsolation returns the sign that some nodes cannot reach h, or "".

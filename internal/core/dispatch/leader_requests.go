@@ -7,6 +7,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/core/hashindex"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -32,6 +33,7 @@ type Request struct {
 	Deadline time.Duration
 
 	LoggedState
+	entry     hashindex.Entry[RequestID, Request]
 	state     requestState
 	totalTime time.Duration
 	ticket    admission.Ticket
@@ -145,10 +147,13 @@ func (l *Leader) Recover(now time.Duration, r *Request) {
 }
 
 func (l *Leader) track(now time.Duration, r *Request) {
-	l.requests[r.ID] = r
+	l.requests.Insert(r.ID.computeHash(), r.ID, r, &r.entry)
 	l.unfinishedBytes += int64(r.PayloadBytes + len(r.Input))
 	r.totalTime, r.ticket = r.Deadline-now, l.admission.Track(now, r.Stream, r.Deadline, r.PayloadBytes)
 }
+
+// findRequest returns nil unless the request is unfinished.
+func (l *Leader) findRequest(id RequestID) *Request { return l.requests.Find(id.computeHash(), id) }
 
 // dispatch sends r to the stage of its last checkpoint.
 func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.History) {
@@ -182,7 +187,7 @@ func (l *Leader) complete(now time.Duration, r *Request, outcome *wire.Item) {
 }
 
 func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
-	r := l.requests[getRequestID(report)]
+	r := l.findRequest(getRequestID(report))
 	isCurrent := r != nil && r.state == stateDispatched && report.Base == r.Step
 	switch {
 	case report.Kind == wire.ItemKind_ITEM_KIND_INTENT:
@@ -250,7 +255,7 @@ func (l *Leader) CommitRecords(now time.Duration, records []Record) {
 }
 
 func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
-	delete(l.requests, r.ID)
+	l.requests.Remove(&r.entry)
 	l.unfinishedBytes -= int64(r.PayloadBytes + len(r.Input))
 	r.LoggedState = LoggedState{} // its input keeps a whole message in memory
 	if history := readHistory(outcome); history != (scheduler.History{}) {

@@ -79,12 +79,16 @@ func TestStageMovesOnlyForACause(t *testing.T) {
 		change   func(*testLeader)
 		expected []string
 	}{
-		"no change":                     {func(*testLeader) {}, []string{"x", "y"}},
-		"a closed link":                 {func(l *testLeader) { l.CloseLink(l.now, l.scripted["x"].link) }, []string{"z", "y"}},
-		"a silent host":                 {func(l *testLeader) { l.scripted["x"].status = nil }, []string{"z", "y"}},
-		"a stopping host":               {func(l *testLeader) { l.scripted["x"].status.IsLeaving = true }, []string{"z", "y"}},
-		"a host that leads a cell":      {func(l *testLeader) { l.scripted["x"].status.IsLeader = true }, []string{"z", "y"}},
-		"a host that is cut off":        {func(l *testLeader) { l.scripted["y"].status.BlockedAddresses = []string{"x"} }, []string{"z", "y"}},
+		"no change":                {func(*testLeader) {}, []string{"x", "y"}},
+		"a closed link":            {func(l *testLeader) { l.CloseLink(l.now, l.scripted["x"].link) }, []string{"z", "y"}},
+		"a silent host":            {func(l *testLeader) { l.scripted["x"].status = nil }, []string{"z", "y"}},
+		"a stopping host":          {func(l *testLeader) { l.scripted["x"].status.IsLeaving = true }, []string{"z", "y"}},
+		"a host that leads a cell": {func(l *testLeader) { l.scripted["x"].status.IsLeader = true }, []string{"z", "y"}},
+		"a host that is cut off":   {func(l *testLeader) { l.scripted["y"].status.BlockedAddresses = []string{"x"} }, []string{"z", "y"}},
+		"a host that cannot run":   {func(l *testLeader) { l.scripted["x"].status.StallRatio = 0.3 }, []string{"z", "y"}},
+		"a machine on which no host can run": {func(l *testLeader) {
+			l.scripted["x"].status.StallRatio, l.scripted["y"].status.StallRatio, l.scripted["z"].status.StallRatio = 0.3, 0.2, 0.05
+		}, []string{"x", "y"}},
 		"a stalled leader":              {func(l *testLeader) { l.now += time.Minute }, []string{"x", "y"}},
 		"a late hello on a former link": {func(l *testLeader) { l.greet(1, "x"); l.CloseLink(l.now, 1) }, []string{"x", "y"}},
 		"links that timed out while the leader was paused": {func(l *testLeader) {

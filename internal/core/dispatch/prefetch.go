@@ -9,19 +9,20 @@ import (
 // The functions of this file change no state. They overlap the cache misses of the items
 // of one message, which otherwise are most of the time of both state machines.
 
-// prefetchReports loads reports, their requests and the map's entries for those.
+// prefetchReports loads reports and their requests.
 func (l *Leader) prefetchReports(reports []*wire.Item) {
 	wire.PrefetchItems(reports)
-	found := l.prefetchedRequests[:0]
 	for _, report := range reports {
-		found = append(found, l.requests[getRequestID(report)])
+		l.requests.PrefetchBucket(getRequestID(report).computeHash())
 	}
-	for _, r := range found {
-		if r != nil {
+	for _, report := range reports {
+		l.requests.PrefetchEntry(getRequestID(report).computeHash())
+	}
+	for _, report := range reports {
+		if r := l.findRequest(getRequestID(report)); r != nil {
 			prefetch.Object(r)
 		}
 	}
-	l.prefetchedRequests = truncate(found)
 }
 
 // PrefetchRecords loads the requests and items of records.
@@ -59,6 +60,9 @@ func prefetchVisits(items []scheduler.Item) {
 		prefetch.Object(items[index].Request)
 	}
 	prefetchMessages(items)
+	for index := range items {
+		prefetch.Object(&getItem(items[index].Request).entry)
+	}
 	for index := range items {
 		if message := getItem(items[index].Request).message; message != nil {
 			prefetch.String(message.Type)

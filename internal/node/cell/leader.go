@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"sync/atomic"
 	"time"
 
@@ -76,7 +77,7 @@ type leader struct {
 func newLeader(node *Node, term uint64) *leader {
 	l := &leader{
 		node: node, term: term, submissionSlots: make(chan struct{}, maxQueuedSubmissions), startedAt: node.getTime(),
-		hostLinks: map[dispatch.LinkID]*peer{},
+		hostLinks: map[dispatch.LinkID]*peer{}, index: requestIndex{seed: maphash.MakeSeed()},
 		proposals: newProposals(), clockLostTerm: node.ledger.ClockLostTerm(), storeIsCurrent: make(chan struct{}),
 	}
 	l.lastSequence.Store(ledger.DrawFirstSequence())

@@ -23,9 +23,24 @@ func (l *leader) prefetchSubmissions(batch *submissionBatch) {
 		prefetch.String(submission.Request.Stream)
 	}
 	for _, candidate := range batch.candidates {
-		if candidate != nil && l.index.byDigest[candidate.digest] != nil {
-			prefetch.Object(l.index.byDigest[candidate.digest])
+		if candidate != nil {
+			l.index.byDigest.PrefetchBucket(l.index.computeHash(candidate.digest))
 		}
+	}
+	for _, candidate := range batch.candidates {
+		if candidate != nil {
+			l.index.byDigest.PrefetchEntry(l.index.computeHash(candidate.digest))
+		}
+	}
+}
+
+func (x *requestIndex) prefetchEvictions(finished []finishedKey) {
+	for _, key := range finished {
+		prefetch.Object(&key.request.digest)
+		prefetch.Object(&key.request.indexEntry)
+	}
+	for _, key := range finished {
+		x.byDigest.PrefetchBucket(x.computeHash(key.request.digest))
 	}
 }
 

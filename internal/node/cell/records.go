@@ -54,7 +54,7 @@ func (l *leader) finish(r *request, outcome *wire.Item, commitIndex uint64) {
 	r.state = stateFinished
 	l.answerWaiters(r)
 	l.recordCompletion(r, outcome)
-	l.index.finished = append(l.index.finished, finishedKey{digest: r.digest, commitIndex: commitIndex})
+	l.index.finished = append(l.index.finished, finishedKey{request: r, commitIndex: commitIndex})
 	switch status := l.streamStatus[r.Stream]; {
 	case outcome.Failure != nil:
 		status.Failed++

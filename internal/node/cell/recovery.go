@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/internal/core/dispatch"
-	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
 )
@@ -33,9 +32,8 @@ func (l *leader) recoverRequests() error {
 	if err := rebuilders.Wait(); err != nil {
 		return err
 	}
-	l.index.byDigest = make(map[slot.Digest]*request, len(requests))
 	for _, r := range requests {
-		l.index.byDigest[r.digest] = r
+		l.index.insert(r)
 		l.core.Recover(now, &r.Request)
 	}
 	l.node.logger.Info("leading the cell", "term", l.term, "unfinished_requests", len(requests), "rebuild_time", l.node.getTime()-l.startedAt)

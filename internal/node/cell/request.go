@@ -6,6 +6,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/hashindex"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -23,8 +24,9 @@ const (
 type request struct {
 	dispatch.Request
 	// id does not change, so any goroutine may read it.
-	id     pb.RequestID
-	digest slot.Digest
+	id         pb.RequestID
+	digest     slot.Digest
+	indexEntry hashindex.Entry[slot.Digest, request]
 	// dueAt is the end of deadline on the node's clock.
 	deadline, dueAt time.Duration
 	state           requestState

@@ -1,8 +1,10 @@
 package cell
 
 import (
+	"hash/maphash"
 	"time"
 
+	"example.com/vireo/internal/core/hashindex"
 	"example.com/vireo/internal/protocol/slot"
 )
 
@@ -12,7 +14,9 @@ const evictionDelay = 100 * time.Millisecond
 
 // requestIndex finds the requests that a store lookup may have missed.
 type requestIndex struct {
-	byDigest map[slot.Digest]*request
+	byDigest hashindex.Index[slot.Digest, request]
+	// seed keeps clients from choosing keys that share a bucket.
+	seed     maphash.Seed
 	finished []finishedKey // in commit order
 
 	// floor is the highest log index of a completion that is not in the index. A
@@ -25,9 +29,22 @@ type requestIndex struct {
 }
 
 type finishedKey struct {
-	digest slot.Digest
+	request *request
 	// commitIndex is the log index of the completion.
 	commitIndex uint64
+}
+
+func (x *requestIndex) computeHash(digest slot.Digest) uint64 {
+	return maphash.Bytes(x.seed, digest[:])
+}
+
+// find returns the request with digest, or nil.
+func (x *requestIndex) find(digest slot.Digest) *request {
+	return x.byDigest.Find(x.computeHash(digest), digest)
+}
+
+func (x *requestIndex) insert(r *request) {
+	x.byDigest.Insert(x.computeHash(r.digest), r.digest, r, &r.indexEntry)
 }
 
 // evict drops a bounded number of the requests that have been in the store for
@@ -37,14 +54,15 @@ func (x *requestIndex) evict(now time.Duration, getStoredIndex func() uint64) {
 	if now-x.sampledAt < evictionDelay {
 		return
 	}
+	x.prefetchEvictions(x.finished[:min(len(x.finished), maxEvictions)])
 	for range maxEvictions {
 		if len(x.finished) == 0 || x.finished[0].commitIndex > x.storedIndex {
 			x.storedIndex, x.sampledAt = getStoredIndex(), now
 			return
 		}
 		oldest := x.finished[0]
-		x.finished = x.finished[1:]
+		x.finished[0], x.finished = finishedKey{}, x.finished[1:]
 		x.floor = oldest.commitIndex
-		delete(x.byDigest, oldest.digest)
+		x.byDigest.Remove(&oldest.request.indexEntry)
 	}
 }

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"hash/maphash"
 	"testing"
 	"time"
 
@@ -8,11 +9,10 @@ import (
 )
 
 func TestKeyLeavesTheIndexOnlyAfterTheStoreHasHeldIt(t *testing.T) {
-	stored, unstored := slot.Hash("s", "stored"), slot.Hash("s", "unstored")
-	index := requestIndex{
-		byDigest: map[slot.Digest]*request{stored: {}, unstored: {}},
-		finished: []finishedKey{{stored, 7}, {unstored, 9}},
-	}
+	stored, unstored := &request{digest: slot.Hash("s", "stored")}, &request{digest: slot.Hash("s", "unstored")}
+	index := requestIndex{seed: maphash.MakeSeed(), finished: []finishedKey{{stored, 7}, {unstored, 9}}}
+	index.insert(stored)
+	index.insert(unstored)
 	for _, step := range []struct {
 		now           time.Duration
 		storedIndex   uint64
@@ -26,8 +26,8 @@ func TestKeyLeavesTheIndexOnlyAfterTheStoreHasHeldIt(t *testing.T) {
 		{now: time.Hour, storedIndex: 9, expectedCount: 0, expectedFloor: 9},
 	} {
 		index.evict(step.now, func() uint64 { return step.storedIndex })
-		if len(index.byDigest) != step.expectedCount || index.floor != step.expectedFloor {
-			t.Fatalf("after %+v the index has %d keys and the floor %d", step, len(index.byDigest), index.floor)
+		if index.byDigest.Len() != step.expectedCount || index.floor != step.expectedFloor {
+			t.Fatalf("after %+v the index has %d keys and the floor %d", step, index.byDigest.Len(), index.floor)
 		}
 	}
 }

@@ -110,7 +110,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		candidate := batch.candidates[index]
 		caller := waiter{gateway: batch.gateway, tag: submission.Tag, waitForOutcome: submission.WaitForOutcome}
 		stream, isKnown := l.streamIndexes[submission.Request.Stream]
-		switch original := l.index.byDigest[batch.getDigest(index)]; {
+		switch original := l.index.find(batch.getDigest(index)); {
 		case !isKnown:
 			l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", submission.Request.Stream))
 		case original != nil:
@@ -120,7 +120,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
 			candidate.waiters = append(candidate.waiters, caller)
 			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
-			l.index.byDigest[candidate.digest] = candidate
+			l.index.insert(candidate)
 			l.core.Accept(l.now, &candidate.Request)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET:
 			absentTags = append(absentTags, submission.Tag)

@@ -9,6 +9,7 @@ import (
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/stall"
 )
 
 // maxEventsPerPass bounds the delay of a pass's decisions under load.
@@ -39,6 +40,7 @@ type eventLoop struct {
 	isOwned bool
 	// backlog passes the ownership to run.
 	backlog chan struct{}
+	stalls  stall.Monitor
 
 	core      *dispatch.Dispatcher
 	peers     *transport.PeerSet
@@ -111,6 +113,7 @@ func (e *eventLoop) run(ctx context.Context) {
 // send: they close the link, which its reader reports.
 func (e *eventLoop) runPass(events []event, written []*transport.Link, send func(*transport.Link, transport.Message) error) []*transport.Link {
 	now := time.Since(e.startTime)
+	e.core.SetStallRatio(e.stalls.GetRatio())
 	for index := range events {
 		e.handleEvent(now, &events[index])
 	}

@@ -899,7 +899,9 @@ type HostStatus struct {
 	Events []*HostEvent `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`
 	// The recent mean time from a batch's dispatch to its result, less the worker's own
 	// time, or 0 if the host has had too few batches.
-	HopUs         int64 `protobuf:"varint,11,opt,name=hop_us,json=hopUs,proto3" json:"hop_us,omitempty"`
+	HopUs int64 `protobuf:"varint,11,opt,name=hop_us,json=hopUs,proto3" json:"hop_us,omitempty"`
+	// The share of the last half second in which the host's process could not run.
+	StallRatio    float32 `protobuf:"fixed32,12,opt,name=stall_ratio,json=stallRatio,proto3" json:"stall_ratio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1007,6 +1009,13 @@ func (x *HostStatus) GetEvents() []*HostEvent {
 func (x *HostStatus) GetHopUs() int64 {
 	if x != nil {
 		return x.HopUs
+	}
+	return 0
+}
+
+func (x *HostStatus) GetStallRatio() float32 {
+	if x != nil {
+		return x.StallRatio
 	}
 	return 0
 }
@@ -1276,7 +1285,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x11min_round_trip_us\x18\x04 \x01(\x03R\x0eminRoundTripUs\x12\x14\n" +
 	"\x05chain\x18\x06 \x01(\fR\x05chain\x12\x12\n" +
 	"\x04plan\x18\a \x01(\fR\x04plan\x12'\n" +
-	"\x0finventory_round\x18\b \x01(\x04R\x0einventoryRound\"\x9b\x03\n" +
+	"\x0finventory_round\x18\b \x01(\x04R\x0einventoryRound\"\xbc\x03\n" +
 	"\n" +
 	"HostStatus\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x1d\n" +
@@ -1294,7 +1303,9 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\tinventory\x18\t \x01(\v2\x15.vireo.wire.InventoryR\tinventory\x12-\n" +
 	"\x06events\x18\n" +
 	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\x12\x15\n" +
-	"\x06hop_us\x18\v \x01(\x03R\x05hopUs\"d\n" +
+	"\x06hop_us\x18\v \x01(\x03R\x05hopUs\x12\x1f\n" +
+	"\vstall_ratio\x18\f \x01(\x02R\n" +
+	"stallRatio\"d\n" +
 	"\vStageReport\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12%\n" +
 	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12\x18\n" +

@@ -12,6 +12,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -778,6 +779,12 @@ func (m *HostStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StallRatio != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.StallRatio))))
+		i--
+		dAtA[i] = 0x65
+	}
 	if m.HopUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HopUs))
 		i--
@@ -1400,6 +1407,9 @@ func (m *HostStatus) SizeVT() (n int) {
 	}
 	if m.HopUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HopUs))
+	}
+	if m.StallRatio != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3747,6 +3757,17 @@ func (m *HostStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StallRatio", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.StallRatio = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
