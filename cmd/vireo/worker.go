@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -76,6 +77,10 @@ supervisor that restarts it.`,
 	return command
 }
 
+// simulatedStageGCPercent makes the smallest heap 16 MiB. With the default of 4 MiB, a
+// fleet on one machine spends up to half of its CPU on collections.
+const simulatedStageGCPercent = 400
+
 // register hides its flags and --pool, which only docs/benchmarking.md needs, from the help.
 func (simulated *simulatedStageFlags) register(command *cobra.Command) {
 	flags := command.Flags()
@@ -99,6 +104,9 @@ func (simulated *simulatedStageFlags) runWorker(ctx context.Context, replica sta
 		// The second processor receives the next batch meanwhile, even on one core.
 		runtime.GOMAXPROCS(2)
 		options.BurnsCPU = true
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(simulatedStageGCPercent)
 	}
 	if options.Index, err = simulated.index.loadEndpoint(); err != nil {
 		return err
