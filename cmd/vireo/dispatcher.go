@@ -26,7 +26,7 @@ func newDispatcherCommand() *cobra.Command {
 		Use:   "dispatcher --cluster-dir DIR --name NAME --advertise HOST:PORT",
 		Short: "Run an additional host for the stages' queues",
 		Long: `Run a host for the stages' queues. It is optional: log nodes dispatch the stages
-until such hosts join. Give each a machine, and run one for each stage and a spare.
+until such hosts join. Give each a machine; "vireo plan" says how many you need.
 
 It has no data, and registers itself with the log nodes. SIGTERM moves its stages
 away before it stops.`,

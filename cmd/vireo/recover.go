@@ -27,7 +27,7 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
 
 ` + recoverRisk + `
 
-  1. Stop every remaining log node of the cell.
+  1. Stop every remaining log node of the cell, and restart any dispatchers.
   2. Run this command on each without --accept-data-loss, which changes nothing.
      Choose the highest last term, and among those the highest last index.
   3. Run it with --accept-data-loss on that node only, and start that node.

@@ -38,7 +38,7 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// NewFileOptions returns the options that run the stages of file in one pool per cell.
+// NewFileOptions returns the options that run the stages of file in one pool.
 func NewFileOptions(file *config.File, cellCount int) (Options, error) {
 	options := Options{Chain: file.Chain(), Replicas: DistributeReplicas(file, cellCount, 1), Stages: fileStages{file}, GatewayHosts: file.Gateways.Hosts}
 	return options, checkRunnable(file)
