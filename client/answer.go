@@ -73,7 +73,8 @@ type Answer struct {
 	CompletedLate bool
 	// Duplicate is set if the key was accepted before the attempt that was answered.
 	Duplicate bool
-	// Stages has one entry per stage reached, in chain order.
+	// Stages has one entry per stage of the chain, up to the last one reached. IsSkipped
+	// holds for those that the request did not enter.
 	Stages []*pb.StageTiming
 	// Elapsed is the time from Request.StartedAt to this answer.
 	Elapsed time.Duration

@@ -259,7 +259,9 @@ type Stream struct {
 	RetentionUs int64 `protobuf:"varint,6,opt,name=retention_us,json=retentionUs,proto3" json:"retention_us,omitempty"`
 	Paused      bool  `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
 	// Each cell appends the outcomes of this stream to a feed of their own.
-	OutcomeFeed   bool `protobuf:"varint,8,opt,name=outcome_feed,json=outcomeFeed,proto3" json:"outcome_feed,omitempty"`
+	OutcomeFeed bool `protobuf:"varint,8,opt,name=outcome_feed,json=outcomeFeed,proto3" json:"outcome_feed,omitempty"`
+	// The names of the stages that new requests pass, in chain order. Empty means all.
+	Route         []string `protobuf:"bytes,9,rep,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,13 @@ func (x *Stream) GetOutcomeFeed() bool {
 	return false
 }
 
+func (x *Stream) GetRoute() []string {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
 type Token struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -437,7 +446,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\x04 \x01(\x03R\ttimeoutUs\x12!\n" +
 	"\fmax_attempts\x18\x05 \x01(\rR\vmaxAttempts\x12\x14\n" +
-	"\x05group\x18\x06 \x01(\tR\x05group\"\x83\x02\n" +
+	"\x05group\x18\x06 \x01(\tR\x05group\"\x99\x02\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\x03R\n" +
@@ -447,7 +456,8 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\bmax_rate\x18\x05 \x01(\x01R\amaxRate\x12!\n" +
 	"\fretention_us\x18\x06 \x01(\x03R\vretentionUs\x12\x16\n" +
 	"\x06paused\x18\a \x01(\bR\x06paused\x12!\n" +
-	"\foutcome_feed\x18\b \x01(\bR\voutcomeFeed\"c\n" +
+	"\foutcome_feed\x18\b \x01(\bR\voutcomeFeed\x12\x14\n" +
+	"\x05route\x18\t \x03(\tR\x05route\"c\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x18\n" +

@@ -11,3 +11,6 @@ func (id *RequestID) Format() string {
 func (id *RequestID) IsSame(other *RequestID) bool {
 	return id.GetSequence() == other.GetSequence() && id.GetTerm() == other.GetTerm() && id.GetCell() == other.GetCell()
 }
+
+// IsSkipped reports whether the request did not enter the stage.
+func (t *StageTiming) IsSkipped() bool { return t.GetAttempts() == 0 && t.GetBatchSize() == 0 }

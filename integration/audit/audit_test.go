@@ -33,6 +33,17 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	runForEachSeed(t, func(t *testing.T, random *rand.Rand) { auditCluster(t, random, setup{}, (*harness).injectFaults) })
 }
 
+func TestPromisesHoldOnRoutes(t *testing.T) {
+	runForEachSeed(t, func(t *testing.T, random *rand.Rand) {
+		s := setup{routes: map[string][]int{}}
+		for _, stream := range []string{streamUrgent, streamExpiring} {
+			s.routes[stream] = slices.Sorted(slices.Values(random.Perm(6)[:2+random.IntN(3)]))
+		}
+		t.Logf("routes: %v", s.routes)
+		auditCluster(t, random, s, (*harness).injectFaults)
+	})
+}
+
 func runForEachSeed(t *testing.T, test func(*testing.T, *rand.Rand)) {
 	t.Parallel()
 	for text := range strings.SplitSeq(*seeds, ",") {

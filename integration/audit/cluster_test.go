@@ -55,6 +55,8 @@ type setup struct {
 	cellCount, replicasPerCell int
 	stageTimeout               time.Duration
 	intercept                  func(stage int, current item)
+	// routes has the stages of the streams that do not use all.
+	routes map[string][]int
 	// binary is the path of vireo, or "" for a build of the current source.
 	binary string
 }
@@ -70,7 +72,7 @@ type harness struct {
 }
 
 func startHarness(t *testing.T, s setup) *harness {
-	h := &harness{t: t, recorder: &recorder{startedAt: time.Now()}}
+	h := &harness{t: t, recorder: &recorder{startedAt: time.Now(), record: record{routes: s.routes}}}
 	h.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxSessions}, Timeout: 2 * bulkDeadline}
 	t.Cleanup(h.httpClient.CloseIdleConnections)
 	var content strings.Builder
@@ -83,6 +85,13 @@ func startHarness(t *testing.T, s setup) *harness {
 	}
 	content.WriteString("streams:\n")
 	for stream, extra := range map[string]string{streamBulk: "", streamUrgent: "", streamExpiring: "", streamCapped: ", max_rate: 1"} {
+		var names []string
+		for _, stage := range s.routes[stream] {
+			names = append(names, formatStageName(stage))
+		}
+		if names != nil {
+			extra += ", route: [" + strings.Join(names, ", ") + "]"
+		}
 		fmt.Fprintf(&content, "  - {name: %s, deadline: %v, retention: %v%s}\n", stream, getDeadline(stream), getRetention(stream), extra)
 	}
 	file, err := config.Parse([]byte(content.String()))

@@ -81,6 +81,8 @@ type effect struct {
 
 // record is everything that crossed the cluster's boundary.
 type record struct {
+	// routes has the stages of the streams that do not use all.
+	routes     map[string][]int
 	attempts   []attempt
 	executions []execution
 	// followedEffects were read during the faults, and finalEffects afterwards.

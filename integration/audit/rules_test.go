@@ -229,10 +229,22 @@ func (a *auditor) checkKey(attempts []*attempt, requests []*request) {
 	}
 }
 
+func (a *auditor) getRoute(r *request) []int {
+	stages := a.routes[r.keyName.stream]
+	if stages == nil {
+		for stage := range a.modes {
+			stages = append(stages, stage)
+		}
+	}
+	return stages
+}
+
 func (a *auditor) checkExecutions(r *request) {
 	firstByStage := map[int]*execution{}
+	route := a.getRoute(r)
 	for _, run := range r.executions {
-		if source := r.findExecution(string(run.Input)); run.stage > 0 && (source == nil || source.stage != run.stage-1) || run.stage == 0 && len(run.Input) > 0 {
+		source, step := r.findExecution(string(run.Input)), slices.Index(route, run.stage)
+		if step < 0 || step > 0 && (source == nil || source.stage != route[step-1]) || step == 0 && len(run.Input) > 0 {
 			a.report(ruleResult, "request %s got the input %q at stage %d", r.id, run.Input, run.stage)
 		}
 		if !slices.ContainsFunc(a.attemptsByKey[r.keyName], func(sent *attempt) bool {
@@ -286,7 +298,8 @@ func (a *auditor) isOutcomePossible(r *request) bool {
 		if r.outcome.Status == "failed" {
 			return code == "stage_error" && d.Behaviour == behaviourPermanent && d.Stage == run.stage && r.outcome.Error.Message == string(run.Input)+"/rejected"
 		}
-		isLast := run.stage == len(a.modes)-1 && d.Behaviour != behaviourFinal || run.stage == d.Stage && d.Behaviour == behaviourFinal
+		isLast := run.stage == slices.Max(a.getRoute(r)) && (d.Behaviour != behaviourFinal || !slices.Contains(a.getRoute(r), d.Stage)) ||
+			run.stage == d.Stage && d.Behaviour == behaviourFinal
 		return isLast && run.output != "" && run.output == string(r.outcome.Result)
 	})
 }
@@ -315,9 +328,9 @@ func (a *auditor) checkEffects(r *request) {
 		a.report(ruleConsistent, "request %s exposed %q", r.id, visible)
 	}
 	steps := strings.SplitAfter(longest, ";")
-	for stage := range min(len(steps)-1, len(a.modes)) {
-		if a.modes[stage] == modeTransactional {
-			expected = append(expected, formatStageName(stage)+" "+strings.Join(steps[:stage+1], ""))
+	for step, stage := range a.getRoute(r) {
+		if step < len(steps)-1 && a.modes[stage] == modeTransactional {
+			expected = append(expected, formatStageName(stage)+" "+strings.Join(steps[:step+1], ""))
 		}
 	}
 	if !slices.Equal(actual, expected) {

@@ -38,7 +38,7 @@ func (c *call) recordAnswer(answer client.Answer) time.Duration {
 		reply.Code = answer.Error.Code
 	}
 	if reply.Status == pb.Status_STATUS_FINISHED {
-		headerBytes := wordBytes * (1 + len(c.generator.workload.Stages))
+		headerBytes := wordBytes * (1 + len(answer.Stages))
 		reply.ResultHeader = answer.Result[:min(len(answer.Result), headerBytes)]
 		reply.ResultDigest = xxhash.Sum64(answer.Result)
 		reply.StagesReached = uint32(len(answer.Stages))

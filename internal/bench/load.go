@@ -28,6 +28,7 @@ import (
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/history"
 	"example.com/vireo/internal/bench/simstage"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -185,6 +186,9 @@ func (r *loadRun) createHistory(isPoisonKnown bool) error {
 		OutputBytes:  listOutputBytes(w),
 		Workload:     encodedWorkload,
 		PoisonKnown:  isPoisonKnown,
+	}
+	for _, stages := range route.ListStreamRoutes(w.Chain("")) {
+		header.Routes = append(header.Routes, uint32(stages))
 	}
 	r.keyPrefix = fmt.Sprintf("%s-%d-", header.RunId, header.Shard)
 	r.history = history.NewWriter(r.file, header)

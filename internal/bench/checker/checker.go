@@ -113,6 +113,9 @@ func newRun(files []*history.Reader) (*run, error) {
 	if sizes := header.OutputBytes; len(sizes) > 0 && (len(sizes) != len(header.Stages) || slices.Max(sizes) > pb.MaxPayloadBytes) {
 		return nil, fmt.Errorf("invalid header: %d stages, output_bytes %v", len(header.Stages), sizes)
 	}
+	if slices.ContainsFunc(header.Routes, func(route uint32) bool { return route == 0 || route>>len(header.Stages) != 0 }) {
+		return nil, fmt.Errorf("invalid header: %d stages, routes %b", len(header.Stages), header.Routes)
+	}
 	r := &run{header: header}
 	for _, stage := range header.Stages {
 		r.complete = append(r.complete, isSourceComplete(files, getSource(stage.Effect)))
@@ -133,6 +136,14 @@ func isSourceComplete(files []*history.Reader, source history.Source) bool {
 		}
 	}
 	return isInEveryShard
+}
+
+// getRoute returns a set with bit i for each stage i that stream uses.
+func (r *run) getRoute(stream uint32) uint32 {
+	if int(stream) < len(r.header.Routes) {
+		return r.header.Routes[stream]
+	}
+	return 1<<len(r.header.Stages) - 1
 }
 
 func (r *run) listUncheckedStages() []string {
@@ -196,6 +207,7 @@ func (r *run) checkDocuments(documents []document) (*findings, []Request) {
 			found.add(ruleNotSubmittedOnce, d.id, "%d submissions, %d replies and %d effects", len(d.submissions), len(d.replies), len(d.effects))
 			continue
 		}
+		hashes.selectRoute(r.getRoute(d.submissions[0].Stream))
 		check := requestCheck{run: r, document: d, submission: d.submissions[0], found: found, hashes: hashes}
 		check.checkAnswers()
 		check.checkOutcome()

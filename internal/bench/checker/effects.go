@@ -58,7 +58,7 @@ func (c *requestCheck) checkEffects() {
 	// A failed request completed every stage before the last one that it reached.
 	completedCount := max(len(execution)/wordBytes, int(c.outcome.StagesReached)-1)
 	for index, stage := range c.header.Stages {
-		if index < completedCount && c.complete[index] && appliedCounts[index] == 0 {
+		if index < completedCount && c.hashes.isOnRoute(index) && c.complete[index] && appliedCounts[index] == 0 {
 			c.report(ruleEffectMissing, "stage %s of request %s, whose outcome has code %q", stage.Name, c.outcome.RequestId.Format(), c.outcome.Code)
 		}
 	}

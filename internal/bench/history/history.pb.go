@@ -151,7 +151,9 @@ type Header struct {
 	// Submission.poison_stage is exact.
 	PoisonKnown bool `protobuf:"varint,7,opt,name=poison_known,json=poisonKnown,proto3" json:"poison_known,omitempty"`
 	// The size of each stage's output; empty means payload_bytes for all.
-	OutputBytes   []uint32 `protobuf:"varint,8,rep,packed,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
+	OutputBytes []uint32 `protobuf:"varint,8,rep,packed,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
+	// By stream, bit i is set if its route has stage i. Empty means that all use every stage.
+	Routes        []uint32 `protobuf:"varint,9,rep,packed,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +240,13 @@ func (x *Header) GetPoisonKnown() bool {
 func (x *Header) GetOutputBytes() []uint32 {
 	if x != nil {
 		return x.OutputBytes
+	}
+	return nil
+}
+
+func (x *Header) GetRoutes() []uint32 {
+	if x != nil {
+		return x.Routes
 	}
 	return nil
 }
@@ -763,7 +772,7 @@ var File_internal_bench_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_bench_history_history_proto_rawDesc = "" +
 	"\n" +
-	"$internal/bench/history/history.proto\x12\rvireo.history\x1a\x17api/vireov1/admin.proto\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\x86\x02\n" +
+	"$internal/bench/history/history.proto\x12\rvireo.history\x1a\x17api/vireov1/admin.proto\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\x9e\x02\n" +
 	"\x06Header\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
@@ -773,7 +782,8 @@ const file_internal_bench_history_history_proto_rawDesc = "" +
 	"\rpayload_bytes\x18\x05 \x01(\rR\fpayloadBytes\x12\x1a\n" +
 	"\bworkload\x18\x06 \x01(\fR\bworkload\x12!\n" +
 	"\fpoison_known\x18\a \x01(\bR\vpoisonKnown\x12!\n" +
-	"\foutput_bytes\x18\b \x03(\rR\voutputBytes\"o\n" +
+	"\foutput_bytes\x18\b \x03(\rR\voutputBytes\x12\x16\n" +
+	"\x06routes\x18\t \x03(\rR\x06routes\"o\n" +
 	"\aTrailer\x12@\n" +
 	"\x10complete_sources\x18\x01 \x03(\x0e2\x15.vireo.history.SourceR\x0fcompleteSources\x12\"\n" +
 	"\fmeasurements\x18\x02 \x01(\fR\fmeasurements\"]\n" +

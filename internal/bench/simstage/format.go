@@ -35,8 +35,8 @@ func readDocumentID(payload []byte) uint64 {
 }
 
 // fillEffect executes a stage: it fills effect, whose length gives the stage,
-// with a new nonce.
-func fillEffect(effect, payload, input []byte) {
+// with a new nonce. input holds nonceCount nonces, and those of the stages after them stay 0.
+func fillEffect(effect, payload, input []byte, nonceCount int) {
 	var digest xxhash.Digest
 	digest.Reset()
 	_, _ = digest.Write(payload) // never fails
@@ -45,7 +45,7 @@ func fillEffect(effect, payload, input []byte) {
 	binary.LittleEndian.PutUint64(effect[wordBytes:], digest.Sum64())
 	nonceOffset := len(effect) - wordBytes
 	if len(input) > wordBytes {
-		copy(effect[2*wordBytes:nonceOffset], input[wordBytes:])
+		copy(effect[2*wordBytes:][:nonceCount*wordBytes], input[wordBytes:])
 	}
 	binary.LittleEndian.PutUint64(effect[nonceOffset:], rand.Uint64())
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/sys/rawio"
 	"example.com/vireo/stage"
@@ -25,6 +26,9 @@ type handler struct {
 	subscription       *subscription
 	index              *indexClient
 	crash              func()
+
+	// routes has the streams that list their stages, by name.
+	routes map[string]route.Set
 
 	documents []workload.Document // reused between batches
 }
@@ -100,7 +104,7 @@ func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.Poi
 		}
 		effect := storage[:effectBytes]
 		result.Output, storage = storage[effectBytes:][:outputBytes], storage[effectBytes+outputBytes:]
-		fillEffect(effect, item.Payload, item.Input)
+		fillEffect(effect, item.Payload, item.Input, h.countInputNonces(item.Stream))
 		fillOutput(result.Output, effect)
 		switch h.effectMode { // the other modes have no effect
 		case pb.EffectMode_EFFECT_MODE_TRANSACTIONAL:
@@ -112,6 +116,14 @@ func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.Poi
 		}
 	}
 	return results, batchPoison
+}
+
+// countInputNonces counts the stages of the chain up to the one that precedes this one on the route of stream.
+func (h *handler) countInputNonces(stream string) int {
+	if stages, isListed := h.routes[stream]; isListed {
+		return stages.Before(h.stageIndex).Last() + 1
+	}
+	return h.stageIndex
 }
 
 func (h *handler) spendTime(startTime time.Time, modelledTime time.Duration) error {

@@ -3,11 +3,13 @@ package admission
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"gonum.org/v1/gonum/floats"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 )
 
@@ -24,27 +26,51 @@ func (w *workerCount) observe(now time.Duration, count float64) {
 	}
 }
 
+// isWarm reports whether the costs of some route are known.
+func (c *Controller) isWarm() bool { return slices.ContainsFunc(c.routes, c.model.IsWarmOn) }
+
+func (c *Controller) listUnavailableStages() (stages route.Set) {
+	for stage, workers := range c.workers {
+		if workers.count == 0 {
+			stages |= 1 << stage
+		}
+	}
+	return stages
+}
+
 // updateCosts derives each stream's cost per request, and the capacity: the
 // whole-chain work per second at which the first stage is saturated.
 func (c *Controller) updateCosts(elapsed float64) {
 	meanItemWork := getMeanItemWork(c.streams)
 	setupTime, maxBatch := c.getBatching()
 	var itemWorkRate, batchRate float64
+	var stageBatchRates [pb.MaxStageCount]float64
 	for index := range c.streams {
 		stream := &c.streams[index]
 		stream.updateCost(meanItemWork, setupTime, maxBatch)
 		itemWorkRate += stream.rate * stream.itemWork
 		batchRate += stream.rate / stream.batchSize
+		for stage := range c.routes[index].All() {
+			stageBatchRates[stage] += stream.rate / stream.batchSize
+		}
 	}
 	offeredWork := floats.Sum(c.stageWork)
-	if !c.model.IsWarm() || offeredWork < minimumWork || itemWorkRate < minimumWork {
+	if !c.isWarm() || offeredWork < minimumWork || itemWorkRate < minimumWork {
 		return // an idle cell keeps its last capacity
 	}
 	var utilization float64
+	clear(c.stageShares[:])
 	for stage, work := range c.stageWork {
-		stageRate := itemWorkRate*work/offeredWork + c.batching.getFactor(stage)*batchRate*c.model.SetupCost(stage).Seconds()
+		if stageBatchRates[stage] == 0 || c.workers[stage].count == 0 {
+			continue // no admitted request passes it
+		}
+		c.stageShares[stage] = stageBatchRates[stage] / batchRate
+		stageRate := itemWorkRate*work/offeredWork + c.batching.getFactor(stage)*stageBatchRates[stage]*c.model.SetupCost(stage).Seconds()
 		c.setupFactors[stage] = stageRate / max(itemWorkRate*work/offeredWork, minimumWork)
 		utilization = max(utilization, stageRate/max(c.workers[stage].count, minimumWork))
+	}
+	if utilization == 0 {
+		return
 	}
 	c.capacity = (itemWorkRate + batchRate*setupTime) / utilization
 	for index := range c.streams {
@@ -57,21 +83,22 @@ func (c *Controller) updateCosts(elapsed float64) {
 // batches and delays no other, so it is counted apart and without setup.
 func (c *Controller) sumQueuedWork(loads []scheduler.StageLoad) (queuedWork, shedWork float64) {
 	for stage, load := range loads {
-		scale := c.capacity / max(c.workers[stage].count, minimumWork)
+		scale := c.stageShares[stage] * c.capacity / max(c.workers[stage].count, minimumWork)
 		queuedWork += (load.QueuedWork - load.ShedWork).Seconds() * c.setupFactors[stage] * scale
 		shedWork += load.ShedWork.Seconds() * scale
 	}
 	return queuedWork, shedWork
 }
 
-// getBatching returns the chain's setup time in seconds, and the batch size at
+// getBatching returns the longest route's setup time in seconds, and the batch size at
 // which that setup costs as much per request as it does with full batches.
 func (c *Controller) getBatching() (setupTime, maxBatch float64) {
-	if !c.model.IsWarm() {
+	if !c.isWarm() {
 		return 0, 1
 	}
 	var setupPerItem float64
-	for index, stage := range c.chain.Stages {
+	for index := range slices.MaxFunc(c.routes, func(a, b route.Set) int { return a.Len() - b.Len() }).All() {
+		stage := c.chain.Stages[index]
 		setup := max(c.model.SetupCost(index).Seconds(), minimumWork)
 		setupTime += setup
 		setupPerItem += setup / float64(stage.MaxBatch)

@@ -9,6 +9,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -49,7 +50,9 @@ type State struct {
 
 // Controller issues a cell's credits for one term.
 type Controller struct {
-	chain           *pb.Chain
+	chain *pb.Chain
+	// routes is indexed by stream.
+	routes          []route.Set
 	cellCount       int
 	streams         []streamTraffic
 	gateways        []*gatewayTraffic
@@ -71,8 +74,10 @@ type Controller struct {
 	capacity float64       // work per second; 0 while the model is cold
 	// setupFactors holds each stage's total work over its item work.
 	setupFactors []float64
-	batching     batchingCorrection
-	allocations  []allocation
+	// stageShares holds the share of all batches whose route has each stage.
+	stageShares [pb.MaxStageCount]float64
+	batching    batchingCorrection
+	allocations []allocation
 }
 
 // gatewayTraffic is one gateway's part of the demand.
@@ -103,7 +108,7 @@ func NewController(chain *pb.Chain, cellCount int) *Controller {
 
 // UpdateChain adopts a new version of the chain.
 func (c *Controller) UpdateChain(chain *pb.Chain) {
-	c.chain = chain
+	c.chain, c.routes = chain, route.ListStreamRoutes(chain)
 	for index, stream := range chain.Streams {
 		if index == len(c.streams) {
 			c.streams = append(c.streams, streamTraffic{})
@@ -162,15 +167,16 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 		c.updatePlan(now, state)
 	}
 	grant := &wire.Grant{Sequence: demand.Sequence}
-	if now-gateway.modelSentAt >= modelInterval && c.model.IsWarm() {
+	if now-gateway.modelSentAt >= modelInterval && c.isWarm() {
 		// A model that cannot be encoded leaves the gateway with its previous one.
 		grant.Model, _ = c.model.MarshalBinary()
 		gateway.modelSentAt = now
 	}
-	switch {
+	unavailable := c.listUnavailableStages()
+	switch grant.UnavailableStages = uint32(unavailable); {
 	case state.StorageFull:
 		grant.RefusalCode = pb.CodeStorageFull
-	case slices.ContainsFunc(c.workers, func(workers workerCount) bool { return workers.count == 0 }):
+	case unavailable != 0 && !slices.ContainsFunc(c.routes, func(stages route.Set) bool { return stages&unavailable == 0 }):
 		grant.RefusalCode = pb.CodeUnavailable
 	default:
 		freeBytes := float64(byteBudget - state.UnfinishedBytes - int64(c.unfinishedCount)*requestOverheadBytes)
@@ -272,7 +278,7 @@ func (c *Controller) allocateCold() []allocation {
 	allocations := make([]allocation, len(c.streams))
 	for index := range allocations {
 		room := max(requestLimit-float64(c.unfinishedCount), 0) * c.streams[index].work
-		if room > 0 && c.model.IsWarm() {
+		if room > 0 && c.isWarm() {
 			room = math.MaxFloat32 // a new leader has the model, but no Demand yet that converts requests to work
 		}
 		allocations[index] = allocation{limited: room == 0, room: room}

@@ -6,6 +6,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -39,8 +40,9 @@ type Gate struct {
 	chain   *pb.Chain
 	streams []gateStream
 	model   predictor.Snapshot
-	// setupTime is the model's setup cost summed over the chain.
-	setupTime time.Duration
+	// routes is indexed by stream. isWarm means that the model is warm on one of them.
+	routes []route.Set
+	isWarm bool
 
 	grant     *wire.Grant // nil until the first grant of a term
 	grantBase demandMark  // of the Demand that grant answers
@@ -105,7 +107,7 @@ func (g *Gate) Reset(chain *pb.Chain) {
 
 // UpdateChain adopts a new version of the chain.
 func (g *Gate) UpdateChain(chain *pb.Chain) {
-	g.chain = chain
+	g.chain, g.routes = chain, route.ListStreamRoutes(chain)
 	for len(g.streams) < len(chain.GetStreams()) {
 		g.streams = append(g.streams, gateStream{})
 	}
@@ -159,7 +161,7 @@ func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
 	g.installedAt = now
 	var model predictor.Snapshot
 	if len(grant.Model) > 0 && model.UnmarshalBinary(grant.Model) == nil {
-		g.model, g.setupTime = model, sumSetupCosts(model, len(g.stageWork))
+		g.model, g.isWarm = model, slices.ContainsFunc(g.routes, model.IsWarmOn)
 	}
 }
 
@@ -170,14 +172,13 @@ func (g *Gate) recordRoundTrip(sequence uint64, roundTrip time.Duration) {
 	g.roundTrip = sorted[roundTripCount*3/4]
 }
 
-// PredictTime returns the time that a document alone takes through the chain, or 0 without a cost model.
-func (g *Gate) PredictTime(sizeBytes int64, documentType string) time.Duration {
-	if !g.model.IsWarm() {
+// PredictTime returns the time that a document alone takes along the route of stream, or 0 without a cost model.
+func (g *Gate) PredictTime(stream int, sizeBytes int64, documentType string) (predicted time.Duration) {
+	if stream >= len(g.routes) || !g.model.IsWarmOn(g.routes[stream]) {
 		return 0
 	}
-	predicted := g.setupTime
-	for stage := range g.stageWork {
-		predicted += g.model.ItemCost(stage, sizeBytes, documentType)
+	for stage := range g.routes[stream].All() {
+		predicted += g.model.SetupCost(stage) + g.model.ItemCost(stage, sizeBytes, documentType)
 	}
 	return predicted
 }
@@ -196,6 +197,9 @@ func (g *Gate) Admit(now time.Duration, request Request) (refusalCode string) {
 	}
 	if request.Stream >= len(g.grant.Streams) || request.Stream >= len(g.chain.Streams) {
 		return pb.CodeUnavailable // the stream is newer than the grant
+	}
+	if g.routes[request.Stream]&route.Set(g.grant.UnavailableStages) != 0 {
+		return pb.CodeUnavailable
 	}
 	if g.chain.Streams[request.Stream].Paused {
 		return pb.CodeStreamPaused
@@ -222,13 +226,13 @@ func (g *Gate) Admit(now time.Duration, request Request) (refusalCode string) {
 
 func (g *Gate) charge(now time.Duration, request Request, stream *gateStream, credit *wire.StreamCredit) (refusalCode string) {
 	var stageCosts [pb.MaxStageCount]time.Duration
-	var itemTime time.Duration
-	if g.model.IsWarm() {
-		for stage := range g.stageWork {
+	var itemTime, setupTime time.Duration
+	if stages := g.routes[request.Stream]; g.isWarm {
+		for stage := range stages.All() {
 			stageCosts[stage] = g.model.ItemCost(stage, request.SizeBytes, request.Type)
-			itemTime += stageCosts[stage]
+			itemTime, setupTime = itemTime+stageCosts[stage], setupTime+g.model.SetupCost(stage)
 		}
-		if g.setupTime+itemTime > request.Remaining {
+		if setupTime+itemTime > request.Remaining && g.model.IsWarmOn(stages) {
 			return pb.CodeDeadlineInfeasible
 		}
 	} else {
@@ -276,12 +280,4 @@ func (s *gateStream) refill(now time.Duration, credit *wire.StreamCredit, stallT
 
 func (s *gateStream) isProbeDue(now time.Duration) bool {
 	return s.refusalCount >= probeRefusals && now-s.firstRefusalAt >= probeDelay
-}
-
-func sumSetupCosts(model predictor.Snapshot, stageCount int) time.Duration {
-	var sum time.Duration
-	for stage := range stageCount {
-		sum += model.SetupCost(stage)
-	}
-	return sum
 }

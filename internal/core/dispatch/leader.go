@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -137,7 +138,7 @@ func (l *Leader) CheckReservations(chain *pb.Chain) error {
 func (l *Leader) GrantCredit(now time.Duration, gatewayID int, demand *wire.Demand, state admission.State) *wire.Grant {
 	state.Model, state.Load, state.PoolCellCount = l.planner.CostModel(), l.planner.Load(now), l.config.CellCount
 	state.UnfinishedBytes = l.CountUnfinishedBytes()
-	if state.Model.IsWarm() { // refusals under a cold model say nothing about the fleet
+	if slices.ContainsFunc(l.table.UnitRoutes, state.Model.IsWarmOn) { // refusals under a cold model say nothing about the fleet
 		l.planner.RecordOverload(int(demand.OverloadedRequests))
 	}
 	return l.admission.Grant(now, gatewayID, demand, state)

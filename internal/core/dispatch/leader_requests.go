@@ -176,7 +176,7 @@ func (l *Leader) resend(now time.Duration, r *Request) {
 		l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
 		return
 	}
-	timings := wire.AppendTiming(slices.Clip(r.Timings), &pb.StageTiming{Attempts: 1})
+	timings := wire.AppendTiming(wire.PadTimings(slices.Clip(r.Timings), r.Route[r.Step]), &pb.StageTiming{Attempts: 1})
 	l.complete(now, r, &wire.Item{Timings: timings, Failure: &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
 		"the dispatcher of at_most_once stage %q was lost while the stage may have been running", l.table.GetStage(r.Route[r.Step]).GetName())}})
 }

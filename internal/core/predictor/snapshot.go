@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/core/route"
 )
 
 // Logs hold both versions of the encoding. In the first, one list of type names precedes all records.
@@ -96,6 +98,16 @@ func (s Snapshot) Stage(index int) *StageSnapshot { return s.stages[index] }
 // IsWarm reports whether every stage has enough observations to be trusted.
 func (s Snapshot) IsWarm() bool {
 	return len(s.stages) > 0 && !slices.ContainsFunc(s.stages, func(stage *StageSnapshot) bool { return !stage.IsWarm() })
+}
+
+// IsWarmOn reports whether every stage of a route has enough observations to be trusted.
+func (s Snapshot) IsWarmOn(stages route.Set) bool {
+	for stage := range stages.All() {
+		if stage >= len(s.stages) || !s.stages[stage].IsWarm() {
+			return false
+		}
+	}
+	return true
 }
 
 // SetupCost returns the run time that a batch of stage takes regardless of its items.

@@ -9,17 +9,28 @@ type Table struct {
 	// Chain has every stage, and Fused a stage for each of Units.
 	Chain, Fused *pb.Chain
 	Units        []Unit
+	// UnitRoutes has each route through Fused once.
+	UnitRoutes []Set
 
 	unitIndexes []int
 	fullRoute   []uint32
+	// routes has the streams that list their stages, by name.
+	routes map[string][]uint32
 }
 
 // NewTable returns the table of chain, which must not be modified afterwards.
 func NewTable(chain *pb.Chain) *Table {
-	table := &Table{Chain: chain, Fused: FuseChain(chain), Units: ListUnits(chain)}
-	table.unitIndexes = IndexUnits(table.Units)
+	table := &Table{Chain: chain, Fused: FuseChain(chain), Units: ListUnits(chain), routes: map[string][]uint32{}}
+	table.unitIndexes, table.UnitRoutes = IndexUnits(table.Units), ListDistinctRoutes(table.Fused)
 	for id := range chain.GetStages() {
 		table.fullRoute = append(table.fullRoute, uint32(id))
+	}
+	for _, stream := range chain.GetStreams() {
+		if len(stream.GetRoute()) > 0 {
+			for id := range NewSet(chain, stream.Route).All() {
+				table.routes[stream.Name] = append(table.routes[stream.Name], uint32(id))
+			}
+		}
 	}
 	return table
 }
@@ -49,5 +60,15 @@ func (t *Table) ListMembers(index int) []*pb.Stage {
 	return t.Chain.Stages[t.Units[index].First:][:t.Units[index].Count]
 }
 
-// GetRoute returns the IDs of the stages that a new request passes. The caller must not modify them.
-func (t *Table) GetRoute() []uint32 { return t.fullRoute }
+// GetRoute returns the IDs of the stages that a new request of stream passes. The caller must not modify them.
+func (t *Table) GetRoute(stream string) []uint32 {
+	if len(t.routes) > 0 {
+		if ids, isListed := t.routes[stream]; isListed {
+			return ids
+		}
+	}
+	return t.fullRoute
+}
+
+// GetFullRoute returns the IDs of all stages. The caller must not modify them.
+func (t *Table) GetFullRoute() []uint32 { return t.fullRoute }

@@ -1,5 +1,6 @@
 // Package route divides a chain into the units that are scheduled: single stages,
-// and groups of adjacent stages that one worker runs in one hop.
+// and groups of adjacent stages that one worker runs in one hop. A route is the
+// subsequence of the stages that a stream uses.
 //
 // Timings, effects and log records are per stage. Queues, workers, cost models and
 // admission are per unit.
@@ -75,14 +76,27 @@ func (u Unit) ListMemberNames(chain *pb.Chain) []string {
 }
 
 // FuseChain returns chain with a stage for each unit, as the scheduler and admission
-// see it. It shares everything else with chain. Fusing the result changes nothing.
+// see it, and with routes that name units. It shares everything else with chain. Fusing the result changes nothing.
 func FuseChain(chain *pb.Chain) *pb.Chain {
 	if !slices.ContainsFunc(chain.GetStages(), func(stage *pb.Stage) bool { return stage.GetGroup() != "" || exceedsBatchLimit(stage) }) {
 		return chain
 	}
-	fused := &pb.Chain{Version: chain.Version, Streams: chain.Streams, Tokens: chain.Tokens, Policy: chain.Policy}
-	for _, unit := range ListUnits(chain) {
+	fused := &pb.Chain{Version: chain.Version, Streams: slices.Clone(chain.Streams), Tokens: chain.Tokens, Policy: chain.Policy}
+	units := ListUnits(chain)
+	for _, unit := range units {
 		fused.Stages = append(fused.Stages, unit.Stage)
+	}
+	for index, stream := range chain.Streams {
+		if len(stream.GetRoute()) == 0 {
+			continue
+		}
+		renamed, stages := proto.CloneOf(stream), NewSet(chain, stream.Route)
+		fused.Streams[index], renamed.Route = renamed, nil
+		for _, unit := range units {
+			if stages.Contains(unit.First) {
+				renamed.Route = append(renamed.Route, unit.Stage.Name)
+			}
+		}
 	}
 	return fused
 }

@@ -89,7 +89,7 @@ func (c *candidate) clear() {
 	plan, anchor := c.queue.plan, &c.queue.waiting.window[c.anchor]
 	slack, itemTime := anchor.key-c.builder.resultBase, c.allotItemTime(c.anchor)
 	c.groupItemTime = scaleDuration(itemTime, anchorStep)
-	c.topUpLimit = plan.setup + anchor.cost + max(plan.allotItemTime(slack), min(c.drainItemTime, slack/2))
+	c.topUpLimit = plan.setup + anchor.cost + max(c.getRequest(c.anchor).budget.allotItemTime(slack), min(c.drainItemTime, slack/2))
 	c.leftSlack, c.maxAllowance = float64(max(slack-itemTime, 0)), itemTime-max(plan.MinItemTime, min(c.drainItemTime, slack/2), c.getRequest(c.anchor).keptItemTime)
 	c.indexes, c.shape = c.indexes[:0], c.builder.batchShape
 	c.runTime, c.limit, c.score, c.costSquares = 0, c.maxRunTime, 0, 0
@@ -97,9 +97,8 @@ func (c *candidate) clear() {
 
 // allotItemTime returns the item time that the request at index allows now.
 func (c *candidate) allotItemTime(index int) time.Duration {
-	plan, entry := c.queue.plan, &c.queue.waiting.window[index]
-	slack := entry.key - c.builder.resultBase
-	return max(plan.allotItemTime(slack), min(c.drainItemTime, slack/2), c.getRequest(index).keptItemTime)
+	request, slack := c.getRequest(index), c.queue.waiting.window[index].key-c.builder.resultBase
+	return max(request.budget.allotItemTime(slack), min(c.drainItemTime, slack/2), request.keptItemTime)
 }
 
 // findFirstAnchor returns 0, except that a straggler passes over the requests

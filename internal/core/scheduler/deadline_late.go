@@ -129,7 +129,7 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 	}
 	q.demote(limit, func(entry windowEntry, request *Request) bool {
 		wait := request.History.EarlierWait + now - request.enqueuedAt
-		canAffordBatch := q.plan.allotItemTime(entry.key-now) >= request.keptItemTime
+		canAffordBatch := request.budget.allotItemTime(entry.key-now) >= request.keptItemTime
 		if (excess <= 0 && canAffordBatch) || wait <= max(entry.key-now, request.History.TotalTime/shedWaitDivisor) {
 			return false
 		}

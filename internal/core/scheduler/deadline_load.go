@@ -3,6 +3,8 @@ package scheduler
 import (
 	"math"
 	"time"
+
+	"example.com/vireo/internal/core/route"
 )
 
 const (
@@ -48,20 +50,26 @@ type stageLoad struct {
 
 func (p *Planner) updatePrices(now, elapsed time.Duration) {
 	// The work-weighted mean slack of requests is the backlog that the traffic can absorb.
-	meanSlack := float64(max(p.stages[0].measured.MeanDeadline-p.budget.FixedTime, time.Millisecond))
+	meanSlack := float64(max(p.entry.measured.MeanDeadline-p.entry.budget.FixedTime, time.Millisecond))
 	p.limit.measureSurge(elapsed, p.reservedRate/float64(p.cellCount))
-	var busiest, chainBacklog float64
 	for _, stage := range p.stages {
 		stage.measureLoad(meanSlack)
-		busiest, chainBacklog = max(busiest, stage.utilization), chainBacklog+stage.backlog
 	}
 	shortage := max(1-float64(now-max(p.refusedAt, p.overloadedAt))/float64(shortageHoldTime), 0)
 	tailPenalty := shortage * tailRiskExponent * math.Log(max(p.tailRisk/normalTailRisk, 1))
 	for _, stage := range p.stages {
+		busiest, chainBacklog := p.sumRouteLoad(stage.primaryRoute)
 		pressure := chainWeight*(chainBacklog-spareWeight*(1-busiest)) + (1-chainWeight)*(stage.backlog-spareWeight*(1-stage.utilization))
 		stage.adjustPrice(elapsed, p.tuning.priceGain*pressure+tailPenalty)
 		stage.logPrice = min(stage.logPrice, p.limit.computeLogPrice())
 	}
+}
+
+func (p *Planner) sumRouteLoad(stages route.Set) (busiest, backlog float64) {
+	for index := range stages.All() {
+		busiest, backlog = max(busiest, p.stages[index].utilization), backlog+p.stages[index].backlog
+	}
+	return busiest, backlog
 }
 
 func (s *plannedStage) measureLoad(meanSlack float64) {

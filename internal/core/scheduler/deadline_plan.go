@@ -3,6 +3,8 @@ package scheduler
 import (
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/core/route"
 )
 
 const (
@@ -27,81 +29,128 @@ const (
 	maxReserveDivisor = 3
 )
 
-// planItemTimes solves the budget problem of each stage, from the last to the first.
-func (p *Planner) planItemTimes() {
-	var requestWork, fixedTime time.Duration
-	for _, stage := range p.stages {
-		requestWork += stage.measured.MeanItemCost + (stage.costs.SetupCost()+BatchOverhead)/time.Duration(stage.maxBatch)
-	}
-	var cost, laterCost gridCurve
-	delays := p.outcomeDelays
-	for index, stage := range slices.Backward(p.stages) {
-		baseDelay := delays.findQuantile(baseDelayQuantile)
-		if index == len(p.stages)-1 {
-			delays.computeMissRisk(baseDelay, &laterCost)
-		} else {
-			delays.applyDelay(baseDelay, &cost, &laterCost)
-		}
-		setup, latency, itemCost := stage.costs.SetupCost(), stage.measured.MedianLatency, float64(max(stage.measured.MeanItemCost, 1))
-		// One prefetched batch cannot hide a latency that exceeds its run time.
-		stage.budget.MinItemTime = max(scaleDuration(setup, minItemTimeShare), max(minRunTime, latency)-setup,
-			scaleDuration(time.Second, stage.measured.UrgentDemand/maxUrgentBatchRate)-stage.measured.MeanItemCost/2)
-		problem := budgetProblem{
-			setupCost: stage.getPrice() * float64(setup+estimateBatchOverhead(latency, stage.measured.MeanOverrun)) / float64(max(requestWork, 1)),
-			itemCost:  itemCost, minItemTime: float64(stage.budget.MinItemTime), fullItemTime: float64(stage.maxBatch-1) * itemCost,
-		}
-		problem.solve(&laterCost, &stage.itemTimes, &cost)
-		stage.budget.ItemTimes, stage.budget.LaterFixedTime = stage.itemTimes.pack(), fixedTime+baseDelay
-		fixedTime = stage.budget.LaterFixedTime + setup
-		delays = unpackHistogram(&stage.measured.Delays)
-	}
-	p.budget.FixedTime = fixedTime + p.stages[0].measured.MedianLatency
+// routeSolution is the solved budget problem at the first stage of a route's suffix.
+type routeSolution struct {
+	itemTimes, costs gridCurve
+	// fixedTime runs from the start of that stage to the outcome, and laterFixedTime from its result.
+	fixedTime, laterFixedTime time.Duration
 }
 
-// findUrgentClass returns the tightest class that any stage reports, and its mean deadline.
-func (p *Planner) findUrgentClass() (class uint8, deadline time.Duration) {
+// routeSolutions is indexed by the stages that are ahead.
+type routeSolutions map[route.Set]*routeSolution
+
+// planItemTimes solves the budget problem of each stage of each route. Routes share their common suffixes.
+func (p *Planner) planItemTimes() routeSolutions {
+	solutions, requestWork := routeSolutions{}, p.estimateRequestWork()
+	for _, stage := range p.stages {
+		// One prefetched batch cannot hide a latency that exceeds its run time.
+		setup, measured := stage.costs.SetupCost(), &stage.measured
+		stage.budget.MinItemTime = max(scaleDuration(setup, minItemTimeShare), max(minRunTime, measured.MedianLatency)-setup,
+			scaleDuration(time.Second, measured.UrgentDemand/maxUrgentBatchRate)-measured.MeanItemCost/2)
+	}
+	createRecord := func(ahead route.Set) routeRecord {
+		solution := p.solveRoute(ahead, requestWork, solutions)
+		return routeRecord{Stages: ahead, ItemTimes: solution.itemTimes.pack(), LaterFixedTime: solution.laterFixedTime}
+	}
+	p.routeRecords = nil // earlier plans refer to the old array
+	for index, stage := range p.stages {
+		stage.budget.Primary = createRecord(stage.primaryRoute.From(index))
+		stage.budget.FixedTime = p.solveRoute(stage.primaryRoute, requestWork, solutions).fixedTime + p.stages[stage.primaryRoute.First()].measured.MedianLatency
+		planned := []route.Set{stage.budget.Primary.Stages}
+		for _, stages := range p.routes {
+			if ahead := stages.From(index); stages.Contains(index) && !slices.Contains(planned, ahead) {
+				planned, p.routeRecords = append(planned, ahead), append(p.routeRecords, createRecord(ahead))
+			}
+		}
+	}
+	return solutions
+}
+
+// estimateRequestWork returns the work of one request of the tightest stream in full batches, which is the unit of prices.
+func (p *Planner) estimateRequestWork() (work time.Duration) {
+	for index := range p.entry.primaryRoute.All() {
+		stage := p.stages[index]
+		work += stage.measured.MeanItemCost + (stage.costs.SetupCost()+BatchOverhead)/time.Duration(stage.maxBatch)
+	}
+	return max(work, 1)
+}
+
+// solveRoute solves the stages that are ahead from the last to the first, unless solutions has them.
+func (p *Planner) solveRoute(ahead route.Set, requestWork time.Duration, solutions routeSolutions) *routeSolution {
+	if solution := solutions[ahead]; solution != nil {
+		return solution
+	}
+	stage, solution := p.stages[ahead.First()], new(routeSolution)
+	var laterCosts gridCurve
+	if later := ahead.From(ahead.First() + 1); later == 0 {
+		solution.laterFixedTime = p.outcomeDelays.findQuantile(baseDelayQuantile)
+		p.outcomeDelays.computeMissRisk(solution.laterFixedTime, &laterCosts)
+	} else {
+		next, delays := p.solveRoute(later, requestWork, solutions), unpackHistogram(&p.stages[later.First()].measured.Delays)
+		baseDelay := delays.findQuantile(baseDelayQuantile)
+		delays.applyDelay(baseDelay, &next.costs, &laterCosts)
+		solution.laterFixedTime = next.fixedTime + baseDelay
+	}
+	setup, itemCost := stage.costs.SetupCost(), float64(max(stage.measured.MeanItemCost, 1))
+	problem := budgetProblem{
+		setupCost: stage.getPrice() * float64(setup+estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun)) / float64(requestWork),
+		itemCost:  itemCost, minItemTime: float64(stage.budget.MinItemTime), fullItemTime: float64(stage.maxBatch-1) * itemCost,
+	}
+	problem.solve(&laterCosts, &solution.itemTimes, &solution.costs)
+	solution.fixedTime, solutions[ahead] = solution.laterFixedTime+setup, solution
+	return solution
+}
+
+// findUrgentClass returns the tightest class that any stage with primaryRoute reports, and its mean deadline.
+func (p *Planner) findUrgentClass(primaryRoute route.Set) (class uint8, deadline time.Duration) {
 	class, deadline = noClass, time.Hour
 	for _, stage := range p.stages {
-		if stage.measured.UrgentClass < class {
+		if stage.primaryRoute == primaryRoute && stage.measured.UrgentClass < class {
 			class, deadline = stage.measured.UrgentClass, stage.measured.UrgentDeadline
 		}
 	}
 	return class, deadline
 }
 
-// planUrgentBatches follows a typical request of the tightest class through the chain.
-func (p *Planner) planUrgentBatches() {
-	class, slack := p.findUrgentClass()
-	if p.budget.UrgentClass = class; class != noClass {
-		slack -= p.budget.FixedTime
+// planUrgentBatches follows a typical request of the tightest class along primaryRoute, for the stages that have it.
+func (p *Planner) planUrgentBatches(primaryRoute route.Set, solutions routeSolutions) {
+	class, slack := p.findUrgentClass(primaryRoute)
+	indexes := slices.Collect(primaryRoute.All())
+	if class != noClass {
+		slack -= solutions[primaryRoute].fixedTime + p.stages[indexes[0]].measured.MedianLatency
 	}
-	for _, stage := range p.stages {
-		slack -= stage.measured.MeanItemCost
+	for _, index := range indexes {
+		slack -= p.stages[index].measured.MeanItemCost
 	}
 	totalSlack := slack
-	for _, stage := range p.stages {
-		itemTime := time.Duration(stage.itemTimes.evaluate(float64(slack)))
-		stage.budget.UrgentSlack, stage.budget.UrgentRunTime = slack, stage.costs.SetupCost()+stage.measured.MeanItemCost+itemTime
+	for _, index := range indexes {
+		stage, itemTime := p.stages[index], time.Duration(solutions[primaryRoute.From(index)].itemTimes.evaluate(float64(slack)))
+		if budget := &stage.budget; stage.primaryRoute == primaryRoute {
+			budget.UrgentClass, budget.UrgentSlack, budget.UrgentRunTime = class, slack, stage.costs.SetupCost()+stage.measured.MeanItemCost+itemTime
+		}
 		slack -= itemTime
 	}
 	reserve := max(min(slack, totalSlack/maxReserveDivisor), 0)
 	efficientSlack := reserve
-	for _, stage := range slices.Backward(p.stages) {
+	for _, index := range slices.Backward(indexes) {
+		stage := p.stages[index]
 		budget, setup, itemCost := &stage.budget, stage.costs.SetupCost(), stage.measured.MeanItemCost
 		efficientSlack += min(efficientItemTimeShare*(setup+estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun)), time.Duration(stage.maxBatch-1)*itemCost)
-		budget.Reserve, budget.EfficientSlack = reserve, efficientSlack
-		budget.MaxBlockingTime = max(min(budget.UrgentRunTime, totalSlack-reserve), setup+itemCost+budget.MinItemTime)
+		if stage.primaryRoute == primaryRoute {
+			budget.Reserve, budget.EfficientSlack = reserve, efficientSlack
+			budget.MaxBlockingTime = max(min(budget.UrgentRunTime, totalSlack-reserve), setup+itemCost+budget.MinItemTime)
+		}
 	}
 }
 
 // computeTailRisk returns the share of the tightest class that meets a delay
 // which only a large part of its slack would cover.
 func (p *Planner) computeTailRisk() (risk float64) {
-	slack, delays := p.stages[0].budget.UrgentSlack, p.outcomeDelays
-	for _, stage := range slices.Backward(p.stages) {
+	slack, delays := p.entry.budget.UrgentSlack, p.outcomeDelays
+	for _, index := range slices.Backward(slices.Collect(p.entry.primaryRoute.All())) {
 		base := delays.findQuantile(baseDelayQuantile)
 		risk += delays.computeShareBetween(base+slack/tailDivisor, base+slack)
-		delays = unpackHistogram(&stage.measured.Delays)
+		delays = unpackHistogram(&p.stages[index].measured.Delays)
 	}
 	return risk
 }

@@ -70,16 +70,17 @@ func (q *deadlineQueue) TakeAll() []*Request {
 // stage is spread over all later ones.
 func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline time.Duration) {
 	stage, plan := q.pool.stage, q.plan
-	aloneTime := plan.setup + request.cost + plan.LaterFixedTime + plan.laterCosts.ItemCost(request.document)
+	budget := stage.selectBudget(request.Stream)
+	aloneTime := plan.setup + request.cost + budget.laterFixedTime + budget.laterCosts.ItemCost(request.document)
 	latestStart := request.Deadline - aloneTime
-	itemTime := plan.allotItemTime(latestStart - now)
-	undelayedItemTime := min(plan.allotItemTime(latestStart-now+request.History.EarlierWait), maxKeptItemTimeShare*plan.batchCost)
+	itemTime := budget.allotItemTime(latestStart - now)
+	undelayedItemTime := min(budget.allotItemTime(latestStart-now+request.History.EarlierWait), maxKeptItemTimeShare*plan.batchCost)
 
-	request.infeasibleAt = request.Deadline - aloneTime + aloneTime/infeasibilityTolerance
+	request.budget, request.infeasibleAt = budget, request.Deadline-aloneTime+aloneTime/infeasibilityTolerance
 	request.keptItemTime = scaleDuration(undelayedItemTime, q.tuning.keptItemTime)
 	need := computeNeed(request.cost, request.cost+itemTime, q.pool.stage.maxBatch)
 	q.missingNeed -= need
-	if request.class == plan.chain.UrgentClass {
+	if request.class == plan.UrgentClass {
 		stage.urgentNeed += need
 		stage.urgentWork += float64(request.cost)
 	}
@@ -155,7 +156,7 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 	}
 	stage.observeWait(now, c.getRequest(c.anchor), q.waiting.window[c.anchor].key)
 	c.regroupBySize()
-	if anchor := c.getRequest(c.anchor); anchor.class == q.plan.chain.UrgentClass {
+	if anchor := c.getRequest(c.anchor); anchor.class == q.plan.UrgentClass {
 		stage.urgentWait.add(now, now-anchor.enqueuedAt)
 		stage.urgentVariance += varianceGain * (c.computeVariance(c.runTime, c.costSquares) - stage.urgentVariance)
 	}
@@ -165,7 +166,7 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 		c.builder.Add(request)
 		wait := now - request.enqueuedAt
 		request.History.EarlierWait += wait
-		if request.class == q.plan.chain.UrgentClass {
+		if request.class == q.plan.UrgentClass {
 			stage.delays.addSincePlan(request.Deadline-c.builder.resultBase+max(wait-maxRecordedWait, 0), request.History)
 		}
 		request.History.PlannedSlack = request.Deadline - c.builder.resultBase - c.runTime

@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/route"
 )
 
 // encodingVersion must change with any record of a Summary or a Plan. Neither is stored.
-const encodingVersion = 2
+const encodingVersion = 3
 
 // typicalStageBytes is enough for one stage in a Summary or a Plan, unless its type names are long.
 const typicalStageBytes = 2048
@@ -36,6 +37,8 @@ func getFixedSizeValue(field reflect.Value) any {
 		return pointer[:]
 	case *[predictionErrorBuckets]uint64:
 		return pointer[:]
+	case *route.Set:
+		return (*uint32)(pointer)
 	case *time.Duration:
 		return (*int64)(pointer)
 	default:

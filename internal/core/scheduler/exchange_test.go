@@ -96,7 +96,7 @@ func TestNewPlannerIsWarmAfterOneRoundOfSummaries(t *testing.T) {
 		expected := c.scheduler.plan.stages[index].Budget
 		require.InDelta(t, expected.LogPrice, record.Budget.LogPrice, 0.1)
 		require.InEpsilon(t, expected.UrgentRunTime, record.Budget.UrgentRunTime, 0.05)
-		require.InEpsilon(t, expected.LaterFixedTime, record.Budget.LaterFixedTime, 0.05)
+		require.InEpsilon(t, expected.Primary.LaterFixedTime, record.Budget.Primary.LaterFixedTime, 0.05)
 	}
 }
 

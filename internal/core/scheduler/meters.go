@@ -192,7 +192,7 @@ func (s *Stage) takeMeasurements() Measurements {
 		Delays: s.delays.weights.pack(),
 	}
 	for index := range s.classes {
-		if class := &s.classes[index]; s.arrivedAt-class.activeAt < classIdleTimeout && class.deadline.value() > s.plan.chain.FixedTime {
+		if class := &s.classes[index]; s.arrivedAt-class.activeAt < classIdleTimeout && class.deadline.value() > s.plan.FixedTime {
 			measured.UrgentClass, measured.UrgentDeadline = uint8(index), class.deadline.value()
 			break
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/route"
 )
 
 // Plan divides slack among the stages, and holds what a new Stage needs to start
@@ -13,6 +14,8 @@ type Plan struct {
 	chain  chainBudget
 	stages []planRecord
 	costs  []*predictor.StageSnapshot
+	// routes has the budgets that differ from those of the stages' primary routes.
+	routes []routeRecord
 }
 
 // chainBudget is the part of a Plan that all stages share. The fields of the
@@ -20,10 +23,8 @@ type Plan struct {
 type chainBudget struct {
 	// IsComplete means that the planner has had a Summary of every stage.
 	IsComplete bool
-	// FixedTime is the shortest time through the chain, without item costs.
-	FixedTime time.Duration
-	// UrgentClass is the tightest class in use, or noClass.
-	UrgentClass uint8
+	// RouteCount is the length of Plan.routes.
+	RouteCount uint16
 	// OutcomeDelay is the mean time from the last stage's result to the committed
 	// outcome. OutcomeDelays is stageMeters.delays for that step.
 	OutcomeDelay  time.Duration
@@ -38,11 +39,13 @@ type planRecord struct {
 // stageBudget describes the rest of the chain as seen from one stage. Item time
 // is the part of a batch's run time that a request grants to the other items.
 type stageBudget struct {
-	// ItemTimes maps slack to this stage's item time, which is at least MinItemTime.
-	ItemTimes   packedCurve
+	// Primary is for the stage's primary route, which the other fields follow too.
+	Primary     routeRecord
 	MinItemTime time.Duration
-	// LaterFixedTime is the shortest time from this stage's result to the outcome, without item costs.
-	LaterFixedTime time.Duration
+	// FixedTime is the shortest time along the whole route, without item costs.
+	FixedTime time.Duration
+	// UrgentClass is the tightest class in use, or noClass.
+	UrgentClass uint8
 	// EfficientSlack affords efficient batches at this stage and all later ones.
 	EfficientSlack time.Duration
 	// A typical request of the tightest class arrives with UrgentSlack, runs for
@@ -53,9 +56,12 @@ type stageBudget struct {
 	LogPrice        float64
 }
 
-// MarshalBinary encodes a version byte, the chain's record, and each stage's record and cost model.
+// MarshalBinary encodes a version byte, the chain's record, the routes, and each stage's record and cost model.
 func (p *Plan) MarshalBinary() (data []byte, err error) {
 	data = appendRecord(append(make([]byte, 0, typicalStageBytes*len(p.stages)), encodingVersion), getFields(&p.chain))
+	for index := range p.routes {
+		data = appendRecord(data, getFields(&p.routes[index]))
+	}
 	for index := 0; index < len(p.stages) && err == nil; index++ {
 		data, err = p.costs[index].AppendBinary(appendRecord(data, getFields(&p.stages[index])))
 	}
@@ -66,7 +72,12 @@ func (p *Plan) MarshalBinary() (data []byte, err error) {
 func (p *Plan) UnmarshalBinary(data []byte) error {
 	var decoded Plan
 	input := newDecoder(data)
-	for input.readRecord(getFields(&decoded.chain)); input.err == nil && len(input.rest) > 0; {
+	for input.readRecord(getFields(&decoded.chain)); input.err == nil && len(decoded.routes) < int(decoded.chain.RouteCount); {
+		var record routeRecord
+		input.readRecord(getFields(&record))
+		decoded.routes = append(decoded.routes, record)
+	}
+	for input.err == nil && len(input.rest) > 0 {
 		var record planRecord
 		input.readRecord(getFields(&record))
 		decoded.stages, decoded.costs = append(decoded.stages, record), append(decoded.costs, input.readCosts())
@@ -84,23 +95,20 @@ type stagePlan struct {
 	source *Plan
 	chain  chainBudget
 	stageBudget
-	itemTimes  gridCurve
-	laterCosts predictor.RouteCosts
+	routeBudget
+	// otherRoutes is indexed by the stages that are ahead.
+	otherRoutes map[route.Set]*routeBudget
 	// setup follows the stage's own cost model. batchCost adds the overhead of a batch.
 	setup, batchCost time.Duration
 }
 
 // initialize gives each of the remaining stages an equal part of half of the slack.
 func (p *stagePlan) initialize(remainingStages int) {
-	p.chain.UrgentClass, p.MinItemTime, p.MaxBlockingTime = noClass, minRunTime, time.Hour
+	p.otherRoutes = map[route.Set]*routeBudget{}
+	p.UrgentClass, p.MinItemTime, p.MaxBlockingTime = noClass, minRunTime, time.Hour
 	for index := range p.itemTimes {
 		p.itemTimes[index] = max(computeGridPoint(index)/float64(2*remainingStages), float64(minRunTime))
 	}
-}
-
-// allotItemTime returns this stage's part of slack, which is at least MinItemTime.
-func (p *stagePlan) allotItemTime(slack time.Duration) time.Duration {
-	return time.Duration(p.itemTimes.evaluate(float64(slack)))
 }
 
 // getReserve returns Reserve, or less for a request that is tighter than any that the Plan knows of.
@@ -127,8 +135,8 @@ func (s *Stage) SetPlan(now time.Duration, plan *Plan) {
 	if current.source = plan; !plan.chain.IsComplete || record.Measured.MeanItemCost == 0 {
 		return
 	}
-	current.chain, current.stageBudget, current.itemTimes = plan.chain, record.Budget, record.Budget.ItemTimes.unpack()
-	current.laterCosts = s.model.SumRouteCosts(plan.costs[s.index+1:])
+	current.chain, current.stageBudget = plan.chain, record.Budget
+	s.setRouteBudgets(plan)
 }
 
 func (s *Stage) updateBatchCost() {

@@ -8,6 +8,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/autoscale"
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/route"
 )
 
 const (
@@ -28,6 +29,11 @@ type Planner struct {
 	// reservedRate is the sum of the streams' reservations, in requests per second.
 	reservedRate float64
 	stages       []*plannedStage
+	// routes has each route once, and routeRecords what Plan.routes is to be.
+	routes       []route.Set
+	routeRecords []routeRecord
+	// entry is the first stage of the tightest stream.
+	entry *plannedStage
 
 	budget         chainBudget
 	outcomeDelay   movingAverage
@@ -47,6 +53,8 @@ type Planner struct {
 // plannedStage is what a Planner knows of one stage, over all its instances.
 type plannedStage struct {
 	stageLimits
+	// primaryRoute is that of the tightest stream that uses the stage.
+	primaryRoute route.Set
 	// last is nil until the first Summary. Its instance replaced another at replacedAt.
 	last        *Summary
 	replacedAt  time.Duration
@@ -57,8 +65,7 @@ type plannedStage struct {
 	workerCount int
 
 	stageLoad
-	budget    stageBudget
-	itemTimes gridCurve
+	budget stageBudget
 }
 
 // NewPlanner returns a planner for one cell. A nil policy selects the deadline
@@ -92,9 +99,11 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 	for _, stream := range chain.GetStreams() {
 		p.reservedRate += stream.GetReservedRate()
 	}
+	routes := route.ListStreamRoutes(chain)
 	for index, stage := range p.stages {
-		stage.stageLimits = newStageLimits(chain.GetStages()[index])
+		stage.stageLimits, stage.primaryRoute = newStageLimits(chain.GetStages()[index]), selectPrimaryRoute(chain, routes, 1<<index)
 	}
+	p.routes, p.entry = route.ListDistinctRoutes(chain), p.stages[selectPrimaryRoute(chain, routes, route.NewFullSet(len(p.stages))).First()]
 }
 
 // SetCellCount sets the number of cells that share the stages. It is 1 at first.
@@ -159,7 +168,7 @@ func (p *Planner) ObserveOutcome(now time.Duration, stream int, deadline time.Du
 	if history.TotalTime < nominalDeadline/4*3 {
 		return // a failover or a pause took more of its time than any reserve covers
 	}
-	if computeClassIndex(nominalDeadline) != p.budget.UrgentClass {
+	if computeClassIndex(nominalDeadline) != p.entry.budget.UrgentClass {
 		return
 	}
 	p.outcomeDelays.addSincePlan(deadline-now, history)
@@ -192,7 +201,8 @@ func (p *Planner) Update(now time.Duration) *Plan {
 		p.updateReplicaEstimates(elapsed)
 	}
 	p.budget.OutcomeDelay, p.budget.OutcomeDelays = p.outcomeDelay.value(), p.outcomeDelays.weights.pack()
-	plan := &Plan{chain: p.budget, stages: make([]planRecord, len(p.stages)), costs: p.listCosts()}
+	p.budget.RouteCount = uint16(len(p.routeRecords))
+	plan := &Plan{chain: p.budget, routes: p.routeRecords, stages: make([]planRecord, len(p.stages)), costs: p.listCosts()}
 	for index, stage := range p.stages {
 		stage.budget.LogPrice = stage.logPrice
 		plan.stages[index] = planRecord{stage.budget, stage.measured}
@@ -201,13 +211,17 @@ func (p *Planner) Update(now time.Duration) *Plan {
 }
 
 func (p *Planner) solveIfDue(now time.Duration) {
-	urgentClass, _ := p.findUrgentClass()
-	if p.newRequestCount < solveRequestCount && now-p.solvedAt < maxBudgetAge && urgentClass == p.budget.UrgentClass {
+	urgentClass, _ := p.findUrgentClass(p.entry.primaryRoute)
+	if p.newRequestCount < solveRequestCount && now-p.solvedAt < maxBudgetAge && urgentClass == p.entry.budget.UrgentClass {
 		return
 	}
 	p.solvedAt, p.newRequestCount = now, 0
-	p.planItemTimes()
-	p.planUrgentBatches()
+	solutions := p.planItemTimes()
+	for index, stage := range p.stages {
+		if !slices.ContainsFunc(p.stages[:index], func(earlier *plannedStage) bool { return earlier.primaryRoute == stage.primaryRoute }) {
+			p.planUrgentBatches(stage.primaryRoute, solutions)
+		}
+	}
 	p.tailRisk = p.computeTailRisk()
 }
 
@@ -222,7 +236,7 @@ func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
 			samples[index].LateWork = stage.queue.LateWork
 		}
 	}
-	p.replicas.Update(elapsed, samples, p.stages[0].budget.UrgentSlack)
+	p.replicas.Update(elapsed, samples, p.entry.budget.UrgentSlack)
 }
 
 func (p *Planner) listCosts() []*predictor.StageSnapshot {

@@ -45,6 +45,8 @@ type Request struct {
 
 	// The remaining fields belong to the deadline policy.
 
+	// budget is that of the request's route.
+	budget *routeBudget
 	// keptItemTime is the least item time that the request allows its batch.
 	keptItemTime time.Duration
 	// infeasibleAt is the start time from which the request cannot be on time.

@@ -5,6 +5,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/route"
 )
 
 // Defaults for stage limits that the chain leaves at 0.
@@ -17,6 +18,8 @@ const (
 type Stage struct {
 	chain *pb.Chain
 	index int
+	// routes is indexed by stream.
+	routes []route.Set
 	stageLimits
 	policy Policy
 	model  *predictor.Model
@@ -84,7 +87,7 @@ func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 // UpdateChain applies new streams and stage limits. The stage's index and the
 // policy stay as they were at NewStage.
 func (s *Stage) UpdateChain(chain *pb.Chain) {
-	s.chain, s.stageLimits = chain, newStageLimits(chain.GetStages()[s.index])
+	s.chain, s.routes, s.stageLimits = chain, route.ListStreamRoutes(chain), newStageLimits(chain.GetStages()[s.index])
 }
 
 // Chain returns the argument of the last UpdateChain.

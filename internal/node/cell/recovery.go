@@ -47,7 +47,7 @@ func (l *leader) rebuildRequests(now time.Duration, saved []*wire.UnfinishedRequ
 		if err != nil {
 			return err
 		}
-		route := l.publishedTable.Load().GetRoute()
+		route := l.publishedTable.Load().GetFullRoute()
 		if len(logged.Accept.Route) > 0 && !slices.Equal(route, logged.Accept.Route) {
 			route = slices.Clone(logged.Accept.Route)
 		}

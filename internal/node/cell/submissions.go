@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
@@ -22,6 +23,8 @@ type submissionBatch struct {
 	// candidates holds, by submission, the request to track if the key is new.
 	// It is nil where the mode accepts nothing.
 	candidates []*request
+	// table gave the candidates their routes.
+	table *route.Table
 	// records holds, by submission, what a store at storedIndex or later held.
 	records     []*ledger.Record
 	storedIndex uint64
@@ -40,13 +43,15 @@ type waiter struct {
 // receiveSubmissions does the work that needs no leader state, beside the loop.
 func (l *leader) receiveSubmissions(batch *submissionBatch) {
 	batch.candidates = make([]*request, len(batch.submissions))
-	accept := &wire.Accept{Id: &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term}, Route: l.publishedTable.Load().GetRoute()}
+	accept := &wire.Accept{Id: &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term}}
+	batch.table = l.publishedTable.Load()
 	for index, submission := range batch.submissions {
 		if submission.Request == nil {
 			submission.Request = &pb.Request{} // answered as an unknown stream
 		}
 		if submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT {
 			accept.Id.Sequence, accept.Request, accept.DeadlineUs = l.lastSequence.Add(1), submission.Request, submission.DeadlineUs
+			accept.Route = batch.table.GetRoute(submission.Request.Stream)
 			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
 			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), accept.Route)
 		}
@@ -105,6 +110,10 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		return
 	}
 	l.prefetchSubmissions(batch)
+	if batch.table != l.publishedTable.Load() { // a route may have changed, or its stream been added
+		l.node.tasks.Go(func() { l.receiveSubmissions(batch) })
+		return
+	}
 	var absentTags []uint64
 	for index, submission := range batch.submissions {
 		candidate := batch.candidates[index]

@@ -151,7 +151,7 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 		PayloadBytes: len(c.request.Payload), Remaining: remaining, IsResend: c.isResend,
 	})
 	c.isAdmitted = refusalCode == ""
-	c.isRetryFutile = refusalCode == pb.CodeDeadlineInfeasible && r.gate.PredictTime(c.request.SizeBytes, c.request.Type) > futileDeadlineFactor*c.deadline
+	c.isRetryFutile = refusalCode == pb.CodeDeadlineInfeasible && r.gate.PredictTime(c.stream.index, c.request.SizeBytes, c.request.Type) > futileDeadlineFactor*c.deadline
 	return refusalCode
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 )
 
 const (
@@ -101,7 +102,11 @@ func ValidateChain(chain *pb.Chain) error {
 	v.require(len(chain.GetStreams()) <= maxStreamCount, "streams", "has %d entries, limit is %d", len(chain.GetStreams()), maxStreamCount)
 	for index, stream := range chain.GetStreams() {
 		v.validateStream(fmt.Sprintf("streams[%d]", index), stream, streamNames)
+		err := route.CheckRoute(chain, stream.GetRoute())
+		v.require(err == nil, fmt.Sprintf("streams[%d].route", index), "%v", err)
 	}
+	routeCount := len(route.ListDistinctRoutes(chain))
+	v.require(routeCount <= route.MaxRouteCount, "streams", "have %d different routes, limit is %d", routeCount, route.MaxRouteCount)
 	digests := map[string]bool{}
 	for index, token := range chain.GetTokens() {
 		path := fmt.Sprintf("tokens[%d]", index)

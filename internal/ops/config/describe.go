@@ -3,10 +3,12 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 )
 
 // setting is a key of the cluster file with its value.
@@ -24,9 +26,9 @@ func ListChainChanges(before, after *pb.Chain) []string {
 		changes = append(changes, compareSettings(subject, listStageSettings(before.GetStages()[index]), listStageSettings(stage))...)
 	}
 	for index, stream := range after.GetStreams() {
-		subject, settings := fmt.Sprintf("stream %q", stream.GetName()), listStreamSettings(stream)
+		subject, settings := fmt.Sprintf("stream %q", stream.GetName()), listStreamSettings(after, stream)
 		if index < len(before.GetStreams()) {
-			changes = append(changes, compareSettings(subject, listStreamSettings(before.GetStreams()[index]), settings)...)
+			changes = append(changes, compareSettings(subject, listStreamSettings(before, before.GetStreams()[index]), settings)...)
 			continue
 		}
 		changes = append(changes, "+ "+formatSettings(subject, settings))
@@ -41,7 +43,7 @@ func DescribeChain(chain *pb.Chain) []string {
 		lines = append(lines, formatSettings(fmt.Sprintf("stage %q", stage.GetName()), listStageSettings(stage)))
 	}
 	for _, stream := range chain.GetStreams() {
-		lines = append(lines, formatSettings(fmt.Sprintf("stream %q", stream.GetName()), listStreamSettings(stream)))
+		lines = append(lines, formatSettings(fmt.Sprintf("stream %q", stream.GetName()), listStreamSettings(chain, stream)))
 	}
 	return lines
 }
@@ -80,7 +82,7 @@ func listStageSettings(stage *pb.Stage) []setting {
 	return settings
 }
 
-func listStreamSettings(stream *pb.Stream) []setting {
+func listStreamSettings(chain *pb.Chain, stream *pb.Stream) []setting {
 	var rateLimit any = unlimited
 	if stream.GetMaxRate() > 0 {
 		rateLimit = stream.GetMaxRate()
@@ -93,5 +95,15 @@ func listStreamSettings(stream *pb.Stream) []setting {
 		{"retention", time.Duration(stream.GetRetentionUs()) * time.Microsecond},
 		{"paused", stream.GetPaused()},
 		{"outcome_feed", stream.GetOutcomeFeed()},
+		{"route", formatRoute(chain, stream)},
 	}
+}
+
+// formatRoute lists every stage for a stream without a route.
+func formatRoute(chain *pb.Chain, stream *pb.Stream) string {
+	var names []string
+	for index := range route.NewSet(chain, stream.GetRoute()).All() {
+		names = append(names, strconv.Quote(chain.Stages[index].Name))
+	}
+	return "[" + strings.Join(names, ", ") + "]"
 }

@@ -63,6 +63,7 @@ type Stream struct {
 	Retention    time.Duration `yaml:"retention,positive"`
 	Paused       bool          `yaml:"paused"`
 	OutcomeFeed  bool          `yaml:"outcome_feed"`
+	Route        []string      `yaml:"route"`
 }
 
 // Gateways describes how clients reach the cluster.
@@ -146,6 +147,7 @@ func (file *File) Chain() *pb.Chain {
 			RetentionUs:   stream.Retention.Microseconds(),
 			Paused:        stream.Paused,
 			OutcomeFeed:   stream.OutcomeFeed,
+			Route:         stream.Route,
 		})
 	}
 	return chain
@@ -159,6 +161,14 @@ func (file *File) validate() error {
 		v.require(index > 0 || stage.Send != SendInput, path+".send", "is input, but the first stage has none; use payload")
 		v.require(stage.Group == "" || stage.Replicas == file.findGroupReplicas(stage.Group), path+".replicas",
 			"is %d, but another stage of group %q has %d; each replica runs all of them", stage.Replicas, stage.Group, file.findGroupReplicas(stage.Group))
+	}
+	for index, stream := range file.Streams {
+		path := fmt.Sprintf("streams[%d].route", index)
+		v.require(stream.Route == nil || len(stream.Route) > 0, path, "is empty; omit it to use every stage")
+		for _, stage := range file.Stages {
+			v.require(len(stream.Route) == 0 || stage.Name != stream.Route[0] || stage.Send != SendInput, path,
+				"starts at stage %q, which is sent the previous stage's output; give that stage send: payload", stage.Name)
+		}
 	}
 	v.validateCells(file.Cells)
 	for index, host := range file.Gateways.Hosts {

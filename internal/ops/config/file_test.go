@@ -142,8 +142,9 @@ func TestValidateChainChange(t *testing.T) {
 
 func TestDescribedSettingsAreValidInAFile(t *testing.T) {
 	expected := parseChain(t, sampleFile)
+	expected.Streams[0].Route = []string{expected.Stages[0].Name}
 	var content strings.Builder
-	for _, setting := range listStreamSettings(expected.Streams[0]) {
+	for _, setting := range listStreamSettings(expected, expected.Streams[0]) {
 		fmt.Fprintf(&content, "    %s: %v\n", setting.key, setting.value)
 	}
 	if chain := parseChain(t, strings.Replace(sampleFile, "    deadline: 150ms\n    reserved_rate: 100\n", content.String(), 1)); !proto.Equal(chain, expected) {

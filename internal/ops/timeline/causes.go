@@ -158,7 +158,9 @@ func compareStages(late, onTime *pb.RequestSums, affected, normal []StageSummary
 }
 
 // listRoute returns the indexes of the stages that a new request of a stream passes.
-func listRoute(chain *pb.Chain, _ int) []uint32 { return route.NewTable(chain).GetRoute() }
+func listRoute(chain *pb.Chain, stream int) []int {
+	return slices.Collect(route.NewSet(chain, chain.Streams[stream].Route).All())
+}
 
 // listRouteUnits returns the indexes in windowStages of the stream's route.
 func (d diagnosis) listRouteUnits(stream int) (units []int) {

@@ -50,7 +50,7 @@ func (s *Submission) recordSpans(tracer trace.Tracer) {
 	}
 	var offset time.Duration
 	for index, timing := range outcome.Stages[:min(len(outcome.Stages), len(s.StageNames))] {
-		if timing.GetAttempts() == 0 {
+		if timing.IsSkipped() {
 			continue // the request's route omits the stage
 		}
 		offset = recordChild("queue "+s.StageNames[index], offset, time.Duration(timing.QueueUs)*time.Microsecond,

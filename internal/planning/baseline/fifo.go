@@ -68,15 +68,17 @@ func (p *fifoPolicy) NewQueue(pool *scheduler.Pool) scheduler.Queue {
 	return &fifoQueue{policy: p, pool: pool, capUpdatedAt: -scheduler.Never}
 }
 
-// findTightestDeadline returns the shortest deadline among the streams of a pool.
-func findTightestDeadline(pool *scheduler.Pool) time.Duration {
-	tightest := scheduler.Never
-	for index, stream := range pool.Stage().Chain().GetStreams() {
-		if pool.Stage().SelectPool(index) == pool.Index() {
-			tightest = min(tightest, time.Duration(stream.GetDeadlineUs())*time.Microsecond)
+// findTightestStream returns the stream with the shortest deadline among those that use a pool, and that deadline.
+func findTightestStream(pool *scheduler.Pool) (streamIndex int, tightest time.Duration) {
+	stage, tightest := pool.Stage(), scheduler.Never
+	for index, stream := range stage.Chain().GetStreams() {
+		deadline := time.Duration(stream.GetDeadlineUs()) * time.Microsecond
+		isLonger := stage.GetRoute(index).Len() > stage.GetRoute(streamIndex).Len()
+		if stage.SelectPool(index) == pool.Index() && stage.IsUsedBy(index) && (deadline < tightest || deadline == tightest && isLonger) {
+			streamIndex, tightest = index, deadline
 		}
 	}
-	return tightest
+	return streamIndex, tightest
 }
 
 // fifoLevel holds the requests of one priority, oldest first.
@@ -139,7 +141,7 @@ func (q *fifoQueue) Push(now time.Duration, request *scheduler.Request) time.Dur
 	q.levels[index].requests = append(q.levels[index].requests, request)
 	q.costSum, q.requestCount = q.costSum+float64(request.Cost()), q.requestCount+1
 	q.count++
-	return now + (request.Deadline-now)/time.Duration(len(chain.GetStages())-q.pool.Stage().Index())
+	return now + (request.Deadline-now)/time.Duration(q.pool.Stage().GetRoute(request.Stream).From(q.pool.Stage().Index()).Len())
 }
 
 func (q *fifoQueue) FillBatch(now time.Duration, builder *scheduler.BatchBuilder) time.Duration {
@@ -179,8 +181,9 @@ func (q *fifoQueue) findOldestArrival() time.Duration {
 // total time, caps in proportion to sqrt(setup / item) spend the least on setup.
 func (q *fifoQueue) updateBatchCap() {
 	p, own, plan := q.policy, q.pool.Stage().Index(), q.pool.Stage().Plan()
-	stages, deadline := q.pool.Stage().Chain().GetStages(), float64(findTightestDeadline(q.pool))
-	q.linger = time.Duration(p.lingerShare * deadline / float64(len(stages)))
+	stream, tightest := findTightestStream(q.pool)
+	stages, used, deadline := q.pool.Stage().Chain().GetStages(), q.pool.Stage().GetRoute(stream), float64(tightest)
+	q.linger = time.Duration(p.lingerShare * deadline / float64(used.Len()))
 	if q.batchCap = max(p.fixedBatch, 1); p.fixedBatch > 0 || plan == nil {
 		return
 	}
@@ -188,7 +191,7 @@ func (q *fifoQueue) updateBatchCap() {
 	// The pool's documents are taken to be as much costlier than the mean at every stage as at this one.
 	costFactor := max(q.costSum/max(q.requestCount, 1), 1) / float64(max(measured.MeanItemCost, 1))
 	var setupSum, weightSum, ownRatio float64
-	for index := range stages {
+	for index := range used.All() {
 		stageSetup, measured := plan.GetStage(index)
 		setup, item := float64(stageSetup+scheduler.BatchOverhead), costFactor*float64(max(measured.MeanItemCost, 1))
 		deadline -= float64(measured.MeanLatency + measured.EntryDelay)

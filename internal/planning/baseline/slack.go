@@ -50,12 +50,13 @@ func (p *slackPolicy) NewQueue(pool *scheduler.Pool) scheduler.Queue {
 func (p *slackPolicy) computeStageDeadline(now time.Duration, request *scheduler.Request, stage *scheduler.Stage) time.Duration {
 	stages, plan := stage.Chain().GetStages(), stage.Plan()
 	remaining := float64(request.Deadline-now) - p.marginShare*float64(request.History.TotalTime)
+	ahead := stage.GetRoute(request.Stream).From(stage.Index())
 	if plan == nil {
-		return now + time.Duration(remaining/float64(len(stages)-stage.Index()))
+		return now + time.Duration(remaining/float64(ahead.Len()))
 	}
 	remaining -= float64(plan.OutcomeDelay())
 	var ownTime, totalTime float64
-	for index := stage.Index(); index < len(stages); index++ {
+	for index := range ahead.All() {
 		setup, measured := plan.GetStage(index)
 		totalTime += float64(setup+scheduler.BatchOverhead) + min(p.referenceBatch, float64(max(stages[index].GetMaxBatch(), 1)))*float64(measured.MeanItemCost)
 		if index == stage.Index() {

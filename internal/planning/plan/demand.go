@@ -46,18 +46,35 @@ type streamModel struct {
 	*workload.Stream
 	// itemMs is the mean by unit, and typeFactors by stage.
 	itemMs, typeFactors []float64
+	// route holds the indexes of the units that the stream uses.
+	route []int
 }
 
 func (p *poolModel) addStream(index int) {
 	model := streamModel{Stream: &p.workload.Streams[index]}
 	for i := range p.units {
-		model.itemMs = append(model.itemMs, max(p.units[i].ComputeMeanItemMs(model.Stream), minItemMs))
+		if model.itemMs = append(model.itemMs, 0); p.units[i].IsUsedBy(model.Stream) {
+			model.itemMs[i], model.route = max(p.units[i].ComputeMeanItemMs(model.Stream), minItemMs), append(model.route, i)
+		}
 	}
 	for i := range p.workload.Stages {
 		model.typeFactors = append(model.typeFactors, p.workload.Stages[i].Cost.ComputeMeanTypeFactor(model.Stream))
 	}
 	p.streams = append(p.streams, model)
 }
+
+// listMinimumReplicas returns 1 for each unit that a stream of the pool uses, and 0 for the others.
+func (p *poolModel) listMinimumReplicas() []int {
+	minima := make([]int, len(p.units))
+	for _, stream := range p.streams {
+		for _, unit := range stream.route {
+			minima[unit] = 1
+		}
+	}
+	return minima
+}
+
+func (p *poolModel) countUsedUnits() int { return sumCounts(p.listMinimumReplicas()) }
 
 // extractWorkload returns the workload with only the pool's streams.
 func (p *poolModel) extractWorkload() *workload.Workload {
@@ -101,11 +118,13 @@ func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
 	stages := p.units
 	demand := make([]float64, len(stages))
 	for _, stream := range p.streams {
-		for i, batchSize := range stream.chooseBatchSizes(stages, runShare*stream.DeadlineMs-p.hopMs*float64(len(stages))) {
+		batchSizes := stream.chooseBatchSizes(stages, runShare*stream.DeadlineMs-p.hopMs*float64(len(stream.route)))
+		for _, i := range stream.route {
+			batchSize := batchSizes[i]
 			setupMs, paddingMs := getSetupMs(&stages[i])/batchSize, stream.estimatePaddingMs(&stages[i], batchSize)
 			if p.isDeadlinePolicy {
 				paddingMs *= groupedPaddingShare
-				if i == len(stages)-1 {
+				if i == slices.Max(stream.route) {
 					setupMs *= lastStageSetupFactor
 				}
 			}
@@ -125,12 +144,12 @@ func getSetupMs(unit *workload.Unit) float64 { return unit.ComputeSetupMs() + ba
 // of its batches. The optimum makes each size proportional to sqrt(setup / item).
 func (s *streamModel) chooseBatchSizes(stages []workload.Unit, runMs float64) []float64 {
 	weightSum := 0.0
-	for i := range stages {
+	for _, i := range s.route {
 		runMs -= getSetupMs(&stages[i])
 		weightSum += math.Sqrt(getSetupMs(&stages[i]) * s.itemMs[i])
 	}
 	sizes := make([]float64, len(stages))
-	for i := range stages {
+	for _, i := range s.route {
 		sizes[i] = min(max(runMs/weightSum*math.Sqrt(getSetupMs(&stages[i])/s.itemMs[i]), 1), float64(stages[i].MaxBatch))
 	}
 	return sizes

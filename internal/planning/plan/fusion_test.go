@@ -52,7 +52,7 @@ func TestFusionIsAdvisedOnlyWhereItSavesReplicas(t *testing.T) {
 	unbatchable.Stages[1].MaxBatch = 1
 	for expected, w := range map[string]*workload.Workload{
 		"2 replicas hold with --fuse decode..redact, split as 1,1": loadSparseWorkload(t),
-		"Fusing stages saves little or nothing":                     unbatchable,
+		"Fusing stages saves little or nothing":                    unbatchable,
 	} {
 		plan, err := Build(t.Context(), w, newFusionOptions())
 		require.NoError(t, err)

@@ -9,6 +9,7 @@ package plan
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/planning/baseline"
@@ -21,17 +22,16 @@ func Split(w *workload.Workload, policy string, replicas, cellCount int) (worklo
 	if err != nil {
 		return nil, err
 	}
-	minPerPool := len(w.ListUnits())
-	if minimum := minPerPool * len(pools); replicas < minimum {
+	minima, weights := make([]int, len(pools)), make([]float64, len(pools))
+	for i, pool := range pools {
+		minima[i], weights[i] = pool.countUsedUnits(), pool.estimateReplicas()
+	}
+	if minimum := sumCounts(minima); replicas < minimum {
 		return nil, fmt.Errorf("%d replicas are too few: %d stages in %d pools need at least %d", replicas, len(w.ListUnits()), len(pools), minimum)
 	}
-	weights := make([]float64, len(pools))
-	for i, pool := range pools {
-		weights[i] = pool.estimateReplicas()
-	}
 	counts := make([][]int, len(pools))
-	for i, poolReplicas := range apportion(replicas, minPerPool, weights) {
-		counts[i] = apportion(poolReplicas, 1, pools[i].fitDemand(float64(poolReplicas)))
+	for i, poolReplicas := range apportion(replicas, minima, weights) {
+		counts[i] = apportion(poolReplicas, pools[i].listMinimumReplicas(), pools[i].fitDemand(float64(poolReplicas)))
 	}
 	return spreadOverCells(counts, cellCount), nil
 }
@@ -47,14 +47,14 @@ func SplitStages(w *workload.Workload, policy string, replicasPerStage []int, ce
 		demands[i] = pool.fitDemand(pool.estimateReplicas())
 	}
 	for stage, replicas := range replicasPerStage {
-		if replicas < len(pools) {
-			return nil, fmt.Errorf("stage %q has %d replicas, but needs at least %d, one in each pool", w.ListUnits()[stage].Name, replicas, len(pools))
+		minima, weights := make([]int, len(pools)), make([]float64, len(pools))
+		for i, pool := range pools {
+			minima[i], weights[i] = pool.listMinimumReplicas()[stage], demands[i][stage]
 		}
-		weights := make([]float64, len(pools))
-		for i := range pools {
-			weights[i] = demands[i][stage]
+		if minimum := sumCounts(minima); replicas < minimum {
+			return nil, fmt.Errorf("stage %q has %d replicas, but needs at least %d, one in each pool", w.ListUnits()[stage].Name, replicas, minimum)
 		}
-		for i, count := range apportion(replicas, 1, weights) {
+		for i, count := range apportion(replicas, minima, weights) {
 			counts[i] = append(counts[i], count)
 		}
 	}
@@ -67,7 +67,7 @@ func EstimateReplicas(w *workload.Workload, policy string, cellCount int) (int, 
 	pools, err := newPoolModels(w, policy, cellCount)
 	total := 0
 	for _, pool := range pools {
-		total += max(int(math.Ceil(pool.estimateReplicas())), len(w.ListUnits()))
+		total += max(int(math.Ceil(pool.estimateReplicas())), pool.countUsedUnits())
 	}
 	if total > maxReplicas {
 		return 0, fmt.Errorf("the workload needs about %d replicas, above the limit of %d", total, maxReplicas)
@@ -75,10 +75,14 @@ func EstimateReplicas(w *workload.Workload, policy string, cellCount int) (int, 
 	return total, err
 }
 
-// countMinimumReplicas returns the size of a fleet with one replica for each pool and stage.
+// countMinimumReplicas returns the size of a fleet with one replica for each pool and stage that it uses.
 func countMinimumReplicas(w *workload.Workload, policy string, cellCount int) (int, error) {
 	pools, err := newPoolModels(w, policy, cellCount)
-	return len(pools) * len(w.ListUnits()), err
+	total := 0
+	for _, pool := range pools {
+		total += pool.countUsedUnits()
+	}
+	return total, err
 }
 
 func newPoolModels(w *workload.Workload, policy string, cellCount int) ([]*poolModel, error) {
@@ -120,22 +124,25 @@ func spreadOverCells(counts [][]int, cellCount int) workload.Fleet {
 	return fleet
 }
 
-// apportion divides total in proportion to weights, with at least minimum for
-// each. Every further unit goes where the weight per unit is highest, which
-// minimizes the highest load.
-func apportion(total, minimum int, weights []float64) []int {
-	counts := make([]int, len(weights))
-	for i := range counts {
-		counts[i] = minimum
-	}
-	for range total - minimum*len(weights) {
+// apportion divides total in proportion to weights, with at least minima. Every further
+// unit goes where the weight per unit is highest, which minimizes the highest load.
+func apportion(total int, minima []int, weights []float64) []int {
+	counts := slices.Clone(minima)
+	for range total - sumCounts(minima) {
 		highest := 0
 		for i := range weights {
-			if weights[i]*float64(counts[highest]) > weights[highest]*float64(counts[i]) {
+			if counts[highest] == 0 || weights[i]*float64(counts[highest]) > weights[highest]*float64(counts[i]) {
 				highest = i
 			}
 		}
 		counts[highest]++
 	}
 	return counts
+}
+
+func sumCounts(counts []int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
 }

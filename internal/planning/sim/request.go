@@ -36,7 +36,7 @@ func (c *cluster) describeRequest(r *request) {
 	// The cluster does not see the hop from the client, so its deadline is late by that much.
 	dueAt := r.arrival.At + startupTime + c.oneWayDelay.median + c.workload.Streams[r.arrival.Stream].Deadline()
 	r.Request = dispatch.Request{
-		Owner: r, ID: dispatch.RequestID{Term: 1, Sequence: r.sequence}, Route: c.table.GetRoute(), Deadline: dueAt - r.transit,
+		Owner: r, ID: dispatch.RequestID{Term: 1, Sequence: r.sequence}, Route: c.table.GetRoute(c.workload.Streams[r.arrival.Stream].Name), Deadline: dueAt - r.transit,
 		Stream: r.arrival.Stream, SizeBytes: r.arrival.SizeBytes, Type: r.arrival.Type, PayloadBytes: payloadBytes,
 		// Nothing is encoded. The spare capacity identifies the request, for requestPool.find.
 		Accept: zeros[: payloadBytes : payloadBytes+r.index],

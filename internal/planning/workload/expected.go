@@ -69,6 +69,9 @@ func (w *Workload) ComputeStageLowerBound(stageIndex int) float64 {
 	replicas := 0.0
 	for i := range w.Streams {
 		stream := &w.Streams[i]
+		if !stream.UsesStage(stage.Name) {
+			continue
+		}
 		itemMs := stage.Cost.ComputeMeanItemMs(stream) + w.Documents.computeMeanItemMs(stream, stageIndex)
 		replicas += stream.ComputeMeanRate() * (stage.Cost.SetupMs/float64(stage.MaxBatch) + itemMs) / 1000
 	}

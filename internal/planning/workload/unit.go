@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -50,6 +51,9 @@ func (w *Workload) FindUnit(name string) int {
 	})
 }
 
+// IsUsedBy reports whether the unit is on the route of stream.
+func (u *Unit) IsUsedBy(stream *Stream) bool { return stream.UsesStage(u.Stages[0].Name) }
+
 // ComputeSetupMs returns the time that a batch takes beyond its items.
 func (u *Unit) ComputeSetupMs() (setupMs float64) {
 	for index := range u.Stages {
@@ -59,7 +63,11 @@ func (u *Unit) ComputeSetupMs() (setupMs float64) {
 }
 
 // ComputeMeanItemMs is Cost.ComputeMeanItemMs for all of the unit's stages, plus their recorded times.
+// It is 0 for a stream that does not use the unit.
 func (u *Unit) ComputeMeanItemMs(stream *Stream) (itemMs float64) {
+	if !u.IsUsedBy(stream) {
+		return 0
+	}
 	for index := range u.Stages {
 		itemMs += u.Stages[index].Cost.ComputeMeanItemMs(stream) + u.documents.computeMeanItemMs(stream, u.First+index)
 	}
@@ -92,7 +100,21 @@ func (w *Workload) Fuse(groups string) error {
 			w.Stages[index].Group = stageRange
 		}
 	}
-	return config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()})
+	return errors.Join(config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}), w.checkRoutes())
+}
+
+// checkRoutes returns the first error in the streams' routes.
+func (w *Workload) checkRoutes() error {
+	chain := w.Chain("")
+	for index, stream := range w.Streams {
+		if err := route.CheckRoute(chain, stream.Route); err != nil {
+			return fmt.Errorf("streams[%d] (%q): route: %w", index, stream.Name, err)
+		}
+	}
+	if routeCount := len(route.ListDistinctRoutes(chain)); routeCount > route.MaxRouteCount {
+		return fmt.Errorf("the streams have %d different routes, limit is %d", routeCount, route.MaxRouteCount)
+	}
+	return nil
 }
 
 // findStageRange tries every stage as the first, because a name may contain the separator.
@@ -135,7 +157,8 @@ type stageSet uint32
 func (w *Workload) listMandatoryStarts() stageSet {
 	starts, stages := stageSet(1), w.listChainStages()
 	for index := 1; index < len(stages); index++ {
-		if route.CheckMember(stages[index-1], 0) != nil || route.CheckMember(stages[index], 1) != nil {
+		splitsRoute := slices.ContainsFunc(w.Streams, func(s Stream) bool { return s.UsesStage(stages[index-1].Name) != s.UsesStage(stages[index].Name) })
+		if splitsRoute || route.CheckMember(stages[index-1], 0) != nil || route.CheckMember(stages[index], 1) != nil {
 			starts |= 1 << index
 		}
 	}

@@ -50,7 +50,7 @@ func (w *Workload) Validate() error {
 		v.checkName(w.Stages[i].Name, w.FindStage(w.Stages[i].Name) == i)
 		v.checkStage(&w.Stages[i])
 	}
-	if err := config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}); err != nil {
+	if err := errors.Join(config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}), w.checkRoutes()); err != nil {
 		v.problems = append(v.problems, err)
 	}
 	for i := range w.Streams {
@@ -124,6 +124,7 @@ func (v *validator) checkStream(stream *Stream) {
 	if poison := stream.Poison; poison != nil {
 		v.checkRange("poison.probability", poison.Probability, 0, 1)
 		v.require(v.workload.FindStage(poison.Stage) >= 0, "poison.stage %q is not a stage", poison.Stage)
+		v.require(stream.UsesStage(poison.Stage), "poison.stage %q is not on the stream's route", poison.Stage)
 		v.require(slices.Contains([]PoisonMode{PoisonError, PoisonCrash, PoisonHang}, poison.Mode),
 			"poison.mode must be error, crash or hang, got %q", poison.Mode)
 	}

@@ -76,6 +76,8 @@ type Stream struct {
 	Burst      *Burst             `json:"burst,omitempty"`
 	RateSeries *RateSeries        `json:"rate_series,omitempty"`
 	Poison     *Poison            `json:"poison,omitempty"`
+	// Route names the stages that the stream uses, in chain order. Empty means all.
+	Route []string `json:"route,omitempty"`
 	// Recorded, if not nil, is replayed in place of random arrivals, in order.
 	// The fields above then only summarize it.
 	Recorded []RecordedRequest `json:"-"`
@@ -149,6 +151,11 @@ func (w *Workload) GetOutputBytes(stage int) int {
 // Deadline returns the time from a request's scheduled send to its due outcome.
 func (s *Stream) Deadline() time.Duration { return fromMilliseconds(s.DeadlineMs) }
 
+// UsesStage reports whether the stream's route has the stage called name.
+func (s *Stream) UsesStage(name string) bool {
+	return len(s.Route) == 0 || slices.Contains(s.Route, name)
+}
+
 // Warmup returns the length of the unmeasured start of a run.
 func (w *Workload) Warmup() time.Duration { return fromSeconds(w.WarmupSeconds) }
 
@@ -213,6 +220,7 @@ func (w *Workload) Chain(policy string) *pb.Chain {
 			MinDeadlineUs: stream.Deadline().Microseconds(),
 			ReservedRate:  stream.Rate,
 			RetentionUs:   Retention.Microseconds(),
+			Route:         stream.Route,
 		})
 	}
 	return chain

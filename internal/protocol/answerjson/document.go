@@ -74,19 +74,23 @@ func NewDocument(stream, key string, reply *pb.Reply, stageNames []string) *Docu
 func newOutcome(outcome *pb.Outcome, stageNames []string) *Outcome {
 	converted := &Outcome{
 		CompletedLate: outcome.GetCompletedLate(), Late: outcome.GetCompletedLate(),
-		Result: outcome.GetResult(), Stages: make([]Stage, len(outcome.GetStages())),
+		Result: outcome.GetResult(), Stages: make([]Stage, 0, len(outcome.GetStages())),
 	}
 	if converted.Result == nil && outcome.GetError() == nil {
 		converted.Result = []byte{} // an empty result is "", and only a failure has null
 	}
 	for index, timing := range outcome.GetStages() {
-		converted.Stages[index] = Stage{
+		if timing.IsSkipped() {
+			continue
+		}
+		stage := Stage{
 			BudgetMs: float64(timing.BudgetUs) / 1000, QueueMs: float64(timing.QueueUs) / 1000, RunMs: float64(timing.RunUs) / 1000,
 			BatchSize: timing.BatchSize, Attempts: timing.Attempts,
 		}
 		if index < len(stageNames) {
-			converted.Stages[index].Name = stageNames[index]
+			stage.Name = stageNames[index]
 		}
+		converted.Stages = append(converted.Stages, stage)
 	}
 	return converted
 }

@@ -187,6 +187,8 @@ type Grant struct {
 	Model []byte `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
 	// Like bytes, for large payloads only.
 	LargePayloadBytes int64 `protobuf:"varint,6,opt,name=large_payload_bytes,json=largePayloadBytes,proto3" json:"large_payload_bytes,omitempty"`
+	// Bit i is set if stage i has no worker. Its streams are refused as unavailable.
+	UnavailableStages uint32 `protobuf:"varint,30,opt,name=unavailable_stages,json=unavailableStages,proto3" json:"unavailable_stages,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *Grant) GetModel() []byte {
 func (x *Grant) GetLargePayloadBytes() int64 {
 	if x != nil {
 		return x.LargePayloadBytes
+	}
+	return 0
+}
+
+func (x *Grant) GetUnavailableStages() uint32 {
+	if x != nil {
+		return x.UnavailableStages
 	}
 	return 0
 }
@@ -353,14 +362,15 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\rR\brequests\x12\x12\n" +
 	"\x04work\x18\x03 \x01(\x01R\x04work\x12#\n" +
-	"\rpayload_bytes\x18\x04 \x01(\x04R\fpayloadBytes\"\xd6\x01\n" +
+	"\rpayload_bytes\x18\x04 \x01(\x04R\fpayloadBytes\"\x85\x02\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\frefusal_code\x18\x02 \x01(\tR\vrefusalCode\x122\n" +
 	"\astreams\x18\x03 \x03(\v2\x18.vireo.wire.StreamCreditR\astreams\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05model\x18\x05 \x01(\fR\x05model\x12.\n" +
-	"\x13large_payload_bytes\x18\x06 \x01(\x03R\x11largePayloadBytes\"s\n" +
+	"\x13large_payload_bytes\x18\x06 \x01(\x03R\x11largePayloadBytes\x12-\n" +
+	"\x12unavailable_stages\x18\x1e \x01(\rR\x11unavailableStages\"s\n" +
 	"\fStreamCredit\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x02R\x04rate\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\x02R\x05depth\x12!\n" +

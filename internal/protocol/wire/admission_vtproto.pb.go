@@ -180,6 +180,13 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnavailableStages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnavailableStages))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LargePayloadBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargePayloadBytes))
 		i--
@@ -363,6 +370,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.LargePayloadBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LargePayloadBytes))
+	}
+	if m.UnavailableStages != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnavailableStages))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -889,6 +899,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LargePayloadBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableStages", wireType)
+			}
+			m.UnavailableStages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnavailableStages |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

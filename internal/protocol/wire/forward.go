@@ -30,7 +30,7 @@ func (i *Item) Advance(result *BatchResult, index int, timing *pb.StageTiming, i
 			i.Effects = append(i.Effects, &StageEffect{Stage: id, Data: effect})
 		}
 	}
-	i.Timings = result.AppendItemTimings(slices.Grow(i.Timings, len(i.Route)*timingFieldCount), index, timing)
+	i.Timings = result.AppendItemTimings(slices.Grow(PadTimings(i.Timings, i.Route[0]), len(i.Route)*timingFieldCount), index, timing)
 	i.Input, i.Route, i.Step = result.Outputs[index], i.Route[enteredCount:], i.Step+uint32(enteredCount)
 }
 

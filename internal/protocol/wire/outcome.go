@@ -12,6 +12,15 @@ func AppendTiming(packed []uint32, timing *pb.StageTiming) []uint32 {
 	return append(packed, timing.BudgetUs, timing.QueueUs, timing.RunUs, timing.BatchSize, timing.Attempts)
 }
 
+// PadTimings returns packed with a timing of zeros for each stage before the one with id
+// that has none. So the timing at index i is always that of stage i.
+func PadTimings(packed []uint32, id uint32) []uint32 {
+	if missingCount := int(min(id, pb.MaxStageCount))*timingFieldCount - len(packed); missingCount > 0 {
+		return append(packed, make([]uint32, missingCount)...)
+	}
+	return packed
+}
+
 // NewTimings returns an empty packed list with room for stageCount timings.
 func NewTimings(stageCount int) []uint32 { return make([]uint32, 0, timingFieldCount*stageCount) }
 

@@ -126,7 +126,7 @@ func (c *cell) depose(electionTime, noticeDelay time.Duration) {
 
 func (l *leader) newRequest(r *request) *dispatch.Request {
 	return &dispatch.Request{
-		Owner: r, ID: r.id, Accept: r.accept, Route: l.cell.world.table.GetRoute(), Stream: r.stream, SizeBytes: 1000,
+		Owner: r, ID: r.id, Accept: r.accept, Route: r.route, Stream: r.stream, SizeBytes: 1000,
 		PayloadBytes: len(r.name), Deadline: r.deadline + l.host.clockOffset,
 	}
 }

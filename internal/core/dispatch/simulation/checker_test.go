@@ -15,7 +15,7 @@ import (
 const minIntentOutage = 1500 * time.Millisecond
 
 func (w *world) checkExecution(r *request, step int, input string) {
-	stage := w.table.Chain.Stages[step]
+	stage := w.getStage(r, step)
 	if step > 0 && (!r.outputs[input] || strings.Count(input, "/") != step) {
 		w.reportViolation("wrong_input", "%s runs %s on %q", stage.Name, r.name, input)
 	}
@@ -28,7 +28,7 @@ func (w *world) checkExecution(r *request, step int, input string) {
 	if isAtMostOnce(stage) && (!r.logged.HasIntent || int(r.logged.Step) != step) {
 		w.reportViolation("no_intent", "at_most_once %s runs %s without a committed intent", stage.Name, r.name)
 	}
-	unitIndex := w.findUnitIndex(step)
+	unitIndex := w.findUnitIndex(r, step)
 	if r.runCounts[step] > r.failedCounts[unitIndex] {
 		if w.counters["repeated executions"]++; w.level != levelAll {
 			w.reportViolation("repeated_execution", "%s runs %s again", stage.Name, r.name)
@@ -78,13 +78,13 @@ func (w *world) checkProgress(r *request, item *wire.Item) {
 		succeededCount--
 	}
 	var expected []uint32
-	for step, stage := range w.table.Chain.Stages[:succeededCount] {
-		if stage.Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL {
-			expected = append(expected, uint32(step))
+	for _, id := range r.route[:succeededCount] {
+		if w.table.GetStage(id).Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL {
+			expected = append(expected, id)
 		}
 	}
 	if !slices.Equal(r.effectSteps, expected) {
-		w.reportViolation("wrong_effects", "%s has the effects of steps %v, expected %v", r.name, r.effectSteps, expected)
+		w.reportViolation("wrong_effects", "%s has the effects of stages %v, expected %v", r.name, r.effectSteps, expected)
 	}
 	if item.Failure == nil && (item.Step <= r.logged.Step || strings.Count(r.lineage, "/") != int(item.Step)) {
 		w.reportViolation("mixed_executions", "%s goes from step %d to step %d with %q", r.name, r.logged.Step, item.Step, r.lineage)
@@ -93,19 +93,35 @@ func (w *world) checkProgress(r *request, item *wire.Item) {
 
 func (w *world) checkOutcome(r *request, outcome *wire.Item) {
 	w.checkProgress(r, outcome)
+	w.checkTimings(r, outcome)
 	code, step := outcome.Failure.GetCode(), int(max(outcome.Step, r.logged.Step))
 	w.counters["outcome: "+code]++
 	switch {
-	case r.behavior == behaviorSuccess && (code == pb.CodeStageError || (code == "" && step < len(w.table.Chain.Stages))):
+	case r.behavior == behaviorSuccess && (code == pb.CodeStageError || (code == "" && step < len(r.route))):
 		w.reportViolation("wrong_outcome", "%s ends early with %v", r.name, outcome)
 	case code != pb.CodeEffectUnknown && code != pb.CodeAttemptsExhausted:
 	case outcome.Term == 0: // the leader's own outcome, which no dispatcher reported
 		w.counters["intents lost with their dispatcher"]++
-		if r.intentSenders[r.logged.IntentNonce].sumOutages(r.submittedAt) < minIntentOutage {
+		// A dispatcher does not reach a restarted log node while it keeps the link to its predecessor.
+		halfOpenTime := sumIntervals(r.cell.leader.host.halfOpenLinks, r.submittedAt)
+		if r.intentSenders[r.logged.IntentNonce].sumOutages(r.submittedAt)+halfOpenTime < minIntentOutage {
 			w.reportViolation("failure_without_cause", "%s fails although its dispatcher was not lost: %v", r.name, outcome.Failure)
 		}
-	case !w.hasCauseOfFailure(r, w.findUnitIndex(step)):
+	case !w.hasCauseOfFailure(r, w.findUnitIndex(r, step)):
 		w.reportViolation("failure_without_cause", "%s fails although no worker was lost: %v", r.name, outcome.Failure)
+	}
+}
+
+// checkTimings checks that the stages which an outcome lists as entered are the start of the route.
+func (w *world) checkTimings(r *request, outcome *wire.Item) {
+	var entered []uint32
+	for id, timing := range (&wire.PackedOutcome{Timings: outcome.Timings}).Unpack().Stages {
+		if !timing.IsSkipped() {
+			entered = append(entered, uint32(id))
+		}
+	}
+	if len(entered) < int(outcome.Step) || !slices.Equal(entered, r.route[:min(len(entered), len(r.route))]) {
+		w.reportViolation("wrong_timings", "%s ends at step %d with timings of the stages %v, but its route is %v", r.name, outcome.Step, entered, r.route)
 	}
 }
 

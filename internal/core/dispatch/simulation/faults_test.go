@@ -97,10 +97,11 @@ func (w *world) startElection() {
 	}
 }
 
-// changePolicy updates the cells one after another.
+// changePolicy also changes the routes. It updates the cells one after another.
 func (w *world) changePolicy() {
 	chain := proto.CloneOf(w.latestChain)
 	chain.Version, chain.Policy = chain.Version+1, drawElement(w, []string{"", "fifo", "slack"})
+	w.drawRoutes(chain)
 	w.latestChain = chain
 	for _, c := range w.cells {
 		w.schedule(w.drawDuration(0, 50*time.Millisecond), func() {
@@ -122,6 +123,7 @@ func (w *world) loseConnections(p *process) (closeDelay time.Duration) {
 	if w.drawChance(0.3) {
 		closeDelay = w.drawFaultTime()
 	}
+	p.halfOpenLinks = append(p.halfOpenLinks, interval{w.now, w.now + closeDelay})
 	p.recordOutage(closeDelay + 50*time.Millisecond)
 	return closeDelay
 }

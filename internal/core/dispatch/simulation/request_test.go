@@ -30,11 +30,13 @@ var oddStatuses = []wire.ItemStatus{
 
 // request is all that has happened to one submission.
 type request struct {
-	name     string
-	cell     *cell
-	id       dispatch.RequestID
-	accept   []byte
-	stream   int
+	name   string
+	cell   *cell
+	id     dispatch.RequestID
+	accept []byte
+	stream int
+	// route holds the stage at each step.
+	route    []uint32
 	deadline time.Duration
 
 	behavior  behavior
@@ -58,7 +60,11 @@ type request struct {
 	effectSteps []uint32
 }
 
-func (w *world) findUnitIndex(step int) int { return route.IndexUnits(w.table.Units)[step] }
+func (w *world) findUnitIndex(r *request, step int) int {
+	return route.IndexUnits(w.table.Units)[r.route[step]]
+}
+
+func (w *world) getStage(r *request, step int) *pb.Stage { return w.table.GetStage(r.route[step]) }
 
 func (w *world) findRequest(encodedAccept []byte) *request {
 	accept, err := new(wire.AcceptDecoder).Decode(encodedAccept)
@@ -110,9 +116,14 @@ func (w *world) submit(b behavior) {
 	if len(leaders) == 0 {
 		return
 	}
-	l, stageCount := drawElement(w, leaders), len(w.table.Chain.Stages)
+	l, stream := drawElement(w, leaders), w.random.IntN(2)
+	stages := route.NewTable(c.chain).GetRoute(c.chain.Streams[stream].Name)
+	stageCount := len(stages)
+	if stageCount < len(c.chain.Stages) {
+		w.counters["requests on a partial route"]++
+	}
 	r := &request{
-		name: fmt.Sprint("request", len(w.requests)), cell: c, id: dispatch.RequestID{Term: l.term, Sequence: uint64(len(c.submitted))}, stream: w.random.IntN(2),
+		name: fmt.Sprint("request", len(w.requests)), cell: c, id: dispatch.RequestID{Term: l.term, Sequence: uint64(len(c.submitted))}, stream: stream, route: stages,
 		behavior: b, oddStep: w.random.IntN(stageCount), oddStatus: drawElement(w, oddStatuses), submittedAt: w.now,
 		runCounts: make([]int, stageCount), failedCounts: make([]int, len(w.table.Units)), outputs: map[string]bool{}, checkpoints: map[uint32]string{},
 		intentSenders: map[uint64]*machine{},

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -98,11 +99,15 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 		r, data := w.findRequest(accept), string(batch.Inputs[index])
 		w.trace("%s runs attempt %d of %s on %q", s.name, batch.Attempts[index], r.name, data)
 		for member := range unit.Count {
-			step := unit.First + member
+			step := slices.Index(r.route, uint32(unit.First+member))
+			if step < 0 {
+				w.reportViolation("wrong_stage", "%s runs %s, whose route is %v", unit.Stage.Name, r.name, r.route)
+				return
+			}
 			if unit.Count > 1 {
 				result.EnteredStages[index]++
 			}
-			if result.Statuses[index], data = w.runHandler(r, step, data); w.table.Chain.Stages[step].Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL &&
+			if result.Statuses[index], data = w.runHandler(r, step, data); w.getStage(r, step).Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL &&
 				result.GetItemError(index) == nil {
 				result.Effects[index*unit.Count+member] = []byte(data)
 			}
@@ -140,8 +145,8 @@ func (w *world) runHandler(r *request, step int, input string) (status wire.Item
 	status, output = w.drawStatus(r, step), fmt.Sprintf("%s/%d.%d", input, step, r.runCounts[step])
 	switch {
 	case status == wire.ItemStatus_ITEM_STATUS_RETRYABLE || status == wire.ItemStatus_ITEM_STATUS_IN_DOUBT:
-		r.failedCounts[w.findUnitIndex(step)]++
-	case w.table.Chain.Stages[step].Effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT:
+		r.failedCounts[w.findUnitIndex(r, step)]++
+	case w.getStage(r, step).Effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT:
 		output = input + fmt.Sprintf("/%d.first", step) // the outside system keeps the first write
 	}
 	r.outputs[output] = true

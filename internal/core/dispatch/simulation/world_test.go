@@ -62,7 +62,7 @@ type world struct {
 	// networkDelay and commitDelay are the least ones.
 	networkDelay, commitDelay time.Duration
 	table                     *route.Table
-	// latestChain differs from that of table only in its version and policy.
+	// latestChain differs from that of table only in its version, policy and routes.
 	latestChain *pb.Chain
 
 	now                      time.Duration
@@ -132,7 +132,21 @@ func (w *world) drawChain() *pb.Chain {
 		}
 		chain.Stages = append(chain.Stages, stage)
 	}
+	w.drawRoutes(chain)
 	return chain
+}
+
+// drawRoutes gives each stream of chain every stage, or some of the units.
+func (w *world) drawRoutes(chain *pb.Chain) {
+	for _, stream := range chain.Streams {
+		stream.Route = nil
+		omittedShare := drawElement(w, []float64{0, 0.4})
+		for _, unit := range route.ListUnits(chain) {
+			if !w.drawChance(omittedShare) {
+				stream.Route = append(stream.Route, unit.ListMemberNames(chain)...)
+			}
+		}
+	}
 }
 
 func isAtMostOnce(stage *pb.Stage) bool {
@@ -229,6 +243,8 @@ type machine struct {
 	blockedUntil map[*machine]time.Duration
 	// outages holds the periods in which a fault may have kept the machine from its peers.
 	outages []interval
+	// halfOpenLinks holds the times for which its peers kept their links to a process of it that had crashed.
+	halfOpenLinks []interval
 }
 
 func (w *world) newMachine(name string) *machine {
@@ -241,8 +257,12 @@ func (m *machine) recordOutage(duration time.Duration) {
 }
 
 // sumOutages adds up the outages that overlap the time since start.
-func (m *machine) sumOutages(start time.Duration) (sum time.Duration) {
-	for _, outage := range m.outages {
+func (m *machine) sumOutages(start time.Duration) time.Duration {
+	return sumIntervals(m.outages, start)
+}
+
+func sumIntervals(intervals []interval, start time.Duration) (sum time.Duration) {
+	for _, outage := range intervals {
 		if outage.end >= start {
 			sum += outage.end - outage.start
 		}

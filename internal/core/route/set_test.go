@@ -1,0 +1,45 @@
+package route
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+func newRoutedChain(names ...string) *pb.Chain {
+	return &pb.Chain{
+		Stages:  []*pb.Stage{{Name: "a"}, {Name: "b", Group: "pair"}, {Name: "c", Group: "pair"}, {Name: "d"}},
+		Streams: []*pb.Stream{{Name: "default"}, {Name: "listed", Route: names}},
+	}
+}
+
+func TestRouteIsASubsequenceOfWholeUnits(t *testing.T) {
+	chain := newRoutedChain()
+	for _, names := range [][]string{nil, {"d"}, {"a", "d"}, {"b", "c"}} {
+		require.NoError(t, CheckRoute(chain, names))
+	}
+	for expected, names := range map[string][]string{
+		`"pair" is not a stage`: {"pair"}, `"a" is listed twice`: {"a", "a"}, `"a" follows "d"`: {"d", "a"}, `a part of group "pair"`: {"a", "c"},
+	} {
+		require.ErrorContains(t, CheckRoute(chain, names), expected)
+	}
+}
+
+func TestRoutesResolveToStagesAndToUnits(t *testing.T) {
+	chain := newRoutedChain("b", "c", "d")
+	table := NewTable(chain)
+	require.Equal(t, []uint32{0, 1, 2, 3}, table.GetRoute("default"))
+	require.Equal(t, []uint32{1, 2, 3}, table.GetRoute("listed"))
+	require.Equal(t, []Set{0b111, 0b110}, ListStreamRoutes(table.Fused))
+	require.Equal(t, []string{"b", "c", "d"}, chain.Streams[1].Route)
+}
+
+func TestSetSplitsAtAnIndex(t *testing.T) {
+	stages := Set(0b101101)
+	require.Equal(t, []int{0, 2}, slices.Collect(stages.Before(3).All()))
+	require.Equal(t, []int{3, 5}, slices.Collect(stages.From(3).All()))
+	require.Equal(t, []int{0, 5, 4, -1}, []int{stages.First(), stages.Last(), stages.Len(), Set(0).Last()})
+}

@@ -1,0 +1,22 @@
+# Routes and cancellation
+
+## The problem
+
+Every request passed every stage, so a team could not omit a stage or use its own variant of one without a cluster of its own.
+
+## Routes
+
+A route is a subsequence of the chain. Arbitrary orders were rejected: with a subsequence a route is a bit set, two routes never
+disagree about which of two stages comes first, and the backward induction of the budgets needs no change but its index.
+
+**Timings.** An outcome's entry i was stage i in the gateway, the SDK, the timeline, the spans and 16da6b6's stored outcomes. A stage ID per
+entry would have added a sixth field to every timing of every cluster, and a new stored format. Zero entries for omitted stages cost a
+cluster without routes one comparison per stage, and left all those readers right. The price is that stages cannot be reordered later.
+
+**Budgets.** `solveRoute` is memoized by the set of stages ahead, so routes share their common suffixes. A stage finds a request's budget by
+its stream, not by its logged route, which keeps the route out of the hot path. A request that was accepted under an earlier route has
+a slightly wrong budget until it ends. The reference's report (615 replicas, seed 7, 15 s) is identical before and after, byte for byte.
+
+**A wrong checker.** Drawing routes reshuffled the seeds of the dispatch simulation, and seed 114 failed `failure_without_cause`. Routes were not the
+cause. A log node lost power, restarted and led, while a dispatcher kept the half-open link to its predecessor for over 2 s. The checker charged that
+outage to the log node alone. It now counts it for the dispatcher too; the author of the simulation reviewed the change.
