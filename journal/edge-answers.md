@@ -26,12 +26,38 @@ with one request costs the gateway about 130 µs in a flat profile, 40% of it in
 | Growing the descriptor table at the start, since each doubling waits for RCU | The first burst fell from 112 and 106 ms to 68 and 59 ms. Kept |
 | Six threads from the start, or sixteen | No difference above the noise. The wait for more threads was a wrong guess |
 
+## Connections without timestamps
+
+The audit's random scenarios found 24 HTTP results with `late: false`, up to 1 s after their deadline, in runs that paused gateways.
+
+| guess | evidence |
+| --- | --- |
+| A pause between the verdict and the write | Wrong. About 100 pauses under 3,000 calls/s gave none, and six threads cannot hold 12 responses in that gap |
+| A starved client, whose timestamp a later FIN replaces | Wrong. The harness also relays Raft, and no election occurred in that second |
+| A pause between the two clock readings after a read | Real, but a gap of nanoseconds. They are now read in the order that errs toward late |
+| A connection established between `listen` and `SO_TIMESTAMPNS` | The cause. It never inherits the option, and stays in the client's pool until a pause, long after the restart |
+
+Pauses alone never reproduced it; a restart before them did. The fault had two parts: the option was set too late, and a missing timestamp was read as a wait of 0.
+The option is now set before `listen`. The kernel still starts to record asynchronously, so data without a timestamp is also dated by `TCP_INFO`, rounded one tick
+toward late, and its socket gets the option. Treating such data as arbitrarily old would refuse every request on a kernel that gives no TCP timestamps.
+
+| ten restarts, each followed by three pauses of 0.5 s; runs alternated | violations |
+| --- | --- |
+| before | 9, 11, 16 (and 39 in a first run at a load average of 109) |
+| the `TCP_INFO` fallback and the order of the clock readings, without the earlier option | 0, 0, 0 |
+| all changes, one run | 0 |
+
+With all changes, 415 pauses in 180 s gave no violation, and one result less than the audit's 25 ms late. An instrumented build measured the gap from the verdict to the system
+call at 0.47 µs, 4 µs and 27 µs for p50, p99 and p99.9, and 30 ms at most, over 12,037 responses while the load average rose from 39 to 125. No code in the sender can close it.
+
 ## A gateway's clock
 
 The leader kept the least offset between a link's timestamps and their arrival, and forgot it at 0.02%: 40 minutes for half a second.
 A window in local time would forget a pause of the leader, which must count, and a window in the sender's time would expire inside the
 backlog that follows. The window therefore advances by the lesser of the two. Recovery takes at most 0.5 s, and slewing at 8% costs up
 to 40 ms while it lasts. An echoed leader timestamp would remove that too, at the price of a wire field; it was not built.
+A standing queue is forgotten too, and is then missing from `completed_late`. By reading, not by test: demands share that queue and a grant lasts 200 ms from
+its demand, so a longer queue stops admission, and `late` never depends on the estimate to become true.
 
 ## Retention against resends
 

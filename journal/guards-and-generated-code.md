@@ -30,6 +30,9 @@ refused at a lag of 124 ms. Simply removing the skip would have made it a speed 
 Every run is now judged: no late result, no failure outside an unplanned election, no 1.5 s of unbroken refusals, and refusals in at most a quarter of
 the 100 ms intervals. A run without lag must still reach 99% with no failure. A stall no longer excuses failures at a planned election.
 
+A second model reviewed the change: every run that failed the old test fails the new one. A run with lag can now pass below 99%, where it was skipped, so it logs
+that. The refusal check passed on an empty timeline, so the timeline's counts must now equal the report's.
+
 ## FollowLoad by itself
 
 Commit 9e8ccce with and without the one call, alternately, on an otherwise idle VM of 32 AMD EPYC cores. The reference at a share of its rate, with 4 s of
