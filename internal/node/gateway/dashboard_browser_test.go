@@ -34,7 +34,7 @@ func TestDashboardInABrowser(t *testing.T) {
 	for name, runScenario := range map[string]func(*dashboardPage){
 		"flood": checkFlood, "failures": checkFailures, "outage": checkOutage, "lost log node": checkLostLogNode,
 		"stage without workers": checkStageWithoutWorkers, "40 streams": checkManyStreams, "lost gateway": checkLostGateway,
-		"invalid token": checkInvalidToken, "markup in names": checkMarkup,
+		"invalid token": checkInvalidToken, "markup in names": checkMarkup, "routes": checkRoutes,
 	} {
 		t.Run(name, func(t *testing.T) {
 			page := &dashboardPage{t: t, browser: browser}
@@ -117,6 +117,16 @@ func checkFlood(p *dashboardPage) {
 
 	p.clickElement(`[data-stream="team-a"] button`)
 	p.waitForText("#explanation", "100 requests were late: "+reason+" * Stream team-b was above its reservation")
+}
+
+func checkRoutes(p *dashboardPage) {
+	cluster := startReservedCluster(p.t, 1)
+	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Streams[1].Route = []string{"decode"} })
+	cluster.cell.setIncident(incident{changeInterval: floodSecondStream})
+	p.openDashboard(cluster, adminToken)
+	p.waitForText("#streams .route", "decode decode › index")
+	// Stage index is further from its desired replicas, but team-b skips it.
+	p.waitForText(`[data-stream="team-b"]`, "refused as overloaded at decode")
 }
 
 func checkFailures(p *dashboardPage) {
