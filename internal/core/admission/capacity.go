@@ -1,133 +1,157 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
-	"gonum.org/v1/gonum/floats"
-
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/route"
-	"example.com/vireo/internal/core/scheduler"
 )
 
-// workerCount is the peak of a stage's usable workers over about grantLifetime.
-// After a stall all of them look overdue for a moment, and a real loss shows in the backlog.
-type workerCount struct {
-	count  float64
-	seenAt time.Duration
+const (
+	// classRatio is the least ratio between the deadlines of two classes.
+	classRatio = 1.25
+	// typicalSizeBytes stands in for the mean document until a request has been admitted.
+	typicalSizeBytes = 64 << 10
+)
+
+// capacityModel predicts what a request of each deadline class costs, and how long it can wait.
+// Times and work are in seconds.
+type capacityModel struct {
+	// deadlinesUs holds the shortest deadline of each class. Grants share it, so it is never modified.
+	deadlinesUs []int64
+	slacks      []float64 // by class
+	// classRoutes holds the stages that any stream of each class passes.
+	classRoutes []route.Set
+	stages      []stageCosts
 }
 
-func (w *workerCount) observe(now time.Duration, count float64) {
-	if count >= w.count || now-w.seenAt > grantLifetime {
-		w.count, w.seenAt = count, now
-	}
+type stageCosts struct {
+	maxBatch float64
+	// companions holds the stages that every route through this one has.
+	companions route.Set
+	// itemWork is that of a mean request.
+	itemWork float64
+	// By class: a request's share of setup, padding and retries, and the length of its batch.
+	setupWork, runTimes []float64
 }
 
-// isWarm reports whether the costs of some route are known.
-func (c *Controller) isWarm() bool { return slices.ContainsFunc(c.routes, c.model.IsWarmOn) }
-
-func (c *Controller) listUnavailableStages() (stages route.Set) {
-	for stage, workers := range c.workers {
-		if workers.count == 0 {
-			stages |= 1 << stage
+func newCapacityModel(chain *pb.Chain) capacityModel {
+	var deadlinesUs []int64
+	for _, stream := range chain.Streams {
+		deadlinesUs = append(deadlinesUs, max(stream.DeadlineUs, 1))
+		if stream.MinDeadlineUs > 0 {
+			deadlinesUs = append(deadlinesUs, stream.MinDeadlineUs)
 		}
 	}
-	return stages
-}
-
-// updateCosts derives each stream's cost per request, and the capacity: the
-// whole-chain work per second at which the first stage is saturated.
-func (c *Controller) updateCosts(elapsed float64) {
-	meanItemWork := getMeanItemWork(c.streams)
-	setupTime, maxBatch := c.getBatching()
-	var itemWorkRate, batchRate float64
-	var stageBatchRates [pb.MaxStageCount]float64
-	for index := range c.streams {
-		stream := &c.streams[index]
-		stream.updateCost(meanItemWork, setupTime, maxBatch)
-		itemWorkRate += stream.rate * stream.itemWork
-		batchRate += stream.rate / stream.batchSize
-		for stage := range c.routes[index].All() {
-			stageBatchRates[stage] += stream.rate / stream.batchSize
+	slices.Sort(deadlinesUs)
+	var m capacityModel
+	for _, deadlineUs := range deadlinesUs {
+		if count := len(m.deadlinesUs); count == 0 || float64(deadlineUs) >= classRatio*float64(m.deadlinesUs[count-1]) {
+			m.deadlinesUs = append(m.deadlinesUs, deadlineUs)
 		}
 	}
-	offeredWork := floats.Sum(c.stageWork)
-	if !c.isWarm() || offeredWork < minimumWork || itemWorkRate < minimumWork {
-		return // an idle cell keeps its last capacity
+	if len(m.deadlinesUs) == 0 { // a chain without streams
+		m.deadlinesUs = []int64{time.Second.Microseconds()}
 	}
-	var utilization float64
-	clear(c.stageShares[:])
-	for stage, work := range c.stageWork {
-		if stageBatchRates[stage] == 0 || c.workers[stage].count == 0 {
-			continue // no admitted request passes it
+	m.slacks, m.classRoutes = make([]float64, len(m.deadlinesUs)), make([]route.Set, len(m.deadlinesUs))
+	for _, stage := range chain.Stages {
+		m.stages = append(m.stages, stageCosts{
+			maxBatch: float64(max(stage.MaxBatch, 1)), companions: math.MaxUint32,
+			setupWork: make([]float64, len(m.slacks)), runTimes: make([]float64, len(m.slacks)),
+		})
+	}
+	for index, stages := range route.ListStreamRoutes(chain) {
+		stream := chain.Streams[index]
+		m.classRoutes[findClass(m.deadlinesUs, stream.DeadlineUs)] |= stages
+		m.classRoutes[findClass(m.deadlinesUs, cmp.Or(stream.MinDeadlineUs, stream.DeadlineUs))] |= stages
+		for stage := range stages.All() {
+			m.stages[stage].companions &= stages
 		}
-		c.stageShares[stage] = stageBatchRates[stage] / batchRate
-		stageRate := itemWorkRate*work/offeredWork + c.batching.getFactor(stage)*stageBatchRates[stage]*c.model.SetupCost(stage).Seconds()
-		c.setupFactors[stage] = stageRate / max(itemWorkRate*work/offeredWork, minimumWork)
-		utilization = max(utilization, stageRate/max(c.workers[stage].count, minimumWork))
 	}
-	if utilization == 0 {
-		return
-	}
-	c.capacity = (itemWorkRate + batchRate*setupTime) / utilization
-	for index := range c.streams {
-		c.streams[index].updateProtectedRate(elapsed, meanItemWork)
-	}
+	return m
 }
 
-// sumQueuedWork returns the whole-chain work that would take as long to serve
-// as the queues of all stages, one after the other. Shed work runs in full
-// batches and delays no other, so it is counted apart and without setup.
-func (c *Controller) sumQueuedWork(loads []scheduler.StageLoad) (queuedWork, shedWork float64) {
-	for stage, load := range loads {
-		scale := c.stageShares[stage] * c.capacity / max(c.workers[stage].count, minimumWork)
-		queuedWork += (load.QueuedWork - load.ShedWork).Seconds() * c.setupFactors[stage] * scale
-		shedWork += load.ShedWork.Seconds() * scale
+// findClass returns the class of the longest deadline that does not exceed deadlineUs, or 0.
+func findClass(deadlinesUs []int64, deadlineUs int64) int {
+	index, isExact := slices.BinarySearch(deadlinesUs, deadlineUs)
+	if isExact {
+		return index
 	}
-	return queuedWork, shedWork
+	return max(index-1, 0)
 }
 
-// getBatching returns the longest route's setup time in seconds, and the batch size at
-// which that setup costs as much per request as it does with full batches.
-func (c *Controller) getBatching() (setupTime, maxBatch float64) {
-	if !c.isWarm() {
-		return 0, 1
+// update divides each class's spare time between batching and waiting. A stage's part of the
+// batching time is proportional to sqrt(setup * item work), which minimizes the total setup.
+func (m *capacityModel) update(model predictor.Snapshot, fixedTime time.Duration, queues []stageQueue) {
+	var setups, weights [pb.MaxStageCount]float64
+	for stage := range m.stages {
+		itemWork := max(queues[stage].itemWork.getValue(model.ItemCost(stage, typicalSizeBytes, "").Seconds()), minimumWork)
+		m.stages[stage].itemWork, setups[stage] = itemWork, max(model.SetupCost(stage).Seconds(), minimumWork)
+		weights[stage] = math.Sqrt(setups[stage] * itemWork)
 	}
-	var setupPerItem float64
-	for index := range slices.MaxFunc(c.routes, func(a, b route.Set) int { return a.Len() - b.Len() }).All() {
-		stage := c.chain.Stages[index]
-		setup := max(c.model.SetupCost(index).Seconds(), minimumWork)
-		setupTime += setup
-		setupPerItem += setup / float64(stage.MaxBatch)
+	for class, deadlineUs := range m.deadlinesUs {
+		deadline := convertToSeconds(deadlineUs)
+		setupSum, itemSum, weightSum := 0.0, 0.0, minimumWork
+		for stage := range m.classRoutes[class].All() {
+			setupSum, itemSum, weightSum = setupSum+setups[stage], itemSum+m.stages[stage].itemWork, weightSum+weights[stage]
+		}
+		if m.classRoutes[class].Len() == len(m.stages) {
+			setupSum = max(setupSum, fixedTime.Seconds())
+		}
+		spareTime := max(deadline-setupSum-itemSum, 0)
+		slack := spareTime
+		for stage, costs := range m.stages {
+			batchingTime := min(batchingShare*spareTime*weights[stage]/weightSum, (costs.maxBatch-1)*costs.itemWork)
+			costs.setupWork[class] = setups[stage]/(1+batchingTime/costs.itemWork) + queues[stage].extraWork.getValue(0)
+			costs.runTimes[class] = setups[stage] + costs.itemWork + batchingTime
+			if m.classRoutes[class].Contains(stage) {
+				slack -= min(keptBatchingShare*batchingTime, maxKeptSetups*setups[stage])
+			}
+		}
+		m.slacks[class] = max(slack, minSlackShare*deadline)
 	}
-	return setupTime, setupTime / setupPerItem
 }
 
 // CheckReservations returns an error if next raises the reserved work above
 // what the present fleet can serve. It accepts any chain while the model is cold.
 func (c *Controller) CheckReservations(next *pb.Chain) error {
-	if c.capacity == 0 {
+	if !slices.ContainsFunc(route.ListStreamRoutes(c.chain), c.model.IsWarmOn) || len(next.Stages) != len(c.queues) {
 		return nil
 	}
-	meanItemWork := getMeanItemWork(c.streams)
-	setupTime, maxBatch := c.getBatching()
-	var currentWork, nextWork float64
-	for index, stream := range next.Streams {
-		var traffic streamTraffic
-		if index < len(c.streams) {
-			traffic = c.streams[index]
-			currentWork += traffic.reservedRate * traffic.work
-		}
-		traffic.configure(stream, c.cellCount)
-		traffic.updateCost(meanItemWork, setupTime, maxBatch)
-		nextWork += traffic.reservedRate * traffic.work
-	}
-	if nextWork > c.capacity && nextWork > currentWork*(1+1e-9) {
-		return fmt.Errorf("the reserved rates need %.0f%% of the fleet's capacity; add workers or lower reserved_rate",
-			math.Ceil(100*nextWork/c.capacity))
+	if needed := c.computeReservedShare(next); needed > 1 && needed > c.computeReservedShare(c.chain)*(1+1e-9) {
+		return fmt.Errorf("the reserved rates need %.0f%% of the fleet's capacity; add workers or lower reserved_rate", math.Ceil(100*needed))
 	}
 	return nil
+}
+
+// computeReservedShare returns the utilization that the reservations of chain cause at the busiest
+// stage. A stream that has sent nothing is assumed to send mean documents.
+func (c *Controller) computeReservedShare(chain *pb.Chain) (share float64) {
+	capacity := newCapacityModel(chain)
+	capacity.update(c.model, c.fixedTime, c.queues)
+	var stageWork [pb.MaxStageCount]float64
+	for index, stages := range route.ListStreamRoutes(chain) {
+		stream, meanWork, relativeWork := chain.Streams[index], 0.0, 1.0
+		for stage := range stages.All() {
+			meanWork += capacity.stages[stage].itemWork
+		}
+		if index < len(c.streamWork) {
+			relativeWork = c.streamWork[index].getValue(meanWork) / meanWork
+		}
+		for stage := range stages.All() {
+			costs := capacity.stages[stage]
+			stageWork[stage] += stream.ReservedRate * (relativeWork*costs.itemWork + costs.setupWork[findClass(capacity.deadlinesUs, stream.DeadlineUs)])
+		}
+	}
+	for stage := range c.queues {
+		if workers := c.queues[stage].workers; workers > 0 {
+			share = max(share, stageWork[stage]/float64(c.cellCount)/workers)
+		}
+	}
+	return share
 }

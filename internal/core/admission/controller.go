@@ -1,11 +1,8 @@
 package admission
 
 import (
-	"math"
 	"slices"
 	"time"
-
-	"gonum.org/v1/gonum/floats"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
@@ -15,34 +12,32 @@ import (
 )
 
 const (
-	// byteBudget bounds the bytes of unfinished requests in a cell.
-	byteBudget = 1 << 30
+	// The unfinished requests of a cell may take maxBudgetBytes, and those of all cells together 1/memoryDivisor
+	// of a node's memory. One node may hold them all, in the log too, and the heap grows to three times its live size.
+	maxBudgetBytes = 1 << 30
+	memoryDivisor  = 6
 
 	// modelInterval is how often a gateway receives the cost model.
 	modelInterval = 100 * time.Millisecond
 
-	// coldBatchesPerWorker bounds the unfinished requests while nothing is known
-	// about costs, in full batches per worker.
-	coldBatchesPerWorker = 2
+	// loadLag is how long an admitted request may take to show in State.Load.
+	loadLag = DemandInterval + scheduler.ExchangeInterval
 
-	// takeoverTime is how long a new leader's workers take to finish their batches and join.
-	takeoverTime = 200 * time.Millisecond
-
-	// A gateway, or the leader itself, has stalled if no Demand came for stallThreshold.
-	stallThreshold = 2 * DemandInterval
-	// maxSampleTime bounds one sample of the offered rates, however often stalls recur.
-	maxSampleTime = 2 * grantLifetime
+	// A stage without a usable worker counts as a growing backlog, and after maxOutage as unavailable.
+	maxOutage = time.Second
 )
 
 // State is the leader's state at the time of a grant.
 type State struct {
 	Model predictor.Snapshot
-	// Load describes a whole pool. The Controller keeps it, so the caller must not change it.
+	// Load describes a whole pool.
 	Load scheduler.Load
 	// PoolCellCount is the number of cells that share that pool equally. 0 means 1.
 	PoolCellCount int
 	// UnfinishedBytes counts the payloads and stage outputs held in memory.
 	UnfinishedBytes int64
+	// MemoryBytes is the node's memory limit, or 0 for none.
+	MemoryBytes uint64
 	// CommitDelay is the age of the oldest record that has not yet committed.
 	CommitDelay time.Duration
 	StorageFull bool
@@ -51,237 +46,220 @@ type State struct {
 // Controller issues a cell's credits for one term.
 type Controller struct {
 	chain *pb.Chain
-	// routes is indexed by stream.
-	routes          []route.Set
-	cellCount       int
-	streams         []streamTraffic
-	gateways        []*gatewayTraffic
-	backlog         backlog
+	// routes has each route of chain once.
+	routes    []route.Set
+	cellCount int
+	gateways  []*gatewayTraffic
+	// streamWork holds each stream's item work per offered request, over all stages.
+	streamWork []movingMean
+
+	model     predictor.Snapshot
+	fixedTime time.Duration
+	capacity  capacityModel
+	queues    []stageQueue
+	throttle  throttle
+	// updatedAt is the time of the last Grant, and negative before the first.
+	updatedAt time.Duration
+
 	unfinishedCount int
-	lateness        latenessFeedback
+	transit         transitMeter
 	platform        platformLimit
 	payloads        payloadWindow
-	stageWork       []float64 // offered item work by stage; decays with costMemory
-
-	// startedAt is the time of the first call, and plannedAt that of the last plan. Both start negative.
-	startedAt, plannedAt time.Duration
-	// The rates were last sampled at sampledAt. A sample that contains a stall
-	// lasts until catchUpEndsAt, so that the delayed requests do not look like a surge.
-	sampledAt, catchUpEndsAt time.Duration
-
-	model    predictor.Snapshot
-	workers  []workerCount // by stage
-	capacity float64       // work per second; 0 while the model is cold
-	// setupFactors holds each stage's total work over its item work.
-	setupFactors []float64
-	// stageShares holds the share of all batches whose route has each stage.
-	stageShares [pb.MaxStageCount]float64
-	batching    batchingCorrection
-	allocations []allocation
-}
-
-// gatewayTraffic is one gateway's part of the demand.
-type gatewayTraffic struct {
-	id          int
-	seenAt      time.Duration
-	modelSentAt time.Duration
-	requests    []float64 // by stream; decays with rateMemory
 }
 
 // NewController returns the controller for one of cellCount cells.
 func NewController(chain *pb.Chain, cellCount int) *Controller {
 	controller := &Controller{
-		cellCount:    max(cellCount, 1),
-		platform:     newPlatformLimit(),
-		payloads:     newPayloadWindow(),
-		stageWork:    make([]float64, len(chain.Stages)),
-		setupFactors: make([]float64, len(chain.Stages)),
-		workers:      make([]workerCount, len(chain.Stages)),
-		batching:     newBatchingCorrection(len(chain.Stages)),
-		lateness:     newLatenessFeedback(),
-		startedAt:    -1,
-		plannedAt:    -1,
+		cellCount: max(cellCount, 1),
+		throttle:  newThrottle(),
+		updatedAt: -1,
+		transit:   newTransitMeter(),
+		platform:  newPlatformLimit(),
+		payloads:  newPayloadWindow(),
 	}
 	controller.UpdateChain(chain)
 	return controller
 }
 
-// UpdateChain adopts a new version of the chain.
+// UpdateChain adopts a new version of the chain. If the classes change, the next Load restores the backlogs.
 func (c *Controller) UpdateChain(chain *pb.Chain) {
-	c.chain, c.routes = chain, route.ListStreamRoutes(chain)
-	for index, stream := range chain.Streams {
-		if index == len(c.streams) {
-			c.streams = append(c.streams, streamTraffic{})
+	c.chain, c.routes, c.capacity = chain, route.ListDistinctRoutes(chain), newCapacityModel(chain)
+	if len(c.queues) != len(chain.Stages) {
+		c.queues = make([]stageQueue, len(chain.Stages))
+	}
+	for stage := range c.queues {
+		if queue := &c.queues[stage]; len(queue.classes) != len(c.capacity.slacks) {
+			queue.classes = make([]classQueue, len(c.capacity.slacks))
 		}
-		c.streams[index].configure(stream, c.cellCount)
+	}
+	addedCount := max(len(chain.Streams)-len(c.streamWork), 0)
+	c.streamWork = append(c.streamWork, make([]movingMean, addedCount)...)
+	for _, gateway := range c.gateways {
+		gateway.requests = append(gateway.requests, make([]float64, addedCount)...)
 	}
 }
 
 // Ticket identifies a tracked request to Controller.Release.
 type Ticket struct {
-	dueAt   time.Duration
-	bytes   int
-	payload *windowTicket
-	// isInherited marks a request that an earlier leader admitted, or one that queued behind those.
-	isInherited bool
+	addedAt, dueAt time.Duration
+	bytes          int
+	payload        *windowTicket
+	blame          float64
+	// isInherited marks a request of an earlier leader, and isCounted one that the throttle counts.
+	isInherited, isCounted bool
 }
 
 // Track counts an accepted request until its Ticket is released. Its outcome
 // must commit by dueAt.
 func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, payloadBytes int) Ticket {
-	traffic := &c.streams[stream]
-	c.backlog.add(now, dueAt-traffic.estimateLeastRunTime(), traffic.work)
-	c.batching.addRequest(traffic.batchSize)
 	c.unfinishedCount++
-	deadline := max(dueAt-now, time.Duration(traffic.deadline*float64(time.Second)))
-	return Ticket{
-		dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes, payload: c.payloads.add(now, deadline, payloadBytes),
-		isInherited: c.isTakingOver(now),
+	deadline := max(dueAt-now, time.Duration(c.chain.Streams[stream].DeadlineUs)*time.Microsecond)
+	isInherited := c.updatedAt < 0 // gateways admit nothing before the first grant
+	ticket := Ticket{
+		addedAt: now, dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes, payload: c.payloads.add(deadline, payloadBytes),
+		isInherited: isInherited, isCounted: !isInherited && dueAt > now,
 	}
-}
-
-// isTakingOver reports whether now is within takeoverTime of its first call.
-func (c *Controller) isTakingOver(now time.Duration) bool {
-	if c.startedAt < 0 {
-		c.startedAt = now
+	if ticket.isCounted {
+		ticket.blame = c.throttle.trackRequest(now, dueAt)
 	}
-	return now-c.startedAt < takeoverTime
+	return ticket
 }
 
 // Release reports that a request has finished, after stageTime in the queues and batches of stages.
 func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
-	if !ticket.isInherited {
-		c.lateness.observeOutcome(now - ticket.dueAt)
+	if ticket.isCounted {
+		c.throttle.releaseRequest(now, ticket.dueAt, ticket.blame)
+	}
+	var queueDelay time.Duration
+	if !ticket.isInherited { // a part of its stageTime lies before addedAt
+		queueDelay = c.transit.observeRequest(max(now-ticket.addedAt-stageTime, 0))
 	}
 	c.unfinishedCount--
-	c.payloads.remove(now, stageTime, ticket.payload)
+	c.payloads.remove(queueDelay, ticket.payload)
 	c.platform.finishedBytes += float64(ticket.bytes)
 }
 
 // Grant records a gateway's demand and answers it. The caller reports
 // demand.OverloadedRequests to the scheduler if state.Model is warm.
 func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand, state State) *wire.Grant {
-	gateway := c.recordDemand(now, gatewayID, demand)
-	c.platform.observe(now, state.CommitDelay)
-	if c.plannedAt < 0 || now-c.plannedAt >= DemandInterval*3/4 || len(c.allocations) != len(c.streams) {
-		c.updatePlan(now, state)
-	}
 	grant := &wire.Grant{Sequence: demand.Sequence}
-	if now-gateway.modelSentAt >= modelInterval && c.isWarm() {
+	gateway := c.findGateway(now, gatewayID)
+	share := c.recordOffers(gateway, demand, grant)
+	c.recordAdmissions(demand)
+	c.advanceQueues(now, state)
+	c.platform.observe(now, max(state.CommitDelay, c.transit.updateStandingDelay(now)), time.Duration(c.capacity.deadlinesUs[0])*time.Microsecond)
+	if now-gateway.modelSentAt >= modelInterval && c.model.StageCount() > 0 {
 		// A model that cannot be encoded leaves the gateway with its previous one.
 		grant.Model, _ = c.model.MarshalBinary()
 		gateway.modelSentAt = now
 	}
-	unavailable := c.listUnavailableStages()
+	unavailable := c.listUnavailableStages(now)
 	switch grant.UnavailableStages = uint32(unavailable); {
 	case state.StorageFull:
 		grant.RefusalCode = pb.CodeStorageFull
 	case unavailable != 0 && !slices.ContainsFunc(c.routes, func(stages route.Set) bool { return stages&unavailable == 0 }):
 		grant.RefusalCode = pb.CodeUnavailable
 	default:
-		freeBytes := float64(byteBudget - state.UnfinishedBytes - int64(c.unfinishedCount)*requestOverheadBytes)
-		grant.Bytes = int64(min(freeBytes/float64(len(c.gateways)), c.platform.byteCapacity*planPeriod))
-		grant.LargePayloadBytes = int64(c.payloads.updateRoom(now)) / int64(len(c.gateways))
-		grant.Streams = c.buildCredits(gateway)
+		c.grantBacklogs(now, share, grant)
+		c.grantBytes(now, share, state, grant)
 	}
 	return grant
 }
 
-func (c *Controller) recordDemand(now time.Duration, gatewayID int, demand *wire.Demand) *gatewayTraffic {
-	c.gateways = slices.DeleteFunc(c.gateways, func(gateway *gatewayTraffic) bool {
-		return gateway.id != gatewayID && now-gateway.seenAt > grantLifetime
-	})
-	index := slices.IndexFunc(c.gateways, func(gateway *gatewayTraffic) bool { return gateway.id == gatewayID })
-	if index < 0 {
-		index = len(c.gateways)
-		c.gateways = append(c.gateways, &gatewayTraffic{id: gatewayID, seenAt: now, modelSentAt: now - modelInterval})
-	}
-	gateway := c.gateways[index]
-	gateway.requests = append(gateway.requests, make([]float64, len(c.streams)-len(gateway.requests))...)
-	floats.Scale(1-getSmoothingWeight((now-gateway.seenAt).Seconds(), rateMemory), gateway.requests)
-	if silence := now - gateway.seenAt; silence > stallThreshold {
-		c.catchUpEndsAt = max(c.catchUpEndsAt, now+silence/2)
-	}
-	gateway.seenAt = now
-	for _, offered := range demand.Streams {
-		if int(offered.Stream) < len(c.streams) {
-			c.streams[offered.Stream].record(offered, demand.LacksCosts)
-			gateway.requests[offered.Stream] += float64(offered.Requests)
+func (c *Controller) listUnavailableStages(now time.Duration) (stages route.Set) {
+	for stage := range c.queues {
+		if queue := &c.queues[stage]; queue.workers == 0 || now-queue.servedAt > maxOutage {
+			stages |= 1 << stage
 		}
 	}
-	if len(demand.StageWork) == len(c.stageWork) && !demand.LacksCosts {
-		floats.Add(c.stageWork, demand.StageWork)
-	}
-	return gateway
+	return stages
 }
 
-func (c *Controller) updatePlan(now time.Duration, state State) {
-	if c.plannedAt < 0 {
-		c.plannedAt, c.sampledAt = now-DemandInterval, now-DemandInterval
-	}
-	elapsed := max(now-c.plannedAt, time.Millisecond).Seconds()
-	c.plannedAt = now
-	c.model = state.Model
-	loads := make([]scheduler.StageLoad, len(c.workers))
-	copy(loads, state.Load.Stages)
-	cellCount := max(state.PoolCellCount, 1)
-	for stage := range loads {
-		c.workers[stage].observe(now, float64(loads[stage].Workers)/float64(cellCount))
-	}
-	c.sampleRates(now)
-	floats.Scale(1-getSmoothingWeight(elapsed, costMemory), c.stageWork)
-	c.batching.update(elapsed, loads)
-	c.updateCosts(elapsed)
-	queuedWork, shedWork := c.sumQueuedWork(loads)
-	queuedWork, shedWork = queuedWork/float64(cellCount), shedWork/float64(cellCount)
-	c.backlog.setTotal(now, queuedWork)
-	if c.capacity == 0 {
-		c.allocations = c.allocateCold()
+// recordAdmissions ignores tables that were made for another version of the chain.
+func (c *Controller) recordAdmissions(demand *wire.Demand) {
+	c.throttle.recordVerdicts(demand.AdmittedRequests, demand.OverloadedRequests)
+	stageCount := len(c.queues)
+	if len(demand.ItemWork) != stageCount || len(demand.StageRequests) != stageCount || len(demand.AdmittedWork) != stageCount*len(c.capacity.slacks) {
 		return
 	}
-	horizons := listHorizons(c.streams)
-	setupTime, _ := c.getBatching()
-	next := plan{
-		yieldTime: yieldSetups * setupTime, shedWork: shedWork,
-		streams: c.streams, capacity: c.capacity, byteCapacity: c.platform.byteCapacity,
-		restraints: c.lateness.restraints, horizons: horizons, backlog: c.backlog.sumWorkDue(now, horizons),
-	}
-	allocations, isLimited := next.allocate()
-	c.allocations = allocations
-	if c.isTakingOver(now) { // the capacity is too low yet, which must cost floods only
-		for index := range c.streams {
-			allocations[index].limited = allocations[index].limited && !c.streams[index].hasBurstAllowance()
+	for stage := range c.queues {
+		queue, count, sum := &c.queues[stage], float64(demand.StageRequests[stage]), 0.0
+		for class := range queue.classes {
+			work := float64(demand.AdmittedWork[class*stageCount+stage])
+			queue.classes[class].addedWork += work
+			sum += work
 		}
-		return
-	}
-	c.lateness.restraints = next.restraints
-	c.lateness.update(elapsed, isLimited)
-}
-
-func (c *Controller) sampleRates(now time.Duration) {
-	elapsed := max(now-c.sampledAt, time.Millisecond)
-	if now < c.catchUpEndsAt && elapsed < maxSampleTime {
-		return
-	}
-	c.sampledAt = now
-	for index := range c.streams {
-		c.streams[index].updateRate(elapsed.Seconds())
+		queue.itemWork.add(float64(demand.ItemWork[stage]), count)
+		queue.work.add(sum, count)
 	}
 }
 
-// allocateCold bounds the request count, since work cannot be predicted yet.
-func (c *Controller) allocateCold() []allocation {
-	var requestLimit float64
-	for index, stage := range c.chain.Stages {
-		requestLimit += coldBatchesPerWorker * c.workers[index].count * float64(stage.MaxBatch)
-	}
-	allocations := make([]allocation, len(c.streams))
-	for index := range allocations {
-		room := max(requestLimit-float64(c.unfinishedCount), 0) * c.streams[index].work
-		if room > 0 && c.isWarm() {
-			room = math.MaxFloat32 // a new leader has the model, but no Demand yet that converts requests to work
+// advanceQueues brings the queues and the throttle up to now. The requests that
+// wait at one stage are part of the backlog of every later one that they are sure to pass.
+func (c *Controller) advanceQueues(now time.Duration, state State) {
+	elapsed, cellCount := (now - c.updatedAt).Seconds(), float64(max(state.PoolCellCount, 1))
+	c.updatedAt, c.model, c.fixedTime = now, state.Model, state.Load.FixedTime
+	c.capacity.update(c.model, c.fixedTime, c.queues)
+	var workers float64
+	for stage, costs := range c.capacity.stages {
+		queue := &c.queues[stage]
+		if stage < len(state.Load.Stages) {
+			queue.observeLoad(now, state.Load.Stages[stage], cellCount)
 		}
-		allocations[index] = allocation{limited: room == 0, room: room}
+		upstreamCount, lag := 0.0, loadLag.Seconds()
+		for upstream, upstreamCosts := range c.capacity.stages[:stage] {
+			if upstreamCosts.companions.Contains(stage) {
+				upstreamCount, lag = upstreamCount+float64(c.queues[upstream].load.Queued), lag+upstreamCosts.runTimes[0]
+			}
+		}
+		work, queuedCount := queue.work.getValue(costs.itemWork+costs.setupWork[0]), float64(queue.load.Queued)
+		measured := queue.load.QueuedWork.Seconds() + queuedCount*max(work-costs.itemWork, 0) + upstreamCount*work +
+			float64(queue.load.Isolated)*c.model.SetupCost(stage).Seconds()
+		queue.updateRates(elapsed, c.capacity.slacks, costs.runTimes)
+		queue.advance(elapsed, measured/cellCount, lag, c.capacity.slacks)
+		workers += queue.workers
 	}
-	return allocations
+	c.throttle.observeWorkers(workers)
+	c.throttle.update(now, elapsed/max(throttleDeadlines*convertToSeconds(c.capacity.deadlinesUs[0]), minThrottleSeconds))
+}
+
+// grantBacklogs fills the tables for a gateway that has share of the cell's requests.
+func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire.Grant) {
+	stageCount := len(c.queues)
+	size := stageCount * len(c.capacity.slacks)
+	c.throttle.fill = 0
+	tables := make([]float32, 4*size)
+	grant.SetupWork, grant.Backlogs, grant.BacklogLimits, grant.Workers = tables[:size], tables[size:2*size], tables[2*size:3*size], tables[3*size:]
+	grant.ClassDeadlinesUs, grant.Throttle = c.capacity.deadlinesUs, float32(c.throttle.level)
+	for stage := range c.queues {
+		queue := &c.queues[stage]
+		if route.Set(grant.UnavailableStages).Contains(stage) {
+			continue
+		}
+		stallTime := queue.getStallTime(now, slices.Max(c.capacity.stages[stage].runTimes))
+		for class, limit := range queue.listLimits(c.capacity.slacks) {
+			index, workers := class*stageCount+stage, queue.classes[class].workers
+			grant.SetupWork[index] = float32(c.capacity.stages[stage].setupWork[class])
+			grant.Backlogs[index] = float32(queue.classes[class].backlog/workers + stallTime)
+			grant.BacklogLimits[index], grant.Workers[index] = float32(limit), float32(share*workers)
+			c.throttle.fill = max(c.throttle.fill, float64(grant.Backlogs[index])/limit)
+		}
+	}
+}
+
+// grantBytes charges each unfinished request the mean size that requests have at the stage where they are
+// largest. Outputs may be far larger than payloads, and a backlog would grow to that size after its admission.
+func (c *Controller) grantBytes(now time.Duration, share float64, state State, grant *wire.Grant) {
+	budget, count := int64(maxBudgetBytes), int64(c.unfinishedCount)
+	if state.MemoryBytes > 0 {
+		budget = int64(min(state.MemoryBytes/memoryDivisor/uint64(max(state.PoolCellCount, 1)), maxBudgetBytes))
+	}
+	for stage := range c.queues {
+		grant.ExpectedBytes = max(grant.ExpectedBytes, int64(c.queues[stage].inputBytes.getValue(0)))
+	}
+	gatewayCount := int64(len(c.gateways))
+	grant.Bytes = (budget - max(state.UnfinishedBytes, count*grant.ExpectedBytes) - count*requestOverheadBytes) / gatewayCount
+	grant.LargePayloadBytes = int64(c.payloads.updateRoom(now)) / gatewayCount
+	// The platform's queues are first in, first out, so the tightest class bounds them.
+	grant.PlatformRate, grant.PlatformLimit = float32(share*c.platform.byteCapacity), float32(max(c.capacity.slacks[0], platformWindow.Seconds()))
 }

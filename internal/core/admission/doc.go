@@ -1,9 +1,14 @@
-// Package admission decides which requests enter a cell.
+// Package admission decides which requests enter a cell. docs/admission.md gives the rules as formulas.
 //
-// The decision is made in two places. The leader's Controller predicts whether
-// the accepted work, plus the traffic that reservations protect, still finishes
-// by its deadlines, and turns the remaining room into short-lived credits. Each
-// gateway's Gate spends those credits, so a refusal needs no network round trip.
+// One model answers whether a request fits: for each deadline class and stage, the backlog that
+// a new request would wait for, and the wait that the class can afford. The leader's Controller
+// keeps that table and sends it to the gateways. Each gateway's Gate adds the requests that it
+// admits to its own copy, so a refusal needs no network round trip.
+//
+//   - capacity.go derives each class's work and slack from the cost model.
+//   - queue.go estimates a stage's backlogs, and stream.go ranks a request by its reservation.
+//   - throttle.go lowers all limits while accepted requests are late.
+//   - platform.go and payload_window.go limit what the cost model cannot see.
 //
 // Both types are pure: the caller passes the time, on its own monotonic clock.
 // The two clocks are never compared.
@@ -23,6 +28,6 @@ const (
 	// payload bytes, for both the byte budget and the platform's throughput.
 	requestOverheadBytes = 2048
 
-	// minimumWork keeps credits meaningful for stages that cost nothing.
+	// minimumWork, in seconds, keeps ratios finite for stages that cost nothing.
 	minimumWork = 1e-6
 )

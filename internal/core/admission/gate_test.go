@@ -7,43 +7,32 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/protocol/wire"
 )
 
-func newTestChain() *pb.Chain {
-	return &pb.Chain{
-		Stages:  []*pb.Stage{{Name: "only", Effect: pb.EffectMode_EFFECT_MODE_NONE, MaxBatch: 8, TimeoutUs: 1e7, MaxAttempts: 3}},
-		Streams: []*pb.Stream{{Name: "open", DeadlineUs: 1e6}, {Name: "paused", DeadlineUs: 1e6, Paused: true}},
+// newTestGrant allows a backlog of one second on one worker.
+func newTestGrant(sequence uint64) *wire.Grant {
+	return &wire.Grant{
+		Sequence: sequence, Bytes: 1 << 20, LargePayloadBytes: 1 << 20, ClassDeadlinesUs: []int64{5e6},
+		SetupWork: []float32{0}, Backlogs: []float32{0}, BacklogLimits: []float32{1}, Workers: []float32{1},
 	}
 }
 
-// encodeModel returns a warm model whose batches take 40 ms plus 10 ms an item.
-func encodeModel(t *testing.T) []byte {
-	t.Helper()
-	model := predictor.NewModel()
-	document := model.DescribeDocument(1000, "")
-	for index := range 200 {
-		documents := make([]predictor.Document, 1+index%8)
-		for item := range documents {
-			documents[item] = document
-		}
-		model.Primary().Observe(documents, &predictor.Replica{}, time.Duration(40+10*len(documents))*time.Millisecond)
+// installGrant answers a new Demand at now with a test grant, after change if that is not nil.
+func installGrant(gate *Gate, now time.Duration, change func(*wire.Grant)) {
+	grant := newTestGrant(gate.NextDemand(now).Sequence)
+	if change != nil {
+		change(grant)
 	}
-	data, err := predictor.NewSnapshot(model.TakeSnapshot()).MarshalBinary()
-	require.NoError(t, err)
-	return data
+	gate.Install(now, grant)
 }
 
-// installCredit answers a new Demand at now with credit for every stream.
-func installCredit(gate *Gate, now time.Duration, credit *wire.StreamCredit, model []byte) {
-	sequence := gate.NextDemand(now).Sequence
-	gate.Install(now, &wire.Grant{Sequence: sequence, Bytes: 1 << 20, LargePayloadBytes: 1 << 20, Streams: []*wire.StreamCredit{credit, credit}, Model: model})
-}
-
+// newTestGate has a warm model, and a second stream that is paused.
 func newTestGate() *Gate {
-	gate := NewGate()
-	gate.Reset(newTestChain())
+	gate, chain := NewGate(), newTestChain(0, 0)
+	chain.Streams[1].Paused = true
+	gate.Reset(chain)
+	gate.model = trainModel()
 	return gate
 }
 
@@ -59,9 +48,9 @@ func TestGrantExpiresFromItsDemandNotItsArrival(t *testing.T) {
 	expectVerdict(t, gate, 0, request, pb.CodeUnavailable)
 	demand := gate.NextDemand(0)
 	// The gateway was paused while the grant waited in its socket.
-	gate.Install(3*time.Second, &wire.Grant{Sequence: demand.Sequence, Bytes: 1 << 20, Streams: []*wire.StreamCredit{{BorrowLimit: 1}}})
+	gate.Install(3*time.Second, newTestGrant(demand.Sequence))
 	expectVerdict(t, gate, 3*time.Second, request, pb.CodeUnavailable)
-	installCredit(gate, 3*time.Second, &wire.StreamCredit{BorrowLimit: 1}, nil)
+	installGrant(gate, 3*time.Second, nil)
 	expectVerdict(t, gate, 3*time.Second+grantLifetime, request, "")
 	expectVerdict(t, gate, 3*time.Second+grantLifetime+1, request, pb.CodeUnavailable)
 }
@@ -69,80 +58,71 @@ func TestGrantExpiresFromItsDemandNotItsArrival(t *testing.T) {
 func TestGrantOfAnEarlierTermIsIgnored(t *testing.T) {
 	gate := newTestGate()
 	demand := gate.NextDemand(0)
-	gate.Reset(newTestChain())
-	gate.Install(0, &wire.Grant{Sequence: demand.Sequence, Bytes: 1 << 20, Streams: []*wire.StreamCredit{{BorrowLimit: 1}}})
+	gate.Reset(newTestChain(0))
+	gate.Install(0, newTestGrant(demand.Sequence))
 	expectVerdict(t, gate, 0, Request{Remaining: time.Second}, pb.CodeUnavailable)
 }
 
 func TestRefusalsNameTheirCause(t *testing.T) {
 	feasible := Request{SizeBytes: 1000, Remaining: time.Second}
 	for name, test := range map[string]struct {
-		credit   *wire.StreamCredit
+		change   func(*wire.Grant)
 		request  Request
 		expected string
 	}{
-		"enough credit":      {&wire.StreamCredit{BorrowLimit: 1}, feasible, ""},
-		"no credit":          {&wire.StreamCredit{}, feasible, pb.CodeOverloaded},
-		"at max_rate":        {&wire.StreamCredit{Capped: true}, feasible, pb.CodeRateLimited},
-		"paused stream":      {&wire.StreamCredit{BorrowLimit: 1}, Request{Stream: 1, Remaining: time.Second}, pb.CodeStreamPaused},
-		"deadline too short": {&wire.StreamCredit{BorrowLimit: 1}, Request{SizeBytes: 1000, Remaining: 30 * time.Millisecond}, pb.CodeDeadlineInfeasible},
+		"short backlog":           {nil, feasible, ""},
+		"long backlog":            {func(grant *wire.Grant) { grant.Backlogs[0] = 2 }, feasible, pb.CodeOverloaded},
+		"tables of another chain": {func(grant *wire.Grant) { grant.Backlogs = nil }, feasible, pb.CodeUnavailable},
+		"paused stream":           {nil, Request{Stream: 1, Remaining: time.Second}, pb.CodeStreamPaused},
+		"deadline too short":      {nil, Request{SizeBytes: 1000, Remaining: 30 * time.Millisecond}, pb.CodeDeadlineInfeasible},
 	} {
 		t.Run(name, func(t *testing.T) {
 			gate := newTestGate()
-			installCredit(gate, 0, test.credit, encodeModel(t))
+			installGrant(gate, 0, test.change)
 			expectVerdict(t, gate, 0, test.request, test.expected)
 		})
 	}
 }
 
-func TestCreditIsChargedInPredictedWork(t *testing.T) {
-	gate, model := newTestGate(), encodeModel(t)
-	admitted := 0
-	for now := time.Duration(0); now < time.Second; now += time.Millisecond {
-		if now%DemandInterval == 0 {
-			installCredit(gate, now, &wire.StreamCredit{Rate: 2, Depth: 0.02}, model)
-		}
-		if gate.Admit(now, Request{SizeBytes: 1000, Remaining: time.Second}) == "" {
-			admitted++
-		}
-	}
-	if admitted < 180 || admitted > 220 {
-		t.Fatalf("2 s of credit admitted %d requests of 10 ms, expected about 200", admitted)
-	}
+func TestBacklogCountsPredictedWorkFromTheDemand(t *testing.T) {
+	gate, request := newTestGate(), Request{SizeBytes: 1000, Remaining: time.Second}
+	installGrant(gate, 0, nil)
+	demand := gate.NextDemand(0)
+	require.InDelta(t, 100, countAdmitted(gate, 0, request), 10, "requests of 10 ms in a backlog of 1 s")
+	// The leader did not know of those requests when it computed this grant.
+	gate.Install(0, newTestGrant(demand.Sequence))
+	expectVerdict(t, gate, 0, request, pb.CodeOverloaded)
+	require.InDelta(t, 10, countAdmitted(gate, 100*time.Millisecond, request), 2, "what the worker serves in 100 ms")
 }
 
 func TestByteBudgetCountsFromTheDemand(t *testing.T) {
 	gate, request := newTestGate(), Request{PayloadBytes: 256 << 10, Remaining: time.Second}
-	installCredit(gate, 0, &wire.StreamCredit{BorrowLimit: 1}, nil)
-	demand := gate.NextDemand(0)
-	for range 4 {
-		expectVerdict(t, gate, 0, request, "")
-	}
-	// The leader did not know of those four requests when it computed this grant.
-	gate.Install(0, &wire.Grant{Sequence: demand.Sequence, Bytes: 1 << 20, LargePayloadBytes: 1 << 30, Streams: []*wire.StreamCredit{{BorrowLimit: 1}}})
+	installGrant(gate, 0, nil)
+	grant := newTestGrant(gate.NextDemand(0).Sequence)
+	require.Equal(t, 4, countAdmitted(gate, 0, request))
+	grant.LargePayloadBytes = 1 << 30
+	gate.Install(0, grant)
 	expectVerdict(t, gate, 0, request, pb.CodeOverloaded)
 }
 
 func TestFullPayloadWindowRefusesOnlyLargePayloads(t *testing.T) {
 	gate, large := newTestGate(), Request{PayloadBytes: 256 << 10, Remaining: time.Second}
-	gate.Install(0, &wire.Grant{Sequence: gate.NextDemand(0).Sequence, Bytes: 1 << 30, LargePayloadBytes: 1, Streams: []*wire.StreamCredit{{BorrowLimit: 1}}})
+	installGrant(gate, 0, func(grant *wire.Grant) { grant.LargePayloadBytes = 1 })
 	expectVerdict(t, gate, 0, large, "")
 	expectVerdict(t, gate, 0, large, pb.CodeOverloaded)
 	expectVerdict(t, gate, 0, Request{PayloadBytes: 4 << 10, Remaining: time.Second}, "")
 }
 
-func TestPessimisticModelIsProbed(t *testing.T) {
-	gate, model := newTestGate(), encodeModel(t)
-	admitted := 0
+func TestPessimisticModelIsProbedWhileOtherDocumentsAreAdmitted(t *testing.T) {
+	gate, probeCount := newTestGate(), 0
 	for now := time.Duration(0); now < 5*time.Second; now += DemandInterval {
-		installCredit(gate, now, &wire.StreamCredit{BorrowLimit: 1}, model)
-		if gate.Admit(now, Request{SizeBytes: 1000, Remaining: time.Millisecond}) == "" {
-			admitted++
+		installGrant(gate, now, nil)
+		expectVerdict(t, gate, now, Request{SizeBytes: 1000, Remaining: 300 * time.Millisecond}, "")
+		if gate.Admit(now, Request{SizeBytes: 10e6, Remaining: 300 * time.Millisecond}) == "" {
+			probeCount++
 		}
 	}
-	if admitted != 2 {
-		t.Fatalf("%d probes in 5 s, expected 2", admitted)
-	}
+	require.Equal(t, 4, probeCount)
 }
 
 func TestOneStallDoesNotRaiseTheRoundTrip(t *testing.T) {
@@ -152,7 +132,7 @@ func TestOneStallDoesNotRaiseTheRoundTrip(t *testing.T) {
 		demands = append(demands, gate.NextDemand(time.Duration(index)*DemandInterval))
 	}
 	for _, demand := range demands {
-		gate.Install(demandHistory*DemandInterval, &wire.Grant{Sequence: demand.Sequence})
+		gate.Install(demandHistory*DemandInterval, newTestGrant(demand.Sequence))
 	}
 	if roundTrip := gate.RoundTrip(); roundTrip != 0 {
 		t.Errorf("after one stall the round trip is %v, expected it unchanged", roundTrip)
@@ -166,24 +146,9 @@ func countAdmitted(gate *Gate, now time.Duration, request Request) (count int) {
 	return count
 }
 
-func TestBucketKeepsWhatAccruedDuringAStallOfTheGateway(t *testing.T) {
-	// A request costs 10 ms, so the bucket holds 10 and gains 100 in 100 ms.
-	credit, request := &wire.StreamCredit{Rate: 10, Depth: 0.1}, Request{SizeBytes: 1000, Remaining: time.Second}
-	idle, stalled := newTestGate(), newTestGate()
-	for _, gate := range []*Gate{idle, stalled} {
-		installCredit(gate, time.Second, credit, encodeModel(t))
-		countAdmitted(gate, time.Second, request)
-	}
-	for elapsed := DemandInterval; elapsed <= 100*time.Millisecond; elapsed += DemandInterval {
-		idle.NextDemand(time.Second + elapsed)
-	}
-	require.InDelta(t, 10, countAdmitted(idle, 1100*time.Millisecond, request), 2)
-	require.InDelta(t, 100, countAdmitted(stalled, 1100*time.Millisecond, request), 5)
-}
-
 func TestResendOverdrawsAFullPayloadWindow(t *testing.T) {
 	gate, request := newTestGate(), Request{PayloadBytes: 256 << 10, Remaining: time.Second}
-	gate.Install(0, &wire.Grant{Sequence: gate.NextDemand(0).Sequence, Bytes: 1 << 30, Streams: []*wire.StreamCredit{{BorrowLimit: 1}}})
+	installGrant(gate, 0, func(grant *wire.Grant) { grant.Bytes, grant.LargePayloadBytes = 1<<30, 0 })
 	expectVerdict(t, gate, 0, request, pb.CodeOverloaded)
 	request.IsResend = true
 	require.Equal(t, resendOverdraftBytes/request.PayloadBytes, countAdmitted(gate, 0, request))

@@ -31,8 +31,6 @@ const (
 type payloadWindow struct {
 	limit           float64
 	unfinishedBytes float64
-	// baseDelay is the least recent time outside the stages, which is no queue.
-	baseDelay time.Duration
 
 	periodStart time.Duration
 	outcomes    windowOutcomes // since periodStart
@@ -46,34 +44,32 @@ type windowOutcomes struct {
 }
 
 func newPayloadWindow() payloadWindow {
-	return payloadWindow{limit: initialWindowBytes, baseDelay: math.MaxInt64 / 2}
+	return payloadWindow{limit: initialWindowBytes}
 }
 
 // windowTicket is nil for a small payload.
 type windowTicket struct {
 	bytes, bytesAhead float64
-	addedAt, deadline time.Duration
+	deadline          time.Duration
 }
 
-func (w *payloadWindow) add(now, deadline time.Duration, payloadBytes int) *windowTicket {
+func (w *payloadWindow) add(deadline time.Duration, payloadBytes int) *windowTicket {
 	if payloadBytes < largePayloadBytes {
 		return nil
 	}
 	w.unfinishedBytes += float64(payloadBytes)
-	return &windowTicket{bytes: float64(payloadBytes), bytesAhead: w.unfinishedBytes, addedAt: now, deadline: deadline}
+	return &windowTicket{bytes: float64(payloadBytes), bytesAhead: w.unfinishedBytes, deadline: deadline}
 }
 
-// remove takes the time that the request spent in the queues and batches of stages.
-func (w *payloadWindow) remove(now, stageTime time.Duration, ticket *windowTicket) {
+// remove takes the time that the request spent in the platform's queues.
+func (w *payloadWindow) remove(queueDelay time.Duration, ticket *windowTicket) {
 	if ticket == nil {
 		return
 	}
 	w.unfinishedBytes -= ticket.bytes
-	delay := max(now-ticket.addedAt-stageTime, 0)
-	w.baseDelay = min(w.baseDelay, delay)
 	w.outcomes.bytes += ticket.bytes
 	w.outcomes.bytesAhead += ticket.bytes * ticket.bytesAhead
-	w.outcomes.queueShare += ticket.bytes * float64(delay-w.baseDelay) / float64(max(ticket.deadline, 1))
+	w.outcomes.queueShare += ticket.bytes * float64(queueDelay) / float64(max(ticket.deadline, 1))
 }
 
 // updateRoom adjusts the limit and returns the bytes that may be admitted now.
@@ -86,7 +82,6 @@ func (w *payloadWindow) updateRoom(now time.Duration) float64 {
 }
 
 func (w *payloadWindow) adjustLimit(outcomes windowOutcomes) {
-	w.baseDelay += baseDelayGrowth
 	if outcomes.bytes == 0 {
 		if w.unfinishedBytes == 0 && w.limit < initialWindowBytes {
 			w.limit *= maxWindowGrowth // an idle cell forgets an old stall

@@ -8,16 +8,16 @@ import (
 // floodWindow offers unlimited 256 KiB payloads to a link that carries
 // getRate(now) of them a second, and counts the outcomes of the last 20 of 30 s.
 func floodWindow(deadline time.Duration, getRate func(now time.Duration) float64) (onTimeCount, lateCount int) {
-	window := newPayloadWindow()
-	var queue []*windowTicket
+	window, transit := newPayloadWindow(), newTransitMeter()
+	var queue []Ticket
 	var credit float64
 	for now := time.Duration(0); now < 30*time.Second; now += DemandInterval {
 		for room := window.updateRoom(now); room > 0; room -= 256 << 10 {
-			queue = append(queue, window.add(now, deadline, 256<<10))
+			queue = append(queue, Ticket{addedAt: now, payload: window.add(deadline, 256<<10)})
 		}
 		finishedAt := now + DemandInterval
 		for credit += getRate(now) * DemandInterval.Seconds(); credit >= 1 && len(queue) > 0; credit, queue = credit-1, queue[1:] {
-			window.remove(finishedAt, 0, queue[0])
+			window.remove(transit.observeRequest(finishedAt-queue[0].addedAt), queue[0].payload)
 			switch {
 			case now < 10*time.Second:
 			case finishedAt > queue[0].addedAt+deadline:
@@ -56,8 +56,8 @@ func TestLargePayloadsFillThePlatformWithoutLateness(t *testing.T) {
 
 func TestSmallPayloadsAreOutsideTheWindow(t *testing.T) {
 	window := newPayloadWindow()
-	window.remove(time.Hour, 0, window.add(0, time.Second, largePayloadBytes-1))
-	window.add(0, time.Second, largePayloadBytes-1)
+	window.remove(time.Hour, window.add(time.Second, largePayloadBytes-1))
+	window.add(time.Second, largePayloadBytes-1)
 	if room := window.updateRoom(time.Hour); room != initialWindowBytes {
 		t.Errorf("the room is %v, expected %d", room, initialWindowBytes)
 	}
@@ -66,17 +66,17 @@ func TestSmallPayloadsAreOutsideTheWindow(t *testing.T) {
 func TestTimeInStagesDoesNotShrinkTheWindow(t *testing.T) {
 	const stageTime, requestsPerInterval = 900 * time.Millisecond, 20
 	window := newPayloadWindow()
-	var queue []*windowTicket
+	var queue []Ticket
 	for now := time.Duration(0); now < 20*time.Second; now += DemandInterval {
 		for ; len(queue) > 0 && now-queue[0].addedAt > stageTime; queue = queue[1:] {
-			window.remove(now, stageTime, queue[0])
+			window.remove(now-queue[0].addedAt-stageTime, queue[0].payload)
 		}
 		room := window.updateRoom(now)
 		if now > 10*time.Second && room < requestsPerInterval*64<<10 {
 			t.Fatalf("at %v the room is %v bytes, expected enough for %d requests", now, room, requestsPerInterval)
 		}
 		for range min(requestsPerInterval, int(room)>>16) {
-			queue = append(queue, window.add(now, time.Second, 64<<10))
+			queue = append(queue, Ticket{addedAt: now, payload: window.add(time.Second, 64<<10)})
 		}
 	}
 }

@@ -12,16 +12,20 @@ const (
 	initialByteCapacity = 512 << 20
 	minimumByteCapacity = 4 << 20
 
-	// A delay that stays above the recent minimum by standingDelayLimit for a
-	// whole platformWindow is a queue, not a pause or a slow disk.
-	platformWindow     = 100 * time.Millisecond
-	standingDelayLimit = 15 * time.Millisecond
+	// A delay that stays above the recent minimum for a whole platformWindow is a queue, not a pause or
+	// a slow disk. It may reach 1/standingDelayDivisor of the tightest deadline, within these bounds.
+	platformWindow                     = 100 * time.Millisecond
+	standingDelayDivisor               = 5
+	minStandingDelay, maxStandingDelay = 15 * time.Millisecond, 100 * time.Millisecond
 
-	// Under a standing delay the capacity is drainShare of the best throughput of
-	// the last throughputWindows. Otherwise it grows by capacityGrowth a window.
-	drainShare        = 0.9
-	throughputWindows = 5
-	capacityGrowth    = 1.04
+	// Under a standing delay the capacity is the share of the best throughput of the last throughputWindows
+	// that drains it in drainTime, from minDrainShare to drainShare. Otherwise it grows by capacityGrowth
+	// a window, and by recoveryGrowth after recoveryWindows without any queue.
+	drainTime                       = time.Second
+	minDrainShare, drainShare       = 0.5, 0.9
+	recoveryWindows, recoveryGrowth = 30, 1.2
+	throughputWindows               = 5
+	capacityGrowth                  = 1.04
 	// A cut has drainWindows to reduce the delay. One that survives maxFutileCuts is no queue.
 	drainWindows  = 3
 	maxFutileCuts = 3
@@ -29,8 +33,39 @@ const (
 	baseDelayGrowth = 100 * time.Microsecond
 )
 
-// platformLimit finds the throughput of the log and the leader, which the stage
-// cost model cannot see, from the standing delay of commits.
+// transitMeter measures the time that requests spend outside the stages: in the
+// log, in links, and in front of a dispatcher that has too little processor time.
+type transitMeter struct {
+	// baseDelay is the least recent such time, which is no queue.
+	baseDelay time.Duration
+	// windowDelay is the least time above it since windowStart, and standingDelay that of the previous window.
+	windowStart, windowDelay, standingDelay time.Duration
+}
+
+const noDelay = time.Duration(math.MaxInt64 / 2)
+
+func newTransitMeter() transitMeter { return transitMeter{baseDelay: noDelay, windowDelay: noDelay} }
+
+// observeRequest returns the part of a finished request's transitTime that was spent in queues.
+func (m *transitMeter) observeRequest(transitTime time.Duration) (queueDelay time.Duration) {
+	m.baseDelay = min(m.baseDelay, transitTime)
+	m.windowDelay = min(m.windowDelay, transitTime-m.baseDelay)
+	return transitTime - m.baseDelay
+}
+
+// updateStandingDelay returns 0 after a window in which no request finished.
+func (m *transitMeter) updateStandingDelay(now time.Duration) time.Duration {
+	if now-m.windowStart >= platformWindow {
+		if m.standingDelay = 0; m.windowDelay < noDelay {
+			m.standingDelay = m.windowDelay
+		}
+		m.windowStart, m.windowDelay, m.baseDelay = now, noDelay, m.baseDelay+baseDelayGrowth
+	}
+	return m.standingDelay
+}
+
+// platformLimit finds the throughput of the log, the leader and the dispatchers,
+// which the stage cost model cannot see, from a standing delay.
 type platformLimit struct {
 	byteCapacity float64
 	baseDelay    time.Duration
@@ -40,7 +75,8 @@ type platformLimit struct {
 	// finishedBytes counts the requests that finished in this window.
 	finishedBytes float64
 	throughputs   [throughputWindows]float64 // newest first
-	windowCount   int
+	// emptyWindowCount counts the latest consecutive windows without a queue.
+	windowCount, emptyWindowCount int
 
 	// The capacity was last cut windowsSinceCut ago, at a delay of cutDelay, which is 0 without a standing delay.
 	cutDelay        time.Duration
@@ -49,10 +85,10 @@ type platformLimit struct {
 }
 
 func newPlatformLimit() platformLimit {
-	return platformLimit{byteCapacity: initialByteCapacity, baseDelay: math.MaxInt64 / 2, windowDelay: math.MaxInt64}
+	return platformLimit{byteCapacity: initialByteCapacity, baseDelay: noDelay, windowDelay: math.MaxInt64}
 }
 
-func (p *platformLimit) observe(now, delay time.Duration) {
+func (p *platformLimit) observe(now, delay, tightestDeadline time.Duration) {
 	p.windowDelay = min(p.windowDelay, delay)
 	elapsed := now - p.windowStart
 	if elapsed < platformWindow {
@@ -63,17 +99,21 @@ func (p *platformLimit) observe(now, delay time.Duration) {
 	throughput := slices.Max(p.throughputs[:])
 	p.baseDelay = min(p.baseDelay+baseDelayGrowth, p.windowDelay)
 	p.windowCount++
+	standingDelayLimit := min(max(tightestDeadline/standingDelayDivisor, minStandingDelay), maxStandingDelay)
+	if p.emptyWindowCount++; p.windowDelay >= p.baseDelay+standingDelayLimit/4 {
+		p.emptyWindowCount = 0
+	}
 	if p.windowDelay <= p.baseDelay+standingDelayLimit {
 		p.cutDelay, p.futileCutCount = 0, 0
 	}
 	switch {
 	case p.windowCount <= throughputWindows: // a new leader's throughput says nothing about its limit
 	case p.windowDelay > p.baseDelay+standingDelayLimit:
-		p.drainQueue(throughput)
+		p.drainQueue(throughput, standingDelayLimit)
 	case p.byteCapacity < max(initialByteCapacity, 2*throughput):
 		p.byteCapacity *= capacityGrowth
-		if p.windowDelay < p.baseDelay+standingDelayLimit/4 {
-			p.byteCapacity *= 1.2 // no queue at all: the limit came from a stall that has ended
+		if p.emptyWindowCount > recoveryWindows {
+			p.byteCapacity *= recoveryGrowth // the limit came from a stall that has ended
 		}
 	}
 	p.windowStart, p.windowDelay, p.finishedBytes = now, math.MaxInt64, 0
@@ -81,11 +121,12 @@ func (p *platformLimit) observe(now, delay time.Duration) {
 
 // drainQueue cuts the capacity until the delay falls. The throughput follows the
 // capacity, so a cut in every window would feed on itself.
-func (p *platformLimit) drainQueue(throughput float64) {
+func (p *platformLimit) drainQueue(throughput float64, standingDelayLimit time.Duration) {
 	p.windowsSinceCut++
 	switch {
 	case p.windowDelay > p.cutDelay+standingDelayLimit:
-		p.byteCapacity = min(p.byteCapacity, throughput*drainShare)
+		share := min(max(1-float64(p.windowDelay-p.baseDelay)/float64(drainTime), minDrainShare), drainShare)
+		p.byteCapacity = min(p.byteCapacity, throughput*share)
 	case p.windowsSinceCut < drainWindows:
 		return
 	case p.windowDelay < p.cutDelay-standingDelayLimit:
@@ -93,7 +134,7 @@ func (p *platformLimit) drainQueue(throughput float64) {
 		p.byteCapacity *= drainShare
 		p.futileCutCount++
 	default:
-		p.baseDelay = p.windowDelay
+		p.baseDelay, p.emptyWindowCount = p.windowDelay, recoveryWindows
 	}
 	p.byteCapacity, p.cutDelay, p.windowsSinceCut = max(p.byteCapacity, minimumByteCapacity), p.windowDelay, 0
 }

@@ -22,7 +22,7 @@ func (m *platformModel) offerBytes(rate float64, duration time.Duration) (minCap
 		committed := min(m.backlog, m.throughput*DemandInterval.Seconds())
 		m.backlog -= committed
 		m.limit.finishedBytes += committed
-		m.limit.observe(m.now, m.latency+m.getQueueDelay())
+		m.limit.observe(m.now, m.latency+m.getQueueDelay(), 75*time.Millisecond)
 		minCapacity = min(minCapacity, m.limit.byteCapacity)
 	}
 	return minCapacity

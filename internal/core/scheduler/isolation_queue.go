@@ -73,6 +73,18 @@ func (q *isolationQueue) findFirstRank() *isolationHeap {
 	return nil
 }
 
+// countRequests leaves out hedges, whose requests count as running.
+func (q *isolationQueue) countRequests() (count int) {
+	for _, entries := range q.ranks {
+		for index := range entries {
+			if !entries[index].isHedge && !entries[index].isStale() {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // takeAll empties the queue, and returns the requests that have no other live attempt.
 func (q *isolationQueue) takeAll() (requests []*Request) {
 	for entries := q.findFirstRank(); entries != nil; entries = q.findFirstRank() {

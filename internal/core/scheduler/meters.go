@@ -14,11 +14,10 @@ const (
 // stageTotals holds counters that only grow. Durations may wrap around, which
 // their differences survive. The fields are exported for encoding/binary.
 type stageTotals struct {
-	// Requests counts the calls of Enqueue. Each request is charged its ItemWork, and the
-	// share of a batch that it takes within its budget, in PlannedBatches and SetupWork.
-	Requests            uint64
-	PlannedBatches      float64
-	ItemWork, SetupWork time.Duration
+	// Requests counts the calls of Enqueue. Each request is charged its InputBytes, its ItemWork, and
+	// the share of a batch's setup that it takes within its budget, in SetupWork.
+	Requests, InputBytes uint64
+	ItemWork, SetupWork  time.Duration
 	// ExtraWork is the predicted time of padding and of isolated batches.
 	ExtraWork time.Duration
 	// DelayedBatches counts the urgent batches that were queued behind others.
@@ -46,7 +45,7 @@ func (t *stageTotals) recordBatch(batch *Batch, runTime time.Duration) {
 // addDifference adds what a stage counted between previous and current.
 func (t *stageTotals) addDifference(previous, current *stageTotals) {
 	t.Requests += current.Requests - previous.Requests
-	t.PlannedBatches += current.PlannedBatches - previous.PlannedBatches
+	t.InputBytes += current.InputBytes - previous.InputBytes
 	t.ItemWork += current.ItemWork - previous.ItemWork
 	t.SetupWork += current.SetupWork - previous.SetupWork
 	t.ExtraWork += current.ExtraWork - previous.ExtraWork
@@ -150,7 +149,7 @@ func (s *Stage) measureArrival(now time.Duration, request *Request) {
 
 	need := computeNeed(request.cost, request.stageDeadline-now-s.plan.setup, s.maxBatch)
 	s.totals.Requests++
-	s.totals.PlannedBatches += need
+	s.totals.InputBytes += uint64(request.Bytes)
 	s.totals.ItemWork += request.cost
 	s.totals.SetupWork += scaleDuration(s.plan.batchCost, need)
 }

@@ -10,6 +10,8 @@ import (
 // Load is the state of the queues, for admission.
 type Load struct {
 	Stages []StageLoad
+	// FixedTime is the shortest time along the busiest route without item costs, or 0 if it is unknown.
+	FixedTime time.Duration
 }
 
 // StageLoad is the state of one stage.
@@ -20,28 +22,28 @@ type StageLoad struct {
 	// is near 1 at moderate load too, because batches shrink to use idle workers.
 	Utilization float64
 	Queued      int
+	// Isolated counts those of them that wait for a retry in a small batch, which shares little of its setup.
+	Isolated int
 	// QueuedWork is the predicted item cost of the queued requests, without setup.
 	QueuedWork time.Duration
 	// LateWork is the part of QueuedWork that is past its stage budget.
 	LateWork time.Duration
-	// ShedWork is the part of LateWork that the policy runs only after requests that can be on time.
-	ShedWork time.Duration
-	// Requests counts the requests that have been queued since NewPlanner, and
-	// PlannedBatches the batches that their stage budgets call for.
-	Requests, PlannedBatches float64
-	// SurgeProtection, in [0, 1], is how far the policy keeps batches small despite
-	// a backlog, so that a surge does not make tight requests late.
-	SurgeProtection float64
+	// Requests counts the requests that have been queued since NewPlanner, and InputBytes sums their Request.Bytes.
+	Requests, InputBytes uint64
+	// CompletedItems counts the items of the batches that have returned a result.
+	CompletedItems uint64
+	// ExtraWork is the predicted time of their padding and of their retries in isolated batches. It may wrap around.
+	ExtraWork time.Duration
 }
 
 // Load returns the state of every stage, for all cells together, as of its last Summary.
 func (p *Planner) Load(time.Duration) Load {
-	load := Load{Stages: make([]StageLoad, len(p.stages))}
+	load := Load{Stages: make([]StageLoad, len(p.stages)), FixedTime: p.entry.budget.FixedTime}
 	for index, stage := range p.stages {
 		load.Stages[index] = StageLoad{
 			Workers: stage.workerCount, Utilization: stage.measured.Utilization,
-			Queued: int(stage.queue.Count), QueuedWork: stage.queue.Work, LateWork: stage.queue.LateWork, ShedWork: stage.queue.ShedWork,
-			Requests: float64(stage.totals.Requests), PlannedBatches: stage.totals.PlannedBatches, SurgeProtection: p.limit.strength,
+			Queued: int(stage.queue.Count), Isolated: int(stage.queue.Isolated), QueuedWork: stage.queue.Work, LateWork: stage.queue.LateWork,
+			Requests: stage.totals.Requests, InputBytes: stage.totals.InputBytes, CompletedItems: stage.totals.Items, ExtraWork: stage.totals.ExtraWork,
 		}
 	}
 	return load

@@ -39,8 +39,8 @@ type summaryRecord struct {
 
 // queueState is explained at StageLoad.
 type queueState struct {
-	Workers, Count, Running  uint32
-	Work, LateWork, ShedWork time.Duration
+	Workers, Count, Isolated, Running uint32
+	Work, LateWork, ShedWork          time.Duration
 }
 
 const maxReportedAge = time.Hour
@@ -54,6 +54,7 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 		if s.usableWorkers == 0 && slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.failures.isBroken() }) {
 			queue.Workers = 1
 		}
+		queue.Isolated += uint32(pool.isolation.countRequests())
 		for _, waiting := range []Queue{pool.queue, pool.quarantine} {
 			late, shed := waiting.SumLateWork(now)
 			queue.LateWork, queue.ShedWork = queue.LateWork+late, queue.ShedWork+shed

@@ -55,6 +55,8 @@ type Node struct {
 	identity    identity
 	logger      *slog.Logger
 	parsePolicy scheduler.PolicyParser
+	// memoryLimitBytes is 0 for no limit.
+	memoryLimitBytes uint64
 	// openedAt is the origin of the node's clock.
 	openedAt time.Time
 
@@ -83,7 +85,7 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		name: options.Name, identity: id, logger: options.Logger, parsePolicy: options.ParsePolicy, openedAt: time.Now(),
+		name: options.Name, identity: id, logger: options.Logger, parsePolicy: options.ParsePolicy, memoryLimitBytes: options.MemoryLimitBytes, openedAt: time.Now(),
 		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}},
 	}
 	if n.parsePolicy == nil {

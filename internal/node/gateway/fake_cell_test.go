@@ -176,17 +176,17 @@ func (c *fakeCell) serveLink(link *transport.Link, member int) {
 	}
 }
 
-func newAmpleGrant(sequence uint64, refusalCode string, streamCount int) *wire.Grant {
-	credit := &wire.StreamCredit{Rate: 1e9, Depth: 1e9, BorrowLimit: 1e9}
+func newAmpleGrant(sequence uint64, refusalCode string, stageCount int) *wire.Grant {
+	zeros, ample := make([]float32, stageCount), slices.Repeat([]float32{1e9}, stageCount)
 	return &wire.Grant{
 		Sequence: sequence, RefusalCode: refusalCode, Bytes: 1 << 40, LargePayloadBytes: 1 << 40,
-		Streams: slices.Repeat([]*wire.StreamCredit{credit}, streamCount),
+		ClassDeadlinesUs: []int64{1e6}, SetupWork: zeros, Backlogs: zeros, BacklogLimits: ample, Workers: ample, DefaultShare: 1,
 	}
 }
 
 func (c *fakeCell) handleMessageLocked(link *transport.Link, message *wire.FromGateway) {
 	if message.Demand != nil {
-		_ = link.Send(&wire.ToGateway{Grant: newAmpleGrant(message.Demand.Sequence, c.refusalCode, len(c.chain.Streams))})
+		_ = link.Send(&wire.ToGateway{Grant: newAmpleGrant(message.Demand.Sequence, c.refusalCode, len(c.chain.Stages))})
 	}
 	for _, submission := range message.Submissions {
 		c.submissionCount++

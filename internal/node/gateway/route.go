@@ -148,7 +148,7 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 	}
 	refusalCode = r.gate.Admit(now, admission.Request{
 		Stream: c.stream.index, SizeBytes: c.request.SizeBytes, Type: c.request.Type,
-		PayloadBytes: len(c.request.Payload), Remaining: remaining, IsResend: c.isResend,
+		PayloadBytes: len(c.request.Payload), Deadline: c.deadline, Remaining: remaining, IsResend: c.isResend,
 	})
 	c.isAdmitted = refusalCode == ""
 	c.isRetryFutile = refusalCode == pb.CodeDeadlineInfeasible && r.gate.PredictTime(c.stream.index, c.request.SizeBytes, c.request.Type) > futileDeadlineFactor*c.deadline

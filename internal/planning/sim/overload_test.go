@@ -89,7 +89,7 @@ func TestCrashOfOneReplicaIn200CausesNoHerd(t *testing.T) {
 	}
 }
 
-// A surge below 4.5 times the reserved rate is admitted as a burst, until its queue is too long.
+// The surge fits its own deadline for seconds, but its long batches occupy the workers of small pools.
 func TestSurgeOfALooseStreamCostsTightStreamsFewDeadlines(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
