@@ -10,7 +10,7 @@ import (
 // Load is the state of the queues, for admission.
 type Load struct {
 	Stages []StageLoad
-	// FixedTime is the shortest time along the busiest route without item costs, or 0 if it is unknown.
+	// FixedTime is the shortest time along the route of the tightest stream, without item costs, or 0 if it is unknown.
 	FixedTime time.Duration
 }
 
