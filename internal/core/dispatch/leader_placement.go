@@ -36,8 +36,8 @@ const (
 	delayFloor                       = 2 * time.Millisecond
 	slowExponent                     = 1.5
 	// A host is stalled if its process cannot run for minStallRatio of the time, and stallContrast
-	// times as much as most others. Unlike a delay, that shows on an idle host too.
-	minStallRatio, stallContrast, stallPenalty = 0.1, 4, 20
+	// times as much as most dispatchers. Unlike a delay, that shows on an idle host too.
+	minStallRatio, stallContrast, stallPenalty = 0.2, 4, 20
 	// A host that some nodes cannot reach for isolationDelay has isolationPenalty.
 	isolationDelay   = 500 * time.Millisecond
 	isolationPenalty = 100
@@ -169,18 +169,19 @@ func (l *Leader) rateDelay(h *host, name string, slowRatio float64, getDelay fun
 	return true
 }
 
+// rateStalls compares h only with hosts that have stages, since a busy machine stalls idle processes less.
 func (l *Leader) rateStalls(h *host) {
-	ratio, lead := h.status.StallRatio, 0
+	ratio, majority := h.status.StallRatio, 0
 	for _, other := range l.hosts {
 		switch {
-		case other == h || !other.isResponsive():
+		case other == h || !other.isResponsive() || !slices.ContainsFunc(l.placements, func(p *wire.Placement) bool { return p.Address == other.Address }):
 		case ratio >= stallContrast*other.status.StallRatio:
-			lead++
+			majority++
 		default:
-			lead--
+			majority--
 		}
 	}
-	if h.rating.isStalled = ratio >= minStallRatio && lead > 0; h.rating.isStalled {
+	if h.rating.isStalled = ratio >= minStallRatio && majority > 0; h.rating.isStalled {
 		h.rating.penalty, h.rating.cause = stallPenalty, fmt.Sprintf("it could not run for %.0f%% of the time", 100*ratio)
 	}
 }

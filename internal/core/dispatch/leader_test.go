@@ -86,8 +86,8 @@ func TestStageMovesOnlyForACause(t *testing.T) {
 		"a host that leads a cell": {func(l *testLeader) { l.scripted["x"].status.IsLeader = true }, []string{"z", "y"}},
 		"a host that is cut off":   {func(l *testLeader) { l.scripted["y"].status.BlockedAddresses = []string{"x"} }, []string{"z", "y"}},
 		"a host that cannot run":   {func(l *testLeader) { l.scripted["x"].status.StallRatio = 0.3 }, []string{"z", "y"}},
-		"a machine on which no host can run": {func(l *testLeader) {
-			l.scripted["x"].status.StallRatio, l.scripted["y"].status.StallRatio, l.scripted["z"].status.StallRatio = 0.3, 0.2, 0.05
+		"a machine on which no busy host can run": {func(l *testLeader) {
+			l.scripted["x"].status.StallRatio, l.scripted["y"].status.StallRatio, l.scripted["z"].status.StallRatio = 0.3, 0.2, 0
 		}, []string{"x", "y"}},
 		"a stalled leader":              {func(l *testLeader) { l.now += time.Minute }, []string{"x", "y"}},
 		"a late hello on a former link": {func(l *testLeader) { l.greet(1, "x"); l.CloseLink(l.now, 1) }, []string{"x", "y"}},
