@@ -89,6 +89,24 @@ paths:
         "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "504": {$ref: "#/components/responses/Unknown"}
+    delete:
+      operationId: cancelRequest
+      summary: Cancel a request and wait for its outcome
+      description: >-
+        The outcome has the error code cancelled, unless the request had an outcome already or a running batch gave it one.
+        After 202 or 504 the cancellation may be lost, so repeat the call.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - {name: key, in: path, required: true, description: "The idempotency key, percent-encoded.", schema: {type: string}}
+        - {name: elapsed_ms, in: query, description: As for getRequest., schema: {type: number, minimum: 0}}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        "202": {$ref: "#/components/responses/Accepted"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "504": {$ref: "#/components/responses/Unknown"}
   /v1/overview:
     get:
       operationId: getOverview
@@ -236,7 +254,7 @@ components:
           additionalProperties: false
           required: [code, message]
           properties:
-            code: {type: string, enum: [stage_error, attempts_exhausted, effect_unknown]}
+            code: {type: string, enum: [stage_error, attempts_exhausted, effect_unknown, cancelled, deadline_exceeded]}
             message: {type: string}
         stages:
           type: array

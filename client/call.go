@@ -22,6 +22,8 @@ type call struct {
 	request Request
 	handler Handler
 	isGet   bool
+	// isCancel marks a read that also cancels the request.
+	isCancel bool
 	// isPayloadBorrowed means that the caller may return, and reuse the payload, before the call ends.
 	isPayloadBorrowed bool
 	// isTimed means that request.StartedAt is known to be the key's first attempt.
@@ -82,7 +84,7 @@ func (c *call) getSizeBytes() int {
 
 // encode fills message, whose Request is allocated, with the next attempt.
 func (c *call) encode(message *pb.Call, now time.Time) {
-	message.Get = c.isRead()
+	message.Get, message.Cancel = c.isRead(), c.isCancel
 	message.WaitForOutcome = !c.request.NoWait
 	message.ElapsedUs = max(0, now.Sub(c.request.StartedAt).Microseconds())
 	message.Request.Stream, message.Request.Key = c.request.Stream, c.request.Key

@@ -121,13 +121,23 @@ func (c *Client) Close() {
 // StatusSucceeded and for the StatusAccepted of Request.NoWait; otherwise it is
 // Answer.Error or the error of ctx. The Answer is meaningful in every case.
 func (c *Client) Submit(ctx context.Context, request Request) (Answer, error) {
-	return c.waitForAnswer(ctx, request, false)
+	return c.waitForAnswer(ctx, newCall(request, false, nil))
 }
 
 // Get reads the request named by request.Stream and request.Key, and waits for
 // its outcome unless request.NoWait is set. It returns as Submit does.
 func (c *Client) Get(ctx context.Context, request Request) (Answer, error) {
-	return c.waitForAnswer(ctx, request, true)
+	return c.waitForAnswer(ctx, newCall(request, true, nil))
+}
+
+// Cancel cancels the request named by request.Stream and request.Key, and waits for its
+// outcome. That is StatusFailed with the code "cancelled", unless the request had an outcome
+// already or a running batch gave it one. It returns as Submit does. Without an outcome the
+// cancellation may be lost, so request.NoWait is ignored.
+func (c *Client) Cancel(ctx context.Context, request Request) (Answer, error) {
+	call := newCall(request, true, nil)
+	call.isCancel, call.request.NoWait = true, false
+	return c.waitForAnswer(ctx, call)
 }
 
 // SubmitAsync is Submit without blocking. It uses no goroutine or timer per call.
@@ -140,9 +150,9 @@ func (c *Client) GetAsync(request Request, handler Handler) {
 	c.start(newCall(request, true, handler))
 }
 
-func (c *Client) waitForAnswer(ctx context.Context, request Request, isGet bool) (Answer, error) {
+func (c *Client) waitForAnswer(ctx context.Context, call *call) (Answer, error) {
 	answers := make(chan Answer, 1)
-	call := newCall(request, isGet, HandlerFunc(func(answer Answer) { answers <- answer }))
+	call.handler = HandlerFunc(func(answer Answer) { answers <- answer })
 	call.isPayloadBorrowed = ctx.Done() != nil
 	c.start(call)
 	select {

@@ -126,7 +126,7 @@ func TestLateUnlessThisProcessTimedTheDelivery(t *testing.T) {
 		{request: Request{Key: "timed read", StartedAt: now}, isGet: true},
 	} {
 		test.request.Stream = "s"
-		answer, err := c.waitForAnswer(t.Context(), test.request, test.isGet)
+		answer, err := c.waitForAnswer(t.Context(), newCall(test.request, test.isGet, nil))
 		if err != nil || answer.Late != test.isLate {
 			t.Errorf("%s: got late = %t, %v; expected %t", test.request.Key, answer.Late, err, test.isLate)
 		}

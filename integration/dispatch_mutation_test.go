@@ -21,8 +21,10 @@ var dispatchMutants = map[string]struct {
 	"an external stage needs no checkpoint": {edit{"dispatch/dispatcher_batches.go", "next.GetEffect().IsExternal() || ", ""}, "uncommitted_input"},
 	"every nonce gets an intent":            {edit{"dispatch/leader_requests.go", " && (!r.HasIntent || r.IntentNonce == report.Nonce)", ""}, "effect_twice"},
 	"any nonce revokes an intent":           {edit{"dispatch/leader_requests.go", " && report.Nonce == r.IntentNonce", ""}, "no_intent"},
-	"a lost intent is ignored":              {edit{"dispatch/leader_requests.go", "if !r.HasIntent {", "if r.HasIntent = false; true {"}, "effect_twice"},
-	"a denied intent counts as granted":     {edit{"dispatch/dispatcher_intents.go", "; received.IsGranted {", "; true {"}, "effect_twice"},
+	"a cancellation does not wait": {
+		edit{"dispatch/leader_cancel.go", "r.isCancelled, l.cancelled = true, append(l.cancelled, r)", "l.completeCancelled(l.tickedAt, r)"}, "run_after_abort"},
+	"a lost intent is ignored":          {edit{"dispatch/leader_requests.go", "if !r.HasIntent {", "if r.HasIntent = false; true {"}, "effect_twice"},
+	"a denied intent counts as granted": {edit{"dispatch/dispatcher_intents.go", "; received.IsGranted {", "; true {"}, "effect_twice"},
 	"a revoked batch stays queued": {
 		edit{"replica/session.go", "RevokedBatch: batch.Id})\n\t\treturn true", "RevokedBatch: batch.Id})\n\t\treturn false"}, "effect_twice"},
 	"effects are lost between stages":  {edit{"dispatch/dispatcher_batches.go", "slices.Clip(source.Effects)", "nil"}, "wrong_effects"},

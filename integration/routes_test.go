@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -109,4 +110,42 @@ func TestStageWithoutWorkersRefusesOnlyItsStreams(t *testing.T) {
 		return answer.Status == client.StatusRefused && answer.Error.Code == pb.CodeUnavailable
 	})
 	require.Equal(t, "x/a/c", string(c.submit(t, client.Request{Stream: "without", Payload: []byte("x")}).Result))
+}
+
+func TestCancelledRequestStartsNoFurtherStage(t *testing.T) {
+	t.Parallel()
+	c := startLetterChain(t, "[{name: team, deadline: 30s}]")
+	c.submit(t, client.Request{Stream: "team", Key: "finished", Payload: []byte("x")})
+	c.submit(t, client.Request{Stream: "team", Key: "running", Payload: []byte("block"), NoWait: true})
+	<-c.isBlocked
+	c.stopWorkers(t, "b")
+	close(c.isReleased)
+
+	startedAt := time.Now()
+	output, err := runVireo(t, t.TempDir(), "cancel", "--cluster", c.GetPath(), "--stream", "team", "--key", "running")
+	require.NoError(t, err, output)
+	require.Contains(t, output, `"code": "cancelled"`)
+	t.Logf("vireo cancel took %v", time.Since(startedAt))
+	answer, _ := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: "running"})
+	require.Equal(t, pb.CodeCancelled, answer.Error.Code)
+
+	answer, err = c.sdk.Cancel(t.Context(), client.Request{Stream: "team", Key: "finished"})
+	require.NoError(t, err)
+	require.Equal(t, "x/a/b/c", string(answer.Result))
+	answer, _ = c.sdk.Cancel(t.Context(), client.Request{Stream: "team", Key: "absent"})
+	require.Equal(t, pb.CodeNotFound, answer.Error.Code)
+}
+
+func TestLateRequestFailsOnlyWithFailLate(t *testing.T) {
+	t.Parallel()
+	for failsLate, expected := range map[bool]client.Status{true: client.StatusFailed, false: client.StatusSucceeded} {
+		c := startLetterChain(t, fmt.Sprintf("[{name: team, deadline: 500ms, fail_late: %t}]", failsLate))
+		c.submit(t, client.Request{Stream: "team", Key: "late", Payload: []byte("block"), NoWait: true})
+		<-c.isBlocked
+		time.Sleep(time.Second)
+		close(c.isReleased)
+		answer, _ := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: "late"})
+		require.Equal(t, expected, answer.Status)
+		require.Equal(t, failsLate, answer.Error != nil && answer.Error.Code == pb.CodeDeadlineExceeded)
+	}
 }

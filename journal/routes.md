@@ -20,3 +20,24 @@ a slightly wrong budget until it ends. The reference's report (615 replicas, see
 **A wrong checker.** Drawing routes reshuffled the seeds of the dispatch simulation, and seed 114 failed `failure_without_cause`. Routes were not the
 cause. A log node lost power, restarted and led, while a dispatcher kept the half-open link to its predecessor for over 2 s. The checker charged that
 outage to the log node alone. It now counts it for the dispatcher too; the author of the simulation reviewed the change.
+
+## Cancellation
+
+The aim was that no stage starts once a client has seen `cancelled`. A leader does not know where a request is.
+
+| option | why not |
+| --- | --- |
+| log the outcome at once, and tell the dispatchers | a prefetched batch, or an `at_most_once` batch with its intent, starts after the answer. The outcome would hide an effect |
+| revoke every batch that has the request | one cancellation would requeue up to 63 other requests, and a running batch cannot be revoked anyway |
+| **tell the dispatchers, and log the outcome when an inventory finds no copy** | chosen |
+
+The inventory already answers "does any host hold this request", and a request in a sent batch counts as held. So the leader only has to
+end a cancelled request where it would send it again. No record kind was added: until the outcome commits, the gateway's open call is the
+cancellation's only state, and it is repeated to each new leader. The price is time: two inventories, which are spaced by 20 µs per
+unfinished request.
+
+A dispatcher does not remove a cancelled request from the scheduler's queue, which has no removal by key. It omits it from the batch that
+the scheduler forms, as it does for a denied intent. Until then the request still counts as queued work.
+
+`fail_late` uses the same omission. It acts on a deadline that has passed, not on one that is predicted to pass: a pessimistic cost model
+would fail every request, and never see a batch that corrects it.

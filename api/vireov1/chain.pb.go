@@ -261,7 +261,9 @@ type Stream struct {
 	// Each cell appends the outcomes of this stream to a feed of their own.
 	OutcomeFeed bool `protobuf:"varint,8,opt,name=outcome_feed,json=outcomeFeed,proto3" json:"outcome_feed,omitempty"`
 	// The names of the stages that new requests pass, in chain order. Empty means all.
-	Route         []string `protobuf:"bytes,9,rep,name=route,proto3" json:"route,omitempty"`
+	Route []string `protobuf:"bytes,9,rep,name=route,proto3" json:"route,omitempty"`
+	// A request whose deadline has passed fails with "deadline_exceeded" before its next stage.
+	FailLate      bool `protobuf:"varint,10,opt,name=fail_late,json=failLate,proto3" json:"fail_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (x *Stream) GetRoute() []string {
 	return nil
 }
 
+func (x *Stream) GetFailLate() bool {
+	if x != nil {
+		return x.FailLate
+	}
+	return false
+}
+
 type Token struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -446,7 +455,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\x04 \x01(\x03R\ttimeoutUs\x12!\n" +
 	"\fmax_attempts\x18\x05 \x01(\rR\vmaxAttempts\x12\x14\n" +
-	"\x05group\x18\x06 \x01(\tR\x05group\"\x99\x02\n" +
+	"\x05group\x18\x06 \x01(\tR\x05group\"\xb6\x02\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\x03R\n" +
@@ -457,7 +466,9 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\fretention_us\x18\x06 \x01(\x03R\vretentionUs\x12\x16\n" +
 	"\x06paused\x18\a \x01(\bR\x06paused\x12!\n" +
 	"\foutcome_feed\x18\b \x01(\bR\voutcomeFeed\x12\x14\n" +
-	"\x05route\x18\t \x03(\tR\x05route\"c\n" +
+	"\x05route\x18\t \x03(\tR\x05route\x12\x1b\n" +
+	"\tfail_late\x18\n" +
+	" \x01(\bR\bfailLate\"c\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x18\n" +

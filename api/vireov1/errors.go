@@ -31,6 +31,9 @@ const (
 	CodeStageError        = "stage_error"
 	CodeAttemptsExhausted = "attempts_exhausted"
 	CodeEffectUnknown     = "effect_unknown"
+	CodeCancelled         = "cancelled"
+	// CodeDeadlineExceeded occurs only in a stream with fail_late.
+	CodeDeadlineExceeded = "deadline_exceeded"
 )
 
 // NewKeyReusedError returns the answer to a call that resumes its wait for an

@@ -297,7 +297,10 @@ type Call struct {
 	// An earlier attempt may have been accepted, so this one is never refused.
 	Resend bool `protobuf:"varint,7,opt,name=resend,proto3" json:"resend,omitempty"`
 	// The caller's estimate of its round trip to the gateway.
-	TransitUs     int64 `protobuf:"varint,8,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
+	TransitUs int64 `protobuf:"varint,8,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
+	// Like get with wait_for_outcome, but cancel the request unless it has an outcome.
+	// Only the outcome proves that the cancellation is durable.
+	Cancel        bool `protobuf:"varint,9,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +389,13 @@ func (x *Call) GetTransitUs() int64 {
 		return x.TransitUs
 	}
 	return 0
+}
+
+func (x *Call) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
 }
 
 type ReplyBatch struct {
@@ -908,7 +918,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vtraceparent\x18\x06 \x01(\tR\vtraceparent\"E\n" +
 	"\tCallBatch\x12$\n" +
 	"\x05calls\x18\x01 \x03(\v2\x0e.vireo.v1.CallR\x05calls\x12\x12\n" +
-	"\x04ping\x18\x02 \x01(\x04R\x04ping\"\xf8\x01\n" +
+	"\x04ping\x18\x02 \x01(\x04R\x04ping\"\x90\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x10\n" +
@@ -920,7 +930,8 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"elapsed_us\x18\x06 \x01(\x03R\telapsedUs\x12\x16\n" +
 	"\x06resend\x18\a \x01(\bR\x06resend\x12\x1d\n" +
 	"\n" +
-	"transit_us\x18\b \x01(\x03R\ttransitUs\"\xaa\x01\n" +
+	"transit_us\x18\b \x01(\x03R\ttransitUs\x12\x16\n" +
+	"\x06cancel\x18\t \x01(\bR\x06cancel\"\xaa\x01\n" +
 	"\n" +
 	"ReplyBatch\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.vireo.v1.ReplyR\areplies\x12\x12\n" +

@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 		newUpCommand(),
 		newSubmitCommand(),
 		newGetCommand(),
+		newCancelCommand(),
 	)
 	addCommandGroup(root, "Size and measure a fleet:",
 		newProfileCommand(),

@@ -64,7 +64,7 @@ func readPayload(input io.Reader, arguments []string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(input, pb.MaxPayloadBytes+1))
 }
 
-// callFlags are the flags that `vireo submit` and `vireo get` share.
+// callFlags are the flags that `vireo submit`, `vireo get` and `vireo cancel` share.
 type callFlags struct {
 	connection *clientFlags
 	request    client.Request
@@ -78,9 +78,11 @@ func addCallFlags(command *cobra.Command, waitChoices ...string) *callFlags {
 	flags := command.Flags()
 	flags.StringVar(&call.request.Stream, "stream", "", "`name` of the stream")
 	flags.StringVar(&call.request.Key, "key", "", "idempotency `key` of the request")
-	flags.Var(newChoiceValue(&call.wait, waitChoices...), "wait", "what to wait for")
+	if len(waitChoices) > 0 {
+		flags.Var(newChoiceValue(&call.wait, waitChoices...), "wait", "what to wait for")
+		flags.BoolVar(&call.isRaw, "raw", false, "print only the result's bytes")
+	}
 	flags.DurationVar(&call.timeout, "timeout", time.Minute, "how long to wait")
-	flags.BoolVar(&call.isRaw, "raw", false, "print only the result's bytes")
 	requireFlags(command, "stream")
 	return call
 }

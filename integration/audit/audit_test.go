@@ -33,9 +33,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	runForEachSeed(t, func(t *testing.T, random *rand.Rand) { auditCluster(t, random, setup{}, (*harness).injectFaults) })
 }
 
-func TestPromisesHoldOnRoutes(t *testing.T) {
+func TestPromisesHoldWithRoutesAndCancellations(t *testing.T) {
 	runForEachSeed(t, func(t *testing.T, random *rand.Rand) {
-		s := setup{routes: map[string][]int{}}
+		s := setup{routes: map[string][]int{}, hasAborts: true}
 		for _, stream := range []string{streamUrgent, streamExpiring} {
 			s.routes[stream] = slices.Sorted(slices.Values(random.Perm(6)[:2+random.IntN(3)]))
 		}
@@ -165,10 +165,14 @@ func checkCoverage(t *testing.T, result *auditor) {
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%7d %s", counts[name], name)
 	}
-	for _, name := range []string{
+	expected := []string{
 		"succeeded", "accepted", "failed stage_error", "refused unavailable", "error conflict", "error not_found",
 		"error invalid_request", "late=true", "late=false", "resolved resend",
-	} {
+	}
+	if result.hasAborts {
+		expected = append(expected, "failed cancelled", "failed deadline_exceeded")
+	}
+	for _, name := range expected {
 		if counts[name] == 0 {
 			t.Errorf("no attempt ended as %q", name)
 		}

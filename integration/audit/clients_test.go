@@ -25,6 +25,9 @@ func (h *harness) sendHTTP(a attempt, query string) attempt {
 	if a.isGet {
 		method, address = http.MethodGet, address+"/"+url.PathEscape(a.key)
 	}
+	if a.isCancel {
+		method = http.MethodDelete
+	}
 	if a.isMarked {
 		query += fmt.Sprintf("&elapsed_ms=%d", a.elapsed.Milliseconds()+1)
 	}

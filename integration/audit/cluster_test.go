@@ -57,6 +57,8 @@ type setup struct {
 	intercept                  func(stage int, current item)
 	// routes has the stages of the streams that do not use all.
 	routes map[string][]int
+	// hasAborts is that of the record.
+	hasAborts bool
 	// binary is the path of vireo, or "" for a build of the current source.
 	binary string
 }
@@ -72,7 +74,7 @@ type harness struct {
 }
 
 func startHarness(t *testing.T, s setup) *harness {
-	h := &harness{t: t, recorder: &recorder{startedAt: time.Now(), record: record{routes: s.routes}}}
+	h := &harness{t: t, recorder: &recorder{startedAt: time.Now(), record: record{routes: s.routes, hasAborts: s.hasAborts}}}
 	h.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxSessions}, Timeout: 2 * bulkDeadline}
 	t.Cleanup(h.httpClient.CloseIdleConnections)
 	var content strings.Builder
@@ -85,6 +87,9 @@ func startHarness(t *testing.T, s setup) *harness {
 	}
 	content.WriteString("streams:\n")
 	for stream, extra := range map[string]string{streamBulk: "", streamUrgent: "", streamExpiring: "", streamCapped: ", max_rate: 1"} {
+		if s.hasAborts && stream == streamUrgent {
+			extra += ", fail_late: true"
+		}
 		var names []string
 		for _, stage := range s.routes[stream] {
 			names = append(names, formatStageName(stage))

@@ -18,7 +18,9 @@ type keyName struct{ stream, key string }
 type attempt struct {
 	keyName
 	isGet, isSDK bool
-	payload      string
+	// isCancel marks a read that is sent as DELETE.
+	isCancel bool
+	payload  string
 	// traceparent differs for each attempt, is not part of a request's content
 	// and reaches the stages, so it tells which attempt an execution came from.
 	traceparent string
@@ -36,16 +38,22 @@ type attempt struct {
 
 // response is the JSON body of docs/api.md.
 type response struct {
-	RequestID     string `json:"request_id"`
-	Status        string `json:"status"`
-	Reason        string `json:"reason"`
-	Result        []byte `json:"result"`
-	CompletedLate bool   `json:"completed_late"`
-	Late          bool   `json:"late"`
+	RequestID     string       `json:"request_id"`
+	Status        string       `json:"status"`
+	Reason        string       `json:"reason"`
+	Result        []byte       `json:"result"`
+	CompletedLate bool         `json:"completed_late"`
+	Late          bool         `json:"late"`
+	Stages        []stageEntry `json:"stages"`
 	Error         struct {
 		Code    string `json:"code"`
 		Message string `json:"message"`
 	} `json:"error"`
+}
+
+type stageEntry struct {
+	Name      string `json:"name"`
+	BatchSize int    `json:"batch_size"`
 }
 
 func (r *response) isOutcome() bool { return r.Status == "succeeded" || r.Status == "failed" }
@@ -81,6 +89,8 @@ type effect struct {
 
 // record is everything that crossed the cluster's boundary.
 type record struct {
+	// hasAborts means that sessions cancel requests, and that streamUrgent has fail_late.
+	hasAborts bool
 	// routes has the stages of the streams that do not use all.
 	routes     map[string][]int
 	attempts   []attempt

@@ -284,6 +284,9 @@ func (a *auditor) checkOutcome(r *request) {
 
 func (a *auditor) isOutcomePossible(r *request) bool {
 	code := r.outcome.Error.Code
+	if code == "cancelled" || code == "deadline_exceeded" {
+		return a.isAbortPossible(r)
+	}
 	if code == "effect_unknown" || code == "attempts_exhausted" {
 		// Faults can exhaust any request's attempts, but the code must fit the stage.
 		for stage, mode := range a.modes {
@@ -301,6 +304,19 @@ func (a *auditor) isOutcomePossible(r *request) bool {
 		isLast := run.stage == slices.Max(a.getRoute(r)) && (d.Behaviour != behaviourFinal || !slices.Contains(a.getRoute(r), d.Stage)) ||
 			run.stage == d.Stage && d.Behaviour == behaviourFinal
 		return isLast && run.output != "" && run.output == string(r.outcome.Result)
+	})
+}
+
+// isAbortPossible requires a cause, and that every run of an at_most_once stage ended before the
+// outcome and is among the stages that it lists as completed.
+func (a *auditor) isAbortPossible(r *request) bool {
+	hasCause := slices.ContainsFunc(a.attemptsByKey[r.keyName], func(other *attempt) bool { return other.isCancel && other.sentAt < r.outcome.receivedAt })
+	if r.outcome.Error.Code == "deadline_exceeded" {
+		hasCause = a.hasAborts && r.keyName.stream == streamUrgent && r.outcome.receivedAt-r.firstSentAt > urgentDeadline/2
+	}
+	return hasCause && !slices.ContainsFunc(r.executions, func(run *execution) bool {
+		isListed := r.outcome.isSDK || slices.ContainsFunc(r.outcome.Stages, func(listed stageEntry) bool { return listed.Name == formatStageName(run.stage) && listed.BatchSize > 0 })
+		return a.modes[run.stage] == modeAtMostOnce && (run.endedAt > r.outcome.receivedAt || !isListed)
 	})
 }
 

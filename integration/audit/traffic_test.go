@@ -60,6 +60,10 @@ func drawDocument(random *rand.Rand, stageCount int) document {
 func (s session) run(ctx context.Context, sdk *client.Client) {
 	payload, other := s.document.encode(), s.document
 	other.Nonce++
+	if s.getRecord().hasAborts && s.random.IntN(3) == 0 {
+		s.submitHTTP(ctx, s.name, payload, "wait=accept")
+		s.sendHTTP(attempt{keyName: s.name, isGet: true, isCancel: true}, "")
+	}
 	switch s.random.IntN(8) {
 	case 0:
 		s.sendBadInput()

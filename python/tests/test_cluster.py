@@ -128,6 +128,19 @@ def test_stage_can_fail_retry_or_end_one_request(client: vireo.Client) -> None:
     assert (retried.status, retried.stages[0].attempts) == ("succeeded", 2)
 
 
+def test_cancel_returns_the_outcome(config: vireo.Config, client: vireo.Client) -> None:
+    async def cancel(key: str) -> vireo.Answer:
+        async with vireo.AsyncClient(config) as other:
+            return await other.cancel("team", key)
+
+    finished = client.submit("team", b"")
+    assert client.cancel("team", finished.key).result == finished.result
+    running = client.submit("team", b"first sleep", wait="accept")
+    answer = asyncio.run(cancel(running.key))
+    assert answer.error is not None
+    assert (answer.status, answer.error.code) == ("failed", "cancelled")
+
+
 def test_calls_survive_the_loss_of_a_gateway(config: vireo.Config, data_directory: Path) -> None:
     nodes = json.loads((data_directory / "cluster.json").read_text())["nodes"]
     gateway = next(node for node in nodes if node["role"] == "gateway")

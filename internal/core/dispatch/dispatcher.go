@@ -58,7 +58,8 @@ type Dispatcher struct {
 	// plan is the coordinator's last encoded plan.
 	plan []byte
 
-	cells []*cellSession
+	cells         []*cellSession
+	cancellations cancellationSet
 	// stages holds the stages that are placed here, and the retired ones that still have batches.
 	stages       []*hostedStage
 	outboxes     stageOutboxes

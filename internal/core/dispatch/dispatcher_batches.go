@@ -24,9 +24,10 @@ type batch struct {
 	// unless verdicts is set.
 	sentCount int
 
-	// The remaining fields are for at_most_once stages. verdicts has an element per item.
+	// verdicts has an element per item at an at_most_once stage, and wherever an item is omitted.
+	verdicts []verdict
+	// The remaining fields are for at_most_once stages.
 	nonce     uint64
-	verdicts  []verdict
 	expiresAt time.Duration
 }
 
@@ -41,8 +42,16 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 	session := scheduled.Worker.Owner.(*workerSession) // joinWorker sets every owner
 	started := &batch{id: d.lastBatchID, session: session, scheduled: scheduled}
 	scheduled.Owner, session.batches = started, append(session.batches, started)
+	if d.mayAbortVisits() {
+		d.abortBatchVisits(now, started)
+	}
 	if d.isAtMostOnce(stage) {
 		return d.requestIntents(now, started)
+	}
+	if stage.hasAbortedVisit && !started.omitEndedVisits() {
+		started.close()
+		stage.scheduler.CompleteBatch(now, scheduled, 0, 0)
+		return false
 	}
 	d.sendBatch(now, started)
 	return true

@@ -196,7 +196,8 @@ func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wi
 	if status.LowestCell == cell.index {
 		status.Events, d.events = d.events, nil
 	}
-	if probe.InventoryRound != 0 {
+	if d.cancellations.update(now, cell.index, probe.Cancellations); probe.InventoryRound != 0 {
+		d.abortQueuedVisits(now)
 		status.Inventory = d.takeInventory(cell, probe.InventoryRound)
 	}
 	d.send(cell.reports.link, &wire.DispatchMessage{Term: cell.term, Placements: d.placements, Status: status})

@@ -48,7 +48,7 @@ func canCollect(units []*pb.Stage, index int) bool {
 func (d *Dispatcher) prepareForwarding(b *batch) *wire.Forwarding {
 	stage, items := b.session.stage, b.scheduled.Items
 	target := d.findForwardingTarget(stage.id)
-	if target.address == "" || target.address == d.config.Address {
+	if target.address == "" || target.address == d.config.Address || b.verdicts != nil {
 		return nil
 	}
 	forwarding := &wire.Forwarding{

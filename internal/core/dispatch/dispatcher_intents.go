@@ -104,6 +104,9 @@ func (d *Dispatcher) releaseBatch(now time.Duration, b *batch) bool {
 
 // revokeIntents tells the leaders that the matching items of b will not run under its nonce.
 func (d *Dispatcher) revokeIntents(now time.Duration, b *batch, matches func(verdict) bool) {
+	if !d.isAtMostOnce(b.session.stage) {
+		return
+	}
 	for index, itemVerdict := range b.verdicts {
 		if message := getItem(b.scheduled.Items[index].Request).message; message != nil && matches(itemVerdict) {
 			d.report(now, wire.ItemKind_ITEM_KIND_REVOCATION, message).Nonce = b.nonce

@@ -21,6 +21,8 @@
 //     again while it has one.
 //   - A report is acknowledged only after the records that it caused, and all earlier
 //     ones, have committed. Until then its dispatcher repeats it to each new leader.
+//   - A cancelled request gets no new intent, and ends only when it is at the Leader
+//     or no dispatcher holds it.
 //
 // Progress rests on the Leader too: it takes inventories of what the dispatchers
 // hold, and sends again what none of them has.

@@ -64,6 +64,9 @@ type Leader struct {
 	outboxes        stageOutboxes
 	inventory       inventory
 	resentCount     uint64
+	// cancelled holds the cancelled requests without an outcome, oldest first, and cancellations what probes list of them.
+	cancelled     []*Request
+	cancellations *wire.Cancellations
 	// uncommittedCount counts the records that have not committed. It was last 0, or
 	// fell, at committedAt.
 	uncommittedCount int
@@ -234,6 +237,7 @@ func (l *Leader) tick(now time.Duration) {
 		encodedPlan, _ = plan.MarshalBinary() // without one, the stages keep the last
 		l.placeStages(now)
 	}
+	l.updateCancellations()
 	l.beginInventory(now)
 	for _, h := range l.hosts {
 		l.probeHost(now, h, encodedPlan)

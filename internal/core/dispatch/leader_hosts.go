@@ -171,7 +171,7 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	}
 	message := &wire.DispatchMessage{Probe: probe}
 	if !h.isSilent {
-		probe.Plan = plan
+		probe.Plan, probe.Cancellations = plan, l.cancellations
 	}
 	if h.status != nil {
 		probe.MinRoundTripUs = h.minRoundTrip.Microseconds()

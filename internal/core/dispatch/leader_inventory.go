@@ -32,8 +32,8 @@ type inventory struct {
 	// round is the number of the last inventory that began.
 	round  uint64
 	isOpen bool
-	// startAt is the earliest time for the next one.
-	startAt time.Duration
+	// startAt is the earliest time for the next one, and finishedAt the end of the last.
+	startAt, finishedAt time.Duration
 	// The next quickRoundCount follow after lossDelay. Under load a few requests
 	// escape every inventory, so they alone are no reason to hurry.
 	quickRoundCount int
@@ -97,7 +97,7 @@ func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventor
 
 func (l *Leader) finishInventory(now time.Duration) {
 	l.inventory.isOpen, l.inventory.startAt = false, now+max(inventoryInterval, time.Duration(l.requests.Len())*inventoryTimePerRequest)
-	if l.inventory.quickRoundCount > 0 {
+	if l.inventory.finishedAt = now; l.inventory.quickRoundCount > 0 {
 		l.inventory.startAt, l.inventory.quickRoundCount = now+lossDelay, l.inventory.quickRoundCount-1
 	}
 	var lost []*Request
@@ -117,9 +117,11 @@ func (l *Leader) finishInventory(now time.Duration) {
 		return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), cmp.Compare(a.ID.Sequence, b.ID.Sequence), cmp.Compare(a.ID.Term, b.ID.Term))
 	})
 	for _, r := range lost {
+		if !r.isCancelled || r.HasIntent {
+			l.resentCount++
+		}
 		l.resend(now, r)
 	}
-	l.resentCount += uint64(len(lost))
 }
 
 // CountResentRequests returns how often this term has found a request to be lost.

@@ -39,6 +39,7 @@ type Request struct {
 	ticket    admission.Ticket
 	// isContended means that a copy was dropped because another had the intent.
 	isContended bool
+	isCancelled bool
 	// seenRound is the last inventory that listed the request or began before it was
 	// sent. Since missingAt, none has listed it.
 	seenRound uint64
@@ -155,8 +156,12 @@ func (l *Leader) track(now time.Duration, r *Request) {
 // findRequest returns nil unless the request is unfinished.
 func (l *Leader) findRequest(id RequestID) *Request { return l.requests.Find(id.computeHash(), id) }
 
-// dispatch sends r to the stage of its last checkpoint.
+// dispatch sends r to the stage of its last checkpoint, or ends it if it is cancelled.
 func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.History) {
+	if r.isCancelled {
+		l.completeCancelled(now, r)
+		return
+	}
 	r.state, r.seenRound, r.missingAt, r.isContended = stateDispatched, l.inventory.round, Never, false
 	work := &wire.Item{
 		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: r.Step, Input: r.Input, Timings: r.Timings,
@@ -193,6 +198,8 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case report.Kind == wire.ItemKind_ITEM_KIND_INTENT:
 		l.handleIntent(now, h, r, report, isCurrent)
 	case !isCurrent:
+	case r.HasIntent && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
+		r.isContended = true // another copy may be running
 	case report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION:
 		l.complete(now, r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
@@ -215,7 +222,7 @@ func (l *Leader) checkpoint(now time.Duration, r *Request, report *wire.Item) {
 // handleIntent grants a nonce again that it has granted before, since the first verdict
 // may have been lost with its term.
 func (l *Leader) handleIntent(now time.Duration, h *host, r *Request, report *wire.Item, isCurrent bool) {
-	if isCurrent && report.Step == r.Step && (!r.HasIntent || r.IntentNonce == report.Nonce) {
+	if isCurrent && report.Step == r.Step && (r.HasIntent || !r.isCancelled) && (!r.HasIntent || r.IntentNonce == report.Nonce) {
 		r.missingAt = Never
 		l.log(now, Record{Kind: RecordIntent, Request: r, Item: report, link: h.link})
 		return

@@ -11,6 +11,8 @@ type Table struct {
 	Units        []Unit
 	// UnitRoutes has each route through Fused once.
 	UnitRoutes []Set
+	// HasFailLate means that some stream has that setting.
+	HasFailLate bool
 
 	unitIndexes []int
 	fullRoute   []uint32
@@ -26,6 +28,7 @@ func NewTable(chain *pb.Chain) *Table {
 		table.fullRoute = append(table.fullRoute, uint32(id))
 	}
 	for _, stream := range chain.GetStreams() {
+		table.HasFailLate = table.HasFailLate || stream.GetFailLate()
 		if len(stream.GetRoute()) > 0 {
 			for id := range NewSet(chain, stream.Route).All() {
 				table.routes[stream.Name] = append(table.routes[stream.Name], uint32(id))

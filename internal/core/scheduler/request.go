@@ -76,6 +76,9 @@ type visitID struct {
 // Cost returns the predicted run time that the request adds to a batch.
 func (r *Request) Cost() time.Duration { return r.cost }
 
+// CountLiveAttempts returns the number of batches that can still end the request's visit.
+func (r *Request) CountLiveAttempts() int { return int(r.liveAttempts) }
+
 // EnqueuedAt returns the time of Enqueue.
 func (r *Request) EnqueuedAt() time.Duration { return r.enqueuedAt }
 

@@ -131,7 +131,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
 			l.index.insert(candidate)
 			l.core.Accept(l.now, &candidate.Request)
-		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET:
+		case !hasContent(submission):
 			absentTags = append(absentTags, submission.Tag)
 		default:
 			l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeOverloaded, "the key is not accepted yet and there is no room; resend it")
@@ -144,7 +144,10 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 
 func (l *leader) attachDuplicate(caller waiter, submission *wire.Submission, original *request) {
 	caller.isDuplicate = true
-	if submission.Mode != wire.SubmissionMode_SUBMISSION_MODE_GET { // a new leader gets one of these per open call
+	if submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_CANCEL {
+		l.core.Cancel(&original.Request)
+	}
+	if hasContent(submission) { // a new leader gets one of these per open call
 		accept, err := new(wire.AcceptDecoder).Decode(original.Accept)
 		if err != nil {
 			l.node.stop(fmt.Errorf("decode the accept of request %s: %w", original.id.Format(), err))
@@ -159,8 +162,13 @@ func (l *leader) attachDuplicate(caller waiter, submission *wire.Submission, ori
 	}
 }
 
+// hasContent is false for a submission that only names a key.
+func hasContent(submission *wire.Submission) bool {
+	return submission.Mode != wire.SubmissionMode_SUBMISSION_MODE_GET && submission.Mode != wire.SubmissionMode_SUBMISSION_MODE_CANCEL
+}
+
 func hasConflict(submission *wire.Submission, original ledger.ContentHash) bool {
-	return submission.Mode != wire.SubmissionMode_SUBMISSION_MODE_GET && ledger.HashContent(submission.Request) != original
+	return hasContent(submission) && ledger.HashContent(submission.Request) != original
 }
 
 // confirmAbsence answers not_found once a quorum has confirmed that this node

@@ -36,6 +36,8 @@ type call struct {
 	request        *pb.Request
 	waitForOutcome bool
 	isSubmission   bool
+	// isCancel marks a read that also cancels the request.
+	isCancel bool
 	// isResend means that the client has made an earlier attempt.
 	isResend bool
 	deadline time.Duration
@@ -74,9 +76,12 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	if cause := checkRanges(message); cause != nil {
 		return nil, cause
 	}
+	if message.Cancel {
+		message.Get, message.WaitForOutcome = true, true
+	}
 	c := &call{
 		clientTag: message.Tag, route: g.routes[0], stream: stream, key: request.Key,
-		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend,
+		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend, isCancel: message.Cancel,
 		deadline:  fromMicroseconds(stream.DeadlineUs),
 		startedAt: receivedAt - fromMicroseconds(message.ElapsedUs), receivedAt: receivedAt,
 	}

@@ -20,6 +20,7 @@ func (g *Gateway) listHTTPRoutes() []httpRoute {
 	return []httpRoute{
 		{http.MethodPost, "/v1/streams/{stream}/requests", g.serveSubmit},
 		{http.MethodGet, "/v1/streams/{stream}/requests/{key...}", g.serveGet},
+		{http.MethodDelete, "/v1/streams/{stream}/requests/{key...}", g.serveGet},
 		{http.MethodGet, "/v1/overview", g.serveOverview},
 		{http.MethodGet, "/v1/explanation", g.serveExplanation},
 		{http.MethodGet, "/healthz", metrics.ServeHealth},
@@ -29,14 +30,22 @@ func (g *Gateway) listHTTPRoutes() []httpRoute {
 
 func (g *Gateway) newHTTPHandler() http.Handler {
 	mux := http.NewServeMux()
+	routesByPath := map[string][]httpRoute{}
 	for _, route := range g.listHTTPRoutes() {
-		mux.HandleFunc(route.path, func(response http.ResponseWriter, request *http.Request) {
-			if request.Method == route.method || request.Method == http.MethodHead && route.method == http.MethodGet {
-				route.handler(response, request)
-				return
+		routesByPath[route.path] = append(routesByPath[route.path], route)
+	}
+	for pattern, routes := range routesByPath {
+		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
+			var methods []string
+			for _, route := range routes {
+				if request.Method == route.method || request.Method == http.MethodHead && route.method == http.MethodGet {
+					route.handler(response, request)
+					return
+				}
+				methods = append(methods, route.method)
 			}
-			response.Header().Set("Allow", route.method)
-			g.writeError(response, http.StatusMethodNotAllowed, newInvalidError("the method is %s; expected %s", request.Method, route.method))
+			response.Header().Set("Allow", strings.Join(methods, ", "))
+			g.writeError(response, http.StatusMethodNotAllowed, newInvalidError("the method is %s; expected %s", request.Method, strings.Join(methods, " or ")))
 		})
 	}
 	mux.HandleFunc("GET /dashboard/", serveDashboardFile)

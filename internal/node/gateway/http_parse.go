@@ -21,6 +21,8 @@ func listSubmitParameters() []string {
 
 func listGetParameters() []string { return []string{"wait", "elapsed_ms"} }
 
+func listCancelParameters() []string { return []string{"elapsed_ms"} }
+
 // httpCall is an HTTP request as a call of the gRPC API.
 type httpCall struct {
 	message *pb.Call
@@ -39,6 +41,9 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 	message := &pb.Call{Get: isGet, WaitForOutcome: !isGet, Resend: query.Has("elapsed_ms"), Request: &pb.Request{Stream: request.PathValue("stream")}}
 	parsed := httpCall{message: message, isTimed: message.Resend, hasSizeBytes: query.Has("size_bytes")}
 	allowed := listGetParameters()
+	if message.Cancel = request.Method == http.MethodDelete; message.Cancel {
+		allowed = listCancelParameters()
+	}
 	if isGet {
 		parsed.writtenKey = request.PathValue("key")
 	} else {

@@ -87,7 +87,7 @@ func newLocalReply(message *pb.Call, cause *pb.Error) *pb.Reply {
 	switch {
 	case cause.Code != pb.CodeUnavailable && cause.Code != pb.CodeOverloaded:
 		return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}
-	case message.Get || message.Resend:
+	case message.Get || message.Cancel || message.Resend:
 		return &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: cause}
 	default:
 		return &pb.Reply{Status: pb.Status_STATUS_REFUSED, Error: cause}

@@ -204,7 +204,9 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	submission := &wire.Submission{Tag: c.tag, Request: c.request, WaitForOutcome: c.waitForOutcome}
 	switch {
 	case c.request == nil:
-		submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_GET
+		if submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_GET; c.isCancel {
+			submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_CANCEL
+		}
 		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
 	case c.isAdmitted && !c.mayHaveExpired(now):
 		submission.DeadlineUs = c.deadline.Microseconds()

@@ -95,6 +95,7 @@ func listStreamSettings(chain *pb.Chain, stream *pb.Stream) []setting {
 		{"retention", time.Duration(stream.GetRetentionUs()) * time.Microsecond},
 		{"paused", stream.GetPaused()},
 		{"outcome_feed", stream.GetOutcomeFeed()},
+		{"fail_late", stream.GetFailLate()},
 		{"route", formatRoute(chain, stream)},
 	}
 }

@@ -64,6 +64,7 @@ type Stream struct {
 	Paused       bool          `yaml:"paused"`
 	OutcomeFeed  bool          `yaml:"outcome_feed"`
 	Route        []string      `yaml:"route"`
+	FailLate     bool          `yaml:"fail_late"`
 }
 
 // Gateways describes how clients reach the cluster.
@@ -148,6 +149,7 @@ func (file *File) Chain() *pb.Chain {
 			Paused:        stream.Paused,
 			OutcomeFeed:   stream.OutcomeFeed,
 			Route:         stream.Route,
+			FailLate:      stream.FailLate,
 		})
 	}
 	return chain

@@ -220,16 +220,23 @@ func (d diagnosis) listFailureCauses(sum *pb.StreamInterval) (causes []Cause) {
 		pb.CodeStageError:        "the handler of stage %s returned an error",
 		pb.CodeAttemptsExhausted: "every attempt at stage %s crashed, timed out or failed",
 		pb.CodeEffectUnknown:     "an attempt at stage %s was lost and may have had its effect",
+		pb.CodeDeadlineExceeded:  "their deadline had passed at stage %s, and the stream has fail_late",
 	}
 	unitIndexes, remainingCount := route.IndexUnits(route.ListUnits(d.chain)), sum.Failed
+	var cancelledCount uint64
 	for _, failures := range sum.Failures {
-		if stage := int(failures.Stage); stage < len(unitIndexes) {
+		if stage := int(failures.Stage); failures.Code == pb.CodeCancelled {
+			cancelledCount += failures.Count
+		} else if stage < len(unitIndexes) {
 			remainingCount -= failures.Count
 			causes = append(causes, Cause{
 				Answer: "failed", Code: failures.Code, Count: failures.Count, Stage: d.windowStages[unitIndexes[stage]].Name,
 				Reason: fmt.Sprintf(cmp.Or(formats[failures.Code], "stage %s ended them"), d.chain.Stages[stage].Name),
 			})
 		}
+	}
+	if remainingCount -= cancelledCount; cancelledCount > 0 {
+		causes = append(causes, Cause{Answer: "failed", Code: pb.CodeCancelled, Count: cancelledCount, Reason: "clients cancelled them"})
 	}
 	if remainingCount > 0 {
 		causes = append(causes, Cause{Answer: "failed", Count: remainingCount, Reason: "`vireo get` shows the error of each"})

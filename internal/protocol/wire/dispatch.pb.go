@@ -794,7 +794,8 @@ type Probe struct {
 	// An encoded scheduler.Plan, from the coordinator only.
 	Plan []byte `protobuf:"bytes,7,opt,name=plan,proto3" json:"plan,omitempty"`
 	// If not 0, the host lists the requests of this cell that it holds.
-	InventoryRound uint64 `protobuf:"varint,8,opt,name=inventory_round,json=inventoryRound,proto3" json:"inventory_round,omitempty"`
+	InventoryRound uint64         `protobuf:"varint,8,opt,name=inventory_round,json=inventoryRound,proto3" json:"inventory_round,omitempty"`
+	Cancellations  *Cancellations `protobuf:"bytes,12,opt,name=cancellations,proto3" json:"cancellations,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -878,6 +879,66 @@ func (x *Probe) GetInventoryRound() uint64 {
 	return 0
 }
 
+func (x *Probe) GetCancellations() *Cancellations {
+	if x != nil {
+		return x.Cancellations
+	}
+	return nil
+}
+
+// Cancellations lists the requests of a cell that a host should put in no further batch.
+type Cancellations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Terms         []uint64               `protobuf:"varint,1,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	Sequences     []uint64               `protobuf:"fixed64,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancellations) Reset() {
+	*x = Cancellations{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancellations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancellations) ProtoMessage() {}
+
+func (x *Cancellations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancellations.ProtoReflect.Descriptor instead.
+func (*Cancellations) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Cancellations) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Cancellations) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 type HostStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From the probe.
@@ -908,7 +969,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +981,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +994,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostStatus) GetClockUs() int64 {
@@ -1033,7 +1094,7 @@ type StageReport struct {
 
 func (x *StageReport) Reset() {
 	*x = StageReport{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1106,7 @@ func (x *StageReport) String() string {
 func (*StageReport) ProtoMessage() {}
 
 func (x *StageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1119,7 @@ func (x *StageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReport.ProtoReflect.Descriptor instead.
 func (*StageReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StageReport) GetStage() uint32 {
@@ -1095,7 +1156,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1168,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1181,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Inventory) GetRound() uint64 {
@@ -1163,7 +1224,7 @@ type HostEvent struct {
 
 func (x *HostEvent) Reset() {
 	*x = HostEvent{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1236,7 @@ func (x *HostEvent) String() string {
 func (*HostEvent) ProtoMessage() {}
 
 func (x *HostEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1249,7 @@ func (x *HostEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEvent.ProtoReflect.Descriptor instead.
 func (*HostEvent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostEvent) GetKind() int32 {
@@ -1276,7 +1337,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x06R\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\x04 \x01(\bR\tisGranted\"\xd5\x01\n" +
+	"is_granted\x18\x04 \x01(\bR\tisGranted\"\x96\x02\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vleader_name\x18\x02 \x01(\tR\n" +
@@ -1285,7 +1346,11 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x11min_round_trip_us\x18\x04 \x01(\x03R\x0eminRoundTripUs\x12\x14\n" +
 	"\x05chain\x18\x06 \x01(\fR\x05chain\x12\x12\n" +
 	"\x04plan\x18\a \x01(\fR\x04plan\x12'\n" +
-	"\x0finventory_round\x18\b \x01(\x04R\x0einventoryRound\"\xbc\x03\n" +
+	"\x0finventory_round\x18\b \x01(\x04R\x0einventoryRound\x12?\n" +
+	"\rcancellations\x18\f \x01(\v2\x19.vireo.wire.CancellationsR\rcancellations\"C\n" +
+	"\rCancellations\x12\x14\n" +
+	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12\x1c\n" +
+	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\xbc\x03\n" +
 	"\n" +
 	"HostStatus\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x1d\n" +
@@ -1339,7 +1404,7 @@ func file_internal_protocol_wire_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
 	(ItemKind)(0),           // 0: vireo.wire.ItemKind
 	(*DispatchMessage)(nil), // 1: vireo.wire.DispatchMessage
@@ -1350,37 +1415,39 @@ var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
 	(*Item)(nil),            // 6: vireo.wire.Item
 	(*IntentVerdict)(nil),   // 7: vireo.wire.IntentVerdict
 	(*Probe)(nil),           // 8: vireo.wire.Probe
-	(*HostStatus)(nil),      // 9: vireo.wire.HostStatus
-	(*StageReport)(nil),     // 10: vireo.wire.StageReport
-	(*Inventory)(nil),       // 11: vireo.wire.Inventory
-	(*HostEvent)(nil),       // 12: vireo.wire.HostEvent
-	(*Leadership)(nil),      // 13: vireo.wire.Leadership
-	(*StageEffect)(nil),     // 14: vireo.wire.StageEffect
-	(*Retry)(nil),           // 15: vireo.wire.Retry
-	(*vireov1.Error)(nil),   // 16: vireo.v1.Error
+	(*Cancellations)(nil),   // 9: vireo.wire.Cancellations
+	(*HostStatus)(nil),      // 10: vireo.wire.HostStatus
+	(*StageReport)(nil),     // 11: vireo.wire.StageReport
+	(*Inventory)(nil),       // 12: vireo.wire.Inventory
+	(*HostEvent)(nil),       // 13: vireo.wire.HostEvent
+	(*Leadership)(nil),      // 14: vireo.wire.Leadership
+	(*StageEffect)(nil),     // 15: vireo.wire.StageEffect
+	(*Retry)(nil),           // 16: vireo.wire.Retry
+	(*vireov1.Error)(nil),   // 17: vireo.v1.Error
 }
 var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
-	13, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
+	14, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
 	2,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
 	3,  // 2: vireo.wire.DispatchMessage.placements:type_name -> vireo.wire.Placement
 	4,  // 3: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
 	5,  // 4: vireo.wire.DispatchMessage.acknowledgements:type_name -> vireo.wire.Acknowledgement
 	8,  // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
-	9,  // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
+	10, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
 	7,  // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
 	6,  // 8: vireo.wire.Transfer.items:type_name -> vireo.wire.Item
 	0,  // 9: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
-	14, // 10: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
-	15, // 11: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
-	16, // 12: vireo.wire.Item.failure:type_name -> vireo.v1.Error
-	10, // 13: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
-	11, // 14: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
-	12, // 15: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 10: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
+	16, // 11: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
+	17, // 12: vireo.wire.Item.failure:type_name -> vireo.v1.Error
+	9,  // 13: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
+	11, // 14: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
+	12, // 15: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
+	13, // 16: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_dispatch_proto_init() }
@@ -1396,7 +1463,7 @@ func file_internal_protocol_wire_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_dispatch_proto_rawDesc), len(file_internal_protocol_wire_dispatch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,8 @@ const (
 	// Look the key up. An absent key gives the error "not_found", after a read
 	// barrier.
 	SubmissionMode_SUBMISSION_MODE_GET SubmissionMode = 2
+	// Like SUBMISSION_MODE_GET, and cancel the request if it has no outcome.
+	SubmissionMode_SUBMISSION_MODE_CANCEL SubmissionMode = 3
 )
 
 // Enum value maps for SubmissionMode.
@@ -43,11 +45,13 @@ var (
 		0: "SUBMISSION_MODE_ACCEPT",
 		1: "SUBMISSION_MODE_RESEND_LOOKUP",
 		2: "SUBMISSION_MODE_GET",
+		3: "SUBMISSION_MODE_CANCEL",
 	}
 	SubmissionMode_value = map[string]int32{
 		"SUBMISSION_MODE_ACCEPT":        0,
 		"SUBMISSION_MODE_RESEND_LOOKUP": 1,
 		"SUBMISSION_MODE_GET":           2,
+		"SUBMISSION_MODE_CANCEL":        3,
 	}
 )
 
@@ -612,11 +616,12 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12\x1f\n" +
 	"\vdeadline_us\x18\a \x01(\x03R\n" +
 	"deadlineUs\x12\x1c\n" +
-	"\tduplicate\x18\b \x01(\bR\tduplicate*h\n" +
+	"\tduplicate\x18\b \x01(\bR\tduplicate*\x84\x01\n" +
 	"\x0eSubmissionMode\x12\x1a\n" +
 	"\x16SUBMISSION_MODE_ACCEPT\x10\x00\x12!\n" +
 	"\x1dSUBMISSION_MODE_RESEND_LOOKUP\x10\x01\x12\x17\n" +
-	"\x13SUBMISSION_MODE_GET\x10\x02B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x13SUBMISSION_MODE_GET\x10\x02\x12\x1a\n" +
+	"\x16SUBMISSION_MODE_CANCEL\x10\x03B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_gateway_proto_rawDescOnce sync.Once

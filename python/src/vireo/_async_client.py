@@ -36,6 +36,15 @@ class AsyncClient:
         """Read an earlier request. An absent key raises RequestError with code "not_found"."""
         return await self._run_call(Call(self._gateways, stream, None, add_key(options, key)))
 
+    async def cancel(self, stream: str, key: str) -> Answer:
+        """Cancel a request, and return its outcome.
+
+        That is "failed" with the code "cancelled", unless the request had an outcome already or
+        a running batch gave it one. After "accepted" or "unknown", call again.
+        """
+        call = Call(self._gateways, stream, None, {"key": key}, is_cancel=True)
+        return await self._run_call(call)
+
     async def close(self) -> None:
         """Close the connections."""
         self._check_process()

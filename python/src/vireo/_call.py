@@ -91,13 +91,19 @@ class Gateways:
 
 
 class Call:
-    """One submit, or one get if payload is None, over all of its attempts.
+    """One submit, or one get or cancel if payload is None, over all of its attempts.
 
     Each handle method returns the answer, or the seconds to wait before the next attempt.
     """
 
     def __init__(
-        self, gateways: Gateways, stream: str, payload: bytes | None, options: SubmitOptions
+        self,
+        gateways: Gateways,
+        stream: str,
+        payload: bytes | None,
+        options: SubmitOptions,
+        *,
+        is_cancel: bool = False,
     ) -> None:
         _validate_arguments(payload, options)
         now = time.monotonic()
@@ -105,6 +111,7 @@ class Call:
         self._stream = stream
         self._path = f"/v1/streams/{_quote_segment(stream)}/requests"
         self._payload = payload
+        self._is_cancel = is_cancel
         self._options = options
         self._key = options["key"] if "key" in options else secrets.token_hex(16)
         self._started_at = options.get("started_at", now)
@@ -135,6 +142,8 @@ class Call:
         written_key = _escape_key(self._key)
         if self._is_read():
             method, path, body = "GET", f"{self._path}/{_quote_segment(written_key)}", None
+            if self._is_cancel:
+                method, query = "DELETE", {}
         else:
             method, path, body = "POST", self._path, self._payload
             headers["Idempotency-Key"] = written_key

@@ -32,6 +32,15 @@ class Client:
         """Read an earlier request. An absent key raises RequestError with code "not_found"."""
         return self._run_call(Call(self._gateways, stream, None, add_key(options, key)))
 
+    def cancel(self, stream: str, key: str) -> Answer:
+        """Cancel a request, and return its outcome.
+
+        That is "failed" with the code "cancelled", unless the request had an outcome already or
+        a running batch gave it one. After "accepted" or "unknown", call again.
+        """
+        call = Call(self._gateways, stream, None, {"key": key}, is_cancel=True)
+        return self._run_call(call)
+
     def close(self) -> None:
         """Close the connections."""
         self._is_closed = True

@@ -18,6 +18,8 @@ def obey_payload(item: stage.Item) -> stage.Result | bytes:
             raise stage.StageError("busy", retryable=True)
         case "end":
             return stage.Result(b"ended", final=True)
+        case "sleep":
+            time.sleep(0.5)
         case "crash":
             os._exit(1)
         case "hang once" if item.attempt == 1:

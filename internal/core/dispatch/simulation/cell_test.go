@@ -38,6 +38,7 @@ type member struct {
 }
 
 type leader struct {
+	dispatched map[*request]*dispatch.Request
 	*member
 	term uint64
 	core *dispatch.Leader
@@ -92,7 +93,7 @@ func (c *cell) elect(n *node) {
 		Name: n.name, Cell: c.index, CellCount: len(w.cells), Term: c.term, Chain: c.chain, ParsePolicy: baseline.ParsePolicy,
 		ClockOffset: time.Duration(c.index)*time.Hour - h.clockOffset, MinVersion: uint64(wallClock.Microseconds()),
 	})}
-	c.leader, l.leader = l, l
+	c.leader, l.leader, l.dispatched = l, l, map[*request]*dispatch.Request{}
 	for _, r := range w.requests {
 		if c.unfinished[r.id] == r {
 			recovered := l.newRequest(r)
@@ -125,10 +126,11 @@ func (c *cell) depose(electionTime, noticeDelay time.Duration) {
 }
 
 func (l *leader) newRequest(r *request) *dispatch.Request {
-	return &dispatch.Request{
+	l.dispatched[r] = &dispatch.Request{
 		Owner: r, ID: r.id, Accept: r.accept, Route: r.route, Stream: r.stream, SizeBytes: 1000,
 		PayloadBytes: len(r.name), Deadline: r.deadline + l.host.clockOffset,
 	}
+	return l.dispatched[r]
 }
 
 func (l *leader) takeOutput() (wakeAt time.Duration) {

@@ -16,6 +16,7 @@ const minIntentOutage = 1500 * time.Millisecond
 
 func (w *world) checkExecution(r *request, step int, input string) {
 	stage := w.getStage(r, step)
+	w.checkRunAfterAbort(r, stage)
 	if step > 0 && (!r.outputs[input] || strings.Count(input, "/") != step) {
 		w.reportViolation("wrong_input", "%s runs %s on %q", stage.Name, r.name, input)
 	}
@@ -99,6 +100,8 @@ func (w *world) checkOutcome(r *request, outcome *wire.Item) {
 	switch {
 	case r.behavior == behaviorSuccess && (code == pb.CodeStageError || (code == "" && step < len(r.route))):
 		w.reportViolation("wrong_outcome", "%s ends early with %v", r.name, outcome)
+	case code == pb.CodeCancelled || code == pb.CodeDeadlineExceeded:
+		w.checkAbort(r, outcome, step)
 	case code != pb.CodeEffectUnknown && code != pb.CodeAttemptsExhausted:
 	case outcome.Term == 0: // the leader's own outcome, which no dispatcher reported
 		w.counters["intents lost with their dispatcher"]++

@@ -47,12 +47,15 @@ type request struct {
 	runCounts, failedCounts []int
 	outputs                 map[string]bool
 	// intentSenders holds the sender of each nonce.
-	intentSenders map[uint64]*machine
-	submittedAt   time.Duration
+	intentSenders     map[uint64]*machine
+	submittedAt       time.Duration
+	isCancelRequested bool
 
 	// The remaining fields describe what has committed.
 	isAccepted bool
-	logged     dispatch.LoggedState
+	// abortCode is that of an outcome that checkAbort has seen.
+	abortCode string
+	logged    dispatch.LoggedState
 	// checkpoints holds the input at each step that has one.
 	checkpoints map[uint32]string
 	// lineage is the last output in a checkpoint or an effect.
@@ -134,4 +137,7 @@ func (w *world) submit(b behavior) {
 	w.trace("%s is sequence %d of term %d of cell %d", r.name, r.id.Sequence, l.term, c.index)
 	l.core.Accept(l.host.getTime(), l.newRequest(r))
 	l.host.requestWake(w.now)
+	if w.drawChance(w.cancelledShare) {
+		w.schedule(w.drawDuration(0, drawElement(w, []time.Duration{10 * time.Millisecond, 200 * time.Millisecond})), func() { w.cancel(r) })
+	}
 }

@@ -57,8 +57,9 @@ func (h *eventHeap) Pop() any {
 
 // world is one run.
 type world struct {
-	random *rand.Rand
-	level  faultLevel
+	random         *rand.Rand
+	level          faultLevel
+	cancelledShare float64
 	// networkDelay and commitDelay are the least ones.
 	networkDelay, commitDelay time.Duration
 	table                     *route.Table
@@ -98,6 +99,7 @@ func newWorld(seed uint64) *world {
 	w.level = drawElement(w, []faultLevel{levelNone, levelPlanned, levelPlanned, levelAll, levelAll, levelAll, levelAll, levelAll})
 	w.networkDelay, w.commitDelay = w.drawDuration(50*time.Microsecond, 1500*time.Microsecond), w.drawDuration(time.Millisecond, 8*time.Millisecond)
 	w.latestChain = w.drawChain()
+	w.cancelledShare, w.latestChain.Streams[0].FailLate = drawElement(w, []float64{0, 0, 0.2}), w.drawChance(0.25)
 	w.table = route.NewTable(w.latestChain)
 	for index := range 2 + w.random.IntN(4) {
 		w.nodes = append(w.nodes, &node{machine: w.newMachine(fmt.Sprint("node-", index))})

@@ -1,0 +1,41 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// A cancellation logs nothing but its outcome. The Leader tells every host to drop the request,
+// grants it no intent, and ends it where it would otherwise send it: when a checkpoint has
+// committed, or an inventory finds that no host holds it. So no batch has it by then.
+
+// maxProbeCancellations bounds a probe. The others follow as these end.
+const maxProbeCancellations = 4096
+
+// Cancel makes r end with CodeCancelled, unless a running batch gives it another outcome first.
+// It holds for this term only, so the caller repeats it until r has an outcome.
+func (l *Leader) Cancel(r *Request) {
+	if !r.isCancelled && r.state != stateEnded {
+		r.isCancelled, l.cancelled = true, append(l.cancelled, r)
+	}
+}
+
+// updateCancellations prepares the list for the next probes, and brings the next inventory forward.
+func (l *Leader) updateCancellations() {
+	l.cancelled = slices.DeleteFunc(l.cancelled, func(r *Request) bool { return r.state == stateEnded })
+	if l.cancellations = nil; len(l.cancelled) == 0 {
+		return
+	}
+	l.cancellations = &wire.Cancellations{}
+	for _, r := range l.cancelled[:min(len(l.cancelled), maxProbeCancellations)] {
+		l.cancellations.Terms, l.cancellations.Sequences = append(l.cancellations.Terms, r.ID.Term), append(l.cancellations.Sequences, r.ID.Sequence)
+	}
+	l.inventory.startAt = min(l.inventory.startAt, l.inventory.finishedAt+max(lossDelay, time.Duration(l.requests.Len())*inventoryTimePerRequest))
+}
+
+func (l *Leader) completeCancelled(now time.Duration, r *Request) {
+	l.complete(now, r, &wire.Item{Timings: r.Timings, Failure: &pb.Error{Code: pb.CodeCancelled, Message: "a client cancelled the request"}})
+}
