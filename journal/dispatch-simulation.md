@@ -32,6 +32,7 @@ No run violated P1's single outcome or P4. All faults were of liveness, or faile
 | A worker kept the directory of a host that was gone, if no other host reached its version | review; no seed | | A directory ends with its link |
 | A leader that resumed from a long pause found its links closed, and moved every stage | a manual test | | It waits 1.5 s |
 | A stopping host exited while workers still forwarded to it, and the loss was found only after 0.5 s | review, then seeds | 1 of 10,000 | It waits 60 ms after a change of placement, and a third inventory follows a loss at once |
+| A dispatcher closed its link to a stopping host before the acknowledgement, and replayed what had arrived | seeds, once routes skipped stages | 4 of 10,000 | The link stays until the next change of placement |
 | **A backlog moved from host to host for ever** | a benchmark on a busy machine | 2 of 3 runs on four cores | below |
 
 ## The livelock

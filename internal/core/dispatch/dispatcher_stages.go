@@ -110,6 +110,12 @@ func (d *Dispatcher) applyPlacements(now time.Duration) {
 	for _, placement := range d.placements {
 		addresses = append(addresses, listAddresses(placement)...)
 	}
+	// Closing a link before its acknowledgements would replay items that have arrived.
+	for address, link := range d.peerLinks {
+		if slices.ContainsFunc(d.outboxes, func(box *outbox) bool { return box.awaitsAcknowledgement(link) }) {
+			addresses = append(addresses, address)
+		}
+	}
 	slices.Sort(addresses)
 	d.pending.PeerAddresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == d.config.Address })
 	d.announced, d.receivedAt = d.placements, now

@@ -155,3 +155,19 @@ func TestStoppingHostOutlastsWhatWorkersMayStillForward(t *testing.T) {
 	d.runFor(replayDelay)
 	require.True(t, d.IsDrained(d.now))
 }
+
+func TestLinkToAFormerHostStaysWhileItOwesAnAcknowledgement(t *testing.T) {
+	const peerLink LinkID = 9
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	moveStage := func(version uint64, address string, transfer *wire.Transfer) []string {
+		d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{
+			Term: 1, Placements: placements{{Version: version, Epoch: version, Address: address}}, Transfer: transfer,
+		})
+		return d.TakeOutput(d.now).PeerAddresses
+	}
+	d.AddPeerLink(d.now, peerLink, "y")
+	require.Equal(t, []string{"y"}, moveStage(2, "y", &wire.Transfer{Items: []*wire.Item{{Sequence: 2, Route: []uint32{0}}}}))
+	require.Equal(t, []string{"y", "z"}, moveStage(3, "z", nil))
+	d.HandleMessage(d.now, peerLink, &wire.DispatchMessage{Acknowledgements: []*wire.Acknowledgement{{Sequence: 1}}})
+	require.Equal(t, []string{"w"}, moveStage(4, "w", nil))
+}

@@ -51,6 +51,10 @@ type sentTransfer struct {
 
 func (o *outbox) isEmpty() bool { return len(o.queue)+len(o.sent) == 0 }
 
+func (o *outbox) awaitsAcknowledgement(link LinkID) bool {
+	return slices.ContainsFunc(o.sent, func(transfer sentTransfer) bool { return transfer.link == link })
+}
+
 func (o *outbox) add(now time.Duration, item *wire.Item) {
 	if o.isEmpty() {
 		o.progressAt = now
