@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -25,6 +27,13 @@ type prediction struct {
 	extraSlack float64
 	// work includes setup, and occupies the busiest stage for stageTime. work is 0 while the model is cold.
 	work, stageTime float64
+}
+
+// addUnlimitedTables gives a grant without tables one class that no backlog fills, so that only its byte limits apply.
+func addUnlimitedTables(grant *wire.Grant, stageCount int) {
+	zeros, unlimited := make([]float32, stageCount), slices.Repeat([]float32{math.MaxFloat32}, stageCount)
+	grant.ClassDeadlinesUs, grant.DefaultShare = []int64{time.Second.Microseconds()}, 1
+	grant.SetupWork, grant.Backlogs, grant.BacklogLimits, grant.Workers = zeros, zeros, unlimited, unlimited
 }
 
 // hasValidTables reports whether a grant's tables fit a chain of stageCount stages.

@@ -101,9 +101,11 @@ func (g *Gate) NextDemand(now time.Duration) *wire.Demand {
 // Install replaces the current grant. It ignores a grant that does not fit the chain, or
 // whose Demand belongs to an earlier term or is older than the current grant's.
 func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
+	if len(grant.ClassDeadlinesUs) == 0 { // as from a leader of the second release, during an upgrade
+		addUnlimitedTables(grant, len(g.chain.GetStages()))
+	}
 	mark := g.marks[grant.GetSequence()%demandHistory]
-	if mark.sequence != grant.GetSequence() || mark.sequence <= g.grantBase.sequence ||
-		grant.RefusalCode == "" && !hasValidTables(grant, len(g.chain.GetStages())) {
+	if mark.sequence != grant.GetSequence() || mark.sequence <= g.grantBase.sequence || !hasValidTables(grant, len(g.chain.GetStages())) {
 		return
 	}
 	g.grant, g.grantBase = grant, mark
@@ -120,13 +122,11 @@ func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
 			g.streams[listed.Stream].share = float64(listed.Share)
 		}
 	}
-	if grant.RefusalCode == "" {
-		g.backlogs.reset(grant, mark.createdAt)
-		for sequence := mark.sequence + 1; sequence < g.next.Sequence; sequence++ {
-			g.backlogs.addUnreportedWork(g.marks[sequence%demandHistory].admittedWork)
-		}
-		g.backlogs.addUnreportedWork(g.next.AdmittedWork)
+	g.backlogs.reset(grant, mark.createdAt)
+	for sequence := mark.sequence + 1; sequence < g.next.Sequence; sequence++ {
+		g.backlogs.addUnreportedWork(g.marks[sequence%demandHistory].admittedWork)
 	}
+	g.backlogs.addUnreportedWork(g.next.AdmittedWork)
 }
 
 func (g *Gate) recordRoundTrip(sequence uint64, roundTrip time.Duration) {

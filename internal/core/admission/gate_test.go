@@ -73,6 +73,7 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		"short backlog":           {nil, feasible, ""},
 		"long backlog":            {func(grant *wire.Grant) { grant.Backlogs[0] = 2 }, feasible, pb.CodeOverloaded},
 		"tables of another chain": {func(grant *wire.Grant) { grant.Backlogs = nil }, feasible, pb.CodeUnavailable},
+		"no tables":               {func(grant *wire.Grant) { grant.ClassDeadlinesUs, grant.Backlogs = nil, nil }, feasible, ""},
 		"paused stream":           {nil, Request{Stream: 1, Remaining: time.Second}, pb.CodeStreamPaused},
 		"deadline too short":      {nil, Request{SizeBytes: 1000, Remaining: 30 * time.Millisecond}, pb.CodeDeadlineInfeasible},
 	} {

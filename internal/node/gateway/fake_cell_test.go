@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"log/slog"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -176,17 +175,15 @@ func (c *fakeCell) serveLink(link *transport.Link, member int) {
 	}
 }
 
-func newAmpleGrant(sequence uint64, refusalCode string, stageCount int) *wire.Grant {
-	zeros, ample := make([]float32, stageCount), slices.Repeat([]float32{1e9}, stageCount)
+func newAmpleGrant(sequence uint64, refusalCode string) *wire.Grant {
 	return &wire.Grant{
 		Sequence: sequence, RefusalCode: refusalCode, Bytes: 1 << 40, LargePayloadBytes: 1 << 40,
-		ClassDeadlinesUs: []int64{1e6}, SetupWork: zeros, Backlogs: zeros, BacklogLimits: ample, Workers: ample, DefaultShare: 1,
 	}
 }
 
 func (c *fakeCell) handleMessageLocked(link *transport.Link, message *wire.FromGateway) {
 	if message.Demand != nil {
-		_ = link.Send(&wire.ToGateway{Grant: newAmpleGrant(message.Demand.Sequence, c.refusalCode, len(c.chain.Stages))})
+		_ = link.Send(&wire.ToGateway{Grant: newAmpleGrant(message.Demand.Sequence, c.refusalCode)})
 	}
 	for _, submission := range message.Submissions {
 		c.submissionCount++

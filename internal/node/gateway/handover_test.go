@@ -54,7 +54,7 @@ func (m *scriptedMember) beginTerm(term uint64) {
 }
 
 func (m *scriptedMember) grantCredit(refusalCode string) {
-	m.send(&wire.ToGateway{Grant: newAmpleGrant(m.lastSequence, refusalCode, len(newTestChain().Stages))})
+	m.send(&wire.ToGateway{Grant: newAmpleGrant(m.lastSequence, refusalCode)})
 }
 
 // acceptAll answers every submission that has not been answered.
