@@ -20,7 +20,7 @@ const typicalStageBytes = 2048
 // appendRecord appends the fields of a struct in order, as encoding/binary would. That
 // package reflects on each element of an array, which takes several times as long.
 func appendRecord(data []byte, record reflect.Value) []byte {
-	for index := range record.NumField() {
+	for index := range record.NumField() { //nolint:modernize // Value.Fields also builds each StructField
 		if field := record.Field(index); field.Kind() == reflect.Struct {
 			data = appendRecord(data, field)
 		} else {
