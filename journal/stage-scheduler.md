@@ -16,7 +16,8 @@ The reference at 590 replicas (seed 1, 8 s) had a worst stream of 99.17% before 
 up to 25 ms old, which exposed one fault: after an idle time, a stale reserve of 20 s made every 150 ms request "unable to wait", and the mean batch fell from 50 to 14.
 
 The cache prefetches went. `BenchmarkStageVisit` took 525 to 807 ns with them (median 620) and 527 to 743 without (636), five alternated runs on a loaded machine, and
-no single call differed either. A gain below about 10% would not have shown.
+no single call differed either. A gain below about 10% would not have shown, and
+the benchmark's requests stay in the cache more than a loaded dispatcher's do.
 
 ## Method
 
@@ -80,13 +81,26 @@ requests. Each is now tested against the other kind's healthy members. On real p
   keep retries away from the worker, and that stream is 100% on time.
 - Excusing every failure on a worker under test ran a retryable request four times on a stage's only worker. An excuse now needs another healthy worker, and is given once.
 
-## Tuning that was kept
+## Tuning
 
 | change | gain |
 | --- | --- |
 | least item time of 0.1 setups, not 0.3 | remote 1.05, 1.30, 0.74% against 1.01, 1.88, 0.82%; suite 0.484 against 0.523 |
 | price at saturation 0.045, not 0.03, and regrouping from a sixth of the setup | the reference at 584 on seed 11: worst stream 2.9% against 12.6%. At 0.06, 1.0%, but other seeds lose as much in the tight class |
 | spare capacity lowers the price twice as fast | remote at 790: 0.61 and 0.46% against 0.68 and 0.61%; suite 0.453 against 0.434 |
+
+Those three were tuned on the reference, and made `demo` worse: at 24 replicas its worst stream missed 1.26% over 32 seeds, against 0.90% before. A least item time of 0.3 setups gave 1.01%, a price of 0.03
+gave 1.00%, and no `drain_gain` 1.04%. Small pools look saturated through the allowance for queueing, so they got the higher price all the time. The final values are a compromise: a price of 0.06, an
+allowance of 0.2 square roots instead of 0.3, a least item time of 0.2 setups, and a drain of at most one batch cost instead of two.
+
+| | before this work | final |
+| --- | --- | --- |
+| suite, second seed: score, and workloads above 3% | 0.512, 12 | 0.453, 9 |
+| `demo` at 24 | 0.90% | 1.06% |
+| the reference at 594 for 60 s, seed 801: worst stream | 5.8% | 9.2% |
+
+**The local reference did not improve.** It fails where coinciding bursts exceed the fleet for seconds, and there every stage already runs at 98%. About 125 replicas are setup and 17 idle whichever
+rule we changed, so 580 is out of reach of tuning: on the simulator with dispatchers, 590 replicas miss 10 to 32% of a stream on seeds 801 to 803.
 
 The limit of 4,500 urgent batches/s gives about 5,600 in all at 800 replicas. With 3,500 the total is 4,900, and the class misses 0.89, 1.17 and 1.46% at 730 to 740 replicas, against 0.62, 1.21 and 0.96% with no limit.
 

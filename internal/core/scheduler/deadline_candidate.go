@@ -15,8 +15,6 @@ const (
 	waitWeight = 4
 	// errorDeviations of a batch's run time must fit into the slack that it leaves.
 	errorDeviations = 2.5
-	// maxDrainItemTimeShare times the fixed cost of a batch bounds candidate.drainItemTime.
-	maxDrainItemTimeShare = 2
 	// A request with less slack than minPassOverGaps worker gaps is never passed over.
 	minPassOverGaps = 4
 	// A document larger than the anchor pads the whole batch, a smaller one only itself.
@@ -38,7 +36,8 @@ type candidate struct {
 	now, workerGap time.Duration
 	// maxRunTime applies whatever the members allow.
 	maxRunTime time.Duration
-	// drainItemTime clears the queued urgent requests soonest. It takes at most half of a slack.
+	// drainItemTime clears the queued urgent requests soonest. It is at most the fixed cost of a
+	// batch, and takes at most half of a slack.
 	drainItemTime               time.Duration
 	batchVariance, itemVariance float64
 
@@ -79,7 +78,7 @@ func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *Batc
 	// the last of them after x + g*w/x, which is least at the square root of g*w.
 	urgentWork := queue.waiting.sumWindowCostBefore(builder.resultBase + queue.plan.UrgentSlack)
 	drainItemTime := time.Duration(queue.tuning.drainGain * math.Sqrt(float64(urgentWork)*float64(c.workerGap)))
-	c.drainItemTime = min(drainItemTime, maxDrainItemTimeShare*queue.plan.batchCost)
+	c.drainItemTime = min(drainItemTime, queue.plan.batchCost)
 }
 
 func (c *candidate) getRequest(index int) *Request { return c.queue.waiting.getRequest(index) }

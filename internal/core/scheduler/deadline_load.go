@@ -16,14 +16,14 @@ const (
 	priceFallTimeConstant = time.Second
 	// queueingAllowance times the square root of a stage's demand is added to
 	// it, because small pools queue longer at the same utilization.
-	queueingAllowance = 0.3
+	queueingAllowance = 0.2
 	// Demand above saturatedUtilization counts as the backlog that it leaves in burstHorizon.
 	saturatedUtilization = 0.98
 	burstHorizon         = 200 * time.Millisecond
 
 	// A price is the number of missed deadlines that the work of one request is
 	// worth. It is saturatedPrice at a stage that just keeps up.
-	minPrice, saturatedPrice, maxPrice = 0.003, 0.045, 3
+	minPrice, saturatedPrice, maxPrice = 0.003, 0.06, 3
 	// Spare capacity lowers a price spareWeight times as much as the same share of backlog raises it.
 	spareWeight = 2
 	// chainWeight is the part of a price that follows the whole chain. The first

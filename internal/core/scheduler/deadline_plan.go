@@ -17,7 +17,7 @@ const (
 	maxUrgentBatchRate = 4500
 	// minItemTimeShare times the setup cost is the least item time of any batch
 	// that has requests to fill it with.
-	minItemTimeShare = 0.1
+	minItemTimeShare = 0.2
 	// efficientItemTimeShare times the fixed cost of a batch is the item time from which a
 	// larger batch saves little.
 	efficientItemTimeShare = 6
