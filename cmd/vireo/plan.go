@@ -25,6 +25,7 @@ func newPlanCommand() *cobra.Command {
 		Use:   "plan (--workload FILE | --trace FILE --profile FILE)",
 		Short: "Find the fewest replicas per stage that hold a workload",
 		Long: "Searches by simulation for the smallest fleet that holds the workload, beside the fleets that the baselines need.\n" +
+			"It also estimates the cells, dispatchers and gateways for separate machines.\n" +
 			"The planner uses seeds of its own, and ignores the workload's events and faults.",
 		Example: "  vireo plan --workload demo\n" +
 			"  vireo plan --trace arrivals.csv --profile profile.json --deadline 500ms\n" +
@@ -42,6 +43,7 @@ func newPlanCommand() *cobra.Command {
 	flags.BoolVar(&search.AdmitAll, "admit-all", false, "disable admission control, to see what it costs")
 	flags.Float64Var(&search.Drift, "drift", 0, "plan for stages that are slower than their cost curves by this `share`, such as 0.1")
 	flags.Float64Var(&search.Spare, "spare", 0, "add this `share` of replicas to each stage, such as 0.05, rounded up")
+	flags.Float64Var(&search.MachineBytesPerSecond, "machine-bytes-per-second", search.MachineBytesPerSecond, "what one machine can send, for the numbers of cells, dispatchers and gateways")
 	options.trace = addTraceFlags(command)
 	command.MarkFlagsMutuallyExclusive("trace", "duration")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -67,7 +69,7 @@ func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error
 	if err != nil {
 		return err
 	}
-	result.Warnings = warnings
+	result.Warnings = append(warnings, result.Warnings...)
 	if err := result.WriteText(output); err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/pflag"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/bench/testbed"
 	"example.com/vireo/internal/planning/plan"
 	"example.com/vireo/internal/planning/workload"
 )
@@ -60,7 +59,7 @@ func (f *workloadFlags) selectDispatcherCount(w *workload.Workload) int {
 	if f.flags.Changed("dispatchers") {
 		return f.dispatcherCount
 	}
-	return testbed.ChooseDispatcherCount(w, f.cellCount)
+	return plan.ChooseLocalDispatcherCount(w, f.cellCount)
 }
 
 // loadWorkload reads the workload and applies the flags that override it.

@@ -206,16 +206,16 @@ func (d *Dispatcher) selectNextKind(stage *hostedStage, route []uint32) wire.Ite
 	switch {
 	case len(route) == 0:
 		return wire.ItemKind_ITEM_KIND_COMPLETION
-	case needsCheckpoint(d.getUnit(stage).Stage, d.table.GetStage(route[0])):
+	case NeedsCheckpoint(d.getUnit(stage).Stage, d.table.GetStage(route[0])):
 		return wire.ItemKind_ITEM_KIND_CHECKPOINT
 	}
 	return wire.ItemKind_ITEM_KIND_WORK
 }
 
-// needsCheckpoint reports whether a request is logged between two stages. After an
+// NeedsCheckpoint reports whether a request is logged between two stages. After an
 // at_most_once stage that closes its intent, so that a later loss resumes the request
 // instead of failing it.
-func needsCheckpoint(finished, next *pb.Stage) bool {
+func NeedsCheckpoint(finished, next *pb.Stage) bool {
 	return next.GetEffect().IsExternal() || finished.GetEffect() == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
 }
 

@@ -28,7 +28,7 @@ func (d *Dispatcher) findForwardingTarget(stageID uint32) forwardingTarget {
 	case !reportsOutputs(d.table.Fused.Stages, index):
 		next := d.placements.find(d.table.GetUnitID(index + 1))
 		return forwardingTarget{next.GetAddress(), next}
-	case placement.GetStandbyCollects() && canCollect(d.table.Fused.Stages, index):
+	case placement.GetStandbyCollects() && CanCollect(d.table.Fused.Stages, index):
 		return forwardingTarget{address: placement.StandbyAddress}
 	}
 	return forwardingTarget{}
@@ -36,11 +36,12 @@ func (d *Dispatcher) findForwardingTarget(stageID uint32) forwardingTarget {
 
 // reportsOutputs reports whether the outputs of units[index] go to the log.
 func reportsOutputs(units []*pb.Stage, index int) bool {
-	return index+1 == len(units) || needsCheckpoint(units[index], units[index+1])
+	return index+1 == len(units) || NeedsCheckpoint(units[index], units[index+1])
 }
 
-// canCollect excludes an at_most_once stage, whose results must be kept until they commit.
-func canCollect(units []*pb.Stage, index int) bool {
+// CanCollect reports whether a standby may take the outputs of units[index]. It excludes an
+// at_most_once stage, whose results must be kept until they commit.
+func CanCollect(units []*pb.Stage, index int) bool {
 	return reportsOutputs(units, index) && units[index].Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
 }
 
@@ -93,7 +94,7 @@ func (d *Dispatcher) receiveForwarded(now time.Duration, worker *workerLink, tra
 	}
 	for _, item := range transfer.Items {
 		isProgress := item.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT || item.Kind == wire.ItemKind_ITEM_KIND_COMPLETION
-		if isProgress && canCollect(units, index) && item.Cell < maxCellCount {
+		if isProgress && CanCollect(units, index) && item.Cell < maxCellCount {
 			d.reportProgress(now, item)
 		}
 	}

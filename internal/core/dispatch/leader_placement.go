@@ -348,7 +348,7 @@ func (l *Leader) updateStandby(now time.Duration, placement *wire.Placement) {
 // canCollect reports whether standby, which may be nil, should take the reports of stage.
 func (l *Leader) canCollect(stage uint32, standby *host) bool {
 	index, found := l.table.FindUnit(stage)
-	return found && canCollect(l.table.Fused.Stages, index) && standby != nil && standby.IsDedicated &&
+	return found && CanCollect(l.table.Fused.Stages, index) && standby != nil && standby.IsDedicated &&
 		!slices.ContainsFunc(l.placements, func(other *wire.Placement) bool {
 			return other.Address == standby.Address || (other.Stage != stage && other.StandbyCollects && other.StandbyAddress == standby.Address)
 		})

@@ -30,7 +30,7 @@ func describePolicy(policy string) string {
 
 // WriteText writes the plan for a terminal.
 func (p *Plan) WriteText(output io.Writer) error {
-	lines := slices.Concat(p.listSavings(), p.listFusionAdvice(), p.listConditions(), []string{p.describePlatform()}, report.FormatWarnings(p.Warnings), []string{p.formatUsage()})
+	lines := slices.Concat(p.listSavings(), p.listFusionAdvice(), p.listConditions(), p.Resources.listLines(), report.FormatWarnings(p.Warnings), []string{p.formatUsage()})
 	_, err := fmt.Fprintf(output, "Fewest replicas that hold workload %s, by simulation (lower bound %d)\n\n%s\n%s\n",
 		p.Workload, p.LowerBound, report.FormatTable(p.listPolicyRows()), strings.Join(lines, "\n"))
 	return err
@@ -88,11 +88,6 @@ func (p *Plan) listConditions() (lines []string) {
 			p.SearchedTraceSeconds, p.Policy))
 	}
 	return lines
-}
-
-func (p *Plan) describePlatform() string {
-	return fmt.Sprintf("Platform: about %.1f cores for log nodes and %.1f for gateways; %.1f GB of disk per log node for %g h of outcomes at this rate.",
-		p.Resources.LogCores, p.Resources.GatewayCores, p.Resources.LogDiskBytes/float64(p.Cells)/1e9, p.Resources.RetentionHours)
 }
 
 func (p *Plan) formatUsage() string {

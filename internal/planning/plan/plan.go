@@ -25,6 +25,8 @@ type Options struct {
 	Policies  []string
 	CellCount int
 	Platform  sim.Platform
+	// MachineBytesPerSecond is what one machine of the platform can send. It affects only Plan.Resources and Plan.Warnings.
+	MachineBytesPerSecond float64
 	// AdmitAll is as in sim.Config.
 	AdmitAll bool
 	// RunCount is the number of seeds that a fleet must hold.
@@ -49,7 +51,7 @@ type Options struct {
 // NewOptions returns the default options.
 func NewOptions() Options {
 	return Options{
-		Policies: []string{"deadline", "tiers", "silo"}, CellCount: 1, Platform: sim.NewLocalPlatform(),
+		Policies: []string{"deadline", "tiers", "silo"}, CellCount: 1, Platform: sim.NewLocalPlatform(), MachineBytesPerSecond: defaultMachineBytesPerSecond,
 		RunCount: 3, RequestsPerRun: 1e6, Tolerance: 0.01, TunesBaseline: true,
 	}
 }
@@ -69,7 +71,7 @@ type Plan struct {
 	Fusion    *Fusion   `json:"fusion,omitempty"`
 	// SearchedTraceSeconds is the part of a trace that the fleets were sized for, or 0 for all of it.
 	SearchedTraceSeconds float64 `json:"searched_trace_s,omitempty"`
-	// Warnings is for the caller to fill.
+	// Warnings names the platform's limits that the workload exceeds. The caller may add to it.
 	Warnings []string `json:"warnings,omitempty"`
 }
 
@@ -86,6 +88,9 @@ func Compare(ctx context.Context, w *workload.Workload) (*Plan, error) {
 func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, error) {
 	if !(options.Drift >= 0 && options.Drift <= 10 && options.Spare >= 0 && options.Spare <= 10) {
 		return nil, fmt.Errorf("drift %g and spare %g must each be a share between 0 and 10, such as 0.1 for 10%%", options.Drift, options.Spare)
+	}
+	if !(options.MachineBytesPerSecond >= 1e6 && options.MachineBytesPerSecond <= 1e12) {
+		return nil, fmt.Errorf("machine bytes per second is %g, expected between 1e6 and 1e12", options.MachineBytesPerSecond)
 	}
 	if options.AdvisesFusion {
 		return buildWithFusion(ctx, w, options)
@@ -134,8 +139,9 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	}
 	plan := &Plan{
 		Workload: w.Name, Cells: options.CellCount, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
-		Sizing: sizings[0], Baselines: sizings[1:], Resources: estimateResources(w, options.CellCount), IsTuned: options.TunesBaseline,
+		Sizing: sizings[0], Baselines: sizings[1:], IsTuned: options.TunesBaseline,
 	}
+	plan.Resources, plan.Warnings = estimateResources(w, options.CellCount, options.MachineBytesPerSecond)
 	if w.IsRecorded() && runSeconds < w.DurationSeconds {
 		plan.SearchedTraceSeconds = runSeconds
 	}

@@ -1,36 +1,136 @@
 package plan
 
-import "example.com/vireo/internal/planning/workload"
+import (
+	"fmt"
 
-// The platform's CPU, fitted to demo, reference and throughput on one machine. Most of
-// it is per log entry and per message, and their rate stops rising at busyRate.
+	"example.com/vireo/internal/planning/workload"
+)
+
+// The platform's CPU, fitted to the reference on shared VMs with round trips of 2 ms, their
+// network's own CPU included. A process's base is per log entry and per message, and their
+// rate stops rising at busyRate. See journal/platform-sizing.md.
 const (
-	logCoresPerCell, logMicrosPerRequest      = 3, 50
-	gatewayBaseCores, gatewayMicrosPerRequest = 0.4, 7
-	// busyRate is in requests/s per cell.
+	leaderBaseCores, leaderMicrosPerRequest = 1.8, 80
+	followerCores                           = 1
+	hostBaseCores                           = 0.5
+	dispatcherMicrosPerItem                 = 27
+	collectorMicrosPerItem                  = 16
+	gatewayMicrosPerRequest                 = 85
+	// busyRate is in requests/s per process.
 	busyRate = 1500
+)
+
+const (
+	// defaultMachineBytesPerSecond is two thirds of what leaders on those VMs failed at.
+	defaultMachineBytesPerSecond = 60e6
+	// sizingSeconds is the busiest period of a trace or a rate series that the platform is sized for.
+	sizingSeconds = 10
 	// retainedOverheadBytes is the size of a retained outcome without its result.
 	retainedOverheadBytes, retainedBytesPerStage = 72, 12
 )
 
-// Resources is what the log nodes and gateways of all cells need at the mean rate.
+// Resources is the platform on separate machines.
 type Resources struct {
-	// LogCores covers three members per cell.
-	LogCores     float64 `json:"log_cores"`
-	GatewayCores float64 `json:"gateway_cores"`
-	// LogDiskBytes is the size of one copy of the retained outcomes, without
+	// Cells have three log nodes each, and are no fewer than Options.CellCount. With five each, CellsOfFive are needed.
+	Cells       int `json:"cells"`
+	CellsOfFive int `json:"cells_of_five"`
+	// Dispatchers counts the `vireo dispatcher` machines, Collectors and a spare included. It is 0 if the followers are enough.
+	Dispatchers int `json:"dispatchers"`
+	Collectors  int `json:"collectors"`
+	Gateways    int `json:"gateways"`
+
+	// The cores are those in use. DispatcherCores are the followers' if Dispatchers is 0.
+	LogCores        float64 `json:"log_cores"`
+	DispatcherCores float64 `json:"dispatcher_cores"`
+	GatewayCores    float64 `json:"gateway_cores"`
+
+	// MachineBytesPerSecond is as in Options. LeaderBytesPerSecond is what one leader
+	// sends, and DispatcherBytesPerSecond the most that one stage's host does.
+	MachineBytesPerSecond    float64 `json:"machine_bytes_per_second"`
+	LeaderBytesPerSecond     float64 `json:"leader_bytes_per_second"`
+	DispatcherBytesPerSecond float64 `json:"dispatcher_bytes_per_second"`
+
+	// LogDiskBytes is the size of one copy of the retained outcomes at the mean rate, without
 	// effects. Each member of a cell stores that cell's share.
 	LogDiskBytes   float64 `json:"log_disk_bytes"`
 	RetentionHours float64 `json:"retention_hours"`
 }
 
-func estimateResources(w *workload.Workload, cellCount int) Resources {
-	rate := w.ComputeTotalRate()
-	busyCells := min(float64(cellCount), rate/busyRate)
-	return Resources{
-		LogCores:       busyCells*logCoresPerCell + rate*logMicrosPerRequest/1e6,
-		GatewayCores:   min(busyCells, 1)*gatewayBaseCores + rate*gatewayMicrosPerRequest/1e6,
-		LogDiskBytes:   rate * workload.Retention.Seconds() * float64(retainedOverheadBytes+retainedBytesPerStage*len(w.Stages)+w.GetOutputBytes(len(w.Stages)-1)),
-		RetentionHours: workload.Retention.Hours(),
+func estimateResources(w *workload.Workload, minCellCount int, machineBytes float64) (r Resources, warnings []string) {
+	peak := computeTraffic(selectPeak(w, sizingSeconds))
+	r = Resources{
+		Cells: max(peak.countCells(3, machineBytes), minCellCount), CellsOfFive: max(peak.countCells(5, machineBytes), minCellCount),
+		Gateways: peak.countGateways(machineBytes), GatewayCores: peak.requests * gatewayMicrosPerRequest / 1e6,
+		MachineBytesPerSecond: machineBytes, RetentionHours: workload.Retention.Hours(),
+		LogDiskBytes: w.ComputeTotalRate() * workload.Retention.Seconds() *
+			float64(retainedOverheadBytes+retainedBytesPerStage*len(w.Stages)+w.GetOutputBytes(len(w.Stages)-1)),
+	}
+	r.LeaderBytesPerSecond = peak.sumLeaderBytes(3) / float64(r.Cells)
+	r.LogCores = float64(r.Cells) * estimateCores(peak.requests/float64(r.Cells), leaderBaseCores+followersPerCell*followerCores, leaderMicrosPerRequest)
+	isDedicated := peak.needsDedicatedHosts(r.Cells, machineBytes)
+	for _, unit := range peak.units {
+		r.DispatcherBytesPerSecond = max(r.DispatcherBytesPerSecond, unit.dispatchedBytes)
+		r.DispatcherCores += estimateCores(unit.items, hostBaseCores, dispatcherMicrosPerItem)
+		if isDedicated && unit.canCollect {
+			r.Collectors++
+			r.DispatcherCores += estimateCores(unit.items, hostBaseCores, collectorMicrosPerItem)
+		}
+	}
+	if isDedicated {
+		r.Dispatchers = len(peak.units) + r.Collectors + spareHostCount
+	}
+	return r, peak.listWarnings(minCellCount, machineBytes)
+}
+
+func estimateCores(rate, baseCores, microsPerRequest float64) float64 {
+	return min(rate/busyRate, 1)*baseCores + rate*microsPerRequest/1e6
+}
+
+// listWarnings names the limits that a simulated fleet of cellCount cells exceeds on separate machines.
+func (t *traffic) listWarnings(cellCount int, machineBytes float64) (warnings []string) {
+	if neededCount := t.countCells(3, machineBytes); neededCount > cellCount {
+		warnings = append(warnings, fmt.Sprintf(
+			"With --cells %d, a leader would log %.0f requests/s and send %.0f MB/s; the limits are %d and %.4g. On separate machines, create the cluster with %d cells.",
+			cellCount, t.requests/float64(cellCount), t.sumLeaderBytes(3)/float64(cellCount)/1e6, maxCellRate, machineBytes/1e6, neededCount))
+	}
+	var busiest, widest unitTraffic
+	for _, unit := range t.units {
+		if unit.items > busiest.items {
+			busiest = unit
+		}
+		if unit.dispatchedBytes > widest.dispatchedBytes {
+			widest = unit
+		}
+	}
+	if widest.dispatchedBytes > machineBytes {
+		warnings = append(warnings, fmt.Sprintf(
+			"The dispatcher of stage %q would send %.0f MB/s, above a machine's %.4g, and a stage cannot have two. "+
+				"Pass payloads and outputs by reference, fuse the stage with the one before it, or use a faster network and raise --machine-bytes-per-second.",
+			widest.name, widest.dispatchedBytes/1e6, machineBytes/1e6))
+	}
+	if busiest.items > maxStageRate {
+		warnings = append(warnings, fmt.Sprintf(
+			"Stage %q would get %.0f requests/s, above the %d of a dispatcher, and a stage cannot have two. Divide the streams between clusters.",
+			busiest.name, busiest.items, maxStageRate))
+	}
+	return warnings
+}
+
+// listLines describes r for the text and the page.
+func (r *Resources) listLines() []string {
+	cells, dispatchers := fmt.Sprintf("%d cells", r.Cells), "no dedicated dispatcher"
+	if r.Cells == 1 {
+		cells = "1 cell"
+	}
+	if cells += " of three log nodes"; r.CellsOfFive > r.Cells {
+		cells += fmt.Sprintf(" (or %d of five)", r.CellsOfFive)
+	}
+	if r.Dispatchers > 0 {
+		dispatchers = fmt.Sprintf("%d dispatchers", r.Dispatchers)
+	}
+	return []string{
+		fmt.Sprintf("Platform, on separate machines that can send %.4g MB/s each: %s, %s and %d gateways.", r.MachineBytesPerSecond/1e6, cells, dispatchers, r.Gateways),
+		fmt.Sprintf("It uses about %.1f cores for the log, %.1f for dispatching and %.1f for gateways, and %.1f GB of disk per log node for %g h of outcomes.",
+			r.LogCores, r.DispatcherCores, r.GatewayCores, r.LogDiskBytes/float64(r.Cells)/1e9, r.RetentionHours),
 	}
 }

@@ -1,0 +1,68 @@
+package plan
+
+import (
+	"math"
+
+	"example.com/vireo/internal/planning/workload"
+)
+
+// This file counts the cells, dispatchers and gateways that carry a workload's traffic.
+
+const (
+	// A follower dispatches at most maxVisitsPerSecond, which keeps its event loop below about
+	// 40% of a core, and on one machine maxLocalBytesPerSecond of outputs. Above that, a burst or a short
+	// stall of the machine delays every request. The measurements are in journal/dispatch-cost.md.
+	maxVisitsPerSecond     = 100_000
+	maxLocalBytesPerSecond = 200e6
+	followersPerCell       = 2
+	// followerBandwidthShare of a follower's machine is for its stages, and the rest for the log.
+	followerBandwidthShare = 0.5
+	// maxStageRate takes 70% of a dedicated host's event loop at 3.5 µs per item, and
+	// maxCellRate 40% of a leader's at 6.6 µs per request. maxGatewayRate takes under two cores.
+	maxStageRate, maxCellRate, maxGatewayRate = 200_000, 60_000, 20_000
+	// With spareHostCount, no move puts two stages on one host.
+	spareHostCount  = 1
+	minGatewayCount = 2
+)
+
+// ChooseLocalDispatcherCount returns how many `vireo dispatcher` processes w needs on one
+// machine: none if the followers of cellCount cells are enough, and otherwise one for each
+// stage or group and a spare.
+func ChooseLocalDispatcherCount(w *workload.Workload, cellCount int) int {
+	units := computeTraffic(w).units
+	total, _ := computeFollowerLoad(units, func(unit unitTraffic) float64 { return unit.outputBytes / maxLocalBytesPerSecond })
+	if total <= float64(followersPerCell*cellCount) {
+		return 0
+	}
+	return len(units) + spareHostCount
+}
+
+// computeFollowerLoad returns how many followers all units would fill, and the largest of
+// them. getByteLoad returns that figure for a unit's bytes.
+func computeFollowerLoad(units []unitTraffic, getByteLoad func(unitTraffic) float64) (total, largest float64) {
+	var loopLoad, byteLoad float64
+	for _, unit := range units {
+		loopLoad, byteLoad = loopLoad+unit.items/maxVisitsPerSecond, byteLoad+getByteLoad(unit)
+		largest = max(largest, unit.items/maxVisitsPerSecond, getByteLoad(unit))
+	}
+	return max(loopLoad, byteLoad), largest
+}
+
+// needsDedicatedHosts is for separate machines that can each send machineBytes per second.
+func (t *traffic) needsDedicatedHosts(cellCount int, machineBytes float64) bool {
+	total, largest := computeFollowerLoad(t.units, func(unit unitTraffic) float64 { return unit.dispatchedBytes / (followerBandwidthShare * machineBytes) })
+	return largest > 1 || total > float64(followersPerCell*cellCount)
+}
+
+func (t *traffic) countCells(memberCount int, machineBytes float64) int {
+	return countMachines(t.requests/maxCellRate, t.sumLeaderBytes(memberCount)/machineBytes)
+}
+
+func (t *traffic) countGateways(machineBytes float64) int {
+	return max(countMachines(t.requests/maxGatewayRate, t.gatewayBytes/machineBytes), minGatewayCount)
+}
+
+// countMachines rounds the higher load up. The limits are too rough for an excess of 1% to add a machine.
+func countMachines(loopLoad, byteLoad float64) int {
+	return int(math.Ceil(0.99 * max(loopLoad, byteLoad)))
+}

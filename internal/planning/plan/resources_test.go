@@ -1,0 +1,104 @@
+package plan
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/planning/workload"
+)
+
+func TestDispatchersStartOnlyIfFollowersAreTooFew(t *testing.T) {
+	for _, test := range []struct {
+		name                     string
+		cellCount, expectedCount int
+	}{{"demo", 1, 0}, {"reference", 1, 7}, {"reference", 2, 0}, {"wide", 2, 7}} {
+		require.Equal(t, test.expectedCount, ChooseLocalDispatcherCount(loadWorkload(t, test.name), test.cellCount), "%+v", test)
+	}
+}
+
+func TestPlatformFollowsRatesPayloadsAndEffects(t *testing.T) {
+	keep := func(*workload.Workload) {}
+	for _, test := range []struct {
+		name, workloadName string
+		change             func(*workload.Workload)
+		cellCount          int
+		machineBytes       float64
+		// expectedCounts is cells, cells of five, dispatchers, collectors and gateways.
+		expectedCounts   [5]int
+		expectedWarnings []string
+	}{
+		{"followers dispatch a small load", "demo", keep, 1, 60e6, [5]int{1, 1, 0, 0, 2}, nil},
+		{"too few cells", "reference", keep, 1, 60e6, [5]int{4, 6, 9, 2, 3}, []string{"create the cluster with 4 cells"}},
+		{"further cells are kept", "reference", keep, 8, 60e6, [5]int{8, 8, 9, 2, 3}, nil},
+		{"a fast network leaves the event loops", "reference", keep, 1, 1e9, [5]int{1, 1, 9, 2, 3}, nil},
+		{
+			"fused stages share a host", "reference", func(w *workload.Workload) { require.NoError(t, w.Fuse("max")) },
+			4, 60e6, [5]int{4, 6, 5, 2, 3}, nil,
+		},
+		{
+			"no checkpoint without an external effect", "reference", func(w *workload.Workload) { w.Stages[5].Effect = "none" },
+			4, 60e6, [5]int{4, 4, 8, 1, 3}, nil,
+		},
+		{
+			"an at_most_once stage has no collector", "reference", func(w *workload.Workload) { w.Stages[5].Effect = "at_most_once" },
+			4, 60e6, [5]int{4, 6, 8, 1, 3}, nil,
+		},
+		{
+			"a large output overloads the next stage's host", "reference", func(w *workload.Workload) { w.Stages[2].OutputBytes = new(8192) },
+			4, 60e6, [5]int{4, 6, 9, 2, 3}, []string{`stage "classify" would send 520 MB/s`},
+		},
+		{
+			"large payloads need cells at a low rate", "demo", func(w *workload.Workload) { w.PayloadBytes = 16 << 10 },
+			1, 60e6, [5]int{5, 7, 9, 2, 2}, []string{"create the cluster with 5 cells"},
+		},
+		{
+			"a stage is not sharded", "reference", func(w *workload.Workload) { w.Streams[0].Rate += 200_000 },
+			5, 1e9, [5]int{5, 5, 9, 2, 13}, []string{"Divide the streams"},
+		},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			w := loadWorkload(t, test.workloadName)
+			test.change(w)
+			r, warnings := estimateResources(w, test.cellCount, test.machineBytes)
+			require.Equal(t, test.expectedCounts, [5]int{r.Cells, r.CellsOfFive, r.Dispatchers, r.Collectors, r.Gateways})
+			require.Len(t, warnings, len(test.expectedWarnings))
+			for index, expected := range test.expectedWarnings {
+				require.Contains(t, warnings[index], expected)
+			}
+		})
+	}
+}
+
+func TestPlatformIsSizedForThePeakAndTheDiskForTheMean(t *testing.T) {
+	steady, peaked := loadWorkload(t, "reference"), loadWorkload(t, "reference")
+	peaked.DurationSeconds = 390
+	for index := range peaked.Streams {
+		peaked.Streams[index].RateSeries = &workload.RateSeries{StepSeconds: 100, Factors: []float64{0.5, 0.5, 2.5, 0.5}}
+	}
+	expected, _ := estimateResources(steady, 1, defaultMachineBytesPerSecond)
+	actual, _ := estimateResources(peaked, 1, defaultMachineBytesPerSecond)
+	require.InEpsilon(t, 2.5*expected.DispatcherBytesPerSecond, actual.DispatcherBytesPerSecond, 0.01)
+	require.InEpsilon(t, expected.LogDiskBytes, actual.LogDiskBytes, 0.01)
+}
+
+func TestTrafficFollowsRoutes(t *testing.T) {
+	w := loadWorkload(t, "demo")
+	w.Streams = w.Streams[:1]
+	full := computeTraffic(w)
+	w.Streams[0].Route = []string{"scan", "redact"}
+	routed := computeTraffic(w)
+	require.Zero(t, routed.units[0].items)
+	require.InEpsilon(t, full.units[0].dispatchedBytes, routed.units[1].dispatchedBytes, 1e-9, "a route's first stage has no input")
+	require.InEpsilon(t, full.loggedBytes*2/3, routed.loggedBytes, 1e-9, "the route has no checkpoint")
+}
+
+func TestPlanRefusesAnInvalidBandwidth(t *testing.T) {
+	for _, machineBytes := range []float64{0, 60, math.NaN(), math.Inf(1)} {
+		options := NewOptions()
+		options.MachineBytesPerSecond = machineBytes
+		_, err := Build(t.Context(), loadSmallWorkload(t), options)
+		require.ErrorContains(t, err, "machine bytes per second")
+	}
+}

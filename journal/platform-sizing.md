@@ -1,0 +1,42 @@
+# Sizing the platform
+
+## Problem
+
+`vireo plan` estimated cores from a fit to the leader that also scheduled, on one machine. It advised no number of cells, knew no
+dispatchers, and ignored payload sizes. On separate machines, bytes were what failed first: leaders at about 90 MB/s.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| search for cells and dispatchers in the simulator, with `--message-cost`, `--item-cost` and `--link-bytes-per-second` | Not built. It multiplies a search of several minutes, the costs have no measured defaults, and the simulator limits connections where the VMs limited machines |
+| count each role's bytes and requests along the routes, and divide by limits | Chosen. It takes no time, and uses the dispatch core's own rules for checkpoints and collectors |
+
+## The fit
+
+One constant per kind of message comes from the reference (256 B, 60,000 requests/s) on VMs with round trips of 2 ms.
+
+| role | measured | model |
+| --- | --- | --- |
+| leader at 15,000 to 20,000 requests/s | 56 to 76 MB/s, 3.0 to 3.4 cores | nine copies of a request with 130 B each, and ten payloads or outputs; 1.8 cores + 80 µs |
+| follower | 1.0 core | the same |
+| dispatcher | 44 MB/s, 1.7 to 2.6 cores | payload + input + 220 B; 0.5 cores + 27 µs |
+| collector | 1.2 to 1.7 cores | 0.5 cores + 16 µs |
+| gateway | 1.7 cores per 20,000 requests/s | 85 µs |
+
+The bytes were then checked on other traffic: `demo` without bursts, 1,500 requests/s on one machine with nine dispatchers, by the sockets' counters over 10 s.
+One run each, in MB/s:
+
+| payload | leader: model, measured | busiest dispatcher | gateways |
+| --- | --- | --- | --- |
+| 256 B | 5.6, 7.7 | 1.1, 1.2 | 1.2, 1.2 |
+| 8 KiB | 125, 130 | 24.9, 24.5 | 25.0, 25.6 |
+
+The leader's excess at 256 B is probably per message, since entries are small at that rate. A first run at 8 KiB, with fewer replicas, measured 87, 21 and 18; its
+accepted count was not recorded, and the second run accepted everything.
+
+## What is not measured
+
+- The cores at any other load, with large payloads, or with five members. Below 1,500 requests/s per process they are scaled down in proportion.
+- The limits of 60,000 requests/s per leader and 200,000 per stage come from the event loops' cost on one machine, not from saturating a VM.
+- That a follower can give half of its bandwidth to stages is a judgement. With all of it, the reference's eight followers would count as enough.
