@@ -1,7 +1,7 @@
 // Package stage turns a Go function into one replica of a Vireo stage, or several
 // functions into one replica of a group of fused stages.
 //
-// A replica receives batches from its cell's leader and runs them one at a
+// A replica receives batches from its stage's dispatcher and runs them one at a
 // time. What happens to an item depends on how its attempt ends:
 //
 //   - A Result without Err passes its Output to the next stage.

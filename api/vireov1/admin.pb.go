@@ -181,7 +181,7 @@ type CellStatus struct {
 	Leader       string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	ChainVersion uint64                 `protobuf:"varint,5,opt,name=chain_version,json=chainVersion,proto3" json:"chain_version,omitempty"`
 	Policy       string                 `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
-	// The time since this leader began to schedule.
+	// The time since this leader began its term.
 	UptimeUs           int64           `protobuf:"varint,7,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
 	UnfinishedRequests uint64          `protobuf:"varint,8,opt,name=unfinished_requests,json=unfinishedRequests,proto3" json:"unfinished_requests,omitempty"`
 	UnfinishedBytes    uint64          `protobuf:"varint,9,opt,name=unfinished_bytes,json=unfinishedBytes,proto3" json:"unfinished_bytes,omitempty"`
