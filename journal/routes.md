@@ -41,3 +41,9 @@ the scheduler forms, as it does for a denied intent. Until then the request stil
 
 `fail_late` uses the same omission. It acts on a deadline that has passed, not on one that is predicted to pass: a pessimistic cost model
 would fail every request, and never see a batch that corrects it.
+
+## Skipping
+
+A result names the stage to continue at, not the stages to omit. The skipped stages are then a prefix of what is ahead, so a checkpoint's step
+records them and the log needs nothing new. The name is a position in the chain, so one handler serves streams with different routes.
+Not done: the budgets and admission do not learn how often a stage is skipped, and plan for the whole route.

@@ -13,6 +13,8 @@ import (
 const (
 	// Error messages are retained with outcomes, which must stay small.
 	maxErrorBytes = 1024
+	// maxSkipTargetBytes exceeds the length of any stage's name.
+	maxSkipTargetBytes = 129
 	// maxResultBytes limits a result's outputs, effects and error messages. The rest of a
 	// frame holds the field headers of the largest batch, and oversizeMessage for each item.
 	maxResultBytes  = transport.MaxFrameBytes / 4 * 3
@@ -33,6 +35,8 @@ func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, res
 		encoded.Outputs[item], getEffects(encoded, item)[member] = result.Output, result.Effect
 		if result.Final {
 			encoded.Statuses[item] = wire.ItemStatus_ITEM_STATUS_FINAL
+		} else if result.SkipTo != "" {
+			encoded.SetSkipTarget(item, result.SkipTo[:min(len(result.SkipTo), maxSkipTargetBytes)])
 		}
 		return
 	}
@@ -74,7 +78,7 @@ func encodeError(encoded *wire.BatchResult, item int, status wire.ItemStatus, me
 func limitResultSize(encoded *wire.BatchResult) (droppedCount int) {
 	totalBytes := 0
 	for item, output := range encoded.Outputs {
-		sizeBytes := len(output)
+		sizeBytes := len(output) + len(encoded.GetSkipTarget(item))
 		for _, effect := range getEffects(encoded, item) {
 			sizeBytes += len(effect)
 		}
@@ -83,7 +87,9 @@ func limitResultSize(encoded *wire.BatchResult) (droppedCount int) {
 			continue
 		}
 		encodeError(encoded, item, wire.ItemStatus_ITEM_STATUS_IN_DOUBT, oversizeMessage)
-		droppedCount++
+		if droppedCount++; encoded.SkipTargets != nil {
+			encoded.SkipTargets[item] = ""
+		}
 	}
 	return droppedCount
 }

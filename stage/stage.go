@@ -55,6 +55,10 @@ type Result struct {
 	Effect []byte
 	// Final makes Output the request's result and skips the later stages.
 	Final bool
+	// SkipTo names a later stage or group of the chain. The request passes over the stages
+	// before that one, and Output is the input of the next stage on its route, or its
+	// result if there is none. Final takes precedence.
+	SkipTo string
 	// Err fails the item; the other fields are then ignored. Its text reaches
 	// the client.
 	Err error

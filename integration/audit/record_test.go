@@ -89,7 +89,7 @@ type effect struct {
 
 // record is everything that crossed the cluster's boundary.
 type record struct {
-	// hasAborts means that sessions cancel requests, and that streamUrgent has fail_late.
+	// hasAborts means that sessions cancel requests, that documents skip stages, and that streamUrgent has fail_late.
 	hasAborts bool
 	// routes has the stages of the streams that do not use all.
 	routes     map[string][]int
@@ -127,6 +127,8 @@ const (
 	behaviourFinal     = "final"
 	behaviourPermanent = "permanent error"
 	behaviourRetryable = "retryable error"
+	// behaviourSkip passes over the next stage of the chain.
+	behaviourSkip = "skip"
 	// behaviourPoison breaks the connection, which leaves its whole batch in doubt.
 	behaviourPoison = "poison"
 )

@@ -229,11 +229,17 @@ func (a *auditor) checkKey(attempts []*attempt, requests []*request) {
 	}
 }
 
+// getRoute returns the stages that r should pass.
 func (a *auditor) getRoute(r *request) []int {
 	stages := a.routes[r.keyName.stream]
 	if stages == nil {
 		for stage := range a.modes {
 			stages = append(stages, stage)
+		}
+	}
+	if len(r.executions) > 0 {
+		if d := decodeDocument(r.executions[0].Payload); d.Behaviour == behaviourSkip && slices.Contains(stages, d.Stage) {
+			return slices.DeleteFunc(slices.Clone(stages), func(stage int) bool { return stage == d.Stage+1 })
 		}
 	}
 	return stages

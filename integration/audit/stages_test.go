@@ -40,6 +40,7 @@ type itemResult struct {
 	Output []byte     `json:"output,omitempty"`
 	Effect []byte     `json:"effect,omitempty"`
 	Final  bool       `json:"final,omitempty"`
+	SkipTo string     `json:"skip_to,omitempty"`
 	Error  *itemError `json:"error,omitempty"`
 }
 
@@ -79,6 +80,8 @@ func (s *stageService) executeItem(current item) (result itemResult) {
 			time.Sleep(slowTime)
 		case behaviourFinal:
 			result.Final = true
+		case behaviourSkip:
+			result.SkipTo = formatStageName(s.index + 2)
 		case behaviourPermanent:
 			return itemResult{Error: &itemError{Message: string(current.Input) + "/rejected"}}
 		case behaviourRetryable:

@@ -128,6 +128,14 @@ def test_stage_can_fail_retry_or_end_one_request(client: vireo.Client) -> None:
     assert (retried.status, retried.stages[0].attempts) == ("succeeded", 2)
 
 
+def test_stage_can_skip_to_a_later_stage_only(client: vireo.Client) -> None:
+    assert client.submit("team", b"first skip").result.startswith(b"skipped;second:")
+    error = client.submit("team", b"first skip back").error
+    assert error is not None
+    assert error.code == "stage_error"
+    assert error.message.startswith('skip_to is "first", expected a stage or group after "first"')
+
+
 def test_cancel_returns_the_outcome(config: vireo.Config, client: vireo.Client) -> None:
     async def cancel(key: str) -> vireo.Answer:
         async with vireo.AsyncClient(config) as other:

@@ -189,7 +189,14 @@ func (d *Dispatcher) advance(now time.Duration, stage *hostedStage, visit *item,
 		next.Failure = cmp.Or(next.Failure, &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
 			"stage %q returned an effect, but its effect mode is not transactional", d.table.GetStage(next.Route[member]).GetName())})
 	}
+	var skipTarget uint32
+	if result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SKIPPING && next.Failure == nil {
+		skipTarget, next.Failure = d.resolveSkip(stage, result, index)
+	}
 	next.Advance(result, index, timing, stage.isTransactional)
+	for len(next.Route) > 0 && next.Route[0] < skipTarget {
+		next.Route, next.Step = next.Route[1:], next.Step+1
+	}
 	next.Kind = d.selectNextKind(stage, next.Route)
 	if next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL {
 		next.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
@@ -199,6 +206,17 @@ func (d *Dispatcher) advance(now time.Duration, stage *hostedStage, visit *item,
 	} else {
 		d.reportProgress(now, next)
 	}
+}
+
+// resolveSkip returns the ID of the stage that the item of result at index skips to. If there is
+// none, the stage has failed, so its effect is removed from result.
+func (d *Dispatcher) resolveSkip(stage *hostedStage, result *wire.BatchResult, index int) (uint32, *pb.Error) {
+	id, err := d.table.FindSkipTarget(stage.unitIndex, result.GetSkipTarget(index))
+	if err != nil {
+		result.Effects[index*result.GetMemberCount()+result.GetEnteredCount(index)-1] = nil
+		return 0, &pb.Error{Code: pb.CodeStageError, Message: err.Error()}
+	}
+	return id, nil
 }
 
 // selectNextKind returns what becomes of an item that has succeeded at stage, with route ahead of it.

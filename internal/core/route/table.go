@@ -1,6 +1,10 @@
 package route
 
-import pb "example.com/vireo/api/vireov1"
+import (
+	"fmt"
+
+	pb "example.com/vireo/api/vireov1"
+)
 
 // Table resolves the stage IDs of records and messages for one version of a chain.
 // A stage's ID is its index in the chain that the cluster was created with, and a
@@ -71,6 +75,16 @@ func (t *Table) GetRoute(stream string) []uint32 {
 		}
 	}
 	return t.fullRoute
+}
+
+// FindSkipTarget returns the ID of the unit after Units[index] that is called name, or whose first stage is.
+func (t *Table) FindSkipTarget(index int, name string) (id uint32, err error) {
+	for _, unit := range t.Units[index+1:] {
+		if unit.Stage.Name == name || t.Chain.Stages[unit.First].Name == name {
+			return uint32(unit.First), nil
+		}
+	}
+	return 0, fmt.Errorf("skip_to is %q, expected a stage or group after %q; a group is entered at its first stage", name, t.Units[index].Stage.Name)
 }
 
 // GetFullRoute returns the IDs of all stages. The caller must not modify them.

@@ -39,6 +39,7 @@ type (
 		Output []byte         `json:"output"`
 		Effect []byte         `json:"effect"`
 		Final  bool           `json:"final"`
+		SkipTo string         `json:"skip_to"`
 		Error  *responseError `json:"error"`
 	}
 	responseError struct {
@@ -119,7 +120,7 @@ func (item responseItem) convert() stage.Result {
 	case item.Error == nil && item.Output == nil:
 		return stage.Result{Err: stage.InDoubt(errors.New(`the handler's result has neither "output" nor "error"`))}
 	case item.Error == nil:
-		return stage.Result{Output: item.Output, Effect: item.Effect, Final: item.Final}
+		return stage.Result{Output: item.Output, Effect: item.Effect, Final: item.Final, SkipTo: item.SkipTo}
 	case item.Error.InDoubt:
 		return stage.Result{Err: stage.InDoubt(errors.New(item.Error.Message))}
 	case item.Error.Retryable:

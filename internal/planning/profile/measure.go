@@ -89,7 +89,7 @@ func (r *stageRunner) runFirstPass(ctx context.Context, documents []*document) (
 			continue
 		}
 		d.firstTime, succeeded = elapsed, append(succeeded, d)
-		if !results[0].Final {
+		if !results[0].Final && results[0].SkipTo == "" {
 			next = append(next, &document{Sample: d.Sample, input: results[0].Output})
 		}
 	}

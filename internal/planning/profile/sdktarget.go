@@ -77,7 +77,7 @@ func (target *sdkTarget) HandleBatch(ctx context.Context, items []stage.Item) ([
 		if failure := message.Result.GetItemError(index); failure != nil {
 			results[index].Err = errors.New(failure.Message)
 		} else {
-			results[index] = stage.Result{Output: message.Result.Outputs[index], Final: status == wire.ItemStatus_ITEM_STATUS_FINAL}
+			results[index] = stage.Result{Output: message.Result.Outputs[index], Final: status == wire.ItemStatus_ITEM_STATUS_FINAL, SkipTo: message.Result.GetSkipTarget(index)}
 		}
 	}
 	return results, nil

@@ -88,6 +88,22 @@ func (r *BatchResult) AppendItemTimings(packed []uint32, item int, unit *pb.Stag
 	return packed
 }
 
+// SetSkipTarget gives item ITEM_STATUS_SKIPPING.
+func (r *BatchResult) SetSkipTarget(item int, stageName string) {
+	if r.SkipTargets == nil {
+		r.SkipTargets = make([]string, len(r.Statuses))
+	}
+	r.Statuses[item], r.SkipTargets[item] = ItemStatus_ITEM_STATUS_SKIPPING, stageName
+}
+
+// GetSkipTarget returns "" if the result names no stage for item.
+func (r *BatchResult) GetSkipTarget(item int) string {
+	if item >= len(r.SkipTargets) {
+		return ""
+	}
+	return r.SkipTargets[item]
+}
+
 // HasItemInDoubt reports whether the attempt at any item was lost.
 func (r *BatchResult) HasItemInDoubt() bool {
 	return slices.Contains(r.Statuses, ItemStatus_ITEM_STATUS_IN_DOUBT)
@@ -95,7 +111,7 @@ func (r *BatchResult) HasItemInDoubt() bool {
 
 // GetItemError returns nil if the item at index succeeded.
 func (r *BatchResult) GetItemError(index int) *pb.Error {
-	if status := r.Statuses[index]; status == ItemStatus_ITEM_STATUS_SUCCEEDED || status == ItemStatus_ITEM_STATUS_FINAL {
+	if status := r.Statuses[index]; status == ItemStatus_ITEM_STATUS_SUCCEEDED || status == ItemStatus_ITEM_STATUS_FINAL || status == ItemStatus_ITEM_STATUS_SKIPPING {
 		return nil
 	}
 	return &pb.Error{Code: pb.CodeStageError, Message: string(r.Outputs[index])}

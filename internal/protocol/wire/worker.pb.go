@@ -36,6 +36,8 @@ const (
 	ItemStatus_ITEM_STATUS_IN_DOUBT ItemStatus = 4
 	// The item succeeded, and its output and effects went to the next stage's dispatcher.
 	ItemStatus_ITEM_STATUS_FORWARDED ItemStatus = 5
+	// The item succeeded, and passes over the stages before its element of skip_targets.
+	ItemStatus_ITEM_STATUS_SKIPPING ItemStatus = 6
 )
 
 // Enum value maps for ItemStatus.
@@ -47,6 +49,7 @@ var (
 		3: "ITEM_STATUS_RETRYABLE",
 		4: "ITEM_STATUS_IN_DOUBT",
 		5: "ITEM_STATUS_FORWARDED",
+		6: "ITEM_STATUS_SKIPPING",
 	}
 	ItemStatus_value = map[string]int32{
 		"ITEM_STATUS_SUCCEEDED": 0,
@@ -55,6 +58,7 @@ var (
 		"ITEM_STATUS_RETRYABLE": 3,
 		"ITEM_STATUS_IN_DOUBT":  4,
 		"ITEM_STATUS_FORWARDED": 5,
+		"ITEM_STATUS_SKIPPING":  6,
 	}
 )
 
@@ -682,6 +686,8 @@ type BatchResult struct {
 	// and output are those of the last one. A retryable or in-doubt item runs the whole
 	// group again, and its effects are dropped.
 	EnteredStages []uint32 `protobuf:"varint,9,rep,packed,name=entered_stages,json=enteredStages,proto3" json:"entered_stages,omitempty"`
+	// Empty, or by item the name of a stage, for ITEM_STATUS_SKIPPING.
+	SkipTargets   []string `protobuf:"bytes,15,rep,name=skip_targets,json=skipTargets,proto3" json:"skip_targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +785,13 @@ func (x *BatchResult) GetEnteredStages() []uint32 {
 	return nil
 }
 
+func (x *BatchResult) GetSkipTargets() []string {
+	if x != nil {
+		return x.SkipTargets
+	}
+	return nil
+}
+
 var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
@@ -834,7 +847,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12)\n" +
 	"\x10is_transactional\x18\x02 \x03(\bR\x0fisTransactional\x12&\n" +
 	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12\x19\n" +
-	"\bqueue_us\x18\x04 \x03(\rR\aqueueUs\"\x94\x02\n" +
+	"\bqueue_us\x18\x04 \x03(\rR\aqueueUs\"\xb7\x02\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
@@ -845,7 +858,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\aeffects\x18\a \x03(\fR\aeffects\x12 \n" +
 	"\fstage_run_us\x18\b \x03(\x03R\n" +
 	"stageRunUs\x12%\n" +
-	"\x0eentered_stages\x18\t \x03(\rR\renteredStages*\xa6\x01\n" +
+	"\x0eentered_stages\x18\t \x03(\rR\renteredStages\x12!\n" +
+	"\fskip_targets\x18\x0f \x03(\tR\vskipTargets*\xc0\x01\n" +
 	"\n" +
 	"ItemStatus\x12\x19\n" +
 	"\x15ITEM_STATUS_SUCCEEDED\x10\x00\x12\x15\n" +
@@ -853,7 +867,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x12ITEM_STATUS_FAILED\x10\x02\x12\x19\n" +
 	"\x15ITEM_STATUS_RETRYABLE\x10\x03\x12\x18\n" +
 	"\x14ITEM_STATUS_IN_DOUBT\x10\x04\x12\x19\n" +
-	"\x15ITEM_STATUS_FORWARDED\x10\x05B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x15ITEM_STATUS_FORWARDED\x10\x05\x12\x18\n" +
+	"\x14ITEM_STATUS_SKIPPING\x10\x06B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_worker_proto_rawDescOnce sync.Once

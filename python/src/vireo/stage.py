@@ -60,6 +60,8 @@ class Result(msgspec.Struct, frozen=True, omit_defaults=True):
     """A transactional stage's side effect as data; it appears once in the effect feed."""
     final: bool = False
     """Make output the request's result, and skip the later stages."""
+    skip_to: str = ""
+    """A later stage or group; the request passes over the stages before it."""
 
 
 class StageError(Exception):

@@ -18,6 +18,10 @@ def obey_payload(item: stage.Item) -> stage.Result | bytes:
             raise stage.StageError("busy", retryable=True)
         case "end":
             return stage.Result(b"ended", final=True)
+        case "skip":
+            return stage.Result(b"skipped;", skip_to="second")
+        case "skip back":
+            return stage.Result(b"", skip_to="first")
         case "sleep":
             time.sleep(0.5)
         case "crash":

@@ -79,7 +79,7 @@ func (w *world) checkProgress(r *request, item *wire.Item) {
 		succeededCount--
 	}
 	var expected []uint32
-	for _, id := range r.route[:succeededCount] {
+	for _, id := range r.listEnteredStages(succeededCount) {
 		if w.table.GetStage(id).Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL {
 			expected = append(expected, id)
 		}
@@ -123,7 +123,8 @@ func (w *world) checkTimings(r *request, outcome *wire.Item) {
 			entered = append(entered, uint32(id))
 		}
 	}
-	if len(entered) < int(outcome.Step) || !slices.Equal(entered, r.route[:min(len(entered), len(r.route))]) {
+	expected := r.listEnteredStages(len(r.route))
+	if len(entered) < len(r.listEnteredStages(int(outcome.Step))) || !slices.Equal(entered, expected[:min(len(entered), len(expected))]) {
 		w.reportViolation("wrong_timings", "%s ends at step %d with timings of the stages %v, but its route is %v", r.name, outcome.Step, entered, r.route)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	// behaviorSlow and behaviorCrash are faults of the worker at oddStep.
 	behaviorSlow
 	behaviorCrash
+	// behaviorSkip skips to skipTarget at oddStep, every time.
+	behaviorSkip
 )
 
 var oddStatuses = []wire.ItemStatus{
@@ -39,9 +41,10 @@ type request struct {
 	route    []uint32
 	deadline time.Duration
 
-	behavior  behavior
-	oddStep   int
-	oddStatus wire.ItemStatus
+	behavior   behavior
+	oddStep    int
+	oddStatus  wire.ItemStatus
+	skipTarget uint32
 
 	// runCounts is indexed by step, and failedCounts, which counts retryable and in-doubt attempts, by unit.
 	runCounts, failedCounts []int
@@ -68,6 +71,18 @@ func (w *world) findUnitIndex(r *request, step int) int {
 }
 
 func (w *world) getStage(r *request, step int) *pb.Stage { return w.table.GetStage(r.route[step]) }
+
+func (r *request) isSkipped(step int) bool { return step > r.oddStep && r.route[step] < r.skipTarget }
+
+// listEnteredStages returns the stages of the first stepCount steps that are not skipped.
+func (r *request) listEnteredStages(stepCount int) (stages []uint32) {
+	for step, id := range r.route[:stepCount] {
+		if !r.isSkipped(step) {
+			stages = append(stages, id)
+		}
+	}
+	return stages
+}
 
 func (w *world) findRequest(encodedAccept []byte) *request {
 	accept, err := new(wire.AcceptDecoder).Decode(encodedAccept)
@@ -97,6 +112,8 @@ func (w *world) drawBehavior() behavior {
 	switch isFaulty := w.level == levelAll; {
 	case w.drawChance(0.05):
 		return behaviorFixed
+	case w.drawChance(0.08):
+		return behaviorSkip
 	case w.drawChance(0.15):
 		return behaviorRandom
 	case isFaulty && w.drawChance(0.01):
@@ -130,6 +147,9 @@ func (w *world) submit(b behavior) {
 		behavior: b, oddStep: w.random.IntN(stageCount), oddStatus: drawElement(w, oddStatuses), submittedAt: w.now,
 		runCounts: make([]int, stageCount), failedCounts: make([]int, len(w.table.Units)), outputs: map[string]bool{}, checkpoints: map[uint32]string{},
 		intentSenders: map[uint64]*machine{},
+	}
+	if laterUnits := w.table.Units[w.findUnitIndex(r, r.oddStep)+1:]; b == behaviorSkip && len(laterUnits) > 0 {
+		r.skipTarget = uint32(drawElement(w, laterUnits).First)
 	}
 	r.deadline, r.lineage = w.now+time.Duration(c.chain.Streams[r.stream].DeadlineUs)*time.Microsecond, r.name
 	r.accept = wire.EncodeAccept(&wire.Accept{Request: &pb.Request{SizeBytes: int64(len(w.requests))}})

@@ -28,7 +28,7 @@ var rarePaths = map[string]uint64{
 	"failures by a lost worker": 300, "forwarded items": 300, "intents lost with their dispatcher": 1000, "move: isolation": 1000,
 	"move: it is stopping": 300, "move: it stopped answering": 300, "move: its link closed": 300, "move: slow host": 1000,
 	"nodes lost for good": 300, "outcome: attempts_exhausted": 300, "records lost with their term": 300, "records that survived their leader": 300,
-	"outcome: cancelled": 300, "outcome: deadline_exceeded": 300,
+	"skips": 300, "outcome: cancelled": 300, "outcome: deadline_exceeded": 300,
 	"repeated executions": 300, "reports with an old base": 300, "requests on a partial route": 300, "resent requests": 300, "revocations": 300,
 }
 

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -100,7 +101,7 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 		w.trace("%s runs attempt %d of %s on %q", s.name, batch.Attempts[index], r.name, data)
 		for member := range unit.Count {
 			step := slices.Index(r.route, uint32(unit.First+member))
-			if step < 0 {
+			if step < 0 || r.isSkipped(step) {
 				w.reportViolation("wrong_stage", "%s runs %s, whose route is %v", unit.Stage.Name, r.name, r.route)
 				return
 			}
@@ -110,6 +111,10 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 			if result.Statuses[index], data = w.runHandler(r, step, data); w.getStage(r, step).Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL &&
 				result.GetItemError(index) == nil {
 				result.Effects[index*unit.Count+member] = []byte(data)
+			}
+			if step == r.oddStep && r.skipTarget != 0 {
+				w.counters["skips"]++
+				result.SetSkipTarget(index, w.table.GetStage(r.skipTarget).Name)
 			}
 			if step == r.oddStep && r.behavior == behaviorSlow {
 				runTime += w.drawDuration(0, 200*time.Millisecond)
@@ -148,6 +153,9 @@ func (w *world) runHandler(r *request, step int, input string) (status wire.Item
 		r.failedCounts[w.findUnitIndex(r, step)]++
 	case w.getStage(r, step).Effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT:
 		output = input + fmt.Sprintf("/%d.first", step) // the outside system keeps the first write
+	}
+	if step == r.oddStep { // the checker counts an output's steps
+		output += strings.Repeat("/skipped", len(r.route)-len(r.listEnteredStages(len(r.route))))
 	}
 	r.outputs[output] = true
 	return status, output
