@@ -38,6 +38,9 @@ const (
 	// A host is stalled if its process cannot run for minStallRatio of the time, and stallContrast
 	// times as much as most dispatchers. Unlike a delay, that shows on an idle host too.
 	minStallRatio, stallContrast, stallPenalty = 0.2, 4, 20
+	// Rarer stalls tell which idle host would be slow under load. They add up to 1 to its penalty,
+	// at a mean ratio of maxIdleStallRatio over stallTimeConstant.
+	maxIdleStallRatio, stallTimeConstant = 0.05, 4 * time.Second
 	// A host that some nodes cannot reach for isolationDelay has isolationPenalty.
 	isolationDelay   = 500 * time.Millisecond
 	isolationPenalty = 100
@@ -69,6 +72,8 @@ type hostRating struct {
 	cause   string
 	// isStalled means that the penalty is for stalls. It needs no memory, since they show without load.
 	isStalled bool
+	// idlePenalty is the part of penalty that is for rare stalls, while the host is idle.
+	idlePenalty float64
 	// As a target, the host has at least loadedPenalty until loadedUntil.
 	loadedPenalty float64
 	loadedUntil   time.Duration
@@ -133,6 +138,10 @@ func (l *Leader) rateHosts(now time.Duration) {
 		isRated := l.rateDelay(h, "hop", slowHopRatio, func(rated *host) time.Duration { return toDuration(rated.status.HopUs) })
 		if !isRated {
 			l.rateDelay(h, "round trip", slowRoundTripRatio, func(rated *host) time.Duration { return rated.roundTrip.get(now) })
+		}
+		rating.idlePenalty += (min(float64(h.status.StallRatio)/maxIdleStallRatio, 1) - rating.idlePenalty) * float64(scheduler.ExchangeInterval) / float64(stallTimeConstant)
+		if h.IsDedicated && l.placements.countStages(h.Address) == 0 {
+			rating.penalty += rating.idlePenalty
 		}
 		l.rateStalls(h)
 		cause := l.findIsolation(h)

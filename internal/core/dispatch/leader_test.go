@@ -116,6 +116,18 @@ func TestStageMovesOnlyForACause(t *testing.T) {
 	}
 }
 
+func TestStageMovesToTheSpareThatStallsLeast(t *testing.T) {
+	for stalling, expected := range map[string]string{"y": "z", "z": "y"} {
+		l := startLeader("w", "x", "y", "z")
+		l.scripted[stalling].status.StallRatio = 0.05
+		l.runFor(10 * time.Second)
+		require.Equal(t, []string{"w", "x"}, l.listDispatchers())
+		l.CloseLink(l.now, l.scripted["w"].link)
+		l.runFor(time.Second)
+		require.Equal(t, []string{expected, "x"}, l.listDispatchers())
+	}
+}
+
 func TestPlacementsMergeToTheSameInAnyOrder(t *testing.T) {
 	received := placements{{Version: 1, Epoch: 1, Address: "z"}, {Version: 2, Epoch: 2, Address: "y"}, {Version: 2, Epoch: 2, Address: "x"}}
 	var forward, backward placements
