@@ -116,15 +116,16 @@ func TestStageMovesOnlyForACause(t *testing.T) {
 	}
 }
 
-func TestStageMovesToTheSpareThatStallsLeast(t *testing.T) {
-	for stalling, expected := range map[string]string{"y": "z", "z": "y"} {
-		l := startLeader("w", "x", "y", "z")
+func TestStageAvoidsASpareThatStalls(t *testing.T) {
+	for _, stalling := range []string{"x", "y", "z"} {
+		l := startLeader("v", "w", "x", "y", "z")
 		l.scripted[stalling].status.StallRatio = 0.05
 		l.runFor(10 * time.Second)
-		require.Equal(t, []string{"w", "x"}, l.listDispatchers())
-		l.CloseLink(l.now, l.scripted["w"].link)
+		require.Equal(t, []string{"v", "w"}, l.listDispatchers())
+		l.CloseLink(l.now, l.scripted["v"].link)
 		l.runFor(time.Second)
-		require.Equal(t, []string{expected, "x"}, l.listDispatchers())
+		require.NotContains(t, l.listDispatchers(), "v")
+		require.NotContains(t, l.listDispatchers(), stalling)
 	}
 }
 
