@@ -16,8 +16,8 @@ const (
 	overcommit = 1.4
 
 	// Batches are not preempted, so a looser class gives up half of its workers within
-	// yieldBatches of its batch times. A tighter class always has minWorkerShare of them.
-	yieldBatches   = 5.0
+	// yieldBatches of its batch times. A tighter class keeps the workers that it uses, and minWorkerShare of all.
+	yieldBatches   = 3.0
 	minWorkerShare = 0.1
 )
 

@@ -74,7 +74,9 @@ func (q *stageQueue) updateRates(elapsed float64, slacks, runTimes []float64) {
 		class := &q.classes[index]
 		class.workRate = kept * (class.workRate + class.addedWork/timeConstant)
 	}
+	var ownRate float64
 	for index, slack := range slacks {
+		ownRate += q.classes[index].workRate
 		var looserRate, blockingRate float64
 		for looser := index + 1; looser < len(slacks); looser++ {
 			yieldTime := yieldBatches * runTimes[looser]
@@ -82,7 +84,7 @@ func (q *stageQueue) updateRates(elapsed float64, slacks, runTimes []float64) {
 			blockingRate += q.classes[looser].workRate * yieldTime / (yieldTime + slack)
 		}
 		blockedShare := blockingRate / max(looserRate, q.workers, minimumWork)
-		q.classes[index].workers = q.workers * max(1-blockedShare, minWorkerShare)
+		q.classes[index].workers = min(max(q.workers*(1-blockedShare), ownRate+q.workers*minWorkerShare), q.workers)
 	}
 }
 
