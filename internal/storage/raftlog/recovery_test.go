@@ -17,7 +17,8 @@ import (
 // An entry is committed on two nodes. One of them loses it and the other stops.
 // Plain Raft would now elect a leader without the entry.
 func TestOldOrEmptyDiskCannotOutvoteCommittedEntry(t *testing.T) {
-	for _, fault := range []string{"old disk", "empty disk"} {
+	// Without a witness, nothing shows that a disk is old.
+	for fault, expectedReason := range map[string]string{"old disk": "cannot prove that its disks are current", "empty disk": "vireo recover"} {
 		t.Run(fault, func(t *testing.T) {
 			c := startCluster(t, 3)
 			holder, victim, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
@@ -32,8 +33,10 @@ func TestOldOrEmptyDiskCannotOutvoteCommittedEntry(t *testing.T) {
 				c.wipe(victim)
 			}
 			c.start(victim, lagging)
-			waitForReason(t, victim, "Absent: log-0")
-			waitForReason(t, lagging, "vireo recover")
+			for _, node := range []*testNode{victim, lagging} {
+				waitForReason(t, node, "Absent: log-0.") // the two have heard each other
+				waitForReason(t, node, expectedReason)
+			}
 			c.start(holder)
 			c.waitUntilHealthy()
 		})
