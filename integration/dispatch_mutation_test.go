@@ -36,7 +36,7 @@ var dispatchMutants = map[string]struct {
 	"intents are not revoked": {
 		edit{"dispatch/dispatcher_batches.go", "return v != verdictOmitted", "return false"}, "failure_without_cause"},
 	"a stopping host does not wait for its batches": {
-		edit{"dispatch/dispatcher.go", "return stage.isRetired && d.countHeardCells(now) > 0", "return false"}, "repeated_execution"},
+		edit{"dispatch/dispatcher.go", "return stage.isRetired && now < d.getLeaseEnd()", "return false"}, "repeated_execution"},
 	"a resend forgets its attempts": {edit{"dispatch/leader_requests.go", ", Retry: r.Retry,", ","}, "attempts_forgotten"},
 	"a lost host is not replaced":   {edit{"dispatch/leader_placement.go", "l.replaceLostHost(now, placement)", "_ = placement"}, "no_outcome"},
 	"bytes of reports stay counted": {edit{"dispatch/outbox.go", "o.outputBytes-transfer.outputBytes", "o.outputBytes"}, "leak"},

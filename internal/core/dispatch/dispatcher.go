@@ -183,15 +183,16 @@ func (d *Dispatcher) CanMoveStage() bool {
 }
 
 // IsDrained reports whether stopping the host now would lose no work that another node
-// is ready to take.
+// is ready to take. It waits for a silent leader as long as a leader waits for a silent host,
+// because the result of an at_most_once batch cannot be recomputed.
 func (d *Dispatcher) IsDrained(now time.Duration) bool {
 	return (now-d.receivedAt >= replayDelay || len(d.stages) > 0) &&
 		!slices.ContainsFunc(d.placements, func(placement *wire.Placement) bool {
 			return placement.StandbyCollects && placement.StandbyAddress == d.config.Address && now < d.leaveAt
 		}) &&
-		!slices.ContainsFunc(d.stages, func(stage *hostedStage) bool { return stage.isRetired && d.countHeardCells(now) > 0 }) &&
+		!slices.ContainsFunc(d.stages, func(stage *hostedStage) bool { return stage.isRetired && now < d.getLeaseEnd() }) &&
 		!slices.ContainsFunc(d.outboxes, func(box *outbox) bool { return !box.isEmpty() && now-box.progressAt < blockedTimeout }) &&
-		!slices.ContainsFunc(d.cells, func(cell *cellSession) bool { return !cell.reports.isEmpty() && now-cell.heardAt < heardTimeout })
+		!slices.ContainsFunc(d.cells, func(cell *cellSession) bool { return !cell.reports.isEmpty() && now < cell.heardAt+leaseTimeout })
 }
 
 // TakeOutput returns what follows from the events so far. Call it after each group of

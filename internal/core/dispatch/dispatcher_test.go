@@ -156,6 +156,22 @@ func TestStoppingHostOutlastsWhatWorkersMayStillForward(t *testing.T) {
 	require.True(t, d.IsDrained(d.now))
 }
 
+func TestStoppingHostKeepsAnAtMostOnceResultThroughAStallOfTheLeader(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE, nil)
+	d.Leave(d.now)
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{
+		Term: 1, Acknowledgements: []*wire.Acknowledgement{{Sequence: 1}},
+		Verdicts: []*wire.IntentVerdict{{Nonce: 2, Term: 1, Sequence: 1, IsGranted: true}},
+	})
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Placements: placements{{Version: 2, Epoch: 2, Address: "y"}}})
+	d.runFor(2 * heardTimeout)
+	require.False(t, d.IsDrained(d.now), "the batch still runs")
+	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
+	require.False(t, d.IsDrained(d.now), "no leader has the result")
+	d.runFor(leaseTimeout)
+	require.True(t, d.IsDrained(d.now))
+}
+
 func TestLinkToAFormerHostStaysWhileItOwesAnAcknowledgement(t *testing.T) {
 	const peerLink LinkID = 9
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
