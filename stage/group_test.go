@@ -66,8 +66,8 @@ func TestGroupReportsEachItemAtTheMemberWhereItEnded(t *testing.T) {
 		`2 RETRYABLE "" in stage "b": cause`,
 		`3 IN_DOUBT "" in stage "c": handler panicked: string`,
 	}, actual)
-	require.GreaterOrEqual(t, result.GetMemberRunUs(1), int64(20_000))
-	require.LessOrEqual(t, result.GetMemberRunUs(0)+result.GetMemberRunUs(1)+result.GetMemberRunUs(2), result.RunUs)
+	require.GreaterOrEqual(t, result.StageRunUs[1], int64(20_000))
+	require.LessOrEqual(t, result.StageRunUs[0]+result.StageRunUs[1]+result.StageRunUs[2], result.RunUs)
 }
 
 func TestGroupSkipsMembersThatNoItemReaches(t *testing.T) {

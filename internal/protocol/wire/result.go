@@ -57,14 +57,6 @@ func (r *BatchResult) GetEffect(item, member int) []byte {
 	return r.Effects[item*r.GetMemberCount()+member]
 }
 
-// GetMemberRunUs returns the time that the batch spent in member's handler.
-func (r *BatchResult) GetMemberRunUs(member int) int64 {
-	if len(r.StageRunUs) == 0 {
-		return r.RunUs
-	}
-	return r.StageRunUs[member]
-}
-
 // AppendItemTimings appends a timing for each member that item entered, given the
 // timing of the whole unit. The first member has the queue time, and the rest of
 // the budget is divided in proportion to the members' run times.
