@@ -136,15 +136,6 @@ func (g *Gate) recordRoundTrip(sequence uint64, roundTrip time.Duration) {
 	g.roundTrip = sorted[roundTripCount*3/4]
 }
 
-// PredictTime returns the time that a document alone takes along the route of stream, or 0 without a cost model.
-func (g *Gate) PredictTime(stream int, sizeBytes int64, documentType string) time.Duration {
-	if stream >= len(g.routes) {
-		return 0
-	}
-	_, aloneTime := g.predictCost(&prediction{stages: g.routes[stream]}, sizeBytes, documentType)
-	return aloneTime
-}
-
 // predictCost sets cost.itemWork for cost.stages, from the model's prior if it is cold. Both results are 0 then.
 func (g *Gate) predictCost(cost *prediction, sizeBytes int64, documentType string) (itemTime, aloneTime time.Duration) {
 	for stage := range cost.stages.All() {

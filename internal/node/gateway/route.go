@@ -25,8 +25,6 @@ const (
 	maxWaitingLookupBytes  = 64 << 20
 	submissionOverheadSize = 512
 	maxFrameBytes          = 1 << 20
-	// A document that is predicted to take this many deadlines will not fit after a slow period either.
-	futileDeadlineFactor = 2
 )
 
 // route holds the open calls of one cell, and sends them to its leader.
@@ -151,7 +149,6 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 		PayloadBytes: len(c.request.Payload), Deadline: c.deadline, Remaining: remaining, IsResend: c.isResend,
 	})
 	c.isAdmitted = refusalCode == ""
-	c.isRetryFutile = refusalCode == pb.CodeDeadlineInfeasible && r.gate.PredictTime(c.stream.index, c.request.SizeBytes, c.request.Type) > futileDeadlineFactor*c.deadline
 	return refusalCode
 }
 

@@ -1,0 +1,10 @@
+# What the tests found on an overloaded machine
+
+After the dispatcher rewrite, `.ci/run` ran on 32 cores at a load average of 80 to 200, and the tests on two cores.
+Each failure was traced to its cause instead of being run again.
+
+| failure | cause | change |
+| --- | --- | --- |
+| `TestDrainOfADispatcherFailsNoAtMostOnceBatch`: `effect_unknown` | A stopping host exited after 0.4 s without a probe, even with a batch running. The documented limit is 2 s. The logs show a stall at that moment; a unit test reproduces the exit | It waits for the lease's 2 s, for batches and for unacknowledged reports |
+| The audit's rule *protocol*: 43 refusals without `Retry-After` | The gateway omitted the header if a document's predicted time exceeded two deadlines. Load inflated the learned costs that far for 60-byte documents that had been succeeding | The rule is removed. Only a deadline below the stream's minimum, or an expired resend, has no header |
+| `TestOldOrEmptyDiskCannotOutvoteCommittedEntry` timed out | The test was wrong. It expected the reason that a node shows only until it hears its peer | It expects the lasting reason, on both nodes |
