@@ -97,7 +97,13 @@ allowance of 0.2 square roots instead of 0.3, a least item time of 0.2 setups, a
 | --- | --- | --- |
 | suite, second seed: score, and workloads above 3% | 0.512, 12 | 0.453, 9 |
 | `demo` at 24 | 0.90% | 1.06% |
+| `noisy` at 214, seeds 801 to 803 | 0.84, 0.54, 0.62% | 1.15, 1.17, 0.78% |
 | the reference at 594 for 60 s, seed 801: worst stream | 5.8% | 9.2% |
+
+So `demo` and `noisy` lost a little. On `noisy` the class margins were worth about 0.15% of that, which the suite did not show, and a price of 0.04 would return about 0.2%, at the expense of the reference's peaks.
+On the simulator with dispatchers and seeds 801 to 803, `demo` holds at 25 and not at 24, `noisy` at 218 and not at 214, and `aligned`, `low-batch-gain` and the reference at 229, 168 and 604 as before.
+Those runs had no admission, or the previous one. With 4 cells, 8 dispatchers, round trips of 2.6 ms, commits of 5 ms and jitter 0.5, the reference holds for 30 s at 760 with the previous admission (worst stream 0.65 to 0.76%),
+and with the present one at 770 and at 800 (0.43 to 0.50%).
 
 **The local reference did not improve.** It fails where coinciding bursts exceed the fleet for seconds, and there every stage already runs at 98%. About 125 replicas are setup and 17 idle whichever
 rule we changed, so 580 is out of reach of tuning: on the simulator with dispatchers, 590 replicas miss 10 to 32% of a stream on seeds 801 to 803.
