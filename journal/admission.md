@@ -182,3 +182,71 @@ follows the best *finished* rate of the last five windows.
 It could still feed on itself when the delay was no queue: on a busy machine a cell refused up to 90% of the load for two seconds while the
 stages were idle, which we attribute to this rule. It now cuts again only while the delay rises, accepts a delay that three cuts have not reduced, and leaves a new
 leader alone for 0.5 s. That is tested against a model of the log; we have no comparison on real processes.
+
+## Third design: one table of backlogs
+
+**Problem.** The second design granted each stream a token bucket sized from its usual rate. So it refused bursts that an idle fleet had room for,
+and it accepted work behind a stuck or retrying stage. `GenerateVaried` and `planning/property` were written first. On 61 tuning workloads, in the simulator
+of the time, the second design was free on 23, on time on 7, and isolated on 31.
+
+The new design grants volumes, not rates: a backlog and a limit per deadline class and stage. Rates, tiers, buckets per tier, optimism, three restraints, the batching
+correction and the cold-start limit are gone. Three loops remain: the throttle, the platform's byte rate and the payload window. The count of constants fell less than we
+hoped, to about 60.
+
+Tuning used seeds 1 to 56, of which 24 to 46 were quick and feasible enough for one run. The scheduler and the simulator were replaced meanwhile, so compare only
+within a row. Every figure is one seed on a machine at a load of 40 to 170. "Short overload" has 3 s of each flood, on 270 replicas.
+
+### Each mechanism's own gain
+
+| mechanism | measure | without | with |
+| --- | --- | --- | --- |
+| the table and a throttle alone | workloads on which admission is not free | 38 of 61 (second design) | 0 of 46 |
+| overcommit 1.5, 1.0, 0.7 | not free; not on time, of 46 | | 0 and 33; 2 and 19; 11 and 11 |
+| arrivals of tighter classes shorten a limit | not on time, of 33; late at triple load | 20; 5,445 | 10; 404 |
+| looser batches hold their workers | late in the first second of the flood; of triple load | 6,562; 3,160 | 3,417; 116 |
+| but a class keeps the workers that it uses | worst stream of the reference near its minimum | 94.96% at 606 | 99.35% at 600, as with `--admit-all` |
+| the surge term | late in the flood's first second | 487 to 3,417 | 5 to 107 |
+| the surge only beyond the capacity | worst stream of `spiky`, at 160 and then 152 | 95.97% | 99.1% to 99.6% |
+| kept batching is at most some setups | not free; not on time, of 33 | 4; 10 | 0; 14 |
+| exposure: the throttle spares low ranks | worst loss of others' reserved traffic in `varied-7`, `9`, `34` | 71%, 61%, 23% | 35%, 6%, 3% |
+| blame by the backlog at admission | refused with heavy-tailed platform delays, of 149,024; late | 9,804; 3,604 | 0; 6,791 |
+| heavy requests must fit tighter classes | misses of the 150 ms streams in a surge of the 2 s stream on `demo` | 5.7% | 2.4% |
+| a stall adds to the backlog | accepted in seconds 1 to 20 of the audit's stuck stage | 440 | 0 |
+| queued retries count a setup each | late of accepted, real cluster whose mixed batches fail | 13% | 6% |
+| the throttle falls when the fleet grows | refused in the last 4 s of scaling up from 6 replicas | 4% | under 1% |
+| time outside the stages limits bytes | a model of a dispatcher at twice its capacity | unlimited queue | under 1% late, over 80% goodput |
+
+The exposure row also includes the bound on the throttle's rise. The payload window was not measured again.
+
+### What failed
+
+- **Measuring each stage's throughput under backlog**, to replace the predicted one. It cut the mean late share from 1.19% to 1.07%, but it mistook small batches at a low price for a
+  slow stage: `varied-4` was taken for 40% of its capacity. Not free went from 1 to 3. Padding and retries are now counted from the scheduler's totals instead.
+- **A histogram of the backlog by start time** gave the same results as one number per class, so it went.
+- **A derivative term in the throttle** fixed the flood's start, but noise in small pools made 15 of 33 workloads not free.
+- **A surge term from the excess over the spare capacity alone, or capped by the backlog,** left 3 to 10 times as many late on `demo` and in the short overload.
+- **Raising the platform's rate by 25% a window once its queue had drained** was a sawtooth with a quarter late. It now waits for 3 s without a queue.
+- **Wrong guess:** that the limit for a tight class was right and only its backlog was seen late. Requests were late at half of the limit, since waiting shrinks their batches.
+- The first version needed more replicas for the reference. We had checked 8 and 15 s of it, at a fleet with room; the fault showed only in a long peak at 606.
+
+None of the dropped variants is on main; each was a few lines behind an environment variable.
+
+### What is left
+
+On the 57 feasible workloads of seeds 1001 to 1060: free 43, on time 47, goodput 53, monotonic 48, isolated 31. There was no time for 200 or for `unbeaten`, and the run
+predates the floor on a class's workers and `lastingRateShare`. The target of 98% is missed on all of them. The 38 of 61 above and these are different seeds.
+
+| | second design | third |
+| --- | --- | --- |
+| `late-not-refused`, 7 replicas: late of accepted; on time of offered | 8.1%; 84.9% | 0.1%; 87.6% |
+| `overload`, 270, before `lastingRateShare`: late of accepted in the worst stream | 0.25% | 0.42% |
+| on time per second in its flood; at triple load; in the worst second of that | 24,857; 24,193; 20,911 | 24,300; 26,160; 22,431 |
+| late at triple load | 398 | 1,166 |
+
+`lastingRateShare` came last. At 1, `aligned` on 229 replicas had 2,691 refusals and did not hold; at 0.75 it has none. The price is about 1,500 late requests instead of 300
+in the first second of triple load. The fewest replicas matter more. `spiky` for 30 s holds at 144 with `--admit-all`, and at 152 with admission; the Azure trace holds at 15.
+
+Free admission and isolation conflict. For its first 100 ms a flood looks like a spike that fits, and a fleet that just holds its spikes makes other streams late during them.
+We chose the middle. The way out may be for the scheduler to serve reserved requests before surplus, which needs a bit on each item.
+A run of a slow workload is only twelve deadlines long, so one episode before the throttle rises decides its late share.
+`varied-45` and `varied-18` are late with empty queues, which admission cannot mend.

@@ -14,6 +14,8 @@ const (
 	// overcommit scales every limit. Together with minThrottle it admits a little more than the
 	// model allows: until requests are late, a refusal would replace a possible miss by a certain one.
 	overcommit = 1.4
+	// lastingRateShare of the tighter classes' recent rate is expected to continue. A backlog means a peak, and peaks end.
+	lastingRateShare = 0.75
 
 	// Batches are not preempted, so a looser class gives up half of its workers within
 	// yieldBatches of its batch times. A tighter class keeps the workers that it uses, and minWorkerShare of all.

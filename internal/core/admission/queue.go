@@ -113,7 +113,7 @@ func (q *stageQueue) listLimits(slacks []float64) iter.Seq2[int, float64] {
 	return func(yield func(int, float64) bool) {
 		var limit, previousSlack, tighterRate float64
 		for index, slack := range slacks {
-			limit += max(slack-previousSlack, 0) * max(1-tighterRate/q.workers, 0)
+			limit += max(slack-previousSlack, 0) * max(1-lastingRateShare*tighterRate/q.workers, 0)
 			if !yield(index, overcommit*limit) {
 				return
 			}

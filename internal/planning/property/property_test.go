@@ -9,12 +9,14 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/planning/workload"
 )
 
 var (
 	firstSeed = flag.Uint64("property.first", 1001, "seed of the first workload of TestPropertiesOnManyWorkloads")
-	seedCount = flag.Uint64("property.count", 0, "number of workloads in TestPropertiesOnManyWorkloads; each takes about 30 s of CPU")
+	seedCount = flag.Uint64("property.count", 0, "number of workloads in TestPropertiesOnManyWorkloads; each takes a minute or two of CPU")
 	selected  = flag.String("property.names", "", "comma-separated properties to check; empty selects all")
 )
 
@@ -29,6 +31,19 @@ var properties = map[string]func(*subject) string{
 	"monotonic": checkMonotonicity,
 	"unbeaten":  checkBaselines,
 	"isolated":  checkIsolation,
+}
+
+// The two seeds are among those used for tuning, and among the quickest to simulate.
+func TestPropertiesOnTwoWorkloads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes about 30 s of CPU")
+	}
+	for _, seed := range []uint64{16, 55} {
+		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
+			t.Parallel()
+			require.Empty(t, listViolations(t, seed, []string{"free", "on-time", "goodput", "monotonic", "isolated"}))
+		})
+	}
 }
 
 func TestPropertiesOnManyWorkloads(t *testing.T) {
