@@ -58,7 +58,9 @@ type Dispatcher struct {
 	// plan is the coordinator's last encoded plan.
 	plan []byte
 
-	cells         []*cellSession
+	cells []*cellSession
+	// isCellMissing means that one of cells has not been heard for leaseTimeout.
+	isCellMissing bool
 	cancellations cancellationSet
 	// stages holds the stages that are placed here, and the retired ones that still have batches.
 	stages       []*hostedStage

@@ -114,11 +114,25 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 	}
 	cell.heardAt, cell.isLocal, cell.roundTrip = now, probe.LeaderName == d.config.Name, toDuration(probe.MinRoundTripUs)
 	cell.observeClock(now, offset)
+	d.announceMissingCell(now)
 	if len(probe.Plan) > 0 {
 		d.plan = probe.Plan
 		d.applyPlan(now, d.stages...)
 	}
 	return true
+}
+
+// announceMissingCell lets the workers find the other side of a partition; see leader_partition.go.
+func (d *Dispatcher) announceMissingCell(now time.Duration) {
+	isMissing := slices.ContainsFunc(d.cells, func(cell *cellSession) bool { return now > cell.heardAt+leaseTimeout })
+	if isMissing == d.isCellMissing {
+		return
+	}
+	d.isCellMissing = isMissing
+	for _, worker := range d.workers {
+		worker.placement = nil
+		d.sendDirectory(worker)
+	}
 }
 
 // updateChain ignores a chain that is empty, invalid or not newer.

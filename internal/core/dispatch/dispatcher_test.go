@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"bytes"
+	"cmp"
 	"testing"
 	"time"
 
@@ -22,6 +23,8 @@ type testDispatcher struct {
 	// reports and batches hold all that it has sent.
 	reports []*wire.Item
 	batches []*wire.Batch
+	// directory is the last that it has sent.
+	directory *wire.Directory
 }
 
 // startDispatcher gives the request retry, which may be nil.
@@ -46,6 +49,7 @@ func (d *testDispatcher) runFor(duration time.Duration) {
 			d.reports = append(d.reports, send.Message.Transfer.GetItems()...)
 		}
 		for _, send := range output.WorkerSends {
+			d.directory = cmp.Or(send.Message.Directory, d.directory)
 			if send.Message.Batch != nil {
 				d.batches = append(d.batches, send.Message.Batch)
 			}
@@ -186,4 +190,19 @@ func TestLinkToAFormerHostStaysWhileItOwesAnAcknowledgement(t *testing.T) {
 	require.Equal(t, []string{"y", "z"}, moveStage(3, "z", nil))
 	d.HandleMessage(d.now, peerLink, &wire.DispatchMessage{Acknowledgements: []*wire.Acknowledgement{{Sequence: 1}}})
 	require.Equal(t, []string{"w"}, moveStage(4, "w", nil))
+}
+
+func TestDirectoryReportsAMissingCellUntilItIsHeard(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	receiveProbe := func(cell uint32) {
+		d.HandleMessage(d.now, LinkID(10+cell), &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{Cell: cell}})
+		d.runFor(time.Second)
+	}
+	receiveProbe(1)
+	receiveProbe(1)
+	require.False(t, d.directory.IsCellMissing)
+	receiveProbe(1)
+	require.True(t, d.directory.IsCellMissing)
+	receiveProbe(0)
+	require.False(t, d.directory.IsCellMissing)
 }

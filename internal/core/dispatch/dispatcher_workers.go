@@ -90,7 +90,10 @@ func (d *Dispatcher) sendDirectory(worker *workerLink) {
 	}
 	worker.placement, worker.nextPlacement = placement, target.next
 	// The sum rises with either version.
-	directory := &wire.Directory{Version: placement.Version + target.next.GetVersion(), Addresses: listAddresses(placement), NextAddress: target.address}
+	directory := &wire.Directory{
+		Version: placement.Version + target.next.GetVersion(), Addresses: listAddresses(placement),
+		NextAddress: target.address, IsCellMissing: d.isCellMissing,
+	}
 	if target.next != nil {
 		directory.Addresses = append(directory.Addresses, listAddresses(target.next)...)
 	}

@@ -26,7 +26,7 @@ type LeaderConfig struct {
 	ParsePolicy scheduler.PolicyParser
 	// ClockOffset converts `now` to the log clock.
 	ClockOffset time.Duration
-	// MinVersion is a floor for the versions of placements. A wall clock keeps them
+	// MinVersion is a floor for the versions of placements. A wall clock in microseconds keeps them
 	// rising when every host has forgotten them, but the workers have not.
 	MinVersion uint64
 }
@@ -75,6 +75,9 @@ type Leader struct {
 	hosts      []*host
 	placements placements
 	histories  map[uint32]*stageHistory
+	partition  partition
+	// versionOffset converts `now`, in microseconds, to the clock of LeaderConfig.MinVersion.
+	versionOffset uint64
 	// silenceBackoff is the exponent of minSilentProbes, and last changed at silenceBackoffAt.
 	silenceBackoff   int
 	silenceBackoffAt time.Duration
@@ -93,8 +96,8 @@ type Leader struct {
 func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	l := &Leader{
 		config: config, tickAt: now, tickedAt: now, joinedAt: now + joinTime, inventory: inventory{startAt: now, quickRoundCount: quickRoundsAfterLoss},
-		histories: map[uint32]*stageHistory{},
-		pending:   &LeaderOutput{}, returned: &LeaderOutput{},
+		histories: map[uint32]*stageHistory{}, versionOffset: config.MinVersion - uint64(now.Microseconds()),
+		pending: &LeaderOutput{}, returned: &LeaderOutput{},
 	}
 	l.setChain(config.Chain)
 	l.admission = admission.NewController(l.table.Fused, config.CellCount)

@@ -119,6 +119,7 @@ func (l *Leader) placeStages(now time.Duration) {
 	for _, placement := range l.placements {
 		l.replaceLostHost(now, placement)
 	}
+	l.reclaimStages(now)
 	for _, placement := range l.placements {
 		l.updateStandby(now, placement)
 	}

@@ -26,7 +26,6 @@ type scriptedHost struct {
 	status *wire.HostStatus
 }
 
-// testLeader leads cell 1 of 2.
 type testLeader struct {
 	*Leader
 	now       time.Duration
@@ -34,14 +33,19 @@ type testLeader struct {
 	moveCount int
 }
 
-// startLeader returns once a chain of two stages is placed on the dedicated hosts with names.
+// startLeader leads cell 1 of 2. It returns once a chain of two stages is placed on the dedicated hosts with names.
 func startLeader(names ...string) *testLeader {
+	return startLeaderOfCell(LeaderConfig{Cell: 1, CellCount: 2}, 1, names...)
+}
+
+// startLeaderOfCell takes the cell, the cell count and MinVersion from config. The hosts hear heardCellCount cells.
+func startLeaderOfCell(config LeaderConfig, heardCellCount uint32, names ...string) *testLeader {
 	l := &testLeader{scripted: map[string]*scriptedHost{}, Leader: NewLeader(0, LeaderConfig{
-		Name: "leader", Cell: 1, CellCount: 2, Term: 1, ParsePolicy: scheduler.ParsePolicy,
+		Name: "leader", Cell: config.Cell, CellCount: config.CellCount, MinVersion: config.MinVersion, Term: 1, ParsePolicy: scheduler.ParsePolicy,
 		Chain: newTestChain(pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_NONE),
 	})}
 	for index, name := range names {
-		l.scripted[name] = &scriptedHost{LinkID(10 + index), &wire.HostStatus{CellCount: 1, LowestCell: 1}}
+		l.scripted[name] = &scriptedHost{LinkID(10 + index), &wire.HostStatus{CellCount: heardCellCount, LowestCell: uint32(config.Cell)}}
 		l.greet(l.scripted[name].link, name)
 	}
 	l.runFor(time.Second)
@@ -160,4 +164,30 @@ func TestMovesOfABacklogComeToAnEnd(t *testing.T) {
 		return
 	}
 	t.Fatal("the stage still moves")
+}
+
+// Each side loses the host of another stage, so each draws the newest epoch of one stage.
+func TestOneSideOfAPartitionHasTheNewestClaimOnEveryStage(t *testing.T) {
+	for name, test := range map[string]struct {
+		winner, loser                   LeaderConfig
+		winnerCellCount, loserCellCount uint32
+	}{
+		"the lower cell":           {LeaderConfig{Cell: 0, CellCount: 2}, LeaderConfig{Cell: 1, CellCount: 2}, 1, 1},
+		"a clock that is behind":   {LeaderConfig{Cell: 0, CellCount: 2}, LeaderConfig{Cell: 1, CellCount: 2, MinVersion: 60e6}, 1, 1},
+		"the side with more cells": {LeaderConfig{Cell: 1, CellCount: 3}, LeaderConfig{Cell: 0, CellCount: 3}, 2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			winner := startLeaderOfCell(test.winner, test.winnerCellCount, "x", "y", "z")
+			loser := startLeaderOfCell(test.loser, test.loserCellCount, "x", "y", "z")
+			winner.scripted["x"].status, loser.scripted["y"].status = nil, nil
+			winner.runFor(3 * time.Second)
+			loser.runFor(3 * time.Second)
+			for _, placement := range winner.placements {
+				require.Greater(t, placement.Epoch, loser.placements.find(placement.Stage).Version)
+			}
+			settled := winner.placements
+			winner.runFor(time.Minute)
+			require.Equal(t, settled, winner.placements)
+		})
+	}
 }

@@ -118,15 +118,15 @@ func (s *Session[Link]) TakeSends() []Send[Link] {
 }
 
 // TakeAddresses returns the hosts to keep links to, or nil if they have not changed. It
-// leaves out the seeds while another host serves the worker, since the keepalives of a
-// whole fleet would be a load on the log nodes.
+// leaves out the seeds while another host serves the worker and hears every cell, since the
+// keepalives of a whole fleet would be a load on the log nodes.
 func (s *Session[Link]) TakeAddresses() []string {
 	if !s.hasNewAddresses {
 		return nil
 	}
 	s.hasNewAddresses = false
 	addresses := slices.Clone(s.directory.Addresses)
-	if s.dispatcher == nil || slices.Contains(s.seeds, s.dispatcher.host.address) {
+	if s.dispatcher == nil || s.directory.IsCellMissing || slices.Contains(s.seeds, s.dispatcher.host.address) {
 		addresses = append(addresses, s.seeds...)
 	}
 	for _, h := range s.hosts {

@@ -100,6 +100,15 @@ func TestWorkerWithoutADispatcherAsksTheSeeds(t *testing.T) {
 	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
 }
 
+func TestWorkerAsksTheSeedsWhileItsHostMissesACell(t *testing.T) {
+	s := newTestSession("a")
+	s.receiveClaim("a", 1, true)
+	s.HandleMessage(0, "a", &wire.ToWorker{Directory: &wire.Directory{Version: 1, Addresses: []string{"a"}, IsCellMissing: true}})
+	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
+	s.receiveDirectory("a", 1, "a")
+	require.Equal(t, []string{"a"}, s.takeSortedAddresses())
+}
+
 // A coordinator that is cut off can issue versions that no other node ever learns.
 func TestDirectoryEndsWithItsLink(t *testing.T) {
 	s := newTestSession("seed", "isolated")

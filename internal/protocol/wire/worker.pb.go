@@ -429,7 +429,9 @@ type Directory struct {
 	// The dispatchers and standbys of the worker's stage and of the next one.
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// The next stage's dispatcher, or the standby that collects reports for the leaders, or empty.
-	NextAddress   string `protobuf:"bytes,3,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
+	NextAddress string `protobuf:"bytes,3,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
+	// The host has lost a cell, which may have placed the stages elsewhere. The worker asks its log nodes too.
+	IsCellMissing bool `protobuf:"varint,4,opt,name=is_cell_missing,json=isCellMissing,proto3" json:"is_cell_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,13 @@ func (x *Directory) GetNextAddress() string {
 		return x.NextAddress
 	}
 	return ""
+}
+
+func (x *Directory) GetIsCellMissing() bool {
+	if x != nil {
+		return x.IsCellMissing
+	}
+	return false
 }
 
 // Batch is run in arrival order, and only while the worker obeys its epoch. Its
@@ -824,11 +833,12 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\tdirectory\x18\a \x01(\v2\x15.vireo.wire.DirectoryR\tdirectoryJ\x04\b\x06\x10\a\":\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tis_active\x18\x02 \x01(\bR\bisActive\"f\n" +
+	"\tis_active\x18\x02 \x01(\bR\bisActive\"\x8e\x01\n" +
 	"\tDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12!\n" +
-	"\fnext_address\x18\x03 \x01(\tR\vnextAddress\"\xf1\x01\n" +
+	"\fnext_address\x18\x03 \x01(\tR\vnextAddress\x12&\n" +
+	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\"\xf1\x01\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +

@@ -343,6 +343,16 @@ func (m *Directory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCellMissing {
+		i--
+		if m.IsCellMissing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.NextAddress) > 0 {
 		i -= len(m.NextAddress)
 		copy(dAtA[i:], m.NextAddress)
@@ -843,6 +853,9 @@ func (m *Directory) SizeVT() (n int) {
 	l = len(m.NextAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsCellMissing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1900,6 +1913,26 @@ func (m *Directory) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NextAddress = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCellMissing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCellMissing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
