@@ -239,12 +239,14 @@ predates the floor on a class's workers and `lastingRateShare`. The target of 98
 | | second design | third |
 | --- | --- | --- |
 | `late-not-refused`, 7 replicas: late of accepted; on time of offered | 8.1%; 84.9% | 0.1%; 87.6% |
-| `overload`, 270, before `lastingRateShare`: late of accepted in the worst stream | 0.25% | 0.42% |
-| on time per second in its flood; at triple load; in the worst second of that | 24,857; 24,193; 20,911 | 24,300; 26,160; 22,431 |
-| late at triple load | 398 | 1,166 |
+| `overload`, 270, seed 1: late of accepted in the worst stream | 0.25% | 0.38% |
+| on time per second in its flood; at triple load; in the worst second of that | 24,857; 24,193; 20,911 | 24,300; 25,086; 10,075 |
+| late at triple load; refused outside the two overloads | 398; 1 | 2,429; 2,337 |
+| `reference`, 604, seeds 801 to 803 | holds | holds, with no refusal |
 
 `lastingRateShare` came last. At 1, `aligned` on 229 replicas had 2,691 refusals and did not hold; at 0.75 it has none. The price is about 1,500 late requests instead of 300
-in the first second of triple load. The fewest replicas matter more. `spiky` for 30 s holds at 144 with `--admit-all`, and at 152 with admission; the Azure trace holds at 15.
+in the first second of triple load. In the full `overload` the worst second fell from 22,431 to 10,075 on time, by send time; we suspect that the throttle overshoots while the larger
+backlog drains, and it is released slowly afterwards. So `overload` is worse than before at triple load. We put the fewest replicas first. Before that change, `spiky` for 30 s held at 144 with `--admit-all`, and at 152 with admission; the Azure trace held at 15.
 
 Free admission and isolation conflict. For its first 100 ms a flood looks like a spike that fits, and a fleet that just holds its spikes makes other streams late during them.
 We chose the middle. The way out may be for the scheduler to serve reserved requests before surplus, which needs a bit on each item.
