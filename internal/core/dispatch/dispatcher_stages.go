@@ -16,8 +16,9 @@ import (
 const (
 	// A host that is stopping waits maxLeavingTime for its batches, and then passes their items on.
 	maxLeavingTime = time.Second
-	// For settlingTime after a stage arrives, its hops show the move and not the host.
-	settlingTime = 500 * time.Millisecond
+	// For settlingTime after a stage arrives, its hops show the move and not the host: a backlog,
+	// and a virtual machine that is slow until its hypervisor has adapted to the load.
+	settlingTime = 2 * time.Second
 	// summaryLifetime lets the leaders of all cells share one summary.
 	summaryLifetime = scheduler.ExchangeInterval * 3 / 4
 )

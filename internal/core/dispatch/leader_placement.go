@@ -48,13 +48,13 @@ const (
 	// only at the penalty that it had.
 	penaltyLifetime = 20 * time.Second
 
-	// A change is made once its gain, summed over time, has reached its cost: a move costs a
-	// short backlog, and a standby a handshake with each of the workers of two stages.
+	// A change is made once its gain, summed over time, has reached its cost: a move costs
+	// a slow second or two, and a standby a handshake with each of the workers of two stages.
 	// Gains count up to maxGain, so that no change takes less than a few probes.
-	moveCost, standbyCost = 700 * time.Millisecond, 1500 * time.Millisecond
+	moveCost, standbyCost = 2 * time.Second, 1500 * time.Millisecond
 	maxGain               = 4
 	// For residenceTime after a move, a stage leaves only a host that is lost.
-	residenceTime = time.Second
+	residenceTime = 3 * time.Second
 	// joinTime is how long the hosts take to greet a new leader.
 	joinTime = 100 * time.Millisecond
 	// After a long pause a leader's links have timed out, and it has probably been replaced. The hosts get redialTime.
