@@ -4,7 +4,7 @@
 
 The dispatchers replaced the leader's scheduling in one change, with no unit tests. The design deviated from the paper review in three ways:
 receivers did not deduplicate, a worker's forwarded transfer is not acknowledged, and a leader finds lost requests by inventories instead of
-timeouts. A session that had not written the code reviewed it, and wrote `internal/core/dispatch/simulation`.
+timeouts. A second model, which had not written the code, reviewed it, and wrote `internal/core/dispatch/simulation`.
 
 ## The simulation
 

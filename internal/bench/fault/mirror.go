@@ -71,7 +71,7 @@ func (mirror *mirror) updateEntry(path string, entry fs.DirEntry) (fileCopy, err
 	return fileCopy{source: info, copiedAt: now}, copyFile(filepath.Join(mirror.source, path), target)
 }
 
-func copyFile(sourcePath, tarGetPath string) error {
+func copyFile(sourcePath, targetPath string) error {
 	source, err := os.Open(sourcePath)
 	if err != nil {
 		return err
@@ -79,10 +79,10 @@ func copyFile(sourcePath, tarGetPath string) error {
 	defer source.Close()
 	// A new inode: ext4 flushes a file that is truncated and rewritten when it
 	// is closed, which would lengthen the node's pause.
-	if err := os.RemoveAll(tarGetPath); err != nil {
+	if err := os.RemoveAll(targetPath); err != nil {
 		return err
 	}
-	target, err := os.OpenFile(tarGetPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	target, err := os.OpenFile(targetPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
