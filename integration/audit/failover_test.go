@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,83 +13,37 @@ import (
 	"example.com/vireo/internal/ops/localcluster"
 )
 
-// runForEachFailover gives test a function that ends the leader's term, in one of
-// several ways, and returns once another term serves. keepsDispatcher is set for a handover.
-func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*harness), keepsDispatcher bool)) {
+// runForEachFailover gives test a function that ends the leader's term or the gate's dispatcher,
+// in one of several ways, and returns once a term serves. It reports whether that dispatcher survived.
+func runForEachFailover(t *testing.T, test func(t *testing.T, failOver func(*harness, *gate) (keepsDispatcher bool))) {
 	t.Parallel()
-	for _, f := range []nodeFault{{"kill", killNode}, {"drain", drainNode}, {"kill the dispatcher", killDispatcher}, {"restart the cell", killEveryLogNode}} {
+	for _, f := range []nodeFault{{"kill", killNode}, {"drain", drainNode}, {"kill the dispatcher", killNode}, {"restart the cell", killEveryLogNode}} {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
-			test(t, func(h *harness) {
-				require.NoError(t, f.inject(h, h.findLeader(0), func() { time.Sleep(minFaultTime) }))
+			test(t, func(h *harness, g *gate) bool {
+				target := g.dispatcher
+				if f.name == "kill" || f.name == "drain" {
+					target = h.findLeader(0)
+				}
+				require.NoError(t, f.inject(h, target, func() { time.Sleep(minFaultTime) }))
 				h.findLeader(0)
-			}, f.name == "kill" || f.name == "drain")
+				return target != g.dispatcher
+			})
 		})
 	}
-}
-
-func killDispatcher(h *harness, _ *localcluster.Node, hold func()) error {
-	return killNode(h, h.findDispatcher(1), hold)
-}
-
-// findDispatcher returns the log node that dispatches stage, once that is not the leader.
-func (h *harness) findDispatcher(stage int) (dispatcher *localcluster.Node) {
-	h.waitUntil("a follower dispatches the stage", func() bool {
-		status, err := h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{})
-		for _, node := range h.cluster.ListNodes(localcluster.RoleLog) {
-			if err == nil && node.Name == status.Stages[stage].Dispatcher && node.Name != status.Leader {
-				dispatcher = node
-			}
-		}
-		return dispatcher != nil
-	})
-	return dispatcher
 }
 
 func killEveryLogNode(h *harness, _ *localcluster.Node, hold func()) error {
 	return killNodes(h, h.cluster.ListNodes(localcluster.RoleLog), hold)
 }
 
-// gate blocks one execution of one key at stage 1 until it is released.
-type gate struct {
-	blockedNumber  int64
-	executionCount atomic.Int64
-	released       chan struct{}
-	release        func()
-}
-
-// startGatedCluster returns once the gate blocks execution number blockedNumber,
-// counted from 1, of payload, and everything that the leader proposed before has committed.
-func startGatedCluster(t *testing.T, modes []string, name keyName, payload string, blockedNumber int64) (*harness, *gate) {
-	g := &gate{blockedNumber: blockedNumber, released: make(chan struct{})}
-	g.release = sync.OnceFunc(func() { close(g.released) })
-	h := startHarness(t, setup{modes: modes, cellCount: 1, replicasPerCell: 1, stageTimeout: 10 * time.Minute, intercept: func(stage int, current item) {
-		if stage == 1 && current.Key == name.key && g.executionCount.Add(1) == g.blockedNumber {
-			<-g.released
-		}
-	}})
-	t.Cleanup(g.release)
-	h.findDispatcher(1)
-	h.submitUntilAccepted(name, payload, "wait=accept")
-	h.waitUntil("the execution blocks", func() bool { return g.executionCount.Load() == blockedNumber })
-	// The dispatcher's reports reach the leader before a status in which the execution runs,
-	// and the feed's status passes through the log.
-	h.waitUntil("the leader hears of the execution", func() bool {
-		status, err := h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{})
-		return err == nil && status.Stages[1].Running > 0 && int64(status.Stages[1].Batches) == blockedNumber-1
-	})
-	_, err := h.dialSDK(h.cluster.AdminToken).Feed(0).GetStatus(h.newTimeoutContext())
-	require.NoError(t, err)
-	return h, g
-}
-
 func TestAttemptLimitSurvivesFailover(t *testing.T) {
-	runForEachFailover(t, func(t *testing.T, failOver func(*harness), keepsDispatcher bool) {
-		name, payload := keyName{streamBulk, "gated"}, document{Behaviour: behaviourRetryable, Stage: 1}.encode()
-		h, g := startGatedCluster(t, []string{modeNone, modeNone}, name, payload, maxAttempts)
-		failOver(h)
+	runForEachFailover(t, func(t *testing.T, failOver func(*harness, *gate) bool) {
+		payload := document{Behaviour: behaviourRetryable, Stage: 1}.encode()
+		h, g := startGatedCluster(t, []string{modeNone, modeNone}, streamBulk, payload, maxAttempts)
+		keepsDispatcher := failOver(h, g)
 		g.release()
-		if code := h.readOutcome(name).Error.Code; code != "attempts_exhausted" {
+		if code := h.readOutcome(g.name).Error.Code; code != "attempts_exhausted" {
 			t.Errorf("the outcome's code is %q, expected attempts_exhausted", code)
 		}
 		// The running attempt is lost with its dispatcher. Otherwise it counts.
@@ -105,12 +58,12 @@ func TestAttemptLimitSurvivesFailover(t *testing.T) {
 }
 
 func TestDeadlineThatPassesDuringAFailoverIsLate(t *testing.T) {
-	runForEachFailover(t, func(t *testing.T, failOver func(*harness), _ bool) {
-		name, modes := keyName{streamUrgent, "gated"}, []string{modeTransactional, modeIdempotent}
-		h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
-		failOver(h)
+	runForEachFailover(t, func(t *testing.T, failOver func(*harness, *gate) bool) {
+		modes := []string{modeTransactional, modeIdempotent}
+		h, g := startGatedCluster(t, modes, streamUrgent, document{}.encode(), 1)
+		failOver(h, g)
 		g.release()
-		if outcome := h.readOutcome(name); outcome.Status != "succeeded" || !outcome.CompletedLate || !outcome.Late {
+		if outcome := h.readOutcome(g.name); outcome.Status != "succeeded" || !outcome.CompletedLate || !outcome.Late {
 			t.Errorf("got %+v, expected a late success", outcome.response)
 		}
 		h.readFinalFeed(h.dialSDK(h.cluster.AdminToken), 0)
@@ -120,15 +73,14 @@ func TestDeadlineThatPassesDuringAFailoverIsLate(t *testing.T) {
 
 func TestDeadlineThatPassesWhileTheCellIsDownStaysPassedAfterAFailover(t *testing.T) {
 	t.Parallel()
-	name := keyName{streamBulk, "gated"}
-	h, g := startGatedCluster(t, []string{modeNone, modeNone}, name, document{}.encode(), 1)
+	h, g := startGatedCluster(t, []string{modeNone, modeNone}, streamBulk, document{}.encode(), 1)
 	require.NoError(t, killEveryLogNode(h, nil, func() { time.Sleep(bulkDeadline) }))
 	// This commits an entry, from which the followers learn the new leader's clock.
 	_, err := h.dialSDK(h.cluster.AdminToken).Feed(0).GetStatus(h.newTimeoutContext())
 	require.NoError(t, err)
 	require.NoError(t, drainNode(h, h.findLeader(0), func() {}))
 	g.release()
-	if outcome := h.readOutcome(name); outcome.Status != "succeeded" || !outcome.CompletedLate {
+	if outcome := h.readOutcome(g.name); outcome.Status != "succeeded" || !outcome.CompletedLate {
 		t.Errorf("got %+v, expected a success that completed late", outcome.response)
 	}
 }
@@ -161,16 +113,15 @@ func TestRequestThatWaitedForAPausedLeaderCompletesLate(t *testing.T) {
 }
 
 func TestAtMostOnceStageIsNotRepeatedAfterAFailover(t *testing.T) {
-	runForEachFailover(t, func(t *testing.T, failOver func(*harness), keepsDispatcher bool) {
-		name, modes := keyName{streamBulk, "gated"}, []string{modeTransactional, modeAtMostOnce}
-		h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
-		failOver(h)
+	runForEachFailover(t, func(t *testing.T, failOver func(*harness, *gate) bool) {
+		modes := []string{modeTransactional, modeAtMostOnce}
+		h, g := startGatedCluster(t, modes, streamBulk, document{}.encode(), 1)
 		expectedCode := "effect_unknown"
-		if keepsDispatcher {
+		if keepsDispatcher := failOver(h, g); keepsDispatcher {
 			expectedCode = ""
 			g.release()
 		}
-		outcome := h.readOutcome(name)
+		outcome := h.readOutcome(g.name)
 		g.release()
 		// The stage has one worker, so this request passes after any repeat of the first.
 		h.submitUntilAccepted(keyName{streamBulk, "next"}, document{}.encode(), "")
@@ -184,22 +135,22 @@ func TestAtMostOnceStageIsNotRepeatedAfterAFailover(t *testing.T) {
 
 func TestPausedWorkerAddsNoSecondEffectOrResult(t *testing.T) {
 	t.Parallel()
-	name, modes := keyName{streamBulk, "gated"}, []string{modeNone, modeTransactional}
-	h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
+	modes := []string{modeNone, modeTransactional}
+	h, g := startGatedCluster(t, modes, streamBulk, document{}.encode(), 1)
 	workers := h.cluster.ListNodes(localcluster.RoleWorker)
 	paused := workers[slices.IndexFunc(workers, func(node *localcluster.Node) bool { return node.Stage == formatStageName(1) })]
 	require.NoError(t, paused.Pause())
 	g.release()
 	replacement, err := h.cluster.AddWorker(0, 0, 1, "")
 	require.NoError(t, err)
-	if outcome := h.readOutcome(name); outcome.Status != "succeeded" || g.executionCount.Load() != 2 {
+	if outcome := h.readOutcome(g.name); outcome.Status != "succeeded" || g.executionCount.Load() != 2 {
 		t.Errorf("got %+v after %d executions, expected a success after 2", outcome.response, g.executionCount.Load())
 	}
 	require.NoError(t, replacement.Terminate(h.newTimeoutContext()))
 	require.NoError(t, paused.Resume())
 	// Only the resumed worker can serve this request, and it first ends its stale batch.
 	h.submitUntilAccepted(keyName{streamBulk, "next"}, document{}.encode(), "")
-	h.readOutcome(name)
+	h.readOutcome(g.name)
 	h.readFinalFeed(h.dialSDK(h.cluster.AdminToken), 0)
 	h.reportViolations(h.getRecord(), modes)
 }
@@ -226,10 +177,9 @@ func TestOutcomesAndExternalStagesWaitForTheirCommit(t *testing.T) {
 	} {
 		t.Run(description, func(t *testing.T) {
 			t.Parallel()
-			name := keyName{streamBulk, "gated"}
-			h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
+			h, g := startGatedCluster(t, modes, streamBulk, document{}.encode(), 1)
 			outcomes := make(chan attempt, 1)
-			go func() { outcomes <- h.readOutcome(name) }()
+			go func() { outcomes <- h.readOutcome(g.name) }()
 			resume := h.pauseFollowers()
 			g.release()
 			time.Sleep(minFaultTime)
@@ -239,7 +189,7 @@ func TestOutcomesAndExternalStagesWaitForTheirCommit(t *testing.T) {
 				t.Errorf("got %+v while the followers were paused", outcome.response)
 			}
 			for _, run := range h.getRecord().executions {
-				if run.stage == 2 && run.startedAt < resumedAt {
+				if run.Key == g.name.key && run.stage == 2 && run.startedAt < resumedAt {
 					t.Errorf("the %s stage ran while the followers were paused", modes[run.stage])
 				}
 			}
@@ -272,15 +222,18 @@ func TestLeaderWithoutAMajorityNeitherAcceptsNorDeniesAKey(t *testing.T) {
 
 func TestDrainOfADispatcherFailsNoAtMostOnceBatch(t *testing.T) {
 	t.Parallel()
-	name, modes := keyName{streamBulk, "gated"}, []string{modeTransactional, modeAtMostOnce}
-	h, g := startGatedCluster(t, modes, name, document{}.encode(), 1)
-	dispatcher, drained := h.findDispatcher(1), make(chan error, 1)
-	go func() { drained <- dispatcher.Terminate(h.newTimeoutContext()) }()
-	h.waitUntil("the stage moves", func() bool { return h.findDispatcher(1) != dispatcher })
+	modes := []string{modeTransactional, modeAtMostOnce}
+	h, g := startGatedCluster(t, modes, streamBulk, document{}.encode(), 1)
+	drained := make(chan error, 1)
+	go func() { drained <- g.dispatcher.Terminate(h.newTimeoutContext()) }()
+	h.waitUntil("the stage moves", func() bool {
+		status, err := h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{})
+		return err == nil && status.Stages[gatedStage].Dispatcher != g.dispatcher.Name
+	})
 	// This outlasts the waits for other batches and for a lost intent.
 	time.Sleep(3 * time.Second)
 	g.release()
-	if outcome := h.readOutcome(name); outcome.Error.Code != "" || g.executionCount.Load() != 1 {
+	if outcome := h.readOutcome(g.name); outcome.Error.Code != "" || g.executionCount.Load() != 1 {
 		t.Errorf("got %+v after %d executions, expected a result after 1", outcome.response, g.executionCount.Load())
 	}
 	require.NoError(t, <-drained)

@@ -1,0 +1,86 @@
+package audit
+
+import (
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/localcluster"
+)
+
+const gatedStage = 1
+
+// gate blocks one execution of one key at gatedStage until it is released.
+type gate struct {
+	name keyName
+	// dispatcher holds the blocked batch. It was a follower when the gate was set up.
+	dispatcher     *localcluster.Node
+	executionCount atomic.Int64
+	released       chan struct{}
+	release        func()
+}
+
+// startGatedCluster returns once the gate blocks execution number blockedNumber,
+// counted from 1, of payload, and everything that the leader proposed before has committed.
+func startGatedCluster(t *testing.T, modes []string, stream, payload string, blockedNumber int64) (*harness, *gate) {
+	var current atomic.Pointer[gate]
+	h := startHarness(t, setup{modes: modes, cellCount: 1, replicasPerCell: 1, stageTimeout: 10 * time.Minute, intercept: func(stage int, running item) {
+		if g := current.Load(); g != nil && stage == gatedStage && running.Key == g.name.key && g.executionCount.Add(1) == blockedNumber {
+			<-g.released
+		}
+	}})
+	// On a slow machine the stage or the leadership can move meanwhile. Nothing then shows
+	// which node holds the batch, so the next round uses a new key.
+	round := 0
+	h.waitUntil("a follower holds the blocked batch", func() bool {
+		round++
+		g := &gate{name: keyName{stream, "gated-" + strconv.Itoa(round)}, released: make(chan struct{})}
+		g.release = sync.OnceFunc(func() { close(g.released) })
+		t.Cleanup(g.release)
+		current.Store(g)
+		if h.blockExecution(g, payload, blockedNumber) {
+			return true
+		}
+		g.release()
+		h.readOutcome(g.name)
+		return false
+	})
+	require.False(t, t.Failed())
+	_, err := h.dialSDK(h.cluster.AdminToken).Feed(0).GetStatus(h.newTimeoutContext()) // this passes through the log
+	require.NoError(t, err)
+	return h, current.Load()
+}
+
+// blockExecution submits the gate's request and sets g.dispatcher. It reports whether the
+// leader has seen that dispatcher run execution number blockedNumber, after its earlier reports.
+func (h *harness) blockExecution(g *gate, payload string, blockedNumber int64) bool {
+	const roundTimeout = 10 * time.Second
+	var before *pb.CellStatus
+	h.waitUntil("a follower dispatches the idle stage", func() bool {
+		before, _ = h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{}) // nil after an error
+		for _, node := range h.cluster.ListNodes(localcluster.RoleLog) {
+			if before != nil && node.Name == before.Stages[gatedStage].Dispatcher && node.Name != before.Leader && before.Stages[gatedStage].Running == 0 {
+				g.dispatcher = node
+			}
+		}
+		return g.dispatcher != nil
+	})
+	require.NotNil(h.t, g.dispatcher)
+	h.submitUntilAccepted(g.name, payload, "wait=accept")
+	for deadline := time.Now().Add(roundTimeout); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		isBlocked := g.executionCount.Load() >= blockedNumber
+		status, err := h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{})
+		if err != nil || status.Term != before.Term || status.Stages[gatedStage].Dispatcher != g.dispatcher.Name {
+			return false
+		}
+		if stage := status.Stages[gatedStage]; isBlocked && stage.Running > 0 && int64(stage.Batches-before.Stages[gatedStage].Batches) == blockedNumber-1 {
+			return true
+		}
+	}
+	return false
+}
