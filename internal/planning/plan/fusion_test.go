@@ -48,6 +48,7 @@ func loadSparseWorkload(t *testing.T) *workload.Workload {
 }
 
 func TestFusionIsAdvisedOnlyWhereItSavesReplicas(t *testing.T) {
+	t.Parallel()
 	unbatchable := loadSmallWorkload(t)
 	unbatchable.Stages[1].MaxBatch = 1
 	for expected, w := range map[string]*workload.Workload{
@@ -63,6 +64,7 @@ func TestFusionIsAdvisedOnlyWhereItSavesReplicas(t *testing.T) {
 }
 
 func TestInfeasibleChainNamesTheGroupsThatWouldHold(t *testing.T) {
+	t.Parallel()
 	options := newFusionOptions()
 	options.Platform.RoundTrip, options.Platform.Jitter = 50*time.Millisecond, 0
 	w := loadSparseWorkload(t)

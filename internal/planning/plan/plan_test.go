@@ -82,6 +82,7 @@ func TestBracketFindsTheThreshold(t *testing.T) {
 }
 
 func TestMinimumHoldsAndOneReplicaFewerDoesNot(t *testing.T) {
+	t.Parallel()
 	search := Search{Config: sim.Config{Workload: loadSmallWorkload(t), Platform: sim.NewLocalPlatform()}, CellCount: 1, Seeds: []uint64{1, 2}}
 	minimum, err := search.FindMinimum(t.Context())
 	require.NoError(t, err)
@@ -92,6 +93,7 @@ func TestMinimumHoldsAndOneReplicaFewerDoesNot(t *testing.T) {
 }
 
 func TestImpossibleDeadlineNamesItsStream(t *testing.T) {
+	t.Parallel()
 	w := loadSmallWorkload(t)
 	w.Streams[1].DeadlineMs = 5
 	if _, err := Compare(t.Context(), w); !errors.Is(err, ErrInfeasible) || !strings.Contains(err.Error(), w.Streams[1].Name) {
@@ -100,6 +102,7 @@ func TestImpossibleDeadlineNamesItsStream(t *testing.T) {
 }
 
 func TestPlanIgnoresSeedEventsAndFaults(t *testing.T) {
+	t.Parallel()
 	options := NewOptions()
 	options.Policies, options.RunCount = []string{"deadline"}, 1
 	build := func(w *workload.Workload) *Plan {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestPlanningSeedsHaveHigherPeaksThanMostOthers(t *testing.T) {
+	t.Parallel()
 	w, err := workload.LoadBuiltin("noisy")
 	require.NoError(t, err)
 	w = selectPeak(w, chooseRunSeconds(w, 1))

@@ -53,6 +53,7 @@ func requirePlanHolds(t *testing.T, w *workload.Workload, requestsPerRun float64
 
 // The mean load needs less than one replica, and the burst 20.
 func TestPlanHoldsABurstFarAboveTheMean(t *testing.T) {
+	t.Parallel()
 	w := readPeriods(t, time.Second, period{"a", 0, 100, 100, 100}, period{"a", 50, 2, 600, 100})
 	require.GreaterOrEqual(t, requirePlanHolds(t, w, 1e6).Replicas, 20)
 }
@@ -65,12 +66,14 @@ func TestCutIsCentredOnTheBurstAndNotOnTheMostWork(t *testing.T) {
 
 // Stream a's burst is the highest load, but too short to need as many replicas as b's.
 func TestFleetOfACutTraceHoldsTheWholeTrace(t *testing.T) {
+	t.Parallel()
 	w := readPeriods(t, time.Second, period{"a", 0, 100, 100, 100}, period{"a", 10, 0.01, 30, 100}, period{"b", 70, 20, 1100, 100})
 	plan := requirePlanHolds(t, w, 1)
 	require.InDelta(t, minRunDeadlines, plan.SearchedTraceSeconds, 0.001)
 }
 
 func TestLowerBoundIsNotAboveTheFleet(t *testing.T) {
+	t.Parallel()
 	for name, w := range map[string]*workload.Workload{
 		"sizes that are not log-normal":   readPeriods(t, 8*time.Second, period{"a", 0, 10, 450, 100}, period{"a", 0.01, 10, 50, 0}, period{"a", 5, 1, 1, 3000}),
 		"trace shorter than its deadline": readPeriods(t, 20*time.Second, period{"a", 0, 1, 200, 100}),

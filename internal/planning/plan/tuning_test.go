@@ -9,6 +9,7 @@ import (
 )
 
 func TestTuningNeverNeedsMoreReplicas(t *testing.T) {
+	t.Parallel()
 	search := Search{Config: sim.Config{Workload: loadSmallWorkload(t), Policy: "fifo", Platform: sim.NewLocalPlatform()}, CellCount: 1, Seeds: []uint64{1}}
 	untuned, err := search.FindMinimum(t.Context())
 	require.NoError(t, err)
