@@ -12,9 +12,9 @@ import (
 	"example.com/vireo/internal/planning/report"
 )
 
-// guardedReplicaCount is about 2% above the fewest replicas that hold the shortened
+// guardedReplicaCount is about 1% above the fewest replicas that hold the shortened
 // reference. The simulator is deterministic, so only a change of code moves that minimum.
-const guardedReplicaCount = 595
+const guardedReplicaCount = 601
 
 func simulateShortReference(t *testing.T, replicaCount int) (isHeld bool, output string) {
 	t.Helper()
