@@ -54,8 +54,8 @@ var mutants = map[string]mutant{
 		{"client/call.go", "c.acceptedID.Store(reply.RequestId)", "reply.RequestId.Sequence %= 256; c.acceptedID.Store(reply.RequestId)"},
 	}, []string{"request_id_reused", "wrong_effect"}},
 	"a batch's results are reversed": {[]edit{
-		{"internal/core/dispatch/dispatcher_batches.go", "runTime := toDuration(result.RunUs)",
-			"slices.Reverse(result.Statuses)\nslices.Reverse(result.Outputs)\nslices.Reverse(result.Effects)\nrunTime := toDuration(result.RunUs)"},
+		{"internal/core/dispatch/dispatcher_batches.go", "runTime := wire.FromMicroseconds(result.RunUs)",
+			"slices.Reverse(result.Statuses)\nslices.Reverse(result.Outputs)\nslices.Reverse(result.Effects)\nrunTime := wire.FromMicroseconds(result.RunUs)"},
 	}, []string{"wrong_result", "wrong_failure"}},
 	"effects are dropped at checkpoints": {[]edit{
 		{"internal/node/cell/entry_encoder.go", "item.Effects, item.Timings", "item.Effects[:0], item.Timings"},

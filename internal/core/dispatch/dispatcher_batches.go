@@ -60,7 +60,7 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	stage := b.session.stage
 	prefetchMessages(b.scheduled.Items)
-	message := wire.NewBatch(stage.epoch, b.id, toDuration(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
+	message := wire.NewBatch(stage.epoch, b.id, wire.FromMicroseconds(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
 	for index := range b.scheduled.Items {
 		if scheduled := &b.scheduled.Items[index]; !b.isOmitted(index) {
 			source := getItem(scheduled.Request).message
@@ -130,16 +130,16 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 		return
 	}
 	b.close()
-	runTime := toDuration(result.RunUs)
+	runTime := wire.FromMicroseconds(result.RunUs)
 	if now-stage.startedAt > settlingTime {
-		d.hop.add(now, now-b.sentAt-runTime-toDuration(result.WaitUs))
+		d.hop.add(now, now-b.sentAt-runTime-wire.FromMicroseconds(result.WaitUs))
 	}
 	costSample := max(runTime, 1)
 	if result.HasItemInDoubt() || b.sentCount < len(b.scheduled.Items) {
 		costSample = 0 // the handler did not finish the batch that was predicted
 	}
 	prefetchVisits(b.scheduled.Items)
-	stage.scheduler.CompleteBatch(now, b.scheduled, costSample, toDuration(result.WaitUs))
+	stage.scheduler.CompleteBatch(now, b.scheduled, costSample, wire.FromMicroseconds(result.WaitUs))
 	timing, resultIndex := pb.StageTiming{RunUs: toMicroseconds(runTime), BatchSize: uint32(b.sentCount)}, -1
 	for index := range b.scheduled.Items {
 		if b.isOmitted(index) {

@@ -106,13 +106,13 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 	if term < cell.term && cell.isHeard(now) {
 		return false
 	}
-	offset := toDuration(probe.ClockUs+probe.MinRoundTripUs/2) - now
+	offset := wire.FromMicroseconds(probe.ClockUs+probe.MinRoundTripUs/2) - now
 	if term != cell.term || link != cell.reports.link {
 		cell.reports.closeLink(cell.reports.link)
 		cell.reports.redirect(now, link)
 		cell.term, cell.clockOffset, cell.windowOffset, cell.windowStart = term, offset, offset, now
 	}
-	cell.heardAt, cell.isLocal, cell.roundTrip = now, probe.LeaderName == d.config.Name, toDuration(probe.MinRoundTripUs)
+	cell.heardAt, cell.isLocal, cell.roundTrip = now, probe.LeaderName == d.config.Name, wire.FromMicroseconds(probe.MinRoundTripUs)
 	cell.observeClock(now, offset)
 	d.announceMissingCell(now)
 	if len(probe.Plan) > 0 {

@@ -189,7 +189,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	// A new stream's first requests may overtake the chain that has it.
 	request.Stream = min(int(message.Stream), len(d.table.Chain.Streams)-1)
 	if cell := d.getCell(message.Cell); cell.term != 0 {
-		request.Deadline = toDuration(message.DueClockUs) - cell.clockOffset
+		request.Deadline = wire.FromMicroseconds(message.DueClockUs) - cell.clockOffset
 	} else {
 		request.Deadline = now + request.History.TotalTime
 	}

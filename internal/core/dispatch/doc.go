@@ -57,18 +57,14 @@ func getRequestID(item *wire.Item) RequestID { return RequestID{item.Term, item.
 // computeHash gives the consecutive requests of a term consecutive hashes.
 func (id RequestID) computeHash() uint64 { return id.Sequence }
 
-func toDuration(microseconds int64) time.Duration {
-	return time.Duration(microseconds) * time.Microsecond
-}
-
 func toMicroseconds(duration time.Duration) uint32 {
 	return uint32(min(max(duration.Microseconds(), 0), math.MaxUint32))
 }
 
 func readHistory(item *wire.Item) scheduler.History {
 	return scheduler.History{
-		TotalTime: toDuration(item.TotalTimeUs), EarlierWait: toDuration(item.EarlierWaitUs),
-		PlannedSlack: toDuration(item.PlannedSlackUs), ResultSlack: toDuration(item.ResultSlackUs),
+		TotalTime: wire.FromMicroseconds(item.TotalTimeUs), EarlierWait: wire.FromMicroseconds(item.EarlierWaitUs),
+		PlannedSlack: wire.FromMicroseconds(item.PlannedSlackUs), ResultSlack: wire.FromMicroseconds(item.ResultSlackUs),
 	}
 }
 

@@ -203,7 +203,7 @@ func (l *Leader) markAlive(now time.Duration, h *host) {
 }
 
 func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatus) {
-	roundTrip := now + l.config.ClockOffset - toDuration(status.ClockUs)
+	roundTrip := now + l.config.ClockOffset - wire.FromMicroseconds(status.ClockUs)
 	h.roundTrip.add(now, roundTrip)
 	h.minRoundTrip = min(h.minRoundTrip, max(roundTrip, 0))
 	h.status = status

@@ -136,7 +136,7 @@ func (l *Leader) rateHosts(now time.Duration) {
 		if !h.isResponsive() {
 			continue
 		}
-		isRated := l.rateDelay(h, "hop", slowHopRatio, func(rated *host) time.Duration { return toDuration(rated.status.HopUs) })
+		isRated := l.rateDelay(h, "hop", slowHopRatio, func(rated *host) time.Duration { return wire.FromMicroseconds(rated.status.HopUs) })
 		if !isRated {
 			l.rateDelay(h, "round trip", slowRoundTripRatio, func(rated *host) time.Duration { return rated.roundTrip.get(now) })
 		}

@@ -268,5 +268,5 @@ func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 	if history := readHistory(outcome); history != (scheduler.History{}) {
 		l.planner.ObserveOutcome(now, r.Stream, r.Deadline, history)
 	}
-	l.admission.Release(now, toDuration(wire.SumStageMicroseconds(outcome.Timings)), r.ticket)
+	l.admission.Release(now, wire.FromMicroseconds(wire.SumStageMicroseconds(outcome.Timings)), r.ticket)
 }

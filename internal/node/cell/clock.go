@@ -68,10 +68,6 @@ func (e *delayEstimator) measureDelay(now, sentTime time.Duration) time.Duration
 	return offset - min(e.minOffset, e.previousMinOffset)
 }
 
-func toDuration(microseconds int64) time.Duration {
-	return time.Duration(microseconds) * time.Microsecond
-}
-
 // estimateClockOffset returns what converts the node's clock to the log clock.
 func (n *Node) estimateClockOffset() (offset time.Duration, isKnown bool) {
 	now := n.getTime()

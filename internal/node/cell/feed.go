@@ -45,7 +45,7 @@ func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest)
 		}
 	}
 	if request.Offset == store.GetFeedStatus(request.Stream).EndOffset {
-		waitContext, cancel := context.WithTimeout(ctx, toDuration(min(request.WaitUs, maxFeedWait.Microseconds())))
+		waitContext, cancel := context.WithTimeout(ctx, wire.FromMicroseconds(min(request.WaitUs, maxFeedWait.Microseconds())))
 		defer cancel()
 		defer context.AfterFunc(l.ctx, cancel)()
 		// A timeout gives an empty page, and ReadFeed reports a storage error.

@@ -55,7 +55,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			return err
 		}
 		receivedAt := n.getTime()
-		delay := gatewayClock.measureDelay(receivedAt, toDuration(message.ClockUs))
+		delay := gatewayClock.measureDelay(receivedAt, wire.FromMicroseconds(message.ClockUs))
 		l := n.leader.Load()
 		if l == nil || l.term != message.Term {
 			continue

@@ -11,6 +11,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/timeline"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/raftlog"
 )
 
@@ -151,7 +152,7 @@ func (w metricWriter) writeStage(stage *pb.StageStatus) {
 	w.writeGauge("vireo_stage_running_requests", "Requests that have been sent to a worker.", float64(stage.Running))
 	w.writeCounter("vireo_stage_batches_total", "Completed batches.", float64(stage.Batches))
 	w.writeCounter("vireo_stage_items_total", "Requests in completed batches.", float64(stage.Items))
-	w.writeCounter("vireo_stage_busy_seconds_total", "Run time, summed over batches.", toDuration(stage.BusyUs).Seconds())
+	w.writeCounter("vireo_stage_busy_seconds_total", "Run time, summed over batches.", wire.FromMicroseconds(stage.BusyUs).Seconds())
 	w.writeCounter("vireo_stage_queue_seconds_total", "Queue time, summed over requests.", float64(stage.QueueUs)/1e6)
 	w.writeCounter("vireo_stage_run_seconds_total", "Run time, summed over requests.", float64(stage.RunUs)/1e6)
 	w.writeCounter("vireo_stage_budget_seconds_total", "Stage budgets, summed over requests.", float64(stage.BudgetUs)/1e6)

@@ -52,7 +52,7 @@ func (l *leader) rebuildRequests(now time.Duration, saved []*wire.UnfinishedRequ
 			route = slices.Clone(logged.Accept.Route)
 		}
 		r := newRequest(logged.Accept, source.Accept, route)
-		dueAt := toDuration(logged.Accept.DueClockUs) - l.clockOffset
+		dueAt := wire.FromMicroseconds(logged.Accept.DueClockUs) - l.clockOffset
 		// The outage before clockLostTerm may have been of any length.
 		if logged.Accept.Id.Term < l.clockLostTerm {
 			dueAt = min(dueAt, now-1)

@@ -47,7 +47,7 @@ func newRequest(accept *wire.Accept, encoded []byte, route []uint32) *request {
 	r.Accept, r.Route, r.SizeBytes, r.PayloadBytes = encoded, route, content.SizeBytes, len(content.Payload)
 	r.Type = unique.Make(content.Type).Value() // the original aliases a whole message
 	r.id.Cell, r.id.Term, r.id.Sequence = accept.Id.Cell, accept.Id.Term, accept.Id.Sequence
-	r.digest, r.deadline = slot.Hash(content.Stream, content.Key), toDuration(accept.DeadlineUs)
+	r.digest, r.deadline = slot.Hash(content.Stream, content.Key), wire.FromMicroseconds(accept.DeadlineUs)
 	r.waiters = r.waiterStorage[:0]
 	return r
 }

@@ -64,12 +64,12 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 }
 
 func (b *submissionBatch) getDueTime(submission *wire.Submission) time.Duration {
-	return b.sentAt + toDuration(submission.RemainingUs)
+	return b.sentAt + wire.FromMicroseconds(submission.RemainingUs)
 }
 
 // getTransit omits the part of the way here that sentAt already accounts for.
 func (b *submissionBatch) getTransit(submission *wire.Submission) time.Duration {
-	transit := toDuration(submission.TransitUs)
+	transit := wire.FromMicroseconds(submission.TransitUs)
 	return transit - min(b.delay, transit/2)
 }
 

@@ -96,7 +96,7 @@ func (l *leader) recordCompletion(r *request, outcome *wire.Item) {
 // recordRefusals files a report that an outage delayed under its own second.
 func (l *leader) recordRefusals(reports []*wire.RefusalReport) {
 	for _, report := range reports {
-		if age := toDuration(report.AgeUs); age >= time.Second {
+		if age := wire.FromMicroseconds(report.AgeUs); age >= time.Second {
 			l.logInterval(&pb.Interval{UnixS: time.Now().Add(-age).Unix(), Streams: report.Streams})
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/slot"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // These limits keep the arithmetic on times and costs far from overflow.
@@ -82,17 +83,17 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	c := &call{
 		clientTag: message.Tag, route: g.routes[0], stream: stream, key: request.Key,
 		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend, isCancel: message.Cancel,
-		deadline:  fromMicroseconds(stream.DeadlineUs),
-		startedAt: receivedAt - fromMicroseconds(message.ElapsedUs), receivedAt: receivedAt,
+		deadline:  wire.FromMicroseconds(stream.DeadlineUs),
+		startedAt: receivedAt - wire.FromMicroseconds(message.ElapsedUs), receivedAt: receivedAt,
 	}
 	if len(g.routes) > 1 {
 		c.route = g.routes[slot.Hash(request.Stream, request.Key).FindCell(len(g.routes))]
 	}
 	if message.DeadlineUs != 0 {
-		c.deadline = fromMicroseconds(message.DeadlineUs)
+		c.deadline = wire.FromMicroseconds(message.DeadlineUs)
 	}
 	// The cap keeps a claimed network delay from becoming a priority.
-	c.transit = fromMicroseconds(min(max(message.TransitUs, 0), c.deadline.Microseconds()/4))
+	c.transit = wire.FromMicroseconds(min(max(message.TransitUs, 0), c.deadline.Microseconds()/4))
 	if c.isSubmission {
 		c.request = request
 		// The decoder keeps unknown fields, which no limit counts and the log would store.
@@ -130,13 +131,11 @@ func newInvalidError(format string, values ...any) *pb.Error {
 	return &pb.Error{Code: pb.CodeInvalidRequest, Message: fmt.Sprintf(format, values...)}
 }
 
-func fromMicroseconds(count int64) time.Duration { return time.Duration(count) * time.Microsecond }
-
 // canBeRefused reports whether no attempt of the call can have been accepted.
 func (c *call) canBeRefused() bool { return c.isSubmission && !c.isResend && !c.isSent }
 
 func (c *call) isTighterThanAllowed() bool {
-	return c.deadline < fromMicroseconds(c.stream.MinDeadlineUs)
+	return c.deadline < wire.FromMicroseconds(c.stream.MinDeadlineUs)
 }
 
 // mayHaveExpired reports whether an earlier attempt can have finished and left the store
@@ -147,7 +146,7 @@ func (c *call) mayHaveExpired(now time.Duration) bool {
 }
 
 func (c *call) getRetention() time.Duration {
-	return cmp.Or(fromMicroseconds(c.stream.RetentionUs), config.DefaultRetention)
+	return cmp.Or(wire.FromMicroseconds(c.stream.RetentionUs), config.DefaultRetention)
 }
 
 func (c *call) describeExpiry() *pb.Error {
@@ -162,7 +161,7 @@ func (c *call) describeRefusal(code string) string {
 		return "the cluster has no room for this request inside its deadline"
 	case pb.CodeDeadlineInfeasible:
 		if c.isTighterThanAllowed() {
-			return fmt.Sprintf("the deadline of %v is tighter than the stream's minimum of %v", c.deadline, fromMicroseconds(c.stream.MinDeadlineUs))
+			return fmt.Sprintf("the deadline of %v is tighter than the stream's minimum of %v", c.deadline, wire.FromMicroseconds(c.stream.MinDeadlineUs))
 		}
 		return "the predicted processing time of this document exceeds the time left until its deadline"
 	case pb.CodeRateLimited:

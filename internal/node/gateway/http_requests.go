@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 const (
@@ -69,7 +70,7 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	g.writeReply(response, name, reply, delivery{
 		connection: connection, isRetryFutile: c.isRetryFutile,
 		isLate: func() bool {
-			return !isTimed || g.getTime()-c.startedAt+g.options.LateMargin > fromMicroseconds(reply.DeadlineUs)
+			return !isTimed || g.getTime()-c.startedAt+g.options.LateMargin > wire.FromMicroseconds(reply.DeadlineUs)
 		},
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 const (
@@ -69,8 +70,8 @@ func (v *validator) requireName(path, name string, seen map[string]bool) {
 
 func (v *validator) requireDuration(path string, microseconds int64, least, limit time.Duration) {
 	v.require(microseconds > 0 && microseconds <= limit.Microseconds(), path,
-		"is %v, expected more than 0 and at most %v", toDuration(microseconds), limit)
-	v.require(microseconds >= least.Microseconds(), path, "is %v, expected at least %v", toDuration(microseconds), least)
+		"is %v, expected more than 0 and at most %v", wire.FromMicroseconds(microseconds), limit)
+	v.require(microseconds >= least.Microseconds(), path, "is %v, expected at least %v", wire.FromMicroseconds(microseconds), least)
 }
 
 func (v *validator) requireRate(path string, rate float64) {
@@ -80,10 +81,6 @@ func (v *validator) requireRate(path string, rate float64) {
 // requireKnownFields refuses the settings of a newer release, which this one would store and ignore.
 func (v *validator) requireKnownFields(path string, message proto.Message) {
 	v.require(len(message.ProtoReflect().GetUnknown()) == 0, path, "has a field that this release does not know")
-}
-
-func toDuration(microseconds int64) time.Duration {
-	return time.Duration(microseconds) * time.Microsecond
 }
 
 // ValidateChain checks a chain by itself. The scheduler checks its policy.
@@ -138,7 +135,7 @@ func (v *validator) validateStream(path string, stream *pb.Stream, names map[str
 	v.requireKnownFields(path, stream)
 	v.requireName(path+".name", stream.GetName(), names)
 	v.requireDuration(path+".deadline", stream.GetDeadlineUs(), 0, maxDeadline)
-	v.requireDuration(path+".min_deadline", stream.GetMinDeadlineUs(), 0, toDuration(stream.GetDeadlineUs()))
+	v.requireDuration(path+".min_deadline", stream.GetMinDeadlineUs(), 0, wire.FromMicroseconds(stream.GetDeadlineUs()))
 	v.requireDuration(path+".retention", stream.GetRetentionUs(), minRetention, maxRetention)
 	v.requireRate(path+".reserved_rate", stream.GetReservedRate())
 	v.requireRate(path+".max_rate", stream.GetMaxRate())

@@ -153,8 +153,8 @@ func (w *worker) startNextBatch() {
 	switch {
 	case worstPoison == workload.PoisonCrash:
 		runTime = 0
-	case worstPoison == workload.PoisonHang || runTime > toDuration(batch.TimeoutUs):
-		runTime = toDuration(batch.TimeoutUs)
+	case worstPoison == workload.PoisonHang || runTime > wire.FromMicroseconds(batch.TimeoutUs):
+		runTime = wire.FromMicroseconds(batch.TimeoutUs)
 	default:
 		isFatal = false
 	}
@@ -185,8 +185,4 @@ func (w *worker) prepareResult(batch *wire.Batch) (result *wire.BatchResult, wor
 		}
 	}
 	return result, worstPoison
-}
-
-func toDuration(microseconds int64) time.Duration {
-	return time.Duration(microseconds) * time.Microsecond
 }

@@ -86,7 +86,7 @@ func measureApply(b *testing.B, ledger *Ledger, traffic *ledgertest.Traffic, ent
 	for index := range entryCount {
 		entry := traffic.NextEntry()
 		entries := []raftlog.Entry{encodeEntry(b, uint64(index)+2, entry)}
-		time.Sleep(toDuration(entry.ClockUs) - time.Since(startedAt))
+		time.Sleep(wire.FromMicroseconds(entry.ClockUs) - time.Since(startedAt))
 		calledAt := time.Now()
 		require.NoError(b, ledger.Apply(entries))
 		applyTimes[index] = time.Since(calledAt)

@@ -39,7 +39,7 @@ func (e *encoder) encodeRecords(records *recordstore.Store, out *output, clockUS
 		if err := e.appendValue(&e.record); err != nil {
 			return err
 		}
-		if err := records.Add(finished.digest, e.value, toDuration(clockUS), finished.retention); err != nil {
+		if err := records.Add(finished.digest, e.value, wire.FromMicroseconds(clockUS), finished.retention); err != nil {
 			return err
 		}
 	}

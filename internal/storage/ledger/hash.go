@@ -31,7 +31,7 @@ func (l *Ledger) HashState() (sum [sha256.Size]byte, err error) {
 }
 
 func (e *engine) hashRecords(hasher hash.Hash) error {
-	records, err := e.records.ListRecords(toDuration(e.progress.stored.Load().clockUS))
+	records, err := e.records.ListRecords(wire.FromMicroseconds(e.progress.stored.Load().clockUS))
 	for _, record := range records {
 		hasher.Write(binary.AppendVarint(binary.AppendVarint(record.Digest[:], int64(record.Expiry)), int64(len(record.Value))))
 		hasher.Write(record.Value)

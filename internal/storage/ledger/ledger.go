@@ -131,7 +131,7 @@ func (l *Ledger) Apply(entries []raftlog.Entry) error {
 		}
 		l.head = l.head.advance(entry.Index, entry.Term, header)
 		l.chain.Store(l.head.chain)
-		l.options.OnCommit(entry, toDuration(header.ClockUs))
+		l.options.OnCommit(entry, wire.FromMicroseconds(header.ClockUs))
 		work.changes = append(work.changes, change{position: l.head, data: entry.Data})
 		work.byteCount += int64(len(entry.Data)) + entryOverheadBytes
 	}
@@ -162,7 +162,7 @@ func (l *Ledger) Flush() error {
 
 // Clock returns the log clock of the last applied entry.
 func (l *Ledger) Clock() time.Duration {
-	return toDuration(l.head.clockUS)
+	return wire.FromMicroseconds(l.head.clockUS)
 }
 
 // ClockLostTerm returns the last term that began after an outage of unknown length, or 0.
@@ -196,10 +196,6 @@ func (l *Ledger) WaitUntilStored(ctx context.Context, index uint64) error {
 func (l *Ledger) DurablePosition() (index, term uint64) {
 	durable := l.progress.durable.Load()
 	return durable.index, durable.term
-}
-
-func toDuration(microseconds int64) time.Duration {
-	return time.Duration(microseconds) * time.Microsecond
 }
 
 // read calls function with an engine that stays open until it returns.

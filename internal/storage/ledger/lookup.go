@@ -5,6 +5,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/slot"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // Lookup returns the retained outcome for the stream and key of each request, or
@@ -17,7 +18,7 @@ func (l *Ledger) Lookup(requests []*pb.Request) ([]*Record, error) {
 	}
 	records := make([]*Record, len(requests))
 	err := l.read(func(e *engine) error {
-		values, err := e.records.Lookup(digests, toDuration(e.progress.stored.Load().clockUS))
+		values, err := e.records.Lookup(digests, wire.FromMicroseconds(e.progress.stored.Load().clockUS))
 		for index := 0; err == nil && index < len(values); index++ {
 			if values[index] != nil {
 				records[index], err = decodeRecord(values[index])

@@ -55,7 +55,7 @@ func decodeRecord(value []byte) (*Record, error) {
 	return &Record{
 		ID:          &pb.RequestID{Cell: stored.Cell, Term: stored.Term, Sequence: stored.Sequence},
 		ContentHash: ContentHash(stored.ContentHash),
-		Deadline:    toDuration(stored.DeadlineUs),
+		Deadline:    wire.FromMicroseconds(stored.DeadlineUs),
 		Outcome:     outcome.Unpack(),
 	}, nil
 }

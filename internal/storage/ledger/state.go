@@ -107,7 +107,7 @@ func (s *state) setChain(chain *pb.Chain) {
 
 func (s *state) getRetention(r *request) time.Duration {
 	if retentionUS := s.streams[r.stream].GetRetentionUs(); retentionUS > 0 {
-		return toDuration(min(retentionUS, maxRetention.Microseconds()))
+		return wire.FromMicroseconds(min(retentionUS, maxRetention.Microseconds()))
 	}
 	return defaultRetention
 }

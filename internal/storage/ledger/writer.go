@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // writerPause lets entries accumulate, which makes system calls and wake-ups rare.
@@ -78,7 +80,7 @@ func (e *engine) runTask(work task, isLast bool) {
 		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
 		e.drawPersistAdvance()
 		w.state.unfinished.detachOldRequests()
-		generation := e.records.Seal(toDuration(w.state.clockUS), isFlush)
+		generation := e.records.Seal(wire.FromMicroseconds(w.state.clockUS), isFlush)
 		e.startPersist(persistRequest{state: w.state.capture(), generation: generation, afterFlush: work.afterFlush})
 	}
 }
