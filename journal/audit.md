@@ -184,7 +184,7 @@ tests and documents.
 
 | commit | run | attempts | request IDs | violations |
 | --- | --- | --- | --- | --- |
-| 85e7e24 | `chaos` at 220 replicas, seeds 711 to 720: [97.92% to 99.10% on time](../docs/performance.md#faults) | 18.0 million requests | | 0 |
+| 85e7e24 | `chaos` at 220 replicas, seeds 711 to 720: [97.92% to 99.10% on time](one-machine-before-dispatchers.md#faults) | 18.0 million requests | | 0 |
 | 94723d7 | seeds 21 to 23, 3 rounds of up to 2.6 s, 400 sessions/s | 411,643 | 48,661 | 0 |
 | 94723d7 | seeds 24 and 25, 2 cells, 2 rounds, 600 sessions/s | 158,673 | 22,508 | 0 |
 | 94723d7, with small limits | seeds 15, 26 and 27, 2 rounds of up to 2.6 s, 400 sessions/s | 319,918 | 39,688 | 0 |
