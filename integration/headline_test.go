@@ -14,6 +14,7 @@ import (
 
 // guardedReplicaCount is about 1% above the fewest replicas that hold the shortened
 // reference. The simulator is deterministic, so only a change of code moves that minimum.
+// Any change of timing can move it by 1%, so compare other seeds before blaming a commit.
 const guardedReplicaCount = 601
 
 func simulateShortReference(t *testing.T, replicaCount int) (isHeld bool, output string) {

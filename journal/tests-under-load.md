@@ -10,4 +10,5 @@ Each failure was traced to its cause instead of being run again.
 | `TestOldOrEmptyDiskCannotOutvoteCommittedEntry` timed out | The test was wrong. It expected the reason that a node shows only until it hears its peer | It expects the lasting reason, on both nodes |
 | Six of the audit's failover tests timed out under the race detector | The tests assumed that a stage stays where it is, but a starved host looks silent and loses it. They then waited for a batch that the status no longer showed, or killed the wrong node | The setup starts again with a new key until a follower holds the batch. The assertions are unchanged |
 | `TestAttemptLimitSurvivesFailover/drain` saw four runs instead of three, once | The stage moved twice during the handover, with 32 clusters running at once. A host that looks silent has its requests sent again, and duplicates count their attempts separately | The test is unchanged. `.ci/run` runs one test per four cores, instead of one per core |
-| `TestReferenceHoldsNearItsMinimum`: 98.99% on time at 595 replicas | The guard was set before the simulator modelled the dispatchers' trips | The guard is 601 |
+| `TestReferenceHoldsNearItsMinimum`: 98.99% on time at 595 replicas | The first guess, the simulator's new trips, was wrong. A bisection found ea1977d, which adds one inventory at the start. Seeds 1 to 4 gave 99.45, 99.35, 98.81 and 99.22% before it, and 98.96, 99.45, 99.03 and 98.63% after: 595 is within the noise of the limit | The guard is 601. Any change of timing draws a new sample, so compare several seeds before blaming a commit |
+| A data race in the gateway's fake cell | It listed its second address without the lock, while the first already served | It takes the lock |

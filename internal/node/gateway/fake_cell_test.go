@@ -84,7 +84,7 @@ func startFakeCell(t testing.TB, authority *pki.Authority, index int) *fakeCell 
 	for member := range 2 {
 		mux, err := transport.Listen("127.0.0.1:0", credentials, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
-		cell.addresses = append(cell.addresses, mux.Addr().String())
+		cell.update(func() { cell.addresses = append(cell.addresses, mux.Addr().String()) })
 		server := grpc.NewServer()
 		pb.RegisterAdminServer(server, cell)
 		pb.RegisterTimelineServer(server, cell)
