@@ -104,7 +104,7 @@ type Ticket struct {
 	addedAt, dueAt time.Duration
 	bytes          int
 	payload        *windowTicket
-	blame          float64
+	request        requestSum
 	// isInherited marks a request of an earlier leader, and isCounted one that the throttle counts.
 	isInherited, isCounted bool
 }
@@ -120,7 +120,7 @@ func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, p
 		isInherited: isInherited, isCounted: !isInherited && dueAt > now,
 	}
 	if ticket.isCounted {
-		ticket.blame = c.throttle.trackRequest(now, dueAt)
+		ticket.request = c.throttle.trackRequest(now, dueAt)
 	}
 	return ticket
 }
@@ -128,7 +128,7 @@ func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, p
 // Release reports that a request has finished, after stageTime in the queues and batches of stages.
 func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	if ticket.isCounted {
-		c.throttle.releaseRequest(now, ticket.dueAt, ticket.blame)
+		c.throttle.releaseRequest(now, ticket.dueAt, ticket.request)
 	}
 	var queueDelay time.Duration
 	if !ticket.isInherited { // a part of its stageTime lies before addedAt
@@ -237,7 +237,7 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 			continue
 		}
 		stallTime := queue.getStallTime(now, slices.Max(c.capacity.stages[stage].runTimes))
-		for class, limit := range queue.listLimits(c.capacity.slacks) {
+		for class, limit := range queue.listLimits(c.capacity.slacks, c.throttle.overload) {
 			index, workers := class*stageCount+stage, queue.classes[class].workers
 			grant.SetupWork[index] = float32(c.capacity.stages[stage].setupWork[class])
 			grant.Backlogs[index] = float32(queue.classes[class].backlog/workers + stallTime)

@@ -15,7 +15,9 @@ const (
 	// model allows: until requests are late, a refusal would replace a possible miss by a certain one.
 	overcommit = 1.4
 	// lastingRateShare of the tighter classes' recent rate is expected to continue. A backlog means a peak, and peaks end.
-	lastingRateShare = 0.75
+	// overloadRateShare replaces it as the refusals reach overloadRefusedShare. It exceeds 1 because the recent rate lags behind an overload.
+	lastingRateShare  = 0.75
+	overloadRateShare = 1.3
 
 	// Batches are not preempted, so a looser class gives up half of its workers within
 	// yieldBatches of its batch times. A tighter class keeps the workers that it uses, and minWorkerShare of all.
@@ -48,11 +50,10 @@ const (
 	minThrottleSeconds = 0.5
 	minThrottle        = 0.25
 	maxThrottle        = 3.5
-	// throttleGain is the rise in one time unit in which every request is late.
+	// throttleGain is the rise in one time unit in which every request is late, before blameDecayLevel applies.
 	throttleGain = 20.0
-	// maxThrottleLead bounds the rise within about two time units. Requests that are late
-	// in that time were admitted before it, and do not show whether it was enough.
-	maxThrottleLead = 1.5
+	// A late request counts 1/e as much for each blameDecayLevel that the throttle has risen since its admission.
+	blameDecayLevel = 1.0 / 3
 	// throttleRelease is the share that is lost per time unit without refusals.
 	throttleRelease = 0.1
 	// The late share may reach toleratedLateShare without refusals. Once overloadRefusedShare

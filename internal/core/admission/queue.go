@@ -108,12 +108,13 @@ func (q *stageQueue) advance(elapsed, measured, lag float64, slacks []float64) {
 }
 
 // listLimits yields, for each class, the seconds of backlog that it can wait for. Once its slack
-// exceeds that of a tighter class, the arrivals of that class overtake it.
-func (q *stageQueue) listLimits(slacks []float64) iter.Seq2[int, float64] {
+// exceeds that of a tighter class, the arrivals of that class overtake it. overload is throttle.overload.
+func (q *stageQueue) listLimits(slacks []float64, overload float64) iter.Seq2[int, float64] {
+	lastingShare := lastingRateShare + overload*(overloadRateShare-lastingRateShare)
 	return func(yield func(int, float64) bool) {
 		var limit, previousSlack, tighterRate float64
 		for index, slack := range slacks {
-			limit += max(slack-previousSlack, 0) * max(1-lastingRateShare*tighterRate/q.workers, 0)
+			limit += max(slack-previousSlack, 0) * max(1-lastingShare*tighterRate/q.workers, 0)
 			if !yield(index, overcommit*limit) {
 				return
 			}

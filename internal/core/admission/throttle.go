@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // dueSlot is the resolution at which unfinished requests are found to be late.
 const dueSlot = 10 * time.Millisecond
@@ -10,8 +13,7 @@ const dueSlot = 10 * time.Millisecond
 //
 // A request counts as late when its deadline passes, not when it finishes, which may be never.
 type throttle struct {
-	// laggingLevel follows level with a time constant of two units.
-	level, laggingLevel float64
+	level float64
 	// fill is the highest ratio of a backlog to its limit, and overload how far requests are being refused, up to 1.
 	fill, overload float64
 	// peakWorkers is the largest fleet since the level was last at its minimum.
@@ -26,42 +28,48 @@ type throttle struct {
 	recentOutcomes, recentRefusals, recentOffers float64
 }
 
-// requestSum counts requests, and sums how far admission is to blame if they are late.
-type requestSum struct{ count, blame float64 }
+// requestSum counts requests. It sums how far admission is to blame if they are late, and the levels at their admission.
+type requestSum struct{ count, blame, level float64 }
 
-func (s requestSum) add(count, blame float64) requestSum {
-	return requestSum{s.count + count, s.blame + blame}
+func (s requestSum) add(factor float64, other requestSum) requestSum {
+	return requestSum{s.count + factor*other.count, s.blame + factor*other.blame, s.level + factor*other.level}
 }
 
 func newThrottle() throttle {
 	return throttle{level: minThrottle, unfinishedBySlot: map[int64]requestSum{}}
 }
 
-// trackRequest takes a request that is due after now, and returns the blame for releaseRequest.
-func (t *throttle) trackRequest(now, dueAt time.Duration) (blame float64) {
+// trackRequest takes a request that is due after now, and returns the argument for releaseRequest.
+func (t *throttle) trackRequest(now, dueAt time.Duration) requestSum {
 	if len(t.unfinishedBySlot) == 0 {
 		t.nextSlot = int64(now / dueSlot)
 	}
 	slot := int64(dueAt / dueSlot)
 	blamedFill := min(t.fill/blamedShare, 1)
-	blame = max(blamedFill*blamedFill, t.overload)
-	t.unfinishedBySlot[slot] = t.unfinishedBySlot[slot].add(1, blame)
-	return blame
+	request := requestSum{count: 1, blame: max(blamedFill*blamedFill, t.overload), level: t.level}
+	t.unfinishedBySlot[slot] = t.unfinishedBySlot[slot].add(1, request)
+	return request
 }
 
-func (t *throttle) releaseRequest(now, dueAt time.Duration, blame float64) {
+func (t *throttle) releaseRequest(now, dueAt time.Duration, request requestSum) {
 	slot := int64(dueAt / dueSlot)
 	if slot < t.nextSlot {
 		return // update has counted it
 	}
-	if remaining := t.unfinishedBySlot[slot].add(-1, -blame); remaining.count > 0 {
+	if remaining := t.unfinishedBySlot[slot].add(-1, request); remaining.count > 0 {
 		t.unfinishedBySlot[slot] = remaining
 	} else {
 		delete(t.unfinishedBySlot, slot)
 	}
 	if t.outcomeCount++; now > dueAt {
-		t.lateBlame += blame
+		t.recordLateRequests(request)
 	}
+}
+
+// recordLateRequests discounts requests that were admitted at a lower level. They do not show
+// that the present level is too low, and would otherwise raise it for the length of their deadline.
+func (t *throttle) recordLateRequests(late requestSum) {
+	t.lateBlame += late.blame * computeDecay(max(t.level-late.level/late.count, 0), blameDecayLevel)
 }
 
 func (t *throttle) recordVerdicts(admittedCount, refusedCount uint32) {
@@ -80,9 +88,11 @@ func (t *throttle) observeWorkers(workers float64) {
 // update folds in the outcomes up to now. elapsedUnits is the time since its last call.
 func (t *throttle) update(now time.Duration, elapsedUnits float64) {
 	for ; len(t.unfinishedBySlot) > 0 && t.nextSlot < int64(now/dueSlot); t.nextSlot++ {
-		overdue := t.unfinishedBySlot[t.nextSlot]
-		t.outcomeCount, t.lateBlame = t.outcomeCount+overdue.count, t.lateBlame+overdue.blame
-		delete(t.unfinishedBySlot, t.nextSlot)
+		if overdue, isFound := t.unfinishedBySlot[t.nextSlot]; isFound {
+			t.outcomeCount += overdue.count
+			t.recordLateRequests(overdue)
+			delete(t.unfinishedBySlot, t.nextSlot)
+		}
 	}
 	kept := computeDecay(elapsedUnits, 1)
 	t.recentOutcomes = kept*t.recentOutcomes + t.outcomeCount
@@ -90,8 +100,9 @@ func (t *throttle) update(now time.Duration, elapsedUnits float64) {
 	t.overload = min(t.recentRefusals/(t.recentOffers+1)/overloadRefusedShare, 1)
 	target := toleratedLateShare + t.overload*(overloadLateShare-toleratedLateShare)
 	t.level *= computeDecay((1-t.overload)*throttleRelease*elapsedUnits, 1)
-	t.level += throttleGain * (t.lateBlame - target*t.outcomeCount) / (t.recentOutcomes + priorOutcomes)
-	t.level = min(max(t.level, minThrottle), t.laggingLevel+maxThrottleLead, maxThrottle)
-	t.laggingLevel += (1 - computeDecay(elapsedUnits, 2)) * (t.level - t.laggingLevel)
+	gain := throttleGain / (t.recentOutcomes + priorOutcomes)
+	// The logarithm applies the discount of recordLateRequests within this step too.
+	t.level += blameDecayLevel*math.Log1p(gain*t.lateBlame/blameDecayLevel) - gain*target*t.outcomeCount
+	t.level = min(max(t.level, minThrottle), maxThrottle)
 	t.outcomeCount, t.lateBlame = 0, 0
 }
