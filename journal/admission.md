@@ -252,3 +252,45 @@ Free admission and isolation conflict. For its first 100 ms a flood looks like a
 We chose the middle. The way out may be for the scheduler to serve reserved requests before surplus, which needs a bit on each item.
 A run of a slow workload is only twelve deadlines long, so one episode before the throttle rises decides its late share.
 `varied-45` and `varied-18` are late with empty queues, which admission cannot mend.
+
+## The throttle's windup
+
+**Problem.** The regression of `overload` above. Printing the throttle and the backlogs every 100 ms on seed 1 showed two causes.
+
+1. Under triple load the tighter classes took most of the fleet for seconds, so the 2 s class was late with a backlog of 670 ms against a limit of 1,400 ms.
+   The limit assumed that a quarter of the tighter traffic would end.
+2. Those requests became due 2 s after their admission, and raised the throttle from 0.58 to 3.07 in 0.8 s, although all had been admitted before that rise.
+   For 300 ms nothing was admitted. The bound on the rise covered two time units, which is half of that deadline. Ten seconds later the throttle
+   was at 2.75, and after the overload its own refusals of 2% kept it from being released.
+
+**Change.** A late request is discounted by the throttle's rise since its admission. This replaces `laggingLevel` and `maxThrottleLead`. And `lastingRateShare`
+gives way to `overloadRateShare` while requests are refused, so the limits of a run without refusals do not change.
+
+`overload` at 270, in the 15 s of triple load. Seeds 1 and 11 to 13 were used for tuning. The rows marked * are a prototype whose discount could exceed 1.
+
+| variant | seeds | late | on time in the worst second | refused outside the overloads |
+| --- | --- | --- | --- | --- |
+| before | 1 | 2,429 | 10,075 | 2,337 |
+| the discount alone * | 1 | 3,416 | 19,123 | 115 |
+| and a share of 1 in overload * | 1 | 1,655 | 21,926 | 66 |
+| the discount and a share of 1 | 1 | 2,253 | 20,477 | 23 |
+| the discount and a share of 1.3 (chosen) | 1 | 1,213 | 23,593 | 1 |
+| before | 11, 12, 13 | 5,138, 3,133, 3,818 | 11,324, 12,432, 15,528 | 4,350, 2,332, 1,284 |
+| the discount and a share of 1 | 11, 12, 13 | 5,591, 2,773, 4,704 | 16,857, 23,299, 19,868 | 716, 203, 98 |
+| chosen | 11, 12, 13 | 1,665, 2,368, 1,188 | 23,109, 23,580, 23,436 | 64, 41, 0 |
+| before | **21, 22, 23** | 1,492, 1,351, 4,807 | 21,825, 24,070, 13,230 | 143, 164, 1,795 |
+| chosen | **21, 22, 23** | 1,081, 985, 1,549 | 22,641, 24,799, 21,831 | 0, 0, 0 |
+
+The worst stream's late share of accepted went from 0.37%, 0.51% and 0.83% to 0.35%, 0.35% and 0.56% on the fresh seeds. It rose from 0.38% to 0.41% on seed 1, and from 0.53% to 0.89% on seed 12.
+`reference` at 604 and `aligned` at 229 hold on seeds 801 to 803 with no refusal. `spiky` for 30 s is unchanged at 152. At 148, where it fails either way, it has 209 refusals instead of 183.
+
+In `routes` at 560, a fivefold flood of team-03 got other streams refused: 857 requests on seed 1 and 14,350 on seed 21. Now it is none on either. On seed 1 the discount alone did that. The throttle is still shared by all routes.
+
+**What failed.** None of these is on main.
+
+- **A floor on the throttle that rises with the refusals** (by 0.8) cut the late requests on seed 1 to 1,260. But the tight flood's goodput fell from 24,300 to 21,200 requests/s, and `routes` refused other streams again.
+- **A share of 1 at all times, or one that falls with the slack,** left 2,100 to 2,500 late in 8 s of triple load, no fewer than 0.75.
+- **Halving the looser classes' limits in overload** was as good as the share of 1.3, and would have been one more term.
+
+**Not fixed.** The second design still has fewer late requests: 398 against 1,213 on seed 1, with a lower goodput of 24,193 against 26,302 requests/s. Some are tight requests in the first 300 ms of the overload,
+before any feedback. The release is as slow as before, and refusals that the throttle itself causes still delay it. The properties were not measured again on seeds 1001 to 1060.
