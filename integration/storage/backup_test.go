@@ -42,6 +42,32 @@ func (c *cluster) submitAll(keys []string) map[string]outcome {
 	return outcomes
 }
 
+// backUpFromFollowers repeats the backup if a term ended meanwhile, since the leader at the
+// time of the copy is then unknown.
+func backUpFromFollowers(t *testing.T, c *cluster, o original, cellCount int) {
+	readStatuses := func() (statuses []*pb.CellStatus) {
+		for cell := range cellCount {
+			status, err := c.admin.Admin().GetStatus(c.newContext(), &pb.GetStatusRequest{Cell: uint32(cell)})
+			require.NoError(t, err)
+			statuses = append(statuses, status)
+		}
+		return statuses
+	}
+	testwait.Until(t, "a backup ends in the terms in which it began", func() bool {
+		require.NoError(t, os.RemoveAll(o.backupDirectory))
+		before := readStatuses()
+		output := runCommand(t, o.binary, "backup", "--output-dir", o.backupDirectory, "--url", c.url, "--token", c.adminToken)
+		require.Contains(t, output, "Cell 1: copied")
+		if !slices.EqualFunc(before, readStatuses(), func(a, b *pb.CellStatus) bool { return a.Term == b.Term }) {
+			return false
+		}
+		for _, status := range before {
+			require.NotContains(t, output, "from "+status.Leader+",")
+		}
+		return true
+	})
+}
+
 func runOriginal(t *testing.T) original {
 	const cellCount = 2
 	o := original{binary: clustertest.BuildBinary(t), backupDirectory: filepath.Join(t.TempDir(), "backup"), stages: startStageService(t)}
@@ -54,13 +80,7 @@ func runOriginal(t *testing.T) original {
 	for _, key := range listKeys("unfinished", 2, cellCount) {
 		o.unfinished[key] = c.submit(key, false)
 	}
-	output := runCommand(t, o.binary, "backup", "--output-dir", o.backupDirectory, "--url", c.url, "--token", c.adminToken)
-	require.Contains(t, output, "Cell 1: copied")
-	for cell := range cellCount {
-		status, err := c.admin.Admin().GetStatus(c.newContext(), &pb.GetStatusRequest{Cell: uint32(cell)})
-		require.NoError(t, err)
-		require.NotContains(t, output, "from "+status.Leader+",")
-	}
+	backUpFromFollowers(t, c, o, cellCount)
 
 	o.stages.setBlocked("store", false)
 	c.submitAll(slices.Collect(maps.Keys(o.unfinished)))
