@@ -72,10 +72,27 @@ A further run of four cells on 10 hosts, the first on its machines, did not fini
 - **The slowest part now is a leader on a busy host:** commits of 5 to 9 ms in one or two cells, against 2.8 to 3.3 ms in the others. Such a leader's stall ratio has a median of 0, so the
   rule in [leader-health.md](leader-health.md) does not fire, even with a threshold of 0.02.
 
+## With burning workers
+
+The first full-length run with burning workers (seed 811, fc1f56b) had 92.4% on time and 74.4% in the worst stream, with 29 moves. A host was judged 0.5 s after
+a stage had arrived, and lost it again within a second or two: classify went 21, 22, 21, 20, 21, 27. Ignoring the hops of the first 2 s, staying for 3 s and tripling
+the price of a move left 5 or 6 moves, and 86.7 to 94.9% in the worst stream. The three changes were measured only together.
+
+A move still costs the 150 ms streams two or three seconds at 65 to 90%, often more than the slow host did. The cause is open:
+
+- Guess: workers join the new dispatcher only between batches, so the planner sees a small pool and raises the price. Refuted: in the simulator a move costs almost
+  nothing, and trusting the former worker count for 2 s instead of 0.2 s changed nothing.
+- Guess, untested: a new standby collects at once, while hundreds of workers are still in their handshakes with it. Collectors did show delays of 170 ms. It could wait for its links.
+- Guess, untested: the hypervisor takes a second or two to give a VM that was idle its cores.
+
+Four runs have no result, through mistakes in the script that drove them: two time slots too short to check the histories (fused 750 on seed 811, and unfused on 812, which was repeated), and two
+runs of the previous release whose binary had not been copied. They cost about 150 core-hours.
+
 ## Not tried
 
 | idea | expected gain |
 | --- | --- |
+| make a move cheap, by the guesses above | most of the misses of the fused runs |
 | move a leader whose commits are slower than the other cells' | 6 ms for a quarter to a half of the requests |
 | urgent outputs from the worker straight to the leaders, without the collector | 4 ms, for about 4,000 more packets/s at each leader |
 | cells by deadline class, so that the tight streams get the quietest leader | the same as the first, without moves |

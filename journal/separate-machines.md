@@ -3,7 +3,7 @@
 ## Problem
 
 On one machine a hop costs a fraction of a millisecond. The goal is to hold the reference at 800 replicas with a real
-network between all nodes. The current figures are in [docs/performance.md](../docs/performance.md#separate-machines);
+network between all nodes. This entry describes the design before [the dispatchers](dispatchers.md). The current figures are in [docs/performance.md](../docs/performance.md#separate-machines);
 this entry has the bottlenecks in the order in which they were found.
 
 Every stage's result returns to the leader before the next stage gets it. A request therefore pays six round trips between
@@ -171,3 +171,102 @@ the cell lost its quorum only when all three nodes lost power.
 Losing 98 of 975 workers did not lower the on-time share. Total queue length rose to about 2,700 at first, and to
 11,700 during a burst of traffic nine seconds later; it was back at 1,500 within 3 s of their restart. The fault took
 8 s to reach all 98 machines, so this is not a test of a simultaneous loss.
+
+## The figures that release 16da6b6 published
+
+**The reference does not hold on separate machines: at 800 burning replicas, 93.8 to 97.4% of requests are on time.** The misses
+are those of the tightest streams, in the cells whose leader's host is busy with other tenants. With every deadline at 200 ms or more,
+800 sleeping replicas held in five runs of five.
+No run violated a safety promise.
+
+The machines are AMD EPYC VMs on shared hosts, and their traffic passes through a tunnel on their own cores. Speeds vary by the
+minute, and by up to a factor of two between VMs. Each row is one run of the [recipe](../docs/benchmarking.md#separate-machines), with TLS
+and `--reserve-heap-mib` (768 on log nodes, 256 on gateways). Unless stated, the commit is 319c37f, with a trace of each delay added.
+
+| role | machines, for 60,000 requests/s in 8 cells |
+| --- | --- |
+| leaders | 8 of 6 cores: those with the shortest round trip and the least steal in a probe of 183 |
+| followers | 16, of 3 or 6 cores |
+| workers, `--work burn` | 160 of 6 cores. Each worker is pinned to a core; at 800 replicas the sixth is left to the tunnel |
+| load generators | 2 of 6 cores |
+| gateways | *local*: one on each load generator's machine. *Remote*: 4 more machines of 6 cores |
+
+A **hop** is the time from a batch's dispatch to its result, less the worker's own time. The column gives the range of the cells'
+medians. The stages took 1.02 to 1.03 times their modelled time.
+
+| policy | replicas | gateways | seed, measured | hop | on time | worst stream | 200 ms streams | 400 ms streams |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `deadline` | 800 | local | 601, 60 s | 2.5-4.0 ms | 97.42% | 90.75% | 97.2% | 99.5% |
+| `deadline` | 800 | local | 602, 60 s | 2.3-5.7 ms | 93.79% | 79.09% | 93.5% | 99.4% |
+| `deadline` | 800 | remote | 603, 30 s | 2.2-7.5 ms | 87.30% | 59.79% | 81.8% | 97.8% |
+| `deadline` | 960 | local | 604, 30 s | 2.3-5.0 ms | 97.37% | 90.25% | 98.6% | 100.0% |
+| `tiers` | 800 | local | 601, 15 s | 2.7-6.5 ms | 44.17% | 0% | 0% | 65.0% |
+
+`tiers` ran with its default parameters and refused 25%; eight cells leave it very small pools. In the remote run, one gateway's
+machine lost 2.6 of its 6 cores to steal.
+
+The same layout with local gateways, 800 sleeping workers on 96 machines of one core, and shorter deadlines raised to a minimum.
+Each run measured 30 s, at commit 2df9f83 without the trace. These hosts were quieter than those above.
+
+| shortest deadline | seeds | on time | worst stream | holds |
+| --- | --- | --- | --- | --- |
+| 150 ms, unchanged | 615 | 97.99% | 92.66% | no |
+| 200 ms | 613, 614, 616 | 99.94%, 99.94%, 99.84% | 99.70%, 99.70%, 99.30% | yes |
+| 250 ms | 611, 612 | 99.98%, 99.96% | 99.88%, 99.87% | yes |
+
+### Replicas against round trip
+
+The simulator's fewest replicas for one of eight cells, times eight, on three seeds. The jitter is that of a quiet leader.
+
+```sh
+jq '.streams[].rate /= 8' workloads/reference.json > eighth.json
+vireo sim --workload eighth.json --seed 601 --runs 3 --find-minimum --replicas 100 --round-trip 3ms --commit-delay 4ms --jitter 0.4
+```
+
+| round trip, commit delay | 2, 3 ms | 2.5, 3.3 ms | 3, 4 ms | 3.5, 4.5 ms | 4, 5 ms | 5, 6 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| replicas | 800 | 816 | 864 | 896 | 1,008 | none up to 7,168 |
+
+No minimum was measured, so the check is of the on-time share at 800 replicas. Each cell was simulated with its measured median
+hop and commit delay, and `--jitter 0.5`. The simulator does not vary a delay over time, so it misses a leader's bad seconds.
+
+| seed | on time, simulated | measured | 150 ms streams, simulated | measured |
+| --- | --- | --- | --- | --- |
+| 601 | 99.1% | 97.4% | 97.5% | 92.0% |
+| 602 | 93.3% | 93.8% | 75.7% | 79.7% |
+
+### Refusals
+
+One stream at ten times its rate, on top of the peak. Both placements miss 10 ms at p99.9, the local one narrowly. The remote run
+had the faults below, and a gateway whose machine lost 2.3 cores to steal.
+
+| gateways | refusals | p50 | p99 | p99.9 | maximum |
+| --- | --- | --- | --- | --- | --- |
+| local | 319,249 | 1.2 ms | 6.3 ms | 10.4 ms | 12.5 ms |
+| remote | 269,870 | 5.0 ms | 71 ms | 115 ms | 129 ms |
+
+### Faults
+
+The first three rows are one run at 60,000 requests/s on 800 burning replicas, with remote gateways. None of its 3.5 million requests
+failed or stayed unknown, and 2,091 were refused as `unavailable`. Before the faults, 81 to 87% of each second's requests were on time.
+
+| fault under load | result |
+| --- | --- |
+| power loss of a machine with five workers, for 5 s | 83 to 91% of each second's requests on time |
+| power loss of a leader's machine | a new leader within 0.3 s. The cell's queues drained in about 7 s. The other seven cells had no election; 6 to 9% of their requests were late in each of the three seconds before, and 3 to 6% in the three after |
+| a leader partitioned for 5 s | a new leader within 1.3 s of the partition's start, which itself took up to 2.4 s to reach every machine. No other cell had an election |
+| power loss of each of three log nodes in turn, then twice of all three (one cell, 15,000/s, all four effect modes, 2df9f83) | no accepted request lost, of 1,201,634 sent; 4,396 ended as `effect_unknown`. After a loss of all, a leader was scheduling 0.4 and 0.1 s after the last node was listening |
+| 1,000 machines: 975 workers start (5e8bc0a) | all joined within 3 s |
+| 98 of those lose power, within 8 s, and restart together (5e8bc0a) | no election and no failure; on-time share 90.1 to 91.6% in 3 s windows, against 89.7 to 92.2% before. Queued requests peaked at 11,700, against a mean of 1,300 before |
+
+### Many cells
+
+`large.json` at half and at all of its rate, for 12 s, with sleeping workers on 120 machines of 2 cores, followers of 2 cores, and a
+local gateway for each 30,000 requests/s. Neither run holds. The first row is the reference's first run above. A leader on these VMs
+spends over a core whatever its load, so the log nodes' CPU per request falls as a cell's rate rises.
+
+| requests/s | cells | replicas | on time | worst stream | log nodes, per request | gateways, per request |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60,000 | 8 | 800 | 97.42% | 90.75% | 377 µs | 25 µs |
+| 150,000 | 15 | 1,980 | 97.75% | 89.52% | 293 µs | 39 µs |
+| 300,000 | 24 | 3,960 | 89.17% | 58.10% | 247 µs | 42 µs |
