@@ -13,3 +13,4 @@ Each failure was traced to its cause instead of being run again.
 | `TestReferenceHoldsNearItsMinimum`: 98.99% on time at 595 replicas | The first guess, the simulator's new trips, was wrong. A bisection found ea1977d, which adds one inventory at the start. Seeds 1 to 4 gave 99.45, 99.35, 98.81 and 99.22% before it, and 98.96, 99.45, 99.03 and 98.63% after: 595 is within the noise of the limit | The guard is 601. Any change of timing draws a new sample, so compare several seeds before blaming a commit |
 | A data race in the gateway's fake cell | It listed its second address without the lock, while the first already served | It takes the lock |
 | The backup test found a copy "from the leader" | It asked for the leader after the backup. A change of leader in between is the likely cause, but is not proven | It compares with the leaders before the backup, and repeats the backup if a term ended meanwhile |
+| `TestLostMajorityNeedsForcedRecovery` missed a committed value | The survivor had 6 of 7 entries. The two followers had committed the last before the leader wrote it, and the test then wiped both. A forced recovery is documented to lose such entries | One follower stops first, so the survivor is in every quorum |

@@ -75,9 +75,11 @@ func TestEmptyDirectoriesNeverFormACell(t *testing.T) {
 
 func TestLostMajorityNeedsForcedRecovery(t *testing.T) {
 	c := startCluster(t, 3)
-	c.commit(5, 100)
 	survivor := c.waitUntilHealthy()
 	others := c.listOthers(survivor)
+	// The two others could commit an entry before the survivor has written it.
+	c.stop(others[1])
+	c.commit(5, 100)
 	_, oldTerm := c.waitForLeader()
 	c.stop(c.nodes...)
 	supersededDirectory := others[0].directory
