@@ -86,7 +86,7 @@ A move still costs the 150 ms streams two or three seconds at 65 to 90%, often m
 - Guess, untested: the hypervisor takes a second or two to give a VM that was idle its cores.
 
 Four runs have no result, through mistakes in the script that drove them: two time slots too short to check the histories (fused 750 on seed 811, and unfused on 812, which was repeated), and two
-runs of the previous release whose binary had not been copied. They cost about 150 core-hours.
+runs of the previous release whose binary had not been copied. They cost about 130 core-hours.
 
 ## Not tried
 
