@@ -2,10 +2,10 @@
 
 An independent check after the dispatchers, the new admission, routes, cancellation, fused stages and automatic restarts had landed, by a model
 that wrote none of them. It ran the brief's cases and its black-box fault harness unchanged, and a copy of that harness with scenarios for the
-new features. The machine had 32 cores and a load average of 84 to 310 throughout, so times here are pessimistic. Every run is listed.
+new features. The machine had 32 cores and a load average of 60 to 310 throughout, so times here are pessimistic. Every run is listed.
 
-No run of the product lost an accepted request, gave a second outcome, repeated an effect or left a late result unflagged: 65 runs, 5.9 million
-accepted requests, 48 million answers. One outage was found and fixed. One on-time check failed and is open.
+No run of the product lost an accepted request, gave a second outcome, repeated an effect or left a late result unflagged: 76 runs and 6.5 million
+accepted requests. One outage was found and fixed. The checks of speed pass or fail with the machine's load, and still need an idle machine.
 
 ## Promises and their checks
 
@@ -23,7 +23,8 @@ Not checked: backup and restore, outcome feeds, `skip_to`, changed routes, upgra
 
 ## The cases
 
-All eleven meet their expectation at `0ac97b6` and at `5adc14b`, and so does the variant `memory`.
+All eleven meet their expectation at `0ac97b6` and at `5adc14b`, and so does the variant `memory`. At `805fb03` the burst, both `failing_` cases and
+`late-not-refused` (334 late) ran again, and meet it too.
 
 | case | figure at `5adc14b` |
 | --- | --- |
@@ -41,14 +42,21 @@ All eleven meet their expectation at `0ac97b6` and at `5adc14b`, and so does the
 | `0ac97b6` | `leader-lost-during-rebuild-5` again, since it had not started | passes |
 | `5adc14b` | four `random`, two `power-loss`, `leader-lost-during-rebuild-5`, `steady-3`, `handover-with-slow-batch-3` twice | pass |
 | `5adc14b` | `overload-3` | fails |
+| `805fb03`, after another change of admission | `random-3`, `stuck-stage-3`, `steady-5` | pass |
+| `805fb03` | `overload-3`, `steady-3` | fail |
 
 - **`power-loss-3`**, rule `crash`, at a load of 228: a log node exited with an I/O error, as documented for a failed write. The harness sends SIGSTOP
   and shuts the file system down without waiting for the threads to stop, which is the likely cause. The record had no violation. The copy waits.
 - **`leader-lost-during-rebuild-5`**: a log node's port was in use at the first start. `reserveAddress` leaves its listener open when it draws a port
   twice, which would explain it; that is not confirmed.
-- **`overload-3`**: 98.74% of accepted requests were on time at five times the load, against 99% required, at a load of 116. It had 99.87% at `0ac97b6`,
-  at a load of 111. No stage or leadership moved. The harness needs idle cores for this check, but admission changed between the two commits,
-  so a regression is not excluded. **Open:** run it on an idle machine.
+- **`overload-3`**: at five times the load 99% must be on time. It had 99.87% at `0ac97b6` and 98.74% at `5adc14b`. At `805fb03`, while the load rose from 62 to 147,
+  it had 96.24%, 87.13% below capacity, and refusals of 15 ms at p99; **`steady-3`** then refused 2,067 calls, in 28 ms at p99. To tell the machine from a regression, the
+  first and the last build ran side by side three times. They fail and pass together, so the load is the likely cause. **Open:** run both on an idle machine.
+
+  | on time; p99 of refusals | first pair | second | third |
+  | --- | --- | --- | --- |
+  | `0ac97b6` | 97.10%; 14.7 ms: fails | 99.97%; 5.6 ms | 99.86%; 5.0 ms |
+  | `805fb03` | 98.03%; 17.2 ms: fails | 99.96%; 7.4 ms | 99.65%; 5.8 ms |
 
 In `handover-with-slow-batch-3` results paused for 0.51 s at `0ac97b6`, and for 0.04 and 0.03 s at `5adc14b`. In the last run the old leader was listening again
 0.84 s after it gave up the leadership. A node that itself dispatches the slow `at_most_once` batch waits for it, for up to 15 s; these runs did not show that.
