@@ -53,3 +53,17 @@ A second attempt prefetched a batch's requests with loads that do not depend on 
 15 simulated seconds on a loaded machine, CPU time went from 13.5 s to 12.0 s with the prefetching and the new budgets, and to 11.5 s with huge pages.
 The profile is flat after that: about a fifth is those misses, and no other function has over 5%. Several times real time would take
 a simulator that does not run the production scheduler once per request and stage.
+
+## Measured again with dispatchers
+
+The simulator, the scheduler and admission were all rewritten, so [the figures](../docs/performance.md#simulator) were measured again at 5df5b99.
+The reference needs 606 replicas on fresh seeds, against 604 on others before: no gain. At 603, one run had a stream at 97.09% when it was stopped.
+A simulated second now takes about 1.5 s of CPU at a load average over 100; the figures under Speed predate the dispatchers.
+
+- The baselines fail abruptly: `slack` has 99.49% at 763 replicas and 92.36% at 759. We suspected admission. With `--admit-all` and the same
+  parameters it needed 777, so admission is not the cause. The other baselines were not checked.
+- On `recorded`, `slack` needs 188 replicas with its default parameters and 118 with `margin=0.15,floor=3,reference=2`. At 130 with the defaults,
+  `scan` is saturated while `extract` is half idle. The four policies measured now hold it with admission.
+- Not measured again, and removed from the documents: `large`, the planner's default recommendation (653), the sweep of delays and cells, pauses and
+  congestion, fixed batch sizes, and the 20 generated workloads, which are all in `git show 16da6b6:docs/performance.md`; and `fifo` and `silo` on
+  `recorded` (172 and 180 at 1477adf, without admission).
