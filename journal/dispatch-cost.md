@@ -42,3 +42,22 @@ Ledger and Raft cost what they did. 300,000/s needs a second cell, and more core
   Moving a backlog of 8 KiB items when every host is slow makes it worse. Untried: no move while most hosts are stalled, and reusing frame buffers.
 - The reference at 620 missed through 3,700 to 5,500 refusals per run, where 16da6b6 refused 2 to 5. It also has about 5,000 late requests against 3,300,
   with 2 to 3 ms more outside the stages.
+
+## Before and after admission's fix for needless refusals
+
+These figures were in the manual until the runs at 0705721 replaced them. The two releases ran alternately.
+
+| workload | commit | worst stream on time, seeds 2101 to 2103 | platform CPU per request | steal |
+| --- | --- | --- | --- | --- |
+| `reference`, 620 | fc1f56b | **97.89%**, **98.57%**, **missed widely** (its report was lost) | 136+15, 127+15 µs | 15 s, 1 s, about 600 s |
+| | 16da6b6 | 99.58%, 99.65%, 99.45% | 104+14, 98+13, 99+13 µs | 5 s, 1 s, 1 s |
+
+In the two runs of fc1f56b with little steal, at least 99.3% of each stream's accepted requests were on time, and refusals during bursts made up
+the rest of the miss. `drift` at 720 (fc1f56b, seed 2101, at most 1 s of steal) missed: the worst stream had 98.43% of its offered requests on time,
+and 99.54% of its accepted ones.
+
+At 0705721, on seeds 3101 to 3103, the four runs with at most 67 s of steal refused nothing, and `drift` held twice. The reference missed three
+times, with 67 to 457 s of steal, so **whether it holds at 620 on a quiet host is not measured**. Two things remain unexplained:
+
+- 0705721 had more steal than 16da6b6 in every pair. It always ran second, and the whole run took 1.32 times the CPU time (medians), so it may cause some of that steal.
+- Log nodes and dispatchers took 140 to 165 µs per request, against 127 and 136 µs at fc1f56b. That includes the two `drift` runs with at most 3 s of steal, which have 100 more workers.
