@@ -96,3 +96,8 @@ timeout, instead of 0.5 s.
 
 The other side's cells still refuse until the partition heals, and the winner is sure to be served only if each stage has a worker whose `--cell` is on its side.
 The dispatch simulation missed this because it requires progress only after all faults have ended. It passes 3,000 seeds with the fix.
+
+## On a machine without other work
+
+At `292c6df`, `overload-3` and `steady-3` ran once each and passed, with 8 and 14 s of steal. At five times the load, 99.86% of accepted requests were on time
+after the first 3 s, and 95.96% in them. Refusals took 1.8 ms at p99.

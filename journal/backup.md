@@ -48,3 +48,6 @@ offsets below 2^53 for JSON readers.
 
 The cost of a backup in deadlines at peak. The one attempt, the reference at 800 replicas, ran at a load average of 80 to 110, where no request was on time before the
 backup began either. It copied 33 MiB with 72,729 unfinished requests in 2.9 s, and `vireo restore` accepted that copy.
+
+A second attempt, at 292c6df, copied 244 MiB from a follower in 5 s while the reference was offered to 800 replicas. It had 380 s of steal, and under half of the requests were on
+time before the copy began, so the cost in deadlines is still unmeasured.

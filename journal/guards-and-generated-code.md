@@ -15,7 +15,7 @@ The reference with 5 s of warm-up and 8 s measured takes 8 s to simulate. Before
 | --- | --- | --- | --- | --- | --- |
 | worst stream on time | 66.9% | 96.7% | 99.03% | 99.47% | 99.72% |
 
-The guard requires that 595 hold, and that 6% fewer do not, so that a gain cannot leave it loose.
+The guard first required that 595 hold (now 601; see [tests under load](tests-under-load.md)), and that 6% fewer do not, so that a gain cannot leave it loose.
 
 ## Mutants
 

@@ -228,7 +228,7 @@ func TestDrainOfADispatcherFailsNoAtMostOnceBatch(t *testing.T) {
 	go func() { drained <- g.dispatcher.Terminate(h.newTimeoutContext()) }()
 	h.waitUntil("the stage moves", func() bool {
 		status, err := h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{})
-		return err == nil && status.Stages[gatedStage].Dispatcher != g.dispatcher.Name
+		return err == nil && status.Stages[gatedStage].Dispatcher != "" && status.Stages[gatedStage].Dispatcher != g.dispatcher.Name
 	})
 	// This outlasts the waits for other batches and for a lost intent.
 	time.Sleep(3 * time.Second)

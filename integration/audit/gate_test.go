@@ -47,7 +47,8 @@ func startGatedCluster(t *testing.T, modes []string, stream, payload string, blo
 			return true
 		}
 		g.release()
-		h.readOutcome(g.name)
+		abandoned := h.readOutcome(g.name)
+		require.True(t, abandoned.isOutcome(), "the accepted request of an abandoned round is absent")
 		return false
 	})
 	require.False(t, t.Failed())
@@ -82,5 +83,6 @@ func (h *harness) blockExecution(g *gate, payload string, blockedNumber int64) b
 			return true
 		}
 	}
+	require.FailNow(h.t, "the gated execution did not start", "after %s, with the same term and dispatcher", roundTimeout)
 	return false
 }
