@@ -135,7 +135,7 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 		d.hop.add(now, now-b.sentAt-runTime-wire.FromMicroseconds(result.WaitUs))
 	}
 	costSample := max(runTime, 1)
-	if result.HasItemInDoubt() || b.sentCount < len(b.scheduled.Items) {
+	if !result.IsComplete() || b.sentCount < len(b.scheduled.Items) {
 		costSample = 0 // the handler did not finish the batch that was predicted
 	}
 	prefetchVisits(b.scheduled.Items)
@@ -157,6 +157,14 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 		case status == wire.ItemStatus_ITEM_STATUS_RETRYABLE:
 			visit.lastError = result.GetItemError(resultIndex)
 			stage.scheduler.Retry(now, scheduled.Request)
+		case status == wire.ItemStatus_ITEM_STATUS_DEFERRED:
+			visit.lastError = result.GetItemError(resultIndex)
+			stage.scheduler.Defer(now, scheduled.Request)
+		case status == wire.ItemStatus_ITEM_STATUS_UNSTARTED:
+			if d.isAtMostOnce(stage) {
+				d.report(now, wire.ItemKind_ITEM_KIND_REVOCATION, visit.message).Nonce = b.nonce
+			}
+			stage.scheduler.Requeue(now, scheduled.Request)
 		default:
 			timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(scheduled.Budget), toMicroseconds(scheduled.QueueTime), uint32(scheduled.Attempt)
 			d.advance(now, stage, visit, result, resultIndex, &timing)

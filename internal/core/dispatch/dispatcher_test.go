@@ -92,6 +92,23 @@ func TestAttemptsOfEarlierCopiesCountAtTheirStep(t *testing.T) {
 	}
 }
 
+func TestUnstartedAndDeferredItemsKeepTheirLastAttempt(t *testing.T) {
+	for _, test := range []struct {
+		status        wire.ItemStatus
+		delay         time.Duration
+		expectedCount int
+	}{
+		{wire.ItemStatus_ITEM_STATUS_UNSTARTED, time.Second, 2},
+		{wire.ItemStatus_ITEM_STATUS_DEFERRED, 0, 2},
+		{wire.ItemStatus_ITEM_STATUS_DEFERRED, time.Second, 1}, // after the deadline
+	} {
+		d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, &wire.Retry{FailedAttempts: 2})
+		d.now += test.delay
+		d.receiveResult(testWorkerLink, test.status)
+		require.Len(t, d.batches, test.expectedCount, "%+v", test)
+	}
+}
+
 func TestResultCountsOnlyOnTheLinkOfItsBatch(t *testing.T) {
 	const otherLink = testWorkerLink + 1
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)

@@ -101,6 +101,13 @@ func (r *BatchResult) HasItemInDoubt() bool {
 	return slices.Contains(r.Statuses, ItemStatus_ITEM_STATUS_IN_DOUBT)
 }
 
+// IsComplete reports whether the handler ran every item to its end, so that the run time is the batch's cost.
+func (r *BatchResult) IsComplete() bool {
+	return !slices.ContainsFunc(r.Statuses, func(status ItemStatus) bool {
+		return status == ItemStatus_ITEM_STATUS_IN_DOUBT || status == ItemStatus_ITEM_STATUS_UNSTARTED || status == ItemStatus_ITEM_STATUS_DEFERRED
+	})
+}
+
 // GetItemError returns nil if the item at index succeeded.
 func (r *BatchResult) GetItemError(index int) *pb.Error {
 	if status := r.Statuses[index]; status == ItemStatus_ITEM_STATUS_SUCCEEDED || status == ItemStatus_ITEM_STATUS_FINAL || status == ItemStatus_ITEM_STATUS_SKIPPING {

@@ -38,6 +38,12 @@ const (
 	ItemStatus_ITEM_STATUS_FORWARDED ItemStatus = 5
 	// The item succeeded, and passes over the stages before its element of skip_targets.
 	ItemStatus_ITEM_STATUS_SKIPPING ItemStatus = 6
+	// The handler provably never started the item. It is queued again like the items of a
+	// revoked batch, at an at_most_once stage too.
+	ItemStatus_ITEM_STATUS_UNSTARTED ItemStatus = 7
+	// The item is retryable, and the cause is its service, which takes no calls. The attempt
+	// does not count before the request's deadline. It may have had its effect.
+	ItemStatus_ITEM_STATUS_DEFERRED ItemStatus = 8
 )
 
 // Enum value maps for ItemStatus.
@@ -50,6 +56,8 @@ var (
 		4: "ITEM_STATUS_IN_DOUBT",
 		5: "ITEM_STATUS_FORWARDED",
 		6: "ITEM_STATUS_SKIPPING",
+		7: "ITEM_STATUS_UNSTARTED",
+		8: "ITEM_STATUS_DEFERRED",
 	}
 	ItemStatus_value = map[string]int32{
 		"ITEM_STATUS_SUCCEEDED": 0,
@@ -59,6 +67,8 @@ var (
 		"ITEM_STATUS_IN_DOUBT":  4,
 		"ITEM_STATUS_FORWARDED": 5,
 		"ITEM_STATUS_SKIPPING":  6,
+		"ITEM_STATUS_UNSTARTED": 7,
+		"ITEM_STATUS_DEFERRED":  8,
 	}
 )
 
@@ -869,7 +879,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\fstage_run_us\x18\b \x03(\x03R\n" +
 	"stageRunUs\x12%\n" +
 	"\x0eentered_stages\x18\t \x03(\rR\renteredStages\x12!\n" +
-	"\fskip_targets\x18\x0f \x03(\tR\vskipTargets*\xc0\x01\n" +
+	"\fskip_targets\x18\x0f \x03(\tR\vskipTargets*\xf5\x01\n" +
 	"\n" +
 	"ItemStatus\x12\x19\n" +
 	"\x15ITEM_STATUS_SUCCEEDED\x10\x00\x12\x15\n" +
@@ -878,7 +888,9 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x15ITEM_STATUS_RETRYABLE\x10\x03\x12\x18\n" +
 	"\x14ITEM_STATUS_IN_DOUBT\x10\x04\x12\x19\n" +
 	"\x15ITEM_STATUS_FORWARDED\x10\x05\x12\x18\n" +
-	"\x14ITEM_STATUS_SKIPPING\x10\x06B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x14ITEM_STATUS_SKIPPING\x10\x06\x12\x19\n" +
+	"\x15ITEM_STATUS_UNSTARTED\x10\a\x12\x18\n" +
+	"\x14ITEM_STATUS_DEFERRED\x10\bB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_worker_proto_rawDescOnce sync.Once
