@@ -25,6 +25,10 @@ paths:
           in: header
           description: W3C trace context, which the stages receive.
           schema: {type: string}
+        - name: tracestate
+          in: header
+          description: Passed on with traceparent, up to the last entry that ends within 512 bytes.
+          schema: {type: string}
         - name: size_bytes
           in: query
           description: The size of the document that the payload refers to. The default is the length of the body.

@@ -22,8 +22,8 @@ type Request struct {
 	Type      string
 	// Deadline counts from StartedAt; 0 selects the stream's deadline.
 	Deadline time.Duration
-	// Traceparent is the W3C trace context that the stages receive.
-	Traceparent string
+	// Traceparent and Tracestate are the W3C trace context that the stages receive.
+	Traceparent, Tracestate string
 
 	// StartedAt is the time of the key's first attempt, from time.Now in this
 	// process. If it is zero, the deadline counts from this call, and the

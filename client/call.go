@@ -79,7 +79,7 @@ func (c *call) getSizeBytes() int {
 	if c.isRead() {
 		return sizeBytes
 	}
-	return sizeBytes + len(c.request.Type) + len(c.request.Traceparent) + len(c.request.Payload)
+	return sizeBytes + len(c.request.Type) + len(c.request.Traceparent) + len(c.request.Tracestate) + len(c.request.Payload)
 }
 
 // encode fills message, whose Request is allocated, with the next attempt.
@@ -96,7 +96,7 @@ func (c *call) encode(message *pb.Call, now time.Time) {
 	message.Request.Payload = c.request.Payload
 	message.Request.SizeBytes = c.request.SizeBytes
 	message.Request.Type = c.request.Type
-	message.Request.Traceparent = c.request.Traceparent
+	message.Request.Traceparent, message.Request.Tracestate = c.request.Traceparent, c.request.Tracestate
 }
 
 // recordAccepted handles a reply that proves acceptance.

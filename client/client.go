@@ -177,9 +177,7 @@ func (c *Client) start(call *call) {
 		call.finish(Answer{Status: StatusError, Error: convertError(cause)})
 		return
 	}
-	if len(call.request.Traceparent) > pb.MaxTraceparentBytes {
-		call.request.Traceparent = "" // W3C trace context: an invalid header is ignored
-	}
+	call.request.Traceparent, call.request.Tracestate = pb.LimitTraceContext(call.request.Traceparent, call.request.Tracestate)
 	c.resends.recordCall()
 	c.dispatch(call)
 }

@@ -134,7 +134,7 @@ func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time, stageNa
 			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(inputs[index]),
 			SizeBytes: request.GetSizeBytes(), Type: request.GetType(),
 			Deadline: arrivalTime.Add(time.Duration(batch.BudgetsUs[index]) * time.Microsecond),
-			Attempt:  int(batch.Attempts[index]), Traceparent: request.GetTraceparent(),
+			Attempt:  int(batch.Attempts[index]), Traceparent: request.GetTraceparent(), Tracestate: request.GetTracestate(),
 		}
 	}
 	return items, nil

@@ -41,8 +41,8 @@ type Item struct {
 	Deadline time.Time
 	// Attempt counts this request's attempts at this stage, from 1.
 	Attempt int
-	// Traceparent is the client's W3C trace context, or "".
-	Traceparent string
+	// Traceparent and Tracestate are the client's W3C trace context, or "".
+	Traceparent, Tracestate string
 }
 
 // Result is what a stage returns for one item. Output and Effect are limited to

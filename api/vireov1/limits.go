@@ -14,9 +14,6 @@ const (
 	MaxStageCount   = 12
 )
 
-// MaxTraceparentBytes limits Request.Traceparent; a longer value is ignored.
-const MaxTraceparentBytes = 128
-
 // CheckRequestLimits returns the first limit that a request's fields exceed, or nil.
 func CheckRequestLimits(stream, key, documentType string, payloadBytes int) *Error {
 	var message string

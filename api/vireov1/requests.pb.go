@@ -151,6 +151,7 @@ type Request struct {
 	Type      string `protobuf:"bytes,5,opt,name=type,proto3" json:"type,omitempty"`
 	// W3C trace context. It is not part of the content that a resend must match.
 	Traceparent   string `protobuf:"bytes,6,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	Tracestate    string `protobuf:"bytes,15,opt,name=tracestate,proto3" json:"tracestate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +224,13 @@ func (x *Request) GetType() string {
 func (x *Request) GetTraceparent() string {
 	if x != nil {
 		return x.Traceparent
+	}
+	return ""
+}
+
+func (x *Request) GetTracestate() string {
+	if x != nil {
+		return x.Tracestate
 	}
 	return ""
 }
@@ -907,7 +915,7 @@ var File_api_vireov1_requests_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/vireov1/requests.proto\x12\bvireo.v1\"\xa2\x01\n" +
+	"\x1aapi/vireov1/requests.proto\x12\bvireo.v1\"\xc2\x01\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -915,7 +923,10 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12\x12\n" +
 	"\x04type\x18\x05 \x01(\tR\x04type\x12 \n" +
-	"\vtraceparent\x18\x06 \x01(\tR\vtraceparent\"E\n" +
+	"\vtraceparent\x18\x06 \x01(\tR\vtraceparent\x12\x1e\n" +
+	"\n" +
+	"tracestate\x18\x0f \x01(\tR\n" +
+	"tracestate\"E\n" +
 	"\tCallBatch\x12$\n" +
 	"\x05calls\x18\x01 \x03(\v2\x0e.vireo.v1.CallR\x05calls\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\x04R\x04ping\"\x90\x02\n" +

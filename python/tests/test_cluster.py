@@ -38,9 +38,11 @@ def client(config: vireo.Config) -> Iterator[vireo.Client]:
 
 
 def test_request_passes_every_stage_on_time(client: vireo.Client) -> None:
-    answer = client.submit("team", b"", type="a&b", size_bytes=7, traceparent=TRACEPARENT)
+    answer = client.submit(
+        "team", b"", type="a&b", size_bytes=7, traceparent=TRACEPARENT, tracestate="k=v"
+    )
     assert (answer.status, answer.late) == ("succeeded", False)
-    assert answer.result.decode() == f"first:a&b:7:{TRACEPARENT};second:a&b:7:{TRACEPARENT};"
+    assert answer.result.decode() == f"first:a&b:7:{TRACEPARENT}k=v;second:a&b:7:{TRACEPARENT}k=v;"
     assert [timing.name for timing in answer.stages] == ["first", "second"]
 
 

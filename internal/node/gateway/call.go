@@ -98,10 +98,8 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 		c.request = request
 		// The decoder keeps unknown fields, which no limit counts and the log would store.
 		request.ProtoReflect().SetUnknown(nil)
-		if !isPrintable(request.Traceparent) || len(request.Traceparent) > pb.MaxTraceparentBytes {
-			request.Traceparent = "" // W3C trace context: an invalid header is ignored
-		}
-		c.trace = g.options.Tracer.Sample(request.Traceparent)
+		request.Traceparent, request.Tracestate = pb.LimitTraceContext(request.Traceparent, request.Tracestate)
+		c.trace = g.options.Tracer.Sample(request.Traceparent, request.Tracestate)
 	}
 	return c, nil
 }
@@ -116,15 +114,6 @@ func checkRanges(message *pb.Call) *pb.Error {
 		return newInvalidError("the elapsed time is %d ms; expected 0 to %d ms", message.ElapsedUs/1000, maxElapsed.Milliseconds())
 	}
 	return nil
-}
-
-func isPrintable(text string) bool {
-	for index := range len(text) {
-		if text[index] <= ' ' || text[index] > '~' {
-			return false
-		}
-	}
-	return true
 }
 
 func newInvalidError(format string, values ...any) *pb.Error {

@@ -50,6 +50,7 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 		allowed = listSubmitParameters()
 		parsed.writtenKey = request.Header.Get("Idempotency-Key")
 		message.Request.Traceparent = request.Header.Get("Traceparent")
+		message.Request.Tracestate = strings.Join(request.Header.Values("Tracestate"), ",")
 	}
 	message.Request.Key = unquoteKey(parsed.writtenKey)
 	if parsed.writtenKey == "" && !isGet {

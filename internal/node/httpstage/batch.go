@@ -29,6 +29,7 @@ type (
 		DeadlineMs     float64 `json:"deadline_ms"`
 		Attempt        int     `json:"attempt"`
 		Traceparent    string  `json:"traceparent"`
+		Tracestate     string  `json:"tracestate"`
 	}
 	batchResponse struct {
 		Results resultList `json:"results"`
@@ -77,7 +78,8 @@ func (p *batchProtocol) encodeCalls(ctx context.Context, items []stage.Item, res
 		request.Items[index] = requestItem{
 			RequestID: item.RequestID, IdempotencyKey: item.IdempotencyKey, Stream: item.Stream, Key: repairText(item.Key),
 			Payload: replaceNil(item.Payload), Input: replaceNil(item.Input), SizeBytes: item.SizeBytes, Type: repairText(item.Type),
-			DeadlineMs: getMillisecondsUntil(item.Deadline), Attempt: item.Attempt, Traceparent: repairText(item.Traceparent),
+			DeadlineMs: getMillisecondsUntil(item.Deadline), Attempt: item.Attempt,
+			Traceparent: repairText(item.Traceparent), Tracestate: repairText(item.Tracestate),
 		}
 	}
 	body, err := p.encoding.encodeMessage(request, sizeBytes)

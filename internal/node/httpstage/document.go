@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"slices"
 
-	"golang.org/x/net/http/httpguts"
-
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/stage"
@@ -33,9 +31,7 @@ func (p documentProtocol) encodeCalls(_ context.Context, items []stage.Item, res
 		item := &items[index]
 		// net/http replays a request by itself if it finds this header in its canonical spelling.
 		header := http.Header{"Content-Type": {"application/octet-stream"}, "idempotency-key": {item.IdempotencyKey}}
-		if item.Traceparent != "" && httpguts.ValidHeaderFieldValue(item.Traceparent) {
-			header.Set("Traceparent", item.Traceparent)
-		}
+		setTraceContext(header, item)
 		calls = append(calls, call{header: header, body: selectContent(item, p.send), results: []*stage.Result{&results[index]}})
 	}
 	return calls, nil

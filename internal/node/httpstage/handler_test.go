@@ -55,7 +55,7 @@ func TestRequestFollowsTheDocumentedProtocol(t *testing.T) {
 	defer cancel()
 	_, err := handler.HandleBatch(ctx, []stage.Item{{
 		RequestID: "0-1-2", IdempotencyKey: "c:0-1-2:scan", Stream: "s", Key: "\"k\"\xff", Payload: []byte("hi"),
-		SizeBytes: 7, Type: "pdf", Deadline: time.Now().Add(-time.Second), Attempt: 2, Traceparent: "00-t",
+		SizeBytes: 7, Type: "pdf", Deadline: time.Now().Add(-time.Second), Attempt: 2, Traceparent: "00-t", Tracestate: "a=b",
 	}})
 	if err != nil || len(request.Items) != 1 {
 		t.Fatalf("request = %v, error = %v", request, err)
@@ -67,7 +67,7 @@ func TestRequestFollowsTheDocumentedProtocol(t *testing.T) {
 	delete(item, "deadline_ms")
 	expected := map[string]any{
 		"request_id": "0-1-2", "idempotency_key": "c:0-1-2:scan", "stream": "s", "key": "\"k\"\ufffd", "payload": "aGk=", "input": "",
-		"size_bytes": 7.0, "type": "pdf", "attempt": 2.0, "traceparent": "00-t",
+		"size_bytes": 7.0, "type": "pdf", "attempt": 2.0, "traceparent": "00-t", "tracestate": "a=b",
 	}
 	if !reflect.DeepEqual(item, expected) {
 		t.Errorf("item = %v, expected %v", item, expected)

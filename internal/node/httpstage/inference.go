@@ -73,6 +73,7 @@ func (p *inferenceProtocol) encodeCalls(_ context.Context, items []stage.Item, r
 		} else {
 			appendRow(batches[position], row)
 		}
+		setTraceContext(calls[position].header, &items[index])
 		calls[position].results = append(calls[position].results, &results[index])
 	}
 	for position, batch := range batches {

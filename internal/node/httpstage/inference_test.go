@@ -21,6 +21,8 @@ type modelServer struct {
 	response string
 	status   int
 	requests []string
+	// header is that of the last request.
+	header http.Header
 }
 
 func (s *modelServer) ServeHTTP(response http.ResponseWriter, r *http.Request) {
@@ -31,7 +33,7 @@ func (s *modelServer) ServeHTTP(response http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(response, `{"name": "m", "platform": "", "inputs": [`+s.inputs+`], "outputs": []}`)
 	case "POST " + modelPath + "/infer":
 		body, _ := io.ReadAll(r.Body)
-		s.requests = append(s.requests, string(body))
+		s.requests, s.header = append(s.requests, string(body)), r.Header
 		if body = bytes.Replace(body, []byte(`"inputs"`), []byte(`"model_name":"m","outputs"`), 1); s.response != "" {
 			body = []byte(s.response)
 		}
@@ -115,6 +117,16 @@ func TestModelMustBeReadyAndTakeBatches(t *testing.T) {
 	require.ErrorContains(t, handler.CheckReadiness(t.Context()), "expected a first dimension of -1")
 	server.readiness = `{"name": "m", "ready": false}`
 	require.ErrorContains(t, handler.CheckReadiness(t.Context()), "not ready")
+}
+
+func TestInferenceCallHasTheTraceContextOfItsFirstSampledItem(t *testing.T) {
+	const prefix = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-"
+	server := new(modelServer)
+	_, err := server.start(t).HandleBatch(t.Context(), []stage.Item{
+		{}, {Traceparent: prefix + "00", Tracestate: "a=0"}, {Traceparent: prefix + "01", Tracestate: "a=1"}, {Traceparent: prefix + "03"},
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{prefix + "01", "a=1"}, append(server.header["Traceparent"], server.header["Tracestate"]...))
 }
 
 func FuzzInferenceMessages(f *testing.F) {

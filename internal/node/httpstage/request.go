@@ -75,6 +75,22 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, c cal
 	return &response{status: received.StatusCode, header: received.Header, body: body.Bytes(), isTruncated: sizeBytes > maxBytes}, nil
 }
 
+// setTraceContext adds the trace context of item to the header of its call. A call has one
+// context, so among several items the first sampled one wins.
+func setTraceContext(header http.Header, item *stage.Item) {
+	traceparent, tracestate := pb.LimitTraceContext(item.Traceparent, item.Tracestate)
+	current := header.Get("Traceparent")
+	isPreferred := current == "" || (pb.IsSampled(traceparent) && !pb.IsSampled(current))
+	if traceparent == "" || !isPreferred {
+		return
+	}
+	header.Set("Traceparent", traceparent)
+	header.Del("Tracestate")
+	if tracestate != "" {
+		header.Set("Tracestate", tracestate)
+	}
+}
+
 var variablePattern = regexp.MustCompile(`\$\{\w+\}`)
 
 // expandHeaders replaces ${NAME} in each value, which keeps a secret out of files and arguments.

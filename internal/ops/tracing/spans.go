@@ -16,7 +16,7 @@ import (
 // Submission is what a gateway knows of one sampled call. Its spans hold no key,
 // payload or error message.
 type Submission struct {
-	traceparent string
+	traceparent, tracestate string
 
 	Stream string
 	// StageNames names the entries of Reply.Outcome.Stages.
@@ -29,7 +29,8 @@ type Submission struct {
 }
 
 func (s *Submission) recordSpans(tracer trace.Tracer) {
-	ctx := propagation.TraceContext{}.Extract(context.Background(), propagation.MapCarrier{"traceparent": s.traceparent})
+	carrier := propagation.MapCarrier{"traceparent": s.traceparent, "tracestate": s.tracestate}
+	ctx := propagation.TraceContext{}.Extract(context.Background(), carrier)
 	ctx, root := tracer.Start(ctx, "submit", trace.WithSpanKind(trace.SpanKindServer), trace.WithTimestamp(s.ReceivedAt), trace.WithAttributes(s.listAttributes()...))
 	defer root.End(trace.WithTimestamp(s.ReceivedAt.Add(s.TotalTime)))
 	outcome := s.Reply.Outcome

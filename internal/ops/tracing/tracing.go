@@ -19,6 +19,8 @@ import (
 	"go.opentelemetry.io/otel/sdk/resource"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"golang.org/x/time/rate"
+
+	pb "example.com/vireo/api/vireov1"
 )
 
 // The defaults of Options.
@@ -84,21 +86,20 @@ func New(ctx context.Context, options Options) (*Tracer, error) {
 }
 
 // Sample returns a Submission to fill in and pass to Export, or nil if there will be no trace.
-func (t *Tracer) Sample(traceparent string) *Submission {
+func (t *Tracer) Sample(traceparent, tracestate string) *Submission {
 	if t == nil {
 		return nil
 	}
 	var isSampled bool
 	if len(traceparent) >= traceparentLength {
-		// The flag is the lowest bit of the last hexadecimal digit. Parsing the rest waits for Run.
-		isSampled = strings.IndexByte("13579bdf", traceparent[traceparentLength-1]) >= 0
+		isSampled = pb.IsSampled(traceparent) // parsing the rest waits for Run
 	} else {
 		isSampled = rand.Float64() < t.ratio
 	}
 	if !isSampled || !t.limiter.Allow() {
 		return nil
 	}
-	return &Submission{traceparent: strings.Clone(traceparent)}
+	return &Submission{traceparent: strings.Clone(traceparent), tracestate: strings.Clone(tracestate)}
 }
 
 // Export never blocks. The caller must not use submission afterwards.

@@ -28,7 +28,7 @@ func newTestTracer(tb testing.TB, ratio, maxRate float64) *Tracer {
 
 func countSampled(tracer *Tracer, traceparent string, callCount int) (sampledCount int) {
 	for range callCount {
-		if tracer.Sample(traceparent) != nil {
+		if tracer.Sample(traceparent, "") != nil {
 			sampledCount++
 		}
 	}
@@ -80,7 +80,7 @@ func TestInvalidOptionsAreNamed(t *testing.T) {
 func BenchmarkSampleAboveMaxRate(b *testing.B) {
 	tracer := newTestTracer(b, DefaultRatio, DefaultMaxRate)
 	for b.Loop() {
-		tracer.Sample(traceparentPrefix + "01")
+		tracer.Sample(traceparentPrefix+"01", "")
 	}
 }
 

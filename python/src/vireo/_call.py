@@ -39,6 +39,7 @@ class SubmitOptions(GetOptions, total=False):
     type: str
     deadline_ms: float
     traceparent: str
+    tracestate: str
 
 
 def add_key(options: GetOptions, key: str) -> SubmitOptions:
@@ -149,6 +150,8 @@ class Call:
             headers["Idempotency-Key"] = written_key
             if "traceparent" in self._options:
                 headers["Traceparent"] = self._options["traceparent"]
+            if "tracestate" in self._options:
+                headers["Tracestate"] = self._options["tracestate"]
             for name in ("size_bytes", "type", "deadline_ms"):
                 if name in self._options:
                     query[name] = self._options.get(name)

@@ -50,6 +50,7 @@ class Item(msgspec.Struct, frozen=True, kw_only=True):
     """What was left of this stage's budget at the call. An overdue item must still be handled."""
     attempt: int = 1
     traceparent: str = ""
+    tracestate: str = ""
 
 
 class Result(msgspec.Struct, frozen=True, omit_defaults=True):

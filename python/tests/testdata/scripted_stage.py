@@ -28,7 +28,8 @@ def obey_payload(item: stage.Item) -> stage.Result | bytes:
             os._exit(1)
         case "hang once" if item.attempt == 1:
             time.sleep(3600)
-    return item.input + f"{NAME}:{item.type}:{item.size_bytes}:{item.traceparent};".encode()
+    trace_context = item.traceparent + item.tracestate
+    return item.input + f"{NAME}:{item.type}:{item.size_bytes}:{trace_context};".encode()
 
 
 stage.serve(obey_payload)
