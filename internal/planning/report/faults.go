@@ -21,10 +21,10 @@ type Fault struct {
 	ForSeconds float64            `json:"for_s,omitempty"`
 	Kind       workload.FaultKind `json:"kind"`
 	Target     string             `json:"target"`
-	// OnTimeAgainMs is the time until 99% of new requests were on time for a
-	// whole second. It is null if that never happened.
+	// OnTimeAgainMs is the time until the end of the last second with under 99% on time; see
+	// findRecoveryMs. It is null if no whole second with 99% followed.
 	OnTimeAgainMs *float64 `json:"on_time_again_ms"`
-	// WorstSecond is the worst until the next fault. It shows harm that comes after a first recovery.
+	// WorstSecond is the worst until the next fault.
 	WorstSecond Window `json:"worst_second"`
 
 	// The remaining fields exist only for a real cluster.
@@ -64,12 +64,22 @@ func (r *Report) SetFaults(faults []Fault) {
 	r.Faults = slices.SortedStableFunc(slices.Values(faults), func(a, b Fault) int { return cmp.Compare(a.Seconds, b.Seconds) })
 	for index := range r.Faults {
 		fault := &r.Faults[index]
-		fault.OnTimeAgainMs = findRecoveryMs(r.Timeline, fault.Seconds)
-		first, end := r.findStep(fault.Seconds), len(r.Timeline)
-		if next := slices.IndexFunc(r.Faults, func(other Fault) bool { return r.findStep(other.Seconds) > first }); next >= 0 {
-			end = r.findStep(r.Faults[next].Seconds)
+		first := r.findStep(fault.Seconds)
+		var ends []int
+		for _, later := range r.Faults[index+1:] {
+			if step := r.findStep(later.Seconds); step > first {
+				ends = append(ends, step)
+			}
 		}
-		fault.WorstSecond = FindWorstSecond(r.Timeline[first:end])
+		ends = append(ends, len(r.Timeline))
+		fault.WorstSecond = FindWorstSecond(r.Timeline[first:ends[0]])
+		// A fault without a recovery before the next one shares the recovery from that one.
+		for _, end := range ends {
+			fault.OnTimeAgainMs = findRecoveryMs(r.Timeline[first:end], fault.Seconds)
+			if fault.OnTimeAgainMs != nil {
+				break
+			}
+		}
 	}
 }
 
@@ -101,16 +111,33 @@ func FindWorstSecond(timeline []TimelineEntry) Window {
 	return worst
 }
 
-// findRecoveryMs returns the time from a fault to the first timeline step that has
-// requests and is 99% on time, by itself and with the second that it starts.
+// findRecoveryMs returns the time from a fault to the end of the last step that is under 99% on time, both by itself
+// and as part of a second. timeline starts at the fault. The result is nil unless its last second with requests has 99%.
 func findRecoveryMs(timeline []TimelineEntry, faultSeconds float64) *float64 {
-	for index, entry := range timeline {
-		isAfterFault := entry.Seconds+TimelineStep.Seconds() > faultSeconds
-		if isAfterFault && entry.Offered > 0 && min(entry.OnTimeShare(), computeWindow(timeline[index:]).OnTime) >= RequiredOnTime {
-			return new(1000 * max(0, entry.Seconds-faultSeconds))
+	if len(timeline) < stepsPerSecond {
+		return nil
+	}
+	hasRecovered := false
+	for start := len(timeline) - stepsPerSecond; start >= 0; start-- {
+		second := timeline[start : start+stepsPerSecond]
+		counts := sumCounts(second)
+		if counts.OnTimeShare() >= RequiredOnTime {
+			hasRecovered = hasRecovered || counts.Offered > 0
+			continue
+		}
+		if !hasRecovered {
+			return nil
+		}
+		for _, step := range slices.Backward(second) {
+			if step.OnTimeShare() < RequiredOnTime {
+				return new(1000 * (step.Seconds + TimelineStep.Seconds() - faultSeconds))
+			}
 		}
 	}
-	return nil
+	if !hasRecovered {
+		return nil
+	}
+	return new(0.0)
 }
 
 // listFaultRows numbers the faults as listFaultMarkers does, and omits the columns that no fault has.

@@ -1,8 +1,12 @@
 package report
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // newTimeline returns one step of 100 requests for each number of misses.
@@ -24,25 +28,36 @@ func TestWorstSecondIsASlidingWindow(t *testing.T) {
 	}
 }
 
+// measureRecoveryMs returns the recovery times of faults, with +Inf for none.
+func measureRecoveryMs(timeline []TimelineEntry, faults ...Fault) (recoveryMs []float64) {
+	result := &Report{Timeline: timeline}
+	result.SetFaults(faults)
+	for _, fault := range result.Faults {
+		recoveryMs = append(recoveryMs, math.Round(*cmp.Or(fault.OnTimeAgainMs, new(math.Inf(1)))))
+	}
+	return recoveryMs
+}
+
 func TestRecoveryTime(t *testing.T) {
+	good, bad := make([]int64, stepsPerSecond), slices.Repeat([]int64{100}, stepsPerSecond)
 	for name, test := range map[string]struct {
 		missCounts []int64
 		expectedMs float64
 	}{
-		"no effect":                     {[]int64{0, 0, 0, 0}, 0},
-		"outage":                        {[]int64{0, 50, 100, 5, 0, 0, 0, 0, 0, 0, 0, 0, 0}, 250},
-		"one good step does not end it": {[]int64{0, 50, 0, 100, 0, 0}, 250},
-		"earlier misses do not count":   {[]int64{100, 0, 0}, 0},
-		"never":                         {[]int64{0, 50, 2, 2}, math.Inf(1)},
+		"no effect":                     {slices.Concat(good, good), 0},
+		"misses within the allowance":   {slices.Concat(good, []int64{5}, good), 0},
+		"outage":                        {slices.Concat([]int64{0, 50, 100, 5}, good), 250},
+		"one good step does not end it": {slices.Concat([]int64{0, 50, 0, 100}, good), 250},
+		"earlier misses do not count":   {slices.Concat([]int64{100}, good), 0},
+		"delayed outage":                {slices.Concat(good, good, bad, good), 2850},
+		"second outage":                 {slices.Concat(bad, good, good, bad, good), 3850},
+		"delayed outage without an end": {slices.Concat(good, good, bad), math.Inf(1)},
+		"under a second at the end":     {slices.Concat(bad, good[1:]), math.Inf(1)},
 	} {
-		actualMs := math.Inf(1)
-		if recovery := findRecoveryMs(newTimeline(test.missCounts...), 0.15); recovery != nil {
-			actualMs = math.Round(*recovery)
-		}
-		if actualMs != test.expectedMs {
-			t.Errorf("%s: recovery = %v ms, expected %v", name, actualMs, test.expectedMs)
-		}
+		require.Equal(t, []float64{test.expectedMs}, measureRecoveryMs(newTimeline(test.missCounts...), Fault{Seconds: 0.15}), name)
 	}
+	overlapping := newTimeline(slices.Concat(bad, bad, bad, good)...)
+	require.Equal(t, []float64{3000, 1000}, measureRecoveryMs(overlapping, Fault{}, Fault{Seconds: 2}))
 }
 
 func TestAcceptsResumeWithARequestSentToTheCellAfterTheFault(t *testing.T) {
@@ -57,17 +72,15 @@ func TestAcceptsResumeWithARequestSentToTheCellAfterTheFault(t *testing.T) {
 }
 
 func TestStepWithoutRequestsIsNoRecovery(t *testing.T) {
-	if recovery := findRecoveryMs(append(newTimeline(0, 100, 100), TimelineEntry{Seconds: 0.3}), 0.15); recovery != nil {
-		t.Errorf("recovery = %v ms, expected none", *recovery)
-	}
+	timeline := append(newTimeline(0, 100, 100), make([]TimelineEntry, 2*stepsPerSecond)...)
+	require.Nil(t, findRecoveryMs(timeline, 0))
 }
 
-func TestHarmAfterARecoveryCountsAtItsOwnFault(t *testing.T) {
+func TestDelayedHarmCountsAtItsOwnFault(t *testing.T) {
 	missCounts := make([]int64, 60)
 	missCounts[25] = 50
 	result := &Report{Timeline: newTimeline(missCounts...)}
 	result.SetFaults([]Fault{{Seconds: 4}, {Seconds: 0.5}})
-	if first, second := result.Faults[0], result.Faults[1]; *first.OnTimeAgainMs != 0 || first.WorstSecond.OnTime != 0.95 || second.WorstSecond.OnTime != 1 {
-		t.Errorf("faults = %+v, expected a worst second of 95%% for the one at 0.5 s only", result.Faults)
-	}
+	require.Equal(t, []float64{0.95, 1}, []float64{result.Faults[0].WorstSecond.OnTime, result.Faults[1].WorstSecond.OnTime})
+	require.Equal(t, []float64{2100, 0}, measureRecoveryMs(result.Timeline, result.Faults...))
 }

@@ -55,7 +55,7 @@ func (r *Report) BuildPage() Page {
 	if len(r.Faults) > 0 {
 		timeline.Heading = "Faults and recovery"
 		timeline.Tables = []Table{{"Injected faults, each with the on-time share of the worst second before the next. " +
-			"The charts shade a fault until 99% of new requests were on time again.", r.listFaultRows()}}
+			"The charts shade a fault until the end of its last second with under 99% on time.", r.listFaultRows()}}
 		for index := range timeline.Charts {
 			timeline.Charts[index].Markers = r.listFaultMarkers()
 		}
