@@ -20,10 +20,14 @@ import (
 	"example.com/vireo/internal/sys/testwait"
 )
 
-func TestRoutesKeepThePromisesUnderFaults(t *testing.T) {
+func TestRoutesAndSkipsKeepThePromisesUnderFaults(t *testing.T) {
 	t.Parallel()
 	w := loadWorkload(t, 3, newFault(workload.FaultKill, "worker:scan", 0.5, 0.5), newFault(workload.FaultKill, "leader", 1.5, 0))
 	w.Streams[0].Route, w.Streams[1].Route = []string{"scan", "index"}, []string{"decode", "redact"}
+	w.Stages[0].Skips = []workload.Skip{{Selector: workload.Selector{Probability: 0.3}, SkipTo: "redact"}}
+	w.Stages[1].Skips = []workload.Skip{
+		{Selector: workload.Selector{Probability: 0.2}, SkipTo: "index"}, {Selector: workload.Selector{Probability: 0.1}, IsFinal: true},
+	}
 	result := runLocal(t, w)
 	requirePromisesKept(t, result)
 	require.Positive(t, result.FailureCodes["stage_error"])

@@ -17,6 +17,7 @@ import (
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/history"
 	"example.com/vireo/internal/bench/simstage"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/sys/rawio"
 )
@@ -51,7 +52,9 @@ func ParseShard(text string) (Shard, error) {
 // answer. A slow cluster never delays a send.
 type generator struct {
 	workload *workload.Workload
-	shard    Shard
+	// routes is indexed by stream.
+	routes []route.Set
+	shard  Shard
 	// keyPrefix is unique to the run and the shard.
 	keyPrefix string
 	history   *history.Writer
@@ -189,7 +192,9 @@ func (g *generator) submit(c *client.Client, arrival workload.Arrival, lag time.
 		SizeBytes:   arrival.SizeBytes,
 		LagUs:       lag.Microseconds(),
 	}
-	if stage, _ := g.workload.FindPoisonStage(arrival.ID); stage >= 0 {
+	visited := g.workload.ApplySkips(g.routes[arrival.Stream], arrival.ID, arrival.Type)
+	record.SkippedStages = uint32(g.routes[arrival.Stream] &^ visited)
+	if stage, _ := g.workload.FindPoisonStage(arrival.ID); stage >= 0 && visited.Contains(stage) {
 		record.PoisonStage = new(uint32(stage))
 	}
 	g.history.RecordSubmission(&record)

@@ -110,6 +110,7 @@ func startLoadRun(ctx context.Context, options Options, target Target, isPoisonK
 	w := options.Workload
 	r := &loadRun{Options: options, target: target, generator: &generator{
 		workload: w, extended: w, shard: target.Shard, disturbances: newDisturbances(w.End()), idRanges: idRanges{},
+		routes: route.ListStreamRoutes(w.Chain("")),
 	}}
 	if r.measurements.Warnings = options.Warnings; w.IsRecorded() {
 		r.measurements.TraceLowerBound = new(w.ComputeLowerBound())

@@ -207,7 +207,7 @@ func (r *run) checkDocuments(documents []document) (*findings, []Request) {
 			found.add(ruleNotSubmittedOnce, d.id, "%d submissions, %d replies and %d effects", len(d.submissions), len(d.replies), len(d.effects))
 			continue
 		}
-		hashes.selectRoute(r.getRoute(d.submissions[0].Stream))
+		hashes.selectRoute(r.getRoute(d.submissions[0].Stream) &^ d.submissions[0].SkippedStages)
 		check := requestCheck{run: r, document: d, submission: d.submissions[0], found: found, hashes: hashes}
 		check.checkAnswers()
 		check.checkOutcome()

@@ -432,7 +432,9 @@ type Submission struct {
 	// The stage that fails this document on every attempt.
 	PoisonStage *uint32 `protobuf:"varint,6,opt,name=poison_stage,json=poisonStage,proto3,oneof" json:"poison_stage,omitempty"`
 	// How long after scheduled_us the load generator passed it to the SDK.
-	LagUs         int64 `protobuf:"varint,7,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
+	LagUs int64 `protobuf:"varint,7,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
+	// Bit i is set if the document skips stage i of its stream's route.
+	SkippedStages uint32 `protobuf:"varint,8,opt,name=skipped_stages,json=skippedStages,proto3" json:"skipped_stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +514,13 @@ func (x *Submission) GetPoisonStage() uint32 {
 func (x *Submission) GetLagUs() int64 {
 	if x != nil {
 		return x.LagUs
+	}
+	return 0
+}
+
+func (x *Submission) GetSkippedStages() uint32 {
+	if x != nil {
+		return x.SkippedStages
 	}
 	return 0
 }
@@ -794,7 +803,7 @@ const file_internal_bench_history_history_proto_rawDesc = "" +
 	"\x05Block\x12;\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x19.vireo.history.SubmissionR\vsubmissions\x12.\n" +
 	"\areplies\x18\x02 \x03(\v2\x14.vireo.history.ReplyR\areplies\x12/\n" +
-	"\aeffects\x18\x03 \x03(\v2\x15.vireo.history.EffectR\aeffects\"\xf8\x01\n" +
+	"\aeffects\x18\x03 \x03(\v2\x15.vireo.history.EffectR\aeffects\"\x9f\x02\n" +
 	"\n" +
 	"Submission\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
@@ -806,7 +815,8 @@ const file_internal_bench_history_history_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x12&\n" +
 	"\fpoison_stage\x18\x06 \x01(\rH\x00R\vpoisonStage\x88\x01\x01\x12\x15\n" +
-	"\x06lag_us\x18\a \x01(\x03R\x05lagUsB\x0f\n" +
+	"\x06lag_us\x18\a \x01(\x03R\x05lagUs\x12%\n" +
+	"\x0eskipped_stages\x18\b \x01(\rR\rskippedStagesB\x0f\n" +
 	"\r_poison_stage\"\x99\x04\n" +
 	"\x05Reply\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +

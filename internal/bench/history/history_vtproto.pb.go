@@ -378,6 +378,11 @@ func (m *Submission) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedStages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedStages))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.LagUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagUs))
 		i--
@@ -815,6 +820,9 @@ func (m *Submission) SizeVT() (n int) {
 	}
 	if m.LagUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagUs))
+	}
+	if m.SkippedStages != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedStages))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1881,6 +1889,25 @@ func (m *Submission) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LagUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedStages", wireType)
+			}
+			m.SkippedStages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedStages |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

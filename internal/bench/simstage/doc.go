@@ -32,8 +32,8 @@
 // An effect belongs to the same execution as a result, or as a later effect, if
 // its nonces are a prefix of theirs. Its length, 24+8s bytes, gives its stage.
 //
-// On a route that omits stages, output[s-1] is that of the route's previous
-// stage, and the nonce of each omitted stage is 0.
+// If a route or a skip omits stages, output[s-1] is that of the last stage that
+// ran, and the nonce of each omitted stage is 0.
 //
 // A transactional stage returns effect[s] as its effect. An idempotent stage
 // writes it to the index service, which keeps the first write for each key; on

@@ -104,8 +104,11 @@ func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.Poi
 		}
 		effect := storage[:effectBytes]
 		result.Output, storage = storage[effectBytes:][:outputBytes], storage[effectBytes+outputBytes:]
-		fillEffect(effect, item.Payload, item.Input, h.countInputNonces(item.Stream))
+		fillEffect(effect, item.Payload, item.Input, h.countInputNonces(item))
 		fillOutput(result.Output, effect)
+		if skip := h.workload.FindSkip(h.stageIndex, readDocumentID(item.Payload), item.Type); skip != nil {
+			result.SkipTo, result.Final = skip.SkipTo, skip.IsFinal
+		}
 		switch h.effectMode { // the other modes have no effect
 		case pb.EffectMode_EFFECT_MODE_TRANSACTIONAL:
 			result.Effect = effect
@@ -118,12 +121,13 @@ func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.Poi
 	return results, batchPoison
 }
 
-// countInputNonces counts the stages of the chain up to the one that precedes this one on the route of stream.
-func (h *handler) countInputNonces(stream string) int {
-	if stages, isListed := h.routes[stream]; isListed {
-		return stages.Before(h.stageIndex).Last() + 1
+// countInputNonces counts the stages of the chain up to the last one that item visited before this one.
+func (h *handler) countInputNonces(item *stage.Item) int {
+	stages, isListed := h.routes[item.Stream]
+	if !isListed {
+		stages = route.NewFullSet(len(h.workload.Stages))
 	}
-	return h.stageIndex
+	return h.workload.ApplySkips(stages, readDocumentID(item.Payload), item.Type).Before(h.stageIndex).Last() + 1
 }
 
 func (h *handler) spendTime(startTime time.Time, modelledTime time.Duration) error {

@@ -44,17 +44,20 @@ type poolModel struct {
 
 type streamModel struct {
 	*workload.Stream
-	// itemMs is the mean by unit, and typeFactors by stage.
-	itemMs, typeFactors []float64
-	// route holds the indexes of the units that the stream uses.
+	// visitShares and itemMs, the mean time of one visit, are indexed by unit, and typeFactors by stage.
+	visitShares, itemMs, typeFactors []float64
+	// route holds the indexes of the units that the stream's requests can reach.
 	route []int
 }
 
 func (p *poolModel) addStream(index int) {
 	model := streamModel{Stream: &p.workload.Streams[index]}
+	model.visitShares, model.itemMs = make([]float64, len(p.units)), make([]float64, len(p.units))
+	stageLoads := p.workload.ComputeStageLoads(model.Stream)
 	for i := range p.units {
-		if model.itemMs = append(model.itemMs, 0); p.units[i].IsUsedBy(model.Stream) {
-			model.itemMs[i], model.route = max(p.units[i].ComputeMeanItemMs(model.Stream), minItemMs), append(model.route, i)
+		if load := p.units[i].SumLoads(stageLoads); load.VisitShare > 0 {
+			model.visitShares[i], model.itemMs[i] = load.VisitShare, max(load.ItemMs/load.VisitShare, minItemMs)
+			model.route = append(model.route, i)
 		}
 	}
 	for i := range p.workload.Stages {
@@ -66,8 +69,8 @@ func (p *poolModel) addStream(index int) {
 // listMinimumReplicas returns 1 for each unit that a stream of the pool uses, and 0 for the others.
 func (p *poolModel) listMinimumReplicas() []int {
 	minima := make([]int, len(p.units))
-	for _, stream := range p.streams {
-		for _, unit := range stream.route {
+	for unit := range p.units {
+		if slices.ContainsFunc(p.streams, func(stream streamModel) bool { return p.units[unit].IsUsedBy(stream.Stream) }) {
 			minima[unit] = 1
 		}
 	}
@@ -129,7 +132,7 @@ func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
 				}
 			}
 			costMs := setupMs + stream.itemMs[i] + paddingMs
-			demand[i] += rateFactor * stream.ComputeMeanRate() * costMs / 1000
+			demand[i] += rateFactor * stream.ComputeMeanRate() * stream.visitShares[i] * costMs / 1000
 		}
 	}
 	for i, load := range demand {
@@ -172,7 +175,7 @@ func (s *streamModel) estimatePaddingMs(unit *workload.Unit, batchSize float64) 
 func (p *poolModel) estimatePeakFactor() float64 {
 	var mean, seriesPeak, burstVariance, burstLimit float64
 	for _, stream := range p.streams {
-		work := stream.ComputeMeanRate() * floats.Sum(stream.itemMs)
+		work := stream.ComputeMeanRate() * floats.Dot(stream.visitShares, stream.itemMs)
 		mean += work
 		if series := stream.RateSeries; series != nil && work > 0 {
 			work *= slices.Max(series.Factors) / stat.Mean(series.Factors, nil)

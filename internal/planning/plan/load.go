@@ -50,7 +50,7 @@ func findPeakLoad(w *workload.Workload) (peak, atSeconds float64) {
 func (p *loadProfile) addStream(w *workload.Workload, stream *workload.Stream) {
 	serviceSeconds := serviceShare * stream.Deadline().Seconds()
 	for _, request := range stream.SelectRecorded(w.Warmup(), w.End()) {
-		p.addWork(int(request.At.Seconds()/p.binSeconds), serviceSeconds, minItemMs+w.ComputeChainItemMs(request))
+		p.addWork(int(request.At.Seconds()/p.binSeconds), serviceSeconds, minItemMs+w.ComputeChainItemMs(stream, request))
 	}
 	if stream.RateSeries == nil {
 		return
@@ -74,8 +74,8 @@ func (p *loadProfile) addWork(first int, lengthSeconds, workMs float64) {
 // computeMeanChainItemMs returns the mean item cost of a stream's request at all stages.
 func computeMeanChainItemMs(w *workload.Workload, stream *workload.Stream) float64 {
 	itemMs := minItemMs
-	for _, unit := range w.ListUnits() {
-		itemMs += unit.ComputeMeanItemMs(stream)
+	for _, load := range w.ComputeStageLoads(stream) {
+		itemMs += load.ItemMs
 	}
 	return itemMs
 }

@@ -154,7 +154,7 @@ func TestOnlyPoisonDocumentsFail(t *testing.T) {
 		var poisonCount int64
 		arrivals := w.NewArrivals(0, 1)
 		for arrival, ok := arrivals.Next(); ok; arrival, ok = arrivals.Next() {
-			if arrival.At >= w.Warmup() && w.FindPoison(arrival.ID, 2) == mode {
+			if _, poison := w.FindPoisonStage(arrival.ID); arrival.At >= w.Warmup() && poison == mode {
 				poisonCount++
 			}
 		}

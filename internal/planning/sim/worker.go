@@ -177,11 +177,15 @@ func (w *worker) prepareResult(batch *wire.Batch) (result *wire.BatchResult, wor
 	for index, accept := range batch.Accepts {
 		r := c.requests.find(accept)
 		w.documents, result.Outputs[index] = append(w.documents, r.document), zeros[:c.outputBytes[stage]]
-		switch mode := c.workload.FindPoison(r.arrival.ID, stage); {
-		case mode == workload.PoisonError:
+		switch item := w.replica.FindItemResult(r.document); {
+		case item.IsFinal:
+			result.Statuses[index] = wire.ItemStatus_ITEM_STATUS_FINAL
+		case item.SkipTo != "":
+			result.SetSkipTarget(index, item.SkipTo)
+		case item.Poison == workload.PoisonError:
 			result.Statuses[index], result.Outputs[index] = wire.ItemStatus_ITEM_STATUS_FAILED, nil
-		case mode != workload.PoisonNone && worstPoison != workload.PoisonCrash:
-			worstPoison = mode
+		case item.Poison != workload.PoisonNone && worstPoison != workload.PoisonCrash:
+			worstPoison = item.Poison
 		}
 	}
 	return result, worstPoison

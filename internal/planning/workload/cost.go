@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -44,14 +45,6 @@ func (w *Workload) FindPoisonStage(documentID uint64) (stage int, mode PoisonMod
 	return w.FindStage(poison.Stage), poison.Mode
 }
 
-// FindPoison returns what a document does to the unit with index unit.
-func (w *Workload) FindPoison(documentID uint64, unit int) PoisonMode {
-	if stage, mode := w.FindPoisonStage(documentID); stage >= 0 && w.FindUnit(w.Stages[stage].Name) == unit {
-		return mode
-	}
-	return PoisonNone
-}
-
 // BatchCost is the true time of one batch, by cause.
 type BatchCost struct {
 	Setup, Items, Padding, Stall time.Duration
@@ -65,9 +58,11 @@ type Replica struct {
 	// Slowdown multiplies the batch time. It is 1 except during a FaultSlow.
 	Slowdown float64
 
-	seed    uint64
-	members []memberCost
-	noise   *Noise
+	workload *Workload
+	// unitNames maps the first stage of each unit to the unit's name.
+	unitNames map[string]string
+	members   []memberCost
+	noise     *Noise
 	// speedFactor belongs to the machine, so all members share it.
 	speedFactor float64
 	random      *rand.Rand
@@ -83,14 +78,19 @@ type memberCost struct {
 // NewReplica returns the cost model of one replica of the unit with index unit.
 // replicaIndex must be unique in that unit.
 func (w *Workload) NewReplica(unit, replicaIndex int) *Replica {
-	source := w.ListUnits()[unit]
+	units := w.ListUnits()
+	source := units[unit]
 	counter := uint64(source.First)<<32 | uint64(replicaIndex)
 	r := &Replica{
 		Slowdown:    1,
-		seed:        w.Seed,
+		workload:    w,
+		unitNames:   make(map[string]string, len(units)),
 		noise:       &w.Noise,
 		speedFactor: math.Exp(computeLogNoise(w.Noise.ReplicaSigma, drawNormal(w.Seed, drawReplicaNoise, counter))),
 		random:      rand.New(rand.NewPCG(w.Seed, hashDraw(w.Seed, drawBatchNoise, counter))),
+	}
+	for _, other := range units {
+		r.unitNames[other.Stages[0].Name] = other.Name
 	}
 	for member := range source.Stages {
 		stage := &source.Stages[member]
@@ -99,12 +99,40 @@ func (w *Workload) NewReplica(unit, replicaIndex int) *Replica {
 	return r
 }
 
+// ItemResult is what a unit does with a document. The zero value is an ordinary output.
+type ItemResult struct {
+	Poison  PoisonMode
+	IsFinal bool
+	// SkipTo is the name of a later unit.
+	SkipTo string
+}
+
+// FindItemResult follows a document through the unit's stages.
+func (r *Replica) FindItemResult(document Document) ItemResult {
+	poisonStage, poison := r.workload.FindPoisonStage(document.id)
+	for index := range r.members {
+		stage := r.members[index].stage
+		if stage == poisonStage {
+			return ItemResult{Poison: poison}
+		}
+		if skip := r.workload.FindSkip(stage, document.id, document.documentType); skip != nil {
+			return ItemResult{IsFinal: skip.IsFinal, SkipTo: r.unitNames[skip.SkipTo]}
+		}
+	}
+	return ItemResult{}
+}
+
 // DrawBatchCost returns the true time of a batch that starts at the given instant and
-// passes through each of the unit's stages in turn.
+// passes through each of the unit's stages in turn. A document that skips leaves the batch.
 func (r *Replica) DrawBatchCost(at time.Duration, documents []Document) (total BatchCost) {
-	for member := range r.members {
+	for member := 0; member < len(r.members) && len(documents) > 0; member++ {
 		cost := r.DrawMemberCost(member, at+total.Total(), documents)
-		total = BatchCost{Setup: total.Setup + cost.Setup, Items: total.Items + cost.Items, Padding: total.Padding + cost.Padding, Stall: total.Stall + cost.Stall}
+		total = BatchCost{total.Setup + cost.Setup, total.Items + cost.Items, total.Padding + cost.Padding, total.Stall + cost.Stall}
+		if stage := r.members[member].stage; member+1 < len(r.members) && len(r.workload.Stages[stage].Skips) > 0 {
+			documents = slices.DeleteFunc(slices.Clone(documents), func(document Document) bool {
+				return r.workload.FindSkip(stage, document.id, document.documentType) != nil
+			})
+		}
 	}
 	return total
 }
@@ -116,8 +144,8 @@ func (r *Replica) DrawMemberCost(member int, at time.Duration, documents []Docum
 	for i := range documents {
 		document := &documents[i]
 		size := math.Exp(curve.SizeExponent * document.logSize)
-		itemNoise := computeLogNoise(curve.ItemSigma, drawNormal(r.seed, drawItemNoise+drawPurpose(curve.stage), document.id))
-		weight := curve.lookupTypeFactor(document.documentType) * math.Exp(document.logNoise+itemNoise)
+		itemNoise := computeLogNoise(curve.ItemSigma, drawNormal(r.workload.Seed, drawItemNoise+drawPurpose(curve.stage), document.id))
+		weight := curve.lookupTypeFactor(document.documentType) * math.Exp(document.logNoise+itemNoise) * r.workload.drawModeFactor(curve.Cost, document)
 		weightSum += weight
 		weightedSizeSum += weight * size
 		maxSize = max(maxSize, size)

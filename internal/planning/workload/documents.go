@@ -44,17 +44,10 @@ func (l documentList) selectForStream(stream *Stream, documentType string) docum
 	return l[l.findIndex(documentType, 0):l.findIndex(documentType, max(int64(stream.SizeKiB.Max*1024)+1, 0))]
 }
 
-// computeMeanItemMs returns the expected time of one of a stream's documents at a stage, or 0 for an empty list.
-func (l documentList) computeMeanItemMs(stream *Stream, stage int) (meanMs float64) {
-	if len(l) == 0 {
-		return 0
-	}
-	// A fixed order keeps the floating-point sum reproducible.
-	for _, name := range slices.Sorted(maps.Keys(stream.Types)) {
-		candidates := l.selectForStream(stream, name)
-		for _, document := range candidates {
-			meanMs += stream.Types[name] * document.StageMs[stage] / float64(len(candidates))
-		}
+// computeMeanItemMs returns the mean time of the documents at a stage, or 0 for an empty list.
+func (l documentList) computeMeanItemMs(stage int) (meanMs float64) {
+	for _, document := range l {
+		meanMs += document.StageMs[stage] / float64(len(l))
 	}
 	return meanMs
 }

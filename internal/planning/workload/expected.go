@@ -43,37 +43,54 @@ func (d SizeDistribution) ComputeSizeTermQuantile(exponent, probability float64)
 	return math.Pow(min(d.Max, d.Median*math.Exp(d.Sigma*distuv.UnitNormal.Quantile(probability)))/referenceSizeKiB, exponent)
 }
 
-// ComputeMeanTypeFactor returns the expected type factor of a stream's documents.
+// ComputeMeanTypeFactor returns the expected factor of the types and modes of a stream's documents.
 func (c *Cost) ComputeMeanTypeFactor(stream *Stream) float64 {
 	mean := 0.0
 	// A fixed order keeps the floating-point sum reproducible.
 	for _, name := range slices.Sorted(maps.Keys(stream.Types)) {
-		mean += stream.Types[name] * c.lookupTypeFactor(name)
+		mean += stream.Types[name] * c.computeMeanFactor(documentClass{stream.Name, name})
 	}
 	return mean
 }
 
-// ComputeMeanItemMs returns the expected cost of one of a stream's documents, without
-// setup and padding.
-func (c *Cost) ComputeMeanItemMs(stream *Stream) float64 {
+// StageLoad is what one request of a stream is expected to bring to a stage.
+type StageLoad struct {
+	// VisitShare is the probability that the request reaches the stage.
+	VisitShare float64
+	// ItemMs excludes setup and padding, and counts 0 for a request that does not reach the stage.
+	ItemMs float64
+}
+
+// ComputeStageLoads returns a stream's load on each stage.
+func (w *Workload) ComputeStageLoads(stream *Stream) []StageLoad {
 	if len(stream.Recorded) > 0 {
-		return c.computeRecordedMeanItemMs(stream.Recorded)
+		return w.computeRecordedLoads(stream)
 	}
-	return (c.ItemMs + c.SizeMs*stream.SizeKiB.ComputeMeanSizeTerm(c.SizeExponent)) * c.ComputeMeanTypeFactor(stream)
+	loads := make([]StageLoad, len(w.Stages))
+	for _, name := range slices.Sorted(maps.Keys(stream.Types)) {
+		visitShares, documents := w.computeVisitShares(stream, name), w.Documents.selectForStream(stream, name)
+		for index := range loads {
+			cost, share := &w.Stages[index].Cost, stream.Types[name]*visitShares[index]
+			itemMs := cost.ItemMs + cost.SizeMs*stream.SizeKiB.ComputeMeanSizeTerm(cost.SizeExponent) + documents.computeMeanItemMs(index)
+			loads[index].VisitShare += share
+			loads[index].ItemMs += share * itemMs * cost.computeMeanFactor(documentClass{stream.Name, name})
+		}
+	}
+	return loads
+}
+
+// computeMinimumMs returns the time that load takes of the stage, with full batches and no padding.
+func (s *Stage) computeMinimumMs(load StageLoad) float64 {
+	return load.VisitShare*s.Cost.SetupMs/float64(s.MaxBatch) + load.ItemMs
 }
 
 // ComputeStageLowerBound returns the replicas that a stage's offered work occupies
 // with full batches and no padding.
 func (w *Workload) ComputeStageLowerBound(stageIndex int) float64 {
-	stage := &w.Stages[stageIndex]
 	replicas := 0.0
 	for i := range w.Streams {
 		stream := &w.Streams[i]
-		if !stream.UsesStage(stage.Name) {
-			continue
-		}
-		itemMs := stage.Cost.ComputeMeanItemMs(stream) + w.Documents.computeMeanItemMs(stream, stageIndex)
-		replicas += stream.ComputeMeanRate() * (stage.Cost.SetupMs/float64(stage.MaxBatch) + itemMs) / 1000
+		replicas += stream.ComputeMeanRate() * w.Stages[stageIndex].computeMinimumMs(w.ComputeStageLoads(stream)[stageIndex]) / 1000
 	}
 	return replicas
 }

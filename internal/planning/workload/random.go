@@ -1,6 +1,10 @@
 package workload
 
-import "math"
+import (
+	"math"
+
+	pb "example.com/vireo/api/vireov1"
+)
 
 // drawPurpose separates the random draws that are made for one document.
 type drawPurpose uint64
@@ -15,8 +19,10 @@ const (
 	drawArrivals
 	drawBurstPhase
 	drawFault
-	// drawItemNoise is last, because a stage's index is added to it.
+	// A stage's index is added to drawItemNoise and to drawSkip.
 	drawItemNoise
+	drawSkip     = drawItemNoise + pb.MaxStageCount
+	drawCostMode = drawSkip + pb.MaxStageCount
 )
 
 // hashDraw is a counter-based generator: any process can compute any draw.

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -24,39 +25,53 @@ func (s *Stream) SelectRecorded(start, end time.Duration) []RecordedRequest {
 	return s.Recorded[findIndex(start):findIndex(end)]
 }
 
-// ComputeChainItemMs returns a recorded request's expected cost at all stages, without setup and padding.
-func (w *Workload) ComputeChainItemMs(request RecordedRequest) (itemMs float64) {
-	for index := range w.Stages {
-		itemMs += w.Stages[index].Cost.computeItemMs(request)
+// listRequestLoads yields the load of one of a stream's recorded requests on each stage.
+func (w *Workload) listRequestLoads(stream *Stream, request RecordedRequest) iter.Seq2[int, StageLoad] {
+	return func(yield func(int, StageLoad) bool) {
+		visitShares := w.computeVisitShares(stream, request.Type)
+		for index := range w.Stages {
+			cost := &w.Stages[index].Cost
+			size := math.Pow(float64(request.SizeBytes)/(referenceSizeKiB*1024), cost.SizeExponent)
+			itemMs := (cost.ItemMs + cost.SizeMs*size) * cost.computeMeanFactor(documentClass{stream.Name, request.Type})
+			if !yield(index, StageLoad{VisitShare: visitShares[index], ItemMs: visitShares[index] * itemMs}) {
+				return
+			}
+		}
+	}
+}
+
+// ComputeChainItemMs returns the expected cost of one of a stream's recorded requests at all stages, without setup and padding.
+func (w *Workload) ComputeChainItemMs(stream *Stream, request RecordedRequest) (itemMs float64) {
+	for _, load := range w.listRequestLoads(stream, request) {
+		itemMs += load.ItemMs
 	}
 	return itemMs
 }
 
-func (c *Cost) computeItemMs(request RecordedRequest) float64 {
-	size := math.Pow(float64(request.SizeBytes)/(referenceSizeKiB*1024), c.SizeExponent)
-	return (c.ItemMs + c.SizeMs*size) * c.lookupTypeFactor(request.Type)
-}
-
-// computeRecordedMeanItemMs uses the requests themselves, because real sizes are not log-normal.
-func (c *Cost) computeRecordedMeanItemMs(requests []RecordedRequest) (meanMs float64) {
-	for _, request := range requests {
-		meanMs += c.computeItemMs(request) / float64(len(requests))
+// computeRecordedLoads uses the requests themselves, because real sizes are not log-normal.
+func (w *Workload) computeRecordedLoads(stream *Stream) []StageLoad {
+	loads := make([]StageLoad, len(w.Stages))
+	for _, request := range stream.Recorded {
+		for index, load := range w.listRequestLoads(stream, request) {
+			loads[index].VisitShare += load.VisitShare / float64(len(stream.Recorded))
+			loads[index].ItemMs += load.ItemMs / float64(len(stream.Recorded))
+		}
 	}
-	return meanMs
+	return loads
 }
 
 // computeRecordedLowerBound differs from the bound for endless traffic in two ways. The
 // work may continue for one deadline after the trace, and the costliest requests may miss.
 func (w *Workload) computeRecordedLowerBound() (replicas float64) {
-	setupMs := 0.0
-	for _, stage := range w.Stages {
-		setupMs += stage.Cost.SetupMs / float64(stage.MaxBatch)
-	}
 	for index := range w.Streams {
 		stream := &w.Streams[index]
 		var costsMs []float64
 		for _, request := range stream.SelectRecorded(w.Warmup(), w.End()) {
-			costsMs = append(costsMs, setupMs+w.ComputeChainItemMs(request))
+			costMs := 0.0
+			for stage, load := range w.listRequestLoads(stream, request) {
+				costMs += w.Stages[stage].computeMinimumMs(load)
+			}
+			costsMs = append(costsMs, costMs)
 		}
 		slices.Sort(costsMs)
 		for _, costMs := range costsMs[:int(math.Ceil(RequiredOnTime*float64(len(costsMs))))] {

@@ -15,7 +15,7 @@ import (
 const (
 	// FuseNone removes every group.
 	FuseNone = "none"
-	// FuseMax selects the longest groups that the stages' effects allow.
+	// FuseMax selects the longest groups that the effects, routes and skips allow.
 	FuseMax        = "max"
 	rangeSeparator = ".."
 )
@@ -29,7 +29,7 @@ type Unit struct {
 	First  int
 	Stages []Stage
 
-	documents documentList
+	workload *Workload
 }
 
 // ListUnits returns the workload's units in chain order.
@@ -38,7 +38,7 @@ func (w *Workload) ListUnits() []Unit {
 	for _, unit := range route.ListUnits(&pb.Chain{Stages: w.listChainStages()}) {
 		units = append(units, Unit{
 			Name: unit.Stage.Name, MaxBatch: int(unit.Stage.MaxBatch), First: unit.First, Stages: w.Stages[unit.First:][:unit.Count],
-			documents: w.Documents,
+			workload: w,
 		})
 	}
 	return units
@@ -62,16 +62,18 @@ func (u *Unit) ComputeSetupMs() (setupMs float64) {
 	return setupMs
 }
 
-// ComputeMeanItemMs is Cost.ComputeMeanItemMs for all of the unit's stages, plus their recorded times.
-// It is 0 for a stream that does not use the unit.
-func (u *Unit) ComputeMeanItemMs(stream *Stream) (itemMs float64) {
-	if !u.IsUsedBy(stream) {
-		return 0
+// ComputeMeanItemMs returns the sum of StageLoad.ItemMs over the unit's stages.
+func (u *Unit) ComputeMeanItemMs(stream *Stream) float64 {
+	return u.SumLoads(u.workload.ComputeStageLoads(stream)).ItemMs
+}
+
+// SumLoads returns the load on the unit, given that on each stage of the workload.
+func (u *Unit) SumLoads(stageLoads []StageLoad) StageLoad {
+	sum := StageLoad{VisitShare: stageLoads[u.First].VisitShare}
+	for _, load := range stageLoads[u.First:][:len(u.Stages)] {
+		sum.ItemMs += load.ItemMs
 	}
-	for index := range u.Stages {
-		itemMs += u.Stages[index].Cost.ComputeMeanItemMs(stream) + u.documents.computeMeanItemMs(stream, u.First+index)
-	}
-	return itemMs
+	return sum
 }
 
 // Fuse replaces the workload's groups. groups is FuseNone, FuseMax, or a comma-separated
@@ -100,7 +102,7 @@ func (w *Workload) Fuse(groups string) error {
 			w.Stages[index].Group = stageRange
 		}
 	}
-	return errors.Join(config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}), w.checkRoutes())
+	return errors.Join(config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}), w.checkRoutes(), w.checkSkipTargets())
 }
 
 // checkRoutes returns the first error in the streams' routes.
@@ -158,7 +160,7 @@ func (w *Workload) listMandatoryStarts() stageSet {
 	starts, stages := stageSet(1), w.listChainStages()
 	for index := 1; index < len(stages); index++ {
 		splitsRoute := slices.ContainsFunc(w.Streams, func(s Stream) bool { return s.UsesStage(stages[index-1].Name) != s.UsesStage(stages[index].Name) })
-		if splitsRoute || route.CheckMember(stages[index-1], 0) != nil || route.CheckMember(stages[index], 1) != nil {
+		if splitsRoute || w.isSkipTarget(stages[index].Name) || route.CheckMember(stages[index-1], 0) != nil || route.CheckMember(stages[index], 1) != nil {
 			starts |= 1 << index
 		}
 	}

@@ -69,7 +69,9 @@ func TestFusedBatchCostsTheSumOfItsMembers(t *testing.T) {
 func TestPoisonAndFaultsFindTheGroupOfTheirStage(t *testing.T) {
 	w := loadFused(t, "scan..classify")
 	w.Streams[0].Poison = &Poison{Probability: 1, Stage: "extract", Mode: PoisonCrash}
-	require.Equal(t, []PoisonMode{PoisonNone, PoisonCrash, PoisonNone}, []PoisonMode{w.FindPoison(7, 0), w.FindPoison(7, 1), w.FindPoison(7, 2)})
+	for unit, expected := range []PoisonMode{PoisonNone, PoisonCrash, PoisonNone} {
+		require.Equal(t, expected, w.NewReplica(unit, 0).FindItemResult(w.NewDocument(7, 1, "")).Poison)
+	}
 	require.Equal(t, []int{1, 1, 2, -1}, []int{w.FindUnit("classify"), w.FindUnit("scan..classify"), w.FindUnit("redact"), w.FindUnit("*")})
 }
 

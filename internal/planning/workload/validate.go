@@ -49,8 +49,9 @@ func (w *Workload) Validate() error {
 		v.prefix = fmt.Sprintf("stages[%d] (%q): ", i, w.Stages[i].Name)
 		v.checkName(w.Stages[i].Name, w.FindStage(w.Stages[i].Name) == i)
 		v.checkStage(&w.Stages[i])
+		v.checkBranching(&w.Stages[i])
 	}
-	if err := errors.Join(config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}), w.checkRoutes()); err != nil {
+	if err := errors.Join(config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}), w.checkRoutes(), w.checkSkipTargets()); err != nil {
 		v.problems = append(v.problems, err)
 	}
 	for i := range w.Streams {

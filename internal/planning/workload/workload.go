@@ -3,7 +3,7 @@
 // share it; the scheduler sees only the result of Workload.Chain.
 //
 // Every time.Duration that names an instant counts from the start of warm-up.
-// A document's size, type, noise and poison are pure functions of the seed and
+// A document's size, type, noise, skips and poison are pure functions of the seed and
 // its ID, so separate processes agree on them without communicating.
 package workload
 
@@ -52,6 +52,8 @@ type Stage struct {
 	OutputBytes *int `json:"output_bytes,omitempty"`
 	// Group fuses the stage with the adjacent ones that have the same value.
 	Group string `json:"group,omitempty"`
+	// Skips sends some documents past later stages.
+	Skips []Skip `json:"skips,omitempty"`
 }
 
 // Cost is a stage's true cost curve; Replica evaluates it.
@@ -63,6 +65,7 @@ type Cost struct {
 	Padding      float64            `json:"padding"`
 	ItemSigma    float64            `json:"item_sigma"`
 	TypeFactor   map[string]float64 `json:"type_factor,omitempty"`
+	Modes        []CostMode         `json:"modes,omitempty"`
 }
 
 // Stream is one team's traffic.

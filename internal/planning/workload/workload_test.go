@@ -154,7 +154,7 @@ func TestSampledCostMatchesItsExpectation(t *testing.T) {
 	for _, arrival := range arrivals {
 		total += replica.DrawBatchCost(0, []Document{w.NewDocument(arrival.ID, arrival.SizeBytes, arrival.Type)}).Items
 	}
-	assertClose(t, "mean item ms", 1000*total.Seconds()/float64(len(arrivals)), w.Stages[0].Cost.ComputeMeanItemMs(&w.Streams[0]), 0.02)
+	assertClose(t, "mean item ms", 1000*total.Seconds()/float64(len(arrivals)), w.ComputeStageLoads(&w.Streams[0])[0].ItemMs, 0.02)
 }
 
 func TestPoisonHasItsProbability(t *testing.T) {
@@ -162,7 +162,7 @@ func TestPoisonHasItsProbability(t *testing.T) {
 	w.Streams[0].Poison = &Poison{Probability: 0.1, Stage: "a", Mode: PoisonHang}
 	poisonCount := 0.0
 	for id := range uint64(50000) {
-		if w.FindPoison(id, 0) == PoisonHang {
+		if stage, mode := w.FindPoisonStage(id); stage == 0 && mode == PoisonHang {
 			poisonCount++
 		}
 	}
