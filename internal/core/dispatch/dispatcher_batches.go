@@ -48,7 +48,7 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 	if d.isAtMostOnce(stage) {
 		return d.requestIntents(now, started)
 	}
-	if stage.hasAbortedVisit && !started.omitEndedVisits() {
+	if d.mayAbortVisits() && !started.omitEndedVisits() {
 		started.close()
 		stage.scheduler.CompleteBatch(now, scheduled, 0, 0)
 		return false

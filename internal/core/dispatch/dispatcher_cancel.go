@@ -5,11 +5,12 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
 // This file ends the visits of cancelled requests, and of late ones in streams with fail_late.
-// They stay in the scheduler's queue, and are omitted from the batch that it puts them in.
+// They leave the scheduler's queue at the next inventory, or are omitted from the batch that it puts them in before then.
 
 // A host remembers a cancellation for one or two cancellationLifetimes after its leader last
 // listed it, for a copy that was delayed in transit.
@@ -51,10 +52,9 @@ func (d *Dispatcher) abortVisit(now time.Duration, stage *hostedStage, visit *it
 	switch request := &visit.scheduled; {
 	case visit.message == nil:
 	case d.cancellations.contains(visit.message):
-		stage.hasAbortedVisit = true
 		stage.removeItem(visit)
 	case now > request.Deadline && int(visit.message.Stream) == request.Stream && d.table.Chain.Streams[request.Stream].FailLate:
-		stage.hasAbortedVisit, visit.lastError = true, &pb.Error{Message: "the deadline had passed, and the stream has fail_late"}
+		visit.lastError = &pb.Error{Message: "the deadline had passed, and the stream has fail_late"}
 		d.failItem(now, stage, visit, pb.CodeDeadlineExceeded)
 	}
 }
@@ -65,11 +65,11 @@ func (d *Dispatcher) abortQueuedVisits(now time.Duration) {
 		return
 	}
 	for _, stage := range d.stages {
-		for _, visit := range slices.Collect(stage.items.All()) {
-			if visit.scheduled.CountLiveAttempts() == 0 {
-				d.abortVisit(now, stage, visit)
-			}
-		}
+		stage.scheduler.DeleteQueued(func(request *scheduler.Request) bool {
+			visit := getItem(request)
+			d.abortVisit(now, stage, visit)
+			return visit.message == nil
+		})
 	}
 }
 
@@ -92,6 +92,7 @@ func (b *batch) omitEndedVisits() bool {
 			b.verdicts = slices.Repeat([]verdict{verdictGranted}, len(b.scheduled.Items))
 		}
 		b.verdicts[index] = verdictOmitted
+		b.scheduled.Items[index].Omit()
 	}
 	return b.verdicts == nil || slices.Contains(b.verdicts, verdictGranted)
 }

@@ -89,6 +89,7 @@ func (d *Dispatcher) releaseBatch(now time.Duration, b *batch) bool {
 	for index := range b.scheduled.Items {
 		if visit := getItem(b.scheduled.Items[index].Request); b.verdicts[index] != verdictGranted || visit.message == nil {
 			b.verdicts[index] = verdictOmitted
+			b.scheduled.Items[index].Omit()
 			stage.removeItem(visit)
 		}
 	}

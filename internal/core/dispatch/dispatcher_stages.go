@@ -43,8 +43,6 @@ type hostedStage struct {
 	summary      []byte
 	summarizedAt time.Duration
 
-	// hasAbortedVisit means that the scheduler's queue may hold visits that have ended.
-	hasAbortedVisit bool
 	// A retired stage starts no batch. It is closed when it has no item.
 	isRetired, isClosed bool
 }

@@ -59,11 +59,21 @@ type Item struct {
 	// Superseded is set by CompleteBatch if another attempt or a failure came first.
 	// The caller drops the item's result.
 	Superseded bool
+	isOmitted  bool
 
 	// A superseded request may be reused by the caller, so the item keeps what
 	// it needs of it.
 	visit    visitID
 	document predictor.Document
+}
+
+// Omit ends the request's visit without a result, as after a cancellation. Call it for each item
+// that is left out when its batch is sent. Such an item is no evidence of the worker's health.
+func (i *Item) Omit() {
+	i.isOmitted = true
+	if i.isCurrent() {
+		i.Request.visit = visitID{}
+	}
 }
 
 // isCurrent reports whether the item can still end its request's visit.

@@ -66,6 +66,12 @@ func (q *deadlineQueue) TakeAll() []*Request {
 	return append(q.waiting.takeAll(), q.late.requests.takeAll()...)
 }
 
+func (q *deadlineQueue) DeleteFunc(matches func(*Request) bool) {
+	q.waiting.deleteFunc(matches)
+	q.late.requests.deleteFunc(matches)
+	q.late.work = q.late.requests.sumCostBefore(Never)
+}
+
 // Push divides what is left of the deadline anew, so time saved or lost at one
 // stage is spread over all later ones.
 func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline time.Duration) {

@@ -137,7 +137,9 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 	if !worker.detachBatch(batch) {
 		return
 	}
-	s.learnFromBatch(now, batch, runTime, waitTime)
+	if slices.ContainsFunc(batch.Items, func(item Item) bool { return !item.isOmitted }) {
+		s.learnFromBatch(now, batch, runTime, waitTime)
+	}
 	worker.failures.observeResult(batch, currentItems)
 	previousAt := now
 	for _, next := range worker.batches {

@@ -100,6 +100,17 @@ func TestNewPlannerIsWarmAfterOneRoundOfSummaries(t *testing.T) {
 	}
 }
 
+func TestNewPlannerDoesNotCountEarlierWork(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(2))
+	successor, err := NewPlanner(c.scheduler.chain, nil, nil)
+	require.NoError(t, err)
+	successor.ObserveSummary(c.now, c.scheduler.stages[0].Summarize(c.now))
+	c.submitAll(10, time.Second)
+	c.drain()
+	successor.ObserveSummary(c.now, c.scheduler.stages[0].Summarize(c.now))
+	require.EqualValues(t, 10, successor.Stats()[0].Items)
+}
+
 func TestReplacedStageStartsWarm(t *testing.T) {
 	c := newBusyCell(t)
 	before, itemCount := c.scheduler.plan.stages[1], c.scheduler.Stats()[1].Items

@@ -46,6 +46,18 @@ func (h *RequestHeap) TakeAll() (requests []*Request) {
 	return requests
 }
 
+// DeleteFunc removes the requests that match.
+func (h *RequestHeap) DeleteFunc(matches func(*Request) bool) {
+	entries := *h
+	*h = entries[:0]
+	for _, entry := range entries {
+		if !matches(entry.request) {
+			h.Push(entry.key, entry.request)
+		}
+	}
+	clear(entries[len(*h):])
+}
+
 // pop removes the entry with the smallest key, which is h[0].
 func (h *RequestHeap) pop() heapEntry {
 	entries := *h

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 )
 
@@ -83,6 +84,16 @@ func (q *isolationQueue) countRequests() (count int) {
 		}
 	}
 	return count
+}
+
+// deleteFunc removes the matching requests, except for hedges, whose requests count as running.
+func (q *isolationQueue) deleteFunc(matches func(*Request) bool) {
+	for rank := range q.ranks {
+		q.ranks[rank] = slices.DeleteFunc(q.ranks[rank], func(entry isolatedRequest) bool {
+			return entry.isStale() || (!entry.isHedge && matches(entry.request))
+		})
+		heap.Init(&q.ranks[rank])
+	}
 }
 
 // takeAll empties the queue, and returns the requests that have no other live attempt.

@@ -30,14 +30,18 @@ type stageTotals struct {
 }
 
 func (t *stageTotals) recordBatch(batch *Batch, runTime time.Duration) {
-	t.Batches++
-	t.Items += uint64(len(batch.Items))
-	t.BusyTime += runTime
-	t.RunTime += runTime * time.Duration(len(batch.Items))
+	itemCount := 0
 	for i := range batch.Items {
-		t.QueueTime += batch.Items[i].QueueTime
-		t.BudgetTime += batch.Items[i].Budget
+		if item := &batch.Items[i]; !item.isOmitted {
+			itemCount++
+			t.QueueTime += item.QueueTime
+			t.BudgetTime += item.Budget
+		}
 	}
+	t.Batches++
+	t.Items += uint64(itemCount)
+	t.BusyTime += runTime
+	t.RunTime += runTime * time.Duration(itemCount)
 	percent := 100 * float64((runTime - batch.Predicted).Abs()) / float64(batch.Predicted)
 	t.PredictionErrors[int(min(percent, predictionErrorBuckets-1))]++
 }

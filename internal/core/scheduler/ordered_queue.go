@@ -132,6 +132,17 @@ func (q *orderedQueue) takeAll() (requests []*Request) {
 	return requests
 }
 
+func (q *orderedQueue) deleteFunc(matches func(*Request) bool) {
+	var indexes []int
+	for index := range q.window {
+		if matches(q.getRequest(index)) {
+			indexes = append(indexes, index)
+		}
+	}
+	q.removeAll(indexes)
+	q.backlog.DeleteFunc(matches)
+}
+
 // sumCostBefore returns the cost of the requests whose key is below limit.
 func (q *orderedQueue) sumCostBefore(limit time.Duration) time.Duration {
 	return q.backlog.SumCostBefore(limit) + q.sumWindowCostBefore(limit)

@@ -118,6 +118,7 @@ func (p *Planner) ObserveSummary(now time.Duration, summary *Summary) {
 	stage, record, previous := p.stages[summary.Stage], &summary.record, &stageTotals{}
 	switch last := stage.last; {
 	case last == nil:
+		previous = &record.Totals // the work before the planner began is not counted
 		stage.logPrice = record.LogPrice
 		if p.outcomeDelays.total == 0 {
 			p.outcomeDelays = unpackHistogram(&record.OutcomeDelays)

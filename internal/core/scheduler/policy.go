@@ -34,6 +34,8 @@ type Queue interface {
 	FillBatch(now time.Duration, builder *BatchBuilder) (retryAt time.Duration)
 	// TakeAll removes and returns every request.
 	TakeAll() []*Request
+	// DeleteFunc removes the requests that match. It calls matches once for each request.
+	DeleteFunc(matches func(*Request) bool)
 	Len() int
 	// SumLateWork returns the cost of the requests that are past their stage
 	// budget, and the part of it that runs only after requests that can be on time.

@@ -111,6 +111,24 @@ func (s *Stage) TakeQueued(now time.Duration) []*Request {
 	return requests
 }
 
+// DeleteQueued ends the visits of the matching requests that are in no batch. It calls
+// matches once for each of those, which must not call the Stage.
+func (s *Stage) DeleteQueued(matches func(*Request) bool) {
+	endVisitIfMatching := func(request *Request) bool {
+		if !matches(request) {
+			return false
+		}
+		request.visit = visitID{}
+		s.recordDequeue(1, request.cost)
+		return true
+	}
+	for _, pool := range s.pools {
+		pool.queue.DeleteFunc(endVisitIfMatching)
+		pool.quarantine.DeleteFunc(endVisitIfMatching)
+		pool.isolation.deleteFunc(endVisitIfMatching)
+	}
+}
+
 func (s *Stage) beginVisit(request *Request) {
 	s.lastVisit++
 	request.visit = visitID{s, s.lastVisit}

@@ -49,7 +49,8 @@ func (p *Planner) Load(time.Duration) Load {
 	return load
 }
 
-// Stats returns the counters of every stage, for all cells together. They never decrease.
+// Stats returns the counters of every stage, for all cells together. They start at
+// its first Summary and never decrease.
 func (p *Planner) Stats() []*pb.StageStatus {
 	statuses := make([]*pb.StageStatus, len(p.stages))
 	for index, stage := range p.stages {

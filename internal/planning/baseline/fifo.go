@@ -126,6 +126,14 @@ func (q *fifoQueue) TakeAll() (requests []*scheduler.Request) {
 	return requests
 }
 
+func (q *fifoQueue) DeleteFunc(matches func(*scheduler.Request) bool) {
+	q.count = 0
+	for i := range q.levels {
+		q.levels[i].requests = slices.DeleteFunc(q.levels[i].requests, matches)
+		q.count += len(q.levels[i].requests)
+	}
+}
+
 func (q *fifoQueue) Push(now time.Duration, request *scheduler.Request) time.Duration {
 	chain := q.pool.Stage().Chain()
 	var deadlineMicros int64

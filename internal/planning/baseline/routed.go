@@ -49,6 +49,15 @@ func (q *routedQueue) TakeAll() []*scheduler.Request {
 	return requests
 }
 
+func (q *routedQueue) DeleteFunc(matches func(*scheduler.Request) bool) {
+	q.unrouted = slices.DeleteFunc(q.unrouted, matches)
+	q.count = len(q.unrouted)
+	for _, route := range q.routes {
+		route.queue.DeleteFunc(matches)
+		q.count += route.queue.Len()
+	}
+}
+
 func (q *routedQueue) Push(now time.Duration, request *scheduler.Request) time.Duration {
 	q.routeRequests(now)
 	q.count++

@@ -79,6 +79,10 @@ func (q *slackQueue) Len() int { return len(q.requests) }
 
 func (q *slackQueue) TakeAll() []*scheduler.Request { return q.requests.TakeAll() }
 
+func (q *slackQueue) DeleteFunc(matches func(*scheduler.Request) bool) {
+	q.requests.DeleteFunc(matches)
+}
+
 func (q *slackQueue) SumLateWork(now time.Duration) (late, shed time.Duration) {
 	return q.requests.SumCostBefore(now), 0
 }
