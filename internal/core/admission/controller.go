@@ -111,7 +111,7 @@ type Ticket struct {
 
 // Track counts an accepted request until its Ticket is released. Its outcome
 // must commit by dueAt.
-func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, payloadBytes int) Ticket {
+func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, payloadBytes int, _ wire.AdmissionKind) Ticket {
 	c.unfinishedCount++
 	deadline := max(dueAt-now, time.Duration(c.chain.Streams[stream].DeadlineUs)*time.Microsecond)
 	isInherited := c.updatedAt < 0 // gateways admit nothing before the first grant

@@ -102,7 +102,7 @@ func (c *testCell) submit(gateway int, request Request) (refusalCode string) {
 		return refusalCode
 	}
 	dueAt := c.now + request.Remaining
-	c.transit = append(c.transit, testRequest{stream: request.Stream, dueAt: dueAt, ticket: c.controller.Track(c.now, request.Stream, dueAt, request.PayloadBytes)})
+	c.transit = append(c.transit, testRequest{stream: request.Stream, dueAt: dueAt, ticket: c.controller.Track(c.now, request.Stream, dueAt, request.PayloadBytes, 0)})
 	return ""
 }
 

@@ -29,6 +29,8 @@ type Request struct {
 	SizeBytes    int64
 	Type         string
 	PayloadBytes int
+	// AdmissionKind is not logged, so a request of an earlier term counts as reserved.
+	AdmissionKind wire.AdmissionKind
 	// Deadline is the time by which the outcome should commit.
 	Deadline time.Duration
 
@@ -150,7 +152,7 @@ func (l *Leader) Recover(now time.Duration, r *Request) {
 func (l *Leader) track(now time.Duration, r *Request) {
 	l.requests.Insert(r.ID.computeHash(), r.ID, r, &r.entry)
 	l.unfinishedBytes += int64(r.PayloadBytes + len(r.Input))
-	r.totalTime, r.ticket = r.Deadline-now, l.admission.Track(now, r.Stream, r.Deadline, r.PayloadBytes)
+	r.totalTime, r.ticket = r.Deadline-now, l.admission.Track(now, r.Stream, r.Deadline, r.PayloadBytes, r.AdmissionKind)
 }
 
 // findRequest returns nil unless the request is unfinished.
@@ -167,6 +169,7 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: r.Step, Input: r.Input, Timings: r.Timings,
 		Route: r.Route[r.Step:], Accept: r.Accept, Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
 		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry,
+		IsSurplus: r.AdmissionKind != wire.AdmissionKind_ADMISSION_KIND_RESERVED,
 	}
 	writeHistory(work, history)
 	box, isNew := l.outboxes.get(work.Route[0])

@@ -128,6 +128,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.replyStored(caller, submission, batch.records[index])
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
 			candidate.waiters = append(candidate.waiters, caller)
+			candidate.AdmissionKind = submission.AdmissionKind
 			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
 			l.index.insert(candidate)
 			l.core.Accept(l.now, &candidate.Request)

@@ -25,6 +25,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// AdmissionKind says on which account a gateway admitted a request.
+type AdmissionKind int32
+
+const (
+	// Inside its stream's reservation.
+	AdmissionKind_ADMISSION_KIND_RESERVED AdmissionKind = 0
+	AdmissionKind_ADMISSION_KIND_SURPLUS  AdmissionKind = 1
+	// Surplus that the cost model predicts to be late. Its outcome tests that prediction.
+	AdmissionKind_ADMISSION_KIND_PROBE AdmissionKind = 2
+)
+
+// Enum value maps for AdmissionKind.
+var (
+	AdmissionKind_name = map[int32]string{
+		0: "ADMISSION_KIND_RESERVED",
+		1: "ADMISSION_KIND_SURPLUS",
+		2: "ADMISSION_KIND_PROBE",
+	}
+	AdmissionKind_value = map[string]int32{
+		"ADMISSION_KIND_RESERVED": 0,
+		"ADMISSION_KIND_SURPLUS":  1,
+		"ADMISSION_KIND_PROBE":    2,
+	}
+)
+
+func (x AdmissionKind) Enum() *AdmissionKind {
+	p := new(AdmissionKind)
+	*p = x
+	return p
+}
+
+func (x AdmissionKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AdmissionKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_wire_admission_proto_enumTypes[0].Descriptor()
+}
+
+func (AdmissionKind) Type() protoreflect.EnumType {
+	return &file_internal_protocol_wire_admission_proto_enumTypes[0]
+}
+
+func (x AdmissionKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AdmissionKind.Descriptor instead.
+func (AdmissionKind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{0}
+}
+
 // Demand is a gateway's request for credit. It describes the requests since the previous Demand.
 type Demand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -463,7 +515,11 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x12unavailable_stages\x18\x1e \x01(\rR\x11unavailableStagesJ\x04\b\x03\x10\x04\";\n" +
 	"\vStreamShare\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x02R\x05shareB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x05share\x18\x02 \x01(\x02R\x05share*b\n" +
+	"\rAdmissionKind\x12\x1b\n" +
+	"\x17ADMISSION_KIND_RESERVED\x10\x00\x12\x1a\n" +
+	"\x16ADMISSION_KIND_SURPLUS\x10\x01\x12\x18\n" +
+	"\x14ADMISSION_KIND_PROBE\x10\x02B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_admission_proto_rawDescOnce sync.Once
@@ -477,16 +533,18 @@ func file_internal_protocol_wire_admission_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_wire_admission_proto_rawDescData
 }
 
+var file_internal_protocol_wire_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_protocol_wire_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_protocol_wire_admission_proto_goTypes = []any{
-	(*Demand)(nil),       // 0: vireo.wire.Demand
-	(*StreamDemand)(nil), // 1: vireo.wire.StreamDemand
-	(*Grant)(nil),        // 2: vireo.wire.Grant
-	(*StreamShare)(nil),  // 3: vireo.wire.StreamShare
+	(AdmissionKind)(0),   // 0: vireo.wire.AdmissionKind
+	(*Demand)(nil),       // 1: vireo.wire.Demand
+	(*StreamDemand)(nil), // 2: vireo.wire.StreamDemand
+	(*Grant)(nil),        // 3: vireo.wire.Grant
+	(*StreamShare)(nil),  // 4: vireo.wire.StreamShare
 }
 var file_internal_protocol_wire_admission_proto_depIdxs = []int32{
-	1, // 0: vireo.wire.Demand.streams:type_name -> vireo.wire.StreamDemand
-	3, // 1: vireo.wire.Grant.stream_shares:type_name -> vireo.wire.StreamShare
+	2, // 0: vireo.wire.Demand.streams:type_name -> vireo.wire.StreamDemand
+	4, // 1: vireo.wire.Grant.stream_shares:type_name -> vireo.wire.StreamShare
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -504,13 +562,14 @@ func file_internal_protocol_wire_admission_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_admission_proto_rawDesc), len(file_internal_protocol_wire_admission_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_protocol_wire_admission_proto_goTypes,
 		DependencyIndexes: file_internal_protocol_wire_admission_proto_depIdxs,
+		EnumInfos:         file_internal_protocol_wire_admission_proto_enumTypes,
 		MessageInfos:      file_internal_protocol_wire_admission_proto_msgTypes,
 	}.Build()
 	File_internal_protocol_wire_admission_proto = out.File

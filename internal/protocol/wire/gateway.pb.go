@@ -301,7 +301,8 @@ type Submission struct {
 	RemainingUs int64 `protobuf:"zigzag64,6,opt,name=remaining_us,json=remainingUs,proto3" json:"remaining_us,omitempty"`
 	// The estimated time on the network from here to the leader and back to the
 	// client. The scheduler aims to finish that much earlier.
-	TransitUs     int64 `protobuf:"varint,7,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
+	TransitUs     int64         `protobuf:"varint,7,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
+	AdmissionKind AdmissionKind `protobuf:"varint,12,opt,name=admission_kind,json=admissionKind,proto3,enum=vireo.wire.AdmissionKind" json:"admission_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +384,13 @@ func (x *Submission) GetTransitUs() int64 {
 		return x.TransitUs
 	}
 	return 0
+}
+
+func (x *Submission) GetAdmissionKind() AdmissionKind {
+	if x != nil {
+		return x.AdmissionKind
+	}
+	return AdmissionKind_ADMISSION_KIND_RESERVED
 }
 
 // ToGateway may set several fields.
@@ -587,7 +595,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x03 \x01(\rR\tcellCount\"\x88\x02\n" +
+	"cell_count\x18\x03 \x01(\rR\tcellCount\"\xca\x02\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
@@ -598,7 +606,8 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"deadlineUs\x12!\n" +
 	"\fremaining_us\x18\x06 \x01(\x12R\vremainingUs\x12\x1d\n" +
 	"\n" +
-	"transit_us\x18\a \x01(\x03R\ttransitUs\"\xde\x01\n" +
+	"transit_us\x18\a \x01(\x03R\ttransitUs\x12@\n" +
+	"\x0eadmission_kind\x18\f \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\"\xde\x01\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -648,11 +657,12 @@ var file_internal_protocol_wire_gateway_proto_goTypes = []any{
 	(*Demand)(nil),                 // 7: vireo.wire.Demand
 	(*vireov1.StreamInterval)(nil), // 8: vireo.v1.StreamInterval
 	(*vireov1.Request)(nil),        // 9: vireo.v1.Request
-	(*Leadership)(nil),             // 10: vireo.wire.Leadership
-	(*vireov1.Chain)(nil),          // 11: vireo.v1.Chain
-	(*Grant)(nil),                  // 12: vireo.wire.Grant
-	(vireov1.Status)(0),            // 13: vireo.v1.Status
-	(*vireov1.Error)(nil),          // 14: vireo.v1.Error
+	(AdmissionKind)(0),             // 10: vireo.wire.AdmissionKind
+	(*Leadership)(nil),             // 11: vireo.wire.Leadership
+	(*vireov1.Chain)(nil),          // 12: vireo.v1.Chain
+	(*Grant)(nil),                  // 13: vireo.wire.Grant
+	(vireov1.Status)(0),            // 14: vireo.v1.Status
+	(*vireov1.Error)(nil),          // 15: vireo.v1.Error
 }
 var file_internal_protocol_wire_gateway_proto_depIdxs = []int32{
 	3,  // 0: vireo.wire.FromGateway.hello:type_name -> vireo.wire.GatewayHello
@@ -662,17 +672,18 @@ var file_internal_protocol_wire_gateway_proto_depIdxs = []int32{
 	8,  // 4: vireo.wire.RefusalReport.streams:type_name -> vireo.v1.StreamInterval
 	9,  // 5: vireo.wire.Submission.request:type_name -> vireo.v1.Request
 	0,  // 6: vireo.wire.Submission.mode:type_name -> vireo.wire.SubmissionMode
-	10, // 7: vireo.wire.ToGateway.leadership:type_name -> vireo.wire.Leadership
-	11, // 8: vireo.wire.ToGateway.chain:type_name -> vireo.v1.Chain
-	6,  // 9: vireo.wire.ToGateway.replies:type_name -> vireo.wire.Reply
-	12, // 10: vireo.wire.ToGateway.grant:type_name -> vireo.wire.Grant
-	13, // 11: vireo.wire.Reply.status:type_name -> vireo.v1.Status
-	14, // 12: vireo.wire.Reply.error:type_name -> vireo.v1.Error
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 7: vireo.wire.Submission.admission_kind:type_name -> vireo.wire.AdmissionKind
+	11, // 8: vireo.wire.ToGateway.leadership:type_name -> vireo.wire.Leadership
+	12, // 9: vireo.wire.ToGateway.chain:type_name -> vireo.v1.Chain
+	6,  // 10: vireo.wire.ToGateway.replies:type_name -> vireo.wire.Reply
+	13, // 11: vireo.wire.ToGateway.grant:type_name -> vireo.wire.Grant
+	14, // 12: vireo.wire.Reply.status:type_name -> vireo.v1.Status
+	15, // 13: vireo.wire.Reply.error:type_name -> vireo.v1.Error
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_gateway_proto_init() }

@@ -250,6 +250,11 @@ func (m *Submission) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AdmissionKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdmissionKind))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.TransitUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransitUs))
 		i--
@@ -615,6 +620,9 @@ func (m *Submission) SizeVT() (n int) {
 	}
 	if m.TransitUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransitUs))
+	}
+	if m.AdmissionKind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdmissionKind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1352,6 +1360,25 @@ func (m *Submission) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TransitUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionKind", wireType)
+			}
+			m.AdmissionKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdmissionKind |= AdmissionKind(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
