@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +29,14 @@ var timeUnits = map[string]float64{
 	"s": float64(time.Second), "sec": float64(time.Second), "seconds": float64(time.Second),
 }
 
+var sizeUnits = map[string]float64{"b": 1, "bytes": 1, "kb": 1e3, "kib": 1 << 10, "mb": 1e6, "mib": 1 << 20, "gb": 1e9, "gib": 1 << 30}
+
+// wordBoundary matches the end of one word and the start of the next in camel case, but not inside "KiB".
+var wordBoundary = regexp.MustCompile(`(\p{Ll}{2})(\p{Lu})`)
+
+// NoColumn is the ColumnOptions.Name that selects no column.
+const NoColumn = "none"
+
 // columnSpellings lists the names of each kind of column, without case and
 // punctuation, and the units that may follow a name. The first name is the kind's own.
 var columnSpellings = [ColumnKindCount]struct {
@@ -39,7 +48,7 @@ var columnSpellings = [ColumnKindCount]struct {
 		timeUnits,
 	},
 	ColumnStream:   {names: []string{"stream", "team", "tenant"}},
-	ColumnSize:     {[]string{"size", "filesize", "documentsize", "bytes"}, map[string]float64{"b": 1, "bytes": 1, "kb": 1e3, "kib": 1 << 10, "mb": 1e6, "mib": 1 << 20}},
+	ColumnSize:     {[]string{"size", "filesize", "documentsize", "bytes"}, sizeUnits},
 	ColumnType:     {names: []string{"type", "doctype", "documenttype", "filetype"}},
 	ColumnDeadline: {[]string{"deadline", "slo"}, timeUnits},
 }
@@ -78,24 +87,26 @@ type columnSet struct {
 
 func isSeparator(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
 
-func splitWords(name string) []string { return strings.FieldsFunc(strings.ToLower(name), isSeparator) }
+func splitWords(name string) []string {
+	return strings.FieldsFunc(strings.ToLower(wordBoundary.ReplaceAllString(name, "$1 $2")), isSeparator)
+}
 
 func normalizeName(name string) string { return strings.Join(splitWords(name), "") }
 
 // matchColumn reports whether name selects a column of the given kind, and the unit that it states.
 func (c *columnSet) matchColumn(name string, kind ColumnKind) (unit float64, found bool) {
 	spelling, normalized := columnSpellings[kind], normalizeName(name)
+	if words := splitWords(name); len(words) > 0 {
+		unit = spelling.units[words[len(words)-1]]
+	}
 	if selected := c.options[kind].Name; selected != "" {
-		if words := splitWords(name); len(words) > 0 {
-			unit = spelling.units[words[len(words)-1]]
-		}
 		return unit, normalized == normalizeName(selected) && (normalized != "" || name == selected)
 	}
 	if slices.ContainsFunc(c.options[:], func(other ColumnOptions) bool { return other.Name != "" && normalizeName(other.Name) == normalized }) {
 		return 0, false
 	}
 	if slices.Contains(spelling.names, normalized) {
-		return 0, true
+		return unit, true
 	}
 	for _, known := range spelling.names {
 		if suffix, ok := strings.CutPrefix(normalized, known); ok && spelling.units[suffix] > 0 {
@@ -140,6 +151,7 @@ func (c *columnSet) assign(header []string) error {
 func (c *columnSet) applyOptions(kind ColumnKind) error {
 	options, found := c.options[kind], &c.byKind[kind]
 	switch {
+	case !c.has(kind) && options.Name == NoColumn && kind != ColumnTime:
 	case !c.has(kind) && (options != ColumnOptions{} || kind == ColumnTime):
 		return fmt.Errorf("found no column %q among %.40q; name the %s column with --%[3]s-column", cmp.Or(options.Name, kind.String()), c.header, kind)
 	case options.Unit != "":
@@ -148,8 +160,6 @@ func (c *columnSet) applyOptions(kind ColumnKind) error {
 		}
 	case kind == ColumnDeadline && c.has(kind) && found.unit == 0:
 		return fmt.Errorf("column %q states no unit; name it deadline_ms or deadline_s, or pass --deadline-unit", found.name)
-	case kind == ColumnSize && found.unit == 0:
-		found.unit = 1
 	}
 	return nil
 }
@@ -157,6 +167,21 @@ func (c *columnSet) applyOptions(kind ColumnKind) error {
 // listIgnored returns the header's names that have no meaning here.
 func (c *columnSet) listIgnored() []string {
 	return slices.DeleteFunc(slices.Clone(c.header), func(name string) bool { return name == "" || c.isUsed(name) })
+}
+
+// describe names the column of each kind, and the ignored ones.
+func (c *columnSet) describe() string {
+	var parts []string
+	for kind := range ColumnKindCount {
+		if c.has(kind) {
+			parts = append(parts, fmt.Sprintf("%s from %q", kind, c.byKind[kind].name))
+		}
+	}
+	description := "Read " + strings.Join(parts, ", ") + "."
+	if ignored := c.listIgnored(); len(ignored) > 0 {
+		description += fmt.Sprintf(" Ignored columns: %q.", ignored)
+	}
+	return description
 }
 
 func (c *columnSet) has(kind ColumnKind) bool { return c.byKind[kind].name != "" }

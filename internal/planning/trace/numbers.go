@@ -30,6 +30,8 @@ type numberParser struct {
 	// hasDecimals marks the columns with such a number. Columns are formatted one
 	// by one, so 2.000 is not taken as 2 on the evidence of another.
 	hasDecimals [ColumnKindCount]bool
+	// hasFractions marks the columns with a value that is not whole.
+	hasFractions [ColumnKindCount]bool
 	// isJSON is set for a format without thousands separators.
 	isJSON bool
 }
@@ -73,6 +75,7 @@ func (p *numberParser) parse(kind ColumnKind, text string, isWhole bool) (float6
 	if err != nil || math.IsNaN(value) || math.IsInf(value, 0) {
 		return 0, errNotNumber
 	}
+	p.hasFractions[kind] = p.hasFractions[kind] || value != math.Trunc(value)
 	return value, nil
 }
 

@@ -48,12 +48,12 @@ func Read(name string, input io.Reader, profile *workload.Profile, options Optio
 	if err != nil {
 		return nil, err
 	}
-	r := &Replay{recording: content}
+	r := &Replay{recording: content, notes: []string{content.columns.describe()}}
+	if err := cmp.Or(r.checkColumnChoices(profile), r.checkUnits()); err != nil {
+		return nil, err
+	}
 	if !r.columns.has(ColumnSize) {
 		r.addWarning("The trace has no size column, so every document is taken to have 100 KiB. Name the column with --size-column.")
-	}
-	if ignored := r.columns.listIgnored(); len(ignored) > 0 {
-		r.notes = append(r.notes, fmt.Sprintf("Ignored columns: %q.", ignored))
 	}
 	if err := r.matchTypes(profile, options.TypeMap); err != nil {
 		return nil, err

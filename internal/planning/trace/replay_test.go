@@ -45,7 +45,7 @@ func formatRows(timeLayout, documentType string) (rows []string) {
 }
 
 func joinRows(rows ...[]string) string {
-	return "time,size,type\n" + strings.Join(slices.Concat(rows...), "\n")
+	return "time,size_bytes,type\n" + strings.Join(slices.Concat(rows...), "\n")
 }
 
 func TestUntidyTracesGiveTheCleanWorkload(t *testing.T) {
@@ -86,7 +86,7 @@ func TestTypesThatTheProfileLacks(t *testing.T) {
 		require.Equal(t, map[string]float64{expected: 0.25, "jpg": 0.75}, replay.Workload.Streams[0].Types)
 		require.Empty(t, replay.Warnings)
 	}
-	require.Contains(t, readReplay(t, "time,size\n1,1\n2,1", Options{}).Warnings[0], "no type column")
+	require.Contains(t, readReplay(t, "time_s,size_bytes\n1,1\n2,1", Options{}).Warnings[0], "no type column")
 }
 
 func TestRoundedTimesAreSpread(t *testing.T) {
@@ -102,7 +102,7 @@ func TestRoundedTimesAreSpread(t *testing.T) {
 }
 
 func TestIdlePeriodsAreShortened(t *testing.T) {
-	replay := readReplay(t, "time\n0\n1\n2\n86400\n86401\n86402", Options{})
+	replay := readReplay(t, "time_s\n0\n1\n2\n86400\n86401\n86402", Options{})
 	require.InDelta(t, 4+minIdleLimit.Seconds(), replay.Workload.DurationSeconds, 0.002)
 	require.Len(t, listMeasuredArrivals(replay.Workload), 6)
 }
@@ -112,7 +112,7 @@ func TestWarmupCopyOfABurstIsOneDeadlineEarlier(t *testing.T) {
 }
 
 func TestWorkloadReplaysTheTrace(t *testing.T) {
-	w := readReplay(t, "time,stream,size,type,deadline_ms\n3.5,a,30,SCAN,100\n0.5,a,10,pdf,100\n1.25,A,20,pdf,900\n", Options{}).Workload
+	w := readReplay(t, "time,stream,size_bytes,type,deadline_ms\n3.5,a,30,SCAN,100\n0.5,a,10,pdf,100\n1.25,A,20,pdf,900\n", Options{}).Workload
 	require.Equal(t, []workload.Arrival{
 		{SizeBytes: 10, Type: "pdf"},
 		{At: 750 * time.Millisecond, Stream: 1, SizeBytes: 20, Type: "pdf"},

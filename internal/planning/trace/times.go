@@ -79,6 +79,9 @@ func (p *timeParser) parse(text string, unit float64, numbers *numberParser) (ti
 // lacksDates reports whether the column holds times of day, which time.Parse puts in the year 0.
 func (p *timeParser) lacksDates() bool { return p.origin.Year() == 0 }
 
+// isRelative reports whether the column holds numbers that are not Unix times of this century.
+func (p *timeParser) isRelative() bool { return p.isNumeric && !isUnixTime(float64(p.origin.Unix())) }
+
 func (p *timeParser) parseNumber(text string, unit float64, numbers *numberParser) (time.Time, error) {
 	value, err := numbers.parse(ColumnTime, text, false)
 	if errors.Is(err, errNotNumber) {
@@ -95,7 +98,7 @@ func (p *timeParser) parseNumber(text string, unit float64, numbers *numberParse
 		}
 	}
 	if math.Abs(value*p.unit) > math.MaxInt64/2 {
-		return time.Time{}, errors.New("the time is out of range")
+		return time.Time{}, errors.New("the time is out of range; state its unit with --time-unit")
 	}
 	if p.originText == "" && value*p.unit > float64(maxSpan) && hasLostSeconds(text, p.unit) {
 		return time.Time{}, errors.New("the time has lost digits to rounding, as a spreadsheet does to long numbers; export the column as text or with all digits")
@@ -114,17 +117,23 @@ func hasLostSeconds(text string, unit float64) bool {
 	return math.Pow10(exponent-len(match[1]))*unit > float64(time.Second)
 }
 
-// inferTimeUnit takes a Unix time by its magnitude, and a smaller number as seconds.
+// inferTimeUnit takes a Unix time by its magnitude, and any other number as seconds; see checkUnits.
 func inferTimeUnit(first float64) (float64, error) {
 	const firstSerialDate, lastSerialDate = 36526, 55153 // the years 2000 to 2050
 	if first >= firstSerialDate && first < lastSerialDate {
 		return 0, errors.New("this may be a spreadsheet's serial date; format the column as a date and time, or pass --time-unit")
 	}
-	unit := float64(time.Second)
-	for ; first >= 1e11 && unit > 1; first /= 1000 {
-		unit /= 1000
+	for _, unit := range []time.Duration{time.Millisecond, time.Microsecond, time.Nanosecond} {
+		if isUnixTime(first * unit.Seconds()) {
+			return float64(unit), nil
+		}
 	}
-	return unit, nil
+	return float64(time.Second), nil
+}
+
+func isUnixTime(seconds float64) bool {
+	const year2000, year2100 = 946_684_800, 4_102_444_800
+	return seconds >= year2000 && seconds < year2100
 }
 
 func (p *timeParser) parseDate(text string) (time.Time, error) {

@@ -9,6 +9,7 @@ package trace
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -53,6 +54,9 @@ type recording struct {
 	columns  *columnSet
 	// lacksDates is set if the times are times of day.
 	lacksDates bool
+	// hasRelativeTimes is set if they are numbers, but not Unix times.
+	hasRelativeTimes bool
+	hasFractions     [ColumnKindCount]bool
 }
 
 type request struct {
@@ -96,7 +100,10 @@ func readRecording(input io.Reader, options Options) (*recording, error) {
 	if len(parser.requests) < 2 {
 		return nil, fmt.Errorf("found %d requests, expected at least 2", len(parser.requests))
 	}
-	return &recording{requests: parser.requests, columns: columns, lacksDates: parser.times.lacksDates()}, nil
+	return &recording{
+		requests: parser.requests, columns: columns, hasFractions: parser.numbers.hasFractions,
+		lacksDates: parser.times.lacksDates(), hasRelativeTimes: parser.times.isRelative(),
+	}, nil
 }
 
 // hasInvalidBytes reports whether a decoder has replaced a part of text.
@@ -161,7 +168,7 @@ func (p *rowParser) parseDeadline(row *fields) (time.Duration, error) {
 
 // parseQuantity returns a field in bytes or nanoseconds, which must lie between minimum and maximum.
 func (p *rowParser) parseQuantity(row *fields, kind ColumnKind, minimum, maximum float64) (int64, error) {
-	unit := p.columns.byKind[kind].unit
+	unit := cmp.Or(p.columns.byKind[kind].unit, 1)
 	value, err := p.numbers.parse(kind, row[kind], unit == 1)
 	if err == nil && !(value*unit >= minimum && value*unit <= maximum) {
 		err = fmt.Errorf("expected a value between %g and %g", minimum/unit, maximum/unit)

@@ -84,7 +84,7 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		"time;x\n1,79937E+12;a\n":             "lost digits to rounding",
 		"time\n03:07.3\n":                     "only minutes and seconds",
 		"time\n1/13/2027 10:00\n1/13/2027 10:00\n1/13/2027 10:01": "rounded to 1m0s",
-		"time\n5\n5\n":                             "all 2 rows have the same time",
+		"time_s\n5\n5\n":                           "all 2 rows have the same time",
 		"time\n9:00\n17:00\n9:01\n17:01\n":         "line 4: the time of day is out of order",
 		"time\n12:00\n18:00\n23:00\n3:00\n11:00\n": "line 5: the time of day is out of order",
 		"{\"time\": 1}\n{\"time\": 2":              "line 2: expected one JSON object per line",
@@ -106,7 +106,7 @@ func TestOptionErrorsNameTheFlag(t *testing.T) {
 		"--type-map a=b: expected":  {Deadline: time.Second, TypeMap: map[string]string{"a": "b"}},
 		"--time-resolution must be": {Resolution: new(-time.Second)},
 	} {
-		_, err := Read("trace", strings.NewReader("time\n1\n2\n"), testProfile, options)
+		_, err := Read("trace", strings.NewReader("time_s\n1\n2\n"), testProfile, options)
 		require.ErrorContains(t, err, expected)
 	}
 }

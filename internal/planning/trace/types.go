@@ -77,7 +77,7 @@ func (m *typeMatcher) matchType(name string) (string, bool) {
 // the profile lacks has the factor 1, which may be far from its cost.
 func (r *Replay) matchTypes(profile *workload.Profile, typeMap map[string]string) error {
 	matcher, err := newTypeMatcher(profile, typeMap)
-	if err != nil || !profile.HasTypeFactors() {
+	if err != nil || !profile.DependsOnType() {
 		return err
 	}
 	if !r.columns.has(ColumnType) {

@@ -43,15 +43,27 @@ func LoadProfile(path string) (*Profile, error) {
 func (p *Profile) ListTypes() []string {
 	types := slices.Clone(p.streamTypes)
 	for _, stage := range p.Stages {
-		types = slices.AppendSeq(types, maps.Keys(stage.Cost.TypeFactor))
+		types = slices.AppendSeq(append(types, stage.listSelectedTypes()...), maps.Keys(stage.Cost.TypeFactor))
 	}
 	slices.Sort(types)
 	return slices.Compact(types)
 }
 
-// HasTypeFactors reports whether any cost depends on a document's type.
-func (p *Profile) HasTypeFactors() bool {
+// DependsOnType reports whether any cost or skip depends on a document's type.
+func (p *Profile) DependsOnType() bool {
 	return slices.ContainsFunc(p.Stages, func(stage Stage) bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(stage.Cost.TypeFactor)), func(factor float64) bool { return factor != 1 })
+		hasFactor := slices.ContainsFunc(slices.Collect(maps.Values(stage.Cost.TypeFactor)), func(factor float64) bool { return factor != 1 })
+		return hasFactor || len(stage.listSelectedTypes()) > 0
 	})
+}
+
+// listSelectedTypes returns the types that the stage's skips and cost modes name.
+func (s *Stage) listSelectedTypes() (types []string) {
+	for _, skip := range s.Skips {
+		types = append(types, skip.Types...)
+	}
+	for _, mode := range s.Cost.Modes {
+		types = append(types, mode.Types...)
+	}
+	return types
 }
