@@ -66,6 +66,7 @@ type Node struct {
 	storage replica.Storage
 	witness *witnessFile
 	stalls  stall.Monitor
+	steal   stall.StealMonitor
 	// isStorageFull is the replica's answer at the last tick.
 	isStorageFull atomic.Bool
 	peers         *peerLinks
@@ -159,6 +160,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.goroutines.Go(n.runTicker)
 	n.goroutines.Go(func() { n.stalls.Run(n.lifetime) })
+	n.goroutines.Go(func() { n.steal.Run(n.lifetime) })
 	n.goroutines.Go(func() { n.acceptLinks(transport.ChannelSnapshot, n.receiveSnapshot) })
 	n.peers.start()
 	n.goroutines.Wait()
@@ -246,26 +248,33 @@ func (n *Node) runLane(tasks <-chan replica.Task) {
 func (n *Node) runTicker() {
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
-	for {
-		var contacts []Member
+	var roundTrips map[string]time.Duration
+	for tick := 0; ; tick++ {
 		select {
 		case <-n.lifetime.Done():
 			return
 		case <-ticker.C:
-			storedIndex, health := n.options.StateMachine.StoredIndex(), n.measureHealth()
-			n.withReplica(func(r *replica.Replica) {
-				r.SetHealth(health)
-				r.Tick(storedIndex)
-				n.isStorageFull.Store(r.IsStorageFull())
-				contacts = r.ListContacts()
-			})
 		}
+		if tick%probeTicks == 0 {
+			roundTrips = n.peers.probeLinks()
+		}
+		var contacts []Member
+		storedIndex, health := n.options.StateMachine.StoredIndex(), n.measureHealth(roundTrips)
+		n.withReplica(func(r *replica.Replica) {
+			r.SetHealth(health)
+			r.Tick(storedIndex)
+			n.isStorageFull.Store(r.IsStorageFull())
+			contacts = r.ListContacts()
+		})
 		n.peers.setContacts(contacts)
 	}
 }
 
-func (n *Node) measureHealth() replica.Health {
-	health := replica.Health{IsStorageFull: n.options.StateMachine.IsStorageFull(), StallRatio: n.stalls.GetRatio()}
+func (n *Node) measureHealth(roundTrips map[string]time.Duration) replica.Health {
+	health := replica.Health{
+		IsStorageFull: n.options.StateMachine.IsStorageFull(),
+		StallRatio:    n.stalls.GetRatio(), StealRatio: n.steal.GetRatio(), RoundTrips: roundTrips,
+	}
 	if n.options.CountClients != nil {
 		health.ClientCount = n.options.CountClients()
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/storage/raftlog/logpb"
@@ -25,7 +26,13 @@ type peerLinks struct {
 	mutex sync.Mutex
 	// links are ordered by age. The newest is used, because an older one may
 	// lead to a machine that lost power.
-	links map[route][]*transport.Link
+	links map[route][]*peerLink
+}
+
+type peerLink struct {
+	*transport.Link
+	// roundTrip is guarded by peerLinks.mutex.
+	roundTrip roundTripMeter
 }
 
 type route struct {
@@ -34,7 +41,7 @@ type route struct {
 }
 
 func newPeerLinks(node *Node) *peerLinks {
-	p := &peerLinks{node: node, links: map[route][]*transport.Link{}}
+	p := &peerLinks{node: node, links: map[route][]*peerLink{}}
 	for i, isBulk := range []bool{false, true} {
 		serve := func(_ context.Context, _ string, link *transport.Link) error { return p.serveDialedLink(link, isBulk) }
 		p.peerSets[i] = transport.NewPeerSet(node.options.Dialer, transport.ChannelRaft, nil, serve, node.options.Logger)
@@ -68,7 +75,7 @@ func (p *peerLinks) findLink(name string, envelope *logpb.Envelope) *transport.L
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if links := p.links[route{name, replica.IsBulk(envelope)}]; len(links) > 0 {
-		return links[len(links)-1]
+		return links[len(links)-1].Link
 	}
 	return nil
 }
@@ -104,8 +111,9 @@ func (p *peerLinks) serveLink(link *transport.Link, hello *logpb.Hello) error {
 		return fmt.Errorf("node %q belongs to cluster %q, expected %q", hello.Name, hello.ClusterId, expected)
 	}
 	key := route{strings.Clone(hello.Name), hello.IsBulk}
+	added := &peerLink{Link: link, roundTrip: roundTripMeter{origin: time.Now()}}
 	p.mutex.Lock()
-	p.links[key] = append(p.links[key], link)
+	p.links[key] = append(p.links[key], added)
 	p.mutex.Unlock()
 	defer p.removeLink(key, link)
 	// Heartbeats must not wait for the state machine.
@@ -118,13 +126,45 @@ func (p *peerLinks) serveLink(link *transport.Link, hello *logpb.Hello) error {
 		if err := link.Receive(envelope); err != nil {
 			return err
 		}
-		withReplica(func(r *replica.Replica) { r.Receive(envelope) })
+		if envelope.Probe == nil {
+			withReplica(func(r *replica.Replica) { r.Receive(envelope) })
+			continue
+		}
+		p.mutex.Lock()
+		added.roundTrip.recordProbe(time.Now(), envelope.Probe)
+		p.mutex.Unlock()
 	}
+}
+
+// probeLinks sends a probe on each link for entries, and returns the known round trips by the
+// member's name. Two members may send on different links, so the slower one counts.
+func (p *peerLinks) probeLinks() map[string]time.Duration {
+	roundTrips := map[string]time.Duration{}
+	var probed []*peerLink
+	p.mutex.Lock()
+	now := time.Now()
+	for key, links := range p.links {
+		if !key.isBulk {
+			continue
+		}
+		for _, link := range links {
+			if roundTrip, isKnown := link.roundTrip.getMedian(now); isKnown {
+				roundTrips[key.name] = max(roundTrips[key.name], roundTrip)
+			}
+			_ = link.Queue(&logpb.Envelope{Probe: link.roundTrip.buildProbe(now)}) // the reader reports a closed link
+		}
+		probed = append(probed, links...)
+	}
+	p.mutex.Unlock()
+	for _, link := range probed {
+		link.TryFlush()
+	}
+	return roundTrips
 }
 
 func (p *peerLinks) removeLink(key route, link *transport.Link) {
 	p.mutex.Lock()
-	p.links[key] = slices.DeleteFunc(p.links[key], func(other *transport.Link) bool { return other == link })
+	p.links[key] = slices.DeleteFunc(p.links[key], func(other *peerLink) bool { return other.Link == link })
 	wasLast := len(p.links[key]) == 0
 	if wasLast {
 		delete(p.links, key)

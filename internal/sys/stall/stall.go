@@ -24,16 +24,14 @@ const (
 
 // Monitor samples the lateness of a timer. Its zero value is ready for Run.
 type Monitor struct {
-	ratioBits atomic.Uint64
-
+	ratio medianFilter
 	// These belong to Run.
 	elapsed, stalled time.Duration
-	windows          [windowCount]float64
 }
 
 // GetRatio returns the share of the last half second that was lost to stalls of more
 // than 1.5 ms. It is about 0.3 for a process that is stopped for 10 ms of every 20.
-func (m *Monitor) GetRatio() float64 { return math.Float64frombits(m.ratioBits.Load()) }
+func (m *Monitor) GetRatio() float64 { return m.ratio.getMedian() }
 
 // Run measures until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
@@ -48,13 +46,25 @@ func (m *Monitor) Run(ctx context.Context) {
 
 func (m *Monitor) recordSleep(requested, actual time.Duration) {
 	m.stalled += max(actual-requested-timerSlack, 0)
-	if m.elapsed += actual; m.elapsed < windowDuration {
-		return
+	m.elapsed += actual
+	if m.elapsed >= windowDuration {
+		m.ratio.addWindow(float64(m.stalled) / float64(m.elapsed))
+		m.elapsed, m.stalled = 0, 0
 	}
-	copy(m.windows[:], m.windows[1:])
-	m.windows[windowCount-1] = float64(m.stalled) / float64(m.elapsed)
-	m.elapsed, m.stalled = 0, 0
-	sorted := m.windows
+}
+
+// medianFilter holds the median of the last windowCount values. It has one writer, and any number of readers.
+type medianFilter struct {
+	windows    [windowCount]float64
+	medianBits atomic.Uint64
+}
+
+func (f *medianFilter) getMedian() float64 { return math.Float64frombits(f.medianBits.Load()) }
+
+func (f *medianFilter) addWindow(value float64) {
+	copy(f.windows[:], f.windows[1:])
+	f.windows[windowCount-1] = value
+	sorted := f.windows
 	slices.Sort(sorted[:])
-	m.ratioBits.Store(math.Float64bits(sorted[windowCount/2]))
+	f.medianBits.Store(math.Float64bits(sorted[windowCount/2]))
 }

@@ -583,6 +583,7 @@ type Envelope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Raft          *RaftMessage           `protobuf:"bytes,1,opt,name=raft,proto3" json:"raft,omitempty"`
 	Report        *Report                `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	Probe         *Probe                 `protobuf:"bytes,3,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +632,69 @@ func (x *Envelope) GetReport() *Report {
 	return nil
 }
 
+func (x *Envelope) GetProbe() *Probe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+// Probe is sent periodically in both directions of a link that carries entries. The sum of the
+// two directions' delays is a round trip, in which the offset between the clocks cancels.
+type Probe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's monotonic clock.
+	SentUs int64 `protobuf:"varint,1,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
+	// The sender's clock when it last received a probe on this link, minus that probe's sent_us.
+	ReverseDelayUs *int64 `protobuf:"zigzag64,2,opt,name=reverse_delay_us,json=reverseDelayUs,proto3,oneof" json:"reverse_delay_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Probe) GetSentUs() int64 {
+	if x != nil {
+		return x.SentUs
+	}
+	return 0
+}
+
+func (x *Probe) GetReverseDelayUs() int64 {
+	if x != nil && x.ReverseDelayUs != nil {
+		return *x.ReverseDelayUs
+	}
+	return 0
+}
+
 // RaftMessage is a raftpb.Message that can be decoded without copying entries.
 type RaftMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -657,7 +721,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[8]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +733,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[8]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +746,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{8}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -791,14 +855,18 @@ type Health struct {
 	ClientCount   uint32 `protobuf:"varint,2,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
 	IsStorageFull bool   `protobuf:"varint,3,opt,name=is_storage_full,json=isStorageFull,proto3" json:"is_storage_full,omitempty"`
 	// The share of the recent time in which the process could not run.
-	StallRatio    float32 `protobuf:"fixed32,4,opt,name=stall_ratio,json=stallRatio,proto3" json:"stall_ratio,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StallRatio float32 `protobuf:"fixed32,4,opt,name=stall_ratio,json=stallRatio,proto3" json:"stall_ratio,omitempty"`
+	// The share of the machine's recent demand for CPU that its hypervisor withheld.
+	StealRatio float32 `protobuf:"fixed32,5,opt,name=steal_ratio,json=stealRatio,proto3" json:"steal_ratio,omitempty"`
+	// The round trip to the nearest quorum, or 0 if it is unknown.
+	QuorumRoundTripMs float32 `protobuf:"fixed32,6,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorum_round_trip_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +878,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +891,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{9}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Health) GetUptimeTicks() int64 {
@@ -854,6 +922,20 @@ func (x *Health) GetStallRatio() float32 {
 	return 0
 }
 
+func (x *Health) GetStealRatio() float32 {
+	if x != nil {
+		return x.StealRatio
+	}
+	return 0
+}
+
+func (x *Health) GetQuorumRoundTripMs() float32 {
+	if x != nil {
+		return x.QuorumRoundTripMs
+	}
+	return 0
+}
+
 // Report is the only message of the recovery protocol. A node without a leader
 // sends it periodically, and every node answers with its own.
 type Report struct {
@@ -879,7 +961,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +973,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +986,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{10}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetName() string {
@@ -1006,7 +1088,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1100,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1113,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotHeader) GetClusterId() string {
@@ -1103,7 +1185,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1197,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1210,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotFile) GetPath() string {
@@ -1163,7 +1245,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1257,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1270,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{13}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotChunk) GetData() []byte {
@@ -1215,7 +1297,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1309,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1322,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{14}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotReply) GetError() string {
@@ -1307,10 +1389,15 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
-	"\ais_bulk\x18\x03 \x01(\bR\x06isBulk\"i\n" +
+	"\ais_bulk\x18\x03 \x01(\bR\x06isBulk\"\x95\x01\n" +
 	"\bEnvelope\x12.\n" +
 	"\x04raft\x18\x01 \x01(\v2\x1a.vireo.raftlog.RaftMessageR\x04raft\x12-\n" +
-	"\x06report\x18\x02 \x01(\v2\x15.vireo.raftlog.ReportR\x06report\"\x86\x03\n" +
+	"\x06report\x18\x02 \x01(\v2\x15.vireo.raftlog.ReportR\x06report\x12*\n" +
+	"\x05probe\x18\x03 \x01(\v2\x14.vireo.raftlog.ProbeR\x05probe\"d\n" +
+	"\x05Probe\x12\x17\n" +
+	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12-\n" +
+	"\x10reverse_delay_us\x18\x02 \x01(\x12H\x00R\x0ereverseDelayUs\x88\x01\x01B\x13\n" +
+	"\x11_reverse_delay_us\"\x86\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1327,13 +1414,16 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\acontext\x18\v \x01(\fR\acontext\x12\x18\n" +
 	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x16\n" +
 	"\x06stored\x18\r \x01(\x04R\x06stored\x12-\n" +
-	"\x06health\x18\x0e \x01(\v2\x15.vireo.raftlog.HealthR\x06health\"\x97\x01\n" +
+	"\x06health\x18\x0e \x01(\v2\x15.vireo.raftlog.HealthR\x06health\"\xe9\x01\n" +
 	"\x06Health\x12!\n" +
 	"\fuptime_ticks\x18\x01 \x01(\x03R\vuptimeTicks\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12&\n" +
 	"\x0fis_storage_full\x18\x03 \x01(\bR\risStorageFull\x12\x1f\n" +
 	"\vstall_ratio\x18\x04 \x01(\x02R\n" +
-	"stallRatio\"\x91\x03\n" +
+	"stallRatio\x12\x1f\n" +
+	"\vsteal_ratio\x18\x05 \x01(\x02R\n" +
+	"stealRatio\x12/\n" +
+	"\x14quorum_round_trip_ms\x18\x06 \x01(\x02R\x11quorumRoundTripMs\"\x91\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1f\n" +
@@ -1384,7 +1474,7 @@ func file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP() []byte {
 	return file_internal_storage_raftlog_logpb_log_proto_rawDescData
 }
 
-var file_internal_storage_raftlog_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_storage_raftlog_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_storage_raftlog_logpb_log_proto_goTypes = []any{
 	(*Position)(nil),       // 0: vireo.raftlog.Position
 	(*Entry)(nil),          // 1: vireo.raftlog.Entry
@@ -1394,13 +1484,14 @@ var file_internal_storage_raftlog_logpb_log_proto_goTypes = []any{
 	(*Frame)(nil),          // 5: vireo.raftlog.Frame
 	(*Hello)(nil),          // 6: vireo.raftlog.Hello
 	(*Envelope)(nil),       // 7: vireo.raftlog.Envelope
-	(*RaftMessage)(nil),    // 8: vireo.raftlog.RaftMessage
-	(*Health)(nil),         // 9: vireo.raftlog.Health
-	(*Report)(nil),         // 10: vireo.raftlog.Report
-	(*SnapshotHeader)(nil), // 11: vireo.raftlog.SnapshotHeader
-	(*SnapshotFile)(nil),   // 12: vireo.raftlog.SnapshotFile
-	(*SnapshotChunk)(nil),  // 13: vireo.raftlog.SnapshotChunk
-	(*SnapshotReply)(nil),  // 14: vireo.raftlog.SnapshotReply
+	(*Probe)(nil),          // 8: vireo.raftlog.Probe
+	(*RaftMessage)(nil),    // 9: vireo.raftlog.RaftMessage
+	(*Health)(nil),         // 10: vireo.raftlog.Health
+	(*Report)(nil),         // 11: vireo.raftlog.Report
+	(*SnapshotHeader)(nil), // 12: vireo.raftlog.SnapshotHeader
+	(*SnapshotFile)(nil),   // 13: vireo.raftlog.SnapshotFile
+	(*SnapshotChunk)(nil),  // 14: vireo.raftlog.SnapshotChunk
+	(*SnapshotReply)(nil),  // 15: vireo.raftlog.SnapshotReply
 }
 var file_internal_storage_raftlog_logpb_log_proto_depIdxs = []int32{
 	0,  // 0: vireo.raftlog.Membership.floor:type_name -> vireo.raftlog.Position
@@ -1409,22 +1500,23 @@ var file_internal_storage_raftlog_logpb_log_proto_depIdxs = []int32{
 	4,  // 3: vireo.raftlog.Frame.state:type_name -> vireo.raftlog.State
 	0,  // 4: vireo.raftlog.Frame.previous:type_name -> vireo.raftlog.Position
 	1,  // 5: vireo.raftlog.Frame.entries:type_name -> vireo.raftlog.Entry
-	8,  // 6: vireo.raftlog.Envelope.raft:type_name -> vireo.raftlog.RaftMessage
-	10, // 7: vireo.raftlog.Envelope.report:type_name -> vireo.raftlog.Report
-	1,  // 8: vireo.raftlog.RaftMessage.entries:type_name -> vireo.raftlog.Entry
-	9,  // 9: vireo.raftlog.RaftMessage.health:type_name -> vireo.raftlog.Health
-	4,  // 10: vireo.raftlog.Report.state:type_name -> vireo.raftlog.State
-	0,  // 11: vireo.raftlog.Report.last:type_name -> vireo.raftlog.Position
-	0,  // 12: vireo.raftlog.Report.commit:type_name -> vireo.raftlog.Position
-	3,  // 13: vireo.raftlog.Report.plan:type_name -> vireo.raftlog.Membership
-	0,  // 14: vireo.raftlog.SnapshotHeader.position:type_name -> vireo.raftlog.Position
-	3,  // 15: vireo.raftlog.SnapshotHeader.membership:type_name -> vireo.raftlog.Membership
-	12, // 16: vireo.raftlog.SnapshotHeader.files:type_name -> vireo.raftlog.SnapshotFile
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 6: vireo.raftlog.Envelope.raft:type_name -> vireo.raftlog.RaftMessage
+	11, // 7: vireo.raftlog.Envelope.report:type_name -> vireo.raftlog.Report
+	8,  // 8: vireo.raftlog.Envelope.probe:type_name -> vireo.raftlog.Probe
+	1,  // 9: vireo.raftlog.RaftMessage.entries:type_name -> vireo.raftlog.Entry
+	10, // 10: vireo.raftlog.RaftMessage.health:type_name -> vireo.raftlog.Health
+	4,  // 11: vireo.raftlog.Report.state:type_name -> vireo.raftlog.State
+	0,  // 12: vireo.raftlog.Report.last:type_name -> vireo.raftlog.Position
+	0,  // 13: vireo.raftlog.Report.commit:type_name -> vireo.raftlog.Position
+	3,  // 14: vireo.raftlog.Report.plan:type_name -> vireo.raftlog.Membership
+	0,  // 15: vireo.raftlog.SnapshotHeader.position:type_name -> vireo.raftlog.Position
+	3,  // 16: vireo.raftlog.SnapshotHeader.membership:type_name -> vireo.raftlog.Membership
+	13, // 17: vireo.raftlog.SnapshotHeader.files:type_name -> vireo.raftlog.SnapshotFile
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_raftlog_logpb_log_proto_init() }
@@ -1432,13 +1524,14 @@ func file_internal_storage_raftlog_logpb_log_proto_init() {
 	if File_internal_storage_raftlog_logpb_log_proto != nil {
 		return
 	}
+	file_internal_storage_raftlog_logpb_log_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_raftlog_logpb_log_proto_rawDesc), len(file_internal_storage_raftlog_logpb_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

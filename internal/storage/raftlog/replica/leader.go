@@ -22,7 +22,10 @@ const (
 
 // leadership is the state of one term as the leader.
 type leadership struct {
-	term uint64
+	term      uint64
+	startTick int64
+	// baselineHealth is this node's health at baselineTicks into the term, and nil before.
+	baselineHealth *logpb.Health
 	// isAnnounced is set once the term's first entry is committed, unless the node
 	// passes the leadership on instead.
 	isAnnounced bool
@@ -55,7 +58,7 @@ type followerState struct {
 }
 
 func (r *Replica) beginLeadership() {
-	r.leadership = &leadership{term: r.term, followers: map[uint64]*followerState{}}
+	r.leadership = &leadership{term: r.term, startTick: r.ticks, followers: map[uint64]*followerState{}}
 	r.config.Logger.Info("elected leader", "term", r.term)
 }
 

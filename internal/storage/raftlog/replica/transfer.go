@@ -38,10 +38,13 @@ func (r *Replica) TransferLeadership() error {
 
 func (r *Replica) startTransfer(successorID uint64) {
 	if reason := r.findTransferReason(); reason != "" {
-		r.config.Logger.Warn("transferring leadership", "reason", reason, "successor", findMemberByID(r.membership, successorID).Name)
-		if reason == reasonSlow {
-			r.penalizeSlowness()
+		attributes := []any{"reason", reason, "successor", findMemberByID(r.membership, successorID).Name}
+		if metric := findMetric(reason); metric != nil {
+			r.penalizeSlowness(metric)
+			successorValue := *metric.getField(r.leadership.followers[successorID].health)
+			attributes = append(attributes, metric.name, r.health.penalty.value, "successor_"+metric.name, successorValue)
 		}
+		r.config.Logger.Warn("transferring leadership", attributes...)
 	}
 	r.leadership.isEnding = true
 	r.raft.TransferLeader(successorID)
@@ -58,8 +61,9 @@ func (r *Replica) listPossibleSuccessors() (ids []uint64) {
 }
 
 // findSuccessor chooses among the healthiest voters whose stored state is the most
-// current. It prefers the one that started last, once that has warmed up: in a rolling
-// restart any other is still to be restarted, which would cost a further transfer.
+// current. A slow leader takes the fastest. Any other prefers the one that started last, once
+// that has warmed up: in a rolling restart the rest are still to be restarted, which would
+// cost a further transfer.
 func (r *Replica) findSuccessor() uint64 {
 	ids := r.listBetterSuccessors()
 	if len(ids) == 0 {
@@ -73,6 +77,12 @@ func (r *Replica) findSuccessor() uint64 {
 	bestIndex := r.findStoredIndex(slices.MaxFunc(ids, compareProgress))
 	toleratedEntries := (r.applier.commitSamples[1] - r.applier.commitSamples[0]) * lagToleranceTicks / lagSampleTicks
 	ids = slices.DeleteFunc(ids, func(id uint64) bool { return r.findStoredIndex(id)+1+toleratedEntries < bestIndex })
+	followers := r.leadership.followers
+	if metric := findMetric(followers[ids[0]].advantage); metric != nil && followers[ids[0]].isBetterSuccessor() {
+		return slices.MinFunc(ids, func(a, b uint64) int {
+			return cmp.Compare(*metric.getField(followers[a].health), *metric.getField(followers[b].health))
+		})
+	}
 	return slices.MaxFunc(ids, func(a, b uint64) int {
 		return cmp.Or(cmp.Compare(r.rankByUptime(a), r.rankByUptime(b)), compareProgress(a, b))
 	})

@@ -18,7 +18,8 @@ func (w *world) runWithHealth(duration time.Duration, getHealth func(*machine) r
 			if m.process == nil {
 				continue
 			}
-			if m.process.replica.SetHealth(getHealth(m)); m.process.replica.GetStatus().NeedsTransfer {
+			m.process.replica.SetHealth(getHealth(m))
+			if m.process.replica.GetStatus().NeedsTransfer {
 				w.transferLeadership(m)
 			}
 		}
@@ -41,6 +42,11 @@ func TestLeadershipMovesOnlyToAMeasurablyHealthierMember(t *testing.T) {
 		"slow, and one is full":     {health{StallRatio: 0.3}, health{}, health{IsStorageFull: true}, true},
 		"all slow":                  {health{StallRatio: 0.5}, health{StallRatio: 0.2}, health{StallRatio: 0.3}, false},
 		"slightly slow":             {health{StallRatio: 0.05}, health{}, health{}, false},
+		"steal":                     {health{StealRatio: 0.3}, health{StealRatio: 0.1}, health{StealRatio: 0.3}, true},
+		"steal, and two are better": {health{StealRatio: 0.4}, health{StealRatio: 0.05}, health{StealRatio: 0.1}, true},
+		"steal, and one stalls":     {health{StealRatio: 0.4}, health{StealRatio: 0.1}, health{StallRatio: 0.3}, true},
+		"steal everywhere":          {health{StealRatio: 0.4}, health{StealRatio: 0.25}, health{StealRatio: 0.3}, false},
+		"little steal":              {health{StealRatio: 0.05}, health{}, health{}, false},
 		"slow, but alone reachable": {health{ClientCount: 2, StallRatio: 0.5}, health{ClientCount: 1}, health{}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -68,6 +74,69 @@ func TestLoadThatSlowsEveryLeaderCausesFewTransfers(t *testing.T) {
 		}
 		require.Equal(t, 2, w.runWithHealth(time.Minute, getHealth), "each member is tried once")
 		require.LessOrEqual(t, w.runWithHealth(6*time.Minute, getHealth), 6)
+	})
+}
+
+func TestLeadershipMovesToAMemberThatReachesAQuorumSooner(t *testing.T) {
+	const fast, slow = 3 * time.Millisecond, 300 * time.Millisecond
+	for name, test := range map[string]struct {
+		// A round trip of 0 is unknown.
+		toFirst, toSecond, betweenFollowers time.Duration
+		expectedTransferCount               int
+	}{
+		"both links of the leader are slow": {slow, slow, fast, 1},
+		"one link of the leader is slow":    {slow, fast, fast, 0},
+		"all links are slow":                {slow, slow, slow * 2 / 3, 0},
+		"the followers are partitioned":     {slow, slow, 0, 0},
+		"one follower has no measurement":   {slow, 0, 0, 0},
+		"the difference is small":           {fast, fast, fast / 10, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithEachFollower(t, func(w *world, leader *process, first, second *machine) {
+				roundTrips := map[*machine]map[string]time.Duration{leader.machine: {}, first: {}, second: {}}
+				for pair, roundTrip := range map[[2]*machine]time.Duration{
+					{leader.machine, first}: test.toFirst, {leader.machine, second}: test.toSecond, {first, second}: test.betweenFollowers,
+				} {
+					if roundTrip > 0 {
+						roundTrips[pair[0]][pair[1].Name], roundTrips[pair[1]][pair[0].Name] = roundTrip, roundTrip
+					}
+				}
+				getHealth := func(m *machine) replica.Health { return replica.Health{RoundTrips: roundTrips[m]} }
+				require.Equal(t, test.expectedTransferCount, w.runWithHealth(5*time.Second, getHealth))
+			})
+		})
+	}
+}
+
+func TestLeadershipKeepsFollowingTheHostWithoutSteal(t *testing.T) {
+	runScenario(t, 3, func(w *world) {
+		w.history.isClientStopped = true
+		for period := range 12 {
+			fastest := w.machines[period%2]
+			getHealth := func(m *machine) (health replica.Health) {
+				if m != fastest {
+					health.StealRatio = 0.3
+				}
+				return health
+			}
+			w.runWithHealth(time.Second, getHealth)
+			require.NotZero(t, fastest.process.leadingTerm, "period %d", period)
+			require.Zero(t, w.runWithHealth(14*time.Second, getHealth))
+		}
+	})
+}
+
+func TestStealThatFollowsTheLeaderCausesEverFewerTransfers(t *testing.T) {
+	runScenario(t, 3, func(w *world) {
+		w.history.isClientStopped = true
+		getHealth := func(m *machine) (health replica.Health) {
+			if m.process.leadingTerm != 0 {
+				health.StealRatio = 0.25 + 0.1*w.random.Float64()
+			}
+			return health
+		}
+		require.LessOrEqual(t, w.runWithHealth(3*time.Minute, getHealth), 12)
+		require.LessOrEqual(t, w.runWithHealth(3*time.Minute, getHealth), 3)
 	})
 }
 

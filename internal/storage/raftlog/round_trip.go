@@ -1,0 +1,46 @@
+package raftlog
+
+import (
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/storage/raftlog/logpb"
+)
+
+const (
+	probeTicks = 10
+	// A round trip is the median of roundTripSampleCount probes, so a backlog of under half a second does not move it.
+	roundTripSampleCount = 11
+	// probeTimeout without a probe makes a link's round trip unknown.
+	probeTimeout = time.Second
+)
+
+// roundTripMeter measures one link's round trip, including the time behind queued entries.
+type roundTripMeter struct {
+	// origin is the zero of the clock in this side's probes.
+	origin     time.Time
+	receivedAt time.Time
+	// incomingDelayUs is nil until the first probe arrives.
+	incomingDelayUs *int64
+	samples         [roundTripSampleCount]time.Duration
+	sampleCount     int
+}
+
+func (m *roundTripMeter) buildProbe(now time.Time) *logpb.Probe {
+	return &logpb.Probe{SentUs: now.Sub(m.origin).Microseconds(), ReverseDelayUs: m.incomingDelayUs}
+}
+
+func (m *roundTripMeter) recordProbe(now time.Time, probe *logpb.Probe) {
+	delayUs := now.Sub(m.origin).Microseconds() - probe.SentUs
+	m.receivedAt, m.incomingDelayUs = now, &delayUs
+	if probe.ReverseDelayUs != nil {
+		m.samples[m.sampleCount%roundTripSampleCount] = time.Duration(max(delayUs+*probe.ReverseDelayUs, 1)) * time.Microsecond
+		m.sampleCount++
+	}
+}
+
+func (m *roundTripMeter) getMedian(now time.Time) (roundTrip time.Duration, isKnown bool) {
+	sorted := m.samples
+	slices.Sort(sorted[:])
+	return sorted[roundTripSampleCount/2], m.sampleCount >= roundTripSampleCount && now.Sub(m.receivedAt) < probeTimeout
+}
