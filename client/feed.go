@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/feature"
 )
 
 const (
@@ -73,7 +74,8 @@ func (f Feed) RemoveSink(ctx context.Context, name string) (*pb.FeedStatus, erro
 // ReadPage returns consecutive effects from offset. At the end of the feed it
 // waits up to wait for one, and may return none.
 func (f Feed) ReadPage(ctx context.Context, offset uint64, wait time.Duration) (*pb.ReadFeedResponse, error) {
-	return callLeader(ctx, wait, f.service.ReadFeed, &pb.ReadFeedRequest{Cell: f.cell, Stream: f.stream, Offset: offset, WaitUs: wait.Microseconds()})
+	request := &pb.ReadFeedRequest{Cell: f.cell, Stream: f.stream, Offset: offset, WaitUs: wait.Microseconds(), FeatureLevel: feature.Supported}
+	return callLeader(ctx, wait, f.service.ReadFeed, request)
 }
 
 // FindGap returns the gap that made a read at offset fail with readError, or nil. A restore

@@ -119,7 +119,7 @@ func RunStages(ctx context.Context, options Options, handlers map[string]Handler
 			Name: options.Name, Incarnation: rand.Uint64(), Stage: options.Stage, Members: options.Members, Version: options.Version,
 			Cell: uint32(options.Cell), Pool: uint32(options.Pool),
 		},
-		Dialer:        transport.Dialer{Credentials: node.Credentials, Proxy: options.DialProxy},
+		Dialer:        transport.Dialer{Credentials: node.Credentials, Name: options.Name, Proxy: options.DialProxy},
 		Addresses:     node.Cells[options.Cell].ListAddresses(),
 		Executor:      &executor{members: members, clusterID: node.ClusterID, logger: logger},
 		AsyncResults:  options.AsyncResults,

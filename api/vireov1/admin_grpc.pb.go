@@ -33,7 +33,8 @@ const (
 type AdminClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*CellStatus, error)
 	GetChain(ctx context.Context, in *GetChainRequest, opts ...grpc.CallOption) (*Chain, error)
-	// ApplyChain replaces the chain if chain.version is the current version + 1.
+	// ApplyChain replaces the chain if chain.version is the current version + 1. It fails with
+	// FAILED_PRECONDITION if the chain needs a feature level that some node does not confirm.
 	ApplyChain(ctx context.Context, in *ApplyChainRequest, opts ...grpc.CallOption) (*Chain, error)
 }
 
@@ -81,7 +82,8 @@ func (c *adminClient) ApplyChain(ctx context.Context, in *ApplyChainRequest, opt
 type AdminServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*CellStatus, error)
 	GetChain(context.Context, *GetChainRequest) (*Chain, error)
-	// ApplyChain replaces the chain if chain.version is the current version + 1.
+	// ApplyChain replaces the chain if chain.version is the current version + 1. It fails with
+	// FAILED_PRECONDITION if the chain needs a feature level that some node does not confirm.
 	ApplyChain(context.Context, *ApplyChainRequest) (*Chain, error)
 	mustEmbedUnimplementedAdminServer()
 }

@@ -87,7 +87,10 @@ type Chain struct {
 	Streams []*Stream              `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
 	Tokens  []*Token               `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The scheduling policy; empty selects "deadline".
-	Policy        string `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	Policy string `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Every node must support this level. The cell raises it to what the other settings
+	// need, and never lowers it.
+	FeatureLevel  uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +158,13 @@ func (x *Chain) GetPolicy() string {
 		return x.Policy
 	}
 	return ""
+}
+
+func (x *Chain) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 type Stage struct {
@@ -441,13 +451,14 @@ var File_api_vireov1_chain_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/vireov1/chain.proto\x12\bvireo.v1\"\xb7\x01\n" +
+	"\x17api/vireov1/chain.proto\x12\bvireo.v1\"\xdc\x01\n" +
 	"\x05Chain\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x06stages\x18\x02 \x03(\v2\x0f.vireo.v1.StageR\x06stages\x12*\n" +
 	"\astreams\x18\x03 \x03(\v2\x10.vireo.v1.StreamR\astreams\x12'\n" +
 	"\x06tokens\x18\x04 \x03(\v2\x0f.vireo.v1.TokenR\x06tokens\x12\x16\n" +
-	"\x06policy\x18\x05 \x01(\tR\x06policy\"\xbe\x01\n" +
+	"\x06policy\x18\x05 \x01(\tR\x06policy\x12#\n" +
+	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\"\xbe\x01\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x14.vireo.v1.EffectModeR\x06effect\x12\x1b\n" +

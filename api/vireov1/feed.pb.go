@@ -199,8 +199,11 @@ type ReadFeedRequest struct {
 	// The offset of the first effect to return.
 	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// How long to wait if the feed ends at offset; at most 30 s.
-	WaitUs        int64  `protobuf:"varint,3,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
-	Stream        string `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
+	WaitUs int64  `protobuf:"varint,3,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
+	Stream string `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The feature level that the reader supports. The call fails with FAILED_PRECONDITION
+	// if the cell has a setting that changes the feed's records at a higher one.
+	FeatureLevel  uint32 `protobuf:"varint,15,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +264,13 @@ func (x *ReadFeedRequest) GetStream() string {
 		return x.Stream
 	}
 	return ""
+}
+
+func (x *ReadFeedRequest) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 type ReadFeedResponse struct {
@@ -828,12 +838,13 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"deadlineUs\x12 \n" +
 	"\fdue_clock_us\x18\x03 \x01(\x12R\n" +
 	"dueClockUs\x12,\n" +
-	"\x12completed_clock_us\x18\x04 \x01(\x03R\x10completedClockUs\"n\n" +
+	"\x12completed_clock_us\x18\x04 \x01(\x03R\x10completedClockUs\"\x93\x01\n" +
 	"\x0fReadFeedRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x17\n" +
 	"\await_us\x18\x03 \x01(\x03R\x06waitUs\x12\x16\n" +
-	"\x06stream\x18\x04 \x01(\tR\x06stream\"\xab\x01\n" +
+	"\x06stream\x18\x04 \x01(\tR\x06stream\x12#\n" +
+	"\rfeature_level\x18\x0f \x01(\rR\ffeatureLevel\"\xab\x01\n" +
 	"\x10ReadFeedResponse\x12*\n" +
 	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\x12\x1d\n" +
 	"\n" +

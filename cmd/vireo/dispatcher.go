@@ -50,6 +50,7 @@ away before it stops.`,
 				return fmt.Errorf("--listen: %w", err)
 			}
 			defer mux.Close()
+			environment.Dialer.Address = *address
 			host := dispatcher.New(dispatcher.Options{
 				Name: environment.Name, Address: *address, IsDedicated: true, Cells: environment.Cells,
 				Mux: mux, Dialer: environment.Dialer, ParsePolicy: baseline.ParsePolicy, Logger: environment.Logger,

@@ -58,7 +58,7 @@ func TestMisspeltSubcommandIsAnError(t *testing.T) {
 
 func TestVersionAndCompletion(t *testing.T) {
 	for expected, arguments := range map[string][]string{
-		"wire version 2": {"--version"},
+		"wire version 3": {"--version"},
 		"__start_vireo":  {"completion", "bash"},
 		"restart-nodes":  {"__complete", "bench", "scenario", ""},
 	} {

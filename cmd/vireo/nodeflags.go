@@ -74,7 +74,7 @@ func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(node
 	environment := nodeEnvironment{
 		Node:      loaded,
 		Name:      node.name,
-		Dialer:    transport.Dialer{Credentials: loaded.Credentials, Proxy: cmp.Or(node.dialProxy, os.Getenv("VIREO_DIAL_PROXY"))},
+		Dialer:    transport.Dialer{Credentials: loaded.Credentials, Name: node.name, Proxy: cmp.Or(node.dialProxy, os.Getenv("VIREO_DIAL_PROXY"))},
 		Logger:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: node.logLevel})).With("node", node.name),
 		Registry:  prometheus.NewRegistry(),
 		Readiness: new(metrics.Readiness),

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/transport"
 )
 
@@ -15,5 +16,6 @@ func formatVersion() string {
 	if build, found := debug.ReadBuildInfo(); found && build.Main.Version != "" {
 		version = build.Main.Version
 	}
-	return fmt.Sprintf("%s (wire version %d, %s, %s/%s)", version, transport.WireVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s (wire version %d, feature level %d, %s, %s/%s)",
+		version, transport.WireVersion, feature.Supported, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

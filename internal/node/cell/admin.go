@@ -9,6 +9,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/feature"
 )
 
 // adminService serves pb.Admin to gateways, which have checked the admin token.
@@ -49,7 +50,7 @@ func (l *leader) buildStatus() *pb.CellStatus {
 		Cell: uint32(l.node.identity.Cell), CellCount: uint32(l.node.identity.CellCount), Term: l.term, Leader: l.node.name,
 		ChainVersion: l.chain.Version, Policy: l.chain.Policy, UptimeUs: (l.now - l.startedAt).Microseconds(),
 		UnfinishedRequests: uint64(l.core.CountUnfinishedRequests()), UnfinishedBytes: uint64(l.core.CountUnfinishedBytes()),
-		Stages: l.core.ListStageStatus(),
+		Stages: l.core.ListStageStatus(), FeatureLevel: l.chain.FeatureLevel,
 	}
 	for _, stream := range l.streamStatus {
 		cellStatus.Streams = append(cellStatus.Streams, &pb.StreamStatus{
@@ -71,8 +72,16 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 	if _, err := s.node.parsePolicy(next.Policy); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	current, err := s.GetChain(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	next.FeatureLevel = feature.ComputeLevel(current, next)
+	if err := s.node.checkFeatureLevel(ctx, next.FeatureLevel); err != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "cell %d cannot apply the new settings: %v", s.node.identity.Cell, err)
+	}
 	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) {
-		if err := l.checkChainChange(next); err != nil || request.DryRun {
+		if err := l.checkChainChange(current, next); err != nil || request.DryRun {
 			finish(next, err)
 			return
 		}
@@ -80,8 +89,8 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 	})
 }
 
-func (l *leader) checkChainChange(next *pb.Chain) error {
-	if l.isChainChanging || next.Version != l.chain.Version+1 {
+func (l *leader) checkChainChange(current, next *pb.Chain) error {
+	if l.isChainChanging || current.Version != l.chain.Version || next.Version != current.Version+1 {
 		return status.Errorf(codes.Aborted, "chain version %d does not follow the latest version; read the chain again", next.Version)
 	}
 	if err := config.ValidateChainChange(l.chain, next); err != nil {

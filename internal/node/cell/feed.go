@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
 )
@@ -57,6 +58,11 @@ func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest)
 	} else if err != nil {
 		s.node.stop(err)
 		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	// The level is read after the records, since it may have risen during the wait.
+	readerLevel := feature.ComputeReaderLevel(store.Chain().FeatureLevel)
+	if err := feature.CheckSupport("the reader of the feed", request.FeatureLevel, readerLevel); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return &pb.ReadFeedResponse{
 		Effects: effects, EndOffset: store.GetFeedStatus(request.Stream).EndOffset, ClusterId: s.node.identity.ClusterID,

@@ -61,6 +61,7 @@ type Node struct {
 	openedAt time.Time
 
 	mux    *transport.Mux
+	dialer transport.Dialer
 	log    *raftlog.Node
 	ledger *ledger.Ledger
 	peers  peerRegistry
@@ -86,7 +87,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n := &Node{
 		name: options.Name, identity: id, logger: options.Logger, parsePolicy: options.ParsePolicy, memoryLimitBytes: options.MemoryLimitBytes, openedAt: time.Now(),
-		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}},
+		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}}, dialer: options.Dialer,
 	}
 	if n.parsePolicy == nil {
 		n.parsePolicy = scheduler.ParsePolicy
@@ -101,6 +102,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.mux.Close())
 	}
+	n.enforceFeatureLevel()
 	n.log, err = raftlog.Open(raftlog.Options{
 		Directory: datadir.GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
 		Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Logger: n.logger,

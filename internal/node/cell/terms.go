@@ -46,6 +46,7 @@ func (n *Node) observeCommit(entry raftlog.Entry, clock time.Duration) {
 	if len(entry.Data) == 0 {
 		return // Raft's own entry, such as a membership change, is no proposal and has no clock
 	}
+	n.enforceFeatureLevel()
 	l := n.leader.Load()
 	isOwn := l != nil && l.term == entry.Term
 	n.anchor.observe(n.getTime(), entry.Term, clock, entry.Live || isOwn)

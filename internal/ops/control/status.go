@@ -54,9 +54,9 @@ func WriteStatusJSON(output io.Writer, cells []*pb.CellStatus) error {
 func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, cell := range cells {
-		fmt.Fprintf(table, "Cell %d of %d: leader %s for %v (term %d), policy %s, chain version %d, %d unfinished requests\n",
+		fmt.Fprintf(table, "Cell %d of %d: leader %s for %v (term %d), policy %s, chain version %d, feature level %d, %d unfinished requests\n",
 			cell.Cell, cell.CellCount, cell.Leader, (time.Duration(cell.UptimeUs) * time.Microsecond).Round(time.Second),
-			cell.Term, cmp.Or(cell.Policy, pb.DefaultPolicy), cell.ChainVersion, cell.UnfinishedRequests)
+			cell.Term, cmp.Or(cell.Policy, pb.DefaultPolicy), cell.ChainVersion, cell.FeatureLevel, cell.UnfinishedRequests)
 		fmt.Fprintf(table, "Gateways: %s\n", strings.Join(cell.Gateways, ", "))
 		writeMembers(table, cell)
 		writeStreams(table, cell.Streams)

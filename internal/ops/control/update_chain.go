@@ -11,6 +11,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/feature"
 )
 
 const retryDelay = 50 * time.Millisecond
@@ -75,6 +76,7 @@ func editFirstCell(ctx context.Context, admin pb.AdminClient, cellCount uint32, 
 			return nil
 		}
 		next.Version++
+		next.FeatureLevel = feature.ComputeLevel(current, next)
 		if err := config.ValidateChainChange(current, next); err != nil {
 			return err
 		}
@@ -125,7 +127,9 @@ func propagateChain(ctx context.Context, admin pb.AdminClient, cellCount uint32)
 // replaceChain gives cell the content of source, unless current already has it.
 func replaceChain(ctx context.Context, admin pb.AdminClient, cell uint32, current, source *pb.Chain, isDryRun bool) error {
 	next := proto.CloneOf(source)
-	if next.Version = current.GetVersion(); proto.Equal(next, current) {
+	next.Version = current.GetVersion()
+	next.FeatureLevel = max(next.FeatureLevel, current.GetFeatureLevel())
+	if proto.Equal(next, current) {
 		return nil
 	}
 	next.Version++

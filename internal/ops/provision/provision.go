@@ -22,6 +22,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/node/cell"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/secret"
 )
@@ -199,6 +200,7 @@ func writeCredentials(layout Layout, topology config.Topology, options Options) 
 	clientSecret, clientToken := config.GenerateToken(ClientTokenName, []string{config.AllStreams}, false)
 	chain := proto.CloneOf(options.Chain)
 	chain.Version, chain.Tokens = 1, []*pb.Token{adminToken, clientToken}
+	chain.FeatureLevel = feature.ComputeLevel(nil, chain)
 	return chain, errors.Join(
 		layout.WriteTopology(topology),
 		secret.Generate().Save(filepath.Join(layout.GetRoleDirectory(pki.RoleWorker), config.HandlerTokenFileName)),

@@ -3,7 +3,7 @@
 // Every connection is mutual TLS 1.3 and ends at the single port of a log node or a
 // dispatcher. ALPN selects a Channel and the wire version, and the handshake checks that the
 // caller's role may use that channel, so code above this package never sees an
-// unauthenticated connection. A Link carries protobuf frames on a connection
+// unauthenticated connection, nor a caller below the required feature level. A Link carries protobuf frames on a connection
 // and detects a silent peer; a PeerSet keeps a Link to each of several nodes.
 package transport
 
@@ -14,17 +14,11 @@ import (
 	"example.com/vireo/internal/protocol/pki"
 )
 
-// WireVersion changes whenever nodes of two releases cannot talk to each other.
-const WireVersion = 2
+// WireVersion changes whenever nodes of two releases cannot talk to each other, which
+// costs users a full stop. Package feature introduces changes without one.
+const WireVersion = 3
 
-const (
-	handshakeTimeout = 5 * time.Second
-
-	// A TLS 1.3 client finishes its handshake before the server has checked the
-	// client's certificate. The server therefore sends this byte once it has,
-	// and a rejection is an error of Dial and not of some later read.
-	handshakeAccepted byte = 1
-)
+const handshakeTimeout = 5 * time.Second
 
 // Channel names one protocol between nodes.
 type Channel string

@@ -30,6 +30,15 @@ type corkedConnection struct {
 	mutex sync.Mutex
 	// pending is nil unless the connection is corked.
 	pending *[]byte
+	// onClose is nil for a dialed connection.
+	onClose func(socket net.Conn)
+}
+
+func (c *corkedConnection) Close() error {
+	if c.onClose != nil {
+		c.onClose(c.Conn)
+	}
+	return c.Conn.Close()
 }
 
 func (c *corkedConnection) Write(data []byte) (int, error) {

@@ -1,18 +1,20 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"io"
 	"net"
 	"net/url"
 	"strings"
 
 	"golang.org/x/net/proxy"
 
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/sys/rawio"
 )
 
@@ -32,6 +34,10 @@ func (dial SocketDialFunc) Dial(network, address string) (net.Conn, error) {
 // Dialer opens connections to log nodes and dispatchers.
 type Dialer struct {
 	Credentials *pki.Credentials
+	// Name and Address describe the caller to the server, as in wire.NodeInfo.
+	Name, Address string
+	// FeatureLevel defaults to feature.Supported. A test lowers it to act as an older build.
+	FeatureLevel uint32
 	// Proxy is the URL of a SOCKS5 proxy, or "" to connect directly.
 	Proxy string
 	// DialSocket, if set, replaces rawio.Dial.
@@ -41,11 +47,27 @@ type Dialer struct {
 // Dial returns a connection on which both sides have verified each other's
 // role. Cancelling ctx after Dial has returned does not affect the connection.
 func (dialer Dialer) Dial(ctx context.Context, address string, channel Channel) (net.Conn, error) {
+	connection, _, err := dialer.openChannel(ctx, address, channel)
+	return connection, err
+}
+
+// FetchOldestNode returns the node with the lowest feature level among the log node or
+// dispatcher at address, for which Name is empty, and its callers.
+func (dialer Dialer) FetchOldestNode(ctx context.Context, address string) (*wire.NodeInfo, error) {
+	connection, greeting, err := dialer.openChannel(ctx, address, ChannelTransfer)
+	if err != nil {
+		return nil, err
+	}
+	_ = connection.Close()
+	return cmp.Or(greeting.OldestNode, &wire.NodeInfo{}), nil
+}
+
+func (dialer Dialer) openChannel(ctx context.Context, address string, channel Channel) (net.Conn, *wire.ServerGreeting, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	connection, err := dialer.DialTCP(ctx, address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	secure := tls.Client(&corkedConnection{Conn: connection}, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
@@ -56,8 +78,9 @@ func (dialer Dialer) Dial(ctx context.Context, address string, channel Channel) 
 		DynamicRecordSizingDisabled: true,
 	})
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	// The first read runs the handshake and then yields handshakeAccepted.
-	_, err = io.ReadFull(secure, make([]byte, 1))
+	self := &wire.NodeInfo{Name: dialer.Name, Address: dialer.Address, FeatureLevel: cmp.Or(dialer.FeatureLevel, feature.Supported)}
+	// The first read runs the TLS handshake.
+	greeting, err := greetServer(secure, self)
 	if !stopClosing() {
 		err = ctx.Err()
 	}
@@ -67,9 +90,9 @@ func (dialer Dialer) Dial(ctx context.Context, address string, channel Channel) 
 		if strings.HasSuffix(err.Error(), "no application protocol") {
 			err = fmt.Errorf("peer does not support wire version %d: %w", WireVersion, err)
 		}
-		return nil, fmt.Errorf("open channel %q to %s as role %q: %w", channel, address, dialer.Credentials.Role, err)
+		return nil, nil, fmt.Errorf("open channel %q to %s as role %q: %w", channel, address, dialer.Credentials.Role, err)
 	}
-	return secure, nil
+	return secure, greeting, nil
 }
 
 func (dialer Dialer) verifyServer(state tls.ConnectionState, channel Channel) error {

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/sys/rawio"
 )
 
@@ -34,6 +36,7 @@ type Mux struct {
 	logger    *slog.Logger
 	// listeners is keyed by ALPN identifier and immutable after Listen.
 	listeners map[string]channelListener
+	callers   callerTable
 	// warnings keeps a misconfigured fleet from flooding the log.
 	warnings   rate.Sometimes
 	cancel     context.CancelFunc
@@ -52,6 +55,7 @@ func Listen(address string, credentials *pki.Credentials, logger *slog.Logger) (
 		listener:  listener,
 		logger:    logger,
 		listeners: make(map[string]channelListener),
+		callers:   callerTable{callers: make(map[net.Conn]*wire.NodeInfo)},
 		warnings:  rate.Sometimes{Interval: time.Second},
 		cancel:    cancel,
 	}
@@ -145,15 +149,21 @@ func (mux *Mux) acceptConnections(ctx context.Context) {
 func (mux *Mux) routeConnection(ctx context.Context, connection net.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	secure := tls.Server(&corkedConnection{Conn: connection}, mux.tlsConfig)
-	if err := secure.HandshakeContext(ctx); err != nil {
-		return err
-	}
-	if _, err := secure.Write([]byte{handshakeAccepted}); err != nil {
+	secure := tls.Server(&corkedConnection{Conn: connection, onClose: mux.callers.removeCaller}, mux.tlsConfig)
+	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	// The first write runs the TLS handshake.
+	err := mux.callers.greetCaller(secure, connection)
+	stopClosing()
+	if err != nil {
+		// crypto/tls has no type for this error, which lists the caller's protocols.
+		if strings.Contains(err.Error(), "unsupported application protocols") {
+			err = fmt.Errorf("caller does not support wire version %d: %w", WireVersion, err)
+		}
 		return err
 	}
 	listener := mux.listeners[secure.ConnectionState().NegotiatedProtocol]
 	if !listener.Offer(ctx, secure) {
+		mux.callers.removeCaller(connection)
 		return fmt.Errorf("channel %q is not accepting connections", listener.channel)
 	}
 	return nil

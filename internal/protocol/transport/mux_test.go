@@ -82,7 +82,7 @@ func TestMuxRefusesWrongOrMissingCredentials(t *testing.T) {
 		"another cluster":              {[]tls.Certificate{foreign.Certificate}, protocols, false},
 		"gateway's server certificate": {[]tls.Certificate{mustSucceed(tls.X509KeyPair(serverPEM, serverPEM))}, protocols, false},
 		"no channel":                   {[]tls.Certificate{worker.Certificate}, nil, false},
-		"future wire version":          {[]tls.Certificate{worker.Certificate}, []string{"vireo/3/worker"}, false},
+		"another wire version":         {[]tls.Certificate{worker.Certificate}, []string{"vireo/2/worker"}, false},
 	}
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -111,7 +111,7 @@ func serveHandshake(t *testing.T, config *tls.Config) string {
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		if connection, err := listener.Accept(); err == nil {
-			_, _ = connection.Write([]byte{handshakeAccepted})
+			_, _ = connection.Write([]byte{0}) // an empty greeting
 			_ = connection.Close()
 		}
 	}()
@@ -125,9 +125,9 @@ func TestDialNamesWhatIsWrongWithThePeer(t *testing.T) {
 		credentials        *pki.Credentials
 		protocol, expected string
 	}{
-		"other wire version": {mustSucceed(authority.Issue(pki.RoleLog)), "vireo/3/worker", "does not support wire version 2"},
-		"not a log node":     {dialer.Credentials, "vireo/2/worker", "may not serve"},
-		"another cluster":    {mustSucceed(mustSucceed(pki.NewAuthority()).Issue(pki.RoleLog)), "vireo/2/worker", "unknown authority"},
+		"other wire version": {mustSucceed(authority.Issue(pki.RoleLog)), "vireo/2/worker", "does not support wire version 3"},
+		"not a log node":     {dialer.Credentials, "vireo/3/worker", "may not serve"},
+		"another cluster":    {mustSucceed(mustSucceed(pki.NewAuthority()).Issue(pki.RoleLog)), "vireo/3/worker", "unknown authority"},
 	}
 	for name, test := range cases {
 		address := serveHandshake(t, &tls.Config{Certificates: []tls.Certificate{test.credentials.Certificate}, NextProtos: []string{test.protocol}})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/raftlog"
 )
@@ -149,10 +150,18 @@ func (l *Ledger) decodeNextHeader(entry raftlog.Entry) (*wire.LogEntry, error) {
 		return nil, fmt.Errorf("the ledger expected log index %d and received %d", l.head.index+1, entry.Index)
 	}
 	header, err := decodeHeader(entry.Data)
+	if err == nil {
+		err = checkFeatureLevel(header.Chain)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("decode log entry %d: %w", entry.Index, err)
 	}
 	return header, nil
+}
+
+// checkFeatureLevel stops a build that would ignore part of a record, and so diverge from the other members.
+func checkFeatureLevel(chain *pb.Chain) error {
+	return feature.CheckSupport("this build", feature.Supported, chain.GetFeatureLevel())
 }
 
 // Flush advances DurablePosition to the last applied index.

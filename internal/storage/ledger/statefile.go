@@ -18,11 +18,12 @@ import (
 //
 //	"VIREOLDG" | format version (4) | CRC-32C of the rest (4) | wire.LedgerState
 //
-// The format version also covers the keys and values of the store.
+// The format version also covers the keys and values of the store. Version 2 has the layout
+// of version 1. It only keeps out the builds that do not check the chain's feature level.
 const (
 	stateFileName  = "STATE"
 	stateFileMagic = "VIREOLDG"
-	formatVersion  = 1
+	formatVersion  = 2
 
 	versionOffset   = len(stateFileMagic)
 	checksumOffset  = versionOffset + 4
@@ -48,8 +49,8 @@ func decodeState(content []byte) (*wire.LedgerState, error) {
 	if len(content) < stateHeaderSize || !bytes.HasPrefix(content, []byte(stateFileMagic)) {
 		return nil, errors.New("the state file is corrupt: its header is invalid")
 	}
-	if version := binary.BigEndian.Uint32(content[versionOffset:]); version != formatVersion {
-		return nil, fmt.Errorf("the store has format version %d and this build supports version %d", version, formatVersion)
+	if version := binary.BigEndian.Uint32(content[versionOffset:]); version < 1 || version > formatVersion {
+		return nil, fmt.Errorf("the store has format version %d and this build supports versions 1 to %d", version, formatVersion)
 	}
 	body := content[stateHeaderSize:]
 	if binary.BigEndian.Uint32(content[checksumOffset:]) != computeChecksum(body) {
@@ -60,7 +61,7 @@ func decodeState(content []byte) (*wire.LedgerState, error) {
 	if err := state.UnmarshalVTUnsafe(bytes.Clone(body)); err != nil {
 		return nil, fmt.Errorf("decode the state file: %w", err)
 	}
-	return state, nil
+	return state, checkFeatureLevel(state.Chain)
 }
 
 func readStateFile(fs vfs.FS, directory string) (*wire.LedgerState, error) {

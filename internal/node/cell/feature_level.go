@@ -1,0 +1,46 @@
+package cell
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/vireo/internal/protocol/feature"
+	"example.com/vireo/internal/protocol/transport"
+)
+
+// checkFeatureLevel returns nil if the cell may log level. Unless the cell has that level already, every
+// member and every connected dispatcher must answer that it supports it, as do all of its callers.
+func (n *Node) checkFeatureLevel(ctx context.Context, level uint32) error {
+	if level <= max(feature.Base, n.ledger.Chain().GetFeatureLevel()) {
+		return nil
+	}
+	namesByAddress := map[string]string{}
+	for _, member := range n.log.Status().Members {
+		namesByAddress[member.Address] = member.Name
+	}
+	for _, caller := range n.mux.ListCallers() {
+		if caller.Address != "" {
+			namesByAddress[caller.Address] = caller.Name
+		}
+	}
+	var probes errgroup.Group
+	for address, name := range namesByAddress {
+		probes.Go(func() error {
+			oldest, err := n.dialer.FetchOldestNode(ctx, address)
+			if err != nil {
+				return fmt.Errorf("node %q must confirm feature level %d, but did not answer: %w", name, level, err)
+			}
+			oldest.Name = cmp.Or(oldest.Name, name)
+			return transport.CheckFeatureLevel(oldest, level)
+		})
+	}
+	return probes.Wait()
+}
+
+// enforceFeatureLevel disconnects older nodes before they hear of a chain that they would misread.
+func (n *Node) enforceFeatureLevel() {
+	n.mux.RequireFeatureLevel(n.ledger.Chain().GetFeatureLevel())
+}

@@ -1,0 +1,124 @@
+package cell_test
+
+import (
+	"io"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/control"
+	"example.com/vireo/internal/protocol/feature"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/transport"
+)
+
+const adminPollInterval = 10 * time.Millisecond
+
+// connectAdmin returns the index of the leader among members, and its control plane.
+func connectAdmin(t *testing.T, members ...*testCell) (leaderIndex int, admin pb.AdminClient) {
+	var clients []pb.AdminClient
+	for _, member := range members {
+		conn, err := control.NewLogNodeConn(transport.Dialer{Credentials: member.loadRole(pki.RoleGateway).Credentials}, member.address)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		clients = append(clients, pb.NewAdminClient(conn))
+	}
+	require.Eventually(t, func() bool {
+		leaderIndex = (leaderIndex + 1) % len(clients)
+		_, err := clients[leaderIndex].GetChain(t.Context(), &pb.GetChainRequest{})
+		return err == nil
+	}, linkTimeout, adminPollInterval)
+	return leaderIndex, clients[leaderIndex]
+}
+
+// applyFeatureLevel returns the cell's new level.
+func applyFeatureLevel(t *testing.T, admin pb.AdminClient, level uint32) (uint32, error) {
+	chain, err := admin.GetChain(t.Context(), &pb.GetChainRequest{})
+	if err != nil {
+		return 0, err
+	}
+	chain.Version++
+	chain.FeatureLevel = level
+	chain, err = admin.ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: chain})
+	return chain.GetFeatureLevel(), err
+}
+
+func (c *testCell) dialAsOlderBuild(role pki.Role, address string, channel transport.Channel) (net.Conn, error) {
+	dialer := transport.Dialer{Credentials: c.loadRole(role).Credentials, Name: "old-" + string(role), FeatureLevel: feature.Base}
+	return dialer.Dial(c.t.Context(), address, channel)
+}
+
+func TestFeatureLevelRisesOnlyAfterTheLastOlderNodeAndNeverFalls(t *testing.T) {
+	c := startCell(t, "none")
+	_, admin := connectAdmin(t, c)
+	credentials := c.loadRole(pki.RoleDispatcher).Credentials
+	mux, err := transport.Listen("127.0.0.1:0", credentials, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer mux.Close()
+	dispatcher := transport.Dialer{Credentials: credentials, Address: mux.Addr().String()}
+	connection, err := dispatcher.Dial(t.Context(), c.address, transport.ChannelDispatch)
+	require.NoError(t, err)
+	defer transport.NewLink(connection).Close()
+	_, err = connection.Read(make([]byte, 1)) // the log node serves only callers that it has recorded
+	require.NoError(t, err)
+
+	// The log node has no connection of this worker.
+	worker, err := c.dialAsOlderBuild(pki.RoleWorker, dispatcher.Address, transport.ChannelWorker)
+	require.NoError(t, err)
+	defer worker.Close()
+	accepted, err := mux.Listener(transport.ChannelWorker).Accept()
+	require.NoError(t, err)
+	_, err = applyFeatureLevel(t, admin, feature.Supported)
+	require.ErrorContains(t, err, `node "old-worker" supports feature level 1`)
+	_, err = applyFeatureLevel(t, admin, feature.Base)
+	require.NoError(t, err, "other changes stay possible during an upgrade")
+
+	require.NoError(t, accepted.Close())
+	_, err = applyFeatureLevel(t, admin, feature.Supported)
+	require.NoError(t, err)
+	level, err := applyFeatureLevel(t, admin, 0)
+	require.NoError(t, err)
+	require.Equal(t, feature.Supported, level)
+
+	_, err = c.dialAsOlderBuild(pki.RoleWorker, c.address, transport.ChannelWorker)
+	require.ErrorContains(t, err, `node "old-worker" supports feature level 1`)
+	c.restart()
+	_, err = c.dialAsOlderBuild(pki.RoleGateway, c.address, transport.ChannelGateway)
+	require.ErrorContains(t, err, `node "old-gateway" supports feature level 1`)
+}
+
+func TestEveryMemberMustConfirmAFeatureLevel(t *testing.T) {
+	members := startMembers(t, 3, "none")
+	leaderIndex, admin := connectAdmin(t, members...)
+	_, err := applyFeatureLevel(t, admin, feature.Supported+1)
+	require.ErrorContains(t, err, "supports feature level")
+
+	stopped := members[(leaderIndex+1)%len(members)]
+	stopped.stop()
+	_, err = applyFeatureLevel(t, admin, feature.Supported)
+	require.ErrorContains(t, err, `node "`+stopped.name+`" must confirm feature level`)
+}
+
+func TestRaisingTheFeatureLevelClosesOlderConnections(t *testing.T) {
+	c := startCell(t, "none")
+	mux, err := transport.Listen("127.0.0.1:0", c.loadRole(pki.RoleLog).Credentials, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer mux.Close()
+	worker, err := c.dialAsOlderBuild(pki.RoleWorker, mux.Addr().String(), transport.ChannelWorker)
+	require.NoError(t, err)
+	defer worker.Close()
+	accepted, err := mux.Listener(transport.ChannelWorker).Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+
+	mux.RequireFeatureLevel(feature.Supported)
+	require.NoError(t, worker.SetReadDeadline(time.Now().Add(linkTimeout)))
+	_, err = worker.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	assert.Empty(t, mux.ListCallers())
+}

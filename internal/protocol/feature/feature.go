@@ -1,0 +1,68 @@
+// Package feature numbers the changes to the meaning of records and messages.
+//
+// Builds of one wire version work together, because a newer one changes no meaning by
+// itself. Each such change has a level, and a setting of the chain that turns it on. A cell
+// logs its level in Chain.FeatureLevel, raises it only when every node supports the new one,
+// and never lowers it. From then on, builds that lack the level can neither connect to the
+// cell nor open its data.
+package feature
+
+import (
+	"fmt"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// A level includes all lower ones. Chains that were logged under wire version 2 have level 0.
+const (
+	// InheritedFeedGap starts a new outcome feed behind the offsets that a restore has lost.
+	InheritedFeedGap uint32 = 1
+	// Uploads lets payloads, outputs and results be references to an object store.
+	Uploads uint32 = 2
+
+	// Base is supported by every build of this wire version, so no node has to be asked.
+	Base = InheritedFeedGap
+	// Supported is the highest level of this build.
+	Supported = Uploads
+)
+
+// setting is a part of the chain that needs a level above Base.
+type setting struct {
+	level  uint32
+	isUsed func(*pb.Chain) bool
+	// changesFeeds means that a reader below level would misread the records of a feed.
+	changesFeeds bool
+}
+
+func listSettings() []setting {
+	return []setting{}
+}
+
+// ComputeLevel returns the level of next when it replaces current, which is nil in a new cell.
+func ComputeLevel(current, next *pb.Chain) uint32 {
+	level := max(Base, current.GetFeatureLevel(), next.GetFeatureLevel())
+	for _, s := range listSettings() {
+		if s.isUsed(next) {
+			level = max(level, s.level)
+		}
+	}
+	return level
+}
+
+// ComputeReaderLevel returns the level that a reader of the feeds needs in a cell at cellLevel.
+func ComputeReaderLevel(cellLevel uint32) (level uint32) {
+	for _, s := range listSettings() {
+		if s.changesFeeds && s.level <= cellLevel {
+			level = max(level, s.level)
+		}
+	}
+	return level
+}
+
+// CheckSupport returns an error that begins with subject if supportedLevel is below requiredLevel.
+func CheckSupport(subject string, supportedLevel, requiredLevel uint32) error {
+	if supportedLevel >= requiredLevel {
+		return nil
+	}
+	return fmt.Errorf("%s supports feature level %d, but level %d is required; upgrade it", subject, supportedLevel, requiredLevel)
+}

@@ -1,0 +1,122 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/vireo/internal/protocol/feature"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const maxGreetingBytes = 4 << 10
+
+// unbufferedReader leaves the bytes that follow a greeting to the channel's protocol.
+type unbufferedReader struct{ io.Reader }
+
+func (r unbufferedReader) ReadByte() (byte, error) {
+	var buffer [1]byte
+	_, err := io.ReadFull(r, buffer[:])
+	return buffer[0], err
+}
+
+func readGreeting(connection net.Conn, message proto.Message) error {
+	return protodelim.UnmarshalOptions{MaxSize: maxGreetingBytes}.UnmarshalFrom(unbufferedReader{connection}, message)
+}
+
+// greetServer reads before it writes. A TLS 1.3 client finishes its handshake before the server
+// has checked the client's certificate, so only that read reports a rejection.
+func greetServer(connection net.Conn, self *wire.NodeInfo) (*wire.ServerGreeting, error) {
+	greeting := &wire.ServerGreeting{}
+	if err := readGreeting(connection, greeting); err != nil {
+		return nil, err
+	}
+	// A refused caller answers too, so that the server can log its name.
+	_, err := protodelim.MarshalTo(connection, self)
+	return greeting, errors.Join(err, CheckFeatureLevel(self, greeting.RequiredLevel))
+}
+
+// CheckFeatureLevel returns an error that names node if it does not support level.
+func CheckFeatureLevel(node *wire.NodeInfo, level uint32) error {
+	return feature.CheckSupport(fmt.Sprintf("node %q", node.GetName()), node.GetFeatureLevel(), level)
+}
+
+// callerTable holds the open connections of a Mux. Each one's caller supports requiredLevel.
+type callerTable struct {
+	mutex sync.Mutex
+	// callers is keyed by the socket beneath TLS.
+	callers map[net.Conn]*wire.NodeInfo
+	// requiredLevel changes only under mutex, and never falls.
+	requiredLevel atomic.Uint32
+}
+
+// greetCaller adds the caller of secure, which runs on socket, unless its feature level is too low.
+func (t *callerTable) greetCaller(secure *tls.Conn, socket net.Conn) error {
+	greeting := &wire.ServerGreeting{RequiredLevel: t.requiredLevel.Load(), OldestNode: t.findOldestNode()}
+	if _, err := protodelim.MarshalTo(secure, greeting); err != nil {
+		return err
+	}
+	caller := &wire.NodeInfo{}
+	if err := readGreeting(secure, caller); err != nil {
+		return fmt.Errorf("read the caller's greeting: %w", err)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := CheckFeatureLevel(caller, t.requiredLevel.Load()); err != nil {
+		return err
+	}
+	t.callers[socket] = caller
+	return nil
+}
+
+func (t *callerTable) findOldestNode() *wire.NodeInfo {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	oldest := &wire.NodeInfo{FeatureLevel: feature.Supported}
+	for _, caller := range t.callers {
+		if caller.FeatureLevel < oldest.FeatureLevel {
+			oldest = caller
+		}
+	}
+	return oldest
+}
+
+func (t *callerTable) removeCaller(socket net.Conn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.callers, socket)
+}
+
+// ListCallers describes the caller of each open connection.
+func (mux *Mux) ListCallers() []*wire.NodeInfo {
+	mux.callers.mutex.Lock()
+	defer mux.callers.mutex.Unlock()
+	return slices.Collect(maps.Values(mux.callers.callers))
+}
+
+// RequireFeatureLevel closes the connections of callers below level, and refuses such
+// callers from then on. It costs one atomic load unless level rises.
+func (mux *Mux) RequireFeatureLevel(level uint32) {
+	t := &mux.callers
+	if level <= t.requiredLevel.Load() {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.requiredLevel.Store(max(level, t.requiredLevel.Load()))
+	for socket, caller := range t.callers {
+		if caller.FeatureLevel < level {
+			_ = socket.Close() // the caller dials again, and is told the reason
+			delete(t.callers, socket)
+		}
+	}
+}
