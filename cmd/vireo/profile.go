@@ -23,7 +23,7 @@ func newProfileCommand() *cobra.Command {
 		Long: `Measure stages on sample documents and write their cost curves, for "vireo plan --profile".
 
 SAMPLES are files or directories. A sample's type is its file extension. With --config,
-each stage's command is started in turn and receives the previous stage's real outputs.
+each stage's command is started in turn, and every sample follows each route and its skips.
 No cluster is needed. Measure on the hardware that the replicas will use.`,
 		Example: `  vireo profile --config vireo.yaml --json profile.json samples/
   vireo profile --handler-url http://127.0.0.1:8000/batch --stage classify --json profile.json samples/`,
@@ -50,7 +50,7 @@ No cluster is needed. Measure on the hardware that the replicas will use.`,
 		if err := checkOutputPath(jsonPath); err != nil {
 			return err
 		}
-		if options.Stages, options.Directory, err = selectProfileStages(configPath, single); err != nil {
+		if options.File, err = selectProfileChain(configPath, single); err != nil {
 			return err
 		}
 		if options.Samples, err = profile.LoadSamples(paths, byReference); err != nil {
@@ -69,16 +69,16 @@ No cluster is needed. Measure on the hardware that the replicas will use.`,
 	return command
 }
 
-func selectProfileStages(configPath string, single config.Stage) (stages []config.Stage, directory string, err error) {
+func selectProfileChain(configPath string, single config.Stage) (config.File, error) {
 	if configPath != "" {
 		file, err := config.Load(configPath)
 		if err != nil {
-			return nil, "", err
+			return config.File{}, err
 		}
-		return file.Stages, file.Directory, nil
+		return *file, nil
 	}
 	if single.MaxBatch == 0 || single.Concurrency < 1 {
-		return nil, "", errors.New("--max-batch and --concurrency must be 1 or more")
+		return config.File{}, errors.New("--max-batch and --concurrency must be 1 or more")
 	}
-	return []config.Stage{single}, "", nil
+	return config.File{Stages: []config.Stage{single}}, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/planning/trace"
 	"example.com/vireo/internal/planning/workload"
 )
@@ -18,17 +19,18 @@ import (
 // traceFlags selects recorded requests in place of a workload file.
 type traceFlags struct {
 	// flags holds the flags that apply only with --trace.
-	flags             *pflag.FlagSet
-	path, profilePath string
-	options           trace.Options
-	resolution        time.Duration
+	flags                         *pflag.FlagSet
+	path, profilePath, configPath string
+	options                       trace.Options
+	resolution                    time.Duration
 }
 
 func addTraceFlags(command *cobra.Command) *traceFlags {
 	f := &traceFlags{flags: pflag.NewFlagSet("trace", pflag.ContinueOnError)}
 	command.Flags().StringVar(&f.path, "trace", "", "CSV or JSON Lines `file` with one request per line: time and, optionally, stream, size_bytes, type and deadline_ms")
 	f.flags.StringVar(&f.profilePath, "profile", "", "with --trace: `file` with the stages' cost curves, as written by vireo profile")
-	f.flags.DurationVar(&f.options.Deadline, "deadline", 0, "with --trace: deadline of the requests that state none")
+	f.flags.StringVar(&f.configPath, "config", "", "with --trace: cluster `file` whose routes, groups, deadlines and limits replace the profile's")
+	f.flags.DurationVar(&f.options.Deadline, "deadline", 0, "with --trace: deadline of the requests that state none (default: their stream's)")
 	f.flags.DurationVar(&f.resolution, "time-resolution", 0, "with --trace: interval to which the times were rounded, or 0s for exact times (default: detected)")
 	f.flags.StringToStringVar(&f.options.TypeMap, "type-map", nil,
 		fmt.Sprintf("with --trace: `NAME=TYPE,...` pairs from the trace's types to the profile's, or to %q for the factor 1", trace.UnitFactorType))
@@ -47,9 +49,24 @@ func addTraceFlags(command *cobra.Command) *traceFlags {
 	return f
 }
 
+func (f *traceFlags) loadProfile() (*workload.Profile, error) {
+	profile, err := workload.LoadProfile(f.profilePath)
+	if err != nil || f.configPath == "" {
+		return profile, err
+	}
+	file, err := config.Load(f.configPath)
+	if err != nil {
+		return nil, err
+	}
+	if err := profile.ApplyChain(file.Chain()); err != nil {
+		return nil, fmt.Errorf("%s with profile %s: %w", f.configPath, f.profilePath, err)
+	}
+	return profile, nil
+}
+
 // loadReplay reads the trace, and describes on output how it was read.
 func (f *traceFlags) loadReplay(output io.Writer) (*trace.Replay, error) {
-	profile, err := workload.LoadProfile(f.profilePath)
+	profile, err := f.loadProfile()
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func TestExampleServesAClusterAndCanBeProfiled(t *testing.T) {
 	}
 
 	measured, err := profile.Measure(t.Context(), profile.Options{
-		Stages: file.Stages, Directory: file.Directory, Output: io.Discard, Logger: slog.New(slog.DiscardHandler),
+		File: *file, Output: io.Discard, Logger: slog.New(slog.DiscardHandler),
 		Samples: []profile.Sample{{Payload: []byte("text"), SizeBytes: 4}, {Payload: []byte{0xff}, SizeBytes: 1}},
 	})
 	if err != nil || measured.Summaries[0].SampleCount != 1 {

@@ -33,7 +33,7 @@ func (noise *repeatNoise) addObservations(observations []observation) []timedBat
 		for _, d := range o.documents {
 			batches[index].samples = append(batches[index].samples, d.Sample)
 		}
-		shortestMs := convertToMilliseconds(slices.Min(o.times[:]))
+		shortestMs := convertToMilliseconds(slices.Min(o.times))
 		var timesMs []float64
 		for _, duration := range o.times {
 			noise.runCount++
@@ -81,19 +81,25 @@ func estimateVariance(pairs [][2]stageResiduals, measurementVariance float64) fl
 	return math.Log1p(max(0, products/(weights+1)))
 }
 
+// fitProfile gives no cost to a stage without observations.
 func fitProfile(stages []config.Stage, observations [][]observation) (*Profile, error) {
-	profile := new(Profile)
+	profile := &Profile{Summaries: make([]Summary, len(stages))}
+	profile.Stages = make([]workload.Stage, len(stages))
 	var noise repeatNoise
 	var pairs [][2]stageResiduals
 	residuals, totalVariances := make([]stageResiduals, len(stages)), make([]float64, len(stages))
 	for index, stage := range stages {
+		profile.Stages[index].Name = stage.Name
+		if len(observations[index]) == 0 {
+			continue
+		}
 		fit := newCurveFit(noise.addObservations(observations[index]))
 		cost, err := fit.findCurve()
 		if err != nil {
 			return nil, err
 		}
-		var summary Summary
-		residuals[index], summary = compareCurve(fit, cost)
+		profile.Stages[index].Cost = cost
+		residuals[index], profile.Summaries[index] = compareCurve(fit, cost)
 		// The residuals are those of single documents, each the mean of its runs.
 		var singleNoise repeatNoise
 		singleNoise.addObservations(slices.DeleteFunc(slices.Clone(observations[index]), func(o observation) bool { return len(o.documents) > 1 }))
@@ -101,8 +107,6 @@ func fitProfile(stages []config.Stage, observations [][]observation) (*Profile, 
 		for _, earlier := range residuals[:index] {
 			pairs = append(pairs, [2]stageResiduals{earlier, residuals[index]})
 		}
-		profile.Stages = append(profile.Stages, workload.Stage{Name: stage.Name, Effect: stage.Effect, MaxBatch: int(stage.MaxBatch), Cost: cost})
-		profile.Summaries = append(profile.Summaries, summary)
 	}
 	// Stages cannot share more noise than any of them has.
 	requestVariance := min(estimateVariance(pairs, 0), slices.Max(totalVariances))

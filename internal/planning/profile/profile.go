@@ -2,9 +2,10 @@
 // curves and noise of the workload format, from which a fleet can be planned.
 //
 // The stages are measured one after another, in chain order, and each receives
-// the previous one's real outputs. Every batch is run three times, far apart: the
-// difference between its runs is the batch noise, and the difference between
-// their mean and the curve is the documents' hidden difficulty.
+// the samples that reach it on any route, with their real inputs.
+// Every batch is run three times, far apart: the difference between its runs is the
+// batch noise, and the difference between their mean and the curve is the documents'
+// hidden difficulty.
 package profile
 
 import (
@@ -38,10 +39,9 @@ type Summary struct {
 
 // Options describes a measurement.
 type Options struct {
-	Stages []config.Stage
-	// Directory is where the stages' commands run.
-	Directory string
-	Samples   []Sample
+	// File has the stages, the streams with their routes, and the directory in which the commands run.
+	config.File
+	Samples []Sample
 	// Duration limits the timed batches of each stage.
 	Duration time.Duration
 	// AllowEffects permits stages that write to outside systems.
@@ -62,14 +62,25 @@ func Measure(ctx context.Context, options Options) (*Profile, error) {
 				"point it at a test system and pass --allow-effects", stage.Name, stage.Effect)
 		}
 	}
-	documents := newDocuments(options.Samples)
+	router := newRouter(options.Chain(), options.Samples)
 	observations := make([][]observation, len(options.Stages))
 	for index, stage := range options.Stages {
-		options.Logger.Info("measuring", "stage", stage.Name, "samples", len(documents))
+		if len(router.queues[index]) == 0 {
+			continue
+		}
+		options.Logger.Info("measuring", "stage", stage.Name, "samples", len(router.queues[index]))
 		var err error
-		if observations[index], documents, err = measureStage(ctx, options, stage, documents); err != nil {
+		observations[index], err = measureStage(ctx, options, index, router)
+		if err != nil {
 			return nil, fmt.Errorf("stage %q: %w", stage.Name, err)
 		}
 	}
-	return fitProfile(options.Stages, observations)
+	profile, err := fitProfile(options.Stages, observations)
+	if err != nil {
+		return nil, err
+	}
+	for index := range profile.Stages {
+		profile.Stages[index].Skips = router.listSkips(index)
+	}
+	return profile, profile.ApplyChain(options.Chain())
 }

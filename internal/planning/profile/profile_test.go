@@ -23,7 +23,7 @@ import (
 
 // simulateObservations draws what measureStage would observe of a known model.
 func simulateObservations(truth *workload.Workload, stageIndex int, samples []Sample, random *rand.Rand) []observation {
-	documents, replica := newDocuments(samples), truth.NewReplica(stageIndex, 0)
+	replica := truth.NewReplica(stageIndex, 0)
 	observations := make([]observation, 400)
 	for count := range observations {
 		indexes := []int{count / 2 % len(samples)}
@@ -33,11 +33,11 @@ func simulateObservations(truth *workload.Workload, stageIndex int, samples []Sa
 		o := &observations[count]
 		var batch []workload.Document
 		for _, index := range indexes {
-			o.documents = append(o.documents, documents[index])
+			o.documents = append(o.documents, &document{Sample: &samples[index]})
 			batch = append(batch, truth.NewDocument(uint64(index), samples[index].SizeBytes, samples[index].Type))
 		}
-		for run := range o.times {
-			o.times[run] = replica.DrawBatchCost(0, batch).Total()
+		for range runCount {
+			o.times = append(o.times, replica.DrawBatchCost(0, batch).Total())
 		}
 	}
 	return observations
@@ -77,8 +77,8 @@ func TestFitRecoversAKnownModel(t *testing.T) {
 }
 
 func TestFitIsFiniteForOneEmptySample(t *testing.T) {
-	documents := newDocuments(make([]Sample, 1))
-	observed := observation{documents: documents, times: [runCount]time.Duration{time.Millisecond, time.Millisecond, time.Millisecond}}
+	documents := []*document{{Sample: new(Sample)}}
+	observed := observation{documents: documents, times: []time.Duration{time.Millisecond, time.Millisecond, time.Millisecond}}
 	profile, err := fitProfile(make([]config.Stage, 1), [][]observation{{observed, observed}})
 	require.NoError(t, err)
 	if _, err := json.Marshal(profile); err != nil || profile.Summaries[0].MedianError > 0.02 { // JSON has no NaN
@@ -110,10 +110,10 @@ func TestLaterStageReceivesTheOutputsOfSurvivingSamples(t *testing.T) {
 	options := Options{
 		Samples: []Sample{{Payload: []byte("clean")}, {Payload: []byte("infected")}, {Payload: []byte("corrupt")}},
 		Output:  io.Discard, Logger: slog.New(slog.DiscardHandler),
-		Stages: []config.Stage{
+		File: config.File{Stages: []config.Stage{
 			{Name: "first", Effect: "none", MaxBatch: 4, Timeout: time.Minute, Service: config.Service{HandlerURL: server.URL}},
 			{Name: "second", Effect: "at_most_once", MaxBatch: 4, Timeout: time.Minute, Service: config.Service{HandlerURL: server.URL + "/second"}},
-		},
+		}},
 	}
 	if _, err := Measure(t.Context(), options); err == nil || !strings.Contains(err.Error(), "--allow-effects") {
 		t.Errorf("a stage with an external effect gave %v", err)
@@ -133,7 +133,9 @@ func TestLaterStageReceivesTheOutputsOfSurvivingSamples(t *testing.T) {
 func TestCommandThatExitsIsReported(t *testing.T) {
 	for _, handlerURL := range []string{"", "http://127.0.0.1:$PORT"} {
 		_, err := Measure(t.Context(), Options{
-			Stages:  []config.Stage{{Name: "s", Effect: "none", Service: config.Service{HandlerURL: handlerURL}, Command: []string{"sh", "-c", "exit 3"}}},
+			File: config.File{Stages: []config.Stage{
+				{Name: "s", Effect: "none", Service: config.Service{HandlerURL: handlerURL}, Command: []string{"sh", "-c", "exit 3"}},
+			}},
 			Samples: make([]Sample, 1), Output: io.Discard, Logger: slog.New(slog.DiscardHandler),
 		})
 		if err == nil || !strings.Contains(err.Error(), "exit status 3") {

@@ -44,7 +44,8 @@ func Read(name string, input io.Reader, profile *workload.Profile, options Optio
 	if options.Deadline < 0 || (options.Resolution != nil && (*options.Resolution < 0 || *options.Resolution > day)) {
 		return nil, fmt.Errorf("--deadline must not be negative, and --time-resolution must be between 0s and %v", day)
 	}
-	content, err := readRecording(input, options)
+	streams := indexStreams(profile)
+	content, err := readRecording(input, streams, options)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +62,8 @@ func Read(name string, input io.Reader, profile *workload.Profile, options Optio
 	if err := r.buildTimeline(options.Resolution); err != nil {
 		return nil, err
 	}
-	if r.Workload, err = r.buildWorkload(name, profile); err != nil {
+	r.warnOfUnknownStreams(streams)
+	if r.Workload, err = r.buildWorkload(name, profile, streams); err != nil {
 		return nil, err
 	}
 	return r, nil
@@ -76,7 +78,7 @@ type streamKey struct {
 	deadline time.Duration
 }
 
-func (r *Replay) buildWorkload(name string, profile *workload.Profile) (*workload.Workload, error) {
+func (r *Replay) buildWorkload(name string, profile *workload.Profile, streams streamIndex) (*workload.Workload, error) {
 	duration := max(r.requests[len(r.requests)-1].at.Round(time.Millisecond)+time.Millisecond, time.Second)
 	// A warm-up of one deadline keeps a burst at the start from queueing behind its own copy.
 	_, longestDeadline := r.findDeadlineRange()
@@ -98,14 +100,21 @@ func (r *Replay) buildWorkload(name string, profile *workload.Profile) (*workloa
 	})
 	w := &workload.Workload{
 		Name: name, WarmupSeconds: warmup.Seconds(), DurationSeconds: duration.Seconds(), PayloadBytes: payloadBytes,
-		Noise: profile.Noise, Stages: profile.Stages,
+		Noise: profile.Noise,
 	}
+	newNames := map[string][]string{}
 	for _, key := range keys {
 		stream := buildStream(groups[key], warmup, duration)
 		if deadlineCounts[key.name] > 1 {
 			stream.Name += "@" + key.deadline.String()
 		}
+		known := streams[foldName(key.name)]
+		stream.Route = known.Route
+		newNames[known.Name] = append(newNames[known.Name], stream.Name)
 		w.Streams = append(w.Streams, stream)
+	}
+	for _, stage := range profile.Stages {
+		w.Stages = append(w.Stages, stage.RenameStreams(newNames))
 	}
 	return w, w.Validate()
 }

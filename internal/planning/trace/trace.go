@@ -39,7 +39,7 @@ var errNotUTF8 = errors.New("the text is not valid UTF-8; save the file as UTF-8
 // Options states what a file does not.
 type Options struct {
 	Columns [ColumnKindCount]ColumnOptions
-	// Deadline applies to rows without one. If it is 0, such a row is an error.
+	// Deadline applies to rows without one. If it is 0, they get that of their stream in the profile.
 	Deadline time.Duration
 	// Resolution is the interval to which the times were rounded, 0 for exact times, or nil to detect it.
 	Resolution *time.Duration
@@ -74,14 +74,14 @@ type rowScanner interface {
 	scanRows(input io.Reader, handle rowHandler) error
 }
 
-func readRecording(input io.Reader, options Options) (*recording, error) {
+func readRecording(input io.Reader, streams streamIndex, options Options) (*recording, error) {
 	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(unicode.UTF8.NewDecoder())), sampleBytes)
 	sample, err := text.Peek(sampleBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	columns := &columnSet{options: options.Columns}
-	parser := &rowParser{columns: columns, defaultDeadline: options.Deadline, names: make(map[string]string)}
+	parser := &rowParser{columns: columns, streams: streams, defaultDeadline: options.Deadline, names: make(map[string]string)}
 	var scanner rowScanner
 	if jsonStart.Match(sample) {
 		parser.numbers = numberParser{decimalMark: '.', isJSON: true}
@@ -112,6 +112,7 @@ func hasInvalidBytes(text string) bool { return strings.ContainsRune(text, utf8.
 // rowParser holds what the rows of one file have in common.
 type rowParser struct {
 	columns         *columnSet
+	streams         streamIndex
 	defaultDeadline time.Duration
 	numbers         numberParser
 	times           timeParser
@@ -148,22 +149,25 @@ func (p *rowParser) addRow(line int, row *fields) (err error) {
 		}
 		parsed.sizeBytes = max(size, 1)
 	}
-	if parsed.deadline, err = p.parseDeadline(row); err != nil {
+	if parsed.deadline, err = p.parseDeadline(row, parsed.stream); err != nil {
 		return err
 	}
 	p.requests = append(p.requests, parsed)
 	return nil
 }
 
-func (p *rowParser) parseDeadline(row *fields) (time.Duration, error) {
+func (p *rowParser) parseDeadline(row *fields, stream string) (time.Duration, error) {
 	if row[ColumnDeadline] != "" {
 		nanoseconds, err := p.parseQuantity(row, ColumnDeadline, float64(time.Millisecond), float64(24*time.Hour))
 		return time.Duration(nanoseconds), err
 	}
-	if p.defaultDeadline == 0 {
-		return 0, errors.New("the request has no deadline: fill a deadline_ms column, or pass --deadline")
+	if p.defaultDeadline > 0 {
+		return p.defaultDeadline, nil
 	}
-	return p.defaultDeadline, nil
+	if deadline := p.streams[foldName(stream)].Deadline(); deadline > 0 {
+		return deadline, nil
+	}
+	return 0, fmt.Errorf("neither the request nor stream %q has a deadline: fill a deadline_ms column, or pass --deadline", stream)
 }
 
 // parseQuantity returns a field in bytes or nanoseconds, which must lie between minimum and maximum.

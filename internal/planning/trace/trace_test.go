@@ -49,7 +49,7 @@ func TestSpellingsGiveTheSameRequests(t *testing.T) {
 // readRequests returns the requests of text without their lines.
 func readRequests(t *testing.T, text string, options Options) []request {
 	t.Helper()
-	content, err := readRecording(strings.NewReader(text), options)
+	content, err := readRecording(strings.NewReader(text), nil, options)
 	require.NoError(t, err)
 	for index := range content.requests {
 		content.requests[index].line = 0
@@ -114,7 +114,7 @@ func TestOptionErrorsNameTheFlag(t *testing.T) {
 func TestKeyThatAppearsAfterTheSampleIsNotIgnored(t *testing.T) {
 	const line = `{"time": 1}` + "\n"
 	text := strings.Repeat(line, sampleBytes/len(line)+1) + `{"time": 2, "deadline_ms": 5}`
-	_, err := readRecording(strings.NewReader(text), Options{Deadline: time.Second})
+	_, err := readRecording(strings.NewReader(text), nil, Options{Deadline: time.Second})
 	require.ErrorContains(t, err, `key "deadline_ms" occurs in no line of the file's first MiB`)
 }
 

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"mime"
@@ -14,8 +15,8 @@ import (
 // UnitFactorType is the value of Options.TypeMap for a type that has the factor 1 at every stage.
 const UnitFactorType = "default"
 
-// maxListedTypes bounds the types that a message names.
-const maxListedTypes = 8
+// maxListedNames bounds the types or streams that a message names.
+const maxListedNames = 8
 
 // typeMatcher translates the types of a trace to those of a profile.
 type typeMatcher struct {
@@ -81,6 +82,9 @@ func (r *Replay) matchTypes(profile *workload.Profile, typeMap map[string]string
 		return err
 	}
 	if !r.columns.has(ColumnType) {
+		if profile.SkipsByType() {
+			return errors.New("the trace has no type column, but a document's type decides which stages it skips; name the column with --type-column")
+		}
 		r.addWarning("The trace has no type column, so every document has the type factor 1, although the profile's costs differ by type. " +
 			"Name the column with --type-column.")
 		return nil
@@ -104,9 +108,13 @@ func (r *Replay) matchTypes(profile *workload.Profile, typeMap map[string]string
 	}
 	slices.SortFunc(unmatched, func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
 	advice := fmt.Sprintf("--type-map NAME=TYPE, where TYPE is one of %q, or %q for the factor 1", matcher.profileTypes, UnitFactorType)
-	listed := unmatched[:min(len(unmatched), maxListedTypes)]
+	listed := unmatched[:min(len(unmatched), maxListedNames)]
 	if unmatchedCount == len(r.requests) {
 		return fmt.Errorf("no type of the trace, such as %.80q, is in the profile; map them with %s", listed, advice)
+	}
+	if profile.SkipsByType() && float64(unmatchedCount) > (1-workload.RequiredOnTime)*float64(len(r.requests)) {
+		return fmt.Errorf("the profile does not say which stages the types of %d requests skip, such as %.80q; profile samples of them, or map them with %s",
+			unmatchedCount, listed, advice)
 	}
 	r.addWarning("%d of %d requests get the type factor 1, because the profile lacks their types, such as %.80q. Map them with %s.",
 		unmatchedCount, len(r.requests), listed, advice)

@@ -142,6 +142,33 @@ func (w *Workload) computeVisitShares(stream *Stream, documentType string) (shar
 	return shares
 }
 
+// RenameStreams returns a copy whose skips and modes apply to newNames[name] in place of each stream
+// that they name. It omits those that are left without a stream.
+func (s Stage) RenameStreams(newNames map[string][]string) Stage {
+	skips, modes := s.Skips, s.Cost.Modes
+	s.Skips, s.Cost.Modes = nil, nil
+	for _, skip := range skips {
+		if skip.renameStreams(newNames) {
+			s.Skips = append(s.Skips, skip)
+		}
+	}
+	for _, mode := range modes {
+		if mode.renameStreams(newNames) {
+			s.Cost.Modes = append(s.Cost.Modes, mode)
+		}
+	}
+	return s
+}
+
+func (s *Selector) renameStreams(newNames map[string][]string) (canMatch bool) {
+	oldNames := s.Streams
+	s.Streams = nil
+	for _, name := range oldNames {
+		s.Streams = append(s.Streams, newNames[name]...)
+	}
+	return len(oldNames) == 0 || len(s.Streams) > 0
+}
+
 // isSkipTarget reports whether any stage skips to the stage called name.
 func (w *Workload) isSkipTarget(name string) bool {
 	return slices.ContainsFunc(w.Stages, func(stage Stage) bool {

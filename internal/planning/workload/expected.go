@@ -102,8 +102,11 @@ func (w *Workload) ComputeLowerBound() int {
 		return int(w.computeRecordedLowerBound())
 	}
 	replicas := 0.0
-	for stage := range w.Stages {
-		replicas += w.ComputeStageLowerBound(stage)
+	for index := range w.Streams {
+		stream := &w.Streams[index]
+		for stage, load := range w.ComputeStageLoads(stream) {
+			replicas += stream.ComputeMeanRate() * w.Stages[stage].computeMinimumMs(load) / 1000
+		}
 	}
 	return int(replicas)
 }

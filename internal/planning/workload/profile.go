@@ -5,17 +5,32 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
 )
 
-// Profile is the part of a workload that describes the stages.
+// Profile is the part of a workload that describes the chain.
 type Profile struct {
-	Noise  Noise   `json:"noise"`
-	Stages []Stage `json:"stages"`
+	Noise   Noise           `json:"noise"`
+	Stages  []Stage         `json:"stages"`
+	Streams []ProfileStream `json:"streams,omitempty"`
 	// streamTypes lists the types of a workload file's streams, which need no factor if it is 1.
 	streamTypes []string
 }
 
-// LoadProfile reads the stages and the noise of a profile, or of a whole
+// ProfileStream holds the fields of a Stream that a cluster file states.
+type ProfileStream struct {
+	Name       string   `json:"name"`
+	DeadlineMs float64  `json:"deadline_ms"`
+	Route      []string `json:"route,omitempty"`
+}
+
+// Deadline is as for a Stream.
+func (s ProfileStream) Deadline() time.Duration { return fromMilliseconds(s.DeadlineMs) }
+
+// LoadProfile reads a profile, or the same part of a whole
 // workload file. Its values are validated as part of a workload.
 func LoadProfile(path string) (*Profile, error) {
 	data, err := os.ReadFile(path)
@@ -35,8 +50,30 @@ func LoadProfile(path string) (*Profile, error) {
 	profile := &Profile{Noise: content.Noise, Stages: content.Stages}
 	for _, stream := range content.Streams {
 		profile.streamTypes = slices.AppendSeq(profile.streamTypes, maps.Keys(stream.Types))
+		profile.Streams = append(profile.Streams, ProfileStream{Name: stream.Name, DeadlineMs: stream.DeadlineMs, Route: stream.Route})
 	}
 	return profile, nil
+}
+
+// ApplyChain takes the streams, and the stages with their settings and groups, from a cluster's chain.
+// It keeps what was measured.
+func (p *Profile) ApplyChain(chain *pb.Chain) error {
+	var stages []Stage
+	for _, settings := range chain.Stages {
+		index := slices.IndexFunc(p.Stages, func(stage Stage) bool { return stage.Name == settings.Name })
+		if index < 0 {
+			return fmt.Errorf("stage %q is not in the profile; run vireo profile again", settings.Name)
+		}
+		stage := p.Stages[index]
+		stage.Effect, stage.Group = config.FormatEffect(settings.Effect), settings.Group
+		stage.MaxBatch, stage.TimeoutMs = int(settings.MaxBatch), float64(settings.TimeoutUs)/1000
+		stages = append(stages, stage)
+	}
+	p.Stages, p.Streams = stages, nil
+	for _, stream := range chain.Streams {
+		p.Streams = append(p.Streams, ProfileStream{Name: stream.Name, DeadlineMs: float64(stream.DeadlineUs) / 1000, Route: stream.Route})
+	}
+	return nil
 }
 
 // ListTypes returns the document types whose cost the profile states, in order.
@@ -54,6 +91,13 @@ func (p *Profile) DependsOnType() bool {
 	return slices.ContainsFunc(p.Stages, func(stage Stage) bool {
 		hasFactor := slices.ContainsFunc(slices.Collect(maps.Values(stage.Cost.TypeFactor)), func(factor float64) bool { return factor != 1 })
 		return hasFactor || len(stage.listSelectedTypes()) > 0
+	})
+}
+
+// SkipsByType reports whether a document's type decides any skip.
+func (p *Profile) SkipsByType() bool {
+	return slices.ContainsFunc(p.Stages, func(stage Stage) bool {
+		return slices.ContainsFunc(stage.Skips, func(skip Skip) bool { return len(skip.Types) > 0 })
 	})
 }
 

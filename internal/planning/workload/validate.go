@@ -94,6 +94,7 @@ func (v *validator) checkName(name string, isUnique bool) {
 func (v *validator) checkStage(stage *Stage) {
 	v.require(stage.EffectMode() != pb.EffectMode_EFFECT_MODE_UNSPECIFIED, "effect must be none, transactional, idempotent or at_most_once, got %q", stage.Effect)
 	v.checkRange("max_batch", float64(stage.MaxBatch), 1, maxBatch)
+	v.checkRange("timeout_ms", stage.TimeoutMs, 0, maxMilliseconds)
 	if stage.OutputBytes != nil {
 		v.checkRange("output_bytes", float64(*stage.OutputBytes), 0, pb.MaxPayloadBytes)
 	}

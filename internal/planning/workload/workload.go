@@ -8,6 +8,7 @@
 package workload
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,6 +49,8 @@ type Stage struct {
 	Effect   string `json:"effect"`
 	MaxBatch int    `json:"max_batch"`
 	Cost     Cost   `json:"cost"`
+	// TimeoutMs, if positive, replaces StageTimeout.
+	TimeoutMs float64 `json:"timeout_ms,omitempty"`
 	// OutputBytes, if not nil, is the size of the stage's output in place of PayloadBytes.
 	OutputBytes *int `json:"output_bytes,omitempty"`
 	// Group fuses the stage with the adjacent ones that have the same value.
@@ -235,7 +238,7 @@ func (w *Workload) listChainStages() (stages []*pb.Stage) {
 			Name:        stage.Name,
 			Effect:      stage.EffectMode(),
 			MaxBatch:    uint32(stage.MaxBatch),
-			TimeoutUs:   StageTimeout.Microseconds(),
+			TimeoutUs:   cmp.Or(fromMilliseconds(stage.TimeoutMs), StageTimeout).Microseconds(),
 			MaxAttempts: MaxAttempts,
 			Group:       stage.Group,
 		})
