@@ -64,14 +64,46 @@ Each team had to write an adapter to the batch protocol. Two more protocols now 
 Neither MLServer, KServe nor Triton's server is in conda-forge here. The client follows `inference_rest.md` of kserve/open-inference-protocol, and was tested only
 against a mock written from it.
 
-## Status 429
+## Faults of the service
 
-A retryable item is dispatched again at once, so a rate-limited service saw all of `max_attempts` within milliseconds, and the request failed.
+A retryable item is dispatched again at once, so a rate-limited service saw all of `max_attempts` within milliseconds. The first fix held a batch
+after a 429, under the document protocol only, and still counted the attempt. It also taught the predictor that the wait was the batch's cost.
 
 | option | verdict |
 | --- | --- |
-| Repeat the call inside the attempt | `max_attempts` would no longer bound the calls |
-| Return the batch, and pause this replica | The other replicas call the same service, and use up the attempts |
-| Wait before each further call of the batch | The waits add up, and can push a batch past its timeout, which ends the worker |
-| A not-before time on the item, kept by the dispatcher | Best: it delays no other item. It needs a wire field and a timer in the stage's queue, and was not built |
-| Hold the batch once, until its latest retry time | Chosen. It delays the batch's successful items too. Its effect on the on-time share was not measured |
+| Repeat the call inside the attempt | A worker does not know the effect mode, so it would repeat an `at_most_once` call |
+| Leave the cluster for the delay | A stage without workers refuses requests that have 30 s to spare |
+| Return the batch at once, and pause this replica | The item visits every replica of a shared service within milliseconds |
+| A not-before time on the item, kept by the dispatcher | The only one in which a document that is always refused blocks no replica. It needs a timer in the stage's queue, does not slow the other items' calls, and was not built |
+| Pause the replica, hold only results in which nothing finished, and count no attempt before the deadline | Chosen. It needs the status `DEFERRED`, because the dispatcher knows the effect mode and the deadline |
+
+One service answered with `Retry-After: 1` for 5 s, while 320 requests with a deadline of 30 s arrived at 40 a second. Each cell is one run.
+
+| protocol, status, replicas | failed before | failed now | refused calls before | refused calls now |
+| --- | --- | --- | --- | --- |
+| document, 429, 1 | 0 | 0 | 45 | 5 |
+| document, 503, 4 | 120 | 0 | 449 | 20 |
+| batch, 429, 4 | 120 | 0 | 442 | 20 |
+
+A proxy that had lost its route failed 80 of 160 documents for good, because its 404 was taken for the document's. Calling every 404 a fault of the
+service would break services that look a document up by reference. Requiring 2xx or 405 of the readiness check would lock out frameworks that answer 404 to a GET
+of a POST route. So a 4xx is followed by a GET, which carries no document: a status that both get is not about the document. Now 0 of 160 fail.
+
+## A slow document
+
+At an `at_most_once` stage, one call that exceeded the timeout made 27 of its 39 neighbours `effect_unknown`. Now it makes none.
+
+The first idea kept to the worker: let the calls behind a slow one start beside it. That breaks the limit of `concurrency`, and a service with one thread leaves
+them in doubt all the same. So the worker reports the status `UNSTARTED`, and the dispatcher revokes those items' intents.
+
+- An item that starts just before the timeout is in doubt through no fault of its own, so none starts in the second half.
+- Results that arrive after the timeout used to be dropped. Keeping them all would commit the empty results of a Go handler that leaves its loop when `ctx` ends.
+  They are kept only if the handler names the interrupted item with `ErrItemTimeout`.
+- The readiness check after an item in doubt can hang behind the same slow document, while the dispatcher waits only 0.5 s more. It now ends 0.2 s after the timeout.
+
+## Results that cannot be proven right
+
+- **A body that ends with its connection** looks the same after a crash. Only JSON objects and arrays are accepted as proof. A PDF can hold `%%EOF` several times, and text has no end mark.
+- **The form of a model's output** followed the response's shape, so one label was `a` and two were `["a","b"]`. It now follows the declared shape. For an undeclared
+  output, always using arrays would silently change the common `[N, 1]`, so that stays text and any other length fails with the name of the setting.
+- **Undeclared inputs** could be guessed from the content, but a text model would then get the document `[1, 2]` as numbers. They are declared in the protocol's own metadata format.

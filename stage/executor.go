@@ -26,6 +26,7 @@ type executor struct {
 	clusterID string
 	logger    *slog.Logger
 	accepts   wire.AcceptDecoder
+	backoff   backoff
 }
 
 func (e *executor) CheckReadiness(ctx context.Context) error {
@@ -55,6 +56,7 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 	for index := range remaining {
 		remaining[index] = index
 	}
+	var replicaError error
 	for index := 0; index < len(e.members) && len(remaining) > 0; index++ {
 		startTime := time.Now()
 		items, err := e.decodeItems(batch, arrivalTime, e.members[index].name, remaining, encoded.Outputs)
@@ -65,6 +67,7 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		if err != nil {
 			return nil, err
 		}
+		replicaError = errors.Join(replicaError, e.observeErrors(items, results))
 		for position, item := range remaining {
 			e.encodeResult(encoded, item, index, &results[position])
 		}
@@ -76,12 +79,42 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {
 		e.logger.Warn("results did not fit into one message and will be computed again; lower max_batch", "items", droppedCount, "limit_bytes", maxResultBytes)
 	}
-	return encoded, nil
+	if replicaError == nil {
+		e.backoff.holdResult(ctx, encoded, batch.BudgetsUs, arrivalTime)
+	}
+	return encoded, replicaError
 }
 
-// runMember returns a result for each item, or ErrUnavailable.
+// observeErrors starts the backoff that results ask for. It returns an error of theirs after
+// which the replica must exit or leave, or nil.
+func (e *executor) observeErrors(items []Item, results []Result) (replicaError error) {
+	for index := range results {
+		err := results[index].Err
+		switch {
+		case err == nil:
+			continue
+		case errors.Is(err, ErrBatchTimeout):
+			return ErrBatchTimeout
+		case errors.Is(err, ErrUnavailable):
+			replicaError = err
+		}
+		e.backoff.observeError(err, items[index].Attempt)
+	}
+	return replicaError
+}
+
+// runMember returns a result for each item, or an error if the handler could start none.
 func (e *executor) runMember(ctx context.Context, member member, items []Item) ([]Result, error) {
+	// A later member finishes the items that have come this far, unless another one has used up the timeout.
+	isFirst := member.name == e.members[0].name
+	if (isFirst && e.backoff.isActive()) || (!isFirst && ctx.Err() != nil) {
+		return slices.Repeat([]Result{{Err: ErrNotStarted}}, len(items)), nil
+	}
 	results, err := e.callHandler(ctx, member.handler, items)
+	hasTimedOut := func(result Result) bool { return errors.Is(result.Err, ErrItemTimeout) }
+	if ctx.Err() != nil && (err != nil || len(results) != len(items) || !slices.ContainsFunc(results, hasTimedOut)) {
+		return slices.Repeat([]Result{{Err: InDoubt(ErrBatchTimeout)}}, len(items)), nil
+	}
 	if errors.Is(err, ErrUnavailable) {
 		return nil, err
 	}
@@ -95,6 +128,12 @@ func (e *executor) runMember(ctx context.Context, member member, items []Item) (
 			err = errors.New("handler failed for the whole batch; see the worker's log")
 		}
 		results = slices.Repeat([]Result{{Err: InDoubt(err)}}, len(items))
+	}
+	wasStarted := func(result Result) bool {
+		return result.Err == nil || classifyError(result.Err) != wire.ItemStatus_ITEM_STATUS_UNSTARTED
+	}
+	if !slices.ContainsFunc(results, wasStarted) {
+		return nil, results[0].Err
 	}
 	return results, nil
 }

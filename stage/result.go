@@ -54,8 +54,14 @@ func getEffects(encoded *wire.BatchResult, item int) [][]byte {
 }
 
 func classifyError(err error) wire.ItemStatus {
-	if _, isInDoubt := errors.AsType[inDoubtError](err); isInDoubt {
+	if _, isInDoubt := errors.AsType[inDoubtError](err); isInDoubt || errors.Is(err, ErrItemTimeout) {
 		return wire.ItemStatus_ITEM_STATUS_IN_DOUBT
+	}
+	if errors.Is(err, ErrNotStarted) {
+		return wire.ItemStatus_ITEM_STATUS_UNSTARTED
+	}
+	if _, hasDelay := errors.AsType[retryAfterError](err); hasDelay {
+		return wire.ItemStatus_ITEM_STATUS_DEFERRED
 	}
 	if _, isRetryable := errors.AsType[retryableError](err); isRetryable {
 		return wire.ItemStatus_ITEM_STATUS_RETRYABLE

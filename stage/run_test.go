@@ -38,6 +38,11 @@ func startReplica(t *testing.T, handler stage.Handler) *fixture {
 func startStages(t *testing.T, members []string, handlers map[string]stage.Handler) *fixture {
 	t.Helper()
 	t.Parallel()
+	return startFixture(t, members, handlers)
+}
+
+func startFixture(t *testing.T, members []string, handlers map[string]stage.Handler) *fixture {
+	t.Helper()
 	logger, directory := slog.New(slog.DiscardHandler), t.TempDir()
 	cell, err := stubcell.Start(directory, 2, logger)
 	require.NoError(t, err)
@@ -302,6 +307,21 @@ func TestBatchTimeoutEndsRunWhileTheHandlerHangs(t *testing.T) {
 	if err := <-f.exit; !errors.Is(err, stage.ErrBatchTimeout) {
 		t.Fatalf("Run returned %v, expected ErrBatchTimeout", err)
 	}
+}
+
+// It does not run in parallel, because the tests of large results stall the process for longer than a handler's grace.
+func TestHungItemEndsRunAfterTheOtherItemsAreReturned(t *testing.T) {
+	f := startFixture(t, nil, map[string]stage.Handler{"scan": stage.PerItem(1, func(context.Context, stage.Item) stage.Result {
+		<-t.Context().Done()
+		return stage.Result{}
+	})})
+	message := newBatch(1, 1, "hangs", "never starts")
+	message.Batch.TimeoutUs = 20_000
+	f.send(0, message)
+	f.expectDrain(0)
+	require.Equal(t, []wire.ItemStatus{inDoubt, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, f.expectResult(0, 1).Statuses)
+	f.send(0, &wire.ToWorker{Drained: true})
+	require.ErrorIs(t, <-f.exit, stage.ErrBatchTimeout)
 }
 
 func TestRejectionEndsRunWithItsReason(t *testing.T) {

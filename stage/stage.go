@@ -11,6 +11,7 @@
 //     timeout leave the attempt in doubt. An at_most_once stage then fails the
 //     request with "effect_unknown"; any other stage tries it again, in a
 //     smaller batch and up to the stage's attempt limit.
+//   - An Err with ErrNotStarted puts the item back into the queue, at any stage.
 package stage
 
 import (
@@ -68,7 +69,8 @@ type Result struct {
 type Handler interface {
 	// HandleBatch returns one result per item, in order. An error leaves every
 	// item in doubt, unless it wraps ErrUnavailable. ctx ends at the stage's
-	// timeout, and not when the replica is asked to drain.
+	// timeout, and not when the replica is asked to drain. ErrItemTimeout says
+	// what becomes of results that are returned after that.
 	HandleBatch(ctx context.Context, items []Item) ([]Result, error)
 }
 
@@ -89,7 +91,24 @@ type ReadinessChecker interface {
 
 // ErrUnavailable in the error of HandleBatch promises that no item was started.
 // The batch goes to another replica without using up an attempt.
+// In an item's error it only makes the replica leave until its handler is ready.
 var ErrUnavailable = errors.New("handler is unavailable")
+
+// ErrNotStarted in an item's error promises that the item was not started. It is
+// queued again without using up an attempt, even at an at_most_once stage.
+var ErrNotStarted = errors.New("the item was not started")
+
+// ErrItemTimeout in an item's error says that the item was running when ctx ended, which
+// leaves it in doubt. A handler that returns it promptly keeps the batch's other results.
+// Without it, results that are returned after the timeout are dropped, and the replica exits.
+var ErrItemTimeout = errors.New("the item was still running at the stage's timeout")
+
+type retryAfterError struct {
+	error
+	delay time.Duration
+}
+
+func (err retryAfterError) Unwrap() error { return err.error }
 
 type retryableError struct{ error }
 
@@ -109,8 +128,19 @@ func Retryable(err error) error {
 	return retryableError{err}
 }
 
+// RetryAfter is Retryable for an error of the handler's service and not of the item, such as
+// a rate limit. The replica starts nothing for delay, at most a minute, or for an exponential
+// backoff if delay is 0. The attempt counts only once the request's deadline has passed.
+// RetryAfter(nil, delay) is nil.
+func RetryAfter(err error, delay time.Duration) error {
+	if err == nil {
+		return nil
+	}
+	return retryAfterError{err, delay}
+}
+
 // InDoubt marks an item's error as one after which its effect may or may not
-// have been applied, such as a lost reply. It takes precedence over Retryable.
+// have been applied, such as a lost reply. It takes precedence over the other marks.
 // InDoubt(nil) is nil.
 func InDoubt(err error) error {
 	if err == nil {

@@ -31,13 +31,17 @@ func addServiceFlags(command *cobra.Command) *serviceFlags {
 	}
 	flags.Func("member", "`name` of the next stage of the group; the service flags after it describe that stage", f.addMember)
 	addText("handler-url", "`URL` of the service", func(o *httpstage.Options) *string { return &o.HandlerURL })
-	addText("ready-url", "`URL` that answers 2xx when the service is ready (default: the model's, or any answer from --handler-url but 401 and 502 to 504)",
+	addText("ready-url", "`URL` that answers 2xx when the service is ready (default: the model's, or a GET of --handler-url)",
 		func(o *httpstage.Options) *string { return &o.ReadyURL })
 	addText("protocol", "`name` of the service's protocol: batch, document (one document per call) or inference (Open Inference Protocol) (default batch)",
 		func(o *httpstage.Options) *string { return &o.Protocol })
 	addText("send", "`part` that the protocols document and inference send: payload, or input for the previous stage's output",
 		func(o *httpstage.Options) *string { return &o.Send })
 	addText("method", "HTTP `method` of the protocol document: POST or PUT (default POST)", func(o *httpstage.Options) *string { return &o.Method })
+	addText("model-metadata", "`JSON` with the inputs, outputs or parameters of a model whose server does not declare them",
+		func(o *httpstage.Options) *string { return &o.ModelMetadata })
+	flags.BoolFunc("allow-close-delimited", "accept a document's output without Content-Length or chunked encoding, although it may be truncated",
+		f.setAllowCloseDelimited)
 	addText("handler-token-file", handlerTokenUsage, func(o *httpstage.Options) *string { return &o.TokenPath })
 	flags.Func("header", "add `\"Name: value\"` to every call, with ${NAME} replaced from the environment; repeatable", f.addHeader)
 	flags.Func("concurrency", "`number` of calls at a time; above 1, each item has a call of its own (default 1)", f.setConcurrency)
@@ -80,6 +84,11 @@ func (f *serviceFlags) setConcurrency(text string) error {
 	}
 	f.getCurrent().Concurrency = concurrency
 	return nil
+}
+
+func (f *serviceFlags) setAllowCloseDelimited(text string) (err error) {
+	f.getCurrent().AllowCloseDelimited, err = strconv.ParseBool(text)
+	return err
 }
 
 func (f *serviceFlags) runWorker(ctx context.Context, replica stage.Options) error {

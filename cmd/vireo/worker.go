@@ -35,9 +35,8 @@ func newWorkerCommand() *cobra.Command {
 For a group of fused stages, give --stage the group's name, and --member before the
 service flags of each of its stages.
 
-SIGTERM finishes the batches that the replica holds and then exits. The replica
-exits with status 1 when a batch exceeds the stage's timeout, so run it under a
-supervisor that restarts it.`,
+SIGTERM finishes the batches that the replica holds and then exits. A call that
+exceeds the stage's timeout is cancelled, and leaves only its own items in doubt.`,
 		Example: `  vireo worker --cluster-dir cluster/worker --name classify-1 --stage classify \
     --handler-url http://127.0.0.1:8000/batch
   vireo worker --cluster-dir cluster/worker --name extract-1 --stage extract \

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import threading
 from pathlib import Path
 from typing import Any
 
@@ -84,6 +85,44 @@ def test_per_item_runs_coroutines_concurrently_and_isolates_exceptions() -> None
         describe_error("handler raised ValueError", in_doubt=True),
         {"output": "AAAA"},
     ]
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_timeout_affects_only_the_running_item(
+    is_async: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    has_exited = threading.Event()
+    monkeypatch.setattr(stage, "_exit_on_timeout", has_exited.set)
+
+    def handle_item(item: stage.Item) -> bytes:
+        if item.payload:
+            has_exited.wait(30)
+        return b""
+
+    async def await_item(item: stage.Item) -> bytes:
+        return await asyncio.to_thread(handle_item, item)
+
+    async def check_responses() -> None:
+        app = stage.create_app(stage.per_item(await_item if is_async else handle_item), token="t")
+        async with TestClient(TestServer(app), headers={"Vireo-Handler-Token": "t"}) as client:
+            batch = {"items": [{"payload": text} for text in ("", "eA==", "")], "timeout_ms": 1000}
+            first, slow, last = (await (await client.post("/", json=batch)).json())["results"]
+            assert first == {"output": ""}
+            assert slow["error"]["in_doubt"]
+            assert last == first if is_async else last["error"]["not_started"]
+            assert (await client.get("/")).status == 503
+            results = (await (await client.post("/", json=batch)).json())["results"]
+            assert all(result["error"]["not_started"] for result in results)
+            assert await asyncio.to_thread(has_exited.wait, 30)
+
+    asyncio.run(check_responses())
+
+
+def test_per_item_starts_nothing_after_a_retry_delay() -> None:
+    handler = stage.per_item(lambda _: stage.StageError("rate limit", retry_after_s=2))
+    deferred, unstarted = post_batch(handler, b"", b"")
+    assert deferred["error"]["retry_after_ms"] == 2000
+    assert unstarted["error"]["not_started"]
 
 
 def test_remote_host_needs_an_explicit_option() -> None:

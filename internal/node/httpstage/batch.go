@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -44,14 +45,21 @@ type (
 		Error  *responseError `json:"error"`
 	}
 	responseError struct {
-		Message   string `json:"message"`
-		Retryable bool   `json:"retryable"`
-		InDoubt   bool   `json:"in_doubt"`
+		Message    string `json:"message"`
+		Retryable  bool   `json:"retryable"`
+		InDoubt    bool   `json:"in_doubt"`
+		NotStarted bool   `json:"not_started"`
+		// RetryAfterMs is nil if absent.
+		RetryAfterMs *float64 `json:"retry_after_ms"`
 	}
 )
 
 // itemOverheadBytes approximates an encoded item without its payload and input.
 const itemOverheadBytes = 512
+
+// maxResponseTime, or a tenth of the time left if that is less, is deducted from timeout_ms, so
+// that a service which gives up at that time can still answer with the results that it has.
+const maxResponseTime = 250 * time.Millisecond
 
 // batchProtocol is Vireo's own: one call carries all that is known about several items.
 type batchProtocol struct{ encoding mediaType }
@@ -70,7 +78,7 @@ func (p *batchProtocol) encodeCalls(ctx context.Context, items []stage.Item, res
 	getMillisecondsUntil := func(end time.Time) float64 { return float64(end.Sub(now).Microseconds()) / 1000 }
 	request := batchRequest{Items: make([]requestItem, len(items))}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		request.TimeoutMs = getMillisecondsUntil(deadline)
+		request.TimeoutMs = getMillisecondsUntil(deadline.Add(-min(deadline.Sub(now)/10, maxResponseTime)))
 	}
 	sizeBytes := 0
 	for index, item := range items {
@@ -125,6 +133,11 @@ func (item responseItem) convert() stage.Result {
 		return stage.Result{Output: item.Output, Effect: item.Effect, Final: item.Final, SkipTo: item.SkipTo}
 	case item.Error.InDoubt:
 		return stage.Result{Err: stage.InDoubt(errors.New(item.Error.Message))}
+	case item.Error.NotStarted:
+		return stage.Result{Err: stage.ErrNotStarted}
+	case item.Error.RetryAfterMs != nil:
+		delay := time.Duration(min(*item.Error.RetryAfterMs, math.MaxInt32)) * time.Millisecond
+		return stage.Result{Err: stage.RetryAfter(errors.New(item.Error.Message), delay)}
 	case item.Error.Retryable:
 		return stage.Result{Err: stage.Retryable(errors.New(item.Error.Message))}
 	default:

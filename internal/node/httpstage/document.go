@@ -1,11 +1,15 @@
 package httpstage
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"mime"
 	"net/http"
 	"slices"
+	"strings"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
@@ -14,7 +18,10 @@ import (
 
 // documentProtocol calls a plain service: the request's body is one document, and the
 // response's body is its output.
-type documentProtocol struct{ send string }
+type documentProtocol struct {
+	send                 string
+	allowsCloseDelimited bool
+}
 
 // selectContent returns the part of item that config.Service.Send names.
 func selectContent(item *stage.Item, send string) []byte {
@@ -37,7 +44,7 @@ func (p documentProtocol) encodeCalls(_ context.Context, items []stage.Item, res
 	return calls, nil
 }
 
-func (documentProtocol) decodeResponse(received *response, results []*stage.Result) error {
+func (p documentProtocol) decodeResponse(received *response, results []*stage.Result) error {
 	switch status := received.status; {
 	case status/100 == 2 && received.isTruncated:
 		results[0].Err = fmt.Errorf("the service's response exceeds the limit of %d bytes; pass larger data by reference", pb.MaxPayloadBytes)
@@ -45,17 +52,35 @@ func (documentProtocol) decodeResponse(received *response, results []*stage.Resu
 		return fmt.Errorf("status %d, which holds no complete output", status)
 	case status/100 == 2 && !slices.Contains([]string{"", "identity"}, received.header.Get("Content-Encoding")):
 		return errors.New("the response has a Content-Encoding that the call did not ask for")
+	case status/100 == 2 && received.isCloseDelimited && !p.allowsCloseDelimited && !isCompleteJSON(received):
+		return errors.New("the response has neither Content-Length nor chunked encoding, so it may be truncated; " +
+			"have the service send one, or accept the risk with --allow-close-delimited")
 	case status/100 == 2:
 		results[0].Output = received.body
-	case status == http.StatusTooManyRequests:
-		results[0].Err = stage.Retryable(newRateLimitError(received.header))
 	case status == http.StatusRequestTimeout || status == http.StatusTooEarly:
 		results[0].Err = stage.Retryable(fmt.Errorf("the service answered status %d", status))
-	// A refused credential is no fault of the document.
-	case status/100 == 4 && !slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusProxyAuthRequired}, status):
+	case isAccessError(status):
+		return fmt.Errorf("status %d; check the service's URL, method and credential", status)
+	case status/100 == 4:
 		results[0].Err = fmt.Errorf("the service answered status %d: %s", status, received.body)
 	default:
 		return fmt.Errorf("status %d, expected 2xx or 4xx", status)
 	}
 	return nil
+}
+
+// isAccessError reports whether status refuses a part of the request that is the same for every document.
+func isAccessError(status int) bool {
+	return slices.Contains([]int{
+		http.StatusUnauthorized, http.StatusPaymentRequired, http.StatusForbidden, http.StatusMethodNotAllowed,
+		http.StatusProxyAuthRequired, http.StatusMisdirectedRequest, http.StatusUpgradeRequired,
+	}, status)
+}
+
+// isCompleteJSON reports whether the body is a JSON object or array, of which no prefix is valid.
+// The media type must say so, because the first line of JSON Lines is valid too.
+func isCompleteJSON(received *response) bool {
+	contentType, _, _ := mime.ParseMediaType(received.header.Get("Content-Type")) // an invalid one is not JSON
+	isJSON := contentType == string(mediaTypeJSON) || strings.HasSuffix(contentType, "+json")
+	return isJSON && json.Valid(received.body) && bytes.ContainsAny(bytes.TrimSpace(received.body)[:1], "{[")
 }

@@ -1,6 +1,7 @@
 package httpstage
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -59,6 +60,10 @@ func describeResults(t *testing.T, handler *Handler, payloads ...string) (descri
 			descriptions = append(descriptions, "in doubt: "+strings.TrimPrefix(result.Err.Error(), "call the handler: "))
 		case isMarked(result.Err, stage.Retryable):
 			descriptions = append(descriptions, "retryable: "+result.Err.Error())
+		case isMarked(result.Err, func(err error) error { return stage.RetryAfter(err, 0) }):
+			descriptions = append(descriptions, "deferred: "+result.Err.Error())
+		case errors.Is(result.Err, stage.ErrNotStarted):
+			descriptions = append(descriptions, "not started")
 		default:
 			descriptions = append(descriptions, "failed: "+result.Err.Error())
 		}
@@ -114,13 +119,14 @@ func TestDocumentStatusDecidesOnlyItsOwnItem(t *testing.T) {
 		"",
 		"in doubt: status 202, which holds no complete output",
 		"in doubt: status 307, expected 2xx or 4xx",
-		"in doubt: status 403, expected 2xx or 4xx",
+		"in doubt: status 403; check the service's URL, method and credential",
 		"failed: the service answered status 422: text",
-		"retryable: the service answered status 429",
+		"failed: the service answered status 404: text",
+		"retryable: the service answered status 408",
 		"in doubt: status 503, expected 2xx or 4xx",
 		"failed: the service's response exceeds the limit of 262144 bytes; pass larger data by reference",
 		"in doubt: the response has a Content-Encoding that the call did not ask for",
-	}, describeResults(t, handler, "200", "204", "202", "307", "403", "422", "429", "503", "large", "gzip"))
+	}, describeResults(t, handler, "200", "204", "202", "307", "403", "422", "404", "408", "503", "large", "gzip"))
 }
 
 func TestDocumentCallsReachTheConcurrencyAndNeverExceedIt(t *testing.T) {
@@ -149,4 +155,32 @@ func TestDocumentCallIsNeverReplayed(t *testing.T) {
 	})
 	require.Contains(t, describeResults(t, handler, "x")[0], "in doubt")
 	require.EqualValues(t, 1, callCount.Load())
+}
+
+func TestCloseDelimitedBodyNeedsProofOrAnOption(t *testing.T) {
+	// The document is the rest of the response.
+	serve := func(response http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		connection, _, _ := http.NewResponseController(response).Hijack()
+		fmt.Fprintf(connection, "HTTP/1.1 200 OK\r\nConnection: close\r\n%s", body)
+		_ = connection.Close()
+	}
+	strict := startDocumentHandler(t, config.Service{Send: config.SendPayload}, serve)
+	const jsonHeader, refusal = "Content-Type: application/json; charset=utf-8\r\n\r\n", "^in doubt: .* may be truncated"
+	for response, expected := range map[string]string{
+		"Content-Length: 4\r\n\r\ntext":                            "^text$",
+		"Content-Length: 5\r\n\r\ntext":                            "^in doubt",
+		"Transfer-Encoding: chunked\r\n\r\n4\r\ntext\r\n0\r\n\r\n": "^text$",
+		"Transfer-Encoding: chunked\r\n\r\n4\r\ntext\r\n":          "^in doubt",
+		"\r\ntext":            refusal,
+		"\r\n{}":              refusal,
+		jsonHeader:            refusal,
+		jsonHeader + "12":     refusal,
+		jsonHeader + `{"a":1`: refusal,
+		jsonHeader + "{}":     "^{}$",
+	} {
+		require.Regexp(t, expected, describeResults(t, strict, response)[0], "%q", response)
+	}
+	tolerant := startDocumentHandler(t, config.Service{Send: config.SendPayload, AllowCloseDelimited: true}, serve)
+	require.Equal(t, []string{"text"}, describeResults(t, tolerant, "\r\ntext"))
 }

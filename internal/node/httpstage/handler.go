@@ -2,9 +2,9 @@
 //
 // A call is made at most once: it follows no redirect and is never replayed.
 // Only a failure to connect proves that the service saw nothing. Every other
-// failure leaves the call's items in doubt, because a proxy may answer 503 for a
-// request that its upstream has already processed. Only the document protocol gives
-// the 4xx status codes a meaning.
+// failure may have had its effect, because a proxy may answer 503 for a request that
+// its upstream has already processed. Only under the document protocol can a 4xx
+// status fail an item for good.
 package httpstage
 
 import (
@@ -18,8 +18,6 @@ import (
 	"net/url"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
@@ -37,7 +35,7 @@ const (
 // Options describes the service.
 type Options struct {
 	// Without ReadyURL, a model server is asked about its model, and any other service is
-	// ready when a GET of HandlerURL gets any answer but 401 and 502 to 504.
+	// ready when a GET of HandlerURL gets any answer but 401, 502 to 504, or a new 4xx.
 	config.Service
 	// TokenPath is the file with the token that every call carries. For the batch protocol the
 	// default is the file that TokenFileVariable names, or else UserTokenFile if it exists.
@@ -70,6 +68,8 @@ type Handler struct {
 	// The last readiness check read token. The service may have created its file after
 	// this process started.
 	token secret.Token
+	// hasSeenRoute is set once a readiness check has shown that the service knows the checked URL.
+	hasSeenRoute bool
 }
 
 // NewHandler validates options. It does not contact the service.
@@ -86,9 +86,13 @@ func NewHandler(options Options) (_ *Handler, err error) {
 	}}
 	switch options.Protocol {
 	case config.ProtocolDocument:
-		h.protocol = documentProtocol{send: options.Send}
+		h.protocol = documentProtocol{send: options.Send, allowsCloseDelimited: options.AllowCloseDelimited}
 	case config.ProtocolInference:
-		h.protocol, h.options.ReadyURL = &inferenceProtocol{send: options.Send}, cmp.Or(options.ReadyURL, getModelURL(options.HandlerURL)+"/ready")
+		h.options.ReadyURL = cmp.Or(options.ReadyURL, getModelURL(options.HandlerURL)+"/ready")
+		h.protocol, err = newInferenceProtocol(options.Service)
+		if err != nil {
+			return nil, err
+		}
 	default:
 		h.protocol = &batchProtocol{encoding: mediaTypeJSON}
 	}
@@ -127,78 +131,62 @@ func parseHost(address string, allowPlaintext bool) (string, error) {
 // Close releases the idle connections.
 func (h *Handler) Close() { h.transport.CloseIdleConnections() }
 
-// CheckReadiness asks the service as Options describes, and learns how to call it.
-func (h *Handler) CheckReadiness(ctx context.Context) error {
-	if err := h.reloadToken(); err != nil {
-		return err
-	}
-	received, err := h.sendRequest(ctx, http.MethodGet, cmp.Or(h.options.ReadyURL, h.options.HandlerURL), call{})
-	if err != nil {
-		return err
-	}
-	if received.status == http.StatusUnauthorized {
-		return errors.New("the readiness check got status 401; --handler-token-file or --header must hold the service's credential")
-	}
-	isReady := received.status/100 == 2
-	if h.options.ReadyURL == "" {
-		isReady = !slices.Contains([]int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, received.status)
-	}
-	if !isReady {
-		return fmt.Errorf("the readiness check got status %d", received.status)
-	}
-	return h.protocol.configure(ctx, h, received)
-}
-
 // HandleBatch reports a failed call in the results of that call's items.
 func (h *Handler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
-	results := make([]stage.Result, len(items))
-	if h.options.Concurrency == 1 {
-		h.handleItems(ctx, items, results)
-	} else {
-		var group errgroup.Group
-		group.SetLimit(h.options.Concurrency)
-		for index := range items {
-			group.Go(func() error {
-				h.handleItems(ctx, items[index:index+1], results[index:index+1])
-				return nil
-			})
-		}
-		_ = group.Wait() // the calls return no error
+	if h.options.Concurrency == 1 && h.options.Protocol != config.ProtocolDocument {
+		return h.handleItems(ctx, items), nil
 	}
-	wasSent := func(result stage.Result) bool { return !errors.Is(result.Err, stage.ErrUnavailable) }
-	if len(results) > 0 && !slices.ContainsFunc(results, wasSent) {
-		return nil, results[0].Err
+	handleItem := func(ctx context.Context, item stage.Item) stage.Result {
+		return h.handleItems(ctx, []stage.Item{item})[0]
 	}
-	waitForRetryTime(ctx, items, results)
-	return results, nil
+	return stage.PerItem(h.options.Concurrency, handleItem).HandleBatch(ctx, items)
 }
 
-func (h *Handler) handleItems(ctx context.Context, items []stage.Item, results []stage.Result) {
+func (h *Handler) handleItems(ctx context.Context, items []stage.Item) []stage.Result {
+	results := make([]stage.Result, len(items))
 	calls, err := h.protocol.encodeCalls(ctx, items, results)
 	if err != nil {
-		h.failCall(listPointers(results), err)
+		return slices.Repeat([]stage.Result{{Err: h.markInDoubt(err)}}, len(items))
 	}
 	for _, c := range calls {
-		received, err := h.sendRequest(ctx, h.options.Method, h.options.HandlerURL, c)
-		if err == nil {
-			err = h.protocol.decodeResponse(received, c.results)
+		if errors.Is(err, stage.ErrItemTimeout) || errors.Is(err, stage.ErrNotStarted) {
+			err = stage.ErrNotStarted
+		} else {
+			err = h.runCall(ctx, c)
 		}
 		if err != nil {
-			h.failCall(c.results, err)
+			for _, result := range c.results {
+				*result = stage.Result{Err: err}
+			}
 		}
 	}
+	return results
 }
 
-func (h *Handler) failCall(results []*stage.Result, err error) {
-	if cause, isNetwork := errors.AsType[*net.OpError](err); isNetwork && cause.Op == "dial" {
-		err = stage.Retryable(fmt.Errorf("%w: %w", stage.ErrUnavailable, err))
-	} else {
-		h.options.Logger.Warn("a call to the handler failed; its items are in doubt", "items", len(results), "error", err)
-		err = stage.InDoubt(fmt.Errorf("call the handler: %w", err))
+// runCall fills c.results, or returns the error of them all.
+func (h *Handler) runCall(ctx context.Context, c call) error {
+	received, err := h.sendRequest(ctx, h.options.Method, h.options.HandlerURL, c)
+	cause, isNetworkError := errors.AsType[*net.OpError](err)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return h.markInDoubt(stage.ErrItemTimeout)
+	case isNetworkError && cause.Op == "dial":
+		return fmt.Errorf("%w: %w: %w", stage.ErrNotStarted, stage.ErrUnavailable, err)
+	case err != nil:
+		return h.markInDoubt(err)
 	}
-	for _, result := range results {
-		*result = stage.Result{Err: err}
+	if err := h.findServiceError(ctx, received); err != nil {
+		return err
 	}
+	if err := h.protocol.decodeResponse(received, c.results); err != nil {
+		return h.markInDoubt(err)
+	}
+	return nil
+}
+
+func (h *Handler) markInDoubt(err error) error {
+	h.options.Logger.Warn("a call to the handler failed; its items are in doubt", "error", err)
+	return stage.InDoubt(fmt.Errorf("call the handler: %w", err))
 }
 
 func listPointers(results []stage.Result) []*stage.Result {

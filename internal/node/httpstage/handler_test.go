@@ -92,6 +92,16 @@ func TestEachItemHasItsOwnResult(t *testing.T) {
 	}
 }
 
+func TestServiceCanDeferOrReturnAnItem(t *testing.T) {
+	handler, _ := startService(t, 1, respondWith(`{"results": [{"error": {"message": "busy", "retry_after_ms": 1500}},
+		{"error": {"not_started": true}}, {"error": {"message": "lost", "not_started": true, "in_doubt": true}}]}`))
+	results, err := handler.HandleBatch(t.Context(), make([]stage.Item, 3))
+	require.NoError(t, err)
+	require.Equal(t, []stage.Result{
+		{Err: stage.RetryAfter(errors.New("busy"), 1500*time.Millisecond)}, {Err: stage.ErrNotStarted}, {Err: stage.InDoubt(errors.New("lost"))},
+	}, results)
+}
+
 func TestFailedCallIsInDoubtAndIsNotRepeated(t *testing.T) {
 	for name, fail := range map[string]http.HandlerFunc{
 		"connection closed": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
@@ -126,8 +136,11 @@ func TestRefusedConnectionProvesThatNothingStarted(t *testing.T) {
 	for _, concurrency := range []int{1, 4} {
 		handler, server := startService(t, concurrency, respondWith(""))
 		server.Close()
-		if _, err := handler.HandleBatch(t.Context(), make([]stage.Item, 3)); !errors.Is(err, stage.ErrUnavailable) {
-			t.Errorf("concurrency %d: error = %v, expected ErrUnavailable", concurrency, err)
+		results, err := handler.HandleBatch(t.Context(), make([]stage.Item, 3))
+		require.NoError(t, err)
+		require.ErrorIs(t, results[0].Err, stage.ErrUnavailable)
+		for _, result := range results {
+			require.ErrorIs(t, result.Err, stage.ErrNotStarted)
 		}
 	}
 }

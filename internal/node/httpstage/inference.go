@@ -1,15 +1,16 @@
 package httpstage
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"unicode/utf8"
 
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/stage"
 )
 
@@ -17,42 +18,51 @@ import (
 // The first dimension of every tensor counts the items.
 type inferenceProtocol struct {
 	send string
-	// inputs is the model's metadata, as of the last readiness check.
-	inputs []tensor
+	// configured takes precedence over the server's metadata.
+	configured modelMetadata
+	// inputs and outputs are the model's tensors, as of the last readiness check. outputs may omit any.
+	inputs, outputs []tensor
+	// isInputAssumed is set if neither the server nor configured declares an input.
+	isInputAssumed bool
 }
 
-// getModelURL returns the URL of the model's metadata.
-func getModelURL(handlerURL string) string { return strings.TrimSuffix(handlerURL, "/infer") }
+type inferenceRequest struct {
+	Inputs     []tensor            `json:"inputs"`
+	Outputs    []map[string]string `json:"outputs,omitempty"`
+	Parameters map[string]any      `json:"parameters,omitempty"`
+}
+
+func newInferenceProtocol(service config.Service) (*inferenceProtocol, error) {
+	configured, err := parseModelMetadata(service.ModelMetadata)
+	if err != nil {
+		return nil, fmt.Errorf("model_metadata: %w", err)
+	}
+	return &inferenceProtocol{send: service.Send, configured: configured}, nil
+}
 
 func (p *inferenceProtocol) configure(ctx context.Context, h *Handler, readiness *response) error {
-	var model struct {
-		Ready  *bool    `json:"ready"`
-		Inputs []tensor `json:"inputs"`
+	var status struct {
+		Ready *bool `json:"ready"`
 	}
 	// Some servers answer with the status alone.
-	if json.Unmarshal(readiness.body, &model) == nil && model.Ready != nil && !*model.Ready {
+	if json.Unmarshal(readiness.body, &status) == nil && status.Ready != nil && !*status.Ready {
 		return errors.New("the model is not ready")
 	}
-	metadata, err := h.sendRequest(ctx, http.MethodGet, getModelURL(h.options.HandlerURL), call{})
+	model, err := h.fetchModelMetadata(ctx)
 	if err != nil {
 		return err
 	}
-	if metadata.status != http.StatusOK {
-		return fmt.Errorf("the model's metadata has status %d, expected 200", metadata.status)
+	if len(p.configured.Inputs) > 0 {
+		model.Inputs = p.configured.Inputs
 	}
-	if err := json.Unmarshal(metadata.body, &model); err != nil {
-		return fmt.Errorf("invalid model metadata: %w", err)
+	if err := checkBatchDimension(model.Inputs); err != nil {
+		return err
 	}
-	if len(model.Inputs) == 0 {
-		// Servers of custom Python models declare none by default.
-		model.Inputs = []tensor{{Name: "input", Datatype: datatypeBytes, Shape: []int{variableSize}}}
+	p.inputs, p.outputs = model.Inputs, slices.Concat(p.configured.Outputs, model.Outputs)
+	p.isInputAssumed = len(p.inputs) == 0
+	if p.isInputAssumed {
+		p.inputs = []tensor{{Name: "input", Datatype: datatypeBytes, Shape: []int{variableSize}}}
 	}
-	for _, input := range model.Inputs {
-		if len(input.Shape) == 0 || input.Shape[0] != variableSize {
-			return fmt.Errorf("the model's input %q has shape %v, expected a first dimension of -1 for the batch", input.Name, input.Shape)
-		}
-	}
-	p.inputs = model.Inputs
 	return nil
 }
 
@@ -76,8 +86,14 @@ func (p *inferenceProtocol) encodeCalls(_ context.Context, items []stage.Item, r
 		setTraceContext(calls[position].header, &items[index])
 		calls[position].results = append(calls[position].results, &results[index])
 	}
+	request := inferenceRequest{Parameters: p.configured.Parameters}
+	for _, output := range p.configured.Outputs {
+		request.Outputs = append(request.Outputs, map[string]string{"name": output.Name})
+	}
 	for position, batch := range batches {
-		if calls[position].body, err = json.Marshal(map[string]any{"inputs": batch}); err != nil {
+		request.Inputs = batch
+		calls[position].body, err = json.Marshal(request)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -88,6 +104,8 @@ func (p *inferenceProtocol) encodeCalls(_ context.Context, items []stage.Item, r
 func (p *inferenceProtocol) parseRow(content []byte) ([]tensor, error) {
 	values := map[string]any{}
 	switch first := p.inputs[0]; {
+	case (len(p.inputs) > 1 || !first.isText()) && !isUnicodeJSON(content):
+		return nil, fmt.Errorf("the %s is not JSON in UTF-8, or has a lone surrogate", p.send)
 	case len(p.inputs) > 1:
 		if err := decodeJSON(content, &values); err != nil || len(values) != len(p.inputs) {
 			return nil, fmt.Errorf("the %s is not a JSON object with a key for each of the model's %d inputs", p.send, len(p.inputs))
@@ -99,7 +117,7 @@ func (p *inferenceProtocol) parseRow(content []byte) ([]tensor, error) {
 	default:
 		var value any
 		if err := decodeJSON(content, &value); err != nil {
-			return nil, fmt.Errorf("the %s is not a JSON value for the model's input %q: %w", p.send, first.Name, err)
+			return nil, fmt.Errorf("the %s is not a JSON value for the model's input %q of shape %v: %w", p.send, first.Name, first.Shape, err)
 		}
 		values[first.Name] = value
 	}
@@ -114,48 +132,101 @@ func (p *inferenceProtocol) parseRow(content []byte) ([]tensor, error) {
 }
 
 func (p *inferenceProtocol) decodeResponse(received *response, results []*stage.Result) error {
+	outputs, err := decodeOutputs(received, len(results))
+	if err != nil && received.status != http.StatusOK && p.isInputAssumed {
+		return fmt.Errorf("the model declares no inputs and was sent text; --model-metadata can declare them: %w", err)
+	}
+	if err != nil {
+		return err
+	}
+	isUnicode := isUnicodeJSON(received.body)
+	for index, result := range results {
+		result.Output, result.Err = p.encodeRow(outputs, index)
+		if !isUnicode && bytes.ContainsRune(result.Output, utf8.RuneError) {
+			result.Err = errors.New("the model's output is not UTF-8, which JSON cannot carry; have the model encode it, as in base64")
+			if len(results) > 1 {
+				result.Err = stage.InDoubt(result.Err) // this row's U+FFFD may be genuine, which a call of its own will show
+			}
+		}
+	}
+	return nil
+}
+
+// decodeOutputs returns the normalized tensors of a response to rowCount items.
+func decodeOutputs(received *response, rowCount int) ([]tensor, error) {
 	var decoded struct {
 		Outputs []tensor `json:"outputs"`
 		Error   string   `json:"error"`
 	}
 	err := decodeJSON(received.body, &decoded)
 	switch {
-	case received.status != http.StatusOK && len(results) == 1 && decoded.Error != "":
+	case received.status != http.StatusOK && rowCount == 1 && decoded.Error != "":
 		// Servers answer 400 for a model that is reloading too, so no status is a final failure.
-		return fmt.Errorf("status %d: %s", received.status, decoded.Error)
+		return nil, fmt.Errorf("status %d: %s", received.status, decoded.Error)
 	case received.checkSuccess() != nil:
-		return received.checkSuccess()
+		return nil, received.checkSuccess()
 	case err != nil:
-		return fmt.Errorf("invalid response: %w", err)
+		return nil, fmt.Errorf("invalid response: %w", err)
 	case len(decoded.Outputs) == 0:
-		return errors.New("invalid response: it has no outputs")
+		return nil, errors.New("invalid response: it has no outputs")
 	}
+	isNameUsed := map[string]bool{}
 	for index := range decoded.Outputs {
-		if err := decoded.Outputs[index].normalize(len(results)); err != nil {
-			return fmt.Errorf("invalid response: output %q %w", decoded.Outputs[index].Name, err)
+		output := &decoded.Outputs[index]
+		if isNameUsed[output.Name] {
+			return nil, fmt.Errorf("invalid response: it has two outputs called %q", output.Name)
+		}
+		isNameUsed[output.Name] = true
+		if err := output.normalize(rowCount); err != nil {
+			return nil, fmt.Errorf("invalid response: output %q %w", output.Name, err)
 		}
 	}
-	for index, result := range results {
-		if result.Output, err = encodeRow(decoded.Outputs, index); err != nil {
-			return err
-		}
-	}
-	return nil
+	return decoded.Outputs, nil
 }
 
 // encodeRow returns one item's output in the form that parseRow reads, so that models can be chained.
-func encodeRow(outputs []tensor, index int) ([]byte, error) {
-	if len(outputs) > 1 {
-		values := map[string]any{}
-		for _, output := range outputs {
-			values[output.Name] = output.getRow(index)
+func (p *inferenceProtocol) encodeRow(outputs []tensor, index int) ([]byte, error) {
+	values := map[string]any{}
+	for _, output := range outputs {
+		if err := checkNumbers(output, index); err != nil {
+			return nil, err
 		}
+		values[output.Name] = output.getRow(index)
+	}
+	if len(outputs) > 1 {
 		return json.Marshal(values)
 	}
-	if output := outputs[0]; output.isText() && len(output.Data) > 0 {
-		if text, isString := output.Data[index].(string); isString {
-			return []byte(text), nil
+	output := outputs[0]
+	if !p.isTextOutput(output) {
+		return json.Marshal(values[output.Name])
+	}
+	elements := output.getElements(index)
+	if len(elements) != 1 {
+		return nil, fmt.Errorf("the model's output %q has %d elements for the item, expected 1; declare its shape with --model-metadata",
+			output.Name, len(elements))
+	}
+	if text, isString := elements[0].(string); isString {
+		return []byte(text), nil
+	}
+	return json.Marshal(values[output.Name])
+}
+
+// isTextOutput goes by the declared shape and not by that of output, so that every item's output
+// has the same form. An undeclared BYTES output is text.
+func (p *inferenceProtocol) isTextOutput(output tensor) bool {
+	index := slices.IndexFunc(p.outputs, func(declared tensor) bool { return declared.Name == output.Name })
+	return output.Datatype == datatypeBytes && (index < 0 || p.outputs[index].isText())
+}
+
+// checkNumbers fails if output is numeric and its row at index has another element, such as a null for NaN.
+func checkNumbers(output tensor, index int) error {
+	if output.Datatype == datatypeBytes || output.Datatype == datatypeBool || !datatypePattern.MatchString(output.Datatype) {
+		return nil
+	}
+	for _, element := range output.getElements(index) {
+		if _, isValid := convertElement(output.Datatype, element); !isValid {
+			return fmt.Errorf("the model's output %q has an element that is not %s", output.Name, output.Datatype)
 		}
 	}
-	return json.Marshal(outputs[0].getRow(index))
+	return nil
 }

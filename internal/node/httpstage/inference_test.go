@@ -2,8 +2,10 @@ package httpstage
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +18,9 @@ const modelPath = "/v2/models/m/versions/2"
 
 // modelServer has the three endpoints of one model.
 type modelServer struct {
-	readiness, inputs string
+	readiness, inputs, outputs string
+	// configured is config.Service.ModelMetadata.
+	configured string
 	// response is the body of every answer; by default the outputs are the request's inputs.
 	response string
 	status   int
@@ -30,7 +34,7 @@ func (s *modelServer) ServeHTTP(response http.ResponseWriter, r *http.Request) {
 	case "GET " + modelPath + "/ready":
 		_, _ = io.WriteString(response, s.readiness)
 	case "GET " + modelPath:
-		_, _ = io.WriteString(response, `{"name": "m", "platform": "", "inputs": [`+s.inputs+`], "outputs": []}`)
+		_, _ = io.WriteString(response, `{"name": "m", "platform": "", "inputs": [`+s.inputs+`], "outputs": [`+s.outputs+`]}`)
 	case "POST " + modelPath + "/infer":
 		body, _ := io.ReadAll(r.Body)
 		s.requests, s.header = append(s.requests, string(body)), r.Header
@@ -46,7 +50,9 @@ func (s *modelServer) ServeHTTP(response http.ResponseWriter, r *http.Request) {
 
 func (s *modelServer) start(t *testing.T) *Handler {
 	t.Helper()
-	return startReadyHandler(t, config.Service{HandlerURL: modelPath + "/infer", Protocol: config.ProtocolInference, Send: config.SendPayload}, s)
+	return startReadyHandler(t, config.Service{
+		HandlerURL: modelPath + "/infer", Protocol: config.ProtocolInference, Send: config.SendPayload, ModelMetadata: s.configured,
+	}, s)
 }
 
 func TestItemsBecomeTheRowsOfTheModelsInputs(t *testing.T) {
@@ -82,7 +88,7 @@ func TestItemThatDoesNotFitTheModelFailsAlone(t *testing.T) {
 		"[1,2]",
 		`failed: the model's input "x": the arrays of one level differ in length or depth`,
 		`failed: the model's input "x": the value is absent or has an element that is not FP32`,
-		`failed: the payload is not a JSON value for the model's input "x": text follows the first JSON value`,
+		`failed: the payload is not a JSON value for the model's input "x" of shape [-1 2]: text follows the first JSON value`,
 	}, describeResults(t, numeric.start(t), "[1,2,3]", "[1,2]", "[1,[2]]", `[1,"2"]`, "[1,2] [3,4]"))
 	require.Equal(t, []string{`failed: the payload is not UTF-8, which the model's input "input" requires in JSON`, "a"},
 		describeResults(t, new(modelServer).start(t), "\xff", "a"))
@@ -92,11 +98,10 @@ func TestResponseIsSplitByRowOrLeftInDoubt(t *testing.T) {
 	server := new(modelServer)
 	handler := server.start(t)
 	for outputs, expected := range map[string]string{
-		`{"name": "y", "datatype": "FP32", "shape": [2, 2], "data": [[1, 2], [3, 4]]}`:      "[3,4]",
-		`{"name": "y", "datatype": "BYTES", "shape": [2, 2], "data": ["a", "b", "c", "d"]}`: `["c","d"]`,
-		`{"name": "y", "datatype": "FP32", "shape": [1, 2], "data": [1, 2]}`:                `in doubt: invalid response: output "y" has shape [1 2], expected a first dimension of 2`,
-		`{"name": "y", "datatype": "FP32", "shape": [2, 2], "data": [1, 2, 3]}`:             `in doubt: invalid response: output "y" has 3 elements, which do not fill its shape [2 2]`,
-		`{"name": "y", "datatype": "FP32", "shape": [2, 9999999999, 0], "data": []}`:        `in doubt: invalid response: output "y" has 0 elements, which do not fill its shape [2 9999999999 0]`,
+		`{"name": "y", "datatype": "FP32", "shape": [2, 2], "data": [[1, 2], [3, 4]]}`: "[3,4]",
+		`{"name": "y", "datatype": "FP32", "shape": [1, 2], "data": [1, 2]}`:           `in doubt: invalid response: output "y" has shape [1 2], expected a first dimension of 2`,
+		`{"name": "y", "datatype": "FP32", "shape": [2, 2], "data": [1, 2, 3]}`:        `in doubt: invalid response: output "y" has 3 elements, which do not fill its shape [2 2]`,
+		`{"name": "y", "datatype": "FP32", "shape": [2, 9999999999, 0], "data": []}`:   `in doubt: invalid response: output "y" has 0 elements, which do not fill its shape [2 9999999999 0]`,
 		``: "in doubt: invalid response: it has no outputs",
 	} {
 		server.response = `{"model_name": "m", "outputs": [` + outputs + `]}`
@@ -106,8 +111,9 @@ func TestResponseIsSplitByRowOrLeftInDoubt(t *testing.T) {
 
 func TestServersErrorReachesOnlyAnItemThatWasAlone(t *testing.T) {
 	handler := (&modelServer{status: http.StatusBadRequest, response: `{"error": "cannot parse a"}`}).start(t)
-	require.Equal(t, "in doubt: status 400, expected 200", describeResults(t, handler, "a", "b")[1])
-	require.Equal(t, []string{"in doubt: status 400: cannot parse a"}, describeResults(t, handler, "a"))
+	const prefix = "in doubt: the model declares no inputs and was sent text; --model-metadata can declare them: "
+	require.Equal(t, prefix+"status 400, expected 200", describeResults(t, handler, "a", "b")[1])
+	require.Equal(t, []string{prefix + "status 400: cannot parse a"}, describeResults(t, handler, "a"))
 }
 
 func TestModelMustBeReadyAndTakeBatches(t *testing.T) {
@@ -129,6 +135,75 @@ func TestInferenceCallHasTheTraceContextOfItsFirstSampledItem(t *testing.T) {
 	require.Equal(t, []string{prefix + "01", "a=1"}, append(server.header["Traceparent"], server.header["Tracestate"]...))
 }
 
+func TestNumberMustFitItsDatatype(t *testing.T) {
+	for datatype, test := range map[string]struct{ valid, invalid []string }{
+		"INT32":  {[]string{"-2147483648"}, []string{"1.9", "2147483648", "1e-1", "1.0e1"}},
+		"UINT8":  {[]string{"0", "255"}, []string{"-1", "256"}},
+		"UINT64": {[]string{"18446744073709551615"}, []string{"18446744073709551616"}},
+		"FP16":   {[]string{"65504"}, []string{"-7e4"}},
+		"FP32":   {[]string{"0.1", "1e-50"}, []string{"1e39", "null"}},
+	} {
+		server := &modelServer{inputs: `{"name": "x", "datatype": "` + datatype + `", "shape": [-1]}`}
+		handler := server.start(t)
+		require.Equal(t, test.valid, describeResults(t, handler, test.valid...))
+		for _, number := range test.invalid {
+			require.Regexp(t, "^failed: the model's input .* not "+datatype, describeResults(t, handler, number)[0], number)
+			server.response = `{"outputs": [{"name": "y", "datatype": "` + datatype + `", "shape": [2], "data": [1, ` + number + `]}]}`
+			expected := []string{"1", `failed: the model's output "y" has an element that is not ` + datatype}
+			require.Equal(t, expected, describeResults(t, handler, "1", "2"), number)
+		}
+	}
+	integers := &modelServer{inputs: `{"name": "x", "datatype": "INT8", "shape": [-1, 2]}`}
+	require.Equal(t, []string{"[2,3]"}, describeResults(t, integers.start(t), "\uFEFF[2.0, 3]\r\n"))
+}
+
+func TestVariableDimensionIsAnArrayOfAnyLength(t *testing.T) {
+	const declared = `{"name": "t", "datatype": "BYTES", "shape": [-1, -1]}`
+	server, payloads := &modelServer{inputs: declared, outputs: declared}, []string{`["a","b","c"]`, `["a"]`, `[]`}
+	handler := server.start(t)
+	require.Equal(t, payloads, describeResults(t, handler, payloads...))
+	require.Contains(t, server.requests[0], `"shape":[1,3]`)
+	require.Contains(t, describeResults(t, handler, "text")[0], "failed: the payload is not a JSON value")
+	require.Contains(t, describeResults(t, (&modelServer{inputs: declared}).start(t), payloads...)[0], "declare its shape with --model-metadata")
+}
+
+func TestBytesThatJSONCannotCarryAreNeverReplaced(t *testing.T) {
+	server := &modelServer{inputs: `{"name": "t", "datatype": "BYTES", "shape": [-1, -1]}`}
+	handler := server.start(t)
+	setOutput := func(elements ...string) {
+		server.response = fmt.Sprintf(`{"outputs": [{"datatype": "BYTES", "shape": [%d], "data": ["%s"]}]}`, len(elements), strings.Join(elements, `","`))
+	}
+	for _, element := range []string{"\x89PNG", `\udc89PNG`, `\\\ud83d`} {
+		require.Contains(t, describeResults(t, handler, `["`+element+`"]`)[0], "failed: the payload is not JSON in UTF-8")
+		setOutput("text", element)
+		descriptions := describeResults(t, handler, "[]", "[]")
+		require.Equal(t, "text", descriptions[0])
+		require.Contains(t, descriptions[1], "in doubt: the model's output is not UTF-8")
+		setOutput(element)
+		require.Contains(t, describeResults(t, handler, "[]")[0], "failed: the model's output is not UTF-8")
+	}
+	setOutput(`\ufffd\ud83d\ude00\\udc89`)
+	require.Equal(t, []string{"\uFFFD\U0001F600" + `\udc89`}, describeResults(t, handler, "[]"))
+}
+
+func TestConfiguredMetadataDescribesAModelThatDeclaresNothing(t *testing.T) {
+	server := &modelServer{configured: `{"parameters": {"content_type": "pd"},
+		"inputs": [{"name": "x", "datatype": "FP64", "shape": [-1, 2], "parameters": {"content_type": "np"}}],
+		"outputs": [{"name": "predict_proba", "datatype": "FP64", "shape": [-1, 2]}]}`}
+	require.Equal(t, []string{"[1,2.5]", "[3,4]"}, describeResults(t, server.start(t), "[1,2.5]", "[3,4]"))
+	require.JSONEq(t, `{"parameters": {"content_type": "pd"}, "outputs": [{"name": "predict_proba"}],
+		"inputs": [{"name": "x", "datatype": "FP64", "shape": [2, 2], "data": [1, 2.5, 3, 4], "parameters": {"content_type": "np"}}]}`, server.requests[0])
+
+	for text, expected := range map[string]string{
+		`{"input": []}`: `unknown field "input"`,
+		`{"inputs": [{"name": "x", "datatype": "float", "shape": [-1]}]}`: `tensor "x" needs`,
+		`{"inputs": [{"name": "x", "datatype": "FP32", "shape": [4]}]}`:   "expected a first dimension of -1",
+	} {
+		_, err := parseModelMetadata(text)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
 func FuzzInferenceMessages(f *testing.F) {
 	f.Add([]byte(`{"outputs": [{"name": "y", "datatype": "BYTES", "shape": [1, 1], "data": [["a"]]}]}`))
 	f.Add([]byte(`{"outputs": [{"name": "y", "datatype": "BYTES", "shape": [1, 0], "data": []}]}`))
@@ -139,8 +214,9 @@ func FuzzInferenceMessages(f *testing.F) {
 		if calls, err := protocol.encodeCalls(t.Context(), []stage.Item{{Payload: body}}, results); err != nil || (len(calls) == 0) != (results[0].Err != nil) {
 			t.Errorf("the item has %d calls and error %v; encodeCalls returned %v", len(calls), results[0].Err, err)
 		}
-		if protocol.decodeResponse(&response{status: http.StatusOK, body: body}, listPointers(results)) == nil && results[0].Output == nil {
-			t.Error("the result has no output")
+		err := protocol.decodeResponse(&response{status: http.StatusOK, body: body}, listPointers(results))
+		if err == nil && results[0].Output == nil && results[0].Err == nil {
+			t.Error("the result has neither an output nor an error")
 		}
 	})
 }

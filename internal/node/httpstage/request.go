@@ -34,6 +34,8 @@ type response struct {
 	body   []byte
 	// isTruncated is set if the body exceeded maxResponseBytesPerItem for each item.
 	isTruncated bool
+	// isCloseDelimited is set if only the end of the connection ended the body, as a crash would too.
+	isCloseDelimited bool
 }
 
 // checkSuccess does not report the body, which may quote any payload of the call.
@@ -72,7 +74,10 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, c cal
 	if err != nil {
 		return nil, fmt.Errorf("read the response: %w", err)
 	}
-	return &response{status: received.StatusCode, header: received.Header, body: body.Bytes(), isTruncated: sizeBytes > maxBytes}, nil
+	return &response{
+		status: received.StatusCode, header: received.Header, body: body.Bytes(), isTruncated: sizeBytes > maxBytes,
+		isCloseDelimited: received.ProtoMajor == 1 && received.ContentLength < 0 && len(received.TransferEncoding) == 0,
+	}, nil
 }
 
 // setTraceContext adds the trace context of item to the header of its call. A call has one

@@ -1,20 +1,13 @@
 package httpstage
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 )
 
-const (
-	datatypeBytes = "BYTES"
-	datatypeBool  = "BOOL"
-	// variableSize is a dimension of any size in a model's metadata.
-	variableSize = -1
-)
+// variableSize is a dimension of any size in a model's metadata.
+const variableSize = -1
 
 // tensor is a tensor of the Open Inference Protocol, or without Data its metadata.
 type tensor struct {
@@ -22,30 +15,18 @@ type tensor struct {
 	Datatype string `json:"datatype"`
 	Shape    []int  `json:"shape"`
 	// Data is in row-major order. It is flat, except in a response before normalize.
-	Data []any `json:"data"`
-}
-
-// decodeJSON keeps numbers as text, so that 64-bit integers stay exact.
-func decodeJSON(content []byte, value any) error {
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.UseNumber()
-	if err := decoder.Decode(value); err != nil {
-		return err
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return errors.New("text follows the first JSON value")
-	}
-	return nil
+	Data       []any          `json:"data"`
+	Parameters map[string]any `json:"parameters,omitempty"`
 }
 
 // isText reports whether each row is one string.
 func (t tensor) isText() bool {
-	return t.Datatype == datatypeBytes && !slices.ContainsFunc(t.Shape[1:], func(size int) bool { return size != 1 && size != variableSize })
+	return t.Datatype == datatypeBytes && !slices.ContainsFunc(t.Shape[min(len(t.Shape), 1):], func(size int) bool { return size != 1 })
 }
 
 // newRow returns value, a scalar or nested arrays, as a batch of one that fits the metadata t.
 func (t tensor) newRow(value any) (tensor, error) {
-	row := tensor{Name: t.Name, Datatype: t.Datatype, Shape: measureShape([]any{value}), Data: []any{}}
+	row := tensor{Name: t.Name, Datatype: t.Datatype, Shape: measureShape([]any{value}), Data: []any{}, Parameters: t.Parameters}
 	if !appendElements(&row.Data, []any{value}, row.Shape) {
 		return row, errors.New("the arrays of one level differ in length or depth")
 	}
@@ -55,23 +36,14 @@ func (t tensor) newRow(value any) (tensor, error) {
 	if !slices.EqualFunc(row.Shape, t.Shape, func(actual, expected int) bool { return actual == expected || expected == variableSize }) {
 		return row, fmt.Errorf("the value has shape %v, expected %v", row.Shape[1:], t.Shape[1:])
 	}
-	if slices.ContainsFunc(row.Data, func(element any) bool { return !t.acceptsElement(element) }) {
-		return row, fmt.Errorf("the value is absent or has an element that is not %s", t.Datatype)
+	for index, element := range row.Data {
+		var isValid bool
+		row.Data[index], isValid = convertElement(t.Datatype, element)
+		if !isValid {
+			return row, fmt.Errorf("the value is absent or has an element that is not %s", t.Datatype)
+		}
 	}
 	return row, nil
-}
-
-func (t tensor) acceptsElement(element any) bool {
-	switch element.(type) {
-	case string:
-		return t.Datatype == datatypeBytes
-	case bool:
-		return t.Datatype == datatypeBool
-	case json.Number:
-		return t.Datatype != datatypeBytes && t.Datatype != datatypeBool
-	default:
-		return false
-	}
 }
 
 // measureShape follows the first element of each level.
@@ -128,11 +100,14 @@ func (t *tensor) normalize(rowCount int) error {
 	return nil
 }
 
-// getRow returns the row at index of a normalized tensor, as a scalar or nested arrays.
-func (t tensor) getRow(index int) any {
+// getElements returns the elements of the row at index of a normalized tensor.
+func (t tensor) getElements(index int) []any {
 	size := len(t.Data) / t.Shape[0]
-	return nestElements(t.Data[index*size:][:size], t.Shape[1:])
+	return t.Data[index*size:][:size]
 }
+
+// getRow returns the row at index of a normalized tensor, as a scalar or nested arrays.
+func (t tensor) getRow(index int) any { return nestElements(t.getElements(index), t.Shape[1:]) }
 
 func nestElements(flat []any, shape []int) any {
 	if len(shape) == 0 {

@@ -30,7 +30,8 @@ var (
 // Executor runs batches.
 type Executor interface {
 	// ExecuteBatch returns the columns of the result, or an error if it provably
-	// started no item. The items' budgets count from arrivalTime.
+	// started no item. The items' budgets count from arrivalTime. With both, the worker
+	// sends the result and leaves until the executor is ready, or for good after ErrBatchTimeout.
 	ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalTime time.Time) (*wire.BatchResult, error)
 	// CheckReadiness returns nil if the executor can take a batch. It is never
 	// called during ExecuteBatch.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"encoding/json"
 	"maps"
 	"net/http"
 	"regexp"
@@ -37,6 +38,12 @@ type Service struct {
 	Method string `yaml:"method"`
 	// Headers are added to every call. A worker replaces ${NAME} in their values from its environment.
 	Headers map[string]string `yaml:"headers"`
+	// AllowCloseDelimited accepts a document's output that only the end of its connection delimits.
+	// That suits an HTTP/1.0 server. It is off because a crash of the service then yields a
+	// truncated output; see journal/http-stages.md.
+	AllowCloseDelimited bool `yaml:"allow_close_delimited"`
+	// ModelMetadata is a JSON object that declares the inputs, outputs or parameters of a model in place of its server.
+	ModelMetadata string `yaml:"model_metadata"`
 }
 
 // IsBatchProtocol reports whether the service speaks Vireo's own protocol.
@@ -74,6 +81,12 @@ func (v *validator) validateService(prefix string, service *Service) {
 	v.require(slices.Contains([]string{"", http.MethodPost, http.MethodPut}, service.Method), prefix+"method", "is %q, expected POST or PUT", service.Method)
 	v.require(service.Protocol != ProtocolInference || inferencePathPattern.MatchString(service.HandlerURL), prefix+"handler_url",
 		"must end with /v2/models/NAME/infer or /v2/models/NAME/versions/VERSION/infer under the protocol inference")
+	v.require(!service.AllowCloseDelimited || service.Protocol == ProtocolDocument, prefix+"allow_close_delimited",
+		"applies only to the protocol document")
+	if service.ModelMetadata != "" {
+		v.require(service.Protocol == ProtocolInference, prefix+"model_metadata", "applies only to the protocol inference")
+		v.require(json.Valid([]byte(service.ModelMetadata)), prefix+"model_metadata", "is not valid JSON")
+	}
 	for _, name := range slices.Sorted(maps.Keys(service.Headers)) {
 		v.require(httpguts.ValidHeaderFieldName(name), prefix+"headers", "%q is not a header name", name)
 		v.require(httpguts.ValidHeaderFieldValue(service.Headers[name]), prefix+"headers", "the value of %q has a control character", name)

@@ -75,11 +75,14 @@ func formatSDKCommand(cluster *Cluster, worker *Node, version string, members []
 func formatServiceFlags(service config.Service) (flags []string) {
 	for _, flag := range [][]string{
 		{"--handler-url", service.HandlerURL}, {"--ready-url", service.ReadyURL},
-		{"--protocol", service.Protocol}, {"--send", service.Send}, {"--method", service.Method},
+		{"--protocol", service.Protocol}, {"--send", service.Send}, {"--method", service.Method}, {"--model-metadata", service.ModelMetadata},
 	} {
 		if flag[1] != "" {
 			flags = append(flags, flag...)
 		}
+	}
+	if service.AllowCloseDelimited {
+		flags = append(flags, "--allow-close-delimited")
 	}
 	if service.Concurrency > 0 {
 		flags = append(flags, "--concurrency", strconv.Itoa(service.Concurrency))

@@ -153,7 +153,7 @@ func (r *stageRunner) drawBatch(documents []*document, maxCount int) (batch []*d
 	for index := range min(size, maxCount) {
 		d := documents[order[index%len(order)]]
 		totalTime, totalBytes = totalTime+d.firstTime, totalBytes+len(d.Payload)+len(d.input)
-		if index > 0 && (totalTime > r.stage.Timeout/2 || totalBytes > maxBatchBytes) {
+		if index > 0 && (totalTime > r.stage.Timeout/4 || totalBytes > maxBatchBytes) {
 			break
 		}
 		batch = append(batch, d)

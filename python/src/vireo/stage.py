@@ -9,9 +9,12 @@ stage.serve(reverse_inputs)
 """
 
 import asyncio
+import functools
 import inspect
 import logging
+import math
 import os
+import time
 import traceback
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +31,8 @@ __all__ = ["Handler", "Item", "Result", "StageError", "create_app", "per_item", 
 # A batch holds at most 16 MiB, which base64 and the other keys make larger.
 MAX_REQUEST_BYTES = 64 << 20
 MAX_THREADS = 256
+# After a timeout, the response has this long to reach the worker before the process exits.
+EXIT_DELAY_S = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -69,17 +74,31 @@ class StageError(Exception):
     """Fails one item. Return it from a batch handler, or raise it under `per_item`.
 
     The message reaches the client. `retryable` asks for another attempt; `in_doubt` says
-    that this one may have had its effect.
+    that this one may have had its effect. `retry_after_s` asks for another attempt after a
+    fault of the handler's own service, such as a rate limit: the replica gets no call for that
+    long, and the attempt counts only once the request's deadline has passed.
     """
 
-    def __init__(self, message: str, *, retryable: bool = False, in_doubt: bool = False) -> None:
+    def __init__(
+        self,
+        message: str,
+        *,
+        retryable: bool = False,
+        in_doubt: bool = False,
+        retry_after_s: float | None = None,
+    ) -> None:
         super().__init__(message)
         self.retryable = retryable
         self.in_doubt = in_doubt
+        self.retry_after_s = None if retry_after_s is None else float(retry_after_s)
 
+
+_NOT_STARTED = StageError("the item was not started")
+_TIMED_OUT = StageError("the item was still running at the stage's timeout", in_doubt=True)
 
 ItemResult: TypeAlias = Result | bytes | StageError
-Handler: TypeAlias = Callable[[list[Item]], Sequence[ItemResult] | Awaitable[Sequence[ItemResult]]]
+_HandlerResult: TypeAlias = Sequence[ItemResult] | Awaitable[Sequence[ItemResult]]
+Handler: TypeAlias = Callable[[list[Item]], _HandlerResult]
 
 
 class _Batch(msgspec.Struct):
@@ -94,32 +113,63 @@ _CODECS: dict[str, tuple[Callable[[bytes], _Batch], Callable[[object], bytes]]] 
 _ACCEPT_POST = {"Accept-Post": ", ".join(_CODECS)}
 
 
+class _ItemHandler:
+    """A Handler whose results so far are known at any time."""
+
+    def __init__(self, handle_item: Callable[[Item], ItemResult | Awaitable[ItemResult]]) -> None:
+        self._handle_item = handle_item
+
+    def __call__(self, items: list[Item]) -> Awaitable[list[ItemResult]]:
+        return self.handle_items(items, [_NOT_STARTED] * len(items), math.inf)
+
+    def handle_items(
+        self, items: list[Item], results: list[ItemResult], last_start_at: float
+    ) -> Awaitable[list[ItemResult]]:
+        """Keep results current. Only the first item may start after last_start_at."""
+        pending: dict[int, Awaitable[ItemResult]] = {}
+        for index, item in enumerate(items):
+            # In this order, an item that another thread reads as not started at the timeout
+            # never starts.
+            results[index] = _TIMED_OUT
+            if index > 0 and time.monotonic() >= last_start_at:
+                results[index] = _NOT_STARTED
+                break
+            result = self._call_item(item)
+            if inspect.isawaitable(result):
+                pending[index] = result
+                continue
+            results[index] = result
+            if isinstance(result, StageError) and result.retry_after_s is not None:
+                break
+        return _await_items(pending, results)
+
+    def _call_item(self, item: Item) -> ItemResult | Awaitable[ItemResult]:
+        try:
+            return self._handle_item(item)
+        except Exception as error:
+            return _convert_exception(error)
+
+
+async def _await_items(
+    pending: dict[int, Awaitable[ItemResult]], results: list[ItemResult]
+) -> list[ItemResult]:
+    async def await_item(index: int) -> None:
+        try:
+            results[index] = await pending[index]
+        except Exception as error:
+            results[index] = _convert_exception(error)
+
+    await asyncio.gather(*map(await_item, pending))
+    return results
+
+
 def per_item(handle_item: Callable[[Item], ItemResult | Awaitable[ItemResult]]) -> Handler:
-    """Make a Handler of a function of one item. An exception affects only its own item.
+    """Make a Handler of a function of one item. An exception or timeout affects only its own item.
 
     A batch's items are handled in turn, or concurrently if handle_item is a coroutine function.
+    Those that have not started after half of the stage's timeout go back to the queue.
     """
-
-    async def await_item(result: Awaitable[ItemResult]) -> ItemResult:
-        try:
-            return await result
-        except Exception as error:
-            return _convert_exception(error)
-
-    async def gather_items(results: list[ItemResult | Awaitable[ItemResult]]) -> list[ItemResult]:
-        tasks = [
-            asyncio.ensure_future(await_item(result)) if inspect.isawaitable(result) else result
-            for result in results
-        ]
-        return [await task if inspect.isawaitable(task) else task for task in tasks]
-
-    def call_item(item: Item) -> ItemResult | Awaitable[ItemResult]:
-        try:
-            return handle_item(item)
-        except Exception as error:
-            return _convert_exception(error)
-
-    return lambda items: gather_items([call_item(item) for item in items])
+    return _ItemHandler(handle_item)
 
 
 def _convert_exception(error: Exception) -> StageError:
@@ -140,7 +190,12 @@ def _encode_result(result: object) -> object:
         case StageError(retryable=retryable, in_doubt=in_doubt):
             # A lone surrogate, as in an undecodable file name, would fail the whole response.
             message = str(result).encode(errors="replace").decode()
-            return {"error": {"message": message, "retryable": retryable, "in_doubt": in_doubt}}
+            error = {"message": message, "retryable": retryable, "in_doubt": in_doubt}
+            if result is _NOT_STARTED:
+                error["not_started"] = True
+            if result.retry_after_s is not None:
+                error["retry_after_ms"] = result.retry_after_s * 1000
+            return {"error": error}
         case _:
             # A str would be read as base64, and could silently become other bytes.
             message = (
@@ -155,6 +210,52 @@ def _exit_on_timeout() -> None:
     os._exit(1)
 
 
+class _BatchRunner:
+    """Runs the batches of one process, which exits soon after the first timeout."""
+
+    def __init__(self) -> None:
+        # Threads are created on demand: one for whole batches, or one per unit of --concurrency.
+        self._threads = ThreadPoolExecutor(MAX_THREADS, "vireo-stage")
+        self.is_exiting = False
+
+    async def run_batch(self, handler: Handler, batch: _Batch) -> Sequence[ItemResult]:
+        """Return by batch.timeout_ms, with the results that exist by then."""
+        items, timeout_s = batch.items, batch.timeout_ms / 1000 or math.inf
+        results: list[ItemResult] = [_NOT_STARTED] * len(items)
+        if self.is_exiting or not items:
+            return results
+        call: Callable[[], _HandlerResult] = functools.partial(handler, items)
+        if isinstance(handler, _ItemHandler):
+            results[0] = _TIMED_OUT
+            last_start_at = time.monotonic() + timeout_s / 2
+            call = functools.partial(handler.handle_items, items, results, last_start_at)
+        else:
+            results = [_TIMED_OUT] * len(items)
+        task = asyncio.ensure_future(self._call_handler(call, len(items)))
+        await asyncio.wait([task], timeout=timeout_s)
+        if task.done():
+            return task.result()
+        self.is_exiting = True
+        asyncio.get_running_loop().call_later(EXIT_DELAY_S, _exit_on_timeout)
+        return results.copy()
+
+    async def _call_handler(
+        self, call: Callable[[], _HandlerResult], item_count: int
+    ) -> Sequence[ItemResult]:
+        def call_in_thread() -> _HandlerResult:
+            try:
+                return call()
+            except StopIteration as error:  # a future cannot hold it, and in 3.11 never ends
+                return [_convert_exception(error)] * item_count
+
+        try:
+            loop = asyncio.get_running_loop()
+            results = await loop.run_in_executor(self._threads, call_in_thread)
+            return list(await results if inspect.isawaitable(results) else results)
+        except Exception as error:
+            return [_convert_exception(error)] * item_count
+
+
 def create_app(
     handler: Handler | Mapping[str, Handler], *, token: str | None = None
 ) -> web.Application:
@@ -167,8 +268,7 @@ def create_app(
     exits when a batch exceeds the stage's timeout. Every call must present token, which
     defaults as `serve` describes.
     """
-    # Threads are created on demand: one for whole batches, or one per unit of --concurrency.
-    threads = ThreadPoolExecutor(MAX_THREADS, "vireo-stage")
+    runner = _BatchRunner()
 
     def find_handler(request: web.Request) -> Handler:
         if not isinstance(handler, Mapping):
@@ -177,22 +277,6 @@ def create_app(
             # A worker takes 404 for a service that is ready, and would send it batches.
             raise web.HTTPServiceUnavailable(text=f"expected a path among {sorted(handler)}\n")
         return found
-
-    def call_in_thread(
-        handle_batch: Handler, items: list[Item]
-    ) -> Sequence[ItemResult] | Awaitable[Sequence[ItemResult]]:
-        try:
-            return handle_batch(items)
-        except StopIteration as error:  # a future cannot hold it, and in Python 3.11 never ends
-            return [_convert_exception(error)] * len(items)
-
-    async def call_handler(handle_batch: Handler, items: list[Item]) -> Sequence[ItemResult]:
-        try:
-            loop = asyncio.get_running_loop()
-            results = await loop.run_in_executor(threads, call_in_thread, handle_batch, items)
-            return list(await results if inspect.isawaitable(results) else results)
-        except Exception as error:
-            return [_convert_exception(error)] * len(items)
 
     async def serve_batch(request: web.Request) -> web.Response:
         # A web page cannot send these content types to another origin.
@@ -203,17 +287,14 @@ def create_app(
             batch = decode_batch(await request.read())
         except msgspec.DecodeError as error:
             raise web.HTTPBadRequest(text=str(error)) from None
-        timeout_s = batch.timeout_ms / 1000 or float("inf")
-        watchdog = asyncio.get_running_loop().call_later(timeout_s, _exit_on_timeout)
-        try:
-            results = await call_handler(find_handler(request), batch.items)
-        finally:
-            watchdog.cancel()
+        results = await runner.run_batch(find_handler(request), batch)
         body = encode_response({"results": [_encode_result(result) for result in results]})
         return web.Response(body=body, content_type=request.content_type)
 
     async def serve_readiness(request: web.Request) -> web.Response:
         find_handler(request)
+        if runner.is_exiting:
+            raise web.HTTPServiceUnavailable(text="exiting after a timeout\n")
         return web.Response(text="ready\n", headers=_ACCEPT_POST)
 
     check_token = require_token(load_token() if token is None else token)

@@ -1,0 +1,81 @@
+package integration
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
+)
+
+// startDocumentStage returns a cluster with one stage, which has the given settings and posts each document to serve.
+func startDocumentStage(t *testing.T, settings string, serve http.HandlerFunc) *letterChain {
+	routes := http.NewServeMux()
+	routes.Handle("POST /", serve)
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close)
+	file, err := config.Parse(fmt.Appendf(nil,
+		"streams: [{name: team, deadline: 2m}]\nstages: [{name: a, handler_url: %q, protocol: document, %s}]", server.URL, settings))
+	require.NoError(t, err)
+	options, err := localcluster.NewFileOptions(file, 1)
+	require.NoError(t, err)
+	cluster := clustertest.Start(t, options)
+	return &letterChain{Cluster: cluster, sdk: dialCluster(t, cluster)}
+}
+
+func TestDocumentsBehindASlowOneAreSentExactlyOnce(t *testing.T) {
+	t.Parallel()
+	const documentCount, slowIndex = 60, 40
+	var callCounts [documentCount]atomic.Int32
+	c := startDocumentStage(t, "effect: at_most_once, timeout: 3s", func(_ http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		index, _ := strconv.Atoi(string(body))
+		callCounts[index].Add(1)
+		time.Sleep(30 * time.Millisecond) // a queue forms, and so do batches
+		if index == slowIndex {
+			<-request.Context().Done()
+		}
+	})
+	for index := range documentCount {
+		c.submit(t, client.Request{Stream: "team", Key: strconv.Itoa(index), Payload: fmt.Append(nil, index), NoWait: true})
+	}
+	for index := range documentCount {
+		answer, err := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: strconv.Itoa(index)})
+		if index == slowIndex {
+			require.Equal(t, pb.CodeEffectUnknown, answer.Error.Code)
+		} else {
+			require.NoError(t, err, "document %d", index)
+		}
+	}
+	for index := range callCounts {
+		require.EqualValues(t, 1, callCounts[index].Load(), "document %d", index)
+	}
+}
+
+func TestRetryAfterIsObservedAndUsesNoAttempt(t *testing.T) {
+	t.Parallel()
+	var callCount atomic.Int32
+	getFirstCallTime := sync.OnceValue(time.Now)
+	c := startDocumentStage(t, "effect: none, max_attempts: 1", func(response http.ResponseWriter, _ *http.Request) {
+		callCount.Add(1)
+		if time.Since(getFirstCallTime()) < time.Second {
+			response.Header().Set("Retry-After", "1")
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	answer := c.submit(t, client.Request{Stream: "team"})
+	require.Equal(t, client.StatusSucceeded, answer.Status, answer.Error)
+	require.EqualValues(t, 2, callCount.Load())
+}

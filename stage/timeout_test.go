@@ -1,0 +1,114 @@
+package stage
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const stageTimeout = 30 * time.Second
+
+// handleScriptedItem does what the payload names.
+func handleScriptedItem(ctx context.Context, item Item) Result {
+	action, argument, _ := strings.Cut(string(item.Payload), ":")
+	duration, _ := time.ParseDuration(argument)
+	switch action {
+	case "wait":
+		<-ctx.Done()
+	case "sleep":
+		time.Sleep(duration)
+	case "limit":
+		return Result{Err: RetryAfter(errors.New("rate limit"), duration)}
+	case "refuse":
+		return Result{Err: errors.Join(ErrNotStarted, ErrUnavailable)}
+	}
+	return Result{}
+}
+
+func newTestExecutor(handlers ...Handler) *executor {
+	e := &executor{logger: slog.New(slog.DiscardHandler)}
+	for index, handler := range handlers {
+		e.members = append(e.members, member{name: strconv.Itoa(index), handler: handler})
+	}
+	return e
+}
+
+// batchOutcome has the items' statuses as words.
+type batchOutcome struct {
+	statuses string
+	elapsed  time.Duration
+	err      error
+}
+
+// executePayloads runs a batch with an item for each word of payloads.
+func executePayloads(t *testing.T, e *executor, budget time.Duration, payloads string) batchOutcome {
+	batch, startTime := wire.NewBatch(1, 1, stageTimeout, 0), time.Now()
+	for payload := range strings.FieldsSeq(payloads) {
+		batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte(payload)}}), nil, budget, 2)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), stageTimeout)
+	defer cancel()
+	result, err := e.ExecuteBatch(ctx, batch, startTime)
+	var statuses []string
+	for _, status := range result.GetStatuses() {
+		statuses = append(statuses, strings.ToLower(strings.TrimPrefix(status.String(), "ITEM_STATUS_")))
+	}
+	return batchOutcome{strings.Join(statuses, " "), time.Since(startTime), err}
+}
+
+func TestTimeoutOrServiceErrorAffectsOnlyItsOwnItem(t *testing.T) {
+	perItem := []Handler{PerItem(1, handleScriptedItem)}
+	interrupted := []Handler{HandlerFunc(func(ctx context.Context, items []Item) ([]Result, error) {
+		<-ctx.Done()
+		return make([]Result, len(items)), nil
+	})}
+	for name, test := range map[string]struct {
+		handlers []Handler
+		payloads string
+		expected batchOutcome
+	}{
+		"cancelled item":     {perItem, "ok wait ok", batchOutcome{"succeeded in_doubt unstarted", stageTimeout, nil}},
+		"hung item":          {perItem, "ok sleep:1m ok", batchOutcome{"succeeded in_doubt unstarted", stageTimeout + itemTimeoutGrace, ErrBatchTimeout}},
+		"slow items":         {perItem, "sleep:20s sleep:20s", batchOutcome{"succeeded unstarted", 20 * time.Second, nil}},
+		"concurrent items":   {[]Handler{PerItem(2, handleScriptedItem)}, "wait ok ok", batchOutcome{"in_doubt succeeded succeeded", stageTimeout, nil}},
+		"group":              {[]Handler{perItem[0], perItem[0]}, "ok wait", batchOutcome{"unstarted in_doubt", stageTimeout, nil}},
+		"interrupted batch":  {interrupted, "ok ok", batchOutcome{"in_doubt in_doubt", stageTimeout, ErrBatchTimeout}},
+		"service goes down":  {perItem, "ok refuse ok", batchOutcome{"succeeded unstarted unstarted", 0, ErrUnavailable}},
+		"service is down":    {perItem, "refuse ok", batchOutcome{"", 0, ErrUnavailable}},
+		"rate limit":         {perItem, "limit:2s ok", batchOutcome{"deferred unstarted", 2 * time.Second, nil}},
+		"long rate limit":    {perItem, "limit:1h", batchOutcome{"deferred", stageTimeout / 2, nil}},
+		"result is not held": {[]Handler{perItem[0], perItem[0]}, "ok limit:2s", batchOutcome{"succeeded deferred", 0, nil}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute) // the hung item ends
+				actual := executePayloads(t, newTestExecutor(test.handlers...), 0, test.payloads)
+				require.Equal(t, test.expected.statuses, actual.statuses)
+				require.Equal(t, test.expected.elapsed, actual.elapsed)
+				require.ErrorIs(t, actual.err, test.expected.err)
+			})
+		})
+	}
+}
+
+func TestReplicaStartsNothingDuringItsBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newTestExecutor(PerItem(1, handleScriptedItem))
+		executePayloads(t, e, 0, "ok limit:3s")
+		require.Equal(t, batchOutcome{"unstarted", time.Second, nil}, executePayloads(t, e, 2*time.Second, "ok"), "half of the budget is left")
+		require.Equal(t, batchOutcome{"unstarted", 2 * time.Second, nil}, executePayloads(t, e, time.Minute, "ok"))
+		require.Equal(t, batchOutcome{"succeeded", 0, nil}, executePayloads(t, e, time.Minute, "ok"))
+		// The second attempt backs off for 200 ms, plus up to 100 ms of jitter.
+		require.InDelta(t, 0.25, executePayloads(t, e, time.Minute, "limit").elapsed.Seconds(), 0.05)
+	})
+}
