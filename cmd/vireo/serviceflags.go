@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/internal/node/httpstage"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/stage"
 )
 
@@ -97,6 +99,7 @@ func (f *serviceFlags) runWorker(ctx context.Context, replica stage.Options) err
 	for index, name := range replica.ListStages() {
 		service := f.services[index]
 		service.AllowPlaintext, service.Logger = f.allowPlaintext, replica.Logger.With("stage", name)
+		service.ClusterTokenPath = filepath.Join(replica.ClusterDirectory, config.HandlerTokenFileName)
 		handler, err := httpstage.NewHandler(service)
 		if err != nil {
 			return fmt.Errorf("stage %q: %w", name, err)

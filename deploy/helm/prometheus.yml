@@ -12,6 +12,10 @@ scrape_configs:
       - source_labels: [__meta_kubernetes_pod_label_app_kubernetes_io_name, __meta_kubernetes_pod_container_port_name]
         regex: vireo;metrics
         action: keep
+      # A team's container may have a port called metrics too, and must not get the token.
+      - source_labels: [__meta_kubernetes_pod_container_name, __meta_kubernetes_pod_container_port_number]
+        regex: (log|gateway|dispatcher|worker);7401
+        action: keep
       - {source_labels: [__meta_kubernetes_namespace], target_label: namespace}
       - {source_labels: [__meta_kubernetes_pod_label_app_kubernetes_io_instance], target_label: release}
       - {source_labels: [__meta_kubernetes_pod_name], target_label: instance}

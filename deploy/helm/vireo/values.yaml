@@ -9,8 +9,10 @@ stages: []
 streams: []
 
 # Each role below also takes
-#   args  further flags of its vireo command
-#   pod   further fields of its pod spec, such as nodeSelector, tolerations or volumes
+#   args                       further flags of its vireo command
+#   env, envFrom               further variables of that command or of a Go stage, as in a container
+#   pod                        further fields of its pod spec, such as nodeSelector, tolerations or volumes
+#   podLabels, podAnnotations  further metadata of its pods
 
 log:
   # cells and members cannot change after the first install.
@@ -29,7 +31,11 @@ log:
   # The longest that a stopping pod waits for its cell to be able to spare it.
   terminationGracePeriodSeconds: 1800
   args: []
+  env: []
+  envFrom: []
   pod: {}
+  podLabels: {}
+  podAnnotations: {}
 
 gateway:
   replicas: 2
@@ -41,7 +47,11 @@ gateway:
   resources:
     requests: {cpu: "1", memory: 1Gi}
   args: []
+  env: []
+  envFrom: []
   pod: {}
+  podLabels: {}
+  podAnnotations: {}
 
 dispatcher:
   # With 0, the log nodes dispatch the stages. At high load, run one for each stage and a spare.
@@ -49,7 +59,27 @@ dispatcher:
   resources:
     requests: {cpu: "2", memory: 2Gi}
   args: []
+  env: []
+  envFrom: []
   pod: {}
+  podLabels: {}
+  podAnnotations: {}
+
+# The jobs "init" and "apply".
+hooks:
+  resources:
+    requests: {cpu: 50m, memory: 64Mi}
+  # nodeSelector, tolerations and securityContext default to the gateways'.
+  pod: {}
+  podLabels: {}
+  podAnnotations: {}
+
+# For the Prometheus Operator.
+podMonitor:
+  enabled: false
+  # The labels that your Prometheus selects PodMonitors by.
+  labels: {}
+  interval: 5s
 
 # One Deployment for each key. Each entry overrides workerDefaults.
 workers: {}
@@ -59,11 +89,17 @@ workerDefaults:
   stage: ""
   # Each version has its own cost model. Empty means the image and a hash of the container.
   version: ""
-  # Required: the team's container, as in a pod spec, without a name.
+  # The team's container, as in a pod spec, without a name. Required unless handlerURL is outside the pod.
   container: {}
   # With a URL, `vireo worker` runs beside the container and calls it. Without one, the
   # container is a program built on the Go stage SDK. In a group, $MEMBER is each stage's name.
   handlerURL: ""
+  # batch, document or inference; see docs/stages.md. Empty means batch.
+  protocol: ""
+  # What document and inference send: payload or input. Empty means payload at the first stage, and input at the others.
+  send: ""
+  # Added to every call. ${NAME} is replaced from env or envFrom, which can read a Secret.
+  headers: {}
   # With maxReplicas, this is the minimum.
   replicas: 2
   # Above 0, a HorizontalPodAutoscaler follows vireo_stage_desired_replicas up to this count.
@@ -74,4 +110,8 @@ workerDefaults:
   resources:
     requests: {cpu: 50m, memory: 64Mi}
   args: []
+  env: []
+  envFrom: []
   pod: {}
+  podLabels: {}
+  podAnnotations: {}

@@ -40,6 +40,9 @@ type Options struct {
 	// TokenPath is the file with the token that every call carries. For the batch protocol the
 	// default is the file that TokenFileVariable names, or else UserTokenFile if it exists.
 	TokenPath string
+	// ClusterTokenPath is the file whose token opens every stage of the cluster, or "". Only TokenPath
+	// sends that token to another machine.
+	ClusterTokenPath string
 	// AllowPlaintext permits an http URL whose host is not loopback.
 	AllowPlaintext bool
 	Logger         *slog.Logger

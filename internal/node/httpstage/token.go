@@ -1,7 +1,6 @@
 package httpstage
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -23,11 +22,15 @@ const (
 
 // loadToken returns the token for the service, or none if no file applies.
 func (h *Handler) loadToken() (secret.Token, error) {
+	if h.options.TokenPath != "" {
+		return secret.Load(h.options.TokenPath)
+	}
 	// Another kind of service is not ours, and gets no token that opens other stages.
-	if h.options.TokenPath == "" && !h.options.IsBatchProtocol() {
+	path := os.Getenv(TokenFileVariable)
+	if !h.options.IsBatchProtocol() || (!h.isLoopback && isSameFile(path, h.options.ClusterTokenPath)) {
 		return "", nil
 	}
-	if path := cmp.Or(h.options.TokenPath, os.Getenv(TokenFileVariable)); path != "" {
+	if path != "" {
 		return secret.Load(path)
 	}
 	// The user's token opens all of that user's stages, so it never leaves the machine.
@@ -40,4 +43,10 @@ func (h *Handler) loadToken() (secret.Token, error) {
 		return "", nil // a service that needs the token fails the readiness check
 	}
 	return token, err
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }

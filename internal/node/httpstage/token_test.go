@@ -47,6 +47,8 @@ func TestTokenFileIsChosenByFlagThenVariableThenHome(t *testing.T) {
 	}{
 		"flag":                 {Options{Service: config.Service{HandlerURL: remote}, TokenPath: flagPath}, variablePath, flagToken},
 		"variable":             {Options{Service: config.Service{HandlerURL: remote}}, variablePath, variableToken},
+		"cluster's, local":     {Options{Service: config.Service{HandlerURL: local}, ClusterTokenPath: variablePath}, variablePath, variableToken},
+		"cluster's, remote":    {Options{Service: config.Service{HandlerURL: remote}, ClusterTokenPath: variablePath}, variablePath, ""},
 		"home":                 {Options{Service: config.Service{HandlerURL: local}}, "", userToken},
 		"remote handler":       {Options{Service: config.Service{HandlerURL: remote}}, "", ""},
 		"remote readiness URL": {Options{Service: config.Service{HandlerURL: local, ReadyURL: remote}}, "", ""},

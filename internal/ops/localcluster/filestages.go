@@ -27,11 +27,16 @@ func (s fileStages) CompleteWorker(cluster *Cluster, worker *Node, replica Repli
 	// Members with the same command share one copy of it.
 	ports := make([]int, len(members))
 	for index, member := range members {
-		if first := slices.IndexFunc(members, func(other config.Stage) bool { return slices.Equal(other.Command, member.Command) }); first < index {
+		hasSameCommand := func(other config.Stage) bool { return slices.Equal(other.Command, member.Command) }
+		if first := slices.IndexFunc(members, hasSameCommand); first < index {
 			ports[index] = ports[first]
 		} else if len(member.Command) > 0 {
-			var command []string
-			if command, ports[index], err = cluster.ports.assignPort(member.Command, httpstage.TokenFileVariable+"="+cluster.getHandlerTokenPath()); err != nil {
+			var command, variables []string
+			if slices.ContainsFunc(members, func(other config.Stage) bool { return hasSameCommand(other) && other.IsBatchProtocol() }) {
+				variables = []string{httpstage.TokenFileVariable + "=" + cluster.getHandlerTokenPath()}
+			}
+			command, ports[index], err = cluster.ports.assignPort(member.Command, variables...)
+			if err != nil {
 				return nil, err
 			}
 			handler := &Node{Name: worker.Name + "-handler", Role: RoleService, Cell: worker.Cell, Stage: worker.Stage, Command: s.runInDirectory(command)}

@@ -73,6 +73,9 @@ func startServiceProgram(ctx context.Context, options Options, description confi
 }
 
 func newServiceHandler(options Options, service config.Service) (*httpstage.Handler, error) {
+	if !service.IsBatchProtocol() {
+		options.TokenPath = "" // one flag serves every stage of a cluster file, and the token opens them all
+	}
 	return httpstage.NewHandler(httpstage.Options{
 		Service: service, TokenPath: options.TokenPath, AllowPlaintext: options.AllowPlaintext, Logger: options.Logger,
 	})

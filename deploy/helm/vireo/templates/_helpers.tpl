@@ -5,6 +5,18 @@ app.kubernetes.io/instance: {{ (index . 0).Release.Name | quote }}
 app.kubernetes.io/component: {{ index . 1 }}
 {{- end }}
 
+{{/* A pod's metadata. Takes (ROLE_VALUES LABELS). */}}
+{{- define "vireo.podMetadata" -}}
+{{- $role := index . 0 }}
+{{- $labels := index . 1 | fromYaml }}
+{{- range $name, $_ := $role.podLabels }}
+{{- if hasKey $labels $name }}
+{{- fail (printf "podLabels cannot set %s, by which the chart selects its pods" $name) }}
+{{- end }}
+{{- end }}
+{{- dict "labels" (merge $labels $role.podLabels) "annotations" $role.podAnnotations | toJson }}
+{{- end }}
+
 {{/* A pod spec's common fields, overridden by the user's. Takes ($ USER_POD DEFAULTS_YAML). */}}
 {{- define "vireo.pod" -}}
 {{- $user := index . 1 }}
@@ -28,6 +40,13 @@ env:
     valueFrom: {fieldRef: {fieldPath: metadata.name}}
   - name: POD_IP
     valueFrom: {fieldRef: {fieldPath: status.podIP}}
+{{- end }}
+
+{{/* The same with a role's own variables. Takes ($ ROLE_VALUES). */}}
+{{- define "vireo.nodeContainer" -}}
+{{- $role := index . 1 }}
+{{- $container := include "vireo.container" (index . 0) | fromYaml }}
+{{- merge (dict "env" (concat $container.env $role.env) "envFrom" $role.envFrom) $container | toYaml }}
 {{- end }}
 
 {{/* The flags of every node command. Takes ROLE. */}}

@@ -15,8 +15,7 @@ spec:
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
-    metadata:
-      labels: {{- $labels | nindent 8 }}
+    metadata: {{ include "vireo.podMetadata" (list .Values.dispatcher $labels) }}
     spec: {{- include "vireo.pod" (list $ .Values.dispatcher.pod (include "vireo.dispatcherPod" $)) | nindent 6 }}
 ---
 {{ include "vireo.disruptionBudget" (list $name $labels 1 "AlwaysAllow") }}
@@ -26,7 +25,7 @@ spec:
 {{ include "vireo.spread" (include "vireo.labels" (list $ "dispatcher")) }}
 containers:
   - name: dispatcher
-    {{- include "vireo.container" $ | nindent 4 }}
+    {{- include "vireo.nodeContainer" (list $ .Values.dispatcher) | nindent 4 }}
     args:
       {{- include "vireo.nodeArguments" "dispatcher" | nindent 6 }}
       # The brackets suit both IPv4 and IPv6.

@@ -23,8 +23,7 @@ spec:
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
-    metadata:
-      labels: {{- $labels | nindent 8 }}
+    metadata: {{ include "vireo.podMetadata" (list .Values.gateway $labels) }}
     spec: {{- include "vireo.pod" (list $ .Values.gateway.pod (include "vireo.gatewayPod" $)) | nindent 6 }}
 ---
 {{ include "vireo.disruptionBudget" (list $name $labels 1 "AlwaysAllow") }}
@@ -33,7 +32,7 @@ spec:
 {{ include "vireo.spread" (include "vireo.labels" (list $ "gateway")) }}
 containers:
   - name: gateway
-    {{- include "vireo.container" $ | nindent 4 }}
+    {{- include "vireo.nodeContainer" (list $ .Values.gateway) | nindent 4 }}
     args:
       {{- include "vireo.nodeArguments" "gateway" | nindent 6 }}
       - --listen=:8443

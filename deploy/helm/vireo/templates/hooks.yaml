@@ -33,7 +33,9 @@ spec:
   # A new node may not reach the API server yet, and "apply" may start before the gateways are ready.
   backoffLimit: {{ eq $job "apply" | ternary 4 1 }}
   template:
-    spec: {{- include "vireo.pod" (list $ (pick $.Values.gateway.pod "nodeSelector" "tolerations" "securityContext") (include (printf "vireo.%sPod" $job) $)) | nindent 6 }}
+    metadata: {{ include "vireo.podMetadata" (list $.Values.hooks (include "vireo.labels" (list $ $job))) }}
+    {{- $pod := mergeOverwrite (pick $.Values.gateway.pod "nodeSelector" "tolerations" "securityContext" | deepCopy) $.Values.hooks.pod }}
+    spec: {{- include "vireo.pod" (list $ $pod (include (printf "vireo.%sPod" $job) $)) | nindent 6 }}
 {{- end }}
 
 {{- define "vireo.initPod" }}
@@ -41,6 +43,7 @@ serviceAccountName: {{ .Release.Name }}-init
 restartPolicy: Never
 containers:
   - name: init
+    resources: {{ toJson .Values.hooks.resources }}
     {{- include "vireo.container" $ | nindent 4 }}
     args: [kubernetes, init, --config=/etc/vireo/config/vireo.yaml, --release={{ .Release.Name }}, --must-exist={{ .Release.IsUpgrade }}]
     volumeMounts:
@@ -55,6 +58,7 @@ volumes:
 restartPolicy: Never
 containers:
   - name: apply
+    resources: {{ toJson .Values.hooks.resources }}
     {{- omit (include "vireo.container" $ | fromYaml) "env" | toYaml | nindent 4 }}
     args: [config, apply, /etc/vireo/config/vireo.yaml, "--url=https://{{ .Release.Name }}-gateway:8443", --ca-file=/etc/vireo/admin/ca.pem]
     env:

@@ -23,6 +23,7 @@ spec:
 
 {{- range $cell := until (int .Values.log.cells) }}
 {{- $labels := printf "%s\nvireo/cell: \"%d\"" (include "vireo.labels" (list $ "log")) $cell }}
+{{- include "vireo.checkStorage" (list $ (printf "%s-%d" $name $cell)) }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -37,8 +38,7 @@ spec:
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
-    metadata:
-      labels: {{- $labels | nindent 8 }}
+    metadata: {{ include "vireo.podMetadata" (list $.Values.log $labels) }}
     spec: {{- include "vireo.pod" (list $ $.Values.log.pod (include "vireo.logPod" (list $ $labels))) | nindent 6 }}
   volumeClaimTemplates:
     - metadata: {name: data}
@@ -76,7 +76,7 @@ initContainers:
       - {name: data, mountPath: /var/lib/vireo}
 containers:
   - name: log
-    {{- include "vireo.container" $ | nindent 4 }}
+    {{- include "vireo.nodeContainer" (list $ $.Values.log) | nindent 4 }}
     args:
       {{- include "vireo.nodeArguments" "log" | nindent 6 }}
       - --listen=:7400

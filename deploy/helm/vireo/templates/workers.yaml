@@ -1,8 +1,18 @@
 {{- range $key, $overrides := .Values.workers }}
 {{- $worker := mergeOverwrite (deepCopy $.Values.workerDefaults) $overrides }}
 {{- $_ := set $worker "stage" ($worker.stage | default $key) }}
+{{- $isRemote := and $worker.handlerURL (not (regexMatch `^https?://([^/?#@]*@)?(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(/|$)` $worker.handlerURL)) }}
+{{- $version := printf "url-%s" (sha256sum $worker.handlerURL | trunc 8) }}
+{{- if or $worker.container (not $isRemote) }}
 {{- $image := required (printf "workers.%s.container.image is required" $key) $worker.container.image }}
-{{- $version := printf "%s-%s" (base $image | trunc 50) (toJson $worker.container | sha256sum | trunc 8) }}
+{{- $version = printf "%s-%s" (base $image | trunc 50) (toJson $worker.container | sha256sum | trunc 8) }}
+{{- end }}
+{{- if and (not $worker.handlerURL) (or $worker.protocol $worker.send $worker.headers) }}
+{{- fail (printf "workers.%s has protocol, send or headers, which need a handlerURL" $key) }}
+{{- end }}
+{{- /* The handler token opens every stage, so only a service in this pod that speaks the batch protocol gets it. */}}
+{{- $isBatch := printf "--protocol=%s %s" $worker.protocol (join " " $worker.args) | regexMatch "--protocol[= ](document|inference)" | not }}
+{{- $_ := set $worker "usesToken" (and $worker.handlerURL $isBatch (not $isRemote)) }}
 {{- $_ := set $worker "version" ($worker.version | default $version) }}
 {{- $_ := set $worker "members" list }}
 {{- range $.Values.stages }}
@@ -29,8 +39,7 @@ spec:
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
-    metadata:
-      labels: {{- $labels | nindent 8 }}
+    metadata: {{ include "vireo.podMetadata" (list $worker $labels) }}
     spec: {{- include "vireo.pod" (list $ $worker.pod (include "vireo.workerPod" (list $ $worker $labels))) | nindent 6 }}
 ---
 {{ include "vireo.disruptionBudget" (list $name $labels "5%" "AlwaysAllow") }}
@@ -71,18 +80,25 @@ spec:
 {{- $ := index . 0 }}
 {{- $security := dict "allowPrivilegeEscalation" false "capabilities" (dict "drop" (list "ALL")) }}
 {{- $container := mergeOverwrite (dict "name" "stage" "securityContext" $security) (deepCopy $worker.container) }}
-{{- $wiring := include (empty $worker.handlerURL | ternary "vireo.goStageWiring" "vireo.handlerWiring") $worker | fromYaml }}
+{{- $wiring := dict }}
+{{- if not $worker.handlerURL }}
+{{- $wiring = include "vireo.goStageWiring" $worker | fromYaml }}
+{{- else if $worker.usesToken }}
+{{- $wiring = include "vireo.handlerWiring" $worker | fromYaml }}
+{{- end }}
 {{- range $field, $entries := $wiring }}
 {{- $_ := get $container $field | default list | concat $entries | set $container $field }}
 {{- end }}
 terminationGracePeriodSeconds: {{ $worker.terminationGracePeriodSeconds }}
 {{ include "vireo.spread" $labels }}
 {{- if $worker.handlerURL }}
+{{- if $worker.container }}
 # A sidecar is stopped after the other containers, so the worker drains first.
 initContainers: [{{ set $container "restartPolicy" "Always" | toJson }}]
+{{- end }}
 containers:
   - name: worker
-    {{- include "vireo.container" $ | nindent 4 }}
+    {{- include "vireo.nodeContainer" (list $ $worker) | nindent 4 }}
     args:
       {{- include "vireo.nodeArguments" "worker" | nindent 6 }}
       - {{ printf "--stage=%s" $worker.stage | quote }}
@@ -92,7 +108,18 @@ containers:
       - {{ printf "--member=%s" . | quote }}
       {{- end }}
       - {{ replace "$MEMBER" $member $worker.handlerURL | printf "--handler-url=%s" | quote }}
+      {{- if $worker.usesToken }}
       - --handler-token-file=/etc/vireo/worker/handler.token
+      {{- end }}
+      {{- if has $worker.protocol (list "document" "inference") }}
+      - --protocol={{ $worker.protocol }}
+      - --send={{ include "vireo.send" (list $ ($member | default $worker.stage) $worker.send) }}
+      {{- else if $worker.send }}
+      {{- fail (printf "the workers of %s have send, which needs the protocol document or inference" $worker.stage) }}
+      {{- end }}
+      {{- range $name, $value := $worker.headers }}
+      - {{ printf "--header=%s: %s" $name $value | quote }}
+      {{- end }}
       {{- range $worker.args }}
       - {{ quote . }}
       {{- end }}
@@ -105,12 +132,35 @@ containers:
 containers: [{{ toJson $container }}]
 {{- end }}
 volumes:
-  {{- include "vireo.credentials" (list $ "worker") | nindent 2 }}
+  - name: worker-credentials
+    secret:
+      secretName: {{ $.Release.Name }}-worker
+      defaultMode: 0440
+      {{- if not $worker.handlerURL }}
+      # A team's program gets neither the handler token nor the metrics token.
+      items: [{key: node.pem, path: node.pem}, {key: topology.json, path: topology.json}]
+      {{- end }}
+  {{- if $worker.usesToken }}
   - name: handler-token
     secret:
       secretName: {{ $.Release.Name }}-worker
       defaultMode: 0440
       items: [{key: handler.token, path: handler.token}]
+  {{- end }}
+{{- end }}
+
+{{/* The value of --send, by the rules of a cluster file. Takes ($ STAGE SEND). */}}
+{{- define "vireo.send" -}}
+{{- $values := (index . 0).Values }}
+{{- $stage := index . 1 }}
+{{- $firstStage := (first $values.stages).name }}
+{{- $send := index . 2 | default (eq $stage $firstStage | ternary "payload" "input") }}
+{{- range $values.streams }}
+{{- if and (eq $send "input") (eq $stage (.route | default (list $firstStage) | first)) }}
+{{- fail (printf "stream %s starts at stage %s, which has no input there; give its workers send: payload" .name $stage) }}
+{{- end }}
+{{- end }}
+{{- $send }}
 {{- end }}
 
 {{/* What a team's container gets, as a Go stage or as an HTTP service. Both take the worker's values. */}}
@@ -121,6 +171,10 @@ env:
   - {name: VIREO_STAGE, value: {{ quote .stage }}}
   - {name: VIREO_MEMBERS, value: {{ join "," .members | quote }}}
   - {name: VIREO_VERSION, value: {{ quote .version }}}
+  {{- range .env }}
+  - {{ toJson . }}
+  {{- end }}
+envFrom: {{ toJson .envFrom }}
 volumeMounts: [{name: worker-credentials, mountPath: /etc/vireo/worker}]
 {{- end }}
 

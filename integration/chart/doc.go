@@ -1,0 +1,2 @@
+// Package chart tests what the Helm chart renders. scripts/test-kubernetes runs it.
+package chart
