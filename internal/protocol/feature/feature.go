@@ -15,13 +15,13 @@ import (
 
 // A level includes all lower ones. Chains that were logged under wire version 2 have level 0.
 const (
-	// InheritedFeedGap starts a new outcome feed behind the offsets that a restore has lost.
-	InheritedFeedGap uint32 = 1
+	// UniqueFeedOffsets gives a restore's gap to later outcome feeds too, and ends it by the clock also after a recent restore.
+	UniqueFeedOffsets uint32 = 1
 	// Uploads lets payloads, outputs and results be references to an object store.
 	Uploads uint32 = 2
 
 	// Base is supported by every build of this wire version, so no node has to be asked.
-	Base = InheritedFeedGap
+	Base = UniqueFeedOffsets
 	// Supported is the highest level of this build.
 	Supported = Uploads
 )

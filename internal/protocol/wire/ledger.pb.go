@@ -98,8 +98,8 @@ type LogEntry struct {
 	// Set in the first entry of a leader that could not tell how much time had passed
 	// since the last one. Every deadline of an earlier term then counts as passed.
 	ClockLost bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
-	// If not 0, each feed skips 2^40 offsets, or up to this one if that is further.
-	// It is applied before the other fields.
+	// If not 0, the Unix time in microseconds at which the cell lost the end of its log. Each
+	// feed skips at least to this offset, after chain and before the other fields.
 	MinFeedOffset uint64 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

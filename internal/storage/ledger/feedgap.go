@@ -5,11 +5,12 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// minGapLength covers a wrong clock: a feed takes months to use that many offsets.
-const minGapLength = 1 << 40
+// fallbackGapLength covers a wrong clock: a feed takes months to use that many offsets.
+const fallbackGapLength = 1 << 40
 
 // NewDataLossEntry returns the entry that must follow a log whose end has been lost. A
 // sink may hold effects at the offsets that came next, so every feed skips them.
@@ -20,16 +21,37 @@ func NewDataLossEntry(now time.Time) *wire.LogEntry {
 	return &wire.LogEntry{MinFeedOffset: uint64(max(now.UnixMicro(), 1))}
 }
 
-func (s *state) skipFeeds(minOffset uint64) {
-	s.feed.skip(minOffset)
+func (s *state) skipFeeds(lostAtUS uint64) {
+	s.feed.skipTo(s.computeGapEnd(s.feed.end, lostAtUS))
 	for _, feed := range s.outcomeFeeds {
-		feed.skip(minOffset)
+		feed.skipTo(s.computeGapEnd(feed.end, lostAtUS))
 	}
 }
 
-func (f *feedState) skip(minOffset uint64) {
-	gap := &pb.FeedGap{StartOffset: f.end, EndOffset: max(f.end+minGapLength, minOffset)}
-	f.gaps, f.end = append(slices.Clone(f.gaps), gap), gap.EndOffset
+// computeGapEnd returns an offset that depends on lostAtUS, so that two restores of one backup differ.
+func (s *state) computeGapEnd(feedEnd, lostAtUS uint64) uint64 {
+	switch {
+	case s.chain.GetFeatureLevel() < feature.UniqueFeedOffsets:
+		return max(feedEnd+fallbackGapLength, lostAtUS)
+	case lostAtUS > max(feedEnd, fallbackGapLength):
+		return lostAtUS
+	default: // this clock or that of an earlier restore is wrong
+		return feedEnd + fallbackGapLength + lostAtUS%fallbackGapLength
+	}
+}
+
+// createOutcomeFeed starts a feed after the cell's last gap, because the lost entries may have created it too.
+func (s *state) createOutcomeFeed() *feedState {
+	feed := &feedState{}
+	if gaps := s.feed.gaps; len(gaps) > 0 && s.chain.GetFeatureLevel() >= feature.UniqueFeedOffsets {
+		feed.skipTo(gaps[len(gaps)-1].EndOffset)
+	}
+	return feed
+}
+
+func (f *feedState) skipTo(offset uint64) {
+	f.gaps = append(slices.Clone(f.gaps), &pb.FeedGap{StartOffset: f.end, EndOffset: offset})
+	f.end = offset
 }
 
 // findRangeEnd returns the end of the consecutive offsets from offset on, which is

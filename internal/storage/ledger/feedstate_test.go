@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -58,7 +59,7 @@ func TestFeedSkipsTheOffsetsThatLostEntriesMayHaveUsed(t *testing.T) {
 	require.NoError(t, f.Flush())
 	f.restart()
 
-	const resumedOffset = 1_800_000_000_000_000 + minGapLength
+	const resumedOffset = 1_800_000_000_000_000 + fallbackGapLength
 	status := f.GetFeedStatus(EffectFeed)
 	require.EqualValues(t, resumedOffset+1, status.EndOffset)
 	for offset, expected := range map[uint64]string{0: "before", resumedOffset: "after"} {
@@ -67,10 +68,58 @@ func TestFeedSkipsTheOffsetsThatLostEntriesMayHaveUsed(t *testing.T) {
 		require.Len(t, effects, 1)
 		require.Equal(t, expected, effects[0].Key)
 	}
-	for _, offset := range []uint64{1, 2, resumedOffset - minGapLength, resumedOffset - 1} {
+	for _, offset := range []uint64{1, 2, resumedOffset - fallbackGapLength, resumedOffset - 1} {
 		_, err := f.ReadFeed(EffectFeed, offset, 1<<20)
 		require.ErrorIs(t, err, ErrOffsetOutOfRange, offset)
 		require.EqualValues(t, 1, status.CountFrom(offset), offset)
 	}
 	require.EqualValues(t, 2, status.CountFrom(0))
+}
+
+func (f *fixture) commitChain(featureLevel uint32, hasSecondFeed bool) {
+	chain := makeChain(1, time.Minute)
+	chain.Version = f.Chain().Version + 1
+	chain.FeatureLevel = featureLevel
+	chain.Streams[1].OutcomeFeed = hasSecondFeed
+	f.commit(&wire.LogEntry{Chain: chain})
+}
+
+func TestRestoresOfOneBackupShareNoOffset(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	for name, earlierRestores := range map[string][]time.Time{
+		"never restored before":           nil,
+		"restored an hour before":         {now.Add(-time.Hour)},
+		"restored before by a fast clock": {now.Add(time.Hour)},
+	} {
+		usedEnds := map[string]uint64{EffectFeed: 1000, "short": 1000, "long": 1000}
+		for _, restoredAt := range []time.Time{now, now.Add(time.Minute)} {
+			f := newMemoryFixture(t)
+			f.commitChain(feature.Base, false)
+			for _, lostAt := range append(earlierRestores, restoredAt) {
+				f.commit(NewDataLossEntry(lostAt))
+			}
+			require.NoError(t, f.Flush())
+			f.restart()
+			f.commitChain(feature.Base, true)
+			for feed, usedEnd := range usedEnds {
+				require.Greater(t, f.GetFeedStatus(feed).EndOffset, usedEnd, "%s: feed %q", name, feed)
+				usedEnds[feed] = f.GetFeedStatus(feed).EndOffset + 1000
+			}
+
+			f.finish("long", "result", "first")
+			_, err := f.ReadFeed("long", 0, 1<<20)
+			require.ErrorIs(t, err, ErrOffsetOutOfRange)
+			outcomes, err := f.ReadFeed("long", f.GetFeedStatus("long").Gaps[0].EndOffset, 1<<20)
+			require.NoError(t, err)
+			require.Len(t, outcomes, 1)
+		}
+	}
+}
+
+// A member that replays such entries must agree with one whose older build has applied them.
+func TestFeedThatWasCreatedAtFeatureLevel0KeepsItsOffsets(t *testing.T) {
+	f := newMemoryFixture(t)
+	f.commit(NewDataLossEntry(time.Now()))
+	f.commitChain(0, true)
+	require.Equal(t, FeedStatus{Exists: true}, f.GetFeedStatus("long"))
 }

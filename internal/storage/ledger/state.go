@@ -100,7 +100,7 @@ func (s *state) setChain(chain *pb.Chain) {
 	for _, stream := range chain.GetStreams() {
 		s.streams[stream.Name] = stream
 		if stream.OutcomeFeed && s.outcomeFeeds[stream.Name] == nil {
-			s.outcomeFeeds[stream.Name] = &feedState{}
+			s.outcomeFeeds[stream.Name] = s.createOutcomeFeed()
 		}
 	}
 }
