@@ -1,10 +1,10 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,7 +12,9 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/planning/baseline"
 )
 
 const maxBackupMiBPerSecond = 1 << 20
@@ -23,13 +25,13 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup --output-dir DIR",
 		Short: "Copy every cell of a running cluster",
 		Long: `Copy each cell's configuration, outcomes, unfinished requests, feeds and sink
-offsets, as of one moment, from one of its followers. The directory appears only
+offsets, as of one moment, from one of its followers. The backup appears only
 when it is complete. It holds results and effects, and is not encrypted.`,
 		Example: "  vireo backup --output-dir /backups/monday --url https://gateway.example:8443",
 		Args:    cobra.NoArgs,
 	}
 	connection := addClientFlags(command, true)
-	command.Flags().StringVar(&options.Directory, "output-dir", "", "`directory` to create")
+	command.Flags().StringVar(&options.Directory, "output-dir", "", "`directory` for the backup, absent or empty")
 	mebibytesPerSecond := command.Flags().Int64("max-mib-per-second", 64, "`rate` of the copy, which passes through a gateway")
 	requireFlags(command, "output-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -51,59 +53,72 @@ when it is complete. It holds results and effects, and is not encrypted.`,
 	return command
 }
 
-const restoreLosses = `
+const restoreSummary = `
 Lost: every request accepted after those times. Its key is free, so a resend runs
 again, side effects included, under a new request ID. Sinks keep what they have
-stored, and log how many of the lost effects that includes. Later changes of the
-configuration are undone: apply them again, and revoke again any revoked token.
+stored, and log how many of the lost effects that includes. The tokens are the
+backup's and the new admin.token and client.token: revoke again any revoked one.
+
+Created the cluster in %s. Stop every node of the original. Then deploy this
+directory as one from "vireo init", or pass it to "vireo up" as --data-dir.
+Clients need the new ca.pem.
 `
 
-const restoreSummary = `
-Created the cluster in %s. Stop every node of the original, and deploy this
-directory as one from "vireo init". Clients need the new ca.pem. The backup's
-tokens remain valid beside the new admin.token and client.token.
-`
+func addRestoreFlags(command *cobra.Command) (backupDirectory *string, parameters *backup.Parameters) {
+	parameters = &backup.Parameters{Time: time.Now()}
+	command.Flags().BoolVar(&parameters.RerunsUnfinished, "rerun-unfinished", false,
+		"finish all unfinished requests, which repeats any effect that the original applied after the backup")
+	return command.Flags().String("backup", "", "`directory` that \"vireo backup\" wrote"), parameters
+}
 
 func newRestoreCommand() *cobra.Command {
-	var options backup.RestoreOptions
 	command := &cobra.Command{
 		Use:   "restore --backup DIR --config FILE --output-dir DIR",
 		Short: "Create a cluster from a backup",
 		Long: `Create the certificates and log directories of a cluster that continues from a
-backup. The cluster file gives the log nodes and the gateways' hosts; the stages
-and streams are the backup's. No request ID and no feed offset is used again.
+backup. The cluster file is applied as by "vireo config apply". If it lists no
+cells, the result is for "vireo up". No request ID or feed offset is used again.
 
 The original may have continued the requests that are unfinished in the backup.
-Unless no stage has an effect, they therefore fail with effect_unknown.`,
+Those with a remaining stage that has an effect therefore fail with effect_unknown.`,
 		Example: "  vireo restore --backup /backups/monday --config vireo.yaml --output-dir ./production",
 		Args:    cobra.NoArgs,
 	}
-	command.Flags().StringVar(&options.Directory, "backup", "", "`directory` that \"vireo backup\" wrote")
-	command.Flags().BoolVar(&options.RerunsUnfinished, "rerun-unfinished", false, "finish the unfinished requests, which repeats any effect that the original applied after the backup")
+	backupDirectory, parameters := addRestoreFlags(command)
 	requireFlags(command, "backup")
 	return attachProvisioning(command, func(file *config.File, layout provision.Layout) error {
-		if len(file.Cells) == 0 {
-			return errors.New("the key cells is required, with the name and address of each log node")
+		if _, err := baseline.ParsePolicy(file.Policy); err != nil {
+			return err
 		}
-		options.Cells, options.GatewayHosts = file.Cells, file.Gateways.Hosts
-		cells, err := backup.Restore(layout, options)
+		source, err := backup.Open(*backupDirectory)
+		if err != nil {
+			return err
+		}
+		options := provision.Options{Chain: file.Chain(), Cells: file.Cells, GatewayHosts: file.Gateways.Hosts}
+		if len(options.Cells) == 0 {
+			var ports localcluster.PortSet
+			defer ports.ReleaseAll()
+			options.Cells, err = ports.ReserveCells(len(source.Cells))
+			if err != nil {
+				return err
+			}
+		}
+		plans, err := source.Restore(command.Context(), layout, options, *parameters)
 		if err == nil {
-			describeRestore(command.OutOrStdout(), layout, cells)
+			describeRestore(command.OutOrStdout(), layout, plans)
 		}
 		return err
 	})
 }
 
-func describeRestore(output io.Writer, layout provision.Layout, cells []backup.RestoredCell) {
-	for index, cell := range cells {
-		action := "run again"
-		if cell.AreFailed {
-			action = "fail with effect_unknown"
-		}
-		fmt.Fprintf(output, "Cell %d: restored to %s, %v ago. %d unfinished requests %s.\n",
-			index, cell.StartedAt.Format(time.RFC3339), time.Since(cell.StartedAt).Round(time.Second), len(cell.Unfinished), action)
+func describeRestore(output io.Writer, layout provision.Layout, plans []*backup.CellPlan) {
+	for index, plan := range plans {
+		fmt.Fprintf(output, "Cell %d: restored to %s, %v ago. %d unfinished requests run again, and %d fail with effect_unknown.\n",
+			index, plan.StartedAt.Format(time.RFC3339), time.Since(plan.StartedAt).Round(time.Second), plan.RerunCount, plan.FailedCount)
 	}
-	fmt.Fprintf(output, "%s lists those requests.\n", filepath.Join(string(layout), backup.UnfinishedFileName))
-	fmt.Fprint(output, restoreLosses)
+	fmt.Fprintf(output, "%s lists those that may have had an effect since.\n", filepath.Join(string(layout), backup.UnfinishedFileName))
+	if changes := plans[0].ChainChanges; len(changes) > 0 {
+		fmt.Fprintf(output, "\nThe cluster file changes the backup's configuration:\n%s\n", strings.Join(changes, "\n"))
+	}
 	fmt.Fprintf(output, restoreSummary, layout)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/kubernetes"
 	"example.com/vireo/internal/ops/provision"
@@ -29,6 +30,7 @@ func newKubernetesInitCommand() *cobra.Command {
 	configPath := command.Flags().String("config", "", "cluster `file` in YAML")
 	release := command.Flags().String("release", "", "`name` of the Helm release")
 	mustExist := command.Flags().Bool("must-exist", false, "fail instead of creating a cluster")
+	backupDirectory, parameters := addRestoreFlags(command)
 	requireFlags(command, "config", "release")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		file, err := config.Load(*configPath)
@@ -39,11 +41,28 @@ func newKubernetesInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := api.CheckCluster(command.Context(), *release, file.Cells); *mustExist || !errors.Is(err, kubernetes.ErrNoCluster) {
+		options := provision.Options{Chain: file.Chain(), Cells: file.Cells, GatewayHosts: file.Gateways.Hosts}
+		var source *backup.Backup
+		var restore *kubernetes.Restore
+		if *backupDirectory != "" {
+			source, err = backup.Open(*backupDirectory)
+			if err != nil {
+				return err
+			}
+			restore = &kubernetes.Restore{BackupID: source.GetID(), Parameters: *parameters}
+			options.ClusterID = source.ClusterID
+		}
+		if err := api.CheckCluster(command.Context(), *release, file.Cells, restore); *mustExist || !errors.Is(err, kubernetes.ErrNoCluster) {
 			return err
 		}
+		if source != nil {
+			// Values that do not fit the backup are refused before any Secret exists.
+			if _, err := source.PlanRestore(len(options.Cells), options.Chain, *parameters); err != nil {
+				return err
+			}
+		}
 		fmt.Fprintf(command.OutOrStdout(), "Creating the cluster %s.\n", *release)
-		return api.CreateCluster(command.Context(), *release, provision.Options{Chain: file.Chain(), Cells: file.Cells, GatewayHosts: file.Gateways.Hosts})
+		return api.CreateCluster(command.Context(), *release, options, restore)
 	}
 	return command
 }
@@ -55,9 +74,11 @@ func newPrepareVolumeCommand() *cobra.Command {
 		Example: "  vireo kubernetes prepare-volume --cluster-dir /etc/vireo/log --name vireo-log-0-0 --data-dir /var/lib/vireo/data",
 		Args:    cobra.NoArgs,
 	}
-	clusterDirectory := command.Flags().String("cluster-dir", "", "`directory` with the log nodes' Secret")
-	name := command.Flags().String("name", "", "`name` of the log node")
-	dataDirectory := command.Flags().String("data-dir", "", "the log node's data `directory`, below the root of its volume")
+	var volume kubernetes.Volume
+	command.Flags().StringVar(&volume.ClusterDirectory, "cluster-dir", "", "`directory` with the log nodes' Secret")
+	command.Flags().StringVar(&volume.MemberName, "name", "", "`name` of the log node")
+	command.Flags().StringVar(&volume.DataDirectory, "data-dir", "", "the log node's data `directory`, below the root of its volume")
+	command.Flags().StringVar(&volume.BackupDirectory, "backup", "", "`directory` of the backup that the cluster is restored from")
 	requireFlags(command, "cluster-dir", "name", "data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		api, err := kubernetes.LoadAPI()
@@ -65,9 +86,10 @@ func newPrepareVolumeCommand() *cobra.Command {
 			return err
 		}
 		syscall.Umask(0o077)
-		isBootstrapped, err := api.PrepareVolume(command.Context(), *clusterDirectory, *name, *dataDirectory)
+		volume.Report = command.OutOrStdout()
+		isBootstrapped, err := api.PrepareVolume(command.Context(), volume)
 		if isBootstrapped {
-			fmt.Fprintf(command.OutOrStdout(), "Bootstrapped %s.\n", *name)
+			fmt.Fprintf(command.OutOrStdout(), "Bootstrapped %s.\n", volume.MemberName)
 		}
 		return err
 	}

@@ -147,7 +147,7 @@ The tokens are in %s. In another terminal:
   export VIREO_CLUSTER=%s
   vireo status
 `, cluster.URL, len(cluster.ListNodes(localcluster.RoleLog)), len(cluster.ListNodes(localcluster.RoleWorker)),
-		filepath.Join(options.DataDirectory, localcluster.ManifestFileName), quoteForShell(filepath.Dir(string(cluster.Layout))))
+		filepath.Join(options.DataDirectory, localcluster.ManifestFileName), quoteForShell(cluster.GetPath()))
 	<-ctx.Done()
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/sys/testwait"
 )
@@ -86,7 +87,7 @@ func runOriginal(t *testing.T) original {
 	c.submitAll(slices.Collect(maps.Keys(o.unfinished)))
 	o.lost = c.submitAll(listKeys("lost", 2, cellCount))
 	for cell := range cellCount {
-		o.feeds = append(o.feeds, c.readFeed(cell))
+		o.feeds = append(o.feeds, c.readFeed(c.admin.Feed(cell)))
 	}
 	var err error
 	o.clientToken, err = layout.ReadToken(provision.ClientTokenName)
@@ -107,7 +108,7 @@ func expectFailure(t *testing.T, expectedText, binary string, arguments ...strin
 // restore starts a cluster from the backup, on other addresses.
 func (o original) restore(t *testing.T, expectedText string, flags ...string) *cluster {
 	layout := provision.Layout(filepath.Join(t.TempDir(), "cluster"))
-	clusterFile := writeClusterFile(t, reserveAddresses(t, 3*len(o.feeds)))
+	clusterFile := writeClusterFile(t, reserveAddresses(t, 3*len(o.feeds)), "outcome_feed: true")
 	output := runCommand(t, o.binary, append([]string{"restore", "--backup", o.backupDirectory, "--config", clusterFile, "--output-dir", string(layout)}, flags...)...)
 	require.Equal(t, len(o.feeds), strings.Count(output, expectedText), output)
 	listed, err := os.ReadFile(filepath.Join(string(layout), "unfinished.csv"))
@@ -169,7 +170,7 @@ func TestRestoredClusterContinuesFromABackupAndReusesNoIDOrOffset(t *testing.T) 
 		flags                           []string
 		expectedText, expectedErrorCode string
 	}{
-		{nil, "2 unfinished requests fail with effect_unknown", pb.CodeEffectUnknown},
+		{nil, "2 fail with effect_unknown", pb.CodeEffectUnknown},
 		{[]string{"--rerun-unfinished"}, "2 unfinished requests run again", ""},
 	} {
 		c := o.restore(t, test.expectedText, test.flags...)
@@ -187,7 +188,7 @@ func TestRestoredClusterContinuesFromABackupAndReusesNoIDOrOffset(t *testing.T) 
 			require.Equal(t, pb.CodeNotFound, answer.Error.Code)
 		}
 		resent := c.submitAll(slices.Collect(maps.Keys(o.lost)))
-		feeds := [][]effect{c.readFeed(0), c.readFeed(1)}
+		feeds := [][]effect{c.readFeed(c.admin.Feed(0)), c.readFeed(c.admin.Feed(1))}
 		seen.add(t, resent, feeds...)
 		for key, actual := range resent {
 			require.True(t, slices.ContainsFunc(slices.Concat(feeds...), func(e effect) bool { return e.Key == key && e.Data == actual.Result }), key)
@@ -196,6 +197,42 @@ func TestRestoredClusterContinuesFromABackupAndReusesNoIDOrOffset(t *testing.T) 
 		c.kill()
 	}
 	expectRefusals(t, o)
+}
+
+func TestUpStartsARestoredClusterWhichFinishesRequestsWithoutEffects(t *testing.T) {
+	t.Parallel()
+	binary, stages := clustertest.BuildBinary(t), startStageService(t)
+	backupDirectory, dataDirectory, layout := t.TempDir(), t.TempDir(), provision.Layout(t.TempDir())
+	runCommand(t, binary, "init", "--config", writeClusterFile(t, reserveAddresses(t, 3), "route: [decode]"), "--output-dir", string(layout))
+	c := startCluster(t, binary, layout, stages)
+	stages.setBlocked("decode", true)
+	accepted := c.submit("unfinished", false)
+	runCommand(t, binary, "backup", "--output-dir", backupDirectory, "--url", c.url, "--token", c.adminToken)
+	c.kill()
+	stages.setBlocked("decode", false)
+
+	// The request keeps the route that it was accepted with.
+	clusterFile := writeClusterFile(t, nil, "outcome_feed: true")
+	for _, stage := range stageNames {
+		clusterFile = editClusterFile(t, clusterFile, "name: "+stage, fmt.Sprintf("name: %s, handler_url: %q", stage, stages.URL+"/"+stage))
+	}
+	output := runCommand(t, binary, "restore", "--backup", backupDirectory, "--config", clusterFile, "--output-dir", dataDirectory)
+	require.Contains(t, output, "outcome_feed")
+	c.startProcess("up", "up", "--config", clusterFile, "--data-dir", dataDirectory)
+	var manifest localcluster.Manifest
+	testwait.Until(t, "vireo up serves", func() bool {
+		content, err := os.ReadFile(filepath.Join(dataDirectory, localcluster.ManifestFileName))
+		return err == nil && json.Unmarshal(content, &manifest) == nil
+	})
+	c.layout = provision.Layout(dataDirectory)
+	c.connect(manifest.URL)
+
+	actual := c.submit("unfinished", true)
+	require.Equal(t, [2]string{accepted.RequestID, ""}, [2]string{actual.RequestID, actual.ErrorCode})
+	outcomes := c.readFeed(c.admin.OutcomeFeed(0, streamName))
+	require.Len(t, outcomes, 1)
+	require.NotZero(t, outcomes[0].Offset, "the original may have used the first offsets")
+	c.stop()
 }
 
 func expectRefusals(t *testing.T, o original) {
@@ -207,6 +244,12 @@ func expectRefusals(t *testing.T, o original) {
 	}
 	expectRefusal("expected a directory from `vireo backup`", t.TempDir(), o.clusterFile)
 	expectRefusal("the backup has 2", o.backupDirectory, writeClusterFile(t, reserveAddresses(t, 3)))
+	for expectedText, edit := range map[string][2]string{
+		"stage names and effects are fixed":     {"idempotent", "none"},
+		"is in the cluster but not in the file": {"name: " + streamName, "name: other"},
+	} {
+		expectRefusal(expectedText, o.backupDirectory, editClusterFile(t, o.clusterFile, edit[0], edit[1]))
+	}
 	paths, err := filepath.Glob(filepath.Join(o.backupDirectory, "cell-1", "records-*"))
 	require.NoError(t, err)
 	content, err := os.ReadFile(paths[0])

@@ -52,15 +52,29 @@ func writeClusterFile(t *testing.T, addresses []string, streamKeys ...string) st
 	for index, name := range stageNames {
 		fmt.Fprintf(&content, "  - {name: %s, effect: %s, max_batch: 1, timeout: 5m}\n", name, stageEffects[index])
 	}
-	content.WriteString("cells:\n")
+	if len(addresses) > 0 {
+		content.WriteString("cells:\n")
+	}
 	for index, address := range addresses {
 		if index%3 == 0 {
 			content.WriteString("  - members:\n")
 		}
 		fmt.Fprintf(&content, "      - {name: log-%d-%d, address: %q}\n", index/3, index%3+1, address)
 	}
+	return saveClusterFile(t, content.String())
+}
+
+// editClusterFile returns the path of a copy in which newText replaces oldText.
+func editClusterFile(t *testing.T, path, oldText, newText string) string {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(content), oldText)
+	return saveClusterFile(t, strings.Replace(string(content), oldText, newText, 1))
+}
+
+func saveClusterFile(t *testing.T, content string) string {
 	path := filepath.Join(t.TempDir(), "vireo.yaml")
-	require.NoError(t, os.WriteFile(path, []byte(content.String()), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
@@ -167,10 +181,14 @@ func startCluster(t *testing.T, binary string, layout provision.Layout, stages *
 	}
 	address := reserveAddresses(t, 1)[0]
 	c.startNode(pki.RoleGateway, "gateway", "--listen", address)
-	c.url = "http://" + address
+	c.connect("http://" + address)
+	return c
+}
+
+func (c *cluster) connect(url string) {
+	c.url = url
 	c.Client, _ = c.dial(provision.ClientTokenName)
 	c.admin, c.adminToken = c.dial(provision.AdminTokenName)
-	return c
 }
 
 func (c *cluster) dial(tokenName string) (*client.Client, string) {
@@ -224,6 +242,17 @@ func (c *cluster) kill() {
 	}
 }
 
+// stop ends every process by SIGTERM.
+func (c *cluster) stop() {
+	for _, command := range c.processes {
+		require.NoError(c.t, command.Process.Signal(syscall.SIGTERM))
+	}
+	for name, command := range c.processes {
+		require.NoError(c.t, command.Wait(), name)
+		delete(c.processes, name)
+	}
+}
+
 func (c *cluster) newContext() context.Context {
 	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
 	c.t.Cleanup(cancel)
@@ -260,10 +289,10 @@ type effect struct {
 	RequestID, Key, Stage, Data string
 }
 
-func (c *cluster) readFeed(cell int) (effects []effect) {
-	status, err := c.admin.Feed(cell).GetStatus(c.newContext())
+func (c *cluster) readFeed(feed client.Feed) (effects []effect) {
+	status, err := feed.GetStatus(c.newContext())
 	require.NoError(c.t, err)
-	for e, err := range c.admin.Feed(cell).ReadRange(c.newContext(), status.StartOffset, status.EndOffset) {
+	for e, err := range feed.ReadRange(c.newContext(), status.StartOffset, status.EndOffset) {
 		require.NoError(c.t, err)
 		effects = append(effects, effect{e.Offset, e.RequestId.Format(), e.Key, e.Stage, string(e.Data)})
 	}

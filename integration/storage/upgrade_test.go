@@ -137,7 +137,7 @@ func TestCreateFixtures(t *testing.T) {
 			require.NoError(t, err)
 			_, err = c.admin.Feed(cell).AcknowledgeSink(c.newContext(), status.ClusterId, sinkName, acknowledgedOffset)
 			require.NoError(t, err)
-			seen.Feeds = append(seen.Feeds, c.readFeed(cell))
+			seen.Feeds = append(seen.Feeds, c.readFeed(c.admin.Feed(cell)))
 		}
 		time.Sleep(f.idleTime)
 		c.kill()
@@ -245,7 +245,7 @@ func checkResumedRequests(t *testing.T, seen observations, outcomes map[string]o
 func checkFeeds(t *testing.T, c *cluster, seen observations, outcomes map[string]outcome) {
 	effects := map[[2]string]string{}
 	for cell, expected := range seen.Feeds {
-		feed := c.readFeed(cell)
+		feed := c.readFeed(c.admin.Feed(cell))
 		require.Equal(t, expected, feed[:len(expected)])
 		for _, e := range feed {
 			require.NotContains(t, effects, [2]string{e.Key, e.Stage})

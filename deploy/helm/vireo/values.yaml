@@ -8,6 +8,15 @@ clusterDomain: cluster.local
 stages: []
 streams: []
 
+# Makes the first install continue from a backup; see docs/backup.md.
+restore:
+  # A pod's volume without its name, which every log node can mount at once.
+  volume: {}
+  # The backup's directory in that volume.
+  path: ""
+  # As `vireo restore --rerun-unfinished`.
+  rerunUnfinished: false
+
 # Each role below also takes
 #   args                       further flags of its vireo command
 #   env, envFrom               further variables of that command or of a Go stage, as in a container

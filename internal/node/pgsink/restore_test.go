@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +12,7 @@ import (
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
 )
@@ -51,7 +53,10 @@ func TestSinkThatIsAheadOfARestoredCellStoresEachLaterEffectOnce(t *testing.T) {
 		node, err := config.LoadNode(s.cluster.Layout.GetRoleDirectory(pki.RoleLog))
 		require.NoError(t, err)
 		require.NoError(t, os.RemoveAll(string(s.cluster.Layout)))
-		_, err = backup.Restore(s.cluster.Layout, backup.RestoreOptions{Directory: directory, Cells: node.Cells})
+		source, err := backup.Open(directory)
+		require.NoError(t, err)
+		restored := provision.Options{Chain: options.Chain, Cells: node.Cells}
+		_, err = source.Restore(t.Context(), s.cluster.Layout, restored, backup.Parameters{Time: time.Now()})
 		require.NoError(t, err)
 		startCluster()
 		submitAndCopy(3)

@@ -2,7 +2,7 @@
 // cluster from such a copy.
 //
 // A backup is manifest.json and, for each cell N, the files of a ledger's snapshot in
-// cell-N. It appears under its name only once it is complete and durable. It holds
+// cell-N. The manifest appears only once the rest is complete and durable. A backup holds
 // results, effects and the hashes of tokens, but no certificate or private key.
 package backup
 
@@ -55,19 +55,33 @@ func getCellDirectory(directory string, cell int) string {
 	return filepath.Join(directory, fmt.Sprintf("cell-%d", cell))
 }
 
-func readManifest(directory string) (manifest Manifest, err error) {
+// Backup is a directory that Take has completed.
+type Backup struct {
+	Manifest
+	directory string
+}
+
+// Open reads the manifest in directory.
+func Open(directory string) (*Backup, error) {
 	path := filepath.Join(directory, manifestFileName)
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return manifest, fmt.Errorf("expected a directory from `vireo backup`: %w", err)
+		return nil, fmt.Errorf("expected a directory from `vireo backup`: %w", err)
 	}
-	if err = json.Unmarshal(content, &manifest); err == nil {
-		err = manifest.validate()
+	opened := &Backup{directory: directory}
+	err = json.Unmarshal(content, &opened.Manifest)
+	if err == nil {
+		err = opened.validate()
 	}
 	if err != nil {
-		return manifest, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return manifest, nil
+	return opened, nil
+}
+
+// GetID distinguishes the backup from all others.
+func (b *Backup) GetID() string {
+	return b.ClusterID + "@" + b.Cells[0].StartedAt.Format(time.RFC3339Nano)
 }
 
 func (m Manifest) validate() error {

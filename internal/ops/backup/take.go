@@ -31,8 +31,7 @@ type TakeOptions struct {
 
 // Take copies one cell after another. Cells share no keys, so their copies need not be of one moment.
 func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) error {
-	return provision.CreateDirectory(provision.Layout(options.Directory), func(layout provision.Layout) error {
-		staging := string(layout)
+	return provision.CreateDirectory(options.Directory, func(staging string) error {
 		manifest := Manifest{Version: formatVersion}
 		for cell := range options.CellCount {
 			request := &pb.ReadBackupRequest{Cell: uint32(cell), MaxBytesPerSecond: options.MaxBytesPerSecond}

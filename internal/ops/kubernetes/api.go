@@ -29,7 +29,7 @@ const (
 
 var errNotFound = errors.New("not found")
 
-// API calls the API server, for the objects of one namespace. It needs three calls,
+// API calls the API server, for the objects of one namespace. It needs three kinds of call,
 // which does not justify linking client-go into every node; see journal/kubernetes.md.
 type API struct {
 	namespaceURL, token string

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/pki"
@@ -29,8 +30,8 @@ func formatSecretName(release string, role pki.Role) string { return release + "
 
 func formatPermitName(memberName string) string { return memberName + "-bootstrap" }
 
-// CheckCluster returns nil if the credentials of release exist and list cells.
-func (api *API) CheckCluster(ctx context.Context, release string, cells []config.Cell) error {
+// CheckCluster returns nil if the credentials of release exist and list cells. restore is nil unless one is requested.
+func (api *API) CheckCluster(ctx context.Context, release string, cells []config.Cell, restore *Restore) error {
 	name := formatSecretName(release, pki.RoleLog)
 	secret, err := api.readSecret(ctx, name)
 	if errors.Is(err, errNotFound) {
@@ -45,13 +46,16 @@ func (api *API) CheckCluster(ctx context.Context, release string, cells []config
 	if !reflect.DeepEqual(topology.Cells, cells) {
 		return fmt.Errorf("the cells and their members cannot change: the cluster has %v, and the values give %v", topology.Cells, cells)
 	}
-	return nil
+	return checkRestore(release, secret, restore)
 }
 
 // CreateCluster stores a new cluster's permits and credentials. The log nodes' Secret
-// is last, so that no log node starts unless all of the others exist.
-func (api *API) CreateCluster(ctx context.Context, release string, options provision.Options) error {
+// is last, so that no log node starts unless all of the others exist. restore is nil for an empty cluster.
+func (api *API) CreateCluster(ctx context.Context, release string, options provision.Options, restore *Restore) error {
 	secrets, err := generateSecrets(release, options)
+	if err == nil && restore != nil {
+		secrets[0].Data[restoreFileName], err = json.Marshal(restore)
+	}
 	if err != nil {
 		return err
 	}
@@ -89,7 +93,11 @@ func generateSecrets(release string, options provision.Options) ([]object, error
 	}
 	defer os.RemoveAll(directory)
 	layout := provision.Layout(filepath.Join(directory, "cluster"))
-	chain, err := provision.CreateCredentials(layout, options)
+	var chain *pb.Chain
+	err = provision.CreateWithData(layout, options, func(_ provision.Layout, _ config.Topology, firstChain *pb.Chain) error {
+		chain = firstChain // each log node writes its own data
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}

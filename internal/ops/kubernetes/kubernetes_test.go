@@ -62,28 +62,39 @@ type fixture struct {
 	clusterDirectory string
 }
 
-func createFixture(t *testing.T) fixture {
+func loadExampleFile(t *testing.T) *config.File {
+	file, err := config.Load("../../../deploy/vireo.yaml")
+	require.NoError(t, err)
+	return file
+}
+
+func createFixture(t *testing.T, restore *Restore) fixture {
 	t.Helper()
 	f := fixture{server: &mockServer{objects: map[string]object{}}, clusterDirectory: t.TempDir()}
 	listener := httptest.NewServer(f.server)
 	t.Cleanup(listener.Close)
 	f.API = &API{namespaceURL: listener.URL, client: listener.Client()}
-	file, err := config.Load("../../../deploy/vireo.yaml")
-	require.NoError(t, err)
+	file := loadExampleFile(t)
 	f.options = provision.Options{Chain: file.Chain(), Cells: file.Cells}
-	require.ErrorIs(t, f.CheckCluster(t.Context(), "docs", file.Cells), ErrNoCluster)
-	require.NoError(t, f.CreateCluster(t.Context(), "docs", f.options))
+	require.ErrorIs(t, f.CheckCluster(t.Context(), "docs", file.Cells, nil), ErrNoCluster)
+	require.NoError(t, f.CreateCluster(t.Context(), "docs", f.options, restore))
 	for name, content := range f.server.objects["secrets/docs-log"].Data {
 		require.NoError(t, os.WriteFile(filepath.Join(f.clusterDirectory, name), content, 0o600))
 	}
 	return f
 }
 
+func (f fixture) prepareVolume(t *testing.T, memberName, dataDirectory, backupDirectory string) (isBootstrapped bool, err error) {
+	return f.PrepareVolume(t.Context(), Volume{
+		MemberName: memberName, ClusterDirectory: f.clusterDirectory, DataDirectory: dataDirectory, BackupDirectory: backupDirectory, Report: t.Output(),
+	})
+}
+
 func TestOnlyTheFirstEmptyVolumeOfAMemberIsBootstrapped(t *testing.T) {
-	f := createFixture(t)
+	f := createFixture(t, nil)
 	first, second := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "data")
 	for index, dataDirectory := range []string{first, first, second} {
-		isBootstrapped, err := f.PrepareVolume(t.Context(), f.clusterDirectory, "log-1", dataDirectory)
+		isBootstrapped, err := f.prepareVolume(t, "log-1", dataDirectory, "")
 		require.NoError(t, err)
 		require.Equal(t, index == 0, isBootstrapped)
 	}
@@ -96,26 +107,26 @@ func TestOnlyTheFirstEmptyVolumeOfAMemberIsBootstrapped(t *testing.T) {
 }
 
 func TestFailedPreparationKeepsThePermitAndWritesNoLog(t *testing.T) {
-	f := createFixture(t)
+	f := createFixture(t, nil)
 	dataDirectory := filepath.Join(t.TempDir(), "data")
-	_, err := f.PrepareVolume(t.Context(), t.TempDir(), "log-1", dataDirectory)
+	_, err := f.PrepareVolume(t.Context(), Volume{MemberName: "log-1", ClusterDirectory: t.TempDir(), DataDirectory: dataDirectory})
 	require.ErrorContains(t, err, config.TopologyFileName)
 	f.server.isForbidden = true
-	_, err = f.PrepareVolume(t.Context(), f.clusterDirectory, "log-1", dataDirectory)
+	_, err = f.prepareVolume(t, "log-1", dataDirectory, "")
 	require.ErrorContains(t, err, "403")
 	require.NoDirExists(t, dataDirectory)
 	require.Contains(t, f.server.objects, "configmaps/log-1-bootstrap")
 }
 
 func TestExistingClusterGetsNoNewCredentialsOrPermits(t *testing.T) {
-	f := createFixture(t)
-	require.NoError(t, f.CheckCluster(t.Context(), "docs", f.options.Cells))
-	require.ErrorContains(t, f.CheckCluster(t.Context(), "docs", append(f.options.Cells, f.options.Cells...)), "cannot change")
+	f := createFixture(t, nil)
+	require.NoError(t, f.CheckCluster(t.Context(), "docs", f.options.Cells, nil))
+	require.ErrorContains(t, f.CheckCluster(t.Context(), "docs", append(f.options.Cells, f.options.Cells...), nil), "cannot change")
 	maps.DeleteFunc(f.server.objects, func(path string, _ object) bool {
 		return strings.HasPrefix(path, "configmaps/") || path == "secrets/docs-log"
 	})
 	expected := maps.Clone(f.server.objects)
-	require.ErrorContains(t, f.CreateCluster(t.Context(), "docs", f.options), "restore the Secret docs-log")
+	require.ErrorContains(t, f.CreateCluster(t.Context(), "docs", f.options, nil), "restore the Secret docs-log")
 	require.Equal(t, expected, f.server.objects)
 }
 

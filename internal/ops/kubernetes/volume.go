@@ -2,8 +2,10 @@ package kubernetes
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -16,41 +18,55 @@ import (
 	"example.com/vireo/internal/ops/provision"
 )
 
-// PrepareVolume writes the founding log of the member called name to dataDirectory, if
-// that is absent and the member's permit exists. Without a permit it writes nothing,
-// so the node starts empty and copies the cell's state.
+// Volume describes the volume of one log node.
+type Volume struct {
+	MemberName string
+	// ClusterDirectory holds the log nodes' Secret.
+	ClusterDirectory, DataDirectory string
+	// BackupDirectory is read only for the first volume of a restored cluster's member.
+	BackupDirectory string
+	// Report receives the list of the cell's requests in doubt after a restore.
+	Report io.Writer
+}
+
+// PrepareVolume writes the member's first data directory, if that is absent and the member's
+// permit exists. Without a permit it writes nothing, so the node starts empty and copies the
+// cell's state.
 //
-// The log is written before the permit is deleted, so that an unusable volume does not
+// The data is written before the permit is deleted, so that an unusable volume does not
 // consume it. A crash between the two last steps leaves an empty member, which is safe.
-func (api *API) PrepareVolume(ctx context.Context, clusterDirectory, name, dataDirectory string) (isBootstrapped bool, err error) {
-	if _, err := os.Stat(dataDirectory); !errors.Is(err, fs.ErrNotExist) {
+func (api *API) PrepareVolume(ctx context.Context, volume Volume) (isBootstrapped bool, err error) {
+	if _, err := os.Stat(volume.DataDirectory); !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	staging := filepath.Clean(dataDirectory) + ".bootstrap"
+	staging := filepath.Clean(volume.DataDirectory) + ".bootstrap"
 	if err := os.RemoveAll(staging); err != nil {
 		return false, err
 	}
 	defer os.RemoveAll(staging)
-	if err := writeFoundingLog(clusterDirectory, name, staging); err != nil {
-		return false, err
+	permitPath := "configmaps/" + formatPermitName(volume.MemberName)
+	_, err = api.call(ctx, http.MethodGet, permitPath, nil)
+	if err == nil {
+		err = volume.writeFirstData(ctx, staging)
 	}
-	if _, err := api.call(ctx, http.MethodDelete, "configmaps/"+formatPermitName(name), nil); errors.Is(err, errNotFound) {
+	if err == nil {
+		_, err = api.call(ctx, http.MethodDelete, permitPath, nil)
+	}
+	if errors.Is(err, errNotFound) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	if err := os.Rename(staging, dataDirectory); err != nil {
-		return false, err
-	}
-	return true, provision.SyncPath(filepath.Dir(staging))
+	err = provision.RenameDurably(staging, volume.DataDirectory)
+	return err == nil, err
 }
 
-func writeFoundingLog(clusterDirectory, name, dataDirectory string) error {
-	node, err := config.LoadNode(clusterDirectory)
+func (v Volume) writeFirstData(ctx context.Context, directory string) error {
+	node, err := config.LoadNode(v.ClusterDirectory)
 	if err != nil {
 		return err
 	}
-	content, err := os.ReadFile(filepath.Join(clusterDirectory, firstChainFileName))
+	content, err := os.ReadFile(filepath.Join(v.ClusterDirectory, firstChainFileName))
 	if err != nil {
 		return err
 	}
@@ -58,5 +74,15 @@ func writeFoundingLog(clusterDirectory, name, dataDirectory string) error {
 	if err := proto.Unmarshal(content, chain); err != nil {
 		return fmt.Errorf("%s: %w", firstChainFileName, err)
 	}
-	return provision.BootstrapMember(dataDirectory, node.Topology, name, chain)
+	encodedRestore, err := os.ReadFile(filepath.Join(v.ClusterDirectory, restoreFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return provision.BootstrapMember(directory, node.Topology, v.MemberName, chain)
+	} else if err != nil {
+		return err
+	}
+	var restore Restore
+	if err := json.Unmarshal(encodedRestore, &restore); err != nil {
+		return fmt.Errorf("%s: %w", restoreFileName, err)
+	}
+	return v.writeRestoredData(ctx, directory, node.Topology, chain, restore)
 }

@@ -10,7 +10,8 @@
 // A data directory holds:
 //
 //	cluster.json  how to reach the cluster; present only while it is serving
-//	cluster/      the output of `vireo init`, with the log nodes' data
+//	cluster/      the output of `vireo init`, with the log nodes' data, unless
+//	              the data directory is such an output itself
 //	local.json    what a later Start needs to reopen the cluster
 //	logs/         each process's standard output and error
 package localcluster
@@ -79,7 +80,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{
-		Layout:        provision.Layout(filepath.Join(options.DataDirectory, "cluster")),
+		Layout:        findLayout(options.DataDirectory),
 		ServiceToken:  secret.Generate(),
 		HandlerToken:  secret.Generate(),
 		options:       options,

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -37,6 +38,14 @@ type localState struct {
 	Addresses map[string]string `json:"addresses"`
 }
 
+// findLayout lets a data directory be the output of `vireo restore` itself.
+func findLayout(dataDirectory string) provision.Layout {
+	if layout := provision.Layout(dataDirectory); layout.Exists() {
+		return layout
+	}
+	return provision.Layout(filepath.Join(dataDirectory, "cluster"))
+}
+
 func (cluster *Cluster) lockDirectory(context.Context) (err error) {
 	if err := os.MkdirAll(cluster.GetPath("logs"), 0o700); err != nil {
 		return err
@@ -52,13 +61,11 @@ func (cluster *Cluster) lockDirectory(context.Context) (err error) {
 }
 
 func (cluster *Cluster) openData(ctx context.Context) error {
-	_, err := os.Stat(string(cluster.Layout))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = cluster.createData()
-	} else if err == nil {
-		err = cluster.reopenData()
+	open := cluster.createData
+	if cluster.Layout.Exists() {
+		open = cluster.reopenData
 	}
-	if err != nil {
+	if err := open(); err != nil {
 		return err
 	}
 	node, err := config.LoadNode(cluster.Layout.GetRoleDirectory(pki.RoleLog))
@@ -70,12 +77,26 @@ func (cluster *Cluster) openData(ctx context.Context) error {
 		return fmt.Errorf("%s holds a cluster with a cell count of %d, not %d; the count decides which cell stores each key and cannot change",
 			cluster.options.DataDirectory, existing, requested)
 	}
+	if err := checkLocal(node.Cells); err != nil {
+		return fmt.Errorf("%s holds a cluster for separate machines: %w", cluster.Layout, err)
+	}
 	cluster.waitForPreviousRun(ctx)
 	if cluster.Token, err = cluster.Layout.ReadToken(provision.ClientTokenName); err != nil {
 		return err
 	}
 	cluster.AdminToken, err = cluster.Layout.ReadToken(provision.AdminTokenName)
 	return err
+}
+
+func checkLocal(cells []config.Cell) error {
+	for _, cell := range cells {
+		for _, member := range cell.Members {
+			if host, _, _ := net.SplitHostPort(member.Address); !pki.IsLoopbackHost(host) {
+				return fmt.Errorf("log node %s has the address %s, expected a loopback address", member.Name, member.Address)
+			}
+		}
+	}
+	return nil
 }
 
 // waitForPreviousRun gives the nodes of a cluster that was just killed time to
@@ -93,18 +114,11 @@ func (cluster *Cluster) waitForPreviousRun(ctx context.Context) {
 }
 
 func (cluster *Cluster) createData() error {
-	options := provision.Options{Chain: cluster.options.Chain, Cells: make([]config.Cell, len(cluster.options.Replicas))}
-	for cellIndex := range options.Cells {
-		for index := range membersPerCell {
-			address, err := cluster.ports.ReserveAny()
-			if err != nil {
-				return err
-			}
-			member := config.Member{Name: fmt.Sprintf("log-%d-%d", cellIndex, index+1), Address: address}
-			options.Cells[cellIndex].Members = append(options.Cells[cellIndex].Members, member)
-		}
+	cells, err := cluster.ports.ReserveCells(len(cluster.options.Replicas))
+	if err != nil {
+		return err
 	}
-	options.GatewayHosts = slices.Clone(cluster.options.GatewayHosts)
+	options := provision.Options{Chain: cluster.options.Chain, Cells: cells, GatewayHosts: slices.Clone(cluster.options.GatewayHosts)}
 	if host, _, _ := net.SplitHostPort(cluster.options.ListenAddress); host != "" {
 		options.GatewayHosts = append(options.GatewayHosts, host)
 	}
@@ -117,11 +131,13 @@ func (cluster *Cluster) createData() error {
 
 func (cluster *Cluster) reopenData() error {
 	path := cluster.GetPath(stateFileName)
+	cluster.state.Addresses = map[string]string{}
 	content, err := os.ReadFile(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // the first Start after `vireo restore`
+	} else if err != nil {
 		return err
 	}
-	cluster.state.Addresses = map[string]string{}
 	if err := json.Unmarshal(content, &cluster.state); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+
+	"example.com/vireo/internal/ops/config"
 )
 
 // Ports come from below the ephemeral ranges of Linux (32768), macOS (49152) and
@@ -32,6 +34,22 @@ func (ports *PortSet) ReserveAny() (string, error) {
 		}
 	}
 	return "", fmt.Errorf("no port from %d to %d is free: %w", firstPort, firstPort+portCount-1, err)
+}
+
+// ReserveCells names the log nodes of a local cluster, and gives each a free loopback address.
+func (ports *PortSet) ReserveCells(cellCount int) ([]config.Cell, error) {
+	cells := make([]config.Cell, cellCount)
+	for cellIndex := range cells {
+		for index := range membersPerCell {
+			address, err := ports.ReserveAny()
+			if err != nil {
+				return nil, err
+			}
+			member := config.Member{Name: fmt.Sprintf("log-%d-%d", cellIndex, index+1), Address: address}
+			cells[cellIndex].Members = append(cells[cellIndex].Members, member)
+		}
+	}
+	return cells, nil
 }
 
 // hold is reserve for an address that this set may have reserved already.

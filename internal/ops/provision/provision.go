@@ -1,20 +1,21 @@
 // Package provision creates everything that a new cluster needs: credentials,
 // tokens and bootstrapped log directories.
 //
-// The output directory appears atomically and is never overwritten, so a
+// The output appears only once it is complete and is never overwritten, so a
 // cluster is bootstrapped at most once. Every file is private to its owner. The
 // authority's key is not written anywhere: no file can issue a certificate.
 package provision
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
@@ -39,6 +40,12 @@ type Layout string
 // GetRoleDirectory returns the --cluster-dir of the nodes that have role.
 func (layout Layout) GetRoleDirectory(role pki.Role) string {
 	return filepath.Join(string(layout), string(role))
+}
+
+// Exists reports whether the directory holds a cluster, or cannot be read.
+func (layout Layout) Exists() bool {
+	_, err := os.Stat(filepath.Join(layout.GetRoleDirectory(pki.RoleLog), config.TopologyFileName))
+	return !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
 }
 
 // GetDataDirectory returns the --data-dir of the log node called name.
@@ -78,99 +85,40 @@ type Options struct {
 	Cells []config.Cell
 	// GatewayHosts are added to loopback in the gateways' certificate.
 	GatewayHosts []string
+	// ClusterID is set only by a restore. A new cluster draws its own.
+	ClusterID string
 }
 
 // Create writes a new cluster to layout, which must be absent or empty.
 func Create(layout Layout, options Options) error {
-	if err := config.ValidateChain(options.Chain); err != nil {
-		return err
-	}
-	return CreateDirectory(layout, func(staging Layout) error { return writeCluster(staging, options) })
+	return CreateWithData(layout, options, bootstrapMembers)
 }
 
-// CreateCredentials is Create without the data directories. It returns the chain
-// that BootstrapMember needs to write them elsewhere.
-func CreateCredentials(layout Layout, options Options) (chain *pb.Chain, err error) {
+// DataWriter adds the log nodes' data to staging. chain is Options.Chain with the new tokens.
+type DataWriter func(staging Layout, topology config.Topology, chain *pb.Chain) error
+
+// CreateWithData is Create with other data directories than those of a new cluster.
+func CreateWithData(layout Layout, options Options, writeData DataWriter) error {
 	if err := config.ValidateChain(options.Chain); err != nil {
-		return nil, err
-	}
-	err = CreateDirectory(layout, func(staging Layout) error {
-		chain, err = writeCredentials(staging, newTopology(options.Cells), options)
 		return err
+	}
+	topology := config.Topology{ClusterID: cmp.Or(options.ClusterID, strings.ToLower(rand.Text()[:16])), Cells: options.Cells}
+	return CreateDirectory(string(layout), func(staging string) error {
+		chain, err := writeCredentials(Layout(staging), topology, options)
+		if err != nil {
+			return err
+		}
+		return writeData(Layout(staging), topology, chain)
 	})
-	return chain, err
 }
 
 // CreateCertificates writes a new authority's certificates to layout, which must
 // be absent or empty. They replace those of an existing cluster in a rotation.
 func CreateCertificates(layout Layout, gatewayHosts []string) error {
-	return CreateDirectory(layout, func(staging Layout) error { return writeCertificates(staging, gatewayHosts) })
+	return CreateDirectory(string(layout), func(staging string) error { return writeCertificates(Layout(staging), gatewayHosts) })
 }
 
-// CreateRestored is Create for a cluster that already has an ID and a chain. fill writes the
-// data directories, and adds tokens to that chain; tokenSuffix makes their names unique.
-func CreateRestored(layout Layout, topology config.Topology, gatewayHosts []string, tokenSuffix string, fill func(staging Layout, tokens []*pb.Token) error) error {
-	return CreateDirectory(layout, func(staging Layout) error {
-		chain, err := writeCredentials(staging, topology, Options{Chain: &pb.Chain{}, GatewayHosts: gatewayHosts})
-		if err != nil {
-			return err
-		}
-		for _, token := range chain.Tokens {
-			token.Name += tokenSuffix
-		}
-		return fill(staging, chain.Tokens)
-	})
-}
-
-// CreateDirectory makes what fill writes private and durable, and then visible.
-func CreateDirectory(layout Layout, fill func(staging Layout) error) error {
-	target := filepath.Clean(string(layout))
-	if entries, err := os.ReadDir(target); len(entries) > 0 {
-		return fmt.Errorf("%s is not empty; existing credentials and data are never overwritten", target)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Dir(target), 0o700); err != nil {
-		return err
-	}
-	staging, err := os.MkdirTemp(filepath.Dir(target), ".vireo-incomplete-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(staging)
-	if err := fill(Layout(staging)); err != nil {
-		return err
-	}
-	if err := filepath.WalkDir(staging, sealEntry); err != nil {
-		return err
-	}
-	// Remove fails on a directory that has gained content since the check.
-	if err := os.Remove(target); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := os.Rename(staging, target); err != nil {
-		return err
-	}
-	return SyncPath(filepath.Dir(target))
-}
-
-func sealEntry(path string, entry fs.DirEntry, err error) error {
-	if err != nil {
-		return err
-	}
-	mode := fs.FileMode(0o600)
-	if entry.IsDir() {
-		mode = 0o700
-	}
-	return errors.Join(os.Chmod(path, mode), SyncPath(path))
-}
-
-func writeCluster(layout Layout, options Options) error {
-	topology := newTopology(options.Cells)
-	chain, err := writeCredentials(layout, topology, options)
-	if err != nil {
-		return err
-	}
+func bootstrapMembers(layout Layout, topology config.Topology, chain *pb.Chain) error {
 	for _, group := range topology.Cells {
 		for _, member := range group.Members {
 			if err := BootstrapMember(layout.GetDataDirectory(member.Name), topology, member.Name, chain); err != nil {
@@ -179,10 +127,6 @@ func writeCluster(layout Layout, options Options) error {
 		}
 	}
 	return nil
-}
-
-func newTopology(cells []config.Cell) config.Topology {
-	return config.Topology{ClusterID: strings.ToLower(rand.Text()[:16]), Cells: cells}
 }
 
 // writeCredentials returns the cluster's first chain, which holds the tokens' hashes.
@@ -239,7 +183,7 @@ func writeFile(path string, content []byte) error {
 }
 
 // BootstrapMember writes the first data directory of the log node called name. It must
-// be called at most once per member, with the chain that CreateCredentials returned.
+// be called at most once per member, with the arguments that a DataWriter received.
 func BootstrapMember(dataDirectory string, topology config.Topology, name string, chain *pb.Chain) error {
 	_, index, isFound := topology.FindMember(name)
 	if !isFound {
@@ -248,13 +192,4 @@ func BootstrapMember(dataDirectory string, topology config.Topology, name string
 	return cell.Bootstrap(dataDirectory, cell.BootstrapOptions{
 		ClusterID: topology.ClusterID, Cell: index, CellCount: len(topology.Cells), Name: name, Members: topology.Cells[index].Members, Chain: chain,
 	})
-}
-
-// SyncPath makes the file or directory at path durable.
-func SyncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/recordstore"
 	"example.com/vireo/internal/sys/pacedfs"
 )
@@ -42,6 +43,11 @@ func (e *engine) exportFiles(directory string) error {
 		return err
 	}
 	return pacedfs.SyncDirectory(fs, directory)
+}
+
+// ReadSnapshotState returns the state of the snapshot in directory, without changing any file.
+func ReadSnapshotState(directory string) (*wire.LedgerState, error) {
+	return readStateFile(vfs.Default, directory)
 }
 
 // Restore replaces the state by the snapshot in directory, which the caller may

@@ -45,13 +45,16 @@ containers:
   - name: init
     resources: {{ toJson .Values.hooks.resources }}
     {{- include "vireo.container" $ | nindent 4 }}
-    args: [kubernetes, init, --config=/etc/vireo/config/vireo.yaml, --release={{ .Release.Name }}, --must-exist={{ .Release.IsUpgrade }}]
+    args: [kubernetes, init, --config=/etc/vireo/config/vireo.yaml, --release={{ .Release.Name }}, --must-exist={{ .Release.IsUpgrade }},
+      {{ include "vireo.backupFlag" $ }}, --rerun-unfinished={{ .Values.restore.rerunUnfinished }}]
     volumeMounts:
       - {name: config, mountPath: /etc/vireo/config}
       - {name: temporary, mountPath: /tmp}
+      {{- include "vireo.backupMount" $ | nindent 6 }}
 volumes:
   - {name: config, configMap: {name: {{ .Release.Name }}-init}}
   - {name: temporary, emptyDir: {medium: Memory}}
+  {{- include "vireo.backupVolume" $ | nindent 2 }}
 {{- end }}
 
 {{- define "vireo.applyPod" }}

@@ -19,7 +19,7 @@ spec:
 ---
 {{- end }}
 {{- end }}
-{{ include "vireo.serviceAccount" (list $ $name (list (dict "apiGroups" (list "") "resources" (list "configmaps") "verbs" (list "delete") "resourceNames" $permits)) dict) }}
+{{ include "vireo.serviceAccount" (list $ $name (list (dict "apiGroups" (list "") "resources" (list "configmaps") "verbs" (list "get" "delete") "resourceNames" $permits)) dict) }}
 
 {{- range $cell := until (int .Values.log.cells) }}
 {{- $labels := printf "%s\nvireo/cell: \"%d\"" (include "vireo.labels" (list $ "log")) $cell }}
@@ -69,11 +69,13 @@ affinity:
 initContainers:
   - name: prepare-volume
     {{- include "vireo.container" $ | nindent 4 }}
-    args: [kubernetes, prepare-volume, --cluster-dir=/etc/vireo/log, --name=$(VIREO_NAME), --data-dir=/var/lib/vireo/data]
+    args: [kubernetes, prepare-volume, --cluster-dir=/etc/vireo/log, --name=$(VIREO_NAME), --data-dir=/var/lib/vireo/data,
+      {{ include "vireo.backupFlag" $ }}]
     resources: {{ toJson $.Values.log.resources }}
     volumeMounts:
       - {name: log-credentials, mountPath: /etc/vireo/log}
       - {name: data, mountPath: /var/lib/vireo}
+      {{- include "vireo.backupMount" $ | nindent 6 }}
 containers:
   - name: log
     {{- include "vireo.nodeContainer" (list $ $.Values.log) | nindent 4 }}
@@ -99,4 +101,5 @@ containers:
 volumes:
   {{- include "vireo.credentials" (list $ "log") | nindent 2 }}
   {{- include "vireo.credentials" (list $ "gateway") | nindent 2 }}
+  {{- include "vireo.backupVolume" $ | nindent 2 }}
 {{- end }}

@@ -1,0 +1,160 @@
+package backup
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/control"
+	"example.com/vireo/internal/protocol/feature"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/storage/raftlog"
+)
+
+// completionsPerEntry keeps a log entry far below raftlog.MaxEntryBytes.
+const completionsPerEntry = 10_000
+
+// Parameters must be equal for all members of a restored cluster.
+type Parameters struct {
+	// Time is that of the restore.
+	Time time.Time `json:"time"`
+	// RerunsUnfinished is the operator's word that the original did not continue those requests.
+	RerunsUnfinished bool `json:"reruns_unfinished"`
+}
+
+// CellPlan describes what a cell is restored to.
+type CellPlan struct {
+	CellCopy
+	// ChainChanges lists what the cluster file changes in the backup's chain.
+	ChainChanges []string
+	// The unfinished requests either run again, or fail with effect_unknown.
+	RerunCount, FailedCount int
+
+	directory string
+	// inDoubt holds the unfinished requests for which the original may have applied an effect.
+	inDoubt []unfinishedRequest
+	log     raftlog.RestoredLog
+}
+
+type unfinishedRequest struct {
+	id          *pb.RequestID
+	stream, key string
+}
+
+// PlanRestore returns a plan for each cell. settings holds the cluster file's chain and the new
+// tokens. The result depends only on the backup and the arguments, so each member can plan by itself.
+func (b *Backup) PlanRestore(cellCount int, settings *pb.Chain, parameters Parameters) ([]*CellPlan, error) {
+	if cellCount != len(b.Cells) {
+		return nil, fmt.Errorf("the cluster file has %d cells and the backup has %d; that number decides which cell holds a key", cellCount, len(b.Cells))
+	}
+	var plans []*CellPlan
+	for index, copied := range b.Cells {
+		plan := &CellPlan{CellCopy: copied, directory: getCellDirectory(b.directory, index)}
+		if err := plan.buildLog(settings, parameters); err != nil {
+			return nil, fmt.Errorf("%s: %w", plan.directory, err)
+		}
+		plans = append(plans, plan)
+	}
+	return plans, nil
+}
+
+func (p *CellPlan) buildLog(settings *pb.Chain, parameters Parameters) error {
+	state, err := ledger.ReadSnapshotState(p.directory)
+	if err != nil {
+		return err
+	}
+	first := ledger.NewDataLossEntry(parameters.Time)
+	first.Chain, err = applySettings(state.Chain, settings, parameters.Time)
+	if err != nil {
+		return fmt.Errorf("the cluster file does not fit the backup: %w", err)
+	}
+	p.ChainChanges = config.ListChainChanges(state.Chain, first.Chain)
+	p.inDoubt, err = listRequestsInDoubt(state)
+	if err != nil {
+		return err
+	}
+	entries := []*wire.LogEntry{first}
+	if !parameters.RerunsUnfinished {
+		entries = append(entries, buildFailureEntries(p.inDoubt)...)
+		p.FailedCount = len(p.inDoubt)
+	}
+	p.RerunCount = len(state.Unfinished) - p.FailedCount
+	p.log = raftlog.RestoredLog{Index: state.Index, Term: state.Term, Time: parameters.Time}
+	for _, entry := range entries {
+		data, err := entry.MarshalVT()
+		if err != nil {
+			return err
+		}
+		p.log.Entries = append(p.log.Entries, data)
+	}
+	return nil
+}
+
+// applySettings follows the rules of `vireo config apply`, so that no key of the cluster file is ignored.
+func applySettings(stored, settings *pb.Chain, restoredAt time.Time) (*pb.Chain, error) {
+	chain := proto.CloneOf(stored)
+	if err := control.ApplyFile(settings)(chain); err != nil {
+		return nil, err
+	}
+	for _, token := range proto.CloneOf(settings).Tokens {
+		token.Name = fmt.Sprintf("%s-restored-%d", token.Name, restoredAt.UnixMilli())
+		chain.Tokens = append(chain.Tokens, token)
+	}
+	chain.Version++
+	chain.FeatureLevel = feature.ComputeLevel(stored, chain)
+	return chain, config.ValidateChainChange(stored, chain)
+}
+
+// listRequestsInDoubt selects by the stages from the checkpoint on. The effects of earlier ones are in the backup.
+func listRequestsInDoubt(state *wire.LedgerState) (requests []unfinishedRequest, err error) {
+	fullRoute := route.NewTable(state.Chain).GetFullRoute()
+	hasEffect := func(stageID uint32) bool { return state.Chain.Stages[stageID].Effect != pb.EffectMode_EFFECT_MODE_NONE }
+	var decoder ledger.UnfinishedDecoder
+	for _, encoded := range state.Unfinished {
+		request, err := decoder.Decode(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("decode an unfinished request: %w", err)
+		}
+		accept, stageIDs := request.Accept, request.Accept.Route
+		if len(stageIDs) == 0 {
+			stageIDs = fullRoute
+		}
+		if slices.ContainsFunc(stageIDs[request.Checkpoint.GetStep():], hasEffect) {
+			requests = append(requests, unfinishedRequest{proto.CloneOf(accept.Id), accept.Request.GetStream(), accept.Request.GetKey()})
+		}
+	}
+	return requests, nil
+}
+
+func buildFailureEntries(requests []unfinishedRequest) (entries []*wire.LogEntry) {
+	outcome := &wire.PackedOutcome{CompletedLate: true, Error: &pb.Error{
+		Code: pb.CodeEffectUnknown, Message: "the cluster was restored from a backup in which this request was unfinished",
+	}}
+	for chunk := range slices.Chunk(requests, completionsPerEntry) {
+		entry := &wire.LogEntry{}
+		for _, request := range chunk {
+			entry.Completions = append(entry.Completions, &wire.Completion{Id: request.id, Outcome: outcome})
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// WriteRequestsInDoubt writes, as CSV, the unfinished requests for which the original may have applied an effect.
+func WriteRequestsInDoubt(output io.Writer, plans ...*CellPlan) error {
+	rows := [][]string{{"request_id", "stream", "key"}}
+	for _, plan := range plans {
+		for _, request := range plan.inDoubt {
+			rows = append(rows, []string{request.id.Format(), request.stream, request.key})
+		}
+	}
+	return csv.NewWriter(output).WriteAll(rows)
+}

@@ -1,0 +1,53 @@
+package kubernetes
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/backup"
+	"example.com/vireo/internal/ops/config"
+)
+
+// restoreFileName holds a Restore, in the log nodes' Secret of a restored cluster.
+const restoreFileName = "restore.json"
+
+// Restore lets every log node write the same data from its own mount of a backup.
+type Restore struct {
+	BackupID string `json:"backup_id"`
+	backup.Parameters
+}
+
+// checkRestore keeps a restore from being ignored because the release already has a cluster.
+func checkRestore(release string, logSecret object, requested *Restore) error {
+	var recorded Restore
+	if requested == nil || json.Unmarshal(logSecret.Data[restoreFileName], &recorded) == nil && recorded.BackupID == requested.BackupID {
+		return nil
+	}
+	return fmt.Errorf("the release %s has a cluster that was not restored from backup %s. Use another release, or uninstall this one and run:\n"+
+		"  kubectl delete pvc,secret,configmap -l %s=%s", release, requested.BackupID, instanceLabel, release)
+}
+
+func (v Volume) writeRestoredData(ctx context.Context, directory string, topology config.Topology, settings *pb.Chain, restore Restore) error {
+	if v.BackupDirectory == "" {
+		return errors.New("this log node has not been restored yet; keep the value restore until every log node is ready")
+	}
+	source, err := backup.Open(v.BackupDirectory)
+	if err != nil {
+		return err
+	}
+	if source.GetID() != restore.BackupID {
+		return fmt.Errorf("%s holds backup %s, but the cluster is restored from %s", v.BackupDirectory, source.GetID(), restore.BackupID)
+	}
+	plans, err := source.PlanRestore(len(topology.Cells), settings, restore.Parameters)
+	if err != nil {
+		return err
+	}
+	_, cell, _ := topology.FindMember(v.MemberName) // RestoreMember reports an unknown name
+	if err := plans[cell].RestoreMember(ctx, directory, topology, v.MemberName); err != nil {
+		return err
+	}
+	return backup.WriteRequestsInDoubt(v.Report, plans[cell])
+}
