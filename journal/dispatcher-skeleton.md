@@ -8,7 +8,7 @@ and whether moving a stage away from a slow machine works over all six hops.
 
 ## Method
 
-`internal/bench/hopskeleton` sends the real message pattern over TLS, with no scheduling or storage. Four cells create 60,000 items/s.
+`internal/bench/hopskeleton` (since removed; it last changed in 9e8ccce, and 4fdd9d6 has it) sends the real message pattern over TLS, with no scheduling or storage. Four cells create 60,000 items/s.
 Each stage cuts them into 3,200 batches/s of uneven size, for 130 worker connections, with 700 B per item in and 350 B out. A batch
 sleeps for 40 ms on average. The **path** is an item's time from its cell back to its cell, less its time in queues and asleep; it has
 no commits. A **hop** is a dispatcher's round trip to a worker, less the sleep. A second is **bad** if its paths' p99 exceeds 40 ms.
