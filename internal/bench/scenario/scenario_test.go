@@ -62,14 +62,15 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 			require.Zero(t, countUnexplainedFailures(result), result.Elections)
 			requireCompleteTimeline(t, result)
 			require.NoError(t, checkRefusalsAreBrief(result.Timeline))
-			// The checks above hold at any speed. A machine that kept up must also meet the target.
-			if lag := result.Generator.LagMs; lag.P99 <= bench.MaxLagMs && lag.Max <= maxStallMs {
-				require.Zero(t, result.Failed)
-				require.GreaterOrEqual(t, result.DuringChange.OnTimeShare(), report.RequiredOnTime)
-			} else {
-				t.Logf("the on-time share of %.4f is not judged: the load generator's lag was %.0f ms at p99 and %.0f ms at most",
-					result.DuringChange.OnTimeShare(), lag.P99, lag.Max)
+			// The checks above hold at any speed. A pass also means no failure and 99% on time. Only
+			// the load generator's lag, which no change causes, can turn a miss of those into a skip.
+			share, lag := result.DuringChange.OnTimeShare(), result.Generator.LagMs
+			isOverloaded := lag.P99 > bench.MaxLagMs || lag.Max > maxStallMs
+			if isOverloaded && (result.Failed > 0 || share < report.RequiredOnTime) {
+				t.Skipf("%.4f were on time on an overloaded machine: the generator's lag was %.0f ms at p99 and %.0f ms at most", share, lag.P99, lag.Max)
 			}
+			require.Zero(t, result.Failed)
+			require.GreaterOrEqual(t, share, report.RequiredOnTime)
 		})
 	}
 }
