@@ -2,48 +2,92 @@ package audit
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/protocol/transport"
 )
 
-var previousBinary = flag.String("previous-binary", "", "absolute path of an earlier vireo with the same wire version")
+var previousBinary = flag.String("previous-binary", "", "absolute path of the vireo to upgrade from (default: the previous release)")
 
-func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
-	if *previousBinary == "" {
-		t.Skip("-previous-binary is not set")
-	}
+func TestPromisesHoldDuringAnUpgrade(t *testing.T) {
 	runForEachSeed(t, func(t *testing.T, random *rand.Rand) {
-		link := filepath.Join(t.TempDir(), "vireo")
-		require.NoError(t, os.Symlink(*previousBinary, link))
-		// Further rounds alternate between a downgrade and an upgrade.
-		installed, next := *previousBinary, clustertest.BuildBinary(t)
-		auditCluster(t, random, setup{intercept: delayItem, binary: link}, func(h *harness, random *rand.Rand) {
-			nodes := h.cluster.ListNodes()
-			random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-			binaries := map[*localcluster.Node]string{}
-			for _, node := range nodes {
-				binaries[node] = installed
+		u := &upgrade{link: filepath.Join(t.TempDir(), "vireo"), installed: *previousBinary, next: clustertest.BuildBinary(t)}
+		if u.installed == "" {
+			u.installed = clustertest.BuildPreviousRelease(t)
+		}
+		u.selectBinary(t, u.installed)
+		auditCluster(t, random, setup{intercept: delayItem, binary: u.link}, func(h *harness, random *rand.Rand) {
+			if hasCurrentWireVersion(t, u.installed) {
+				u.restartInRandomOrder(h, random)
+			} else {
+				u.restartAfterFullStop(h)
 			}
-			for _, node := range nodes {
-				binaries[node] = next
-				// The leader's restart makes each mixture of versions go through a handover.
-				for _, restarted := range []*localcluster.Node{node, h.findLeader(node.Cell)} {
-					require.NoError(t, os.Symlink(binaries[restarted], link+".new"))
-					require.NoError(t, os.Rename(link+".new", link))
-					require.NoError(t, h.cluster.RestartGracefully(h.newTimeoutContext(), restarted))
-				}
-			}
-			installed, next = next, installed
-			// A crash gives the refusals that the coverage check expects.
+			// A crash gives the resends that the coverage check expects.
 			require.NoError(t, killEveryLogNode(h, nil, func() {}))
 			require.NoError(t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
 		})
 	})
+}
+
+func hasCurrentWireVersion(t *testing.T, binary string) bool {
+	version, err := exec.CommandContext(t.Context(), binary, "--version").Output()
+	require.NoError(t, err)
+	return strings.Contains(string(version), fmt.Sprintf("wire version %d,", transport.WireVersion))
+}
+
+// upgrade moves a cluster from the binary installed to next. The nodes' commands name link.
+type upgrade struct {
+	link, installed, next string
+}
+
+func (u *upgrade) selectBinary(t *testing.T, binary string) {
+	require.NoError(t, os.Symlink(binary, u.link+".new"))
+	require.NoError(t, os.Rename(u.link+".new", u.link))
+}
+
+// restartAfterFullStop follows docs/operations.md, while the clients keep sending.
+func (u *upgrade) restartAfterFullStop(h *harness) {
+	for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleWorker, localcluster.RoleDispatcher, localcluster.RoleLog} {
+		var stops errgroup.Group
+		for _, node := range h.cluster.ListNodes(role) {
+			stops.Go(func() error { return node.Terminate(h.newTimeoutContext()) })
+		}
+		require.NoError(h.t, stops.Wait())
+	}
+	u.selectBinary(h.t, u.next)
+	u.installed = u.next
+	for _, node := range h.cluster.ListNodes() {
+		require.NoError(h.t, node.Start())
+	}
+	require.NoError(h.t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
+}
+
+// restartInRandomOrder alternates between an upgrade and its rollback.
+func (u *upgrade) restartInRandomOrder(h *harness, random *rand.Rand) {
+	nodes := h.cluster.ListNodes()
+	random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	binaries := map[*localcluster.Node]string{}
+	for _, node := range nodes {
+		binaries[node] = u.installed
+	}
+	for _, node := range nodes {
+		binaries[node] = u.next
+		// The leader's restart makes each mixture of versions go through a leadership transfer.
+		for _, restarted := range []*localcluster.Node{node, h.findLeader(node.Cell)} {
+			u.selectBinary(h.t, binaries[restarted])
+			require.NoError(h.t, h.cluster.RestartGracefully(h.newTimeoutContext(), restarted))
+		}
+	}
+	u.installed, u.next = u.next, u.installed
 }

@@ -232,7 +232,7 @@ func TestUpStartsARestoredClusterWhichFinishesRequestsWithoutEffects(t *testing.
 	outcomes := c.readFeed(c.admin.OutcomeFeed(0, streamName))
 	require.Len(t, outcomes, 1)
 	require.NotZero(t, outcomes[0].Offset, "the original may have used the first offsets")
-	c.stop()
+	c.stop("up")
 }
 
 func expectRefusals(t *testing.T, o original) {

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -34,6 +35,8 @@ const (
 	streamName  = "team"
 	sinkName    = "warehouse"
 	callTimeout = time.Minute
+	// routedStreamName gets the keys that begin with it. It skips stages, and has an outcome feed.
+	routedStreamName = "routed"
 	// poisonKey fails at the first stage.
 	poisonKey = "poison"
 )
@@ -45,10 +48,14 @@ var (
 )
 
 // writeClusterFile returns the path of a cluster file whose members listen at addresses,
-// three to a cell. streamKeys are added to its stream.
+// three to a cell. streamKeys are added to its first stream.
 func writeClusterFile(t *testing.T, addresses []string, streamKeys ...string) string {
 	var content strings.Builder
-	fmt.Fprintf(&content, "streams: [{name: %s, deadline: 10m, reserved_rate: 100, retention: 87600h, %s}]\nstages:\n", streamName, strings.Join(streamKeys, ", "))
+	const streamFormat = "  - {name: %s, deadline: 10m, reserved_rate: 100, retention: 87600h, %s}\n"
+	content.WriteString("streams:\n")
+	fmt.Fprintf(&content, streamFormat, streamName, strings.Join(streamKeys, ", "))
+	fmt.Fprintf(&content, streamFormat, routedStreamName, "route: [decode, index], outcome_feed: true")
+	content.WriteString("stages:\n")
 	for index, name := range stageNames {
 		fmt.Fprintf(&content, "  - {name: %s, effect: %s, max_batch: 1, timeout: 5m}\n", name, stageEffects[index])
 	}
@@ -242,12 +249,14 @@ func (c *cluster) kill() {
 	}
 }
 
-// stop ends every process by SIGTERM.
-func (c *cluster) stop() {
-	for _, command := range c.processes {
+// stop ends the processes whose names have prefix, by SIGTERM.
+func (c *cluster) stop(prefix string) {
+	stopping := maps.Clone(c.processes)
+	maps.DeleteFunc(stopping, func(name string, _ *exec.Cmd) bool { return !strings.HasPrefix(name, prefix) })
+	for _, command := range stopping {
 		require.NoError(c.t, command.Process.Signal(syscall.SIGTERM))
 	}
-	for name, command := range c.processes {
+	for name, command := range stopping {
 		require.NoError(c.t, command.Wait(), name)
 		delete(c.processes, name)
 	}
@@ -272,12 +281,20 @@ func describeAnswer(answer client.Answer) outcome {
 	return described
 }
 
+func selectStream(key string) string {
+	if strings.HasPrefix(key, routedStreamName) {
+		return routedStreamName
+	}
+	return streamName
+}
+
 // submit repeats the call until key is accepted, and waits for its outcome if shouldWait.
 func (c *cluster) submit(key string, shouldWait bool) outcome {
 	c.t.Helper()
+	request := client.Request{Stream: selectStream(key), Key: key, Payload: []byte("s3://inbox/" + key), NoWait: !shouldWait}
 	var answer client.Answer
 	testwait.Until(c.t, key+" is accepted", func() bool {
-		answer, _ = c.Submit(c.newContext(), client.Request{Stream: streamName, Key: key, Payload: []byte("s3://inbox/" + key), NoWait: !shouldWait})
+		answer, _ = c.Submit(c.newContext(), request)
 		return answer.RequestID != nil
 	})
 	return describeAnswer(answer)

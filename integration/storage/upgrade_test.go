@@ -5,10 +5,9 @@ package storage
 import (
 	"archive/zip"
 	"encoding/json"
-	"errors"
-	"flag"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -20,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
@@ -28,19 +28,15 @@ import (
 	"example.com/vireo/internal/sys/testwait"
 )
 
-var releasedBinary = flag.String("released-binary", "", "make TestCreateFixtures write the missing archives with this `binary`")
-
 // fixture is a cluster that a released binary ran until all of its nodes were killed.
 type fixture struct {
 	release   string
 	cellCount int
-	// idleTime before the kill lets the ledgers persist. Without it, the newest
-	// requests are only in the Raft log.
-	idleTime time.Duration
 }
 
-// The archives must never be regenerated.
-var fixtures = []fixture{{"16da6b6", 1, 0}, {"16da6b6", 2, 6 * time.Second}}
+// The archives must never be regenerated. The newest requests of the first are only in the
+// Raft log, and the ledgers of the second had time to persist.
+var fixtures = []fixture{{"16da6b6", 1}, {"16da6b6", 2}}
 
 func (f fixture) getName() string { return fmt.Sprintf("%s-cells-%d", f.release, f.cellCount) }
 func (f fixture) getPath() string { return filepath.Join("testdata", f.getName()+".zip") }
@@ -83,7 +79,7 @@ func listKeys(prefix string, count, cellCount int) (keys []string) {
 	counts := make([]int, cellCount)
 	for number := 0; len(keys) < count*cellCount; number++ {
 		key := fmt.Sprintf("%s-%d", prefix, number)
-		if cell := slot.Hash(streamName, key).FindCell(cellCount); counts[cell] < count {
+		if cell := slot.Hash(selectStream(key), key).FindCell(cellCount); counts[cell] < count {
 			keys, counts[cell] = append(keys, key), counts[cell]+1
 		}
 	}
@@ -116,52 +112,6 @@ func (c *cluster) leaveUnfinished() map[string]outcome {
 	return unfinished
 }
 
-func TestCreateFixtures(t *testing.T) {
-	if *releasedBinary == "" {
-		t.Skip("needs -released-binary")
-	}
-	for _, f := range fixtures {
-		if _, err := os.Stat(f.getPath()); err == nil {
-			continue
-		}
-		layout := provision.Layout(filepath.Join(t.TempDir(), "cluster"))
-		runCommand(t, *releasedBinary, "init", "--config", writeClusterFile(t, f.reserveAddresses(t)), "--output-dir", string(layout))
-		c := startCluster(t, *releasedBinary, layout, startStageService(t))
-		seen := observations{Finished: map[string]outcome{}}
-		for _, key := range append(listKeys("finished", 5, f.cellCount), poisonKey) {
-			seen.Finished[key] = c.submit(key, true)
-		}
-		seen.Unfinished = c.leaveUnfinished()
-		for cell := range f.cellCount {
-			status, err := c.admin.Feed(cell).RegisterSink(c.newContext(), sinkName)
-			require.NoError(t, err)
-			_, err = c.admin.Feed(cell).AcknowledgeSink(c.newContext(), status.ClusterId, sinkName, acknowledgedOffset)
-			require.NoError(t, err)
-			seen.Feeds = append(seen.Feeds, c.readFeed(c.admin.Feed(cell)))
-		}
-		time.Sleep(f.idleTime)
-		c.kill()
-		seen.Executions = c.stages.listExecutions()
-		writeArchive(t, f.getPath(), string(layout), seen)
-	}
-}
-
-// writeArchive leaves the private keys out.
-func writeArchive(t *testing.T, path, root string, seen observations) {
-	content, err := json.MarshalIndent(seen, "", "  ")
-	require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(root, observationsFileName), content, 0o600)))
-	for _, pattern := range []string{"*.pem", "*/*.pem"} {
-		paths, _ := filepath.Glob(filepath.Join(root, pattern))
-		for _, path := range paths {
-			require.NoError(t, os.Remove(path))
-		}
-	}
-	file, err := os.Create(path)
-	require.NoError(t, err)
-	archive := zip.NewWriter(file)
-	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(root)), archive.Close(), file.Close()))
-}
-
 // extractArchive returns the cluster's directory, with new certificates.
 func extractArchive(t *testing.T, path string) (provision.Layout, observations) {
 	layout := provision.Layout(filepath.Join(t.TempDir(), "cluster"))
@@ -178,27 +128,115 @@ func extractArchive(t *testing.T, path string) (provision.Layout, observations) 
 	return layout, seen
 }
 
-func TestClusterOfThePreviousReleaseKeepsEverythingAndFinishesItsRequests(t *testing.T) {
+func TestArchivedClusterKeepsEverythingAndFinishesItsRequests(t *testing.T) {
 	for _, f := range fixtures {
 		t.Run(f.getName(), func(t *testing.T) {
 			t.Parallel()
 			f.reserveAddresses(t)
 			layout, seen := extractArchive(t, f.getPath())
-			c := startCluster(t, clustertest.BuildBinary(t), layout, startStageService(t))
-			outcomes := map[string]outcome{"new": c.submit("new", true)}
-			require.Empty(t, outcomes["new"].ErrorCode)
-			for key, expected := range seen.Finished {
-				outcomes[key] = c.submit(key, true)
-				require.Equal(t, expected, outcomes[key], key)
-			}
-			for key, accepted := range seen.Unfinished {
-				outcomes[key] = c.submit(key, true)
-				require.Equal(t, accepted.RequestID, outcomes[key].RequestID, key)
-			}
-			checkResumedRequests(t, seen, outcomes, c.stages.listExecutions())
-			checkFeeds(t, c, seen, outcomes)
+			seen.checkCluster(t, startCluster(t, clustertest.BuildBinary(t), layout, startStageService(t)))
 		})
 	}
+}
+
+// releasedRun is a cluster of the previous release, with requests at every stage.
+type releasedRun struct {
+	*cluster
+	clusterFile string
+	seen        observations
+	// The remaining fields describe the routed stream.
+	finished, unfinished map[string]outcome
+	outcomeFeeds         [][]effect
+}
+
+func runPreviousRelease(t *testing.T, cellCount int) releasedRun {
+	binary, layout := clustertest.BuildPreviousRelease(t), provision.Layout(filepath.Join(t.TempDir(), "cluster"))
+	r := releasedRun{clusterFile: writeClusterFile(t, reserveAddresses(t, 3*cellCount)), unfinished: map[string]outcome{}}
+	runCommand(t, binary, "init", "--config", r.clusterFile, "--output-dir", string(layout))
+	r.cluster = startCluster(t, binary, layout, startStageService(t))
+	r.seen.Finished = r.submitAll(append(listKeys("finished", 5, cellCount), poisonKey))
+	r.finished = r.submitAll(listKeys(routedStreamName+"-finished", 5, cellCount))
+	r.seen.Unfinished = r.leaveUnfinished()
+	for _, key := range listKeys(routedStreamName+"-unfinished", 2, cellCount) {
+		r.unfinished[key] = r.submit(key, false)
+	}
+	for cell := range cellCount {
+		r.seen.Feeds = append(r.seen.Feeds, r.readAsSink(r.admin.Feed(cell)))
+		r.outcomeFeeds = append(r.outcomeFeeds, r.readAsSink(r.admin.OutcomeFeed(cell, routedStreamName)))
+	}
+	return r
+}
+
+// readAsSink returns the whole feed, and leaves a sink at acknowledgedOffset.
+func (c *cluster) readAsSink(feed client.Feed) []effect {
+	status, err := feed.RegisterSink(c.newContext(), sinkName)
+	require.NoError(c.t, err)
+	_, err = feed.AcknowledgeSink(c.newContext(), status.ClusterId, sinkName, acknowledgedOffset)
+	require.NoError(c.t, err)
+	return c.readFeed(feed)
+}
+
+// checkUpgrade kills what remains of the run, and continues from layout with the current build.
+func (r releasedRun) checkUpgrade(t *testing.T, layout provision.Layout) *cluster {
+	r.kill()
+	r.seen.Executions = r.stages.listExecutions()
+	c := startCluster(t, clustertest.BuildBinary(t), layout, startStageService(t))
+	r.seen.checkCluster(t, c)
+	require.Equal(t, r.finished, c.submitAll(slices.Collect(maps.Keys(r.finished))))
+	newKey := routedStreamName + "-new"
+	r.unfinished[newKey] = c.submit(newKey, false)
+	for key, accepted := range r.unfinished {
+		actual := c.submit(key, true)
+		require.Equal(t, accepted.RequestID, actual.RequestID, key)
+		require.Regexp(t, `^/decode:\w+/index:\w+$`, actual.Result)
+	}
+	var actualKeys []string
+	for cell, expected := range r.outcomeFeeds {
+		for _, record := range c.checkFeedContinues(c.admin.OutcomeFeed(cell, routedStreamName), expected) {
+			actualKeys = append(actualKeys, record.Key)
+		}
+	}
+	require.ElementsMatch(t, slices.AppendSeq(slices.Collect(maps.Keys(r.finished)), maps.Keys(r.unfinished)), actualKeys)
+	return c
+}
+
+func TestKilledClusterOfThePreviousReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	r := runPreviousRelease(t, 1)
+	r.checkUpgrade(t, r.layout)
+}
+
+func TestStoppedClusterOfThePreviousReleaseOpensWholeAndCannotBeDowngraded(t *testing.T) {
+	t.Parallel()
+	r := runPreviousRelease(t, 1)
+	r.stop("log-0-1") // it persists its ledger, while the others replay their logs
+	r.checkUpgrade(t, r.layout).stop("log-0-1")
+	expectFailure(t, "format version 2", r.binary, "log", "--name", "log-0-1",
+		"--cluster-dir", r.layout.GetRoleDirectory(pki.RoleLog), "--data-dir", r.layout.GetDataDirectory("log-0-1"))
+}
+
+func TestBackupOfThePreviousReleaseIsRestoredWhole(t *testing.T) {
+	t.Parallel()
+	r, backupDirectory, outputDirectory := runPreviousRelease(t, 2), t.TempDir(), t.TempDir()
+	runCommand(t, r.binary, "backup", "--output-dir", backupDirectory, "--url", r.url, "--token", r.adminToken)
+	runCommand(t, clustertest.BuildBinary(t), "restore", "--rerun-unfinished",
+		"--backup", backupDirectory, "--config", r.clusterFile, "--output-dir", outputDirectory)
+	r.checkUpgrade(t, provision.Layout(outputDirectory))
+}
+
+func (seen observations) checkCluster(t *testing.T, c *cluster) {
+	outcomes := map[string]outcome{"new": c.submit("new", true)}
+	require.Empty(t, outcomes["new"].ErrorCode)
+	for key, expected := range seen.Finished {
+		outcomes[key] = c.submit(key, true)
+		require.Equal(t, expected, outcomes[key], key)
+	}
+	for key, accepted := range seen.Unfinished {
+		outcomes[key] = c.submit(key, true)
+		require.Equal(t, accepted.RequestID, outcomes[key].RequestID, key)
+	}
+	checkResumedRequests(t, seen, outcomes, c.stages.listExecutions())
+	checkFeeds(t, c, seen, outcomes)
 }
 
 func checkResumedRequests(t *testing.T, seen observations, outcomes map[string]outcome, rerun []execution) {
@@ -242,18 +280,23 @@ func checkResumedRequests(t *testing.T, seen observations, outcomes map[string]o
 	}
 }
 
+// checkFeedContinues returns the feed, which must begin with expected and have kept its sink.
+func (c *cluster) checkFeedContinues(feed client.Feed, expected []effect) []effect {
+	status, err := feed.GetStatus(c.newContext())
+	require.NoError(c.t, err)
+	require.EqualValues(c.t, acknowledgedOffset, status.FindSink(sinkName).GetOffset())
+	actual := c.readFeed(feed)
+	require.Equal(c.t, expected, actual[:len(expected)])
+	return actual
+}
+
 func checkFeeds(t *testing.T, c *cluster, seen observations, outcomes map[string]outcome) {
 	effects := map[[2]string]string{}
 	for cell, expected := range seen.Feeds {
-		feed := c.readFeed(c.admin.Feed(cell))
-		require.Equal(t, expected, feed[:len(expected)])
-		for _, e := range feed {
+		for _, e := range c.checkFeedContinues(c.admin.Feed(cell), expected) {
 			require.NotContains(t, effects, [2]string{e.Key, e.Stage})
 			effects[[2]string{e.Key, e.Stage}] = e.Data
 		}
-		status, err := c.admin.Feed(cell).GetStatus(c.newContext())
-		require.NoError(t, err)
-		require.EqualValues(t, acknowledgedOffset, status.FindSink(sinkName).GetOffset())
 	}
 	for key, actual := range outcomes {
 		if actual.ErrorCode == "" {

@@ -32,19 +32,24 @@ func BuildBinary(tb testing.TB) string {
 	return path
 }
 
+func findModuleRoot() (string, error) {
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	return strings.TrimSpace(string(root)), err
+}
+
 func buildBinary() (string, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return "", err
 	}
-	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	root, err := findModuleRoot()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
 	}
 	// `go test` deletes the directory of the test executable when it ends.
 	path := filepath.Join(filepath.Dir(executable), "vireo")
 	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, "./cmd/vireo")
-	build.Dir = strings.TrimSpace(string(root))
+	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build vireo: %w\n%s", err, output)
 	}
