@@ -27,8 +27,31 @@ highest commit index along, so the copy covers every earlier answer. Copying the
 ## Unfinished requests
 
 The first plan was to let them finish, as after a crash. But the original went on after the backup: it may have run an `at_most_once` stage for which the
-backup has no intent, or emitted an effect that a sink has stored. So they fail as `effect_unknown` unless no stage has an effect. A rule per request, by its
-checkpoint and route, would save a few of them and be harder to state.
+backup has no intent, or emitted an effect that a sink has stored. So they failed as `effect_unknown` unless no stage of the chain had an effect. The guess
+was that a rule per request would save only a few. With routes that was wrong: 10 of 10 requests of a stream without any effect failed. A request now fails
+only if a stage from its checkpoint on has one.
+
+## The cluster file
+
+A restore took the addresses from the file, and silently ignored its stages and streams. Refusing every difference would reject the usual case, today's
+file with yesterday's backup. The file is applied by the rules of `vireo config apply` instead, and refused where those refuse it.
+
+## The output directory
+
+The output was written to a hidden sibling and renamed over the target. That replaced a link instead of filling its target, cannot work on a mount point,
+and left a copy of customers' data for each killed backup.
+
+| option | verdict |
+| --- | --- |
+| always write inside the target | a killed backup leaves a directory under its name, which scripts take for a backup |
+| one fixed staging name per target | a backup that is named after its date never meets its predecessor's remains |
+| lock the staging directory itself | NFS does not share a directory's lock, so one host would remove another's running backup |
+| **stage inside an existing target and beside an absent one, with a lock file; remove every unlocked one** | chosen |
+
+## The chart
+
+One job cannot write all the volumes, which belong to different nodes. Each log node therefore restores itself, under the permit that already limits a
+bootstrap to once. The time, the new tokens and the settings are in the log nodes' Secret, so all members compute the same entries.
 
 ## Sinks
 
@@ -43,6 +66,11 @@ A sink can be ahead of the restored feed. Without a change it stops until the fe
 
 The feed continues at the time in microseconds, so that a second restore of the same backup also skips what the first one used. Microseconds keep
 offsets below 2^53 for JSON readers.
+
+That had two holes. An outcome feed that was turned on after the backup started at 0 again, and an audit's consumer skipped 186 outcomes. A new feed now
+inherits the cell's last gap. And a gap was at least 2^40 long, against a wrong clock. That is 12.7 days in microseconds, so for that long after a restore the minimum
+overruled the clock, and two restores of one backup continued at the same offset. The minimum now applies only if the clock is behind the feed. Both
+changes alter what a logged entry means, so they start with [feature level](feature-levels.md) 1.
 
 ## Not measured
 
