@@ -9,6 +9,8 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"github.com/stretchr/testify/require"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/stage"
@@ -48,11 +50,16 @@ func TestBadItemAffectsOnlyItself(t *testing.T) {
 	}
 	f.send(0, newBatch(1, 1, names...))
 	result := f.expectResult(0, 1)
+	report := *f.report.Load()
+	require.Positive(t, report.RunTime)
+	require.Equal(t, stage.BatchReport{Succeeded: 1, Failed: 4, Retryable: 1, InDoubt: 2, RunTime: report.RunTime}, report)
 	for index, name := range names {
 		message := result.GetItemError(index).GetMessage()
 		if actual, effect := result.Statuses[index], result.Effects[index]; actual != cases[name].expected || len(effect) > 0 {
 			t.Errorf("%s: %s with effect %q, expected %s with none", name, actual, effect, cases[name].expected)
 		}
+		message, hasVersion := strings.CutSuffix(message, ` (worker version "v2")`)
+		require.Equal(t, name != "good", hasVersion, name)
 		if len(message) > 1024 || !utf8.ValidString(message) {
 			t.Errorf("%s: the message has %d bytes or is not UTF-8", name, len(message))
 		}

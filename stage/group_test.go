@@ -59,12 +59,12 @@ func TestGroupReportsEachItemAtTheMemberWhereItEnded(t *testing.T) {
 			slices.Concat(result.GetEffect(item, 0), result.GetEffect(item, 1), result.GetEffect(item, 2)), result.Outputs[item]))
 	}
 	require.Equal(t, []string{
-		`1 FAILED "" cause`,
+		`1 FAILED "" cause (worker version "v2")`,
 		`3 SUCCEEDED ":a:b:c" abc`,
 		`2 FINAL ":a:b" ab`,
-		`3 FAILED ":a:b" cause`,
-		`2 RETRYABLE "" in stage "b": cause`,
-		`3 IN_DOUBT "" in stage "c": handler panicked: string`,
+		`3 FAILED ":a:b" cause (worker version "v2")`,
+		`2 RETRYABLE "" in stage "b": cause (worker version "v2")`,
+		`3 IN_DOUBT "" in stage "c": handler panicked: string (worker version "v2")`,
 	}, actual)
 	require.GreaterOrEqual(t, result.StageRunUs[1], int64(20_000))
 	require.LessOrEqual(t, result.StageRunUs[0]+result.StageRunUs[1]+result.StageRunUs[2], result.RunUs)

@@ -37,6 +37,9 @@ const (
 	StateDraining           = replica.StateDraining
 )
 
+// BatchReport counts how the attempts of one batch ended.
+type BatchReport = worker.BatchReport
+
 // Options describes one replica. ClusterDirectory, Name and Stage are required.
 type Options struct {
 	// ClusterDirectory is the directory that `vireo init` wrote for workers.
@@ -50,7 +53,7 @@ type Options struct {
 	// Cell is the index of the cell whose log nodes the replica asks for its dispatcher.
 	// It serves the requests of all cells.
 	Cell int
-	// Version names the handler's code. The cluster learns a cost model for each.
+	// Version names the handler's code. The cluster learns a cost model for each, and error messages end with it.
 	Version string
 	// Pool is the replica's partition under the policies that split the fleet.
 	Pool int
@@ -64,6 +67,8 @@ type Options struct {
 	// OnStateChange, if set, lets a program answer its orchestrator's readiness
 	// probe. Calls never overlap, and must not block.
 	OnStateChange func(State)
+	// OnBatch, if set, is called after each batch, and must not block. Package stagemetrics sets it.
+	OnBatch func(BatchReport)
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -124,6 +129,7 @@ func RunStages(ctx context.Context, options Options, handlers map[string]Handler
 		Executor:      &executor{members: members, clusterID: node.ClusterID, logger: logger},
 		AsyncResults:  options.AsyncResults,
 		OnStateChange: options.OnStateChange,
+		OnBatch:       options.OnBatch,
 		Logger:        logger,
 	})
 }

@@ -28,6 +28,8 @@ type fixture struct {
 	drain context.CancelFunc
 	exit  chan error
 	state atomic.Value
+	// report is that of the last batch.
+	report atomic.Pointer[stage.BatchReport]
 }
 
 func startReplica(t *testing.T, handler stage.Handler) *fixture {
@@ -50,6 +52,7 @@ func startFixture(t *testing.T, members []string, handlers map[string]stage.Hand
 	ctx, drain := context.WithCancel(t.Context())
 	f := &fixture{T: t, cell: cell, drain: drain, exit: make(chan error, 1)}
 	options := stage.Options{ClusterDirectory: directory, Name: "w", Stage: "scan", Members: members, Version: "v2", Logger: logger}
+	options.OnBatch = func(report stage.BatchReport) { f.report.Store(&report) }
 	options.OnStateChange = func(state stage.State) { f.state.Store(state) }
 	go func() { f.exit <- stage.RunStages(ctx, options, handlers) }()
 	f.acceptLink(1)

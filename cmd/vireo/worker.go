@@ -13,6 +13,7 @@ import (
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/stage"
+	"example.com/vireo/stage/stagemetrics"
 )
 
 // simulatedStageFlags select the simulated stage of a workload file.
@@ -50,7 +51,7 @@ exceeds the stage's timeout is cancelled, and leaves only its own items in doubt
 	flags.StringVar(&replica.Stage, "stage", "", "`name` of the stage or group in the chain")
 	flags.IntVar(&replica.Cell, "cell", 0, "`index` of the cell to serve")
 	flags.IntVar(&replica.Pool, "pool", 0, "`index` of the partition, under the silo and tiers policies")
-	flags.StringVar(&replica.Version, "version", "", "`version` of the stage's code; each has its own cost model")
+	flags.StringVar(&replica.Version, "version", "", "`version` of the stage's code; each has its own cost model and metrics")
 	simulated.register(command)
 	requireFlags(command, "stage")
 	command.MarkFlagsMutuallyExclusive("handler-url", "workload")
@@ -66,6 +67,9 @@ exceeds the stage's timeout is cancelled, and leaves only its own items in doubt
 			replica.Name, replica.Logger = environment.Name, environment.Logger
 			replica.OnStateChange = func(state stage.State) {
 				environment.Readiness.SetCheck(func() (string, bool) { return string(state), state == stage.StateServing })
+			}
+			if err := stagemetrics.Register(environment.Registry, &replica); err != nil {
+				return err
 			}
 			if simulated.workloadPath == "" {
 				return services.runWorker(command.Context(), replica)

@@ -47,6 +47,8 @@ type Config struct {
 	Executor  Executor
 	// AsyncResults starts the next batch before the previous result is encoded.
 	AsyncResults bool
+	// OnBatch may be nil. It is called before each result is sent.
+	OnBatch func(BatchReport)
 	// OnStateChange may be nil. It is called under the session's lock.
 	OnStateChange func(replica.State)
 	Logger        *slog.Logger
