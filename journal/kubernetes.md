@@ -60,3 +60,10 @@ With four clients, on a shared machine at a load average of 35 to 110, no reques
 | dispatchers added, restarted and removed | 4 | 1,792 to 1,920 |
 | a node drained, and a second member deleted | 4 | 1,550 to 1,809 |
 | a member's volume deleted | 5 | 371 to 485 |
+
+## A changed volume size
+
+The API server refuses a change to a StatefulSet's volume template, but Helm updates the Deployments before it gets there. Keeping the running template would
+ignore the new size silently, and resizing from a hook would need the right to delete StatefulSets. The chart now looks the StatefulSet up and fails while it renders.
+It compares bytes, because a real API server stored `1.5Ti` as `1536Gi`. Against that server, `--reuse-values` from the previous chart first failed on
+the keys that it lacked, so the templates treat them as optional.

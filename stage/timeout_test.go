@@ -77,10 +77,12 @@ func TestTimeoutOrServiceErrorAffectsOnlyItsOwnItem(t *testing.T) {
 		payloads string
 		expected batchOutcome
 	}{
-		"cancelled item":     {perItem, "ok wait ok", batchOutcome{"succeeded in_doubt unstarted", stageTimeout, nil}},
-		"hung item":          {perItem, "ok sleep:1m ok", batchOutcome{"succeeded in_doubt unstarted", stageTimeout + itemTimeoutGrace, ErrBatchTimeout}},
-		"slow items":         {perItem, "sleep:20s sleep:20s", batchOutcome{"succeeded unstarted", 20 * time.Second, nil}},
-		"concurrent items":   {[]Handler{PerItem(2, handleScriptedItem)}, "wait ok ok", batchOutcome{"in_doubt succeeded succeeded", stageTimeout, nil}},
+		"cancelled item": {perItem, "ok wait ok", batchOutcome{"succeeded in_doubt unstarted", stageTimeout, nil}},
+		"hung item": {perItem, "ok sleep:1m ok",
+			batchOutcome{"succeeded in_doubt unstarted", stageTimeout + itemTimeoutGrace, ErrBatchTimeout}},
+		"slow items": {perItem, "sleep:20s sleep:20s", batchOutcome{"succeeded unstarted", 20 * time.Second, nil}},
+		"concurrent items": {[]Handler{PerItem(2, handleScriptedItem)}, "wait ok ok",
+			batchOutcome{"in_doubt succeeded succeeded", stageTimeout, nil}},
 		"group":              {[]Handler{perItem[0], perItem[0]}, "ok wait", batchOutcome{"unstarted in_doubt", stageTimeout, nil}},
 		"interrupted batch":  {interrupted, "ok ok", batchOutcome{"in_doubt in_doubt", stageTimeout, ErrBatchTimeout}},
 		"service goes down":  {perItem, "ok refuse ok", batchOutcome{"succeeded unstarted unstarted", 0, ErrUnavailable}},

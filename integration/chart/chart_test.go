@@ -130,6 +130,15 @@ hooks: {podLabels: {team: docs}, podAnnotations: {mesh: "false"}, resources: {li
 	require.Regexp(t, `(?s)--protocol=document.*--send=input.*--header=Authorization: Bearer \${KEY}`, objects["Deployment/vireo-worker-uppercase"])
 }
 
+// helm upgrade --reuse-values takes the defaults of the installed chart, which lack newer keys.
+func TestChartRendersWithoutItsOptionalKeys(t *testing.T) {
+	objects := renderObjects(t, `
+{hooks: null, podMonitor: null, restore: null, log: &role {podLabels: null, podAnnotations: null, env: null, envFrom: null},
+ gateway: *role, workerDefaults: {<<: *role, protocol: null, send: null, headers: null}}`)
+	require.Contains(t, objects["Job/vireo-init"], "--rerun-unfinished=false")
+	require.Contains(t, objects["Deployment/vireo-worker-uppercase"], "--handler-token-file")
+}
+
 func TestValuesThatCannotWorkAreRefused(t *testing.T) {
 	for values, expected := range map[string]string{
 		"gateway: {podLabels: {app.kubernetes.io/name: x}}":                                      "podLabels cannot set",

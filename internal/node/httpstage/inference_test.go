@@ -171,7 +171,8 @@ func TestBytesThatJSONCannotCarryAreNeverReplaced(t *testing.T) {
 	server := &modelServer{inputs: `{"name": "t", "datatype": "BYTES", "shape": [-1, -1]}`}
 	handler := server.start(t)
 	setOutput := func(elements ...string) {
-		server.response = fmt.Sprintf(`{"outputs": [{"datatype": "BYTES", "shape": [%d], "data": ["%s"]}]}`, len(elements), strings.Join(elements, `","`))
+		server.response = fmt.Sprintf(`{"outputs": [{"datatype": "BYTES", "shape": [%d], "data": ["%s"]}]}`,
+			len(elements), strings.Join(elements, `","`))
 	}
 	for _, element := range []string{"\x89PNG", `\udc89PNG`, `\\\ud83d`} {
 		require.Contains(t, describeResults(t, handler, `["`+element+`"]`)[0], "failed: the payload is not JSON in UTF-8")
@@ -192,7 +193,8 @@ func TestConfiguredMetadataDescribesAModelThatDeclaresNothing(t *testing.T) {
 		"outputs": [{"name": "predict_proba", "datatype": "FP64", "shape": [-1, 2]}]}`}
 	require.Equal(t, []string{"[1,2.5]", "[3,4]"}, describeResults(t, server.start(t), "[1,2.5]", "[3,4]"))
 	require.JSONEq(t, `{"parameters": {"content_type": "pd"}, "outputs": [{"name": "predict_proba"}],
-		"inputs": [{"name": "x", "datatype": "FP64", "shape": [2, 2], "data": [1, 2.5, 3, 4], "parameters": {"content_type": "np"}}]}`, server.requests[0])
+		"inputs": [{"name": "x", "datatype": "FP64", "shape": [2, 2], "data": [1, 2.5, 3, 4], "parameters": {"content_type": "np"}}]}`,
+		server.requests[0])
 
 	for text, expected := range map[string]string{
 		`{"input": []}`: `unknown field "input"`,

@@ -14,7 +14,7 @@ app.kubernetes.io/component: {{ index . 1 }}
 {{- fail (printf "podLabels cannot set %s, by which the chart selects its pods" $name) }}
 {{- end }}
 {{- end }}
-{{- dict "labels" (merge $labels $role.podLabels) "annotations" $role.podAnnotations | toJson }}
+{{- dict "labels" (merge $labels ($role.podLabels | default dict)) "annotations" $role.podAnnotations | toJson }}
 {{- end }}
 
 {{/* A pod spec's common fields, overridden by the user's. Takes ($ USER_POD DEFAULTS_YAML). */}}
@@ -46,7 +46,7 @@ env:
 {{- define "vireo.nodeContainer" -}}
 {{- $role := index . 1 }}
 {{- $container := include "vireo.container" (index . 0) | fromYaml }}
-{{- merge (dict "env" (concat $container.env $role.env) "envFrom" $role.envFrom) $container | toYaml }}
+{{- merge (dict "env" (concat $container.env ($role.env | default list)) "envFrom" $role.envFrom) $container | toYaml }}
 {{- end }}
 
 {{/* The flags of every node command. Takes ROLE. */}}

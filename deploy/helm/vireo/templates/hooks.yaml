@@ -33,8 +33,8 @@ spec:
   # A new node may not reach the API server yet, and "apply" may start before the gateways are ready.
   backoffLimit: {{ eq $job "apply" | ternary 4 1 }}
   template:
-    metadata: {{ include "vireo.podMetadata" (list $.Values.hooks (include "vireo.labels" (list $ $job))) }}
-    {{- $pod := mergeOverwrite (pick $.Values.gateway.pod "nodeSelector" "tolerations" "securityContext" | deepCopy) $.Values.hooks.pod }}
+    metadata: {{ include "vireo.podMetadata" (list ($.Values.hooks | default dict) (include "vireo.labels" (list $ $job))) }}
+    {{- $pod := mergeOverwrite (pick $.Values.gateway.pod "nodeSelector" "tolerations" "securityContext" | deepCopy) (($.Values.hooks).pod | default dict) }}
     spec: {{- include "vireo.pod" (list $ $pod (include (printf "vireo.%sPod" $job) $)) | nindent 6 }}
 {{- end }}
 
@@ -43,10 +43,10 @@ serviceAccountName: {{ .Release.Name }}-init
 restartPolicy: Never
 containers:
   - name: init
-    resources: {{ toJson .Values.hooks.resources }}
+    resources: {{ toJson (.Values.hooks).resources }}
     {{- include "vireo.container" $ | nindent 4 }}
     args: [kubernetes, init, --config=/etc/vireo/config/vireo.yaml, --release={{ .Release.Name }}, --must-exist={{ .Release.IsUpgrade }},
-      {{ include "vireo.backupFlag" $ }}, --rerun-unfinished={{ .Values.restore.rerunUnfinished }}]
+      {{ include "vireo.backupFlag" $ }}, --rerun-unfinished={{ (.Values.restore).rerunUnfinished | default false }}]
     volumeMounts:
       - {name: config, mountPath: /etc/vireo/config}
       - {name: temporary, mountPath: /tmp}
@@ -61,7 +61,7 @@ volumes:
 restartPolicy: Never
 containers:
   - name: apply
-    resources: {{ toJson .Values.hooks.resources }}
+    resources: {{ toJson (.Values.hooks).resources }}
     {{- omit (include "vireo.container" $ | fromYaml) "env" | toYaml | nindent 4 }}
     args: [config, apply, /etc/vireo/config/vireo.yaml, "--url=https://{{ .Release.Name }}-gateway:8443", --ca-file=/etc/vireo/admin/ca.pem]
     env:

@@ -174,7 +174,7 @@ env:
   {{- range .env }}
   - {{ toJson . }}
   {{- end }}
-envFrom: {{ toJson .envFrom }}
+envFrom: {{ toJson (.envFrom | default list) }}
 volumeMounts: [{name: worker-credentials, mountPath: /etc/vireo/worker}]
 {{- end }}
 
