@@ -26,6 +26,8 @@ const minStreamBytes = 900 << 10
 type exchange struct {
 	stream pb.Requests_ExchangeClient
 	cancel context.CancelFunc
+	// openedAt is the origin of the session's clock.
+	openedAt time.Time
 
 	mutex sync.Mutex
 	// isEnded means that the receiver has taken the open calls.
@@ -34,6 +36,8 @@ type exchange struct {
 	isRetired bool
 	sentBytes int64
 	lastTag   uint64
+	// A proxy can connect each stream to another gateway.
+	gatewayClock gatewayClock
 	// sent holds the calls that the gateway may have received.
 	sent map[uint64]*call
 }
@@ -46,14 +50,14 @@ func (s *session) openExchange(ctx context.Context) (*exchange, error) {
 		cancel()
 		return nil, err
 	}
-	e := &exchange{stream: stream, cancel: cancel, sent: make(map[uint64]*call)}
+	e := &exchange{stream: stream, cancel: cancel, openedAt: s.openedAt, sent: make(map[uint64]*call)}
 	s.tasks.Go(func() { s.serveExchange(ctx, e) })
 	return e, nil
 }
 
-// addCalls takes ownership of calls and encodes them into messages, unless the stream has
+// addCalls takes ownership of calls and encodes them into batch.Calls, unless the stream has
 // ended or would exceed maxBytes. In that case the caller must use a new one.
-func (e *exchange) addCalls(calls []*call, messages []*pb.Call, roundTripUs, maxBytes int64) (isAdded bool) {
+func (e *exchange) addCalls(calls []*call, batch *pb.CallBatch, roundTripUs, maxBytes int64) (isAdded bool) {
 	now, sizeBytes := time.Now(), int64(batchOverheadBytes)
 	for _, call := range calls {
 		sizeBytes += int64(call.getSizeBytes())
@@ -65,6 +69,8 @@ func (e *exchange) addCalls(calls []*call, messages []*pb.Call, roundTripUs, max
 		return false
 	}
 	e.sentBytes += sizeBytes
+	batch.SentAt = e.gatewayClock.convertTime(now.Sub(e.openedAt))
+	messages := batch.Calls
 	for index, call := range calls {
 		e.lastTag++
 		e.sent[e.lastTag] = call
@@ -113,6 +119,9 @@ func (s *session) receiveReplies(e *exchange) (hasAnswered bool, _ error) {
 		if err != nil {
 			return hasAnswered, err
 		}
+		if batch.Pong != 0 && batch.ClockUs != 0 {
+			e.observePong(batch)
+		}
 		s.observeBatch(batch)
 		calls, err = e.matchReplies(batch.Replies, calls[:0])
 		for index, call := range calls {
@@ -124,6 +133,12 @@ func (s *session) receiveReplies(e *exchange) (hasAnswered bool, _ error) {
 			return true, err
 		}
 	}
+}
+
+func (e *exchange) observePong(batch *pb.ReplyBatch) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.gatewayClock.observePong(time.Duration(batch.Pong-1), time.Duration(batch.ClockUs)*time.Microsecond, time.Since(e.openedAt))
 }
 
 var errWrongAnswer = errors.New("an answer names another stream or key than its call")

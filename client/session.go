@@ -211,7 +211,7 @@ func (s *session) sendCalls(ctx context.Context) (unsent []*call, _ error) {
 			messages = append(messages, &pb.Call{Request: &pb.Request{}})
 		}
 		batch := &pb.CallBatch{Calls: messages[:len(calls)]}
-		for current == nil || !current.addCalls(calls, batch.Calls, s.roundTripUs.Load(), cmp.Or(s.gateway.maxStreamBytes.Load(), math.MaxInt64)) {
+		for current == nil || !current.addCalls(calls, batch, s.roundTripUs.Load(), cmp.Or(s.gateway.maxStreamBytes.Load(), math.MaxInt64)) {
 			if current != nil {
 				_ = current.stream.CloseSend() // never fails
 			}

@@ -127,12 +127,14 @@ func (x *Effect) GetCompletion() *Completion {
 type Completion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// The request's whole deadline, and when that passes.
+	// The request's whole deadline, and an estimate of when that passes, which is never early.
 	DeadlineUs       int64 `protobuf:"varint,2,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
 	DueClockUs       int64 `protobuf:"zigzag64,3,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
 	CompletedClockUs int64 `protobuf:"varint,4,opt,name=completed_clock_us,json=completedClockUs,proto3" json:"completed_clock_us,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The deadline is proven not to pass before this clock of the request's term; 0 if there is no proof.
+	MinDueClockUs int64 `protobuf:"zigzag64,14,opt,name=min_due_clock_us,json=minDueClockUs,proto3" json:"min_due_clock_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Completion) Reset() {
@@ -189,6 +191,13 @@ func (x *Completion) GetDueClockUs() int64 {
 func (x *Completion) GetCompletedClockUs() int64 {
 	if x != nil {
 		return x.CompletedClockUs
+	}
+	return 0
+}
+
+func (x *Completion) GetMinDueClockUs() int64 {
+	if x != nil {
+		return x.MinDueClockUs
 	}
 	return 0
 }
@@ -830,7 +839,7 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x124\n" +
 	"\n" +
 	"completion\x18\a \x01(\v2\x14.vireo.v1.CompletionR\n" +
-	"completion\"\xaa\x01\n" +
+	"completion\"\xd3\x01\n" +
 	"\n" +
 	"Completion\x12+\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x11.vireo.v1.OutcomeR\aoutcome\x12\x1f\n" +
@@ -838,7 +847,8 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"deadlineUs\x12 \n" +
 	"\fdue_clock_us\x18\x03 \x01(\x12R\n" +
 	"dueClockUs\x12,\n" +
-	"\x12completed_clock_us\x18\x04 \x01(\x03R\x10completedClockUs\"\x93\x01\n" +
+	"\x12completed_clock_us\x18\x04 \x01(\x03R\x10completedClockUs\x12'\n" +
+	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\"\x93\x01\n" +
 	"\x0fReadFeedRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x17\n" +

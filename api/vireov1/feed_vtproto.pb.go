@@ -135,6 +135,11 @@ func (m *Completion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinDueClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.MinDueClockUs)<<1)^uint64((m.MinDueClockUs>>63))))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.CompletedClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompletedClockUs))
 		i--
@@ -345,6 +350,9 @@ func (m *Completion) SizeVT() (n int) {
 	}
 	if m.CompletedClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompletedClockUs))
+	}
+	if m.MinDueClockUs != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MinDueClockUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -810,6 +818,27 @@ func (m *Completion) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDueClockUs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.MinDueClockUs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

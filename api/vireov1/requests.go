@@ -2,6 +2,9 @@ package vireov1
 
 import "fmt"
 
+// MaxClockDrift bounds the rate difference of two machines' monotonic clocks.
+const MaxClockDrift = 2e-4
+
 // Format returns the ID as users see it: "CELL-TERM-SEQUENCE".
 func (id *RequestID) Format() string {
 	return fmt.Sprintf("%d-%d-%d", id.GetCell(), id.GetTerm(), id.GetSequence())

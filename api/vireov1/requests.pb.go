@@ -240,7 +240,11 @@ type CallBatch struct {
 	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
 	// If not 0, the gateway echoes it at once, for round-trip measurement and
 	// failure detection.
-	Ping          uint64 `protobuf:"varint,2,opt,name=ping,proto3" json:"ping,omitempty"`
+	Ping uint64 `protobuf:"varint,2,opt,name=ping,proto3" json:"ping,omitempty"`
+	// The gateway's clock when the caller measured elapsed_us of the calls. The caller derives it
+	// from a pong of this Exchange: its clock_us was read between the ping and the pong's arrival.
+	// Without it, the deadlines omit the batch's wait for the gateway, and webhooks say "late": true.
+	SentAt        *ClockInterval `protobuf:"bytes,3,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +293,66 @@ func (x *CallBatch) GetPing() uint64 {
 	return 0
 }
 
+func (x *CallBatch) GetSentAt() *ClockInterval {
+	if x != nil {
+		return x.SentAt
+	}
+	return nil
+}
+
+// ClockInterval bounds one reading of another process's clock.
+type ClockInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EarliestUs    int64                  `protobuf:"varint,1,opt,name=earliest_us,json=earliestUs,proto3" json:"earliest_us,omitempty"`
+	LatestUs      int64                  `protobuf:"varint,2,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockInterval) Reset() {
+	*x = ClockInterval{}
+	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockInterval) ProtoMessage() {}
+
+func (x *ClockInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockInterval.ProtoReflect.Descriptor instead.
+func (*ClockInterval) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockInterval) GetEarliestUs() int64 {
+	if x != nil {
+		return x.EarliestUs
+	}
+	return 0
+}
+
+func (x *ClockInterval) GetLatestUs() int64 {
+	if x != nil {
+		return x.LatestUs
+	}
+	return 0
+}
+
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller; unique among the open calls of one Exchange.
@@ -315,7 +379,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	mi := &file_api_vireov1_requests_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +391,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	mi := &file_api_vireov1_requests_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +404,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{2}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -412,14 +476,16 @@ type ReplyBatch struct {
 	Pong    uint64                 `protobuf:"varint,2,opt,name=pong,proto3" json:"pong,omitempty"`
 	State   GatewayState           `protobuf:"varint,3,opt,name=state,proto3,enum=vireo.v1.GatewayState" json:"state,omitempty"`
 	// Set in the first message of an Exchange only.
-	Layout        *ClusterLayout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout *ClusterLayout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The gateway's monotonic clock, set with pong.
+	ClockUs       int64 `protobuf:"varint,14,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplyBatch) Reset() {
 	*x = ReplyBatch{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[3]
+	mi := &file_api_vireov1_requests_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +497,7 @@ func (x *ReplyBatch) String() string {
 func (*ReplyBatch) ProtoMessage() {}
 
 func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[3]
+	mi := &file_api_vireov1_requests_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +510,7 @@ func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyBatch.ProtoReflect.Descriptor instead.
 func (*ReplyBatch) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{3}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplyBatch) GetReplies() []*Reply {
@@ -475,6 +541,13 @@ func (x *ReplyBatch) GetLayout() *ClusterLayout {
 	return nil
 }
 
+func (x *ReplyBatch) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
 // ClusterLayout is fixed when a cluster is created.
 type ClusterLayout struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -487,7 +560,7 @@ type ClusterLayout struct {
 
 func (x *ClusterLayout) Reset() {
 	*x = ClusterLayout{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	mi := &file_api_vireov1_requests_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +572,7 @@ func (x *ClusterLayout) String() string {
 func (*ClusterLayout) ProtoMessage() {}
 
 func (x *ClusterLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	mi := &file_api_vireov1_requests_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +585,7 @@ func (x *ClusterLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterLayout.ProtoReflect.Descriptor instead.
 func (*ClusterLayout) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClusterLayout) GetStageNames() []string {
@@ -553,7 +626,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[5]
+	mi := &file_api_vireov1_requests_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +638,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[5]
+	mi := &file_api_vireov1_requests_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +651,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -663,7 +736,7 @@ type RequestID struct {
 
 func (x *RequestID) Reset() {
 	*x = RequestID{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[6]
+	mi := &file_api_vireov1_requests_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +748,7 @@ func (x *RequestID) String() string {
 func (*RequestID) ProtoMessage() {}
 
 func (x *RequestID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[6]
+	mi := &file_api_vireov1_requests_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +761,7 @@ func (x *RequestID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestID.ProtoReflect.Descriptor instead.
 func (*RequestID) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RequestID) GetCell() uint32 {
@@ -722,7 +795,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[7]
+	mi := &file_api_vireov1_requests_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +807,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[7]
+	mi := &file_api_vireov1_requests_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +820,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Error) GetCode() string {
@@ -779,7 +852,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[8]
+	mi := &file_api_vireov1_requests_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +864,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[8]
+	mi := &file_api_vireov1_requests_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +877,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetResult() []byte {
@@ -848,7 +921,7 @@ type StageTiming struct {
 
 func (x *StageTiming) Reset() {
 	*x = StageTiming{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[9]
+	mi := &file_api_vireov1_requests_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +933,7 @@ func (x *StageTiming) String() string {
 func (*StageTiming) ProtoMessage() {}
 
 func (x *StageTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[9]
+	mi := &file_api_vireov1_requests_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +946,7 @@ func (x *StageTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTiming.ProtoReflect.Descriptor instead.
 func (*StageTiming) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StageTiming) GetBudgetUs() uint32 {
@@ -926,10 +999,15 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vtraceparent\x18\x06 \x01(\tR\vtraceparent\x12\x1e\n" +
 	"\n" +
 	"tracestate\x18\x0f \x01(\tR\n" +
-	"tracestate\"E\n" +
+	"tracestate\"w\n" +
 	"\tCallBatch\x12$\n" +
 	"\x05calls\x18\x01 \x03(\v2\x0e.vireo.v1.CallR\x05calls\x12\x12\n" +
-	"\x04ping\x18\x02 \x01(\x04R\x04ping\"\x90\x02\n" +
+	"\x04ping\x18\x02 \x01(\x04R\x04ping\x120\n" +
+	"\asent_at\x18\x03 \x01(\v2\x17.vireo.v1.ClockIntervalR\x06sentAt\"M\n" +
+	"\rClockInterval\x12\x1f\n" +
+	"\vearliest_us\x18\x01 \x01(\x03R\n" +
+	"earliestUs\x12\x1b\n" +
+	"\tlatest_us\x18\x02 \x01(\x03R\blatestUs\"\x90\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x10\n" +
@@ -942,13 +1020,14 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x06resend\x18\a \x01(\bR\x06resend\x12\x1d\n" +
 	"\n" +
 	"transit_us\x18\b \x01(\x03R\ttransitUs\x12\x16\n" +
-	"\x06cancel\x18\t \x01(\bR\x06cancel\"\xaa\x01\n" +
+	"\x06cancel\x18\t \x01(\bR\x06cancel\"\xc5\x01\n" +
 	"\n" +
 	"ReplyBatch\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.vireo.v1.ReplyR\areplies\x12\x12\n" +
 	"\x04pong\x18\x02 \x01(\x04R\x04pong\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.vireo.v1.GatewayStateR\x05state\x12/\n" +
-	"\x06layout\x18\x04 \x01(\v2\x17.vireo.v1.ClusterLayoutR\x06layout\"O\n" +
+	"\x06layout\x18\x04 \x01(\v2\x17.vireo.v1.ClusterLayoutR\x06layout\x12\x19\n" +
+	"\bclock_us\x18\x0e \x01(\x03R\aclockUs\"O\n" +
 	"\rClusterLayout\x12\x1f\n" +
 	"\vstage_names\x18\x01 \x03(\tR\n" +
 	"stageNames\x12\x1d\n" +
@@ -1014,40 +1093,42 @@ func file_api_vireov1_requests_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_requests_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_vireov1_requests_proto_goTypes = []any{
 	(GatewayState)(0),     // 0: vireo.v1.GatewayState
 	(Status)(0),           // 1: vireo.v1.Status
 	(*Request)(nil),       // 2: vireo.v1.Request
 	(*CallBatch)(nil),     // 3: vireo.v1.CallBatch
-	(*Call)(nil),          // 4: vireo.v1.Call
-	(*ReplyBatch)(nil),    // 5: vireo.v1.ReplyBatch
-	(*ClusterLayout)(nil), // 6: vireo.v1.ClusterLayout
-	(*Reply)(nil),         // 7: vireo.v1.Reply
-	(*RequestID)(nil),     // 8: vireo.v1.RequestID
-	(*Error)(nil),         // 9: vireo.v1.Error
-	(*Outcome)(nil),       // 10: vireo.v1.Outcome
-	(*StageTiming)(nil),   // 11: vireo.v1.StageTiming
+	(*ClockInterval)(nil), // 4: vireo.v1.ClockInterval
+	(*Call)(nil),          // 5: vireo.v1.Call
+	(*ReplyBatch)(nil),    // 6: vireo.v1.ReplyBatch
+	(*ClusterLayout)(nil), // 7: vireo.v1.ClusterLayout
+	(*Reply)(nil),         // 8: vireo.v1.Reply
+	(*RequestID)(nil),     // 9: vireo.v1.RequestID
+	(*Error)(nil),         // 10: vireo.v1.Error
+	(*Outcome)(nil),       // 11: vireo.v1.Outcome
+	(*StageTiming)(nil),   // 12: vireo.v1.StageTiming
 }
 var file_api_vireov1_requests_proto_depIdxs = []int32{
-	4,  // 0: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
-	2,  // 1: vireo.v1.Call.request:type_name -> vireo.v1.Request
-	7,  // 2: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
-	0,  // 3: vireo.v1.ReplyBatch.state:type_name -> vireo.v1.GatewayState
-	6,  // 4: vireo.v1.ReplyBatch.layout:type_name -> vireo.v1.ClusterLayout
-	1,  // 5: vireo.v1.Reply.status:type_name -> vireo.v1.Status
-	8,  // 6: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
-	10, // 7: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
-	9,  // 8: vireo.v1.Reply.error:type_name -> vireo.v1.Error
-	9,  // 9: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
-	11, // 10: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
-	3,  // 11: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
-	5,  // 12: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 0: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
+	4,  // 1: vireo.v1.CallBatch.sent_at:type_name -> vireo.v1.ClockInterval
+	2,  // 2: vireo.v1.Call.request:type_name -> vireo.v1.Request
+	8,  // 3: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
+	0,  // 4: vireo.v1.ReplyBatch.state:type_name -> vireo.v1.GatewayState
+	7,  // 5: vireo.v1.ReplyBatch.layout:type_name -> vireo.v1.ClusterLayout
+	1,  // 6: vireo.v1.Reply.status:type_name -> vireo.v1.Status
+	9,  // 7: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
+	11, // 8: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
+	10, // 9: vireo.v1.Reply.error:type_name -> vireo.v1.Error
+	10, // 10: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
+	12, // 11: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
+	3,  // 12: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
+	6,  // 13: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_requests_proto_init() }
@@ -1061,7 +1142,7 @@ func file_api_vireov1_requests_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_requests_proto_rawDesc), len(file_api_vireov1_requests_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,9 +1,10 @@
 package cell
 
-import "time"
+import (
+	"time"
 
-// maxClockDrift bounds the rate difference of two machines' monotonic clocks.
-const maxClockDrift = 2e-4
+	pb "example.com/vireo/api/vireov1"
+)
 
 // clockAnchor estimates the leader's log clock from the times at which its
 // entries arrive. An entry only ever arrives after it was stamped, so the
@@ -31,7 +32,7 @@ func (a *clockAnchor) estimate(now time.Duration) (clock time.Duration, known bo
 		return 0, false
 	}
 	elapsed := now - a.anchoredAt
-	return a.clock + elapsed - time.Duration(float64(elapsed)*maxClockDrift), true
+	return a.clock + elapsed - time.Duration(float64(elapsed)*pb.MaxClockDrift), true
 }
 
 // delayWindow trades two errors. A step of the sender's clock is mistaken for delay for at

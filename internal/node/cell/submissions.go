@@ -53,6 +53,7 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 			accept.Id.Sequence, accept.Request, accept.DeadlineUs = l.lastSequence.Add(1), submission.Request, submission.DeadlineUs
 			accept.Route = batch.table.GetRoute(submission.Request.Stream)
 			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
+			accept.MinDueClockUs = submission.MinDueClockUs
 			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), accept.Route)
 		}
 	}

@@ -46,6 +46,9 @@ type call struct {
 	startedAt  time.Duration
 	transit    time.Duration
 	receivedAt time.Duration
+	// The deadline began at most maxStartError before startedAt, unless isStartUnbounded.
+	maxStartError    time.Duration
+	isStartUnbounded bool
 	// trace is nil unless the call is a sampled submission.
 	trace *tracing.Submission
 

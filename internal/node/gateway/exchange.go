@@ -120,6 +120,7 @@ func (e *exchange) receiveCalls() error {
 				continue
 			}
 			c.responder = e
+			c.applySendTime(batch.SentAt)
 			callsByCell[c.route.cell] = append(callsByCell[c.route.cell], c)
 		}
 		for cell, calls := range callsByCell {
@@ -169,6 +170,9 @@ func (e *exchange) sendReplies(ctx context.Context) error {
 			return err
 		}
 		batch := &pb.ReplyBatch{Replies: replies, Pong: e.ping.Swap(0), State: e.gateway.getState(), Layout: layout}
+		if batch.Pong != 0 {
+			batch.ClockUs = e.gateway.getTime().Microseconds()
+		}
 		if len(replies) > 0 || batch.Pong != 0 {
 			err, layout = e.stream.Send(batch), nil
 		}

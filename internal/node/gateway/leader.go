@@ -27,6 +27,8 @@ type leaderSession struct {
 	// control connects on first use.
 	control     *grpc.ClientConn
 	lastGrantAt time.Duration
+	// minClockOffset is a lower bound of the log clock minus the gateway's clock. It is set with lastGrantAt.
+	minClockOffset time.Duration
 }
 
 // run keeps a link to every member of the cell until ctx is cancelled.
@@ -133,6 +135,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	}
 	if message.Grant != nil {
 		r.installGrantLocked(message.Grant, now)
+		r.leader.minClockOffset = wire.FromMicroseconds(message.LogClockUs) - now
 	}
 	r.handleRepliesLocked(replies, now)
 	if isCurrent && !leadership.Leading {

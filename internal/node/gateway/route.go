@@ -208,6 +208,7 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	case c.isAdmitted && !c.mayHaveExpired(now):
 		submission.DeadlineUs = c.deadline.Microseconds()
 		submission.RemainingUs = (c.startedAt + c.deadline - now).Microseconds()
+		submission.MinDueClockUs = c.getMinDueClock(r.leader).Microseconds()
 		submission.TransitUs = (c.transit + r.gate.RoundTrip()).Microseconds()
 	default:
 		submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_RESEND_LOOKUP

@@ -107,8 +107,10 @@ func (r *receiver) newMessage(record *pb.Effect, page *pb.ReadFeedResponse, requ
 	document := answerjson.NewDocument(r.options.Stream, strings.Clone(record.Key), reply, r.stageNames)
 	m := &message{Type: "request." + document.Status, Timestamp: convertClock(completion.GetCompletedClockUs()).UTC().Truncate(time.Millisecond), Data: document}
 	// The log clock may have fallen behind since an earlier term.
-	if !document.CompletedLate && record.RequestId.GetTerm() == page.Term {
-		m.dueAt = convertClock(completion.GetDueClockUs()).Add(-r.options.LateMargin)
+	if !document.CompletedLate && record.RequestId.GetTerm() == page.Term && completion.GetMinDueClockUs() != 0 {
+		// The bound has passed from the client's clock to the log clock, and from that to this process's.
+		drift := time.Duration(2*pb.MaxClockDrift*float64(completion.DeadlineUs)) * time.Microsecond
+		m.dueAt = convertClock(completion.MinDueClockUs).Add(-r.options.LateMargin - drift)
 	}
 	return m
 }

@@ -76,7 +76,9 @@ func newOptions(url string) Options {
 
 // newTestMessage returns an outcome of term 1 that a leader of pageTerm has just served.
 func newTestMessage(r *receiver, timeLeft time.Duration, pageTerm uint64) *message {
-	record := &pb.Effect{RequestId: &pb.RequestID{Term: 1, Sequence: 7}, Key: "k", Completion: &pb.Completion{Outcome: &pb.Outcome{}, DueClockUs: timeLeft.Microseconds()}}
+	record := &pb.Effect{RequestId: &pb.RequestID{Term: 1, Sequence: 7}, Key: "k", Completion: &pb.Completion{
+		Outcome: &pb.Outcome{}, DueClockUs: time.Hour.Microseconds(), MinDueClockUs: timeLeft.Microseconds(),
+	}}
 	return r.newMessage(record, &pb.ReadFeedResponse{Term: pageTerm}, time.Now())
 }
 
@@ -88,6 +90,7 @@ func TestMessageIsLateUnlessProvenOnTimeWhenItIsSent(t *testing.T) {
 	}{
 		"inside the deadline":   {time.Hour, 0, 1, false},
 		"inside the margin":     {time.Second, 0, 1, true},
+		"without a lower bound": {0, 0, 1, true},
 		"from an earlier term":  {time.Hour, 0, 2, true},
 		"after a slow connect ": {time.Second + 200*time.Millisecond, 300 * time.Millisecond, 1, true},
 	} {

@@ -12,8 +12,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -51,6 +54,7 @@ func startSystem(t *testing.T) *system {
 	t.Parallel()
 	options := clustertest.NewSimulationOptions(t, []byte(testWorkload), 1)
 	options.Chain.Streams[0].OutcomeFeed = true
+	options.Chain.Streams[0].MinDeadlineUs = time.Second.Microseconds()
 	s := &system{t: t, cluster: clustertest.Start(t, options), answers: map[string]client.Answer{}}
 	s.admin, s.client = s.dial(s.cluster.AdminToken), s.dial(s.cluster.Token)
 	return s
@@ -81,6 +85,14 @@ func (s *system) finishRequests(count int) {
 func (s *system) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	arguments = append(arguments, "--url", strings.Join(s.cluster.ListGatewayURLs(), ","), "--token", s.cluster.AdminToken)
 	return exec.CommandContext(ctx, clustertest.BuildBinary(s.t), append([]string{"sink"}, arguments...)...)
+}
+
+// startSink runs a sink in this process until the test ends.
+func (s *system) startSink(options Options) (wait func() error) {
+	var group errgroup.Group
+	group.Go(func() error { return Run(s.t.Context(), s.admin, options) })
+	s.t.Cleanup(func() { _ = group.Wait() })
+	return group.Wait
 }
 
 func (s *system) waitForOffset(offset uint64) {
@@ -150,6 +162,29 @@ func TestEveryOutcomeIsDeliveredWhileTheSinkLeaderAndReceiverFail(t *testing.T) 
 		output, _ := s.newCommand(t.Context(), strings.Fields(step.arguments)...).CombinedOutput()
 		require.Contains(t, string(output), step.expected)
 	}
+}
+
+func TestWebhookCountsTheWaitOfACallInAPausedGateway(t *testing.T) {
+	const deadline = time.Second
+	s := startSystem(t)
+	server := startServer(t, func([]attempt) int { return http.StatusOK })
+	s.startSink(newOptions(server.url))
+	s.finishRequests(1)
+	s.waitForOffset(1)
+	gateway := s.cluster.ListNodes(localcluster.RoleGateway)[0]
+	clientConfig := s.cluster.NewClientConfig(s.cluster.Token)
+	clientConfig.Addresses = s.cluster.ListGatewayURLs()[:1]
+	sdk, err := client.Dial(t.Context(), clientConfig)
+	require.NoError(t, err)
+	defer sdk.Close()
+
+	require.NoError(t, gateway.Pause())
+	time.AfterFunc(deadline*3/2, func() { assert.NoError(t, gateway.Resume()) })
+	// A resend is never refused.
+	answer, _ := sdk.Submit(t.Context(), client.Request{Stream: "team", Key: "paused", Deadline: deadline, Resend: true})
+	require.True(t, answer.CompletedLate, "%+v", answer)
+	s.waitForOffset(2)
+	require.True(t, server.listAttempts()[1].message.Data.Late)
 }
 
 func TestTokenReadsOnlyTheOutcomeFeedsOfItsStreams(t *testing.T) {

@@ -301,7 +301,10 @@ type Submission struct {
 	RemainingUs int64 `protobuf:"zigzag64,6,opt,name=remaining_us,json=remainingUs,proto3" json:"remaining_us,omitempty"`
 	// The estimated time on the network from here to the leader and back to the
 	// client. The scheduler aims to finish that much earlier.
-	TransitUs     int64         `protobuf:"varint,7,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
+	TransitUs int64 `protobuf:"varint,7,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
+	// A lower bound of the log clock at which the deadline passes. It is 0 if the stream has
+	// no outcome feed, or if the gateway cannot prove one.
+	MinDueClockUs int64         `protobuf:"zigzag64,14,opt,name=min_due_clock_us,json=minDueClockUs,proto3" json:"min_due_clock_us,omitempty"`
 	AdmissionKind AdmissionKind `protobuf:"varint,12,opt,name=admission_kind,json=admissionKind,proto3,enum=vireo.wire.AdmissionKind" json:"admission_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -386,6 +389,13 @@ func (x *Submission) GetTransitUs() int64 {
 	return 0
 }
 
+func (x *Submission) GetMinDueClockUs() int64 {
+	if x != nil {
+		return x.MinDueClockUs
+	}
+	return 0
+}
+
 func (x *Submission) GetAdmissionKind() AdmissionKind {
 	if x != nil {
 		return x.AdmissionKind
@@ -401,6 +411,8 @@ type ToGateway struct {
 	Chain   *vireov1.Chain `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
 	Replies []*Reply       `protobuf:"bytes,3,rep,name=replies,proto3" json:"replies,omitempty"`
 	Grant   *Grant         `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`
+	// A log clock from before this message was sent, set with grant.
+	LogClockUs int64 `protobuf:"varint,14,opt,name=log_clock_us,json=logClockUs,proto3" json:"log_clock_us,omitempty"`
 	// The hello is invalid, for this reason.
 	Rejection     string `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -463,6 +475,13 @@ func (x *ToGateway) GetGrant() *Grant {
 		return x.Grant
 	}
 	return nil
+}
+
+func (x *ToGateway) GetLogClockUs() int64 {
+	if x != nil {
+		return x.LogClockUs
+	}
+	return 0
 }
 
 func (x *ToGateway) GetRejection() string {
@@ -595,7 +614,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x03 \x01(\rR\tcellCount\"\xca\x02\n" +
+	"cell_count\x18\x03 \x01(\rR\tcellCount\"\xf3\x02\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
@@ -606,15 +625,18 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"deadlineUs\x12!\n" +
 	"\fremaining_us\x18\x06 \x01(\x12R\vremainingUs\x12\x1d\n" +
 	"\n" +
-	"transit_us\x18\a \x01(\x03R\ttransitUs\x12@\n" +
-	"\x0eadmission_kind\x18\f \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\"\xde\x01\n" +
+	"transit_us\x18\a \x01(\x03R\ttransitUs\x12'\n" +
+	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\x12@\n" +
+	"\x0eadmission_kind\x18\f \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\"\x80\x02\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
 	"leadership\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12+\n" +
 	"\areplies\x18\x03 \x03(\v2\x11.vireo.wire.ReplyR\areplies\x12'\n" +
-	"\x05grant\x18\x04 \x01(\v2\x11.vireo.wire.GrantR\x05grant\x12\x1c\n" +
+	"\x05grant\x18\x04 \x01(\v2\x11.vireo.wire.GrantR\x05grant\x12 \n" +
+	"\flog_clock_us\x18\x0e \x01(\x03R\n" +
+	"logClockUs\x12\x1c\n" +
 	"\trejection\x18\x05 \x01(\tR\trejection\"\xf3\x01\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +

@@ -250,6 +250,11 @@ func (m *Submission) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinDueClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.MinDueClockUs)<<1)^uint64((m.MinDueClockUs>>63))))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.AdmissionKind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdmissionKind))
 		i--
@@ -344,6 +349,11 @@ func (m *ToGateway) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogClockUs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.Rejection) > 0 {
 		i -= len(m.Rejection)
@@ -624,6 +634,9 @@ func (m *Submission) SizeVT() (n int) {
 	if m.AdmissionKind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdmissionKind))
 	}
+	if m.MinDueClockUs != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MinDueClockUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -661,6 +674,9 @@ func (m *ToGateway) SizeVT() (n int) {
 	l = len(m.Rejection)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LogClockUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogClockUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1383,6 +1399,27 @@ func (m *Submission) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDueClockUs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.MinDueClockUs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1620,6 +1657,25 @@ func (m *ToGateway) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Rejection = stringValue
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogClockUs", wireType)
+			}
+			m.LogClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -280,6 +280,8 @@ type Accept struct {
 	DeadlineUs int64                  `protobuf:"varint,3,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
 	// The log clock at which the deadline passes.
 	DueClockUs int64 `protobuf:"zigzag64,4,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
+	// Submission.min_due_clock_us.
+	MinDueClockUs int64 `protobuf:"zigzag64,14,opt,name=min_due_clock_us,json=minDueClockUs,proto3" json:"min_due_clock_us,omitempty"`
 	// The IDs of the stages that the request passes. A step is an index into it. In disk
 	// format 1 it is empty, which means every stage that the cluster was created with.
 	Route         []uint32 `protobuf:"varint,5,rep,packed,name=route,proto3" json:"route,omitempty"`
@@ -341,6 +343,13 @@ func (x *Accept) GetDeadlineUs() int64 {
 func (x *Accept) GetDueClockUs() int64 {
 	if x != nil {
 		return x.DueClockUs
+	}
+	return 0
+}
+
+func (x *Accept) GetMinDueClockUs() int64 {
+	if x != nil {
+		return x.MinDueClockUs
 	}
 	return 0
 }
@@ -854,14 +863,15 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xb3\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xdc\x01\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
 	"\vdeadline_us\x18\x03 \x01(\x03R\n" +
 	"deadlineUs\x12 \n" +
 	"\fdue_clock_us\x18\x04 \x01(\x12R\n" +
-	"dueClockUs\x12\x14\n" +
+	"dueClockUs\x12'\n" +
+	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\x12\x14\n" +
 	"\x05route\x18\x05 \x03(\rR\x05route\"\xa8\x01\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +

@@ -265,6 +265,11 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinDueClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.MinDueClockUs)<<1)^uint64((m.MinDueClockUs>>63))))
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.Route) > 0 {
 		var pksize2 int
 		for _, num := range m.Route {
@@ -990,6 +995,9 @@ func (m *Accept) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.MinDueClockUs != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MinDueClockUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1956,6 +1964,27 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Route", wireType)
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDueClockUs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.MinDueClockUs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
