@@ -14,7 +14,12 @@
 // The two clocks are never compared.
 package admission
 
-import "time"
+import (
+	"time"
+
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
 
 const (
 	// DemandInterval is how often a gateway asks for credit.
@@ -31,3 +36,6 @@ const (
 	// minimumWork, in seconds, keeps ratios finite for stages that cost nothing.
 	minimumWork = 1e-6
 )
+
+// SelectTier returns the tier of a request that was admitted as kind. A probe is surplus.
+func SelectTier(kind wire.AdmissionKind) scheduler.Tier { return scheduler.NewTier(uint32(kind)) }

@@ -178,7 +178,7 @@ func copyWork(target, source *wire.Item, history scheduler.History) *wire.Item {
 	target.Cell, target.Term, target.Sequence, target.Base, target.Step = source.Cell, source.Term, source.Sequence, source.Base, source.Step
 	target.Input, target.Effects, target.Timings = source.Input, slices.Clip(source.Effects), slices.Clip(source.Timings)
 	target.Route, target.Accept, target.Stream, target.SizeBytes, target.Type = source.Route, source.Accept, source.Stream, source.SizeBytes, source.Type
-	target.DueClockUs, target.Retry, target.IsSurplus = source.DueClockUs, source.Retry, source.IsSurplus
+	target.DueClockUs, target.Retry, target.Tier = source.DueClockUs, source.Retry, source.Tier
 	writeHistory(target, history)
 	return target
 }

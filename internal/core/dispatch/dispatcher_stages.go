@@ -183,7 +183,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 
 	request := &added.scheduled
 	request.Owner, request.SizeBytes, request.Type, request.History = added, message.SizeBytes, message.Type, readHistory(message)
-	request.Bytes, request.IsSurplus = len(message.Accept)+len(message.Input), message.IsSurplus
+	request.Bytes, request.Tier = len(message.Accept)+len(message.Input), scheduler.NewTier(message.Tier)
 	// A new stream's first requests may overtake the chain that has it.
 	request.Stream = min(int(message.Stream), len(d.table.Chain.Streams)-1)
 	if cell := d.getCell(message.Cell); cell.term != 0 {

@@ -169,7 +169,7 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: r.Step, Input: r.Input, Timings: r.Timings,
 		Route: r.Route[r.Step:], Accept: r.Accept, Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
 		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry,
-		IsSurplus: r.AdmissionKind != wire.AdmissionKind_ADMISSION_KIND_RESERVED,
+		Tier: uint32(admission.SelectTier(r.AdmissionKind)),
 	}
 	writeHistory(work, history)
 	box, isNew := l.outboxes.get(work.Route[0])

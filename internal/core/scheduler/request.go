@@ -13,8 +13,7 @@ type Request struct {
 	Stream    int
 	SizeBytes int64
 	Type      string
-	// IsSurplus means that the request was admitted beyond its stream's reservation.
-	IsSurplus bool
+	Tier      Tier
 	// Deadline is the time, on the stage's clock, by which the outcome should commit.
 	Deadline time.Duration
 	// Bytes is the size of the payload and the current input. The caller sets

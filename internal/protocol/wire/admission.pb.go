@@ -31,22 +31,26 @@ type AdmissionKind int32
 const (
 	// Inside its stream's reservation.
 	AdmissionKind_ADMISSION_KIND_RESERVED AdmissionKind = 0
-	AdmissionKind_ADMISSION_KIND_SURPLUS  AdmissionKind = 1
+	// Beyond it, but inside what the stream has recently left unused.
+	AdmissionKind_ADMISSION_KIND_BURST   AdmissionKind = 1
+	AdmissionKind_ADMISSION_KIND_SURPLUS AdmissionKind = 2
 	// Surplus that the cost model predicts to be late. Its outcome tests that prediction.
-	AdmissionKind_ADMISSION_KIND_PROBE AdmissionKind = 2
+	AdmissionKind_ADMISSION_KIND_PROBE AdmissionKind = 3
 )
 
 // Enum value maps for AdmissionKind.
 var (
 	AdmissionKind_name = map[int32]string{
 		0: "ADMISSION_KIND_RESERVED",
-		1: "ADMISSION_KIND_SURPLUS",
-		2: "ADMISSION_KIND_PROBE",
+		1: "ADMISSION_KIND_BURST",
+		2: "ADMISSION_KIND_SURPLUS",
+		3: "ADMISSION_KIND_PROBE",
 	}
 	AdmissionKind_value = map[string]int32{
 		"ADMISSION_KIND_RESERVED": 0,
-		"ADMISSION_KIND_SURPLUS":  1,
-		"ADMISSION_KIND_PROBE":    2,
+		"ADMISSION_KIND_BURST":    1,
+		"ADMISSION_KIND_SURPLUS":  2,
+		"ADMISSION_KIND_PROBE":    3,
 	}
 )
 
@@ -515,11 +519,12 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x12unavailable_stages\x18\x1e \x01(\rR\x11unavailableStagesJ\x04\b\x03\x10\x04\";\n" +
 	"\vStreamShare\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x02R\x05share*b\n" +
+	"\x05share\x18\x02 \x01(\x02R\x05share*|\n" +
 	"\rAdmissionKind\x12\x1b\n" +
-	"\x17ADMISSION_KIND_RESERVED\x10\x00\x12\x1a\n" +
-	"\x16ADMISSION_KIND_SURPLUS\x10\x01\x12\x18\n" +
-	"\x14ADMISSION_KIND_PROBE\x10\x02B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x17ADMISSION_KIND_RESERVED\x10\x00\x12\x18\n" +
+	"\x14ADMISSION_KIND_BURST\x10\x01\x12\x1a\n" +
+	"\x16ADMISSION_KIND_SURPLUS\x10\x02\x12\x18\n" +
+	"\x14ADMISSION_KIND_PROBE\x10\x03B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_admission_proto_rawDescOnce sync.Once

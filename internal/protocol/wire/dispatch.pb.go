@@ -520,8 +520,8 @@ type Item struct {
 	Type      string   `protobuf:"bytes,18,opt,name=type,proto3" json:"type,omitempty"`
 	// The time by which the outcome should commit, on the log clock of the request's cell.
 	DueClockUs int64 `protobuf:"zigzag64,19,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
-	// The request was admitted beyond its stream's reservation.
-	IsSurplus bool `protobuf:"varint,40,opt,name=is_surplus,json=isSurplus,proto3" json:"is_surplus,omitempty"`
+	// A scheduler.Tier.
+	Tier uint32 `protobuf:"varint,40,opt,name=tier,proto3" json:"tier,omitempty"`
 	// The attempts that earlier copies used up. Its id is not set.
 	Retry         *Retry         `protobuf:"bytes,20,opt,name=retry,proto3" json:"retry,omitempty"`
 	Failure       *vireov1.Error `protobuf:"bytes,21,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -693,11 +693,11 @@ func (x *Item) GetDueClockUs() int64 {
 	return 0
 }
 
-func (x *Item) GetIsSurplus() bool {
+func (x *Item) GetTier() uint32 {
 	if x != nil {
-		return x.IsSurplus
+		return x.Tier
 	}
-	return false
+	return 0
 }
 
 func (x *Item) GetRetry() *Retry {
@@ -1314,7 +1314,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"C\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc1\x05\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xb6\x05\n" +
 	"\x04Item\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.vireo.wire.ItemKindR\x04kind\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -1337,9 +1337,8 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"size_bytes\x18\x11 \x01(\x03R\tsizeBytes\x12\x12\n" +
 	"\x04type\x18\x12 \x01(\tR\x04type\x12 \n" +
 	"\fdue_clock_us\x18\x13 \x01(\x12R\n" +
-	"dueClockUs\x12\x1d\n" +
-	"\n" +
-	"is_surplus\x18( \x01(\bR\tisSurplus\x12'\n" +
+	"dueClockUs\x12\x12\n" +
+	"\x04tier\x18( \x01(\rR\x04tier\x12'\n" +
 	"\x05retry\x18\x14 \x01(\v2\x11.vireo.wire.RetryR\x05retry\x12)\n" +
 	"\afailure\x18\x15 \x01(\v2\x0f.vireo.v1.ErrorR\afailure\x12\x14\n" +
 	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\"t\n" +

@@ -421,13 +421,8 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsSurplus {
-		i--
-		if m.IsSurplus {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Tier != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tier))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -1383,8 +1378,8 @@ func (m *Item) SizeVT() (n int) {
 	if m.Nonce != 0 {
 		n += 10
 	}
-	if m.IsSurplus {
-		n += 3
+	if m.Tier != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Tier))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3209,9 +3204,9 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 40:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSurplus", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Tier", wireType)
 			}
-			var v int
+			m.Tier = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3221,12 +3216,11 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Tier |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsSurplus = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
