@@ -42,3 +42,36 @@ On `herd.json` at `100,140,200,135,130,125` the simulator holds (worst stream
 After a stall the leader's timers fire before it has read the results, so running batches were hedged and their workers
 counted as lost: 2 of 8 in `TestStallOfTheCallerHedgesOnlyTheWorkerThatStaysSilent`. When `Schedule` comes more than 5 ms late, each running
 batch now gets the stall's length more, once and up to 50 ms. The gain on real processes has not been measured.
+
+## Lost workers are charged to a stream
+
+The limit of a quarter counted running batches. A crashed worker has none, and a hanging document's first batch was a regular one, so
+a steady supply of such documents took the whole pool. Each stream now has an account, and its lost workers count against the same limit as its batches.
+
+The simulator, one stage of 16 workers with a timeout of 10 s. A healthy stream sends 1,500 requests/s with 150 ms, and another 100/s with 2 s.
+The figures are the healthy stream's share on time on three seeds:
+
+| the other stream | before | with accounts | its worst second with accounts |
+| --- | --- | --- | --- |
+| 1 hang a second | 71, 96, 78% | 100% | 100% |
+| 10 crashes a second | 22, 21, 17% | 100% | 100% |
+| 10 hangs a second, from the 5th measured second | 26, 31, 29% | 100% | 100% |
+| 1 hang a second, and the healthy stream at 4,500/s | 48, 78, 53% | 100% | 100% |
+| 10 crashes a second at an `at_most_once` stage | 94, 93, 92% | 100% | 100% |
+| five streams share 1 hang a second | 46, 83, 87% | 100, 97, 100% | 75% |
+| every document hangs, from the 5th measured second | 24, 19, 19% | 81, 100, 100% | 12% |
+| 1 hang a second on 4 workers, healthy stream at 300/s | 9, 33, 12% | 75, 100, 78% | 0% |
+
+The last three lose their workers before the evidence is in, and recover after one timeout. The cost falls on the failing stream: with one hang a second, 1 to 8%
+of its own requests are on time instead of 69 to 96%, and with one crash a second 53 to 82% instead of 96 to 99%.
+
+What went wrong on the way:
+
+- **Waiting for the second hedge was too slow.** A loose request's hedge waits for half of its budget, and further documents hung meanwhile. An isolated batch
+  now counts as lost once it is overdue. Together with the limit of half of the pool for all restricted streams, that took the five streams from 39 to 55% up to 97 to 100%.
+- **A restriction ended with the backlog still there.** 1,858 requests moved into the shared queue, and 111 healthy ones were refused. It now lasts while any is late.
+- **One square root of headroom for the other streams was too much.** On `chaos`, where one stream has a hang every 70 s, that stream fell from 97% to between 80 and 87%, because three lost workers
+  were its whole limit. With the 0.2 square roots that prices use it is back at 97%, and no row above changed.
+
+Charging every stream that was in a lost batch was not built: after a partition of many workers it would block streams whose retries are the only way to clear them.
+Retries in batches of one stream made no difference on `herd` (27 to 39 late requests, against 28 to 36).

@@ -36,6 +36,10 @@ type Batch struct {
 	// isPredicted means that Predicted comes from a warm profile.
 	isPredicted bool
 	kind        batchKind
+	// isWorkerTest means that nothing suggests that the documents fail their batch.
+	isWorkerTest bool
+	// account counts the batch in its runningBatches, or is nil.
+	account *failureAccount
 }
 
 // batchKind names the queue that a batch came from.

@@ -5,12 +5,11 @@ import (
 	"time"
 )
 
-// limitedWorkerDivisor limits isolated batches to a quarter of a pool, and likewise
-// quarantined ones while other requests wait.
-const limitedWorkerDivisor = 4
-
 // dispatchPool offers a batch to the ready workers of pool, best first.
 func (s *Stage) dispatchPool(now time.Duration, pool *Pool) {
+	if now-pool.accountsReviewedAt >= ExchangeInterval {
+		pool.reviewAccounts(now)
+	}
 	retryAt, awaitsWorker := s.dispatchIsolated(now, pool)
 	retryAt = min(retryAt, s.offerBatches(now, pool, &pool.idle))
 	// An isolated request takes the next idle worker: prefetching would leave none.
@@ -20,19 +19,18 @@ func (s *Stage) dispatchPool(now time.Duration, pool *Pool) {
 	if len(pool.idle) == 0 {
 		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.stragglers))
 	}
+	if slices.ContainsFunc(pool.accounts, func(account *failureAccount) bool { return account.isRestricted && account.hasQueuedRequests() }) {
+		retryAt = min(retryAt, pool.accountsReviewedAt+ExchangeInterval)
+	}
 	pool.wakeAt = retryAt
-}
-
-func (p *Pool) isBelowLimit(kind batchKind) bool {
-	return p.runningBatches[kind] < max(len(p.workers)/limitedWorkerDivisor, 1)
 }
 
 // dispatchIsolated gives isolated requests to idle workers that are healthy. If the
 // pool has none, and no new request could prove one healthy, it uses the others after a delay.
 func (s *Stage) dispatchIsolated(now time.Duration, pool *Pool) (retryAt time.Duration, awaitsWorker bool) {
 	for {
-		entries := pool.isolation.findFirstRank()
-		if entries == nil || !pool.isBelowLimit(batchIsolated) {
+		account, entries := pool.selectIsolated(now)
+		if account == nil {
 			return Never, false
 		}
 		index := slices.IndexFunc(pool.idle, func(worker *Worker) bool { return worker.isHealthy || pool.healthyWorkers == 0 })
@@ -40,7 +38,7 @@ func (s *Stage) dispatchIsolated(now time.Duration, pool *Pool) (retryAt time.Du
 			return Never, true
 		}
 		if pool.healthyWorkers == 0 {
-			if pool.queue.Len()+pool.quarantine.Len() > 0 {
+			if pool.queue.Len() > 0 || slices.ContainsFunc(pool.accounts, func(other *failureAccount) bool { return other.canStartQuarantined(now) }) {
 				return Never, false
 			}
 			if retryAt := (*entries)[0].computeRetryAt(); now < retryAt {
@@ -49,39 +47,80 @@ func (s *Stage) dispatchIsolated(now time.Duration, pool *Pool) (retryAt time.Du
 		}
 		s.builder.Begin(now, pool.idle[index])
 		entries.fillBatch(&s.builder)
-		s.sendBatch(now, batchIsolated)
+		s.sendBatch(now, batchIsolated, account)
 	}
 }
 
+// selectIsolated returns the stream that may start a batch and has the first isolated request by rank and deadline, or nil.
+func (p *Pool) selectIsolated(now time.Duration) (selected *failureAccount, entries *isolationHeap) {
+	selectedRank := rankCount
+	for _, account := range p.accounts {
+		rank := account.isolation.findFirstRank()
+		if rank == rankCount || rank > selectedRank {
+			continue
+		}
+		candidate := &account.isolation.ranks[rank]
+		if (rank < selectedRank || (*candidate)[0].deadline < (*entries)[0].deadline) && account.canStartBatch(now, batchIsolated) {
+			selected, selectedRank, entries = account, rank, candidate
+		}
+	}
+	return selected, entries
+}
+
+func (a *failureAccount) canStartQuarantined(now time.Duration) bool {
+	return a.quarantine.Len() > 0 && a.canStartBatch(now, batchQuarantined)
+}
+
 // offerBatches dispatches to the members of workers until one gets no batch. It
-// returns the time at which the queue asked to be offered a worker again.
+// returns the time at which a queue asked to be offered a worker again.
 func (s *Stage) offerBatches(now time.Duration, pool *Pool, workers *workerSet) time.Duration {
 	builder := &s.builder
-	for len(*workers) > 0 && pool.queue.Len()+pool.quarantine.Len() > 0 {
+	for len(*workers) > 0 && pool.queue.Len()+len(pool.accounts) > 0 {
 		builder.Begin(now, (*workers)[0])
-		retryAt, kind := Never, batchQuarantined
-		if pool.quarantine.Len() > 0 && (pool.queue.Len() == 0 || (builder.worker.isHealthy && pool.isBelowLimit(kind))) {
-			retryAt = pool.quarantine.FillBatch(now, builder)
-		}
-		if builder.count == 0 && pool.queue.Len() > 0 {
+		account, retryAt := pool.fillQuarantinedBatch(now, builder)
+		kind := batchQuarantined
+		if account == nil && pool.queue.Len() > 0 {
 			retryAt, kind = min(retryAt, pool.queue.FillBatch(now, builder)), batchRegular
 		}
 		if builder.count == 0 {
 			return retryAt
 		}
 		s.recordDequeue(builder.count, builder.itemSum)
-		s.sendBatch(now, kind)
+		s.sendBatch(now, kind, account)
 	}
 	return Never
 }
 
-// sendBatch turns the content of s.builder into a decision.
-func (s *Stage) sendBatch(now time.Duration, kind batchKind) {
+// fillQuarantinedBatch offers the builder to the quarantined streams in turn, and returns the one that filled it, or nil.
+func (p *Pool) fillQuarantinedBatch(now time.Duration, builder *BatchBuilder) (filled *failureAccount, retryAt time.Duration) {
+	retryAt = Never
+	if !builder.worker.isHealthy && p.queue.Len() > 0 {
+		return nil, retryAt // regular requests are the better test of the worker
+	}
+	for index, account := range p.accounts {
+		if !account.canStartQuarantined(now) {
+			continue
+		}
+		retryAt = min(retryAt, account.quarantine.FillBatch(now, builder))
+		if builder.count > 0 {
+			p.accounts = append(slices.Delete(p.accounts, index, index+1), account)
+			return account, retryAt
+		}
+	}
+	return nil, retryAt
+}
+
+// sendBatch turns the content of s.builder into a decision. account is nil for a regular batch.
+func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAccount) {
 	batch := s.createBatch(now, &s.builder)
-	if batch.kind = kind; kind == batchIsolated {
+	batch.kind, batch.account = kind, account
+	batch.isWorkerTest = kind == batchRegular || (kind == batchQuarantined && now >= account.failingUntil)
+	if kind == batchIsolated && !account.isRestricted {
 		s.totals.ExtraWork += batch.Predicted
 	}
-	batch.Worker.pool.runningBatches[kind]++
+	if account != nil {
+		account.runningBatches[kind]++
+	}
 	s.updateWorker(now, batch.Worker)
 	s.pending.Batches = append(s.pending.Batches, batch)
 }
@@ -126,6 +165,9 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 // Superseded, the caller then forwards the request, or calls Retry or MarkInDoubt.
 func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime time.Duration) {
 	worker := batch.Worker
+	if runTime > 0 && (batch.kind == batchIsolated || batch.escalation != escalationNone) {
+		worker.pool.clearSuspects(batch)
+	}
 	isLive, currentItems := s.releaseBatch(batch), 0
 	for i := range batch.Items {
 		item := &batch.Items[i]
@@ -178,6 +220,9 @@ func (w *Worker) detachBatch(batch *Batch) bool {
 	if index >= 0 {
 		w.batches = slices.Delete(w.batches, index, index+1)
 	}
+	if index == 0 && batch.escalation != escalationNone {
+		w.pool.recordAnswer(w)
+	}
 	return index >= 0
 }
 
@@ -188,10 +233,7 @@ func (s *Stage) releaseBatch(batch *Batch) bool {
 		return false
 	}
 	batch.isReleased = true
-	pool := batch.Worker.pool
 	s.runningCount -= len(batch.Items)
-	if pool.runningBatches[batch.kind]--; batch.kind != batchRegular {
-		pool.requestDispatch()
-	}
+	batch.leaveAccount()
 	return true
 }

@@ -17,7 +17,7 @@
 //   - From Enqueue until its visit to the stage ends, a request is either in
 //     exactly one queue or in at least one live batch.
 //   - A visit ends exactly once: by an item that CompleteBatch leaves not
-//     Superseded, by a Failure, or by TakeQueued.
+//     Superseded, by a Failure, or by Item.Omit, DeleteQueued or TakeQueued.
 //   - A request is dispatched to an at_most_once stage a second time only after
 //     ConfirmRevocation.
 package scheduler

@@ -12,7 +12,7 @@ import (
 )
 
 // encodingVersion must change with any record of a Summary or a Plan. Neither is stored.
-const encodingVersion = 3
+const encodingVersion = 4
 
 // typicalStageBytes is enough for one stage in a Summary or a Plan, unless its type names are long.
 const typicalStageBytes = 2048
@@ -36,6 +36,8 @@ func getFixedSizeValue(field reflect.Value) any {
 	case *packedCurve:
 		return pointer[:]
 	case *[predictionErrorBuckets]uint64:
+		return pointer[:]
+	case *[maxBlockedStreams]uint32:
 		return pointer[:]
 	case *route.Set:
 		return (*uint32)(pointer)

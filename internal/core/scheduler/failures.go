@@ -14,26 +14,21 @@ const (
 	maxFailureBackoff = time.Second
 	// At an at_most_once stage, each test of a broken worker fails a request.
 	maxAtMostOnceBackoff = 16 * time.Second
-
-	// A document that fails its batch quarantines the next requests of its stream:
-	// quarantineBatches full batches of them, within quarantineTime.
-	quarantineBatches = 2
-	quarantineTime    = time.Second
 )
 
 // workerFailures follows the batches of one worker that failed entirely.
 type workerFailures struct {
-	// streak counts the regular ones since the last success, and hasFailed covers every kind.
+	// streak counts those with isWorkerTest since the last success, and hasFailed covers every kind.
 	streak         int
 	hasFailed      bool
 	suspendedUntil time.Duration
 
 	// The remaining fields describe the last completed batch. It counts as a
 	// success until the caller has reported all its unreportedItems as failed.
-	kind                       batchKind
-	itemCount, unreportedItems int
-	previousStreak             int
-	hadFailed                  bool
+	batch           *Batch
+	unreportedItems int
+	previousStreak  int
+	hadFailed       bool
 }
 
 // isHealthy reports whether the worker's last batch had any success.
@@ -45,25 +40,27 @@ func (f *workerFailures) isBroken() bool { return f.streak > toleratedFailures }
 // observeResult takes a batch of which currentItems are not superseded.
 func (f *workerFailures) observeResult(batch *Batch, currentItems int) {
 	if currentItems > 0 {
-		*f = workerFailures{kind: batch.kind, itemCount: len(batch.Items), unreportedItems: currentItems, previousStreak: f.streak, hadFailed: f.hasFailed}
+		*f = workerFailures{batch: batch, unreportedItems: currentItems, previousStreak: f.streak, hadFailed: f.hasFailed}
 	}
 }
 
 // isWorkerInDoubt reports whether the last batch was a test of the worker, and not of its requests.
 func (f *workerFailures) isWorkerInDoubt() bool {
-	return f.hadFailed && f.kind != batchIsolated
+	return f.hadFailed && f.batch.kind != batchIsolated
 }
 
 // recordItemFailure counts one item of the last completed batch of worker as failed.
 func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
 	failures := &worker.failures
-	if failures.unreportedItems--; failures.unreportedItems != 0 {
+	failures.unreportedItems--
+	if failures.unreportedItems != 0 {
 		return
 	}
-	if failures.streak, failures.hasFailed = failures.previousStreak, true; failures.kind == batchRegular {
+	failures.streak, failures.hasFailed = failures.previousStreak, true
+	if failures.batch.isWorkerTest {
 		failures.streak++
 	}
-	if excess := failures.streak - toleratedFailures; excess > 0 && failures.kind == batchRegular {
+	if excess := failures.streak - toleratedFailures; excess > 0 && failures.batch.isWorkerTest {
 		limit := maxFailureBackoff
 		if s.isAtMostOnce() {
 			limit = maxAtMostOnceBackoff
@@ -72,24 +69,4 @@ func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
 	}
 	s.updateWorker(now, worker)
 	worker.pool.requestDispatch()
-}
-
-// streamQuarantine keeps a stream's next requestCount requests out of other streams' batches.
-type streamQuarantine struct {
-	requestCount int
-	endsAt       time.Duration
-}
-
-func (s *Stage) quarantineStream(now time.Duration, stream int) {
-	s.quarantines[stream] = &streamQuarantine{quarantineBatches * s.maxBatch, now + quarantineTime}
-}
-
-// findQuarantine returns nil unless stream is quarantined.
-func (s *Stage) findQuarantine(now time.Duration, stream int) *streamQuarantine {
-	quarantine := s.quarantines[stream]
-	if quarantine != nil && (quarantine.requestCount == 0 || now >= quarantine.endsAt) {
-		delete(s.quarantines, stream)
-		return nil
-	}
-	return quarantine
 }

@@ -26,7 +26,7 @@ const (
 	rankCount
 )
 
-// isolationQueue holds the requests of batches that were lost or are overdue.
+// isolationQueue holds one stream's requests of batches that were lost or are overdue.
 // One of them may be the cause, so they run in ever smaller batches, on a limited
 // share of the workers, by rank and deadline, and ahead of other requests.
 //
@@ -54,24 +54,22 @@ func (e *isolatedRequest) computeRetryAt() time.Duration {
 }
 
 func (p *Pool) isolate(now time.Duration, request *Request, isHedge bool) {
-	rank := rankNeighbour
+	account, rank := p.getAccount(request.Stream), rankNeighbour
 	if request.FailedAttempts > 0 {
 		rank = rankFailedAlone
-	} else if p.stage.findQuarantine(now, request.Stream) != nil {
+	} else if account.isRestricted || account.isFailing(now) {
 		rank = rankQuarantinedStream
 	}
 	request.liveAttempts++
-	heap.Push(&p.isolation.ranks[rank], isolatedRequest{request, request.visit, request.Deadline, isHedge})
+	heap.Push(&account.isolation.ranks[rank], isolatedRequest{request, request.visit, request.Deadline, isHedge})
 }
 
-// findFirstRank returns the lowest rank with a request, which is then its first entry, or nil.
-func (q *isolationQueue) findFirstRank() *isolationHeap {
-	for rank := range q.ranks {
-		if entries := &q.ranks[rank]; entries.dropStale() {
-			return entries
-		}
+// findFirstRank returns the lowest rank with a request, which is then its first entry, or rankCount.
+func (q *isolationQueue) findFirstRank() (rank isolationRank) {
+	for rank < rankCount && !q.ranks[rank].dropStale() {
+		rank++
 	}
-	return nil
+	return rank
 }
 
 // countRequests leaves out hedges, whose requests count as running.
@@ -98,10 +96,11 @@ func (q *isolationQueue) deleteFunc(matches func(*Request) bool) {
 
 // takeAll empties the queue, and returns the requests that have no other live attempt.
 func (q *isolationQueue) takeAll() (requests []*Request) {
-	for entries := q.findFirstRank(); entries != nil; entries = q.findFirstRank() {
-		request := (*entries)[0].request
-		heap.Pop(entries)
-		if request.liveAttempts--; request.liveAttempts == 0 {
+	for rank := q.findFirstRank(); rank < rankCount; rank = q.findFirstRank() {
+		request := q.ranks[rank][0].request
+		heap.Pop(&q.ranks[rank])
+		request.liveAttempts--
+		if request.liveAttempts == 0 {
 			requests = append(requests, request)
 		}
 	}

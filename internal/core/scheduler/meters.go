@@ -1,12 +1,17 @@
 package scheduler
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// predictionErrorBuckets are 1% wide; the last has no upper limit.
 	predictionErrorBuckets = 101
 	// utilizationInterval is the shortest time over which utilization is measured.
 	utilizationInterval = 200 * time.Millisecond
+	// On a fleet without spare workers, about 1/fullLoadItemTimeDivisor of a deadline is item time.
+	fullLoadItemTimeDivisor = 3
 	// noClass is above every deadline class.
 	noClass = classCount
 )
@@ -102,6 +107,7 @@ type stageMeters struct {
 	medianLatency   movingMedian
 	// workSum and deadlineWorkSum decay alike, and their ratio is MeanDeadline.
 	workSum, deadlineWorkSum float64
+	streamWork               streamWork
 	classes                  [classCount]classActivity
 	// arrivedAt is the time of the last Enqueue. Classes expire by it, so a plan outlasts a time without traffic.
 	arrivedAt time.Duration
@@ -156,6 +162,47 @@ func (s *Stage) measureArrival(now time.Duration, request *Request) {
 	s.totals.InputBytes += uint64(request.Bytes)
 	s.totals.ItemWork += request.cost
 	s.totals.SetupWork += scaleDuration(s.plan.batchCost, need)
+
+	leastNeed := computeNeed(request.cost, totalTime/time.Duration(fullLoadItemTimeDivisor*s.GetRoute(request.Stream).Len()), s.maxBatch)
+	s.streamWork.add(request.Stream, request.cost+scaleDuration(s.plan.batchCost, leastNeed))
+}
+
+// streamWork holds sums that decay alike: the work of each stream at full load, the requests of all, and the time that they cover.
+type streamWork struct {
+	sums                         []float64
+	total, requestCount, elapsed float64
+}
+
+func (w *streamWork) add(stream int, work time.Duration) {
+	for len(w.sums) <= stream {
+		w.sums = append(w.sums, 0)
+	}
+	w.sums[stream] += float64(work)
+	w.total += float64(work)
+	w.requestCount++
+}
+
+func (w *streamWork) decay(kept float64, elapsed time.Duration) {
+	w.elapsed += float64(elapsed)
+	if w.requestCount < 1 {
+		return
+	}
+	for stream, sum := range w.sums {
+		w.sums[stream] = math.Floor(kept * sum) // so that a silent stream reaches 0
+	}
+	w.total, w.requestCount, w.elapsed = kept*w.total, kept*w.requestCount, kept*w.elapsed
+}
+
+// estimateStreamDemand returns the workers that stream needs at its recent rate, and at its reserved rate of mean requests.
+func (s *Stage) estimateStreamDemand(stream int) (recent, reserved float64) {
+	work := &s.streamWork
+	if stream < len(work.sums) {
+		recent = work.sums[stream] / max(work.elapsed, float64(ExchangeInterval))
+	}
+	if stream < len(s.routes) && s.IsUsedBy(stream) {
+		reserved = s.chain.GetStreams()[stream].GetReservedRate() * work.total / max(work.requestCount, 1) / float64(time.Second)
+	}
+	return recent, reserved
 }
 
 func (m *stageMeters) observeLatency(now, latency time.Duration) {
@@ -178,6 +225,7 @@ func (s *Stage) updateRates(now time.Duration) {
 	s.sampledAt, s.sampledWork, s.urgentNeed, s.urgentWork = now, s.totals.sumWork(), 0, 0
 	kept := smooth(1, 0, elapsed, trafficTimeConstant)
 	s.workSum, s.deadlineWorkSum = kept*s.workSum, kept*s.deadlineWorkSum
+	s.streamWork.decay(kept, elapsed)
 	s.delays.decay(elapsed)
 	if interval := now - s.busySampledAt; interval >= utilizationInterval {
 		s.utilization = min(float64(s.totals.BusyTime-s.sampledBusyTime)/float64(interval)/float64(max(s.usableWorkers, 1)), 1)

@@ -85,6 +85,9 @@ func (s *Stage) escalate(now time.Duration, worker *Worker) {
 	switch batch.escalation {
 	case escalationNone:
 		batch.escalation, batch.hedgeAt = escalationRevoked, planHedge(batch)
+		if batch.kind != batchRegular {
+			pool.recordLoss(now, worker) // its stream is already suspect
+		}
 		for _, prefetched := range worker.batches[1:] {
 			if !prefetched.isRevoked {
 				prefetched.isRevoked = true
@@ -92,21 +95,26 @@ func (s *Stage) escalate(now time.Duration, worker *Worker) {
 			}
 		}
 	case escalationRevoked:
+		pool.recordLoss(now, worker)
 		switch {
 		case pool.stage.isAtMostOnce() || batch.hedgeAt > now || couldBlockLastWorker(batch):
 			batch.escalation = escalationHedged
-		case pool.takeHedgeCredit():
+		case batch.kind != batchRegular || pool.takeHedgeCredit(): // the other kinds are charged to their stream
 			batch.escalation = escalationHedged
 			hedgeBatch(now, batch)
 			s.requeuePrefetched(now, worker)
 		default:
 			batch.hedgeAt = now + max(batch.Predicted, now-batch.expectedAt)
-			batch.isSilent = now-batch.expectedAt >= max(minSilentDelay, silentRunTimes*batch.Predicted)
+			batch.isSilent = batch.isLongOverdue(now)
 		}
 	default:
 		batch.escalation = escalationAbandoned
 		s.abandonBatches(now, worker)
 	}
+}
+
+func (b *Batch) isLongOverdue(now time.Duration) bool {
+	return now-b.expectedAt >= max(minSilentDelay, silentRunTimes*b.Predicted)
 }
 
 // couldBlockLastWorker takes a batch without a cost profile to be of any length.

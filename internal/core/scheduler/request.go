@@ -102,7 +102,10 @@ func (s *Stage) Enqueue(now time.Duration, request *Request) {
 func (s *Stage) TakeQueued(now time.Duration) []*Request {
 	var requests []*Request
 	for _, pool := range s.pools {
-		requests = slices.Concat(requests, pool.queue.TakeAll(), pool.quarantine.TakeAll(), pool.isolation.takeAll())
+		requests = append(requests, pool.queue.TakeAll()...)
+		for _, account := range pool.accounts {
+			requests = slices.Concat(requests, account.quarantine.TakeAll(), account.isolation.takeAll())
+		}
 	}
 	for _, request := range requests {
 		request.visit = visitID{}
@@ -125,8 +128,10 @@ func (s *Stage) DeleteQueued(matches func(*Request) bool) {
 	}
 	for _, pool := range s.pools {
 		pool.queue.DeleteFunc(endVisitIfMatching)
-		pool.quarantine.DeleteFunc(endVisitIfMatching)
-		pool.isolation.deleteFunc(endVisitIfMatching)
+		for _, account := range pool.accounts {
+			account.quarantine.DeleteFunc(endVisitIfMatching)
+			account.isolation.deleteFunc(endVisitIfMatching)
+		}
 	}
 }
 
@@ -139,15 +144,15 @@ func (s *Stage) beginVisit(request *Request) {
 
 // pushRequest puts request in the queue that its attempt counts call for.
 func (s *Stage) pushRequest(now time.Duration, request *Request) {
-	pool := s.getPool(s.SelectPool(request.Stream))
+	pool := s.getStreamPool(request.Stream)
 	s.queuedCount++
 	s.queuedWork += request.cost
-	switch quarantine := s.findQuarantine(now, request.Stream); {
+	switch account := pool.accountOfStream[request.Stream]; {
 	case request.LostAttempts > 0:
 		pool.isolate(now, request, false)
-	case quarantine != nil:
-		quarantine.requestCount--
-		request.stageDeadline = pool.quarantine.Push(now, request)
+	case account != nil && (account.isRestricted || account.isFailing(now)):
+		account.failingRequests--
+		request.stageDeadline = account.quarantine.Push(now, request)
 	default:
 		request.stageDeadline = pool.queue.Push(now, request)
 	}

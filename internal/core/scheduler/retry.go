@@ -23,11 +23,13 @@ func (s *Stage) Retry(now time.Duration, request *Request) {
 // although its worker is still connected, as after a panic in the handler.
 func (s *Stage) MarkInDoubt(now time.Duration, request *Request) {
 	failures, isWorkerAtFault := s.resumeVisit(now, request)
-	kind := failures.kind
+	kind := failures.batch.kind
 	if failures.isWorkerInDoubt() {
 		kind = batchRegular // the failure says nothing about the stream
+	} else if failures.unreportedItems == 0 {
+		failures.batch.Worker.pool.attributeRecurrence(now, failures.batch)
 	}
-	s.loseAttempt(now, request, kind, failures.itemCount == 1 && !isWorkerAtFault)
+	s.loseAttempt(now, request, kind, len(failures.batch.Items) == 1 && !isWorkerAtFault)
 }
 
 // resumeVisit reopens the visit of a request whose item has failed, and returns the
@@ -57,6 +59,10 @@ func (s *Stage) ConfirmRevocation(now time.Duration, batch *Batch) {
 // abandonBatches handles the batches of a worker that closed its connection or
 // exceeded the batch timeout.
 func (s *Stage) abandonBatches(now time.Duration, worker *Worker) {
+	worker.pool.recordLoss(now, worker)
+	if len(worker.batches) > 0 && !worker.batches[0].isReleased {
+		worker.pool.attributeRecurrence(now, worker.batches[0])
+	}
 	isAtMostOnce := s.isAtMostOnce()
 	for position, batch := range worker.batches {
 		s.withdrawAttempts(batch, func(request *Request) {
@@ -92,7 +98,7 @@ func (s *Stage) loseAttempt(now time.Duration, request *Request, kind batchKind,
 		request.FailedAttempts++
 	}
 	if kind == batchQuarantined || (isOnlyCause && kind == batchIsolated) {
-		s.quarantineStream(now, request.Stream)
+		s.getStreamPool(request.Stream).getAccount(request.Stream).recordFailedBatch(now)
 	}
 	s.retryOrFail(now, request)
 }
@@ -102,6 +108,9 @@ func (s *Stage) retryOrFail(now time.Duration, request *Request) {
 		s.pending.Retried = append(s.pending.Retried, request)
 		s.requeueUnlessLive(now, request)
 		return
+	}
+	if account := s.getStreamPool(request.Stream).accountOfStream[request.Stream]; account != nil && account.isRestricted {
+		account.confirmRestriction(now, now)
 	}
 	code := pb.CodeAttemptsExhausted
 	if s.isAtMostOnce() || s.effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT {

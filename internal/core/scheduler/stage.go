@@ -38,8 +38,6 @@ type Stage struct {
 	queuedCount  int
 	queuedWork   time.Duration
 	runningCount int
-	// quarantines is indexed by stream.
-	quarantines map[int]*streamQuarantine
 	stageMeters
 
 	// pending collects decisions between calls of Schedule; the two are swapped.
@@ -75,7 +73,7 @@ func newStageLimits(config *pb.Stage) stageLimits {
 func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 	s := &Stage{
 		index: index, policy: applyDefaultPolicy(policy), model: predictor.NewModel(), stageMeters: newStageMeters(),
-		quarantines: map[int]*streamQuarantine{}, pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
+		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
 	}
 	s.UpdateChain(chain)
 	s.poolOfStream = s.policy.AssignPools(chain)
@@ -129,11 +127,15 @@ func (s *Stage) recordDequeue(count int, work time.Duration) {
 type Pool struct {
 	stage *Stage
 	index int
-	// quarantine holds the new requests of streams whose documents have been failing their batches.
-	queue, quarantine Queue
-	isolation         isolationQueue
-	runningBatches    [batchKindCount]int
-	workers           []*Worker
+	queue Queue
+	// accounts has the values of accountOfStream, least recently served first.
+	accounts           []*failureAccount
+	accountOfStream    map[int]*failureAccount
+	accountsReviewedAt time.Duration
+	losses             []workerLoss
+	lastFailure        failedBatch
+
+	workers []*Worker
 	// healthyWorkers counts the workers for which isHealthy holds.
 	healthyWorkers int
 	// idle workers have no batch, and each prefetchable worker has one that is
@@ -157,12 +159,14 @@ func (p *Pool) Workers() []*Worker { return p.workers }
 // getPool returns the pool with the given index, creating it if needed.
 func (s *Stage) getPool(index int) *Pool {
 	for len(s.pools) <= index {
-		created := &Pool{stage: s, index: len(s.pools), wakeAt: Never}
-		created.queue, created.quarantine = s.policy.NewQueue(created), s.policy.NewQueue(created)
+		created := &Pool{stage: s, index: len(s.pools), accountOfStream: map[int]*failureAccount{}, wakeAt: Never}
+		created.queue = s.policy.NewQueue(created)
 		s.pools = append(s.pools, created)
 	}
 	return s.pools[index]
 }
+
+func (s *Stage) getStreamPool(stream int) *Pool { return s.getPool(s.SelectPool(stream)) }
 
 // requestDispatch makes the next Schedule examine the pool.
 func (p *Pool) requestDispatch() { p.wakeAt = -Never }

@@ -34,6 +34,9 @@ type StageLoad struct {
 	CompletedItems uint64
 	// ExtraWork is the predicted time of their padding and of their retries in isolated batches. It may wrap around.
 	ExtraWork time.Duration
+	// BlockedStreams have documents that hang or crash workers, and a backlog on the workers that they
+	// may use. The other fields leave out their queued requests, which delay no other stream.
+	BlockedStreams []int
 }
 
 // Load returns the state of every stage, for all cells together, as of its last Summary.
@@ -44,6 +47,7 @@ func (p *Planner) Load(time.Duration) Load {
 			Workers: stage.workerCount, Utilization: stage.measured.Utilization,
 			Queued: int(stage.queue.Count), Isolated: int(stage.queue.Isolated), QueuedWork: stage.queue.Work, LateWork: stage.queue.LateWork,
 			Requests: stage.totals.Requests, InputBytes: stage.totals.InputBytes, CompletedItems: stage.totals.Items, ExtraWork: stage.totals.ExtraWork,
+			BlockedStreams: stage.queue.listBlockedStreams(),
 		}
 	}
 	return load

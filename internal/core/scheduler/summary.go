@@ -41,6 +41,9 @@ type summaryRecord struct {
 type queueState struct {
 	Workers, Count, Isolated, Running uint32
 	Work, LateWork, ShedWork          time.Duration
+	// The first BlockedCount elements of BlockedStreams are in use.
+	BlockedCount   uint8
+	BlockedStreams [maxBlockedStreams]uint32
 }
 
 const maxReportedAge = time.Hour
@@ -54,10 +57,10 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 		if s.usableWorkers == 0 && slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.failures.isBroken() }) {
 			queue.Workers = 1
 		}
-		queue.Isolated += uint32(pool.isolation.countRequests())
-		for _, waiting := range []Queue{pool.queue, pool.quarantine} {
-			late, shed := waiting.SumLateWork(now)
-			queue.LateWork, queue.ShedWork = queue.LateWork+late, queue.ShedWork+shed
+		late, shed := pool.queue.SumLateWork(now)
+		queue.LateWork, queue.ShedWork = queue.LateWork+late, queue.ShedWork+shed
+		for _, account := range pool.accounts {
+			account.summarizeAccount(now, &queue)
 		}
 	}
 	return &Summary{Stage: s.index, costs: s.model.TakeSnapshot(), record: summaryRecord{

@@ -84,6 +84,7 @@ func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 	}
 	worker.health = newWorkerHealth(now, pool, worker.profile)
 	pool.workers = append(pool.workers, worker)
+	pool.recordJoin()
 	s.addReplica(worker)
 	s.updateWorker(now, worker)
 	return worker

@@ -1,0 +1,211 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// limitedWorkerDivisor limits the isolated batches of a pool to a quarter of its workers, and likewise the quarantined ones.
+	limitedWorkerDivisor = 4
+
+	// A document that fails its batch quarantines the next requests of its stream:
+	// quarantineBatches full batches of them, within minQuarantineTime.
+	quarantineBatches = 2
+	// One that uses up its attempts on lost workers does so for twice as long as that has been recurring, within these limits.
+	minQuarantineTime, maxQuarantineTime = time.Second, 30 * time.Second
+
+	// toleratedLosses is the number of lost workers that can be charged to a stream by coincidence.
+	toleratedLosses = 2
+	// maxBlockedStreams bounds the list in a Summary. The requests of further streams count as an ordinary backlog.
+	maxBlockedStreams = 16
+)
+
+// failureAccount holds what the failures of one stream cost a pool: its retries, its hedges and
+// the workers that its documents have hung or crashed. It exists only while there are any.
+type failureAccount struct {
+	pool      *Pool
+	stream    int
+	isolation isolationQueue
+	// quarantine holds the stream's new requests while they must not share a batch with other streams.
+	quarantine Queue
+	// runningBatches leaves out the batches whose worker is lost.
+	runningBatches [batchKindCount]int
+
+	// A document has failed its batch, so the next failingRequests are quarantined, until failingUntil.
+	failingRequests int
+	failingUntil    time.Duration
+
+	// isRestricted means that the stream has lost a worker. It is then quarantined, and its
+	// running batches and lost workers together are limited to workerLimit.
+	isRestricted bool
+	workerLimit  int
+	// Its requests have been ending as failures since confirmedAt, which restricts it until confirmedUntil.
+	confirmedAt, confirmedUntil time.Duration
+}
+
+// getAccount returns the account of stream, creating it if needed.
+func (p *Pool) getAccount(stream int) *failureAccount {
+	account := p.accountOfStream[stream]
+	if account == nil {
+		account = &failureAccount{pool: p, stream: stream, quarantine: p.stage.policy.NewQueue(p), confirmedUntil: -Never}
+		p.accountOfStream[stream] = account
+		p.accounts = append(p.accounts, account)
+	}
+	return account
+}
+
+func (a *failureAccount) isFailing(now time.Duration) bool {
+	return a.failingRequests > 0 && now < a.failingUntil
+}
+
+func (a *failureAccount) recordFailedBatch(now time.Duration) {
+	a.failingRequests = quarantineBatches * a.pool.stage.maxBatch
+	a.failingUntil = now + minQuarantineTime
+}
+
+// restrictStream also quarantines the requests that are already queued.
+func (a *failureAccount) restrictStream() {
+	if !a.isRestricted {
+		a.isRestricted = true
+		a.workerLimit = a.computeWorkerLimit()
+		a.moveRequests(a.pool.queue, a.quarantine)
+	}
+}
+
+func (a *failureAccount) moveRequests(source, target Queue) {
+	source.DeleteFunc(func(request *Request) bool {
+		if request.Stream == a.stream {
+			target.Push(request.enqueuedAt, request)
+		}
+		return request.Stream == a.stream
+	})
+	a.pool.requestDispatch()
+}
+
+// confirmRestriction records that the stream's documents have been losing workers since startedAt, or longer.
+func (a *failureAccount) confirmRestriction(now, startedAt time.Duration) {
+	if now-a.confirmedUntil > maxQuarantineTime {
+		a.confirmedAt = startedAt
+	}
+	a.confirmedUntil = now + min(max(2*(now-a.confirmedAt), minQuarantineTime), maxQuarantineTime)
+	a.restrictStream()
+}
+
+// computeWorkerLimit gives the stream its share of the pool by demand, or its part of a quarter of the pool if that
+// is more, as far as the other streams can spare it. It always gets the share of its reservation, and one worker.
+func (a *failureAccount) computeWorkerLimit() int {
+	pool := a.pool
+	var own, ownReserved, others, restrictedCount float64
+	for stream := range max(len(pool.stage.routes), len(pool.stage.streamWork.sums)) {
+		if demand, reserved := pool.stage.estimateStreamDemand(stream); stream == a.stream {
+			own, ownReserved = max(demand, reserved), reserved
+		} else if pool.stage.SelectPool(stream) == pool.index {
+			others += max(demand, reserved)
+		}
+	}
+	for _, account := range pool.accounts {
+		if account.isRestricted {
+			restrictedCount++
+		}
+	}
+	poolSize := float64(pool.countNominalWorkers())
+	if others == 0 {
+		return max(int(poolSize), 1)
+	}
+	share := max(poolSize*own/(own+others), poolSize/limitedWorkerDivisor/restrictedCount)
+	spare := poolSize - others - queueingAllowance*math.Sqrt(others)
+	return int(max(min(share, spare), poolSize*ownReserved/(own+others), 1))
+}
+
+// canStartBatch reports whether the stream may take another worker for a batch of kind.
+func (a *failureAccount) canStartBatch(now time.Duration, kind batchKind) bool {
+	pool := a.pool
+	quarter := max(len(pool.workers)/limitedWorkerDivisor, 1)
+	var unrestrictedBatches, restrictedWorkers int
+	for _, account := range pool.accounts {
+		if account.isRestricted {
+			restrictedWorkers += account.countRunningBatches() + pool.countLosses(account)
+		} else {
+			unrestrictedBatches += account.runningBatches[kind]
+		}
+	}
+	if !a.isRestricted {
+		return unrestrictedBatches < quarter || (kind == batchQuarantined && pool.queue.Len() == 0)
+	}
+	runningCount, lostCount := a.countRunningBatches(), pool.countLosses(a)
+	// One worker each would let many streams take the pool.
+	isPoolExhausted := restrictedWorkers >= max(pool.countNominalWorkers()/2, toleratedLosses+1)
+	switch {
+	case runningCount == 0 && now >= a.confirmedUntil && lostCount <= toleratedLosses+pool.countWorkerFaults() && !isPoolExhausted:
+		return true // only a further batch can show that the losses were a coincidence
+	case kind == batchIsolated && a.runningBatches[kind] >= quarter, a.workerLimit == 1 && isPoolExhausted:
+		return false
+	}
+	return runningCount+lostCount < a.workerLimit
+}
+
+func (a *failureAccount) countRunningBatches() int {
+	return a.runningBatches[batchQuarantined] + a.runningBatches[batchIsolated]
+}
+
+func (a *failureAccount) hasQueuedRequests() bool {
+	return a.quarantine.Len() > 0 || a.isolation.findFirstRank() < rankCount
+}
+
+// reviewAccounts updates the limits, ends the restrictions whose cause is gone, and deletes the unused accounts.
+func (p *Pool) reviewAccounts(now time.Duration) {
+	p.accountsReviewedAt = now
+	p.reviewLosses(now)
+	for _, account := range p.accounts {
+		hasRetries := account.runningBatches[batchIsolated] > 0 || account.isolation.findFirstRank() < rankCount
+		lateWork, _ := account.quarantine.SumLateWork(now)
+		switch {
+		case !account.isRestricted:
+		case hasRetries || lateWork > 0 || now < account.confirmedUntil || p.countLosses(account) > 0:
+			account.workerLimit = account.computeWorkerLimit()
+		default:
+			account.isRestricted = false
+			account.moveRequests(account.quarantine, p.queue)
+		}
+	}
+	p.accounts = slices.DeleteFunc(p.accounts, func(account *failureAccount) bool {
+		isUsed := account.isRestricted || account.hasQueuedRequests() || account.countRunningBatches() > 0 ||
+			account.isFailing(now) || now-account.confirmedUntil <= maxQuarantineTime
+		if !isUsed {
+			delete(p.accountOfStream, account.stream)
+		}
+		return !isUsed
+	})
+}
+
+// summarizeAccount adds the account's requests to queue. Those of a restricted stream delay
+// no other stream, so they are subtracted instead, and the stream is listed if any is late.
+func (a *failureAccount) summarizeAccount(now time.Duration, queue *queueState) {
+	late, shed := a.quarantine.SumLateWork(now)
+	if !a.isRestricted || a.workerLimit >= a.pool.countNominalWorkers() || queue.BlockedCount == maxBlockedStreams {
+		queue.Isolated += uint32(a.isolation.countRequests())
+		queue.LateWork += late
+		queue.ShedWork += shed
+		return
+	}
+	subtractRequest := func(request *Request) bool {
+		queue.Count--
+		queue.Work -= request.cost
+		return false
+	}
+	a.quarantine.DeleteFunc(subtractRequest)
+	a.isolation.deleteFunc(subtractRequest)
+	if late > 0 {
+		queue.BlockedStreams[queue.BlockedCount] = uint32(a.stream)
+		queue.BlockedCount++
+	}
+}
+
+func (q *queueState) listBlockedStreams() (streams []int) {
+	for _, stream := range q.BlockedStreams[:min(q.BlockedCount, maxBlockedStreams)] {
+		streams = append(streams, int(stream))
+	}
+	return streams
+}

@@ -1,0 +1,171 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// This file charges lost workers to the streams whose documents hung or crashed them. One loss is no evidence
+// against a document, but a second one in a batch of its stream alone is, until the document succeeds.
+
+const (
+	// maxRestartTime is how long a worker that has exited counts as lost if none joins.
+	maxRestartTime = time.Minute
+	// maxRecurrenceInterval is the longest time between two losses at an at_most_once stage that are taken to have one cause.
+	maxRecurrenceInterval = 10 * time.Second
+)
+
+// workerLoss is a worker that has exited, or whose batch is overdue enough to be hedged.
+type workerLoss struct {
+	worker *Worker
+	// batch is nil if the worker was idle.
+	batch *Batch
+	// suspects holds the requests of batch that have not succeeded since.
+	suspects []visitID
+	// account is nil unless the loss is charged to a stream.
+	account *failureAccount
+	// exitedAt is Never while the worker is connected.
+	exitedAt time.Duration
+}
+
+// failedBatch is the last batch of several possible causes that an at_most_once stage has lost.
+type failedBatch struct {
+	streams  []int
+	failedAt time.Duration
+}
+
+// recordLoss must precede the retries of the worker's requests. It may be repeated.
+func (p *Pool) recordLoss(now time.Duration, worker *Worker) {
+	index := slices.IndexFunc(p.losses, func(loss workerLoss) bool { return loss.worker == worker })
+	if index < 0 {
+		if worker.isDraining && len(worker.batches) == 0 {
+			return
+		}
+		index = len(p.losses)
+		p.losses = append(p.losses, workerLoss{worker: worker, exitedAt: Never})
+	}
+	loss := &p.losses[index]
+	if worker.isRemoved {
+		loss.exitedAt = now
+	}
+	if loss.batch == nil && len(worker.batches) > 0 {
+		p.attributeLoss(loss, worker.batches[0])
+	}
+}
+
+// attributeLoss charges the loss of a stream's own batch to it, with the earlier losses of the same requests.
+func (p *Pool) attributeLoss(loss *workerLoss, batch *Batch) {
+	loss.batch = batch
+	loss.suspects = batch.listCurrentVisits()
+	account := batch.account
+	batch.leaveAccount()
+	if account == nil || len(loss.suspects) == 0 {
+		return
+	}
+	for index := range p.losses {
+		if slices.ContainsFunc(p.losses[index].suspects, func(visit visitID) bool { return slices.Contains(loss.suspects, visit) }) {
+			p.losses[index].account = account
+		}
+	}
+	account.restrictStream()
+}
+
+func (b *Batch) listCurrentVisits() (visits []visitID) {
+	for index := range b.Items {
+		if item := &b.Items[index]; item.isCurrent() {
+			visits = append(visits, item.visit)
+		}
+	}
+	return visits
+}
+
+// leaveAccount stops counting the batch as a running one of its stream.
+func (b *Batch) leaveAccount() {
+	if b.account != nil {
+		b.account.runningBatches[b.kind]--
+		b.account.pool.requestDispatch()
+		b.account = nil
+	}
+}
+
+// clearSuspects takes a batch that its handler has finished, before its visits end.
+func (p *Pool) clearSuspects(finished *Batch) {
+	visits := finished.listCurrentVisits()
+	for index := range p.losses {
+		loss := &p.losses[index]
+		loss.suspects = slices.DeleteFunc(loss.suspects, func(visit visitID) bool { return slices.Contains(visits, visit) })
+		if len(loss.suspects) == 0 {
+			loss.account = nil
+		}
+	}
+}
+
+// recordAnswer ends the loss of a worker that has answered after all.
+func (p *Pool) recordAnswer(worker *Worker) {
+	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool { return loss.worker == worker })
+}
+
+// recordJoin takes a new worker to replace one that has exited, first one that is charged to a stream.
+func (p *Pool) recordJoin() {
+	index := slices.IndexFunc(p.losses, func(loss workerLoss) bool { return loss.exitedAt != Never && loss.account != nil })
+	if index < 0 {
+		index = slices.IndexFunc(p.losses, func(loss workerLoss) bool { return loss.exitedAt != Never })
+	}
+	if index >= 0 {
+		p.losses = slices.Delete(p.losses, index, index+1)
+	}
+}
+
+func (p *Pool) reviewLosses(now time.Duration) {
+	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool { return now-loss.exitedAt >= maxRestartTime })
+	for _, loss := range p.losses {
+		if loss.batch != nil && !loss.batch.isReleased && loss.batch.isLongOverdue(now) {
+			p.attributeRecurrence(now, loss.batch)
+		}
+	}
+}
+
+// attributeRecurrence is for at_most_once stages, where no retry can test a document. If batch is the second in a row
+// to fail, it quarantines the smallest stream that was in both, as the least likely to be there by chance.
+func (p *Pool) attributeRecurrence(now time.Duration, batch *Batch) {
+	previous := p.lastFailure
+	if !p.stage.isAtMostOnce() || batch.kind != batchRegular || batch.sentAt <= previous.failedAt {
+		return
+	}
+	p.lastFailure = failedBatch{failedAt: min(now, batch.expectedAt)}
+	smallestStream, smallestDemand := -1, 0.0
+	for index := range batch.Items {
+		stream := batch.Items[index].Request.Stream
+		p.lastFailure.streams = append(p.lastFailure.streams, stream)
+		demand, _ := p.stage.estimateStreamDemand(stream)
+		if slices.Contains(previous.streams, stream) && (smallestStream < 0 || demand < smallestDemand) {
+			smallestStream, smallestDemand = stream, demand
+		}
+	}
+	if smallestStream >= 0 && batch.sentAt-previous.failedAt <= maxRecurrenceInterval {
+		p.getAccount(smallestStream).confirmRestriction(now, previous.failedAt)
+	}
+}
+
+func (p *Pool) countLosses(account *failureAccount) int {
+	return p.countMatchingLosses(func(loss *workerLoss) bool { return loss.account == account })
+}
+
+// countWorkerFaults returns the number of losses that no document has caused.
+func (p *Pool) countWorkerFaults() int {
+	return p.countMatchingLosses(func(loss *workerLoss) bool { return len(loss.suspects) == 0 })
+}
+
+// countNominalWorkers includes the workers that are expected to restart.
+func (p *Pool) countNominalWorkers() int {
+	return len(p.workers) + p.countMatchingLosses(func(loss *workerLoss) bool { return loss.exitedAt != Never && loss.account != nil })
+}
+
+func (p *Pool) countMatchingLosses(matches func(*workerLoss) bool) (count int) {
+	for index := range p.losses {
+		if matches(&p.losses[index]) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,74 @@
+package scheduler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// offerWithPoison sends 1,500 tight requests/s on stream 0, which it returns, and 100 loose ones on stream 1, of which poisonShare have kind.
+func (c *testCell) offerWithPoison(kind poison, poisonShare float64, duration time.Duration) (good []*testRequest) {
+	for end := c.now + duration; c.now < end; c.advance(scaleDuration(time.Second, c.random.ExpFloat64()/1600)) {
+		if c.random.IntN(16) > 0 {
+			good = append(good, c.enqueue(150*ms, c.drawSize()))
+			continue
+		}
+		request := c.enqueueOnStream(1, 2*time.Second, c.drawSize())
+		if c.random.Float64() < poisonShare {
+			request.poison = kind
+		}
+	}
+	return good
+}
+
+func TestStreamThatLosesWorkersDoesNotDelayOthers(t *testing.T) {
+	for name, test := range map[string]struct {
+		stage       testStage
+		kind        poison
+		poisonShare float64
+	}{
+		"hangs":                 {newTestStage(16), poisonHang, 0.03},
+		"crashes":               {newTestStage(16), poisonCrash, 0.1},
+		"hangs, at most once":   {withEffect(newTestStage(16), effectAtMostOnce), poisonHang, 0.03},
+		"crashes, at most once": {withEffect(newTestStage(16), effectAtMostOnce), poisonCrash, 0.1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newWarmCell(t, "", test.stage)
+			c.offerWithPoison(poisonNone, 0, time.Second)
+			for range 10 {
+				good := c.offerWithPoison(test.kind, test.poisonShare, time.Second)
+				defer expectOnTime(t, good, 0.99)
+			}
+			load := c.scheduler.Load(c.now).Stages[0]
+			if test.stage.effect != effectAtMostOnce { // which fails its backlog instead
+				require.Equal(t, []int{1}, load.BlockedStreams)
+			}
+			require.Less(t, load.Queued, 50, "the blocked stream's backlog is reported as everybody's")
+
+			c.drain()
+			c.advance(2*maxQuarantineTime + time.Second)
+			c.offerWithPoison(poisonNone, 0, 100*ms)
+			c.drain()
+			require.Empty(t, c.scheduler.Stage(0).pools[0].accounts)
+		})
+	}
+}
+
+func TestRetryOnASecondDeadWorkerDoesNotBlockItsStream(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(6))
+	c.offerWithPoison(poisonNone, 0, time.Second)
+	c.drain()
+	c.enqueueOnStream(1, time.Second, c.drawSize())
+	for range toleratedLosses {
+		worker := c.findBusyWorker(1)
+		c.kill(worker)
+		worker.endsAt = Never
+	}
+	require.True(t, c.scheduler.Stage(0).pools[0].accountOfStream[1].isRestricted)
+	c.offerWithPoison(poisonNone, 0, 2*time.Second)
+	c.drain()
+	expectOnTime(t, slices.DeleteFunc(c.requests, func(r *testRequest) bool { return r.Stream == 0 }), 1)
+	require.Empty(t, c.scheduler.Stage(0).pools[0].accounts)
+}
