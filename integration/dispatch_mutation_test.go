@@ -18,11 +18,11 @@ var dispatchMutants = map[string]struct {
 	"reports count after the outcome":   {edit{"dispatch/leader_requests.go", "r.state = stateEnded", ""}, "second_outcome"},
 	"an external first stage starts before its accept commits": {
 		edit{"dispatch/leader_requests.go", "if !l.table.GetStage(r.Route[0]).GetEffect().IsExternal() {", "if true {"}, "uncommitted_input"},
-	"an external stage needs no checkpoint": {edit{"dispatch/dispatcher_batches.go", "next.GetEffect().IsExternal() || ", ""}, "uncommitted_input"},
+	"an external stage needs no checkpoint": {edit{"dispatch/dispatcher_forwarding.go", "next.GetEffect().IsExternal() || ", ""}, "uncommitted_input"},
 	"every nonce gets an intent":            {edit{"dispatch/leader_requests.go", " && (!r.HasIntent || r.IntentNonce == report.Nonce)", ""}, "effect_twice"},
 	"any nonce revokes an intent":           {edit{"dispatch/leader_requests.go", " && report.Nonce == r.IntentNonce", ""}, "no_intent"},
 	"a cancellation does not wait": {
-		edit{"dispatch/leader_cancel.go", "r.isCancelled, l.cancelled = true, append(l.cancelled, r)", "l.completeCancelled(l.tickedAt, r)"}, "run_after_abort"},
+		edit{"dispatch/leader_cancel.go", "r.isCancelled, l.cancelled = true, append(l.cancelled, r)", "l.completeCancelled(r)"}, "run_after_abort"},
 	"a lost intent is ignored":          {edit{"dispatch/leader_requests.go", "if !r.HasIntent {", "if r.HasIntent = false; true {"}, "effect_twice"},
 	"a denied intent counts as granted": {edit{"dispatch/dispatcher_intents.go", "; received.IsGranted {", "; true {"}, "effect_twice"},
 	"a revoked batch stays queued": {
@@ -31,15 +31,18 @@ var dispatchMutants = map[string]struct {
 	"lost requests are not sent again": {edit{"dispatch/leader_inventory.go", "\t\tl.resend(now, r)", "_ = r"}, "no_outcome"},
 	"inventories omit the stages":      {edit{"dispatch/dispatcher_cells.go", "add(visit.message)", "_ = visit"}, "repeated_execution"},
 	"reports are acknowledged before they commit": {
-		edit{"dispatch/leader.go", "l.log(now, Record{Kind: RecordBarrier,", "h.committedSequence = transfer.Sequence\nl.log(now, Record{Kind: RecordBarrier,"},
+		edit{"dispatch/leader.go", "l.log(Record{Kind: RecordBarrier,", "h.committedSequence = transfer.Sequence\nl.log(Record{Kind: RecordBarrier,"},
 		"failure_without_cause"},
 	"intents are not revoked": {
 		edit{"dispatch/dispatcher_batches.go", "return v != verdictOmitted", "return false"}, "failure_without_cause"},
 	"a stopping host does not wait for its batches": {
-		edit{"dispatch/dispatcher.go", "return stage.isRetired && now < d.getLeaseEnd()", "return false"}, "repeated_execution"},
-	"a resend forgets its attempts": {edit{"dispatch/leader_requests.go", ", Retry: r.Retry,", ","}, "attempts_forgotten"},
-	"a lost host is not replaced":   {edit{"dispatch/leader_placement.go", "l.replaceLostHost(now, placement)", "_ = placement"}, "no_outcome"},
-	"bytes of reports stay counted": {edit{"dispatch/outbox.go", "o.outputBytes-transfer.outputBytes", "o.outputBytes"}, "leak"},
+		edit{"dispatch/dispatcher.go", "now-d.receivedAt >= closingTime && !(hasLease && hasItems)", "(hasLease || hasItems)"}, "repeated_execution"},
+	"a resend forgets its attempts":           {edit{"dispatch/leader_requests.go", ", Retry: r.Retry,", ","}, "attempts_forgotten"},
+	"a lost shard is not replaced":            {edit{"placement/placement.go", "resize(hosts, stage, active, count)", "_, _ = stage, count"}, "unsettled_placement"},
+	"reports count whatever their capability": {edit{"dispatch/leader_requests.go", " && report.Capability == r.Capability", ""}, "forged_outcome"},
+	"a shard without workers claims none":     {edit{"dispatch/dispatcher_balance.go", "stage.scheduler.IsStarved()", "false"}, "no_outcome"},
+	"items wait for an unreachable shard":     {edit{"dispatch/dispatcher.go", "if len(box.queue) == 0 ||", "if true ||"}, "no_outcome"},
+	"bytes of reports stay counted":           {edit{"dispatch/outbox.go", "o.outputBytes-transfer.outputBytes", "o.outputBytes"}, "leak"},
 }
 
 func TestDispatchMutantsAreCaught(t *testing.T) {

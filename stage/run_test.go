@@ -120,7 +120,7 @@ func (f *fixture) expectRevoked(member int, id uint64) {
 
 func (f *fixture) expectDrain(member int) {
 	f.Helper()
-	if message := f.receive(member); !message.Drain {
+	if message := f.receive(member); !message.Leave.GetIsFinal() {
 		f.Fatalf("received %v, expected a drain", message)
 	}
 	require.Contains(f, []stage.State{stage.StateDraining, stage.StateHandlerUnavailable}, f.state.Load())
@@ -205,17 +205,16 @@ func TestOnlyAnUnstartedBatchIsRevoked(t *testing.T) {
 	h.expectStart(t, "queued")
 }
 
-func TestHigherEpochTakesTheWorkerOnceItIsIdle(t *testing.T) {
+func TestClaimTakesTheWorkerOnceItIsIdle(t *testing.T) {
 	h := newGatedHandler()
 	f := startReplica(t, h)
 	f.send(0, newBatch(1, 1, "running"))
 	h.expectStart(t, "running")
 	f.send(0, newBatch(1, 2, "queued in epoch 1"))
 	f.synchronizeLink(0, 1)
-	f.send(1, &wire.ToWorker{Claim: &wire.Claim{Epoch: 2, IsActive: true}})
-	f.expectRevoked(0, 2)
+	f.send(1, &wire.ToWorker{Claim: &wire.Claim{}})
+	require.NotNil(t, f.receive(0).Leave)
 	f.synchronizeLink(1, 2) // also shows that the worker has not joined while it is busy
-	f.send(0, &wire.ToWorker{Claim: &wire.Claim{Epoch: 1, IsActive: true}})
 	f.send(0, newBatch(1, 3, "sent by a stale dispatcher"))
 	f.expectRevoked(0, 3)
 	f.send(1, newBatch(1, 4, "carries a stale epoch"))
@@ -223,13 +222,12 @@ func TestHigherEpochTakesTheWorkerOnceItIsIdle(t *testing.T) {
 	close(h.released)
 
 	f.expectResult(0, 1)
-	require.EqualValues(t, 2, f.receive(1).ReadyEpoch)
+	f.expectResult(0, 2)
+	h.expectStart(t, "queued in epoch 1")
+	require.EqualValues(t, 2, f.receive(1).Join.GetEpoch())
 	f.send(1, newBatch(2, 1, "epoch 2"))
 	f.expectResult(1, 1)
 	h.expectStart(t, "epoch 2")
-
-	_ = f.links[1].Close()
-	require.EqualValues(t, 1, f.receive(0).ReadyEpoch, "a claim ends with its link")
 }
 
 func TestOnlyPlainSuccessesGoToTheNextDispatcher(t *testing.T) {
@@ -237,19 +235,19 @@ func TestOnlyPlainSuccessesGoToTheNextDispatcher(t *testing.T) {
 		"succeeds": {Output: []byte("out"), Effect: []byte("effect")}, "fails": {Err: errors.New("bad")}, "final": {Final: true},
 	}
 	f := startReplica(t, stage.PerItem(1, func(_ context.Context, item stage.Item) stage.Result { return results[string(item.Payload)] }))
-	runBatch := func(id uint64) *wire.BatchResult {
+	runBatch := func(id uint64, address string) *wire.BatchResult {
 		message := newBatch(1, id, "fails", "succeeds", "final")
-		message.Batch.Forwarding = &wire.Forwarding{Stage: 5, IsTransactional: []bool{true}, QueueUs: make([]uint32, 3)}
+		forwarding := &wire.Forwarding{Address: address, Stage: 5, Indexes: []uint32{0, 1, 2}, QueueUs: make([]uint32, 3)}
 		for sequence := range uint64(3) {
-			message.Batch.Forwarding.Items = append(message.Batch.Forwarding.Items, &wire.Item{Sequence: sequence, Step: 1, Route: []uint32{4, 5}})
+			forwarding.Items = append(forwarding.Items, &wire.Item{Sequence: sequence, Step: 1, Route: []uint32{4, 5}})
 		}
+		message.Batch.Forwardings, message.Batch.IsTransactional = []*wire.Forwarding{forwarding}, []bool{true}
 		f.send(0, message)
 		return f.expectResult(0, id)
 	}
-	require.Equal(t, "out", string(runBatch(1).Outputs[1]), "without a next dispatcher, the output is in the result")
+	require.Equal(t, "out", string(runBatch(1, "unknown").Outputs[1]), "without a link to the next dispatcher, the output is in the result")
 
-	f.send(0, &wire.ToWorker{Directory: &wire.Directory{Version: 1, NextAddress: f.cell.GetAddress(1)}})
-	result := runBatch(2)
+	result := runBatch(2, f.cell.GetAddress(1))
 	require.Equal(t, []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_FAILED, wire.ItemStatus_ITEM_STATUS_FORWARDED, wire.ItemStatus_ITEM_STATUS_FINAL}, result.Statuses)
 	require.Empty(t, result.Outputs[1])
 	items := f.receive(1).Transfer.GetItems()
@@ -268,8 +266,8 @@ func TestQueuedBatchIsDroppedWithItsLink(t *testing.T) {
 	_ = f.links[0].Close()
 	f.acceptLink(0)
 	close(h.released)
-	require.NoError(t, stubcell.ClaimWorker(f.links[0], 1))
-	f.send(0, newBatch(1, 3, "after the reconnect"))
+	require.NoError(t, stubcell.ClaimWorker(f.links[0], 2))
+	f.send(0, newBatch(2, 3, "after the reconnect"))
 	f.expectResult(0, 3)
 	h.expectStart(t, "after the reconnect")
 }
@@ -282,7 +280,7 @@ func TestDrainFinishesEveryDispatchedBatch(t *testing.T) {
 	f.drain()
 	f.expectDrain(0)
 	f.send(0, newBatch(1, 2, "crossed the drain"))
-	f.send(0, &wire.ToWorker{Drained: true})
+	f.send(0, &wire.ToWorker{ReleasedEpoch: 1})
 	close(h.released)
 	for id := uint64(1); id <= 2; id++ {
 		if failure := f.expectResult(0, id).GetItemError(0); failure != nil {
@@ -323,7 +321,7 @@ func TestHungItemEndsRunAfterTheOtherItemsAreReturned(t *testing.T) {
 	f.send(0, message)
 	f.expectDrain(0)
 	require.Equal(t, []wire.ItemStatus{inDoubt, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, f.expectResult(0, 1).Statuses)
-	f.send(0, &wire.ToWorker{Drained: true})
+	f.send(0, &wire.ToWorker{ReleasedEpoch: 1})
 	require.ErrorIs(t, <-f.exit, stage.ErrBatchTimeout)
 }
 
@@ -381,7 +379,7 @@ func TestDeadHandlerReturnsUnstartedBatchesAndRejoins(t *testing.T) {
 			}
 			f.send(0, newBatch(1, 3, "crossed the drain"))
 			f.expectRevoked(0, 3)
-			f.send(0, &wire.ToWorker{Drained: true})
+			f.send(0, &wire.ToWorker{ReleasedEpoch: 1})
 
 			h.isDown.Store(false)
 			f.acceptLink(0)

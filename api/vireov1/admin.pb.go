@@ -416,8 +416,9 @@ type StageStatus struct {
 	RunUs           int64  `protobuf:"varint,10,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	BudgetUs        int64  `protobuf:"varint,11,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
 	DesiredReplicas uint32 `protobuf:"varint,12,opt,name=desired_replicas,json=desiredReplicas,proto3" json:"desired_replicas,omitempty"`
-	// The name of the node that dispatches the stage.
-	Dispatcher    string `protobuf:"bytes,20,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
+	// The name of the shard that has the most workers, or empty if none answers.
+	Dispatcher    string         `protobuf:"bytes,20,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
+	Shards        []*ShardStatus `protobuf:"bytes,21,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +544,84 @@ func (x *StageStatus) GetDispatcher() string {
 	return ""
 }
 
+func (x *StageStatus) GetShards() []*ShardStatus {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+// ShardStatus describes one node that can dispatch a stage.
+type ShardStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A shard that is not active is a standby.
+	IsActive     bool `protobuf:"varint,2,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	IsResponsive bool `protobuf:"varint,3,opt,name=is_responsive,json=isResponsive,proto3" json:"is_responsive,omitempty"`
+	// The workers that have joined the shard.
+	Workers       uint32 `protobuf:"varint,4,opt,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardStatus) Reset() {
+	*x = ShardStatus{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardStatus) ProtoMessage() {}
+
+func (x *ShardStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
+func (*ShardStatus) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShardStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetIsActive() bool {
+	if x != nil {
+		return x.IsActive
+	}
+	return false
+}
+
+func (x *ShardStatus) GetIsResponsive() bool {
+	if x != nil {
+		return x.IsResponsive
+	}
+	return false
+}
+
+func (x *ShardStatus) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
 type StreamStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -556,7 +635,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +647,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +660,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamStatus) GetName() string {
@@ -656,7 +735,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
-	"lagEntries\"\x88\x03\n" +
+	"lagEntries\"\xb7\x03\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x16\n" +
@@ -673,7 +752,13 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x10desired_replicas\x18\f \x01(\rR\x0fdesiredReplicas\x12\x1e\n" +
 	"\n" +
 	"dispatcher\x18\x14 \x01(\tR\n" +
-	"dispatcher\"\x83\x01\n" +
+	"dispatcher\x12-\n" +
+	"\x06shards\x18\x15 \x03(\v2\x15.vireo.v1.ShardStatusR\x06shards\"}\n" +
+	"\vShardStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tis_active\x18\x02 \x01(\bR\bisActive\x12#\n" +
+	"\ris_responsive\x18\x03 \x01(\bR\fisResponsive\x12\x18\n" +
+	"\aworkers\x18\x04 \x01(\rR\aworkers\"\x83\x01\n" +
 	"\fStreamStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x04R\baccepted\x12\x17\n" +
@@ -698,7 +783,7 @@ func file_api_vireov1_admin_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_admin_proto_rawDescData
 }
 
-var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_vireov1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),  // 0: vireo.v1.GetStatusRequest
 	(*GetChainRequest)(nil),   // 1: vireo.v1.GetChainRequest
@@ -706,25 +791,27 @@ var file_api_vireov1_admin_proto_goTypes = []any{
 	(*CellStatus)(nil),        // 3: vireo.v1.CellStatus
 	(*MemberStatus)(nil),      // 4: vireo.v1.MemberStatus
 	(*StageStatus)(nil),       // 5: vireo.v1.StageStatus
-	(*StreamStatus)(nil),      // 6: vireo.v1.StreamStatus
-	(*Chain)(nil),             // 7: vireo.v1.Chain
+	(*ShardStatus)(nil),       // 6: vireo.v1.ShardStatus
+	(*StreamStatus)(nil),      // 7: vireo.v1.StreamStatus
+	(*Chain)(nil),             // 8: vireo.v1.Chain
 }
 var file_api_vireov1_admin_proto_depIdxs = []int32{
-	7, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
+	8, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
 	4, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
 	5, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
-	6, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
-	0, // 4: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
-	1, // 5: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
-	2, // 6: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
-	3, // 7: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
-	7, // 8: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
-	7, // 9: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
+	6, // 4: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
+	0, // 5: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
+	1, // 6: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
+	2, // 7: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
+	3, // 8: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
+	8, // 9: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
+	8, // 10: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
+	8, // [8:11] is the sub-list for method output_type
+	5, // [5:8] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_admin_proto_init() }
@@ -739,7 +826,7 @@ func file_api_vireov1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_admin_proto_rawDesc), len(file_api_vireov1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,7 +36,7 @@ const (
 	EventKind_EVENT_KIND_WORKER_LOST EventKind = 4
 	EventKind_EVENT_KIND_MEMBER      EventKind = 5
 	EventKind_EVENT_KIND_GATEWAY     EventKind = 6
-	// A stage moved to another dispatcher.
+	// The active shards of a stage changed.
 	EventKind_EVENT_KIND_MOVE EventKind = 7
 )
 

@@ -74,7 +74,7 @@ func runDispatcher(ctx context.Context, host *dispatcher.Host) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
-		host.Leave(running)
+		host.Leave()
 		host.Drain(running)
 		stop()
 	})()

@@ -7,7 +7,15 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/core/steering"
 	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	// blockedTimeout is how long items wait for a reachable shard before they go back to their leaders.
+	blockedTimeout = 250 * time.Millisecond
+	// A stopping host exits once no item has arrived for closingTime.
+	closingTime = 60 * time.Millisecond
 )
 
 // DispatcherConfig describes one process that can dispatch stages.
@@ -38,6 +46,8 @@ type DispatcherOutput struct {
 	FaultyLinks []LinkID
 	// PeerAddresses, unless nil, replaces the set of hosts that the caller keeps links to.
 	PeerAddresses []string
+	// FeatureLevel, unless 0, is that of a new chain. The caller refuses peers below it.
+	FeatureLevel uint32
 	// WakeAt is the latest time for the next call of TakeOutput.
 	WakeAt time.Duration
 }
@@ -51,32 +61,24 @@ func (o *DispatcherOutput) reset() {
 type Dispatcher struct {
 	config DispatcherConfig
 	// table is nil until a leader has sent the chain.
-	table      *route.Table
-	placements placements
-	// announced is the value of placements that the links and the workers follow.
-	announced placements
+	table *route.Table
 	// plan is the coordinator's last encoded plan.
 	plan []byte
 
-	cells []*cellSession
-	// isCellMissing means that one of cells has not been heard for leaseTimeout.
-	isCellMissing bool
+	cells         []*cellSession
 	cancellations cancellationSet
-	// stages holds the stages that are placed here, and the retired ones that still have batches.
-	stages       []*hostedStage
-	outboxes     stageOutboxes
-	peerLinks    map[string]LinkID
-	workers      []*workerLink
-	workerByLink map[LinkID]*workerLink
+	// isViewStale means that the rosters, the leaders or this host's roles have changed since updateView.
+	isViewStale bool
+	router      router
 
-	// acknowledgements leave together at acknowledgeAt.
-	acknowledgements []pendingAcknowledgement
-	acknowledgeAt    time.Duration
-	events           []*wire.HostEvent
-	// hop is the time that batches and their results spend in transit, since the host last had no stage.
-	hop        delayMean
-	stallRatio float32
-	// receivedAt is when items last arrived, or the placements changed, which workers learn later.
+	// pools is indexed by unit.
+	pools             []*workerPool
+	workerByLink      map[LinkID]*workerLink
+	unresolvedWorkers []*workerLink
+	// stages holds those of pools, and the retired ones that still have items.
+	stages []*hostedStage
+	events []*wire.HostEvent
+	// receivedAt is when items last arrived, or the host began to close, which senders learn later.
 	receivedAt time.Duration
 
 	lastBatchID, lastNonce uint64
@@ -85,17 +87,10 @@ type Dispatcher struct {
 	pending, returned *DispatcherOutput
 }
 
-type pendingAcknowledgement struct {
-	link     LinkID
-	term     uint64
-	stage    uint32
-	sequence uint64
-}
-
 // NewDispatcher returns a host without links or stages.
 func NewDispatcher(config DispatcherConfig) *Dispatcher {
 	return &Dispatcher{
-		config: config, peerLinks: map[string]LinkID{}, workerByLink: map[LinkID]*workerLink{}, acknowledgeAt: Never, leaveAt: Never,
+		config: config, router: router{shards: steering.NewTable(config.Address)}, workerByLink: map[LinkID]*workerLink{}, leaveAt: Never,
 		lastNonce: config.FirstNonce, pending: &DispatcherOutput{}, returned: &DispatcherOutput{},
 	}
 }
@@ -105,24 +100,24 @@ func (d *Dispatcher) HandleMessage(now time.Duration, link LinkID, message *wire
 	if message.Probe != nil && !d.followLeader(now, link, message.Term, message.Probe) {
 		return
 	}
-	if d.placements.merge(message.Placements) || message.Probe != nil {
-		d.applyPlacements(now)
-	}
 	if transfer := message.Transfer; transfer != nil {
-		d.receivedAt = now
-		d.deliver(now, transfer.Stage, transfer.Items...)
-		d.scheduleAcknowledgement(now, pendingAcknowledgement{link, message.Term, transfer.Stage, transfer.Sequence})
-		if transfer.NeedsAcknowledgement {
-			d.acknowledgeAt = now
-		}
+		d.receive(now, transfer.Stage, transfer.Items)
+	}
+	if message.Ping != nil {
+		d.router.shards.GetPeer(message.Ping.Address).SetLoads(message.Ping.Shards)
+		d.balanceWorkers(now, message.Ping)
+		d.send(link, &wire.DispatchMessage{Term: message.Term, Answer: d.describeLoad(now)})
+	}
+	if message.Answer != nil {
+		d.router.handleAnswer(now, link, message.Answer)
+		d.balanceWorkers(now, message.Answer)
 	}
 	cell := d.findCell(link)
 	if cell == nil || cell.term != message.Term {
-		d.outboxes.acknowledge(now, link, message.Acknowledgements)
 		return
 	}
-	for _, acknowledgement := range message.Acknowledgements {
-		cell.reports.acknowledge(now, link, acknowledgement.Sequence)
+	if message.CommittedSequence != 0 {
+		cell.reports.acknowledge(now, func(transfer sentTransfer) bool { return transfer.Sequence <= message.CommittedSequence })
 	}
 	if message.Probe != nil {
 		d.answerProbe(now, cell, message.Probe)
@@ -130,11 +125,17 @@ func (d *Dispatcher) HandleMessage(now time.Duration, link LinkID, message *wire
 	d.handleVerdicts(now, cell, message.Verdicts)
 }
 
-// AddPeerLink reports a link to one of DispatcherOutput.PeerAddresses.
-func (d *Dispatcher) AddPeerLink(now time.Duration, link LinkID, address string) {
-	d.peerLinks[address] = link
-	d.redirectOutboxes(now)
+// balanceWorkers follows the arrival of another host's load.
+func (d *Dispatcher) balanceWorkers(now time.Duration, other *wire.HostLoad) {
+	for _, load := range other.Shards {
+		if pool := d.findPool(load.Stage); pool != nil && pool.stage != nil {
+			d.redirectExcessWorkers(now, pool.stage)
+		}
+	}
 }
+
+// AddPeerLink reports a link to one of DispatcherOutput.PeerAddresses.
+func (d *Dispatcher) AddPeerLink(link LinkID, address string) { d.router.addLink(link, address) }
 
 // CloseLink reports the end of a link of any kind.
 func (d *Dispatcher) CloseLink(now time.Duration, link LinkID) {
@@ -143,25 +144,16 @@ func (d *Dispatcher) CloseLink(now time.Duration, link LinkID) {
 		return
 	}
 	if cell := d.findCell(link); cell != nil {
-		cell.reports.closeLink(link)
+		cell.setLink(0)
 	}
-	for address, peerLink := range d.peerLinks {
-		if peerLink == link {
-			delete(d.peerLinks, address)
-		}
-	}
-	for _, box := range d.outboxes {
-		box.closeLink(link)
-	}
+	d.router.closeLink(link)
 }
 
-// Leave asks the coordinator to move this host's stages away.
+// Leave makes the host pass on its workers and its items.
 func (d *Dispatcher) Leave(now time.Duration) {
-	d.leaveAt = min(d.leaveAt, now+maxLeavingTime)
+	d.leaveAt, d.receivedAt = min(d.leaveAt, now+maxLeavingTime), now
+	d.updateView(now)
 }
-
-// SetStallRatio reports the share of the recent time in which the process could not run.
-func (d *Dispatcher) SetStallRatio(ratio float64) { d.stallRatio = float32(ratio) }
 
 // HasLeader reports whether the host hears the leader of some cell.
 func (d *Dispatcher) HasLeader(now time.Duration) bool { return d.countHeardCells(now) > 0 }
@@ -177,111 +169,117 @@ func (d *Dispatcher) SumReservedRates() (rate float64, isKnown bool) {
 	return rate, true
 }
 
-// CanMoveStage reports whether a stage that is placed here has another host to go to.
-func (d *Dispatcher) CanMoveStage() bool {
-	return slices.ContainsFunc(d.stages, func(stage *hostedStage) bool {
-		return !stage.isRetired && d.placements.find(stage.id).GetStandbyAddress() != ""
-	})
-}
-
 // IsDrained reports whether stopping the host now would lose no work that another node
 // is ready to take. It waits for a silent leader as long as a leader waits for a silent host,
 // because the result of an at_most_once batch cannot be recomputed.
 func (d *Dispatcher) IsDrained(now time.Duration) bool {
-	return (now-d.receivedAt >= replayDelay || len(d.stages) > 0) &&
-		!slices.ContainsFunc(d.placements, func(placement *wire.Placement) bool {
-			return placement.StandbyCollects && placement.StandbyAddress == d.config.Address && now < d.leaveAt
-		}) &&
-		!slices.ContainsFunc(d.stages, func(stage *hostedStage) bool { return stage.isRetired && now < d.getLeaseEnd() }) &&
-		!slices.ContainsFunc(d.outboxes, func(box *outbox) bool { return !box.isEmpty() && now-box.progressAt < blockedTimeout }) &&
+	hasLease := now < d.getLeaseEnd()
+	hasItems := len(d.stages) > 0 || slices.ContainsFunc(d.router.outboxes, func(box *outbox) bool { return !box.isEmpty() })
+	return now-d.receivedAt >= closingTime && !(hasLease && hasItems) &&
 		!slices.ContainsFunc(d.cells, func(cell *cellSession) bool { return !cell.reports.isEmpty() && now < cell.heardAt+leaseTimeout })
 }
 
 // TakeOutput returns what follows from the events so far. Call it after each group of
 // events and at DispatcherOutput.WakeAt.
 func (d *Dispatcher) TakeOutput(now time.Duration) *DispatcherOutput {
-	wakeAt := min(d.expireLease(now), d.sendAcknowledgements(now))
-	for _, box := range d.outboxes {
-		wakeAt = min(wakeAt, box.replayExpired(now))
-		if stage := d.findActiveStage(box.stage); stage != nil && len(box.queue) > 0 {
-			d.deliver(now, box.stage, box.takeQueue()...)
-		}
-	}
-	// A retired stage hands its queue on, possibly to a later element of stages.
-	for _, stage := range d.stages {
-		wakeAt = min(wakeAt, d.runStage(now, stage))
+	wakeAt := d.expireLeases(now)
+	// A stage may open another, which is then appended.
+	for index := 0; index < len(d.stages); index++ { //nolint:intrange // the length changes
+		wakeAt = min(wakeAt, d.runStage(now, d.stages[index]))
 	}
 	d.stages = slices.DeleteFunc(d.stages, func(stage *hostedStage) bool { return stage.isClosed })
-	if len(d.stages) == 0 {
-		d.hop = delayMean{}
-	}
 	d.pending.WakeAt = min(wakeAt, d.flushOutboxes(now))
 	d.returned.reset()
 	d.pending, d.returned = d.returned, d.pending
 	return d.returned
 }
 
-// deliver queues items at their stage, which is here or behind an outbox.
-func (d *Dispatcher) deliver(now time.Duration, stageID uint32, items ...*wire.Item) {
-	if stage := d.findActiveStage(stageID); stage != nil {
-		if len(items) > 1 {
-			wire.PrefetchItems(items)
+// findPool returns nil if no unit has stageID, or the chain is not known yet.
+func (d *Dispatcher) findPool(stageID uint32) *workerPool {
+	for _, pool := range d.pools {
+		if pool.stageID == stageID {
+			return pool
 		}
+	}
+	return nil
+}
+
+// receive queues items here, whatever the host's role: their sender may reach no other. A closing host passes them on.
+func (d *Dispatcher) receive(now time.Duration, stageID uint32, items []*wire.Item) {
+	d.receivedAt = now
+	stage := d.openStage(now, d.findPool(stageID))
+	if stage == nil {
 		for _, item := range items {
-			d.enqueue(now, stage, item)
+			d.router.add(now, stageID, item)
 		}
 		return
 	}
-	box, isNew := d.outboxes.get(stageID)
+	wire.PrefetchItems(items)
 	for _, item := range items {
-		box.add(now, item)
+		d.enqueue(now, stage, item)
 	}
-	if isNew {
-		d.redirectOutboxes(now)
-	}
+	d.pingSiblings(stage)
 }
 
-func (d *Dispatcher) redirectOutboxes(now time.Duration) {
-	for _, box := range d.outboxes {
-		box.redirect(now, d.peerLinks[d.placements.find(box.stage).GetAddress()])
+// deliver sends an item to a shard of the first stage of its route. This host is the best one, if it is active.
+func (d *Dispatcher) deliver(now time.Duration, item *wire.Item) {
+	pool := d.findPool(item.Route[0])
+	if pool != nil && pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE && len(pool.workers) > 0 && !d.isClosing() {
+		d.enqueue(now, d.openStage(now, pool), item)
+	} else {
+		d.router.add(now, item.Route[0], item)
 	}
 }
 
 func (d *Dispatcher) flushOutboxes(now time.Duration) (wakeAt time.Duration) {
-	wakeAt = Never
 	interval := computeTransferInterval(d.findLeastRoundTrip(now))
-	for _, box := range d.outboxes {
-		wakeAt = min(wakeAt, box.flush(now, interval, func(transfer *wire.Transfer) {
-			d.send(box.link, &wire.DispatchMessage{Placements: d.placements.selectStage(box.stage), Transfer: transfer})
-		}))
+	wakeAt, local := d.router.flush(now, interval, d)
+	for _, box := range local {
+		if d.isCutOffFromWorkers(d.findPool(box.stage)) {
+			d.returnItems(now, box)
+		} else {
+			d.receive(now, box.stage, box.takeQueue())
+		}
+		wakeAt = now
+	}
+	for _, box := range d.router.outboxes {
+		wakeAt = min(wakeAt, d.returnBlockedItems(now, box))
 	}
 	for _, cell := range d.cells {
-		wakeAt = min(wakeAt, cell.reports.flush(now, interval, func(transfer *wire.Transfer) {
-			d.send(cell.reports.link, &wire.DispatchMessage{Term: cell.term, Transfer: transfer})
+		selectLink := func([]*wire.Item) LinkID { return cell.link }
+		wakeAt = min(wakeAt, cell.reports.flush(now, interval, selectLink, func(link LinkID, transfer *wire.Transfer) {
+			d.send(link, &wire.DispatchMessage{Term: cell.term, Transfer: transfer})
 		}))
 	}
 	return wakeAt
 }
 
-func (d *Dispatcher) scheduleAcknowledgement(now time.Duration, next pendingAcknowledgement) {
-	d.acknowledgeAt = min(d.acknowledgeAt, now+acknowledgementInterval)
-	for index, earlier := range d.acknowledgements {
-		if earlier.link == next.link && earlier.stage == next.stage {
-			d.acknowledgements[index] = next
-			return
-		}
-	}
-	d.acknowledgements = append(d.acknowledgements, next)
+// isCutOffFromWorkers reports whether no worker of pool has a link to this host, while another shard is better.
+func (d *Dispatcher) isCutOffFromWorkers(pool *workerPool) bool {
+	return pool != nil && len(pool.workers) == 0 && d.router.shards.IsOutranked(pool.stageID)
 }
 
-func (d *Dispatcher) sendAcknowledgements(now time.Duration) (wakeAt time.Duration) {
-	if now >= d.acknowledgeAt {
-		for _, due := range d.acknowledgements {
-			d.send(due.link, &wire.DispatchMessage{Term: due.term, Acknowledgements: []*wire.Acknowledgement{{Stage: due.stage, Sequence: due.sequence}}})
-		}
-		d.acknowledgements, d.acknowledgeAt = d.acknowledgements[:0], Never
+// returnBlockedItems covers the items that reach no shard, and returns the time of the next call.
+func (d *Dispatcher) returnBlockedItems(now time.Duration, box *outbox) (wakeAt time.Duration) {
+	if len(box.queue) == 0 || slices.ContainsFunc(d.router.shards.ListShards(box.stage), d.router.shards.IsReachable) {
+		return Never
 	}
-	return d.acknowledgeAt
+	if returnAt := box.progressAt + blockedTimeout; now < returnAt {
+		return returnAt
+	}
+	d.returnItems(now, box)
+	return Never
+}
+
+// returnItems gives the waiting items of box to their leaders, which may reach a shard, as
+// checkpoints. Those that have not advanced are left to an inventory.
+func (d *Dispatcher) returnItems(now time.Duration, box *outbox) {
+	for _, item := range box.takeQueue() {
+		if item.Step > item.Base && item.Cell < maxCellCount {
+			item.Kind = wire.ItemKind_ITEM_KIND_CHECKPOINT
+			d.reportProgress(now, item)
+		}
+	}
 }
 
 func (d *Dispatcher) send(link LinkID, message *wire.DispatchMessage) {

@@ -13,6 +13,9 @@ import (
 
 // This file takes a batch to its worker and back, and passes its items on.
 
+// workerRoundTripSamples is the number of batches that hostedStage.workerRoundTrip averages.
+const workerRoundTripSamples = 32
+
 // batch is a scheduler's batch on its way to a worker and back.
 type batch struct {
 	id        uint64
@@ -39,7 +42,7 @@ func (b *batch) isOmitted(index int) bool {
 // startBatch reports whether the batch is still open.
 func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled *scheduler.Batch) bool {
 	d.lastBatchID++
-	session := scheduled.Worker.Owner.(*workerSession) // joinWorker sets every owner
+	session := getSession(scheduled.Worker)
 	started := &batch{id: d.lastBatchID, session: session, scheduled: scheduled}
 	scheduled.Owner, session.batches = started, append(session.batches, started)
 	if d.mayAbortVisits() {
@@ -60,14 +63,14 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	stage := b.session.stage
 	prefetchMessages(b.scheduled.Items)
-	message := wire.NewBatch(stage.epoch, b.id, wire.FromMicroseconds(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
+	message := wire.NewBatch(b.session.epoch, b.id, wire.FromMicroseconds(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
 	for index := range b.scheduled.Items {
 		if scheduled := &b.scheduled.Items[index]; !b.isOmitted(index) {
 			source := getItem(scheduled.Request).message
 			message.AddItem(source.Accept, source.Input, scheduled.Budget-scheduled.QueueTime, scheduled.Attempt)
 		}
 	}
-	message.Forwarding = d.prepareForwarding(b)
+	message.Forwardings, message.IsTransactional = d.prepareForwardings(b), stage.isTransactional
 	b.isSent, b.sentAt, b.sentCount = true, now, len(message.Accepts)
 	d.pending.WorkerSends = append(d.pending.WorkerSends, WorkerSend{b.session.worker.link, &wire.ToWorker{Batch: message}, b.scheduled.Predicted})
 }
@@ -131,9 +134,8 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 	}
 	b.close()
 	runTime := wire.FromMicroseconds(result.RunUs)
-	if now-stage.startedAt > settlingTime {
-		d.hop.add(now, now-b.sentAt-runTime-wire.FromMicroseconds(result.WaitUs))
-	}
+	transitTime := min(now-b.sentAt-runTime-wire.FromMicroseconds(result.WaitUs), maxRoundTrip)
+	stage.workerRoundTrip += (transitTime - stage.workerRoundTrip) / workerRoundTripSamples
 	costSample := max(runTime, 1)
 	if !result.IsComplete() || b.sentCount < len(b.scheduled.Items) {
 		costSample = 0 // the handler did not finish the batch that was predicted
@@ -179,6 +181,7 @@ func copyWork(target, source *wire.Item, history scheduler.History) *wire.Item {
 	target.Input, target.Effects, target.Timings = source.Input, slices.Clip(source.Effects), slices.Clip(source.Timings)
 	target.Route, target.Accept, target.Stream, target.SizeBytes, target.Type = source.Route, source.Accept, source.Stream, source.SizeBytes, source.Type
 	target.DueClockUs, target.Retry, target.Tier = source.DueClockUs, source.Retry, source.Tier
+	target.Capability, target.TransitUs = source.Capability, source.TransitUs
 	writeHistory(target, history)
 	return target
 }
@@ -205,12 +208,12 @@ func (d *Dispatcher) advance(now time.Duration, stage *hostedStage, visit *item,
 	for len(next.Route) > 0 && next.Route[0] < skipTarget {
 		next.Route, next.Step = next.Route[1:], next.Step+1
 	}
-	next.Kind = d.selectNextKind(stage, next.Route)
+	next.Kind = d.findDestination(stage.pool.unitIndex, next.Route).kind
 	if next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL {
 		next.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
 	}
 	if next.Kind == wire.ItemKind_ITEM_KIND_WORK {
-		d.deliver(now, next.Route[0], next)
+		d.deliver(now, next)
 	} else {
 		d.reportProgress(now, next)
 	}
@@ -219,30 +222,12 @@ func (d *Dispatcher) advance(now time.Duration, stage *hostedStage, visit *item,
 // resolveSkip returns the ID of the stage that the item of result at index skips to. If there is
 // none, the stage has failed, so its effect is removed from result.
 func (d *Dispatcher) resolveSkip(stage *hostedStage, result *wire.BatchResult, index int) (uint32, *pb.Error) {
-	id, err := d.table.FindSkipTarget(stage.unitIndex, result.GetSkipTarget(index))
+	id, err := d.table.FindSkipTarget(stage.pool.unitIndex, result.GetSkipTarget(index))
 	if err != nil {
 		result.Effects[index*result.GetMemberCount()+result.GetEnteredCount(index)-1] = nil
 		return 0, &pb.Error{Code: pb.CodeStageError, Message: err.Error()}
 	}
 	return id, nil
-}
-
-// selectNextKind returns what becomes of an item that has succeeded at stage, with route ahead of it.
-func (d *Dispatcher) selectNextKind(stage *hostedStage, route []uint32) wire.ItemKind {
-	switch {
-	case len(route) == 0:
-		return wire.ItemKind_ITEM_KIND_COMPLETION
-	case NeedsCheckpoint(d.getUnit(stage).Stage, d.table.GetStage(route[0])):
-		return wire.ItemKind_ITEM_KIND_CHECKPOINT
-	}
-	return wire.ItemKind_ITEM_KIND_WORK
-}
-
-// NeedsCheckpoint reports whether a request is logged between two stages. After an
-// at_most_once stage that closes its intent, so that a later loss resumes the request
-// instead of failing it.
-func NeedsCheckpoint(finished, next *pb.Stage) bool {
-	return next.GetEffect().IsExternal() || finished.GetEffect() == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
 }
 
 // reportProgress queues a checkpoint or a completion, to which nothing else refers.
@@ -257,6 +242,7 @@ func (d *Dispatcher) reportProgress(now time.Duration, progress *wire.Item) {
 // clearWorkFields removes what a leader does not need, except for the route.
 func clearWorkFields(item *wire.Item) {
 	item.Accept, item.Retry, item.Stream, item.SizeBytes, item.Type, item.DueClockUs = nil, nil, 0, 0, "", 0
+	item.TransitUs = 0
 }
 
 // failItem ends a request that will not be attempted again.

@@ -49,14 +49,21 @@ func (d *Dispatcher) mayAbortVisits() bool {
 
 // abortVisit ends visit if it should not run. No worker may have it.
 func (d *Dispatcher) abortVisit(now time.Duration, stage *hostedStage, visit *item) {
-	switch request := &visit.scheduled; {
+	switch {
 	case visit.message == nil:
 	case d.cancellations.contains(visit.message):
 		stage.removeItem(visit)
-	case now > request.Deadline && int(visit.message.Stream) == request.Stream && d.table.Chain.Streams[request.Stream].FailLate:
+	case d.mustFailLate(now, visit):
 		visit.lastError = &pb.Error{Message: "the deadline had passed, and the stream has fail_late"}
 		d.failItem(now, stage, visit, pb.CodeDeadlineExceeded)
 	}
+}
+
+// mustFailLate allows for the estimate of the cell's clock, which is up to half of a round trip ahead.
+func (d *Dispatcher) mustFailLate(now time.Duration, visit *item) bool {
+	request, message := &visit.scheduled, visit.message
+	lateAt := request.Deadline + wire.FromMicroseconds(message.TransitUs) + d.getCell(message.Cell).roundTrip/2
+	return now > lateAt && int(message.Stream) == request.Stream && d.table.Chain.Streams[request.Stream].FailLate
 }
 
 // abortQueuedVisits covers the requests that wait for a worker. Like an inventory, it takes time for each request.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,11 +18,9 @@ import (
 const (
 	// heardTimeout is how long after a probe its cell counts as having a leader.
 	heardTimeout = 4 * idleProbeInterval
-	// A host that hears no leader for leaseTimeout gives up its stages. It may be cut
-	// off, with a claim that keeps the workers from the stages' new hosts.
+	// A host forgets the roster of a cell that it has not heard for leaseTimeout. Without any, it
+	// may be cut off, and lets its workers go.
 	leaseTimeout = 2 * time.Second
-	// blockedTimeout is how long transfers may stay unacknowledged before the coordinator is told.
-	blockedTimeout = 500 * time.Millisecond
 	// The estimate of a cell's clock follows the fastest probe of the last one or two clockWindows.
 	clockWindow = 500 * time.Millisecond
 	// maxCellCount bounds the memory that a message can make a host allocate.
@@ -32,11 +31,15 @@ const (
 type cellSession struct {
 	index uint32
 	term  uint64
-	// reports.link is the link to the leader of term, or 0.
-	reports   outbox
-	heardAt   time.Duration
-	isLocal   bool
-	roundTrip time.Duration
+	// link leads to the leader of term, or is 0.
+	link    LinkID
+	reports outbox
+	heardAt time.Duration
+	// hasLease ends leaseTimeout after heardAt. roster and leaderAddress count only with it.
+	hasLease      bool
+	roster        *wire.Roster
+	leaderAddress string
+	roundTrip     time.Duration
 
 	// clockOffset converts the host's clock to the log clock. It is for scheduling only.
 	// windowOffset is the estimate of the window that began at windowStart.
@@ -44,7 +47,13 @@ type cellSession struct {
 }
 
 func (c *cellSession) isHeard(now time.Duration) bool {
-	return c.reports.link != 0 && now-c.heardAt < heardTimeout
+	return c.link != 0 && now-c.heardAt < heardTimeout
+}
+
+// setLink repeats the reports that the previous link has not acknowledged.
+func (c *cellSession) setLink(link LinkID) {
+	c.reports.requeue(c.link)
+	c.link = link
 }
 
 func (c *cellSession) observeClock(now, offset time.Duration) {
@@ -65,7 +74,7 @@ func (d *Dispatcher) getCell(index uint32) *cellSession {
 // findCell returns the cell whose leader is behind link, or nil.
 func (d *Dispatcher) findCell(link LinkID) *cellSession {
 	for _, cell := range d.cells {
-		if cell.reports.link == link {
+		if cell.link == link {
 			return cell
 		}
 	}
@@ -85,7 +94,7 @@ func (d *Dispatcher) findLeastRoundTrip(now time.Duration) time.Duration {
 	least := Never
 	for _, cell := range d.cells {
 		// The round trip within a process says nothing about the network.
-		if cell.isHeard(now) && !cell.isLocal {
+		if cell.isHeard(now) && cell.leaderAddress != d.config.Address {
 			least = min(least, cell.roundTrip)
 		}
 	}
@@ -107,32 +116,66 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 		return false
 	}
 	offset := wire.FromMicroseconds(probe.ClockUs+probe.MinRoundTripUs/2) - now
-	if term != cell.term || link != cell.reports.link {
-		cell.reports.closeLink(cell.reports.link)
-		cell.reports.redirect(now, link)
+	if term != cell.term || link != cell.link {
+		cell.setLink(link)
 		cell.term, cell.clockOffset, cell.windowOffset, cell.windowStart = term, offset, offset, now
 	}
-	cell.heardAt, cell.isLocal, cell.roundTrip = now, probe.LeaderName == d.config.Name, wire.FromMicroseconds(probe.MinRoundTripUs)
+	d.isViewStale = d.isViewStale || !cell.hasLease || probe.Roster != nil || probe.LeaderAddress != cell.leaderAddress
+	cell.heardAt, cell.hasLease, cell.roundTrip = now, true, wire.FromMicroseconds(probe.MinRoundTripUs)
+	cell.roster, cell.leaderAddress = cmp.Or(probe.Roster, cell.roster), probe.LeaderAddress
 	cell.observeClock(now, offset)
-	d.announceMissingCell(now)
 	if len(probe.Plan) > 0 {
 		d.plan = probe.Plan
 		d.applyPlan(now, d.stages...)
 	}
+	if probe.Assignment != nil && d.findLowestCell(now) == cell.index {
+		d.applyAssignment(probe.Assignment)
+	}
+	if d.isViewStale {
+		d.updateView(now)
+	}
 	return true
 }
 
-// announceMissingCell lets the workers find the other side of a partition; see leader_partition.go.
-func (d *Dispatcher) announceMissingCell(now time.Duration) {
-	isMissing := slices.ContainsFunc(d.cells, func(cell *cellSession) bool { return now > cell.heardAt+leaseTimeout })
-	if isMissing == d.isCellMissing {
-		return
+// findLowestCell requires that some cell is heard.
+func (d *Dispatcher) findLowestCell(now time.Duration) uint32 {
+	return uint32(slices.IndexFunc(d.cells, func(cell *cellSession) bool { return cell.isHeard(now) }))
+}
+
+func (d *Dispatcher) applyAssignment(assignment *wire.Assignment) {
+	d.isViewStale = true
+	for _, pool := range d.pools {
+		pool.role = assignment.GetRole(pool.stageID)
 	}
-	d.isCellMissing = isMissing
-	for _, worker := range d.workers {
-		worker.placement = nil
-		d.sendDirectory(worker)
+}
+
+// isClosing reports whether the host is stopping or has no cell's lease.
+func (d *Dispatcher) isClosing() bool { return d.router.shards.IsClosing }
+
+// updateView makes the steering, the stages, the links and the workers follow the rosters and the roles.
+func (d *Dispatcher) updateView(now time.Duration) {
+	var rosters []*wire.Roster
+	for _, cell := range d.cells {
+		if cell.hasLease {
+			rosters = append(rosters, cell.roster)
+		}
 	}
+	d.isViewStale, d.router.shards.IsClosing = false, len(rosters) == 0 || d.leaveAt != Never
+	d.router.shards.SetRosters(rosters...)
+	// Closing a link before its acknowledgements would repeat items that have arrived.
+	addresses := d.router.listAwaitedAddresses()
+	for _, pool := range d.pools {
+		if pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE {
+			d.openStage(now, pool)
+		}
+		d.updateDirectory(pool, len(rosters) < len(d.cells))
+		if d.isClosing() {
+			d.retireStage(now, pool)
+		}
+		addresses = append(addresses, d.listShardAddresses(pool.stageID)...)
+	}
+	slices.Sort(addresses)
+	d.pending.PeerAddresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == d.config.Address })
 }
 
 // updateChain ignores a chain that is empty, invalid or not newer.
@@ -145,16 +188,18 @@ func (d *Dispatcher) updateChain(now time.Duration, encoded []byte) {
 		return
 	}
 	previous := d.table
-	d.table = route.NewTable(chain)
+	d.table, d.isViewStale = route.NewTable(chain), true
+	d.pending.FeatureLevel = chain.FeatureLevel
+	for index := len(d.pools); index < len(d.table.Units); index++ {
+		d.pools = append(d.pools, &workerPool{stageID: d.table.GetUnitID(index), unitIndex: index})
+	}
 	for _, stage := range d.stages {
 		stage.scheduler.UpdateChain(d.table.Fused)
 		if chain.Policy != previous.Chain.Policy {
-			d.retireStage(now, stage) // applyPlacements starts it again, with the new policy
+			d.retireStage(now, stage.pool) // its items and workers open it again, with the new policy
 		}
 	}
-	for _, worker := range d.workers {
-		d.resolveWorker(worker)
-	}
+	d.resolveWorkers()
 }
 
 // applyPlan leaves the stages with their previous plan if this one is invalid.
@@ -166,18 +211,21 @@ func (d *Dispatcher) applyPlan(now time.Duration, stages ...*hostedStage) {
 	}
 }
 
-// expireLease returns the time of the next call.
-func (d *Dispatcher) expireLease(now time.Duration) (wakeAt time.Duration) {
-	if len(d.stages) == 0 {
-		return Never
+// expireLeases returns the time of the next call.
+func (d *Dispatcher) expireLeases(now time.Duration) (wakeAt time.Duration) {
+	wakeAt = Never
+	for _, cell := range d.cells {
+		switch expiresAt := cell.heardAt + leaseTimeout; {
+		case now < expiresAt:
+			wakeAt = min(wakeAt, expiresAt)
+		case cell.hasLease:
+			cell.hasLease, d.isViewStale = false, true
+		}
 	}
-	if expiresAt := d.getLeaseEnd(); now < expiresAt {
-		return expiresAt
+	if d.isViewStale {
+		d.updateView(now)
 	}
-	for _, stage := range d.stages {
-		d.retireStage(now, stage)
-	}
-	return Never
+	return wakeAt
 }
 
 func (d *Dispatcher) getLeaseEnd() time.Duration {
@@ -191,18 +239,14 @@ func (d *Dispatcher) getLeaseEnd() time.Duration {
 func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wire.Probe) {
 	status := &wire.HostStatus{
 		ClockUs: probe.ClockUs, CellCount: d.countHeardCells(now), IsLeaving: d.leaveAt != Never, Stages: d.reportStages(now),
-		StallRatio: d.stallRatio, HopUs: d.hop.get(now).Microseconds(),
-		LowestCell: uint32(slices.IndexFunc(d.cells, func(other *cellSession) bool { return other.isHeard(now) })),
+		LowestCell: d.findLowestCell(now),
 	}
 	for _, other := range d.cells {
-		status.IsLeader = status.IsLeader || (other.isLocal && other.isHeard(now))
+		status.IsLeader = status.IsLeader || (other.leaderAddress == d.config.Address && other.isHeard(now))
 		status.HeldBytes += int64(other.reports.outputBytes)
 	}
-	for _, box := range d.outboxes {
+	for _, box := range d.router.outboxes {
 		status.HeldBytes += int64(box.outputBytes)
-		if !box.isEmpty() && now-box.progressAt >= blockedTimeout {
-			status.BlockedAddresses = append(status.BlockedAddresses, d.placements.find(box.stage).GetAddress())
-		}
 	}
 	for _, stage := range d.stages {
 		status.HeldBytes += int64(stage.outputBytes)
@@ -210,28 +254,22 @@ func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wi
 	if status.LowestCell == cell.index {
 		status.Events, d.events = d.events, nil
 	}
-	if d.cancellations.update(now, cell.index, probe.Cancellations); probe.InventoryRound != 0 {
+	d.cancellations.update(now, cell.index, probe.Cancellations)
+	if probe.InventoryRound != 0 {
 		d.abortQueuedVisits(now)
 		status.Inventory = d.takeInventory(cell, probe.InventoryRound)
 	}
-	d.send(cell.reports.link, &wire.DispatchMessage{Term: cell.term, Placements: d.placements, Status: status})
+	d.send(cell.link, &wire.DispatchMessage{Term: cell.term, Status: status})
 }
 
 func (d *Dispatcher) reportStages(now time.Duration) []*wire.StageReport {
-	if d.table == nil {
-		return nil
-	}
-	reports := make([]*wire.StageReport, len(d.table.Units))
-	for index := range reports {
-		reports[index] = &wire.StageReport{Stage: d.table.GetUnitID(index)}
-		if stage := d.findActiveStage(reports[index].Stage); stage != nil {
-			reports[index].Summary = stage.getSummary(now)
+	reports := make([]*wire.StageReport, len(d.pools))
+	for index, pool := range d.pools {
+		report := &wire.StageReport{Stage: pool.stageID, Role: pool.role, LinkedWorkers: uint32(len(pool.workers))}
+		if stage := pool.stage; stage != nil {
+			report.JoinedWorkers, report.Summary = uint32(stage.joinedCount), stage.getSummary(now)
 		}
-	}
-	for _, worker := range d.workers {
-		if index, found := d.table.FindUnit(worker.stageID); found && worker.isResolved {
-			reports[index].LinkedWorkers++
-		}
+		reports[index] = report
 	}
 	return reports
 }
@@ -250,7 +288,7 @@ func (d *Dispatcher) takeInventory(cell *cellSession, round uint64) *wire.Invent
 			add(visit.message)
 		}
 	}
-	for _, box := range append(slices.Clip(d.outboxes), &cell.reports) {
+	for _, box := range append(slices.Clip(d.router.outboxes), &cell.reports) {
 		for item := range box.listItems() {
 			add(item)
 		}
@@ -260,7 +298,9 @@ func (d *Dispatcher) takeInventory(cell *cellSession, round uint64) *wire.Invent
 
 // report queues a message about the request of source for its cell's leader.
 func (d *Dispatcher) report(now time.Duration, kind wire.ItemKind, source *wire.Item) *wire.Item {
-	report := &wire.Item{Kind: kind, Cell: source.Cell, Term: source.Term, Sequence: source.Sequence, Base: source.Base, Step: source.Step}
+	report := &wire.Item{
+		Kind: kind, Cell: source.Cell, Term: source.Term, Sequence: source.Sequence, Capability: source.Capability, Base: source.Base, Step: source.Step,
+	}
 	d.getCell(source.Cell).reports.add(now, report)
 	return report
 }

@@ -1,101 +1,143 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// Workers send their outputs straight to the next stage's dispatcher, which saves a
-// trip and halves a dispatcher's bytes. Where outputs go to the log, they send them to
-// the stage's standby if that is idle: it splits each batch by cell, as the stage's own
-// dispatcher otherwise would. No one acknowledges what a worker forwards, so a loss is
-// left to the leader's inventory.
+// Workers send their outputs straight to a shard of the next stage, which saves a trip and halves a
+// dispatcher's bytes. No one acknowledges that, so a loss is left to the leader's inventory.
+//
+// Outputs for the log return to their shard, which sends few messages to each leader, and keeps them
+// until they commit. Of a request that is short of time, the worker also sends the leader a copy.
 
-// forwardingTarget is where the workers of a stage may send their outputs.
-type forwardingTarget struct {
-	// address is empty if they all go back to the stage's dispatcher.
-	address string
-	// next is the placement of the next stage, or nil if the outputs go to the log.
-	next *wire.Placement
+// destination is where an item goes next.
+type destination struct {
+	// kind is ITEM_KIND_WORK for a shard of stage, and otherwise that of a report to the item's leader.
+	kind  wire.ItemKind
+	stage uint32
 }
 
-func (d *Dispatcher) findForwardingTarget(stageID uint32) forwardingTarget {
-	index, found := d.table.FindUnit(stageID)
-	switch placement := d.placements.find(stageID); {
-	case !found:
-	case !reportsOutputs(d.table.Fused.Stages, index):
-		next := d.placements.find(d.table.GetUnitID(index + 1))
-		return forwardingTarget{next.GetAddress(), next}
-	case placement.GetStandbyCollects() && CanCollect(d.table.Fused.Stages, index):
-		return forwardingTarget{address: placement.StandbyAddress}
+// findDestination decides the destination of an item that has succeeded at a unit, with route ahead of it.
+func (d *Dispatcher) findDestination(unitIndex int, route []uint32) destination {
+	switch {
+	case len(route) == 0:
+		return destination{kind: wire.ItemKind_ITEM_KIND_COMPLETION}
+	case NeedsCheckpoint(d.table.Units[unitIndex].Stage, d.table.GetStage(route[0])):
+		return destination{kind: wire.ItemKind_ITEM_KIND_CHECKPOINT}
 	}
-	return forwardingTarget{}
+	return destination{kind: wire.ItemKind_ITEM_KIND_WORK, stage: route[0]}
 }
 
-// reportsOutputs reports whether the outputs of units[index] go to the log.
-func reportsOutputs(units []*pb.Stage, index int) bool {
-	return index+1 == len(units) || NeedsCheckpoint(units[index], units[index+1])
+// NeedsCheckpoint reports whether a request is logged between two stages. After an
+// at_most_once stage that closes its intent, so that a later loss resumes the request
+// instead of failing it.
+func NeedsCheckpoint(finished, next *pb.Stage) bool {
+	return next.GetEffect().IsExternal() || finished.GetEffect() == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
 }
 
-// CanCollect reports whether a standby may take the outputs of units[index]. It excludes an
-// at_most_once stage, whose results must be kept until they commit.
-func CanCollect(units []*pb.Stage, index int) bool {
-	return reportsOutputs(units, index) && units[index].Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
-}
-
-// prepareForwarding returns nil if the outputs of b should come back here.
-func (d *Dispatcher) prepareForwarding(b *batch) *wire.Forwarding {
-	stage, items := b.session.stage, b.scheduled.Items
-	target := d.findForwardingTarget(stage.id)
-	if target.address == "" || target.address == d.config.Address || b.verdicts != nil {
+// listForwardingAddresses returns the hosts that the outputs of a unit go to, on any stream's route.
+func (d *Dispatcher) listForwardingAddresses(unitIndex int) (addresses []string) {
+	if d.table.Units[unitIndex].Stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE {
 		return nil
 	}
-	forwarding := &wire.Forwarding{
-		Stage: target.next.GetStage(), IsTransactional: stage.isTransactional, Items: make([]*wire.Item, len(items)), QueueUs: make([]uint32, len(items)),
-	}
-	states, carriedBytes := make([]wire.Item, len(items)), 0
-	for index := range items {
-		request, state := items[index].Request, &states[index]
-		source := getItem(request).message
-		forwarding.Items[index], forwarding.QueueUs[index] = state, toMicroseconds(items[index].QueueTime)
-		carriedBytes += CountOutputBytes(source)
-		switch route := source.Route[len(stage.isTransactional):]; d.selectNextKind(stage, route) {
-		case wire.ItemKind_ITEM_KIND_WORK:
-			if target.next != nil && route[0] == target.next.Stage {
-				copyWork(state, source, request.History)
-			}
-		default:
-			if target.next == nil {
-				clearWorkFields(copyWork(state, source, request.History))
-				state.Kind = d.selectNextKind(stage, route)
+	for _, units := range d.table.UnitRoutes {
+		if !units.Contains(unitIndex) {
+			continue
+		}
+		var ahead []uint32
+		if later := units.From(unitIndex + 1); later != 0 {
+			ahead = []uint32{d.table.GetUnitID(later.First())}
+		}
+		if next := d.findDestination(unitIndex, ahead); next.kind == wire.ItemKind_ITEM_KIND_WORK {
+			addresses = append(addresses, d.listShardAddresses(next.stage)...)
+			continue
+		}
+		for _, cell := range d.cells {
+			if cell.hasLease && cell.leaderAddress != "" {
+				addresses = append(addresses, cell.leaderAddress)
 			}
 		}
-		state.Accept, state.Input = nil, nil
+	}
+	return addresses
+}
+
+func (d *Dispatcher) listShardAddresses(stage uint32) (addresses []string) {
+	for _, shard := range d.router.shards.ListShards(stage) {
+		addresses = append(addresses, shard.Address)
+	}
+	return addresses
+}
+
+// prepareForwardings leaves out the outputs that should only come back here.
+func (d *Dispatcher) prepareForwardings(b *batch) (forwardings []*wire.Forwarding) {
+	if b.verdicts != nil {
+		return nil
+	}
+	stage, items, carriedBytes := b.session.stage, b.scheduled.Items, 0
+	var states []wire.Item
+	for index := range items {
+		request := items[index].Request
+		source := getItem(request).message
+		next := d.findDestination(stage.pool.unitIndex, source.Route[len(stage.isTransactional):])
+		isToLeader := next.kind != wire.ItemKind_ITEM_KIND_WORK
+		if isToLeader && !stage.scheduler.IsAtRisk(request) {
+			continue
+		}
+		position := slices.IndexFunc(forwardings, func(other *wire.Forwarding) bool {
+			return other.IsToLeader == isToLeader && other.Stage == next.stage && (!isToLeader || other.Address == d.getCell(source.Cell).leaderAddress)
+		})
+		if position < 0 {
+			position, forwardings = len(forwardings), append(forwardings, d.createForwarding(next, items[index:]))
+		}
+		forwarding := forwardings[position]
+		if forwarding.Address == "" || forwarding.Address == d.config.Address {
+			continue
+		}
+		if states == nil {
+			states = make([]wire.Item, len(items))
+		}
+		state := copyWork(&states[index], source, request.History)
+		state.Kind, state.Accept, state.Input = next.kind, nil, nil
+		if isToLeader {
+			clearWorkFields(state)
+		}
+		forwarding.Indexes, forwarding.Items = append(forwarding.Indexes, uint32(index)), append(forwarding.Items, state)
+		forwarding.QueueUs = append(forwarding.QueueUs, toMicroseconds(items[index].QueueTime))
+		carriedBytes += CountOutputBytes(source)
 	}
 	if carriedBytes > wire.MaxForwardedBytes {
 		return nil
 	}
+	return slices.DeleteFunc(forwardings, func(forwarding *wire.Forwarding) bool { return len(forwarding.Items) == 0 })
+}
+
+// createForwarding chooses the address for the first of items, which is the most urgent, and has room for all.
+func (d *Dispatcher) createForwarding(next destination, items []scheduler.Item) *wire.Forwarding {
+	numbers, first := make([]uint32, 2*len(items)), items[0].Request
+	forwarding := &wire.Forwarding{
+		Stage: next.stage, IsToLeader: next.kind != wire.ItemKind_ITEM_KIND_WORK,
+		Items: make([]*wire.Item, 0, len(items)), Indexes: numbers[:0:len(items)], QueueUs: numbers[len(items):len(items)],
+	}
+	if forwarding.IsToLeader {
+		forwarding.Address = d.getCell(getItem(first).message.Cell).leaderAddress
+	} else if peer := d.router.shards.Select(next.stage, first.History.TotalTime); peer != nil {
+		forwarding.Address = peer.Address
+	} else if shards := d.router.shards.ListShards(next.stage); len(shards) > 0 && shards[0].Rank > 0 {
+		forwarding.Address = shards[0].Address // the leaders reach it, so the workers probably do
+	}
 	return forwarding
 }
 
-// receiveForwarded takes a worker's outputs, whether or not this host is still their
-// target. It drops those that a worker of that stage may not send.
+// receiveForwarded takes a worker's outputs. It drops those that a worker of that stage may not send.
 func (d *Dispatcher) receiveForwarded(now time.Duration, worker *workerLink, transfer *wire.Transfer) {
-	if !worker.isResolved {
-		return
-	}
-	index, _ := d.table.FindUnit(worker.stageID)
-	units := d.table.Fused.Stages
-	if d.receivedAt = now; !reportsOutputs(units, index) && transfer.Stage == d.table.GetUnitID(index+1) {
-		d.deliver(now, transfer.Stage, transfer.Items...)
-		return
-	}
-	for _, item := range transfer.Items {
-		isProgress := item.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT || item.Kind == wire.ItemKind_ITEM_KIND_COMPLETION
-		if isProgress && CanCollect(units, index) && item.Cell < maxCellCount {
-			d.reportProgress(now, item)
-		}
+	source := worker.pool.unitIndex
+	target, found := d.table.FindUnit(transfer.Stage)
+	if found && target > source && d.findDestination(source, []uint32{transfer.Stage}).kind == wire.ItemKind_ITEM_KIND_WORK {
+		d.receive(now, transfer.Stage, transfer.Items)
 	}
 }

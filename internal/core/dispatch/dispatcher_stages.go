@@ -11,26 +11,32 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// This file starts, runs and retires the stages that are placed on a Dispatcher.
+// This file opens, runs and retires a Dispatcher's queues.
 
 const (
 	// A host that is stopping waits maxLeavingTime for its batches, and then passes their items on.
 	maxLeavingTime = time.Second
-	// For settlingTime after a stage arrives, its hops show the move and not the host: a backlog,
-	// and a virtual machine that is slow until its hypervisor has adapted to the load.
-	settlingTime = 2 * time.Second
+	// A shard that is not active closes its queue after maxIdleTime without items or workers. The
+	// next one then starts from the latest plan, and not from what this one has measured.
+	maxIdleTime = time.Second
 	// summaryLifetime lets the leaders of all cells share one summary.
 	summaryLifetime = scheduler.ExchangeInterval * 3 / 4
 )
 
-// hostedStage is one stay of a stage, or of a group, on this host.
+// hostedStage is this host's queue for a stage or a group.
 type hostedStage struct {
 	id        uint32
-	unitIndex int
-	epoch     uint64
-	startedAt time.Duration
+	pool      *workerPool
 	scheduler *scheduler.Stage
-	sessions  []*workerSession
+	// sessionCount counts the workers' sessions, and joinedCount those that take batches.
+	sessionCount, joinedCount int
+	// workerRoundTrip is the recent time that a batch and its result spend in transit.
+	workerRoundTrip time.Duration
+	// The next search for workers is at claimAt, and starts after pool.workers[claimIndex].
+	claimAt    time.Duration
+	claimIndex int
+	// usedAt is when the stage last had items or workers, or was active.
+	usedAt time.Duration
 	// isTransactional has an element for each stage of the unit.
 	isTransactional []bool
 
@@ -63,82 +69,43 @@ type item struct {
 type itemKey struct {
 	RequestID
 	cell, base uint32
+	capability uint64
 }
 
 func getItemKey(message *wire.Item) itemKey {
-	return itemKey{getRequestID(message), message.Cell, message.Base}
+	return itemKey{getRequestID(message), message.Cell, message.Base, message.Capability}
 }
 
 func getItem(scheduled *scheduler.Request) *item {
 	return scheduled.Owner.(*item) // enqueue sets every owner
 }
 
-func (d *Dispatcher) getUnit(stage *hostedStage) route.Unit { return d.table.Units[stage.unitIndex] }
+func (d *Dispatcher) getUnit(stage *hostedStage) route.Unit {
+	return d.table.Units[stage.pool.unitIndex]
+}
 
 func (d *Dispatcher) isAtMostOnce(stage *hostedStage) bool {
 	return d.getUnit(stage).Stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
 }
 
-func (d *Dispatcher) findActiveStage(id uint32) *hostedStage {
-	for _, stage := range d.stages {
-		if stage.id == id && !stage.isRetired {
-			return stage
-		}
+// openStage returns the stage of pool, which it creates if needed, or nil if pool is nil or the host is closing.
+func (d *Dispatcher) openStage(now time.Duration, pool *workerPool) *hostedStage {
+	if pool == nil || d.isClosing() {
+		return nil
 	}
-	return nil
-}
-
-// applyPlacements makes the stages, the links and the workers follow d.placements.
-func (d *Dispatcher) applyPlacements(now time.Duration) {
-	if d.table == nil {
-		return
-	}
-	for _, placement := range d.placements {
-		stage, isHere := d.findActiveStage(placement.Stage), placement.Address == d.config.Address
-		if stage != nil && (!isHere || stage.epoch != placement.Epoch) {
-			d.retireStage(now, stage)
-		}
-		if isHere && (stage == nil || stage.isRetired) && now < d.getLeaseEnd() {
-			d.startStage(now, placement)
-		}
-	}
-	if slices.Equal(d.placements, d.announced) {
-		return
-	}
-	addresses := []string{}
-	for _, placement := range d.placements {
-		addresses = append(addresses, listAddresses(placement)...)
-	}
-	// Closing a link before its acknowledgements would replay items that have arrived.
-	for address, link := range d.peerLinks {
-		if slices.ContainsFunc(d.outboxes, func(box *outbox) bool { return box.awaitsAcknowledgement(link) }) {
-			addresses = append(addresses, address)
-		}
-	}
-	slices.Sort(addresses)
-	d.pending.PeerAddresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == d.config.Address })
-	d.announced, d.receivedAt = d.placements, now
-	d.redirectOutboxes(now)
-	for _, worker := range d.workers {
-		d.sendDirectory(worker)
-	}
-}
-
-func (d *Dispatcher) startStage(now time.Duration, placement *wire.Placement) {
-	unitIndex, found := d.table.FindUnit(placement.Stage)
-	if !found {
-		return
+	if pool.stage != nil {
+		return pool.stage
 	}
 	stage := &hostedStage{
-		id: placement.Stage, unitIndex: unitIndex, epoch: placement.Epoch, startedAt: now,
-		scheduler: scheduler.NewStage(d.table.Fused, unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
+		id: pool.stageID, pool: pool, usedAt: now, claimAt: now,
+		scheduler: scheduler.NewStage(d.table.Fused, pool.unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
-	for _, member := range d.table.ListMembers(unitIndex) {
+	for _, member := range d.table.ListMembers(pool.unitIndex) {
 		stage.isTransactional = append(stage.isTransactional, member.Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL)
 	}
-	d.stages = append(d.stages, stage)
+	pool.stage, d.stages = stage, append(d.stages, stage)
 	d.applyPlan(now, stage)
-	d.announceClaim(stage)
+	return stage
 }
 
 // selectPolicy returns the default for a policy that parse rejects, so that no logged
@@ -151,21 +118,20 @@ func selectPolicy(parse scheduler.PolicyParser, chain *pb.Chain) scheduler.Polic
 	return policy
 }
 
-// retireStage leaves the running batches to finish. The workers return the others.
-func (d *Dispatcher) retireStage(now time.Duration, stage *hostedStage) {
-	if stage.isRetired {
+// retireStage leaves the batches that the workers have to finish. It does nothing if pool has no stage.
+func (d *Dispatcher) retireStage(now time.Duration, pool *workerPool) {
+	if pool.stage == nil {
 		return
 	}
-	stage.isRetired = true
-	for _, session := range stage.sessions {
-		stage.scheduler.DrainWorker(now, session.scheduled)
-		d.withdrawUnsentBatches(now, session)
+	pool.stage.isRetired, pool.stage = true, nil
+	for _, worker := range pool.workers {
+		if worker.joined != nil {
+			d.redirectWorker(now, worker, d.config.Address)
+		}
 	}
-	d.announceClaim(stage)
 }
 
-// enqueue drops an item whose route does not lead through stage. It also drops a second copy:
-// each move of a backlog can double it, and a longer backlog causes more moves.
+// enqueue drops an item whose route does not lead through stage, and a second copy.
 func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wire.Item) {
 	if message.Cell >= maxCellCount || len(message.Route) < d.getUnit(stage).Count || message.Route[0] != stage.id {
 		return
@@ -233,45 +199,63 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 	if len(stage.awaitingIntent) > 0 {
 		wakeAt = min(wakeAt, stage.awaitingIntent[0].expiresAt)
 	}
-	if stage.isRetired {
-		wakeAt = min(wakeAt, d.drainStage(now, stage))
+	if stage.sessionCount+stage.items.Len() > 0 || stage.pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE {
+		stage.usedAt = now
+	} else if !stage.isRetired && now-stage.usedAt >= maxIdleTime {
+		d.retireStage(now, stage.pool)
 	}
-	return wakeAt
+	if stage.isRetired {
+		return min(wakeAt, d.drainStage(now, stage))
+	}
+	if stage.joinedCount > 0 && stage.pool.role != wire.ShardRole_SHARD_ROLE_ACTIVE {
+		d.pingSiblings(stage) // until they have the workers
+	}
+	if len(stage.pool.workers) == 0 && stage.scheduler.HasQueued() && d.router.shards.IsOutranked(stage.id) {
+		d.passOnQueue(now, stage)
+	}
+	return min(wakeAt, d.claimWorkers(now, stage))
 }
 
-// drainStage passes the waiting items of a retired stage to its successor, and returns the
-// time of the next call.
+// drainStage passes on the waiting items of a retired stage, and returns the time of the next call.
 func (d *Dispatcher) drainStage(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
-	var moved []*item
-	for _, request := range stage.scheduler.TakeQueued(now) {
-		moved = append(moved, getItem(request))
-	}
+	d.passOnQueue(now, stage)
 	// The result of an at_most_once batch cannot be recomputed, so only its timeout ends the wait.
-	if wakeAt = Never; !d.isAtMostOnce(stage) {
-		wakeAt = d.leaveAt
+	wakeAt = d.leaveAt
+	if d.isAtMostOnce(stage) {
+		wakeAt = Never
 	}
 	if now >= wakeAt {
-		moved = slices.Collect(stage.items.All())
-	}
-	for _, next := range moved {
-		if next.message != nil {
-			message := copyWork(&wire.Item{}, next.message, next.scheduled.History)
-			if next.scheduled.LostAttempts+next.scheduled.FailedAttempts > 0 {
-				message.Retry = mergeRetries(message.Retry, countAttempts(next))
-			}
-			stage.removeItem(next)
-			d.deliver(now, stage.id, message)
+		for _, visit := range slices.Collect(stage.items.All()) {
+			d.passOn(now, stage, visit)
 		}
 	}
 	if stage.items.Len() > 0 {
 		return wakeAt
 	}
 	stage.isClosed = true
-	for _, session := range stage.sessions {
-		session.worker.sessions = slices.DeleteFunc(session.worker.sessions, func(other *workerSession) bool { return other == session })
+	for _, worker := range stage.pool.workers {
+		d.closeSessions(now, worker, func(session *workerSession) bool { return session.stage == stage })
 	}
-	d.releaseWorkers(stage.id)
 	return Never
+}
+
+func (d *Dispatcher) passOnQueue(now time.Duration, stage *hostedStage) {
+	for _, request := range stage.scheduler.TakeQueued(now) {
+		d.passOn(now, stage, getItem(request))
+	}
+}
+
+// passOn ends visit, and sends its item to another queue of the stage.
+func (d *Dispatcher) passOn(now time.Duration, stage *hostedStage, visit *item) {
+	if visit.message == nil {
+		return
+	}
+	message := copyWork(&wire.Item{}, visit.message, visit.scheduled.History)
+	if visit.scheduled.LostAttempts+visit.scheduled.FailedAttempts > 0 {
+		message.Retry = mergeRetries(message.Retry, countAttempts(visit))
+	}
+	stage.removeItem(visit)
+	d.deliver(now, message)
 }
 
 func countAttempts(counted *item) *wire.Retry {

@@ -27,14 +27,25 @@ type testDispatcher struct {
 	directory *wire.Directory
 }
 
+// newTestRoster lists equal shards of stage 0.
+func newTestRoster(addresses ...string) *wire.Roster {
+	roster := &wire.Roster{}
+	for _, address := range addresses {
+		roster.Shards = append(roster.Shards, &wire.Shard{Address: address, Rank: rankActive})
+	}
+	return roster
+}
+
 // startDispatcher gives the request retry, which may be nil.
 func startDispatcher(t *testing.T, effect pb.EffectMode, retry *wire.Retry) *testDispatcher {
 	chain, err := proto.Marshal(newTestChain(effect))
 	require.NoError(t, err)
 	d := &testDispatcher{Dispatcher: NewDispatcher(DispatcherConfig{Name: "x", Address: "x", ParsePolicy: scheduler.ParsePolicy, FirstNonce: 1})}
-	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{Chain: chain}, Placements: placements{{Version: 1, Epoch: 1, Address: "x"}}})
+	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{
+		Chain: chain, Assignment: &wire.Assignment{ActiveStages: []uint32{0}}, Roster: newTestRoster("x"),
+	}})
 	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a"}})
-	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{ReadyEpoch: 1})
+	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
 	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Transfer: &wire.Transfer{Sequence: 1, Items: []*wire.Item{
 		{Term: 1, Sequence: 1, Route: []uint32{0}, Retry: retry, DueClockUs: time.Second.Microseconds(), TotalTimeUs: time.Second.Microseconds()},
 	}}})
@@ -113,7 +124,7 @@ func TestResultCountsOnlyOnTheLinkOfItsBatch(t *testing.T) {
 	const otherLink = testWorkerLink + 1
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
 	d.HandleWorkerMessage(d.now, otherLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a"}})
-	d.HandleWorkerMessage(d.now, otherLink, &wire.FromWorker{ReadyEpoch: 1})
+	d.HandleWorkerMessage(d.now, otherLink, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
 	d.receiveResult(otherLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
 	require.Empty(t, d.reports)
 	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
@@ -158,33 +169,27 @@ func TestStageHoldsOneCopyOfARequest(t *testing.T) {
 	require.Equal(t, 2, deliver(1), "another cell's request has the same term and sequence")
 }
 
-// Workers forward to a host until they learn of a move, and no one keeps what they send.
+// Workers forward to a host until they learn that it closes, and no one keeps what they send.
 func TestStoppingHostOutlastsWhatWorkersMayStillForward(t *testing.T) {
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
 	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
-	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Acknowledgements: []*wire.Acknowledgement{{Sequence: 1}}})
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, CommittedSequence: 1})
+	d.runFor(2 * closingTime)
 	d.Leave(d.now)
-	for version, isCollector := range []bool{true, false} {
-		d.runFor(2 * replayDelay)
-		require.False(t, version > 0 && d.IsDrained(d.now), "the host still collects reports")
-		d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Placements: placements{
-			{Version: uint64(2 + version), Epoch: 2, Address: "y", StandbyAddress: "x", StandbyCollects: isCollector},
-		}})
-		d.runFor(time.Millisecond)
-		require.False(t, d.IsDrained(d.now))
-	}
-	d.runFor(replayDelay)
+	d.runFor(time.Millisecond)
+	require.True(t, d.directory.IsClosing)
+	require.False(t, d.IsDrained(d.now))
+	d.runFor(closingTime)
 	require.True(t, d.IsDrained(d.now))
 }
 
 func TestStoppingHostKeepsAnAtMostOnceResultThroughAStallOfTheLeader(t *testing.T) {
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE, nil)
-	d.Leave(d.now)
 	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{
-		Term: 1, Acknowledgements: []*wire.Acknowledgement{{Sequence: 1}},
+		Term: 1, CommittedSequence: 1,
 		Verdicts: []*wire.IntentVerdict{{Nonce: 2, Term: 1, Sequence: 1, IsGranted: true}},
 	})
-	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Placements: placements{{Version: 2, Epoch: 2, Address: "y"}}})
+	d.Leave(d.now)
 	d.runFor(2 * heardTimeout)
 	require.False(t, d.IsDrained(d.now), "the batch still runs")
 	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
@@ -193,27 +198,33 @@ func TestStoppingHostKeepsAnAtMostOnceResultThroughAStallOfTheLeader(t *testing.
 	require.True(t, d.IsDrained(d.now))
 }
 
-func TestLinkToAFormerHostStaysWhileItOwesAnAcknowledgement(t *testing.T) {
+func TestLinkToAFormerShardStaysWhileItOwesAnAcknowledgement(t *testing.T) {
 	const peerLink LinkID = 9
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
-	moveStage := func(version uint64, address string, transfer *wire.Transfer) []string {
-		d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{
-			Term: 1, Placements: placements{{Version: version, Epoch: version, Address: address}}, Transfer: transfer,
-		})
+	d.Leave(d.now)
+	replaceShard := func(address string, transfer *wire.Transfer) []string {
+		d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{Roster: newTestRoster(address)}, Transfer: transfer})
 		return d.TakeOutput(d.now).PeerAddresses
 	}
-	d.AddPeerLink(d.now, peerLink, "y")
-	require.Equal(t, []string{"y"}, moveStage(2, "y", &wire.Transfer{Items: []*wire.Item{{Sequence: 2, Route: []uint32{0}}}}))
-	require.Equal(t, []string{"y", "z"}, moveStage(3, "z", nil))
-	d.HandleMessage(d.now, peerLink, &wire.DispatchMessage{Acknowledgements: []*wire.Acknowledgement{{Sequence: 1}}})
-	require.Equal(t, []string{"w"}, moveStage(4, "w", nil))
+	d.AddPeerLink(peerLink, "y")
+	require.Equal(t, []string{"y"}, replaceShard("y", &wire.Transfer{Items: []*wire.Item{{Sequence: 2, Route: []uint32{0}}}}))
+	require.Equal(t, []string{"y", "z"}, replaceShard("z", nil))
+	d.HandleMessage(d.now, peerLink, &wire.DispatchMessage{Answer: &wire.HostLoad{}})
+	require.Equal(t, []string{"w"}, replaceShard("w", nil))
+}
+
+// An item with a guessed ID must not take the place of the real one as its first copy.
+func TestItemWithAnotherCapabilityIsNoCopy(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	d.receive(d.now, 0, []*wire.Item{{Term: 1, Sequence: 1, Capability: 7, Route: []uint32{0}}})
+	require.Equal(t, 2, d.stages[0].items.Len())
 }
 
 func TestDirectoryReportsAMissingCellUntilItIsHeard(t *testing.T) {
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
 	receiveProbe := func(cell uint32) {
 		d.HandleMessage(d.now, LinkID(10+cell), &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{Cell: cell}})
-		d.runFor(time.Second)
+		d.runFor(leaseTimeout * 2 / 5)
 	}
 	receiveProbe(1)
 	receiveProbe(1)

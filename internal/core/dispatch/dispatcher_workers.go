@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
@@ -13,31 +15,43 @@ import (
 
 // This file holds a Dispatcher's side of its links to workers.
 
-// rejoinTime is how long after a stage's arrival a joining worker is taken to have
-// served its previous host, which is no event.
-const rejoinTime = 2 * time.Second
+// workerPool holds the workers of one unit that have a link to this host, whichever shard they serve.
+type workerPool struct {
+	stageID   uint32
+	unitIndex int
+	role      wire.ShardRole
+	workers   []*workerLink
+	directory *wire.Directory
+	// stage takes the unit's items and workers. It is nil while the host has no queue for them.
+	stage *hostedStage
+}
 
-// workerLink is a worker's connection, whether or not its stage is placed here.
+// workerLink is a worker's connection.
 type workerLink struct {
 	link  LinkID
 	hello *wire.WorkerHello
-	// stageID is valid once the hello has been checked against the chain.
-	stageID                uint32
-	isResolved, isRejected bool
-	// placement and nextPlacement are what the worker's last directory was made of.
-	placement, nextPlacement *wire.Placement
-	// sessions has one element for each stay of the stage that the worker has joined.
-	sessions   []*workerSession
-	hasDrained bool
+	// pool is nil until the hello has been checked against the chain.
+	pool *workerPool
+	// sessions holds the epochs that may have batches, and joined the one that takes more, or nil.
+	sessions  []*workerSession
+	joined    *workerSession
+	lastEpoch uint64
+	// The worker is not redirected before redirectableAt, nor claimed before claimableAt.
+	redirectableAt, claimableAt time.Duration
 }
 
-// workerSession is a worker as one hostedStage sees it.
+// workerSession is one epoch of a worker.
 type workerSession struct {
 	worker    *workerLink
 	stage     *hostedStage
+	epoch     uint64
 	scheduled *scheduler.Worker
 	// batches are dispatched and not answered, oldest first.
 	batches []*batch
+}
+
+func getSession(scheduled *scheduler.Worker) *workerSession {
+	return scheduled.Owner.(*workerSession) // joinWorker sets every owner
 }
 
 // HandleWorkerMessage takes a message from a worker. The first on a link is its hello.
@@ -45,135 +59,154 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 	switch worker := d.workerByLink[link]; {
 	case worker == nil:
 		worker = &workerLink{link: link, hello: message.Hello}
-		d.workers, d.workerByLink[link] = append(d.workers, worker), worker
-		d.resolveWorker(worker)
+		d.workerByLink[link], d.unresolvedWorkers = worker, append(d.unresolvedWorkers, worker)
+		d.resolveWorkers()
+	case worker.pool == nil:
 	case message.Result != nil:
 		d.handleResult(now, worker, message.Result)
+		d.closeEndedSessions(now, worker)
 	case message.Transfer != nil:
 		d.receiveForwarded(now, worker, message.Transfer)
 	case message.RevokedBatch != 0:
 		if revoked := worker.findBatch(message.RevokedBatch); revoked != nil {
 			d.withdrawBatch(now, revoked)
+			d.closeEndedSessions(now, worker)
 		}
-	case message.Drain:
-		d.drainWorker(now, worker)
-	case message.ReadyEpoch != 0:
-		d.joinWorker(now, worker, message.ReadyEpoch)
+	case message.Leave != nil:
+		if message.Leave.IsFinal {
+			d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_DEPLOY, "drained")
+		}
+		worker.claimableAt = now + moveInterval // its new shard needs the time to give it a batch
+		d.endSession(now, worker)
+	case message.Join != nil:
+		d.joinWorker(now, worker, message.Join)
 	}
 }
 
-// resolveWorker checks the worker's hello once the chain is known.
-func (d *Dispatcher) resolveWorker(worker *workerLink) {
-	if d.table == nil || worker.isResolved || worker.isRejected {
+// resolveWorkers checks the workers' hellos once the chain is known.
+func (d *Dispatcher) resolveWorkers() {
+	if d.table == nil {
 		return
 	}
-	unitIndex, err := route.FindWorkerUnit(d.table.Chain, worker.hello.GetStage(), worker.hello.GetMembers())
-	if err != nil {
-		worker.isRejected = true
-		d.sendToWorker(worker, &wire.ToWorker{Rejection: err.Error()})
-		return
-	}
-	worker.stageID, worker.isResolved = d.table.GetUnitID(unitIndex), true
-	d.sendDirectory(worker)
-	if stage := d.findActiveStage(worker.stageID); stage != nil {
-		d.sendClaim(worker, stage)
-	}
-}
-
-func (d *Dispatcher) sendDirectory(worker *workerLink) {
-	if !worker.isResolved {
-		return
-	}
-	placement, target := d.placements.find(worker.stageID), d.findForwardingTarget(worker.stageID)
-	if placement == nil || (placement == worker.placement && target.next == worker.nextPlacement) {
-		return
-	}
-	worker.placement, worker.nextPlacement = placement, target.next
-	// The sum rises with either version.
-	directory := &wire.Directory{
-		Version: placement.Version + target.next.GetVersion(), Addresses: listAddresses(placement),
-		NextAddress: target.address, IsCellMissing: d.isCellMissing,
-	}
-	if target.next != nil {
-		directory.Addresses = append(directory.Addresses, listAddresses(target.next)...)
-	}
-	d.sendToWorker(worker, &wire.ToWorker{Directory: directory})
-}
-
-func (d *Dispatcher) announceClaim(stage *hostedStage) {
-	for _, worker := range d.workers {
-		if worker.isResolved && worker.stageID == stage.id {
-			d.sendClaim(worker, stage)
+	for _, worker := range d.unresolvedWorkers {
+		unitIndex, err := route.FindWorkerUnit(d.table.Chain, worker.hello.GetStage(), worker.hello.GetMembers())
+		if err != nil {
+			d.sendToWorker(worker, &wire.ToWorker{Rejection: err.Error()})
+			continue
+		}
+		pool := d.pools[unitIndex]
+		worker.pool, pool.workers = pool, append(pool.workers, worker)
+		if pool.directory != nil {
+			d.sendToWorker(worker, &wire.ToWorker{Directory: pool.directory})
 		}
 	}
+	d.unresolvedWorkers = nil
 }
 
-// releaseWorkers lets a stage's workers close their links, once its last stay here has closed.
-func (d *Dispatcher) releaseWorkers(stageID uint32) {
-	if slices.ContainsFunc(d.stages, func(stage *hostedStage) bool { return stage.id == stageID && !stage.isClosed }) {
+// updateDirectory tells the workers of pool of a change.
+func (d *Dispatcher) updateDirectory(pool *workerPool, isCellMissing bool) {
+	directory := &wire.Directory{Role: pool.role, IsCellMissing: isCellMissing, IsClosing: d.isClosing()}
+	if directory.IsClosing {
+		directory.Role = wire.ShardRole_SHARD_ROLE_NONE
+	}
+	directory.Addresses = append(d.listShardAddresses(pool.stageID), d.listForwardingAddresses(pool.unitIndex)...)
+	slices.Sort(directory.Addresses)
+	directory.Addresses = slices.Compact(directory.Addresses)
+	if proto.Equal(directory, pool.directory) {
 		return
 	}
-	for _, worker := range d.workers {
-		if worker.isResolved && worker.stageID == stageID {
-			d.sendToWorker(worker, &wire.ToWorker{Claim: &wire.Claim{}})
-		}
+	pool.directory = directory
+	for _, worker := range pool.workers {
+		d.sendToWorker(worker, &wire.ToWorker{Directory: directory})
 	}
 }
 
-func (d *Dispatcher) sendClaim(worker *workerLink, stage *hostedStage) {
-	d.sendToWorker(worker, &wire.ToWorker{Claim: &wire.Claim{Epoch: stage.epoch, IsActive: !stage.isRetired}})
-}
-
-func (w *workerLink) findSession(stage *hostedStage) *workerSession {
-	for _, session := range w.sessions {
-		if session.stage == stage {
-			return session
+func (d *Dispatcher) joinWorker(now time.Duration, worker *workerLink, join *wire.Join) {
+	d.endSession(now, worker)
+	worker.lastEpoch = join.Epoch
+	stage := d.openStage(now, worker.pool)
+	if stage == nil {
+		if len(worker.sessions) == 0 {
+			d.sendToWorker(worker, &wire.ToWorker{ReleasedEpoch: worker.lastEpoch})
 		}
-	}
-	return nil
-}
-
-func (d *Dispatcher) joinWorker(now time.Duration, worker *workerLink, epoch uint64) {
-	stage := d.findActiveStage(worker.stageID)
-	if !worker.isResolved || worker.hasDrained || stage == nil || stage.epoch != epoch || worker.findSession(stage) != nil {
 		return
 	}
-	if slices.ContainsFunc(stage.sessions, func(other *workerSession) bool {
-		return other.worker.hello.Name == worker.hello.Name && other.worker.hello.Incarnation != worker.hello.Incarnation
+	if join.Epoch == 1 {
+		d.recordFirstJoin(worker)
+	}
+	session := &workerSession{worker: worker, stage: stage, epoch: join.Epoch}
+	session.scheduled = stage.scheduler.AddWorker(now, scheduler.WorkerOptions{
+		Pool: int(worker.hello.Pool), Version: worker.hello.Version, Owner: session,
+		CompletedBatches: int(join.CompletedBatches), FailedBatches: int(join.FailedBatches),
+	})
+	worker.joined, worker.sessions, worker.claimableAt = session, append(worker.sessions, session), now
+	stage.joinedCount++
+	stage.sessionCount++
+	d.pingSiblings(stage)
+}
+
+func (d *Dispatcher) recordFirstJoin(worker *workerLink) {
+	action := "joined"
+	if slices.ContainsFunc(worker.pool.workers, func(other *workerLink) bool {
+		return other.hello.Name == worker.hello.Name && other.hello.Incarnation != worker.hello.Incarnation
 	}) {
-		d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_DEPLOY, fmt.Sprintf("joined under the name %.64q, which another one has", worker.hello.Name))
-	} else if now-stage.startedAt > rejoinTime {
-		d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_DEPLOY, "joined")
+		action = fmt.Sprintf("joined under the name %.64q, which another one has", worker.hello.Name)
 	}
-	session := &workerSession{worker: worker, stage: stage}
-	session.scheduled = stage.scheduler.AddWorker(now, scheduler.WorkerOptions{Pool: int(worker.hello.Pool), Version: worker.hello.Version, Owner: session})
-	worker.sessions, stage.sessions = append(worker.sessions, session), append(stage.sessions, session)
+	d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_DEPLOY, action)
+}
+
+// redirectWorker sends a joined worker to the host at address, once it has run its batches.
+func (d *Dispatcher) redirectWorker(now time.Duration, worker *workerLink, address string) {
+	d.sendToWorker(worker, &wire.ToWorker{Redirect: &wire.Redirect{Epoch: worker.joined.epoch, Address: address}})
+	d.endSession(now, worker)
+}
+
+// endSession stops the dispatch to worker, if it has joined.
+func (d *Dispatcher) endSession(now time.Duration, worker *workerLink) {
+	session := worker.joined
+	if session == nil {
+		return
+	}
+	worker.joined = nil
+	session.stage.joinedCount--
+	session.stage.scheduler.DrainWorker(now, session.scheduled)
+	d.withdrawUnsentBatches(now, session)
+	d.closeEndedSessions(now, worker)
+}
+
+func (d *Dispatcher) closeEndedSessions(now time.Duration, worker *workerLink) {
+	d.closeSessions(now, worker, func(session *workerSession) bool { return session != worker.joined && len(session.batches) == 0 })
+}
+
+// closeSessions gives up the batches of the matching sessions, which have ended. It releases the worker after its last one.
+func (d *Dispatcher) closeSessions(now time.Duration, worker *workerLink, matches func(*workerSession) bool) {
+	if !slices.ContainsFunc(worker.sessions, matches) {
+		return
+	}
+	for _, session := range worker.sessions {
+		if matches(session) {
+			session.stage.scheduler.RemoveWorker(now, session.scheduled)
+			session.stage.sessionCount--
+		}
+	}
+	worker.sessions = slices.DeleteFunc(worker.sessions, matches)
+	if len(worker.sessions) == 0 {
+		d.sendToWorker(worker, &wire.ToWorker{ReleasedEpoch: worker.lastEpoch})
+	}
 }
 
 func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
-	for _, session := range worker.sessions {
-		stage := session.stage
-		d.withdrawUnsentBatches(now, session)
-		stage.scheduler.RemoveWorker(now, session.scheduled)
-		stage.sessions = slices.DeleteFunc(stage.sessions, func(other *workerSession) bool { return other == session })
-		if !stage.isRetired && !worker.hasDrained {
-			d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_WORKER_LOST, "was lost")
-		}
+	if worker.joined != nil {
+		d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_WORKER_LOST, "was lost")
 	}
-	d.workers = slices.DeleteFunc(d.workers, func(other *workerLink) bool { return other == worker })
+	d.endSession(now, worker)
+	d.closeSessions(now, worker, func(*workerSession) bool { return true })
+	isThis := func(other *workerLink) bool { return other == worker }
+	if worker.pool != nil {
+		worker.pool.workers = slices.DeleteFunc(worker.pool.workers, isThis)
+	}
+	d.unresolvedWorkers = slices.DeleteFunc(d.unresolvedWorkers, isThis)
 	delete(d.workerByLink, worker.link)
-}
-
-func (d *Dispatcher) drainWorker(now time.Duration, worker *workerLink) {
-	worker.hasDrained = true
-	for _, session := range worker.sessions {
-		session.stage.scheduler.DrainWorker(now, session.scheduled)
-		d.withdrawUnsentBatches(now, session)
-		if !session.stage.isRetired {
-			d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_DEPLOY, "drained")
-		}
-	}
-	d.sendToWorker(worker, &wire.ToWorker{Drained: true})
 }
 
 func (d *Dispatcher) recordWorkerEvent(worker *workerLink, kind pb.EventKind, action string) {

@@ -5,15 +5,17 @@
 //   - A Leader serves one term of one cell. It decides what is logged for each
 //     request, sends requests to dispatchers from their last checkpoint, finds the
 //     ones that were lost, and issues credit. The leader of the lowest cell is also
-//     the coordinator: it places the stages on hosts and plans their budgets.
-//   - A Dispatcher is one host. For each stage that is placed on it, it queues the
-//     requests of all cells, runs them on the stage's workers, and passes them on.
+//     the coordinator: it gives the hosts their roles, and plans the stages' budgets.
+//   - A Dispatcher is one host. For each stage of which it is a shard, it queues requests
+//     of all cells, runs them on its part of the stage's workers, and passes them on.
 //
 // A Dispatcher holds nothing that cannot be recomputed, and may drop or duplicate
-// any item. Two of them may dispatch one stage at the same time. Safety rests on the
+// any item. Any number of them may dispatch one stage. Safety rests on the
 // Leader alone:
 //   - A report counts only if its base is the request's current checkpoint, so a
 //     request's effects and its result come from one execution.
+//   - A report counts only with the capability of its request, so a worker can report only
+//     on requests that it was given.
 //   - A request reaches a stage with an external effect only from a checkpoint, or
 //     an accept, that has committed.
 //   - An at_most_once stage runs a request only under a committed intent. A request

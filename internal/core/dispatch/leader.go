@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,8 +10,10 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/hashindex"
+	"example.com/vireo/internal/core/placement"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/core/steering"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -26,9 +29,8 @@ type LeaderConfig struct {
 	ParsePolicy scheduler.PolicyParser
 	// ClockOffset converts `now` to the log clock.
 	ClockOffset time.Duration
-	// MinVersion is a floor for the versions of placements. A wall clock in microseconds keeps them
-	// rising when every host has forgotten them, but the workers have not.
-	MinVersion uint64
+	// MinShardWorkers defaults to placement.MinShardWorkers.
+	MinShardWorkers int
 }
 
 // Event is for the timeline.
@@ -61,26 +63,24 @@ type Leader struct {
 
 	requests        hashindex.Index[RequestID, Request]
 	unfinishedBytes int64
-	outboxes        stageOutboxes
+	router          router
 	inventory       inventory
 	resentCount     uint64
 	// cancelled holds the cancelled requests without an outcome, oldest first, and cancellations what probes list of them.
 	cancelled     []*Request
 	cancellations *wire.Cancellations
-	// uncommittedCount counts the records that have not committed. It was last 0, or
-	// fell, at committedAt.
-	uncommittedCount int
-	committedAt      time.Duration
+	// requestedAt is the last tick at which the cell or a stage had a request.
+	requestedAt time.Duration
 
-	hosts      []*host
-	placements placements
-	histories  map[uint32]*stageHistory
-	partition  partition
-	// versionOffset converts `now`, in microseconds, to the clock of LeaderConfig.MinVersion.
-	versionOffset uint64
-	// silenceBackoff is the exponent of minSilentProbes, and last changed at silenceBackoffAt.
-	silenceBackoff   int
-	silenceBackoffAt time.Duration
+	// hosts is ordered by name. ownAddress is that of the one in this process, and
+	// minRoundTrip the shortest to any other.
+	hosts        []*host
+	ownAddress   string
+	minRoundTrip time.Duration
+	// roster is nil until a host has had a role. servedAt is, by unit, when that last had a usable shard.
+	roster      *wire.Roster
+	servedAt    []time.Duration
+	coordinator coordinator
 	// tickAt is the time of the next round of planning and probes, and tickedAt that of the last.
 	tickAt, tickedAt time.Duration
 	// Until joinedAt a host may be missing only because it has not greeted this leader yet.
@@ -96,10 +96,12 @@ type Leader struct {
 func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	l := &Leader{
 		config: config, tickAt: now, tickedAt: now, joinedAt: now + joinTime, inventory: inventory{startAt: now, quickRoundCount: quickRoundsAfterLoss},
-		histories: map[uint32]*stageHistory{}, versionOffset: config.MinVersion - uint64(now.Microseconds()),
-		pending: &LeaderOutput{}, returned: &LeaderOutput{},
+		router: router{shards: steering.NewTable("")}, minRoundTrip: maxRoundTrip, requestedAt: now,
+		coordinator: coordinator{minShardWorkers: cmp.Or(config.MinShardWorkers, placement.MinShardWorkers), hosts: map[*host]*coordinatedHost{}},
+		pending:     &LeaderOutput{}, returned: &LeaderOutput{},
 	}
 	l.setChain(config.Chain)
+	l.servedAt = slices.Repeat([]time.Duration{now}, len(l.table.Units))
 	l.admission = admission.NewController(l.table.Fused, config.CellCount)
 	l.startPlanner(config.Model)
 	return l
@@ -118,7 +120,7 @@ func (l *Leader) startPlanner(model []byte) {
 func (l *Leader) setChain(chain *pb.Chain) {
 	l.table = route.NewTable(chain)
 	l.encodedChain, _ = proto.Marshal(&pb.Chain{ // a chain that was logged can be encoded
-		Version: chain.Version, Stages: chain.Stages, Streams: chain.Streams, Policy: chain.Policy,
+		Version: chain.Version, Stages: chain.Stages, Streams: chain.Streams, Policy: chain.Policy, FeatureLevel: chain.FeatureLevel,
 	})
 }
 
@@ -166,15 +168,6 @@ func (l *Leader) CountUnfinishedRequests() int { return l.requests.Len() }
 // EncodeModel returns the learned costs, for LeaderConfig.Model.
 func (l *Leader) EncodeModel() []byte { return l.planner.EncodeModel() }
 
-// ListStageStatus describes the stages, which all cells share. The counters start with the term.
-func (l *Leader) ListStageStatus() []*pb.StageStatus {
-	statuses := l.planner.Stats()
-	for index, status := range statuses {
-		status.Dispatcher = l.placements.find(l.table.GetUnitID(index)).GetHostName()
-	}
-	return statuses
-}
-
 // HandleMessage takes a message of this term from a host. The first on a link has its hello.
 func (l *Leader) HandleMessage(now time.Duration, link LinkID, message *wire.DispatchMessage) {
 	if message.Hello != nil && l.findHostByLink(link) == nil {
@@ -184,15 +177,17 @@ func (l *Leader) HandleMessage(now time.Duration, link LinkID, message *wire.Dis
 	if h == nil {
 		return
 	}
-	l.markAlive(now, h)
-	l.mergePlacements(now, message.Placements)
-	l.outboxes.acknowledge(now, link, message.Acknowledgements)
+	if message.Answer != nil {
+		l.router.handleAnswer(now, link, message.Answer)
+		return
+	}
+	h.markAlive(now)
 	if transfer := message.Transfer; transfer != nil {
 		l.prefetchReports(transfer.Items)
 		for _, report := range transfer.Items {
 			l.handleReport(now, h, report)
 		}
-		l.log(now, Record{Kind: RecordBarrier, link: link, sequence: transfer.Sequence, needsAcknowledgement: transfer.NeedsAcknowledgement})
+		l.log(Record{Kind: RecordBarrier, link: link, sequence: transfer.Sequence, needsAcknowledgement: transfer.NeedsAcknowledgement})
 	}
 	if message.Status != nil {
 		l.handleStatus(now, h, message.Status)
@@ -205,24 +200,14 @@ func (l *Leader) TakeOutput(now time.Duration) *LeaderOutput {
 	if now >= l.tickAt {
 		l.tick(now)
 	}
-	wakeAt := l.tickAt
 	for _, h := range l.hosts {
 		if len(h.verdicts) > 0 || h.needsAcknowledgement {
-			l.send(h, &wire.DispatchMessage{Verdicts: h.verdicts, Acknowledgements: h.takeAcknowledgements()})
+			l.send(h.link, &wire.DispatchMessage{Verdicts: h.verdicts, CommittedSequence: h.takeCommittedSequence()})
 			h.verdicts = nil
 		}
 	}
-	for _, box := range l.outboxes {
-		h := l.findHostByLink(box.link)
-		var interval time.Duration
-		if h != nil {
-			interval = computeTransferInterval(h.minRoundTrip)
-		}
-		wakeAt = min(wakeAt, box.flush(now, interval, func(transfer *wire.Transfer) {
-			l.send(h, &wire.DispatchMessage{Placements: l.placements.selectStage(box.stage), Transfer: transfer})
-		}))
-	}
-	l.pending.WakeAt = wakeAt
+	wakeAt, _ := l.router.flush(now, computeTransferInterval(l.minRoundTrip), l)
+	l.pending.WakeAt = min(wakeAt, l.tickAt)
 	l.returned.reset()
 	l.pending, l.returned = l.returned, l.pending
 	return l.returned
@@ -232,13 +217,16 @@ func (l *Leader) tick(now time.Duration) {
 	if now-l.tickedAt > leaseTimeout {
 		l.joinedAt = now + redialTime
 	}
-	l.tickAt, l.tickedAt = now+scheduler.ExchangeInterval, now
+	l.tickAt, l.tickedAt = now+l.selectTickInterval(now), now
 	l.detectSilentHosts(now)
+	l.updateRoster(now)
 	plan := l.planner.Update(now)
 	var encodedPlan []byte
-	if l.IsCoordinator() {
+	if l.IsCoordinator() && now >= l.joinedAt {
 		encodedPlan, _ = plan.MarshalBinary() // without one, the stages keep the last
-		l.placeStages(now)
+		l.pending.Events = append(l.pending.Events, l.coordinator.assignRoles(now, l.table, l.hosts)...)
+	} else {
+		clear(l.coordinator.hosts)
 	}
 	l.updateCancellations()
 	l.beginInventory(now)
@@ -247,7 +235,21 @@ func (l *Leader) tick(now time.Duration) {
 	}
 }
 
-func (l *Leader) send(h *host, message *wire.DispatchMessage) {
-	message.Term = l.config.Term
-	l.pending.Sends = append(l.pending.Sends, Send{h.link, message})
+// selectTickInterval lets a cluster without requests use less CPU.
+func (l *Leader) selectTickInterval(now time.Duration) time.Duration {
+	const idleDelay = time.Second
+	if l.requests.Len() > 0 || l.planner.HasRequests() {
+		l.requestedAt = now
+	}
+	if now-l.requestedAt >= idleDelay {
+		return idleProbeInterval
+	}
+	return scheduler.ExchangeInterval
 }
+
+func (l *Leader) send(link LinkID, message *wire.DispatchMessage) {
+	message.Term = l.config.Term
+	l.pending.Sends = append(l.pending.Sends, Send{link, message})
+}
+
+func (l *Leader) describeLoad(time.Duration) *wire.HostLoad { return &wire.HostLoad{} }

@@ -36,6 +36,6 @@ func (l *Leader) updateCancellations() {
 	l.inventory.startAt = min(l.inventory.startAt, l.inventory.finishedAt+max(lossDelay, time.Duration(l.requests.Len())*inventoryTimePerRequest))
 }
 
-func (l *Leader) completeCancelled(now time.Duration, r *Request) {
-	l.complete(now, r, &wire.Item{Timings: r.Timings, Failure: &pb.Error{Code: pb.CodeCancelled, Message: "a client cancelled the request"}})
+func (l *Leader) completeCancelled(r *Request) {
+	l.complete(r, &wire.Item{Timings: r.Timings, Failure: &pb.Error{Code: pb.CodeCancelled, Message: "a client cancelled the request"}})
 }

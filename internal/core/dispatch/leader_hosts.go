@@ -1,10 +1,12 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/placement"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -12,15 +14,21 @@ import (
 // This file holds a Leader's side of its links to the hosts of dispatchers.
 
 const (
-	// A host is probed at every tick, or once per idleProbeInterval while it has no stage.
+	// A host is probed at every tick, or once per idleProbeInterval while it has no queue.
 	idleProbeInterval = 4 * scheduler.ExchangeInterval
 	// A host is silent after minSilentProbes without an answer. Probes are counted, not time, so
-	// that a leader that has stalled does not blame the hosts.
+	// that a leader that has stalled does not take the hosts for silent.
 	minSilentProbes = 6
-	// A backlog can make one host after another look silent, and each move adds to it. So the count
-	// doubles whenever a silent dispatcher answers after all, and halves after silenceBackoffTime without that.
-	maxSilenceBackoff  = 5
-	silenceBackoffTime = 5 * time.Second
+	// What a silent host holds is sent again, which adds to the load that may have delayed it. So its count
+	// doubles whenever it answers after all, and halves after silenceBackoffTime without that.
+	maxSilenceBackoff  = 4
+	silenceBackoffTime = 10 * time.Second
+	// joinTime is how long the hosts take to greet a new leader.
+	joinTime = 100 * time.Millisecond
+	// After a long pause a leader's links have timed out, and it has probably been replaced. The hosts get redialTime.
+	redialTime = 1500 * time.Millisecond
+	// A round trip counts as at most maxRoundTrip, so that one pause does not look like a slow network.
+	maxRoundTrip = 20 * time.Millisecond
 )
 
 type inventoryState uint8
@@ -35,20 +43,23 @@ const (
 type host struct {
 	*wire.HostHello
 	link LinkID
-	// status is the last answer, or nil.
-	status           *wire.HostStatus
+	// status is the last answer, or nil. reported and joinedWorkers have its content by unit.
+	status        *wire.HostStatus
+	reported      placement.Host
+	joinedWorkers []int
+	hasQueue      bool
+	minRoundTrip  time.Duration
+
 	probedAt         time.Duration
 	unansweredProbes int
-	// wasDispatcher means that the host had a stage when it fell silent.
-	isSilent, wasDispatcher bool
+	isSilent         bool
+	// silenceBackoff is the exponent of minSilentProbes, and last changed at silenceBackoffAt.
+	silenceBackoff   int
+	silenceBackoffAt time.Duration
 
-	roundTrip    delayMean
-	minRoundTrip time.Duration
-	rating       hostRating
-
-	// chainVersion and placements are the last that the host was sent.
+	// chainVersion and roster are the last that the host was sent.
 	chainVersion uint64
-	placements   placements
+	roster       *wire.Roster
 	// committedSequence is the next acknowledgement of the host's reports, or 0.
 	committedSequence    uint64
 	needsAcknowledgement bool
@@ -56,27 +67,12 @@ type host struct {
 	inventoryState       inventoryState
 }
 
-// isResponsive accepts a nil host.
-func (h *host) isResponsive() bool { return h != nil && h.status != nil && !h.isSilent }
+func (h *host) isResponsive() bool { return h.status != nil && !h.isSilent }
 
-// countLinkedWorkers accepts a nil host.
-func (h *host) countLinkedWorkers(stage uint32) uint32 {
-	if h != nil {
-		for _, report := range h.status.GetStages() {
-			if report.Stage == stage {
-				return report.LinkedWorkers
-			}
-		}
-	}
-	return 0
-}
-
-func (h *host) takeAcknowledgements() (acknowledgements []*wire.Acknowledgement) {
-	if h.committedSequence != 0 {
-		acknowledgements = []*wire.Acknowledgement{{Sequence: h.committedSequence}}
-	}
+func (h *host) takeCommittedSequence() uint64 {
+	sequence := h.committedSequence
 	h.committedSequence, h.needsAcknowledgement = 0, false
-	return acknowledgements
+	return sequence
 }
 
 func (l *Leader) findHostByLink(link LinkID) *host {
@@ -105,10 +101,18 @@ func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) 
 	} else if previous != nil {
 		l.CloseLink(now, previous.link)
 	}
-	added := &host{HostHello: hello, link: link, probedAt: -Never, minRoundTrip: maxDelaySample}
+	unitCount := len(l.table.Units)
+	added := &host{
+		HostHello: hello, link: link, probedAt: -Never, minRoundTrip: maxRoundTrip, joinedWorkers: make([]int, unitCount),
+		reported: placement.Host{LinkedWorkers: make([]int, unitCount), Roles: make([]wire.ShardRole, unitCount)},
+	}
+	if hello.Name == l.config.Name {
+		l.ownAddress = hello.Address
+	}
 	l.hosts = append(l.hosts, added)
+	slices.SortStableFunc(l.hosts, func(a, b *host) int { return cmp.Compare(a.Name, b.Name) })
+	l.router.addLink(link, hello.Address)
 	l.probeHost(now, added, nil)
-	l.redirectOutboxes(now)
 }
 
 // CloseLink reports the end of a host's link.
@@ -117,27 +121,9 @@ func (l *Leader) CloseLink(now time.Duration, link LinkID) {
 		return
 	}
 	l.hosts = slices.DeleteFunc(l.hosts, func(h *host) bool { return h.link == link })
-	for _, box := range l.outboxes {
-		box.closeLink(link)
-	}
+	l.router.closeLink(link)
 	l.restartInventory(now)
 	l.tickAt = now
-}
-
-func (l *Leader) mergePlacements(now time.Duration, received []*wire.Placement) {
-	if l.placements.merge(received) {
-		l.redirectOutboxes(now)
-	}
-}
-
-func (l *Leader) redirectOutboxes(now time.Duration) {
-	for _, box := range l.outboxes {
-		var link LinkID
-		if h := l.findHost(l.placements.find(box.stage).GetAddress()); h != nil {
-			link = h.link
-		}
-		box.redirect(now, link)
-	}
 }
 
 // IsCoordinator reports whether no host hears the leader of a lower cell.
@@ -147,12 +133,12 @@ func (l *Leader) IsCoordinator() bool {
 }
 
 func (l *Leader) detectSilentHosts(now time.Duration) {
-	if l.silenceBackoff > 0 && now-l.silenceBackoffAt >= silenceBackoffTime {
-		l.silenceBackoff, l.silenceBackoffAt = l.silenceBackoff-1, now
-	}
 	for _, h := range l.hosts {
-		if !h.isSilent && h.unansweredProbes >= minSilentProbes<<l.silenceBackoff {
-			h.isSilent, h.wasDispatcher = true, l.placements.countStages(h.Address) > 0
+		if h.silenceBackoff > 0 && now-h.silenceBackoffAt >= silenceBackoffTime {
+			h.silenceBackoff, h.silenceBackoffAt = h.silenceBackoff-1, now
+		}
+		if !h.isSilent && h.unansweredProbes >= minSilentProbes<<h.silenceBackoff {
+			h.isSilent = true
 			l.restartInventory(now)
 		}
 	}
@@ -160,16 +146,17 @@ func (l *Leader) detectSilentHosts(now time.Duration) {
 
 // probeHost sends a probe unless the host is idle and has had one lately. plan may be nil.
 func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
-	hasNewPlacements := !slices.Equal(h.placements, l.placements)
-	isBusy := l.placements.countStages(h.Address) > 0 || h.unansweredProbes > 0 || h.committedSequence != 0 || h.inventoryState == inventoryDue
-	// The first placement needs current answers, since the first ones may precede another cell's probe.
-	if !isBusy && !hasNewPlacements && len(l.placements) > 0 && now < h.probedAt+idleProbeInterval {
+	assignment := l.coordinator.getAssignment(l.table, h)
+	// Until joinedAt the roster may be incomplete, and the hosts keep that of the last term.
+	hasNewRoster := h.roster != l.roster && now >= l.joinedAt
+	isBusy := h.hasQueue || h.unansweredProbes > 0 || h.committedSequence != 0 || h.inventoryState == inventoryDue
+	// The first assignment needs current answers, since the first ones may precede another cell's probe.
+	if !isBusy && !hasNewRoster && assignment == nil && l.roster != nil && now < h.probedAt+idleProbeInterval {
 		return
 	}
 	probe := &wire.Probe{
-		Cell: uint32(l.config.Cell), LeaderName: l.config.Name, ClockUs: (now + l.config.ClockOffset).Microseconds(),
+		Cell: uint32(l.config.Cell), LeaderAddress: l.ownAddress, ClockUs: (now + l.config.ClockOffset).Microseconds(), Assignment: assignment,
 	}
-	message := &wire.DispatchMessage{Probe: probe}
 	if !h.isSilent {
 		probe.Plan, probe.Cancellations = plan, l.cancellations
 	}
@@ -181,42 +168,61 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	if h.chainVersion != l.table.Chain.Version || h.status == nil {
 		probe.Chain, h.chainVersion = l.encodedChain, l.table.Chain.Version
 	}
-	if hasNewPlacements || h.unansweredProbes > 0 {
-		message.Placements, h.placements = l.placements, l.placements
+	if hasNewRoster || h.unansweredProbes > 0 && h.roster != nil {
+		probe.Roster, h.roster = l.roster, l.roster
 	}
 	if h.inventoryState == inventoryDue {
 		probe.InventoryRound, h.inventoryState = l.inventory.round, inventoryRequested
 	}
-	message.Acknowledgements = h.takeAcknowledgements()
 	h.probedAt = now
 	h.unansweredProbes++
-	l.send(h, message)
+	l.send(h.link, &wire.DispatchMessage{Probe: probe, CommittedSequence: h.takeCommittedSequence()})
 }
 
-// markAlive follows any message: a host with a backlog answers probes late, but keeps
-// acknowledging and reporting.
-func (l *Leader) markAlive(now time.Duration, h *host) {
-	if h.isSilent && h.wasDispatcher {
-		l.silenceBackoff, l.silenceBackoffAt = min(l.silenceBackoff+1, maxSilenceBackoff), now
+// markAlive follows any message: a host with a backlog answers probes late, but keeps reporting.
+func (h *host) markAlive(now time.Duration) {
+	if h.isSilent {
+		h.silenceBackoff, h.silenceBackoffAt = min(h.silenceBackoff+1, maxSilenceBackoff), now
 	}
 	h.unansweredProbes, h.isSilent = 0, false
 }
 
 func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatus) {
 	roundTrip := now + l.config.ClockOffset - wire.FromMicroseconds(status.ClockUs)
-	h.roundTrip.add(now, roundTrip)
 	h.minRoundTrip = min(h.minRoundTrip, max(roundTrip, 0))
-	h.status = status
+	if h.Address != l.ownAddress {
+		l.minRoundTrip = min(l.minRoundTrip, h.minRoundTrip)
+	}
+	isFirst := h.status == nil
+	h.status, h.hasQueue = status, false
 	for _, report := range status.Stages {
-		summary := new(scheduler.Summary)
-		if len(report.Summary) > 0 && l.placements.find(report.Stage).GetAddress() == h.Address && summary.UnmarshalBinary(report.Summary) == nil {
-			l.planner.ObserveSummary(now, summary)
-		}
+		l.handleStageReport(now, h, report)
+	}
+	if isFirst {
+		l.updateRoster(now)
 	}
 	for _, event := range status.Events {
 		l.pending.Events = append(l.pending.Events, Event{pb.EventKind(event.Kind), event.Message})
 	}
 	if status.Inventory != nil {
 		l.handleInventory(now, h, status.Inventory)
+	}
+}
+
+func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.StageReport) {
+	index, found := l.table.FindUnit(report.Stage)
+	if !found {
+		return
+	}
+	shard := scheduler.Shard{Name: h.Address, LinkedWorkers: int(report.LinkedWorkers), JoinedWorkers: int(report.JoinedWorkers)}
+	h.reported.Roles[index], h.reported.LinkedWorkers[index], h.joinedWorkers[index] = report.Role, shard.LinkedWorkers, shard.JoinedWorkers
+	if len(report.Summary) == 0 {
+		return
+	}
+	h.hasQueue = true
+	summary := new(scheduler.Summary)
+	if summary.UnmarshalBinary(report.Summary) == nil {
+		summary.Shard = shard
+		l.planner.ObserveSummary(now, summary)
 	}
 }

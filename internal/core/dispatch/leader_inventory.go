@@ -47,25 +47,20 @@ func (l *Leader) restartInventory(now time.Duration) {
 	}
 }
 
-// beginInventory waits until every stage has a host that answers. Before that, a request
-// that it finds to be lost could go nowhere.
+// beginInventory waits until the hosts have had the time to greet this leader.
 func (l *Leader) beginInventory(now time.Duration) {
-	if l.inventory.isOpen || now < l.inventory.startAt || l.requests.Len() == 0 {
+	isDue := !l.inventory.isOpen && now >= max(l.inventory.startAt, l.joinedAt) && l.requests.Len() > 0
+	if !isDue || !slices.ContainsFunc(l.hosts, (*host).isResponsive) {
 		return
-	}
-	for index := range l.table.Units {
-		if !l.findHost(l.placements.find(l.table.GetUnitID(index)).GetAddress()).isResponsive() {
-			return
-		}
 	}
 	l.inventory.round++
 	l.inventory.isOpen = true
 	for _, h := range l.hosts {
-		if h.isResponsive() {
+		if !h.isSilent {
 			h.inventoryState = inventoryDue
 		}
 	}
-	for _, box := range l.outboxes {
+	for _, box := range l.router.outboxes {
 		for item := range box.listItems() {
 			l.markHeld(getRequestID(item), item.Base)
 		}

@@ -31,8 +31,10 @@ type Request struct {
 	PayloadBytes int
 	// AdmissionKind is not logged, so a request of an earlier term counts as reserved.
 	AdmissionKind wire.AdmissionKind
-	// Deadline is the time by which the outcome should commit.
-	Deadline time.Duration
+	// Capability is that of the accept.
+	Capability uint64
+	// Deadline is the time by which the outcome should commit. The client's deadline is Transit later.
+	Transit, Deadline time.Duration
 
 	LoggedState
 	entry     hashindex.Entry[RequestID, Request]
@@ -122,10 +124,7 @@ type Record struct {
 	needsAcknowledgement bool
 }
 
-func (l *Leader) log(now time.Duration, record Record) {
-	if l.uncommittedCount++; l.uncommittedCount == 1 {
-		l.committedAt = now
-	}
+func (l *Leader) log(record Record) {
 	if record.Request != nil {
 		record.Request.Apply(record)
 	}
@@ -136,7 +135,7 @@ func (l *Leader) log(now time.Duration, record Record) {
 func (l *Leader) Accept(now time.Duration, r *Request) {
 	l.track(now, r)
 	l.planner.ObserveArrival(now, r.Stream, r.totalTime)
-	l.log(now, Record{Kind: RecordAccept, Request: r})
+	l.log(Record{Kind: RecordAccept, Request: r})
 	if !l.table.GetStage(r.Route[0]).GetEffect().IsExternal() {
 		l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
 	}
@@ -152,6 +151,7 @@ func (l *Leader) Recover(now time.Duration, r *Request) {
 func (l *Leader) track(now time.Duration, r *Request) {
 	l.requests.Insert(r.ID.computeHash(), r.ID, r, &r.entry)
 	l.unfinishedBytes += int64(r.PayloadBytes + len(r.Input))
+	l.requestedAt, l.tickAt = now, min(l.tickAt, l.tickedAt+scheduler.ExchangeInterval)
 	r.totalTime, r.ticket = r.Deadline-now, l.admission.Track(now, r.Stream, r.Deadline, r.PayloadBytes, r.AdmissionKind)
 }
 
@@ -161,21 +161,21 @@ func (l *Leader) findRequest(id RequestID) *Request { return l.requests.Find(id.
 // dispatch sends r to the stage of its last checkpoint, or ends it if it is cancelled.
 func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.History) {
 	if r.isCancelled {
-		l.completeCancelled(now, r)
+		l.completeCancelled(r)
 		return
 	}
 	r.state, r.seenRound, r.missingAt, r.isContended = stateDispatched, l.inventory.round, Never, false
 	work := &wire.Item{
 		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: r.Step, Input: r.Input, Timings: r.Timings,
 		Route: r.Route[r.Step:], Accept: r.Accept, Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
-		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry,
+		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry, Capability: r.Capability,
 		Tier: uint32(admission.SelectTier(r.AdmissionKind)),
 	}
 	writeHistory(work, history)
-	box, isNew := l.outboxes.get(work.Route[0])
-	if box.add(now, work); isNew {
-		l.redirectOutboxes(now)
+	if l.table.Chain.Streams[r.Stream].FailLate {
+		work.TransitUs = r.Transit.Microseconds()
 	}
+	l.router.add(now, work.Route[0], work)
 }
 
 // resend replaces a copy of r that was lost. If that copy had an intent, r fails instead.
@@ -185,32 +185,47 @@ func (l *Leader) resend(now time.Duration, r *Request) {
 		return
 	}
 	timings := wire.AppendTiming(wire.PadTimings(slices.Clip(r.Timings), r.Route[r.Step]), &pb.StageTiming{Attempts: 1})
-	l.complete(now, r, &wire.Item{Timings: timings, Failure: &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
+	l.complete(r, &wire.Item{Timings: timings, Failure: &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
 		"the dispatcher of at_most_once stage %q was lost while the stage may have been running", l.table.GetStage(r.Route[r.Step]).GetName())}})
 }
 
-func (l *Leader) complete(now time.Duration, r *Request, outcome *wire.Item) {
+func (l *Leader) complete(r *Request, outcome *wire.Item) {
 	r.state = stateEnded
-	l.log(now, Record{Kind: RecordCompletion, Request: r, Item: outcome})
+	l.log(Record{Kind: RecordCompletion, Request: r, Item: outcome})
 }
 
+// HandleWorkerReports takes the copy of its outputs that a worker has sent ahead of its shard's reports.
+func (l *Leader) HandleWorkerReports(now time.Duration, reports []*wire.Item) {
+	for _, report := range reports {
+		r := l.findRequest(getRequestID(report))
+		isProgress := report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT || report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION
+		if isProgress && int(report.Cell) == l.config.Cell && r != nil && !r.HasIntent {
+			l.handleReport(now, nil, report)
+		}
+	}
+}
+
+// handleReport needs h only for an intent.
 func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	r := l.findRequest(getRequestID(report))
-	isCurrent := r != nil && r.state == stateDispatched && report.Base == r.Step
+	isCurrent := r != nil && report.Capability == r.Capability && r.state == stateDispatched && report.Base == r.Step
 	switch {
 	case report.Kind == wire.ItemKind_ITEM_KIND_INTENT:
-		l.handleIntent(now, h, r, report, isCurrent)
+		l.handleIntent(h, r, report, isCurrent)
 	case !isCurrent:
 	case r.HasIntent && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
 		r.isContended = true // another copy may be running
+	case now <= r.Deadline+r.Transit && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
+		l.resend(now, r) // a host only estimates this clock
 	case report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION:
-		l.complete(now, r, report)
+		l.complete(r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
 		l.checkpoint(now, r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
-		l.log(now, Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: mergeRetries(r.Retry, report.Retry)}})
+		l.log(Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: mergeRetries(r.Retry, report.Retry)}})
 	case report.Kind == wire.ItemKind_ITEM_KIND_REVOCATION && r.HasIntent && report.Nonce == r.IntentNonce:
-		if l.log(now, Record{Kind: RecordRevocation, Request: r, Item: report}); r.isContended {
+		l.log(Record{Kind: RecordRevocation, Request: r, Item: report})
+		if r.isContended {
 			l.resend(now, r)
 		}
 	}
@@ -219,15 +234,15 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 func (l *Leader) checkpoint(now time.Duration, r *Request, report *wire.Item) {
 	l.unfinishedBytes += int64(len(report.Input) - len(r.Input))
 	r.state = stateCommitting
-	l.log(now, Record{Kind: RecordCheckpoint, Request: r, Item: report})
+	l.log(Record{Kind: RecordCheckpoint, Request: r, Item: report})
 }
 
 // handleIntent grants a nonce again that it has granted before, since the first verdict
 // may have been lost with its term.
-func (l *Leader) handleIntent(now time.Duration, h *host, r *Request, report *wire.Item, isCurrent bool) {
+func (l *Leader) handleIntent(h *host, r *Request, report *wire.Item, isCurrent bool) {
 	if isCurrent && report.Step == r.Step && (r.HasIntent || !r.isCancelled) && (!r.HasIntent || r.IntentNonce == report.Nonce) {
 		r.missingAt = Never
-		l.log(now, Record{Kind: RecordIntent, Request: r, Item: report, link: h.link})
+		l.log(Record{Kind: RecordIntent, Request: r, Item: report, link: h.link})
 		return
 	}
 	if isCurrent {
@@ -239,7 +254,6 @@ func (l *Leader) handleIntent(now time.Duration, h *host, r *Request, report *wi
 // CommitRecords does the work that waited for the oldest records to commit. After a
 // RecordCompletion the Leader no longer refers to its request.
 func (l *Leader) CommitRecords(now time.Duration, records []Record) {
-	l.uncommittedCount, l.committedAt = l.uncommittedCount-len(records), now
 	for index := range records {
 		switch record, r := &records[index], records[index].Request; record.Kind {
 		case RecordAccept:

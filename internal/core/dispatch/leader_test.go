@@ -20,32 +20,31 @@ func newTestChain(effects ...pb.EffectMode) *pb.Chain {
 	return chain
 }
 
-// scriptedHost answers each probe at once with status, unless that is nil.
+// scriptedHost takes the roles that it is given. It answers at once, unless isSilent is set.
 type scriptedHost struct {
-	link   LinkID
-	status *wire.HostStatus
+	link     LinkID
+	status   *wire.HostStatus
+	isSilent bool
+	items    []*wire.Item
 }
 
 type testLeader struct {
 	*Leader
-	now       time.Duration
-	scripted  map[string]*scriptedHost
-	moveCount int
+	now      time.Duration
+	scripted map[string]*scriptedHost
+	events   []Event
+	records  []Record
 }
 
-// startLeader leads cell 1 of 2. It returns once a chain of two stages is placed on the dedicated hosts with names.
+// startLeader leads cell 1 of 2. It returns once the dedicated hosts with names have their roles in a chain of two stages.
 func startLeader(names ...string) *testLeader {
-	return startLeaderOfCell(LeaderConfig{Cell: 1, CellCount: 2}, 1, names...)
-}
-
-// startLeaderOfCell takes the cell, the cell count and MinVersion from config. The hosts hear heardCellCount cells.
-func startLeaderOfCell(config LeaderConfig, heardCellCount uint32, names ...string) *testLeader {
 	l := &testLeader{scripted: map[string]*scriptedHost{}, Leader: NewLeader(0, LeaderConfig{
-		Name: "leader", Cell: config.Cell, CellCount: config.CellCount, MinVersion: config.MinVersion, Term: 1, ParsePolicy: scheduler.ParsePolicy,
+		Name: "leader", Cell: 1, CellCount: 2, Term: 1, ParsePolicy: scheduler.ParsePolicy,
 		Chain: newTestChain(pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_NONE),
 	})}
 	for index, name := range names {
-		l.scripted[name] = &scriptedHost{LinkID(10 + index), &wire.HostStatus{CellCount: heardCellCount, LowestCell: uint32(config.Cell)}}
+		reports := []*wire.StageReport{{Stage: 0, LinkedWorkers: 100}, {Stage: 1, LinkedWorkers: 4}}
+		l.scripted[name] = &scriptedHost{link: LinkID(10 + index), status: &wire.HostStatus{CellCount: 1, LowestCell: 1, Stages: reports}}
 		l.greet(l.scripted[name].link, name)
 	}
 	l.runFor(time.Second)
@@ -57,137 +56,133 @@ func (l *testLeader) greet(link LinkID, name string) {
 }
 
 func (l *testLeader) runFor(duration time.Duration) {
-	for end := l.now + duration; l.now < end; l.now += scheduler.ExchangeInterval {
+	for end := l.now + duration; l.now < end; l.now += time.Millisecond {
 		output := l.TakeOutput(l.now)
-		l.moveCount += len(output.Events)
+		l.events, l.records = append(l.events, output.Events...), append(l.records, output.Records...)
 		for _, send := range slices.Clone(output.Sends) {
 			for _, h := range l.scripted {
-				if h.link == send.Link && h.status != nil && send.Message.Probe != nil {
-					h.status.ClockUs = l.now.Microseconds()
-					l.HandleMessage(l.now, h.link, &wire.DispatchMessage{Status: h.status})
+				if h.link == send.Link {
+					l.deliver(h, send.Message)
 				}
 			}
 		}
 	}
 }
 
-func (l *testLeader) listDispatchers() (names []string) {
-	for _, status := range l.ListStageStatus() {
-		names = append(names, status.Dispatcher)
+func (l *testLeader) deliver(h *scriptedHost, message *wire.DispatchMessage) {
+	h.items = append(h.items, message.Transfer.GetItems()...)
+	switch {
+	case h.isSilent:
+	case message.Ping != nil:
+		l.HandleMessage(l.now, h.link, &wire.DispatchMessage{Answer: &wire.HostLoad{}})
+	case message.Probe != nil:
+		if assignment := message.Probe.Assignment; assignment != nil {
+			for _, report := range h.status.Stages {
+				report.Role = assignment.GetRole(report.Stage)
+			}
+		}
+		h.status.ClockUs = l.now.Microseconds()
+		l.HandleMessage(l.now, h.link, &wire.DispatchMessage{Status: h.status})
+	}
+}
+
+// listActiveShards returns, by stage, the concatenated names.
+func (l *testLeader) listActiveShards() (names []string) {
+	for index, status := range l.ListStageStatus() {
+		names = append(names, "")
+		for _, shard := range status.Shards {
+			if shard.IsActive && shard.IsResponsive {
+				names[index] += shard.Name
+			}
+		}
 	}
 	return names
 }
 
-func TestStageMovesOnlyForACause(t *testing.T) {
+func TestActiveShardIsReplacedOnlyForACause(t *testing.T) {
 	for name, test := range map[string]struct {
-		change   func(*testLeader)
-		expected []string
+		change     func(*testLeader)
+		isReplaced bool
 	}{
-		"no change":                {func(*testLeader) {}, []string{"x", "y"}},
-		"a closed link":            {func(l *testLeader) { l.CloseLink(l.now, l.scripted["x"].link) }, []string{"z", "y"}},
-		"a silent host":            {func(l *testLeader) { l.scripted["x"].status = nil }, []string{"z", "y"}},
-		"a stopping host":          {func(l *testLeader) { l.scripted["x"].status.IsLeaving = true }, []string{"z", "y"}},
-		"a host that leads a cell": {func(l *testLeader) { l.scripted["x"].status.IsLeader = true }, []string{"z", "y"}},
-		"a host that is cut off":   {func(l *testLeader) { l.scripted["y"].status.BlockedAddresses = []string{"x"} }, []string{"z", "y"}},
-		"a host that cannot run":   {func(l *testLeader) { l.scripted["x"].status.StallRatio = 0.3 }, []string{"z", "y"}},
-		"a machine on which no busy host can run": {func(l *testLeader) {
-			l.scripted["x"].status.StallRatio, l.scripted["y"].status.StallRatio, l.scripted["z"].status.StallRatio = 0.3, 0.2, 0
-		}, []string{"x", "y"}},
-		"a stalled leader":              {func(l *testLeader) { l.now += time.Minute }, []string{"x", "y"}},
-		"a late hello on a former link": {func(l *testLeader) { l.greet(1, "x"); l.CloseLink(l.now, 1) }, []string{"x", "y"}},
+		"no change":                {func(*testLeader) {}, false},
+		"a closed link":            {func(l *testLeader) { l.CloseLink(l.now, l.scripted["x"].link) }, true},
+		"a silent host":            {func(l *testLeader) { l.scripted["x"].isSilent = true }, true},
+		"a stopping host":          {func(l *testLeader) { l.scripted["x"].status.IsLeaving = true }, true},
+		"a host that leads a cell": {func(l *testLeader) { l.scripted["x"].status.IsLeader = true }, true},
+		"a host without a cell":    {func(l *testLeader) { l.scripted["y"].status.CellCount = 2 }, true},
+		"a host without workers":   {func(l *testLeader) { l.scripted["x"].status.Stages[0].LinkedWorkers = 10 }, true},
+		"a short pause": {func(l *testLeader) {
+			l.scripted["x"].isSilent = true
+			l.runFor(time.Second)
+			l.scripted["x"].isSilent = false
+		}, false},
+		"a stalled leader":              {func(l *testLeader) { l.now += time.Minute }, false},
+		"a late hello on a former link": {func(l *testLeader) { l.greet(1, "x"); l.CloseLink(l.now, 1) }, false},
 		"links that timed out while the leader was paused": {func(l *testLeader) {
 			l.now += time.Minute
 			l.CloseLink(l.now, l.scripted["x"].link)
 			l.runFor(500 * time.Millisecond)
 			l.greet(l.scripted["x"].link, "x")
-		}, []string{"x", "y"}},
-		"a lower cell coordinates": {func(l *testLeader) {
-			l.scripted["y"].status.LowestCell, l.scripted["x"].status = 0, nil
-		}, []string{"x", "y"}},
-		"a leader that commits nothing": {func(l *testLeader) {
-			l.Accept(l.now, &Request{Route: []uint32{0, 1}})
-			l.scripted["x"].status = nil
-		}, []string{"x", "y"}},
+		}, false},
+		"a lower cell coordinates": {func(l *testLeader) { l.scripted["y"].status.LowestCell, l.scripted["x"].status.IsLeader = 0, true }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := startLeader("x", "y", "z")
-			require.Equal(t, []string{"x", "y"}, l.listDispatchers())
+			l := startLeader("x", "y")
+			require.Equal(t, []string{"x", "y"}, l.listActiveShards())
 			test.change(l)
 			l.runFor(3 * time.Second)
-			require.Equal(t, test.expected, l.listDispatchers())
-			require.Equal(t, test.expected[0] != "x", l.moveCount > 0)
+			require.Equal(t, []string{map[bool]string{false: "x", true: "y"}[test.isReplaced], "y"}, l.listActiveShards())
+			require.Equal(t, test.isReplaced, len(l.events) > 0)
 		})
 	}
 }
 
-func TestStageAvoidsASpareThatStalls(t *testing.T) {
-	for _, stalling := range []string{"x", "y", "z"} {
-		l := startLeader("v", "w", "x", "y", "z")
-		l.scripted[stalling].status.StallRatio = 0.05
-		l.runFor(10 * time.Second)
-		require.Equal(t, []string{"v", "w"}, l.listDispatchers())
-		l.CloseLink(l.now, l.scripted["v"].link)
-		l.runFor(time.Second)
-		require.NotContains(t, l.listDispatchers(), "v")
-		require.NotContains(t, l.listDispatchers(), stalling)
-	}
-}
-
-func TestPlacementsMergeToTheSameInAnyOrder(t *testing.T) {
-	received := placements{{Version: 1, Epoch: 1, Address: "z"}, {Version: 2, Epoch: 2, Address: "y"}, {Version: 2, Epoch: 2, Address: "x"}}
-	var forward, backward placements
-	require.True(t, forward.merge(received))
-	slices.Reverse(received)
-	require.True(t, backward.merge(received))
-	require.Equal(t, placements{received[1]}, forward)
-	require.Equal(t, forward, backward)
-	require.False(t, forward.merge(received))
-}
-
-// Each dispatcher takes as long to absorb the backlog as made its predecessor look silent.
-func TestMovesOfABacklogComeToAnEnd(t *testing.T) {
+func TestPausedShardLosesItsTrafficAndItsUnacknowledgedItems(t *testing.T) {
 	l := startLeader("x", "y", "z")
-	for range 20 {
-		busy := l.scripted[l.listDispatchers()[0]]
-		status := busy.status
-		busy.status, l.moveCount = nil, 0
-		l.runFor(time.Second)
-		busy.status = status
-		l.runFor(100 * time.Millisecond)
-		if l.scripted[l.listDispatchers()[0]] != busy {
-			continue
+	require.Equal(t, []string{"xz", "y"}, l.listActiveShards())
+	var sequence uint64
+	acceptRequests := func(count int) (x, z int) {
+		l.scripted["x"].items, l.scripted["z"].items = nil, nil
+		for range count {
+			sequence++
+			l.Accept(l.now, &Request{ID: RequestID{1, sequence}, Route: []uint32{0, 1}, Deadline: l.now + 150*time.Millisecond})
+			l.runFor(time.Millisecond)
 		}
-		l.runFor(time.Minute)
-		l.scripted[l.listDispatchers()[0]].status, l.moveCount = nil, 0
-		l.runFor(200 * time.Millisecond)
-		require.Positive(t, l.moveCount, "a silent host is soon found again, once the backlog is gone")
-		return
+		return len(l.scripted["x"].items), len(l.scripted["z"].items)
 	}
-	t.Fatal("the stage still moves")
+	x, z := acceptRequests(100)
+	require.InDelta(t, 50, x, 5)
+	require.Equal(t, 100, x+z)
+	l.runFor(10 * time.Millisecond)
+
+	l.scripted["x"].isSilent = true
+	x, z = acceptRequests(50)
+	require.Less(t, x, 10)
+	require.Equal(t, 50, z)
 }
 
-// Each side loses the host of another stage, so each draws the newest epoch of one stage.
-func TestOneSideOfAPartitionHasTheNewestClaimOnEveryStage(t *testing.T) {
+func TestOutcomeNeedsTheCapabilityAndAPassedDeadline(t *testing.T) {
+	const capability, deadline, transit = 7, 20 * time.Millisecond, 10 * time.Millisecond
+	lateness := &pb.Error{Code: pb.CodeDeadlineExceeded}
 	for name, test := range map[string]struct {
-		winner, loser                   LeaderConfig
-		winnerCellCount, loserCellCount uint32
+		report    *wire.Item
+		delay     time.Duration
+		isOutcome bool
 	}{
-		"the lower cell":           {LeaderConfig{Cell: 0, CellCount: 2}, LeaderConfig{Cell: 1, CellCount: 2}, 1, 1},
-		"a clock that is behind":   {LeaderConfig{Cell: 0, CellCount: 2}, LeaderConfig{Cell: 1, CellCount: 2, MinVersion: 60e6}, 1, 1},
-		"the side with more cells": {LeaderConfig{Cell: 1, CellCount: 3}, LeaderConfig{Cell: 0, CellCount: 3}, 2, 1},
+		"the request's capability":   {&wire.Item{Cell: 1, Capability: capability}, 0, true},
+		"another capability":         {&wire.Item{Cell: 1, Capability: capability + 1}, 0, false},
+		"another cell":               {&wire.Item{Cell: 0, Capability: capability}, 0, false},
+		"late only for the schedule": {&wire.Item{Cell: 1, Capability: capability, Failure: lateness}, deadline + transit, false},
+		"late for the client":        {&wire.Item{Cell: 1, Capability: capability, Failure: lateness}, deadline + transit + 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			winner := startLeaderOfCell(test.winner, test.winnerCellCount, "x", "y", "z")
-			loser := startLeaderOfCell(test.loser, test.loserCellCount, "x", "y", "z")
-			winner.scripted["x"].status, loser.scripted["y"].status = nil, nil
-			winner.runFor(3 * time.Second)
-			loser.runFor(3 * time.Second)
-			for _, placement := range winner.placements {
-				require.Greater(t, placement.Epoch, loser.placements.find(placement.Stage).Version)
-			}
-			settled := winner.placements
-			winner.runFor(time.Minute)
-			require.Equal(t, settled, winner.placements)
+			l := startLeader("x")
+			l.Accept(l.now, &Request{Route: []uint32{0, 1}, Capability: capability, Deadline: l.now + deadline, Transit: transit})
+			l.runFor(test.delay)
+			test.report.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
+			l.HandleWorkerReports(l.now, []*wire.Item{test.report})
+			l.runFor(time.Millisecond)
+			require.Equal(t, test.isOutcome, slices.ContainsFunc(l.records, func(record Record) bool { return record.Kind == RecordCompletion }))
 		})
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
+const none, standby, active = wire.ShardRole_SHARD_ROLE_NONE, wire.ShardRole_SHARD_ROLE_STANDBY, wire.ShardRole_SHARD_ROLE_ACTIVE
+
 // testSession names each link by its address.
 type testSession struct{ *Session[string] }
 
@@ -21,16 +23,32 @@ func newTestSession(addresses ...string) testSession {
 	return s
 }
 
-func (s testSession) receiveClaim(link string, epoch uint64, isActive bool) {
-	s.HandleMessage(0, link, &wire.ToWorker{Claim: &wire.Claim{Epoch: epoch, IsActive: isActive}})
+func (s testSession) receiveClaim(link string, exemptAddresses ...string) {
+	s.HandleMessage(0, link, &wire.ToWorker{Claim: &wire.Claim{ExemptAddresses: exemptAddresses}})
+}
+
+func (s testSession) receiveRedirect(link string, epoch uint64, address string) {
+	s.HandleMessage(0, link, &wire.ToWorker{Redirect: &wire.Redirect{Epoch: epoch, Address: address}})
+}
+
+// takeJoin returns the link on which the worker joins once it is idle, or "".
+func (s testSession) takeJoin() string {
+	s.TakeSends()
+	s.StartBatch()
+	for _, send := range s.TakeSends() {
+		if send.Message.Join != nil {
+			return send.Link
+		}
+	}
+	return ""
 }
 
 func (s testSession) receiveBatch(link string, epoch, id uint64) {
 	s.HandleMessage(0, link, &wire.ToWorker{Batch: &wire.Batch{Epoch: epoch, Id: id}})
 }
 
-func (s testSession) receiveDirectory(link string, version uint64, addresses ...string) {
-	s.HandleMessage(0, link, &wire.ToWorker{Directory: &wire.Directory{Version: version, Addresses: addresses}})
+func (s testSession) receiveDirectory(link string, role wire.ShardRole, addresses ...string) {
+	s.HandleMessage(0, link, &wire.ToWorker{Directory: &wire.Directory{Role: role, Addresses: addresses}})
 }
 
 func (s testSession) takeSortedAddresses() []string {
@@ -51,23 +69,21 @@ func TestQueuedBatchRunsOrIsRevokedButNeverBoth(t *testing.T) {
 		interrupt func(testSession)
 		isRevoked bool
 	}{
-		"a lower claim":               {func(s testSession) { s.receiveClaim("b", 4, true) }, false},
+		"a claim":                     {func(s testSession) { s.receiveClaim("b") }, false},
+		"a redirect":                  {func(s testSession) { s.receiveRedirect("a", 1, "b") }, false},
 		"a revocation by another":     {func(s testSession) { s.HandleMessage(0, "b", &wire.ToWorker{RevokeBatch: 2}) }, false},
 		"a revocation of the running": {func(s testSession) { s.HandleMessage(0, "a", &wire.ToWorker{RevokeBatch: 1}) }, false},
 		"a drain":                     {func(s testSession) { s.Leave() }, false},
 		"a revocation":                {func(s testSession) { s.HandleMessage(0, "a", &wire.ToWorker{RevokeBatch: 2}) }, true},
-		"a higher claim":              {func(s testSession) { s.receiveClaim("b", 6, true) }, true},
-		"a later epoch of the host":   {func(s testSession) { s.receiveClaim("a", 6, true) }, true},
-		"the end of the claim":        {func(s testSession) { s.receiveClaim("a", 5, false) }, true},
 		"the end of the link":         {func(s testSession) { s.CloseLink("a") }, true},
 		"an unavailable handler":      {func(s testSession) { s.MarkUnavailable() }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestSession("a", "b")
-			s.receiveClaim("a", 5, true)
+			s.receiveClaim("a")
 			s.StartBatch()
-			s.receiveBatch("a", 5, 1)
-			s.receiveBatch("a", 5, 2)
+			s.receiveBatch("a", 1, 1)
+			s.receiveBatch("a", 1, 2)
 			running, _ := s.StartBatch()
 			require.EqualValues(t, 1, running.Id)
 
@@ -79,42 +95,76 @@ func TestQueuedBatchRunsOrIsRevokedButNeverBoth(t *testing.T) {
 	}
 }
 
-func TestLinkToAFormerDispatcherStaysUntilItsRelease(t *testing.T) {
+func TestWorkerChangesItsShardOnlyForACause(t *testing.T) {
+	closing := &wire.ToWorker{Directory: &wire.Directory{IsClosing: true}}
+	for name, test := range map[string]struct {
+		change   func(testSession)
+		expected string
+	}{
+		"another active shard":           {func(s testSession) { s.receiveDirectory("b", active) }, ""},
+		"a claim that exempts the shard": {func(s testSession) { s.receiveClaim("b", "a") }, ""},
+		"a redirect of another epoch":    {func(s testSession) { s.receiveRedirect("a", 2, "b") }, ""},
+		"a redirect by another host":     {func(s testSession) { s.receiveRedirect("b", 1, "b") }, ""},
+		"a claim":                        {func(s testSession) { s.receiveClaim("b", "c") }, "b"},
+		"a redirect":                     {func(s testSession) { s.receiveRedirect("a", 1, "b") }, "b"},
+		"a redirect without a link":      {func(s testSession) { s.receiveRedirect("a", 1, "c") }, "a"},
+		"the loss of the role":           {func(s testSession) { s.receiveDirectory("a", none) }, "b"},
+		"a closing shard":                {func(s testSession) { s.HandleMessage(0, "a", closing) }, "b"},
+		"a closed link":                  {func(s testSession) { s.CloseLink("a") }, "b"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestSession("a", "b")
+			s.receiveDirectory("b", standby)
+			s.receiveDirectory("a", active)
+			require.Equal(t, "a", s.takeJoin())
+			test.change(s)
+			require.Equal(t, test.expected, s.takeJoin())
+		})
+	}
+}
+
+func TestHealthTravelsWithTheWorker(t *testing.T) {
+	s := newTestSession("a", "b")
+	s.receiveClaim("a")
+	s.takeJoin()
+	for _, status := range []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_RETRYABLE, wire.ItemStatus_ITEM_STATUS_FAILED, wire.ItemStatus_ITEM_STATUS_IN_DOUBT} {
+		s.receiveBatch("a", 1, 1)
+		batch, _ := s.StartBatch()
+		s.FinishBatch(0, 0, batch, &wire.BatchResult{Statuses: []wire.ItemStatus{status}})
+	}
+	s.receiveClaim("b")
+	s.TakeSends()
+	s.StartBatch()
+	join := s.TakeSends()[0].Message.Join
+	require.Equal(t, []uint32{3, 1}, []uint32{join.CompletedBatches, join.FailedBatches})
+}
+
+func TestLinkToAFormerShardStaysUntilItsRelease(t *testing.T) {
 	s := newTestSession("old", "new")
-	s.receiveClaim("old", 1, true)
-	s.receiveDirectory("new", 2, "new")
-	s.receiveClaim("new", 2, true)
+	s.receiveClaim("old")
+	s.takeJoin()
+	s.receiveDirectory("new", active, "new")
 	require.Equal(t, []string{"new", "old"}, s.takeSortedAddresses(), "the old host may still send batches")
-	s.receiveClaim("old", 1, false)
-	require.Equal(t, []string{"new", "old"}, s.takeSortedAddresses(), "the old host may still await answers")
-	s.receiveClaim("old", 0, false)
+	s.HandleMessage(0, "old", &wire.ToWorker{ReleasedEpoch: 1})
 	require.Equal(t, []string{"new"}, s.takeSortedAddresses())
 }
 
-func TestWorkerWithoutADispatcherAsksTheSeeds(t *testing.T) {
+func TestWorkerAsksTheSeedsUnlessAShardHearsEveryCell(t *testing.T) {
 	s := newTestSession("a")
-	s.receiveDirectory("a", 1, "a")
-	s.receiveClaim("a", 1, true)
+	s.HandleMessage(0, "a", &wire.ToWorker{Directory: &wire.Directory{Role: active, Addresses: []string{"a"}, IsCellMissing: true}})
+	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
+	s.receiveDirectory("a", active, "a")
 	require.Equal(t, []string{"a"}, s.takeSortedAddresses())
 	s.CloseLink("a")
 	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
 }
 
-func TestWorkerAsksTheSeedsWhileItsHostMissesACell(t *testing.T) {
-	s := newTestSession("a")
-	s.receiveClaim("a", 1, true)
-	s.HandleMessage(0, "a", &wire.ToWorker{Directory: &wire.Directory{Version: 1, Addresses: []string{"a"}, IsCellMissing: true}})
-	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
-	s.receiveDirectory("a", 1, "a")
-	require.Equal(t, []string{"a"}, s.takeSortedAddresses())
-}
-
-// A coordinator that is cut off can issue versions that no other node ever learns.
-func TestDirectoryEndsWithItsLink(t *testing.T) {
+// A host that is cut off must not hide the shards that the others use.
+func TestWorkerFollowsTheDirectoriesOfAllOpenLinks(t *testing.T) {
 	s := newTestSession("seed", "isolated")
-	s.receiveDirectory("isolated", 9, "isolated")
-	s.receiveDirectory("seed", 5, "a")
-	require.Equal(t, []string{"isolated", "seed"}, s.takeSortedAddresses())
+	s.receiveDirectory("isolated", none, "isolated")
+	s.receiveDirectory("seed", none, "a")
+	require.Equal(t, []string{"a", "isolated", "seed"}, s.takeSortedAddresses())
 	s.CloseLink("isolated")
 	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
 	s.CloseLink("seed")
@@ -123,13 +173,13 @@ func TestDirectoryEndsWithItsLink(t *testing.T) {
 
 func TestWorkerLeavesOnlyOnceEveryHostThatItJoinedHasAnswered(t *testing.T) {
 	s := newTestSession("old", "new", "standby")
-	s.receiveClaim("old", 1, true)
-	s.StartBatch()
-	s.receiveClaim("new", 2, true)
+	s.receiveClaim("old")
+	s.takeJoin()
+	s.receiveClaim("new")
 	s.Leave()
 	require.False(t, s.HasLeft(), "a batch of the old host may be in transit")
 	s.receiveBatch("old", 1, 7)
-	s.HandleMessage(0, "old", &wire.ToWorker{Drained: true})
+	s.HandleMessage(0, "old", &wire.ToWorker{ReleasedEpoch: 1})
 	require.True(t, s.HasLeft())
 	require.Equal(t, []uint64{7}, s.takeRevokedIDs())
 }

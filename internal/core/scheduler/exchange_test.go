@@ -26,6 +26,7 @@ func encode(tb testing.TB, value encoding.BinaryMarshaler) []byte {
 // replaceStage moves the stage at index to a new instance, which its workers join within 40 ms.
 func (c *testCell) replaceStage(index int) {
 	old := c.scheduler.stages[index]
+	c.scheduler.linkedWorkers = map[int]int{index: old.usableWorkers}
 	requests := old.TakeQueued(c.now)
 	for _, worker := range c.workers {
 		if worker.options.Stage == index {

@@ -251,17 +251,17 @@ func (s *Stage) takeMeasurements() Measurements {
 	return measured
 }
 
-// restoreMeasurements continues from those of a predecessor.
+// restoreMeasurements continues from those of the other shards, except for the rates, which add up.
 func (m *stageMeters) restoreMeasurements(now time.Duration, saved *Measurements) {
 	m.meanItemCost, m.entryDelay = newMovingAverage(now, saved.MeanItemCost, 0), newMovingAverage(now, saved.EntryDelay, 0)
 	m.dispatchLatency = newMovingAverage(now, saved.MeanLatency, saved.LatencyDeviation)
 	m.medianLatency, m.overrun = newMovingMedian(saved.MedianLatency), newMovingAverage(now, saved.MeanOverrun, 0)
 	m.workSum = saved.Demand * float64(trafficTimeConstant)
 	m.deadlineWorkSum = m.workSum * float64(saved.MeanDeadline)
-	m.demand, m.urgentDemand, m.utilization = saved.Demand, saved.UrgentDemand, saved.Utilization
+	m.utilization = saved.Utilization
 	if saved.UrgentClass < noClass {
 		m.classes[saved.UrgentClass] = classActivity{newMovingAverage(now, saved.UrgentDeadline, 0), now}
 	}
-	m.urgentBatchRate, m.urgentVariance, m.urgentWait = saved.UrgentBatchRate, saved.UrgentVariance, newMovingAverage(now, saved.UrgentWait, 0)
+	m.urgentVariance, m.urgentWait = saved.UrgentVariance, newMovingAverage(now, saved.UrgentWait, 0)
 	m.delays = unpackHistogram(&saved.Delays)
 }

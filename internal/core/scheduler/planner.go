@@ -16,8 +16,6 @@ const (
 	// requests, or after maxBudgetAge.
 	solveRequestCount = 128
 	maxBudgetAge      = 200 * time.Millisecond
-	// workerJoinTime is how long a new instance of a stage is taken to have at least its predecessor's workers.
-	workerJoinTime = 200 * time.Millisecond
 )
 
 // Planner turns the stages' summaries into a Plan. The summaries cover all cells,
@@ -50,19 +48,19 @@ type Planner struct {
 	newRequestCount uint64
 }
 
-// plannedStage is what a Planner knows of one stage, over all its instances.
+// plannedStage is what a Planner knows of one stage, over all its shards.
 type plannedStage struct {
 	stageLimits
 	// primaryRoute is that of the tightest stream that uses the stage.
 	primaryRoute route.Set
-	// last is nil until the first Summary. Its instance replaced another at replacedAt.
-	last        *Summary
-	replacedAt  time.Duration
-	costs       *predictor.StageSnapshot
-	measured    Measurements
-	queue       queueState
-	totals      stageTotals
-	workerCount int
+	// shards is empty until the first Summary, which came at firstObservedAt.
+	shards          []observedSummary
+	firstObservedAt time.Duration
+	costs           *predictor.StageSnapshot
+	measured        Measurements
+	queue           queueState
+	totals          stageTotals
+	workerCount     int
 
 	stageLoad
 	budget stageBudget
@@ -86,7 +84,7 @@ func NewPlanner(chain *pb.Chain, policy Policy, saved []byte) (*Planner, error) 
 		updatedAt: -Never, solvedAt: -Never, refusedAt: -Never, overloadedAt: -Never,
 	}
 	for index := range stageCount {
-		p.stages = append(p.stages, &plannedStage{costs: model.Stage(index), replacedAt: -Never, measured: Measurements{UrgentClass: noClass}})
+		p.stages = append(p.stages, &plannedStage{costs: model.Stage(index), measured: Measurements{UrgentClass: noClass}})
 	}
 	p.UpdateChain(chain)
 	return p, nil
@@ -108,42 +106,6 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 
 // SetCellCount sets the number of cells that share the stages. It is 1 at first.
 func (p *Planner) SetCellCount(cellCount int) { p.cellCount = max(cellCount, 1) }
-
-// ObserveSummary takes the summaries of each stage's current instance, in order.
-// One for a stage outside the chain is ignored.
-func (p *Planner) ObserveSummary(now time.Duration, summary *Summary) {
-	if summary.Stage >= len(p.stages) {
-		return
-	}
-	stage, record, previous := p.stages[summary.Stage], &summary.record, &stageTotals{}
-	switch last := stage.last; {
-	case last == nil:
-		previous = &record.Totals // the work before the planner began is not counted
-		stage.logPrice = record.LogPrice
-		if p.outcomeDelays.total == 0 {
-			p.outcomeDelays = unpackHistogram(&record.OutcomeDelays)
-		}
-	case last.record.InstanceID != record.InstanceID || last.record.Totals.Requests > record.Totals.Requests:
-		stage.replacedAt = now
-	default:
-		previous = &last.record.Totals
-	}
-	// An instance that has had no Plan must not erase what that Plan will tell it.
-	if record.HasPlan || stage.measured.MeanItemCost == 0 {
-		stage.measured = record.Measured
-	}
-	if summary.costs.IsWarm() || !stage.costs.IsWarm() {
-		stage.costs = summary.costs
-	}
-	if workerCount := int(record.Queue.Workers); workerCount > stage.workerCount || now-stage.replacedAt >= workerJoinTime {
-		stage.workerCount = workerCount
-	}
-	stage.totals.addDifference(previous, &record.Totals)
-	p.newRequestCount += record.Totals.Requests - previous.Requests
-	p.limit.release(record.Totals.DelayedBatches - previous.DelayedBatches)
-	p.overloadedAt = max(p.overloadedAt, now-record.SinceOverload)
-	stage.last, stage.queue = summary, record.Queue
-}
 
 // ObserveArrival reports a request that the cell has admitted.
 func (p *Planner) ObserveArrival(_ time.Duration, _ int, _ time.Duration) {
@@ -191,7 +153,10 @@ func (p *Planner) Update(now time.Duration) *Plan {
 	if p.updatedAt == -Never {
 		elapsed = ExchangeInterval
 	}
-	p.budget.IsComplete = !slices.ContainsFunc(p.stages, func(stage *plannedStage) bool { return stage.last == nil })
+	p.budget.IsComplete = !slices.ContainsFunc(p.stages, func(stage *plannedStage) bool { return len(stage.shards) == 0 })
+	for _, stage := range p.stages {
+		stage.mergeMeasurements()
+	}
 	if p.updatedAt = now; p.isRefusing {
 		p.refusedAt, p.isRefusing = now, false
 	}

@@ -39,6 +39,7 @@ type Stage struct {
 	queuedWork   time.Duration
 	runningCount int
 	stageMeters
+	arrivals workRate
 
 	// pending collects decisions between calls of Schedule; the two are swapped.
 	pending, returned *Decisions

@@ -69,3 +69,8 @@ func (p *Planner) Stats() []*pb.StageStatus {
 	}
 	return statuses
 }
+
+// HasRequests reports whether any stage had a request at its last Summary.
+func (p *Planner) HasRequests() bool {
+	return slices.ContainsFunc(p.stages, func(stage *plannedStage) bool { return stage.queue.Count+stage.queue.Running > 0 })
+}

@@ -15,7 +15,9 @@ const ExchangeInterval = 25 * time.Millisecond
 // never increments, so a lost one costs nothing.
 type Summary struct {
 	// Stage is the index in the chain.
-	Stage  int
+	Stage int
+	// Shard is not encoded. The receiver sets it.
+	Shard  Shard
 	record summaryRecord
 	costs  *predictor.StageSnapshot
 }
@@ -25,6 +27,8 @@ type summaryRecord struct {
 	Stage uint32
 	// InstanceID is the time of the instance's first Summary on its own clock.
 	InstanceID uint64
+	// Age is the time since then.
+	Age time.Duration
 	// HasPlan means that the instance has taken over its predecessor's Measurements.
 	HasPlan  bool
 	Measured Measurements
@@ -46,6 +50,17 @@ type queueState struct {
 	BlockedStreams [maxBlockedStreams]uint32
 }
 
+func (q *queueState) add(other *queueState) {
+	q.Workers += other.Workers
+	q.Count += other.Count
+	q.Isolated += other.Isolated
+	q.Running += other.Running
+	q.Work += other.Work
+	q.LateWork += other.LateWork
+	q.ShedWork += other.ShedWork
+	q.BlockedCount += uint8(copy(q.BlockedStreams[q.BlockedCount:], other.BlockedStreams[:min(other.BlockedCount, maxBlockedStreams)]))
+}
+
 const maxReportedAge = time.Hour
 
 // Summarize returns the state of the stage. Call it every ExchangeInterval.
@@ -64,7 +79,7 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 		}
 	}
 	return &Summary{Stage: s.index, costs: s.model.TakeSnapshot(), record: summaryRecord{
-		Stage: uint32(s.index), InstanceID: uint64(s.firstSampledAt), HasPlan: s.plan.source != nil,
+		Stage: uint32(s.index), InstanceID: uint64(s.firstSampledAt), Age: now - s.firstSampledAt, HasPlan: s.plan.source != nil,
 		Measured: s.takeMeasurements(), Queue: queue, Totals: s.totals, SinceOverload: min(now-s.overloadedAt, maxReportedAge),
 		LogPrice: s.plan.LogPrice, OutcomeDelays: s.plan.chain.OutcomeDelays,
 	}}

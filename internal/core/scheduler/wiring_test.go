@@ -18,6 +18,8 @@ type testScheduler struct {
 	exchangeAt time.Duration
 	plan       *Plan
 	decisions  Decisions
+	// linkedWorkers holds, for a stage that has been replaced, the workers that will join it.
+	linkedWorkers map[int]int
 }
 
 func newTestScheduler(tb testing.TB, chain *pb.Chain, model []byte) *testScheduler {
@@ -43,7 +45,11 @@ func (s *testScheduler) Stage(index int) *Stage {
 func (s *testScheduler) exchange(now time.Duration) {
 	s.exchangeAt = now + ExchangeInterval
 	for _, stage := range s.stages {
-		s.ObserveSummary(now, stage.Summarize(now))
+		summary := stage.Summarize(now)
+		if count := s.linkedWorkers[stage.index]; count > 0 {
+			summary.Shard = Shard{LinkedWorkers: count, JoinedWorkers: stage.usableWorkers}
+		}
+		s.ObserveSummary(now, summary)
 	}
 	s.plan = s.Update(now)
 	for index := range s.stages {

@@ -24,6 +24,8 @@ type WorkerOptions struct {
 	Stage, Pool int
 	Version     string
 	Owner       any
+	// CompletedBatches counts the results that the worker gave other shards, and FailedBatches the last ones without a success.
+	CompletedBatches, FailedBatches int
 }
 
 // Worker is one replica. It runs its batches one at a time, in order.
@@ -83,8 +85,11 @@ func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 		profile: s.model.ProfileOf(options.Version),
 	}
 	worker.health = newWorkerHealth(now, pool, worker.profile)
+	worker.restoreHealth()
 	pool.workers = append(pool.workers, worker)
-	pool.recordJoin()
+	if options.CompletedBatches == 0 {
+		pool.recordJoin()
+	}
 	s.addReplica(worker)
 	s.updateWorker(now, worker)
 	return worker

@@ -36,3 +36,10 @@ func (n *Node) serveDispatcher(link *transport.Link) error {
 		l.post(func() { l.core.HandleMessage(l.now, id, message) })
 	}
 }
+
+// handleWorkerReports drops them unless the node leads. Their shard reports them too.
+func (n *Node) handleWorkerReports(reports []*wire.Item) {
+	if l := n.leader.Load(); l != nil {
+		l.post(func() { l.core.HandleWorkerReports(l.now, reports) })
+	}
+}

@@ -193,17 +193,16 @@ type testWorker struct {
 // connectWorker joins the member, once the stage is placed on it.
 func (c *testCell) connectWorker(stage string) *testWorker {
 	w := c.dialWorker(stage, rand.Uint64())
-	w.send(&wire.FromWorker{ReadyEpoch: w.waitForClaim()})
+	w.receiveUntil(func(message *wire.ToWorker) bool {
+		return message.Directory.GetRole() == wire.ShardRole_SHARD_ROLE_ACTIVE
+	})
+	w.send(&wire.FromWorker{Join: &wire.Join{Epoch: 1}})
 	return w
 }
 
 func (c *testCell) dialWorker(stage string, incarnation uint64) *testWorker {
 	hello := &wire.FromWorker{Hello: &wire.WorkerHello{Name: "worker", Stage: stage, Incarnation: incarnation}}
 	return &testWorker{t: c.t, link: c.dial(pki.RoleWorker, transport.ChannelWorker, hello), stage: stage, incarnation: incarnation}
-}
-
-func (w *testWorker) waitForClaim() (epoch uint64) {
-	return w.receiveUntil(func(message *wire.ToWorker) bool { return message.Claim.GetIsActive() }).Claim.Epoch
 }
 
 func (w *testWorker) send(message *wire.FromWorker) { require.NoError(w.t, w.link.Write(message)) }

@@ -91,7 +91,7 @@ func newLeader(node *Node, term uint64) *leader {
 	}
 	l.core = dispatch.NewLeader(l.now, dispatch.LeaderConfig{
 		Name: node.name, Cell: node.identity.Cell, CellCount: node.identity.CellCount, Term: term, Chain: l.chain, Model: node.ledger.Model(),
-		ParsePolicy: node.parsePolicy, ClockOffset: l.clockOffset, MinVersion: uint64(time.Now().UnixMicro()),
+		ParsePolicy: node.parsePolicy, ClockOffset: l.clockOffset,
 	})
 	return l
 }

@@ -47,7 +47,7 @@ func waitForDispatcher(members []*testCell, leader *testCell) *testCell {
 		func(link *transport.Link) (bool, error) {
 			message := new(wire.ToWorker)
 			err := link.Receive(message)
-			return message.Claim.GetIsActive(), err
+			return message.Directory.GetRole() == wire.ShardRole_SHARD_ROLE_ACTIVE, err
 		})
 }
 

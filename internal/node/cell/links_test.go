@@ -100,9 +100,9 @@ func TestAtMostOnceBatchThatNeverStartedRunsOnAnotherWorker(t *testing.T) {
 	gateway, worker := c.connectGateway(), c.connectWorker("stage-0")
 	submission := gateway.submit("k", "payload")
 	batch := worker.receiveBatch("k")
-	worker.send(&wire.FromWorker{Drain: true})
+	worker.send(&wire.FromWorker{Leave: &wire.Leave{IsFinal: true}})
 	worker.send(&wire.FromWorker{RevokedBatch: batch.Id})
-	worker.receiveUntil(func(message *wire.ToWorker) bool { return message.Drained })
+	worker.receiveUntil(func(message *wire.ToWorker) bool { return message.ReleasedEpoch == 1 })
 	c.connectWorker("stage-0").runBatch("k", "result")
 	requireResult(t, "result", gateway.receiveLastReply(submission))
 }

@@ -114,7 +114,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.host = dispatcher.New(dispatcher.Options{
 		Name: n.name, Address: member.Address, Cells: options.Cluster.Cells,
-		Mux: n.mux, Dialer: options.Dialer, ParsePolicy: n.parsePolicy, Logger: n.logger,
+		Mux: n.mux, Dialer: options.Dialer, ParsePolicy: n.parsePolicy, Logger: n.logger, HandleReports: n.handleWorkerReports,
 	})
 	return n, nil
 }
@@ -137,7 +137,7 @@ func (n *Node) Run(ctx context.Context) error {
 	case <-running.Done():
 		err = context.Cause(running)
 	case <-ctx.Done():
-		n.host.Leave(running)
+		n.host.Leave()
 		n.giveUpLeadership(running)
 		n.host.Drain(running)
 		stop(nil)

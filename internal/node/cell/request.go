@@ -48,6 +48,7 @@ func newRequest(accept *wire.Accept, encoded []byte, route []uint32) *request {
 	r.Type = unique.Make(content.Type).Value() // the original aliases a whole message
 	r.id.Cell, r.id.Term, r.id.Sequence = accept.Id.Cell, accept.Id.Term, accept.Id.Sequence
 	r.digest, r.deadline = slot.Hash(content.Stream, content.Key), wire.FromMicroseconds(accept.DeadlineUs)
+	r.Capability = accept.Capability
 	r.waiters = r.waiterStorage[:0]
 	return r
 }
@@ -55,7 +56,7 @@ func newRequest(accept *wire.Accept, encoded []byte, route []uint32) *request {
 // assignStream sets r's stream and the time at which it is due. The stages aim to
 // finish it transit earlier.
 func (r *request) assignStream(stream int, dueAt, transit time.Duration) {
-	r.Stream, r.dueAt, r.Deadline = stream, dueAt, dueAt-transit
+	r.Stream, r.dueAt, r.Transit, r.Deadline = stream, dueAt, transit, dueAt-transit
 }
 
 func getRequest(dispatched *dispatch.Request) *request {

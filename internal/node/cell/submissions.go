@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -45,12 +47,15 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 	batch.candidates = make([]*request, len(batch.submissions))
 	accept := &wire.Accept{Id: &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term}}
 	batch.table = l.publishedTable.Load()
+	capabilities := make([]byte, 8*len(batch.submissions))
+	_, _ = rand.Read(capabilities) // it never fails
 	for index, submission := range batch.submissions {
 		if submission.Request == nil {
 			submission.Request = &pb.Request{} // answered as an unknown stream
 		}
 		if submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT {
 			accept.Id.Sequence, accept.Request, accept.DeadlineUs = l.lastSequence.Add(1), submission.Request, submission.DeadlineUs
+			accept.Capability = binary.LittleEndian.Uint64(capabilities[8*index:])
 			accept.Route = batch.table.GetRoute(submission.Request.Stream)
 			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
 			accept.MinDueClockUs = submission.MinDueClockUs

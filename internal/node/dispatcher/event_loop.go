@@ -9,7 +9,6 @@ import (
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
-	"example.com/vireo/internal/sys/stall"
 )
 
 // maxEventsPerPass bounds the delay of a pass's decisions under load.
@@ -40,9 +39,9 @@ type eventLoop struct {
 	isOwned bool
 	// backlog passes the ownership to run.
 	backlog chan struct{}
-	stalls  stall.Monitor
 
 	core      *dispatch.Dispatcher
+	mux       *transport.Mux
 	peers     *transport.PeerSet
 	logger    *slog.Logger
 	links     map[dispatch.LinkID]*transport.Link
@@ -53,9 +52,9 @@ type eventLoop struct {
 	timerAt time.Duration
 }
 
-func newEventLoop(peers *transport.PeerSet, logger *slog.Logger, core *dispatch.Dispatcher) *eventLoop {
+func newEventLoop(mux *transport.Mux, peers *transport.PeerSet, logger *slog.Logger, core *dispatch.Dispatcher) *eventLoop {
 	e := &eventLoop{
-		backlog: make(chan struct{}, 1), core: core, peers: peers, logger: logger, links: map[dispatch.LinkID]*transport.Link{},
+		backlog: make(chan struct{}, 1), core: core, mux: mux, peers: peers, logger: logger, links: map[dispatch.LinkID]*transport.Link{},
 		startTime: time.Now(), timerAt: dispatch.Never,
 	}
 	e.timer = time.AfterFunc(dispatch.Never, func() { e.post(event{}) })
@@ -113,7 +112,6 @@ func (e *eventLoop) run(ctx context.Context) {
 // send: they close the link, which its reader reports.
 func (e *eventLoop) runPass(events []event, written []*transport.Link, send func(*transport.Link, transport.Message) error) []*transport.Link {
 	now := time.Since(e.startTime)
-	e.core.SetStallRatio(e.stalls.GetRatio())
 	for index := range events {
 		e.handleEvent(now, &events[index])
 	}
@@ -135,6 +133,7 @@ func (e *eventLoop) runPass(events []event, written []*transport.Link, send func
 		}
 	}
 	e.peers.SetAddresses(output.PeerAddresses)
+	e.mux.RequireFeatureLevel(output.FeatureLevel)
 	// A timer that fires early costs one empty pass, which is cheaper than moving it every time.
 	if output.WakeAt < e.timerAt || e.timerAt <= now {
 		e.timerAt = output.WakeAt
@@ -150,8 +149,9 @@ func (e *eventLoop) handleEvent(now time.Duration, next *event) {
 	case next.message != nil:
 		e.core.HandleMessage(now, next.link, next.message)
 	case next.opened != nil:
-		if e.links[next.link] = next.opened; next.peerAddress != "" {
-			e.core.AddPeerLink(now, next.link, next.peerAddress)
+		e.links[next.link] = next.opened
+		if next.peerAddress != "" {
+			e.core.AddPeerLink(next.link, next.peerAddress)
 		}
 	case next.isClosed:
 		delete(e.links, next.link)

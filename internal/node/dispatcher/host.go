@@ -19,9 +19,7 @@ import (
 )
 
 const (
-	// leaveTimeout bounds the wait for the coordinator to move the stages away, and
-	// drainTimeout that for their batches. Only an at_most_once batch is awaited for long.
-	leaveTimeout = time.Second
+	// drainTimeout bounds the wait for running batches. Only an at_most_once batch is awaited for long.
 	drainTimeout = 15 * time.Second
 	pollInterval = 5 * time.Millisecond
 )
@@ -37,9 +35,11 @@ type Options struct {
 	Dialer      transport.Dialer
 	ParsePolicy scheduler.PolicyParser
 	Logger      *slog.Logger
+	// HandleReports takes what workers send to a leader in this process. It is nil in a dedicated host.
+	HandleReports func([]*wire.Item)
 }
 
-// Host dispatches the stages that the coordinator places on it.
+// Host is a shard of the stages that the coordinator assigns to it.
 type Host struct {
 	options    Options
 	loop       *eventLoop
@@ -51,7 +51,7 @@ type Host struct {
 func New(options Options) *Host {
 	h := &Host{options: options}
 	h.peers = transport.NewPeerSet(options.Dialer, transport.ChannelTransfer, nil, h.servePeer, options.Logger)
-	h.loop = newEventLoop(h.peers, options.Logger, dispatch.NewDispatcher(dispatch.DispatcherConfig{
+	h.loop = newEventLoop(options.Mux, h.peers, options.Logger, dispatch.NewDispatcher(dispatch.DispatcherConfig{
 		Name: options.Name, Address: options.Address, ParsePolicy: options.ParsePolicy, FirstNonce: rand.Uint64()>>1 + 1, OwnsMessages: true,
 	}))
 	return h
@@ -61,7 +61,6 @@ func New(options Options) *Host {
 func (h *Host) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { h.loop.run(ctx); return nil })
-	tasks.Go(func() error { h.loop.stalls.Run(ctx); return nil })
 	tasks.Go(func() error { h.peers.Run(ctx); return nil })
 	tasks.Go(func() error { return h.options.Mux.ServeLinks(ctx, transport.ChannelWorker, h.serveWorker) })
 	tasks.Go(func() error {
@@ -76,15 +75,12 @@ func (h *Host) Run(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// Leave returns once the host's stages have moved, as far as they can.
-func (h *Host) Leave(ctx context.Context) {
-	h.waitUntil(ctx, leaveTimeout, func(now time.Duration, core *dispatch.Dispatcher) bool {
-		core.Leave(now)
-		return !core.CanMoveStage()
-	})
+// Leave makes the host pass on its workers and its items.
+func (h *Host) Leave() {
+	h.loop.post(event{inspect: func(now time.Duration, core *dispatch.Dispatcher) { core.Leave(now) }})
 }
 
-// Drain returns once the stages that have moved have finished their batches, and other
+// Drain returns once the running batches have finished, and other
 // nodes have the results. Call it after Leave.
 func (h *Host) Drain(ctx context.Context) {
 	h.waitUntil(ctx, drainTimeout, func(now time.Duration, core *dispatch.Dispatcher) bool { return core.IsDrained(now) })
@@ -148,7 +144,11 @@ func (h *Host) serveWorker(link *transport.Link) error {
 		if err := link.Receive(message); err != nil {
 			return err
 		}
-		h.loop.post(event{link: id, fromWorker: message})
+		if message.Reports != nil && h.options.HandleReports != nil {
+			h.options.HandleReports(message.Reports.Items)
+		} else {
+			h.loop.post(event{link: id, fromWorker: message})
+		}
 	}
 }
 

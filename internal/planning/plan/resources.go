@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"math"
 
 	"example.com/vireo/internal/planning/workload"
 )
@@ -14,7 +15,6 @@ const (
 	followerCores                           = 1
 	hostBaseCores                           = 0.5
 	dispatcherMicrosPerItem                 = 27
-	collectorMicrosPerItem                  = 16
 	gatewayMicrosPerRequest                 = 85
 	// busyRate is in requests/s per process.
 	busyRate = 1500
@@ -34,9 +34,8 @@ type Resources struct {
 	// Cells have three log nodes each, and are no fewer than Options.CellCount. With five each, CellsOfFive are needed.
 	Cells       int `json:"cells"`
 	CellsOfFive int `json:"cells_of_five"`
-	// Dispatchers counts the `vireo dispatcher` machines, Collectors and a spare included. It is 0 if the followers are enough.
+	// Dispatchers counts the `vireo dispatcher` machines. It is 0 if the followers are enough.
 	Dispatchers int `json:"dispatchers"`
-	Collectors  int `json:"collectors"`
 	Gateways    int `json:"gateways"`
 
 	// The cores are those in use. DispatcherCores are the followers' if Dispatchers is 0.
@@ -45,7 +44,7 @@ type Resources struct {
 	GatewayCores    float64 `json:"gateway_cores"`
 
 	// MachineBytesPerSecond is as in Options. LeaderBytesPerSecond is what one leader
-	// sends, and DispatcherBytesPerSecond the most that one stage's host does.
+	// sends, and DispatcherBytesPerSecond the most that one shard does.
 	MachineBytesPerSecond    float64 `json:"machine_bytes_per_second"`
 	LeaderBytesPerSecond     float64 `json:"leader_bytes_per_second"`
 	DispatcherBytesPerSecond float64 `json:"dispatcher_bytes_per_second"`
@@ -67,19 +66,24 @@ func estimateResources(w *workload.Workload, minCellCount int, machineBytes floa
 	}
 	r.LeaderBytesPerSecond = peak.sumLeaderBytes(3) / float64(r.Cells)
 	r.LogCores = float64(r.Cells) * estimateCores(peak.requests/float64(r.Cells), leaderBaseCores+followersPerCell*followerCores, leaderMicrosPerRequest)
-	isDedicated := peak.needsDedicatedHosts(r.Cells, machineBytes)
-	for _, unit := range peak.units {
-		r.DispatcherBytesPerSecond = max(r.DispatcherBytesPerSecond, unit.dispatchedBytes)
-		r.DispatcherCores += estimateCores(unit.items, hostBaseCores, dispatcherMicrosPerItem)
-		if isDedicated && unit.canCollect {
-			r.Collectors++
-			r.DispatcherCores += estimateCores(unit.items, hostBaseCores, collectorMicrosPerItem)
-		}
+	shardCount := 1
+	if peak.needsDedicatedHosts(r.Cells, machineBytes) {
+		shardCount = peak.countShards(machineBytes)
+		r.Dispatchers = len(peak.units) * shardCount
 	}
-	if isDedicated {
-		r.Dispatchers = len(peak.units) + r.Collectors + spareHostCount
+	for _, unit := range peak.units {
+		r.DispatcherBytesPerSecond = max(r.DispatcherBytesPerSecond, unit.dispatchedBytes/float64(shardCount))
+		r.DispatcherCores += float64(shardCount) * estimateCores(unit.items/float64(shardCount), hostBaseCores, dispatcherMicrosPerItem)
 	}
 	return r, peak.listWarnings(minCellCount, machineBytes)
+}
+
+// countShards returns the shards per stage with which the busiest stage can lose one.
+func (t *traffic) countShards(machineBytes float64) (count int) {
+	for _, unit := range t.units {
+		count = max(count, 1+int(math.Ceil(max(unit.dispatchedBytes/machineBytes, unit.items/maxStageRate))))
+	}
+	return count
 }
 
 func estimateCores(rate, baseCores, microsPerRequest float64) float64 {
@@ -92,26 +96,6 @@ func (t *traffic) listWarnings(cellCount int, machineBytes float64) (warnings []
 		warnings = append(warnings, fmt.Sprintf(
 			"With --cells %d, a leader would log %.0f requests/s and send %.0f MB/s; the limits are %d and %.4g. On separate machines, create the cluster with %d cells.",
 			cellCount, t.requests/float64(cellCount), t.sumLeaderBytes(3)/float64(cellCount)/1e6, maxCellRate, machineBytes/1e6, neededCount))
-	}
-	var busiest, widest unitTraffic
-	for _, unit := range t.units {
-		if unit.items > busiest.items {
-			busiest = unit
-		}
-		if unit.dispatchedBytes > widest.dispatchedBytes {
-			widest = unit
-		}
-	}
-	if widest.dispatchedBytes > machineBytes {
-		warnings = append(warnings, fmt.Sprintf(
-			"The dispatcher of stage %q would send %.0f MB/s, above a machine's %.4g, and a stage cannot have two. "+
-				"Pass payloads and outputs by reference, fuse the stage with the one before it, or use a faster network and raise --machine-bytes-per-second.",
-			widest.name, widest.dispatchedBytes/1e6, machineBytes/1e6))
-	}
-	if busiest.items > maxStageRate {
-		warnings = append(warnings, fmt.Sprintf(
-			"Stage %q would get %.0f requests/s, above the %d of a dispatcher, and a stage cannot have two. Divide the streams between clusters.",
-			busiest.name, busiest.items, maxStageRate))
 	}
 	return warnings
 }

@@ -25,44 +25,44 @@ func TestPlatformFollowsRatesPayloadsAndEffects(t *testing.T) {
 		change             func(*workload.Workload)
 		cellCount          int
 		machineBytes       float64
-		// expectedCounts is cells, cells of five, dispatchers, collectors and gateways.
-		expectedCounts   [5]int
+		// expectedCounts is cells, cells of five, dispatchers and gateways.
+		expectedCounts   [4]int
 		expectedWarnings []string
 	}{
-		{"followers dispatch a small load", "demo", keep, 1, 60e6, [5]int{1, 1, 0, 0, 2}, nil},
-		{"too few cells", "reference", keep, 1, 60e6, [5]int{4, 6, 9, 2, 3}, []string{"create the cluster with 4 cells"}},
-		{"further cells are kept", "reference", keep, 8, 60e6, [5]int{8, 8, 9, 2, 3}, nil},
-		{"a fast network leaves the event loops", "reference", keep, 1, 1e9, [5]int{1, 1, 9, 2, 3}, nil},
+		{"followers dispatch a small load", "demo", keep, 1, 60e6, [4]int{1, 1, 0, 2}, nil},
+		{"too few cells", "reference", keep, 1, 60e6, [4]int{4, 6, 12, 3}, []string{"create the cluster with 4 cells"}},
+		{"further cells are kept", "reference", keep, 8, 60e6, [4]int{8, 8, 12, 3}, nil},
+		{"a fast network leaves the event loops", "reference", keep, 1, 1e9, [4]int{1, 1, 12, 3}, nil},
 		{
 			"fused stages share a host", "reference", func(w *workload.Workload) { require.NoError(t, w.Fuse("max")) },
-			4, 60e6, [5]int{4, 6, 5, 2, 3}, nil,
+			4, 60e6, [4]int{4, 6, 4, 3}, nil,
 		},
 		{
 			"no checkpoint without an external effect", "reference", func(w *workload.Workload) { w.Stages[5].Effect = "none" },
-			4, 60e6, [5]int{4, 4, 8, 1, 3}, nil,
+			4, 60e6, [4]int{4, 4, 12, 3}, nil,
 		},
 		{
-			"an at_most_once stage has no collector", "reference", func(w *workload.Workload) { w.Stages[5].Effect = "at_most_once" },
-			4, 60e6, [5]int{4, 6, 8, 1, 3}, nil,
+			"an at_most_once stage has a checkpoint too", "reference", func(w *workload.Workload) { w.Stages[5].Effect = "at_most_once" },
+			4, 60e6, [4]int{4, 6, 12, 3}, nil,
 		},
 		{
-			"a large output overloads the next stage's host", "reference", func(w *workload.Workload) { w.Stages[2].OutputBytes = new(8192) },
-			4, 60e6, [5]int{4, 6, 9, 2, 3}, []string{`stage "classify" would send 520 MB/s`},
+			"a large output needs more shards", "reference", func(w *workload.Workload) { w.Stages[2].OutputBytes = new(8192) },
+			4, 60e6, [4]int{4, 6, 60, 3}, nil,
 		},
 		{
 			"large payloads need cells at a low rate", "demo", func(w *workload.Workload) { w.PayloadBytes = 16 << 10 },
-			1, 60e6, [5]int{5, 7, 9, 2, 2}, []string{"create the cluster with 5 cells"},
+			1, 60e6, [4]int{5, 7, 12, 2}, []string{"create the cluster with 5 cells"},
 		},
 		{
-			"a stage is not sharded", "reference", func(w *workload.Workload) { w.Streams[0].Rate += 200_000 },
-			5, 1e9, [5]int{5, 5, 9, 2, 13}, []string{"Divide the streams"},
+			"a high rate needs more shards", "reference", func(w *workload.Workload) { w.Streams[0].Rate += 200_000 },
+			5, 1e9, [4]int{5, 5, 18, 13}, nil,
 		},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			w := loadWorkload(t, test.workloadName)
 			test.change(w)
 			r, warnings := estimateResources(w, test.cellCount, test.machineBytes)
-			require.Equal(t, test.expectedCounts, [5]int{r.Cells, r.CellsOfFive, r.Dispatchers, r.Collectors, r.Gateways})
+			require.Equal(t, test.expectedCounts, [4]int{r.Cells, r.CellsOfFive, r.Dispatchers, r.Gateways})
 			require.Len(t, warnings, len(test.expectedWarnings))
 			for index, expected := range test.expectedWarnings {
 				require.Contains(t, warnings[index], expected)
@@ -79,7 +79,8 @@ func TestPlatformIsSizedForThePeakAndTheDiskForTheMean(t *testing.T) {
 	}
 	expected, _ := estimateResources(steady, 1, defaultMachineBytesPerSecond)
 	actual, _ := estimateResources(peaked, 1, defaultMachineBytesPerSecond)
-	require.InEpsilon(t, 2.5*expected.DispatcherBytesPerSecond, actual.DispatcherBytesPerSecond, 0.01)
+	require.InEpsilon(t, 2.5*expected.DispatcherBytesPerSecond*float64(expected.Dispatchers),
+		actual.DispatcherBytesPerSecond*float64(actual.Dispatchers), 0.01)
 	require.InEpsilon(t, expected.LogDiskBytes, actual.LogDiskBytes, 0.01)
 }
 

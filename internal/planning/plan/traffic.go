@@ -24,18 +24,16 @@ type traffic struct {
 type unitTraffic struct {
 	name  string
 	items float64
-	// dispatchedBytes leave its host, and outputBytes its workers.
+	// dispatchedBytes leave its shards, and outputBytes its workers.
 	dispatchedBytes, outputBytes float64
-	canCollect                   bool
 }
 
-// computeTraffic follows each stream's route at its mean rate. It takes the stages that
-// can have a collector to have one.
+// computeTraffic follows each stream's route at its mean rate.
 func computeTraffic(w *workload.Workload) traffic {
 	units, stages := w.ListUnits(), route.FuseChain(w.Chain("")).Stages
 	var sum traffic
-	for index, unit := range units {
-		sum.units = append(sum.units, unitTraffic{name: unit.Name, canCollect: dispatch.CanCollect(stages, index)})
+	for _, unit := range units {
+		sum.units = append(sum.units, unitTraffic{name: unit.Name})
 	}
 	for streamIndex := range w.Streams {
 		stream := &w.Streams[streamIndex]

@@ -71,7 +71,7 @@ func (c *cell) electLeader() {
 	l.eventLoop, c.leader = cluster.newEventLoop(&elected.machine, l.carryOut), l
 	l.core = dispatch.NewLeader(now, dispatch.LeaderConfig{
 		Name: elected.name, Cell: c.index, CellCount: len(cluster.cells), Term: c.term, Chain: cluster.table.Chain, Model: c.model,
-		ParsePolicy: baseline.ParsePolicy, MinVersion: uint64(now.Microseconds()),
+		ParsePolicy: baseline.ParsePolicy,
 	})
 	for r := range cluster.requests.listLive {
 		if r.cell == c {

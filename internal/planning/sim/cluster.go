@@ -22,6 +22,8 @@ const (
 	drainTimeout = 10 * workload.StageTimeout
 	// minStopMisses keeps a few misses in a slow stream from stopping a run.
 	minStopMisses = 10
+	// goldenRatio turns consecutive numbers into evenly spread ones.
+	goldenRatio = 0x9e3779b97f4a7c15
 )
 
 // cluster is the whole simulated deployment, on one clock.
@@ -168,7 +170,6 @@ func (c *cluster) drain() {
 // selectGateway spreads requests over the gateways that are up, if any is.
 func (c *cluster) selectGateway(documentID uint64) *gateway {
 	// A key's cell has nothing to do with the order of arrivals.
-	const goldenRatio = 0x9e3779b97f4a7c15
 	owner, first := c.cells[documentID*goldenRatio>>32%uint64(len(c.cells))], int(documentID%gatewayCount)
 	for offset := range gatewayCount {
 		if id := (first + offset) % gatewayCount; c.gatewaysDownUntil[id] <= c.now {

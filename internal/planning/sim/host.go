@@ -55,7 +55,7 @@ func (c *cluster) startHost(n *node) {
 
 func (h *host) addPeer(end *connection, address string) {
 	h.connections[end.id] = end
-	h.post(func() { h.core.AddPeerLink(h.cluster.getNodeTime(), end.id, address) })
+	h.post(func() { h.core.AddPeerLink(end.id, address) })
 }
 
 // exit ends the process.

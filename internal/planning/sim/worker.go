@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"example.com/vireo/internal/core/dispatch"
@@ -46,6 +47,7 @@ func (c *cluster) addWorker(placement workload.Placement) {
 func (w *worker) start() {
 	c := w.cluster
 	hello := &wire.WorkerHello{Stage: c.table.Units[w.placement.Stage].Stage.Name, Pool: uint32(w.placement.Pool)}
+	hello.Name, hello.Incarnation = strconv.Itoa(w.placement.Index), uint64(c.drawLinkID())*goldenRatio
 	w.session, w.predictions = replica.NewSession[*workerLink](hello, nil, nil), map[*wire.Batch]time.Duration{}
 	for _, n := range c.nodes {
 		if n.host != nil {

@@ -24,6 +24,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ShardRole is a host's part in one stage.
+type ShardRole int32
+
+const (
+	ShardRole_SHARD_ROLE_NONE ShardRole = 0
+	// The workers have links to the host. It gets items while no active shard can take them.
+	ShardRole_SHARD_ROLE_STANDBY ShardRole = 1
+	ShardRole_SHARD_ROLE_ACTIVE  ShardRole = 2
+)
+
+// Enum value maps for ShardRole.
+var (
+	ShardRole_name = map[int32]string{
+		0: "SHARD_ROLE_NONE",
+		1: "SHARD_ROLE_STANDBY",
+		2: "SHARD_ROLE_ACTIVE",
+	}
+	ShardRole_value = map[string]int32{
+		"SHARD_ROLE_NONE":    0,
+		"SHARD_ROLE_STANDBY": 1,
+		"SHARD_ROLE_ACTIVE":  2,
+	}
+)
+
+func (x ShardRole) Enum() *ShardRole {
+	p := new(ShardRole)
+	*p = x
+	return p
+}
+
+func (x ShardRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ShardRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_wire_dispatch_proto_enumTypes[0].Descriptor()
+}
+
+func (ShardRole) Type() protoreflect.EnumType {
+	return &file_internal_protocol_wire_dispatch_proto_enumTypes[0]
+}
+
+func (x ShardRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ShardRole.Descriptor instead.
+func (ShardRole) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{0}
+}
+
 type ItemKind int32
 
 const (
@@ -72,11 +123,11 @@ func (x ItemKind) String() string {
 }
 
 func (ItemKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_wire_dispatch_proto_enumTypes[0].Descriptor()
+	return file_internal_protocol_wire_dispatch_proto_enumTypes[1].Descriptor()
 }
 
 func (ItemKind) Type() protoreflect.EnumType {
-	return &file_internal_protocol_wire_dispatch_proto_enumTypes[0]
+	return &file_internal_protocol_wire_dispatch_proto_enumTypes[1]
 }
 
 func (x ItemKind) Number() protoreflect.EnumNumber {
@@ -85,7 +136,7 @@ func (x ItemKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ItemKind.Descriptor instead.
 func (ItemKind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{0}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{1}
 }
 
 // DispatchMessage may set several fields.
@@ -97,16 +148,18 @@ type DispatchMessage struct {
 	Hello *HostHello `protobuf:"bytes,2,opt,name=hello,proto3" json:"hello,omitempty"`
 	// On a link to a log node, the term that the message belongs to. A node that does
 	// not lead this term drops the message.
-	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	// What the sender knows of some or all stages. It is merged before the other fields are read.
-	Placements       []*Placement       `protobuf:"bytes,4,rep,name=placements,proto3" json:"placements,omitempty"`
-	Transfer         *Transfer          `protobuf:"bytes,5,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	Acknowledgements []*Acknowledgement `protobuf:"bytes,6,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-	Probe            *Probe             `protobuf:"bytes,7,opt,name=probe,proto3" json:"probe,omitempty"`
-	Status           *HostStatus        `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
-	Verdicts         []*IntentVerdict   `protobuf:"bytes,9,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Term     uint64    `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Transfer *Transfer `protobuf:"bytes,5,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// From a leader: the records of the host's transfers up to this one have committed.
+	CommittedSequence uint64 `protobuf:"varint,10,opt,name=committed_sequence,json=committedSequence,proto3" json:"committed_sequence,omitempty"`
+	// A host answers a ping at once. The answer acknowledges the transfers that preceded the ping on its link.
+	Ping          *HostLoad        `protobuf:"bytes,11,opt,name=ping,proto3" json:"ping,omitempty"`
+	Answer        *HostLoad        `protobuf:"bytes,12,opt,name=answer,proto3" json:"answer,omitempty"`
+	Probe         *Probe           `protobuf:"bytes,7,opt,name=probe,proto3" json:"probe,omitempty"`
+	Status        *HostStatus      `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
+	Verdicts      []*IntentVerdict `protobuf:"bytes,9,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DispatchMessage) Reset() {
@@ -160,13 +213,6 @@ func (x *DispatchMessage) GetTerm() uint64 {
 	return 0
 }
 
-func (x *DispatchMessage) GetPlacements() []*Placement {
-	if x != nil {
-		return x.Placements
-	}
-	return nil
-}
-
 func (x *DispatchMessage) GetTransfer() *Transfer {
 	if x != nil {
 		return x.Transfer
@@ -174,9 +220,23 @@ func (x *DispatchMessage) GetTransfer() *Transfer {
 	return nil
 }
 
-func (x *DispatchMessage) GetAcknowledgements() []*Acknowledgement {
+func (x *DispatchMessage) GetCommittedSequence() uint64 {
 	if x != nil {
-		return x.Acknowledgements
+		return x.CommittedSequence
+	}
+	return 0
+}
+
+func (x *DispatchMessage) GetPing() *HostLoad {
+	if x != nil {
+		return x.Ping
+	}
+	return nil
+}
+
+func (x *DispatchMessage) GetAnswer() *HostLoad {
+	if x != nil {
+		return x.Answer
 	}
 	return nil
 }
@@ -264,38 +324,29 @@ func (x *HostHello) GetIsDedicated() bool {
 	return false
 }
 
-// Placement says which host dispatches a stage. The highest version wins.
-type Placement struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ID of the stage, or of the first stage of a group.
-	Stage   uint32 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// The version at which the stage came to this host. Workers obey the highest.
-	Epoch    uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	HostName string `protobuf:"bytes,4,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
-	Address  string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
-	// The host that workers keep a second link to, or empty.
-	StandbyAddress string `protobuf:"bytes,6,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"`
-	// The standby is otherwise idle, so the workers send it what goes to the leaders.
-	StandbyCollects bool `protobuf:"varint,7,opt,name=standby_collects,json=standbyCollects,proto3" json:"standby_collects,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+// Assignment replaces all roles of a host.
+type Assignment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ActiveStages  []uint32               `protobuf:"varint,1,rep,packed,name=active_stages,json=activeStages,proto3" json:"active_stages,omitempty"`
+	StandbyStages []uint32               `protobuf:"varint,2,rep,packed,name=standby_stages,json=standbyStages,proto3" json:"standby_stages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Placement) Reset() {
-	*x = Placement{}
+func (x *Assignment) Reset() {
+	*x = Assignment{}
 	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Placement) String() string {
+func (x *Assignment) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Placement) ProtoMessage() {}
+func (*Assignment) ProtoMessage() {}
 
-func (x *Placement) ProtoReflect() protoreflect.Message {
+func (x *Assignment) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -307,70 +358,273 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
-func (*Placement) Descriptor() ([]byte, []int) {
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Placement) GetStage() uint32 {
+func (x *Assignment) GetActiveStages() []uint32 {
+	if x != nil {
+		return x.ActiveStages
+	}
+	return nil
+}
+
+func (x *Assignment) GetStandbyStages() []uint32 {
+	if x != nil {
+		return x.StandbyStages
+	}
+	return nil
+}
+
+// Roster lists the shards of all stages, as one leader sees them.
+type Roster struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*Shard               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Roster) GetShards() []*Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type Shard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the stage, or of the first stage of a group.
+	Stage   uint32 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Items go to the reachable shards of the highest rank, and never to one of rank 0.
+	Rank          uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shard) Reset() {
+	*x = Shard{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shard) ProtoMessage() {}
+
+func (x *Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shard.ProtoReflect.Descriptor instead.
+func (*Shard) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Shard) GetStage() uint32 {
 	if x != nil {
 		return x.Stage
 	}
 	return 0
 }
 
-func (x *Placement) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Placement) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Placement) GetHostName() string {
-	if x != nil {
-		return x.HostName
-	}
-	return ""
-}
-
-func (x *Placement) GetAddress() string {
+func (x *Shard) GetAddress() string {
 	if x != nil {
 		return x.Address
 	}
 	return ""
 }
 
-func (x *Placement) GetStandbyAddress() string {
+func (x *Shard) GetRank() uint32 {
 	if x != nil {
-		return x.StandbyAddress
+		return x.Rank
+	}
+	return 0
+}
+
+// HostLoad is empty in a leader's ping.
+type HostLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Shards        []*ShardLoad           `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostLoad) Reset() {
+	*x = HostLoad{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostLoad) ProtoMessage() {}
+
+func (x *HostLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostLoad.ProtoReflect.Descriptor instead.
+func (*HostLoad) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HostLoad) GetAddress() string {
+	if x != nil {
+		return x.Address
 	}
 	return ""
 }
 
-func (x *Placement) GetStandbyCollects() bool {
+func (x *HostLoad) GetShards() []*ShardLoad {
 	if x != nil {
-		return x.StandbyCollects
+		return x.Shards
 	}
-	return false
+	return nil
 }
 
-// Transfer carries items to the dispatcher of a stage, or reports to a cell's leader.
-// The sender keeps them until the receiver acknowledges the sequence: a dispatcher on
-// receipt, and a leader once the records that they cause have committed.
+type ShardLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stage uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	// The workers that have joined the shard, and how many its traffic and its queue would occupy.
+	Workers       uint32  `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	NeededWorkers float32 `protobuf:"fixed32,3,opt,name=needed_workers,json=neededWorkers,proto3" json:"needed_workers,omitempty"`
+	// The queued work per worker.
+	BacklogUs int64 `protobuf:"varint,4,opt,name=backlog_us,json=backlogUs,proto3" json:"backlog_us,omitempty"`
+	// The recent time that a batch and its result spend in transit.
+	WorkerRoundTripUs int64 `protobuf:"varint,5,opt,name=worker_round_trip_us,json=workerRoundTripUs,proto3" json:"worker_round_trip_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ShardLoad) Reset() {
+	*x = ShardLoad{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLoad) ProtoMessage() {}
+
+func (x *ShardLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
+func (*ShardLoad) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShardLoad) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetNeededWorkers() float32 {
+	if x != nil {
+		return x.NeededWorkers
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetBacklogUs() int64 {
+	if x != nil {
+		return x.BacklogUs
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetWorkerRoundTripUs() int64 {
+	if x != nil {
+		return x.WorkerRoundTripUs
+	}
+	return 0
+}
+
+// Transfer carries items to a shard of a stage, or reports to a cell's leader. A leader or a
+// host keeps what it sends until that is acknowledged.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stage's ID; 0 in a transfer to a leader.
 	Stage    uint32  `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	Sequence uint64  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Items    []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
-	// The sender is near its limit of unacknowledged bytes, so the receiver must not wait.
+	// The sender is near its limit of unacknowledged bytes, so the acknowledgement must not wait.
 	NeedsAcknowledgement bool `protobuf:"varint,4,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -378,7 +632,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +644,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +657,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Transfer) GetStage() uint32 {
@@ -432,59 +686,6 @@ func (x *Transfer) GetNeedsAcknowledgement() bool {
 		return x.NeedsAcknowledgement
 	}
 	return false
-}
-
-// Acknowledgement covers the transfers for stage on this link, up to sequence.
-type Acknowledgement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Acknowledgement) Reset() {
-	*x = Acknowledgement{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Acknowledgement) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Acknowledgement) ProtoMessage() {}
-
-func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
-func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Acknowledgement) GetStage() uint32 {
-	if x != nil {
-		return x.Stage
-	}
-	return 0
-}
-
-func (x *Acknowledgement) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
 }
 
 // Item is one copy of a request, with all that it has produced since its last
@@ -523,16 +724,20 @@ type Item struct {
 	// A scheduler.Tier.
 	Tier uint32 `protobuf:"varint,40,opt,name=tier,proto3" json:"tier,omitempty"`
 	// The attempts that earlier copies used up. Its id is not set.
-	Retry         *Retry         `protobuf:"bytes,20,opt,name=retry,proto3" json:"retry,omitempty"`
-	Failure       *vireov1.Error `protobuf:"bytes,21,opt,name=failure,proto3" json:"failure,omitempty"`
-	Nonce         uint64         `protobuf:"fixed64,22,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Retry   *Retry         `protobuf:"bytes,20,opt,name=retry,proto3" json:"retry,omitempty"`
+	Failure *vireov1.Error `protobuf:"bytes,21,opt,name=failure,proto3" json:"failure,omitempty"`
+	Nonce   uint64         `protobuf:"fixed64,22,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// That of the Accept. A leader drops a report with another.
+	Capability uint64 `protobuf:"fixed64,23,opt,name=capability,proto3" json:"capability,omitempty"`
+	// Only in a stream with fail_late: how long after due_clock_us the deadline passes.
+	TransitUs     int64 `protobuf:"varint,24,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +749,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +762,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Item) GetKind() ItemKind {
@@ -721,6 +926,20 @@ func (x *Item) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Item) GetCapability() uint64 {
+	if x != nil {
+		return x.Capability
+	}
+	return 0
+}
+
+func (x *Item) GetTransitUs() int64 {
+	if x != nil {
+		return x.TransitUs
+	}
+	return 0
+}
+
 // IntentVerdict answers one ITEM_KIND_INTENT. It grants only once the intent has committed.
 type IntentVerdict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -734,7 +953,7 @@ type IntentVerdict struct {
 
 func (x *IntentVerdict) Reset() {
 	*x = IntentVerdict{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +965,7 @@ func (x *IntentVerdict) String() string {
 func (*IntentVerdict) ProtoMessage() {}
 
 func (x *IntentVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +978,7 @@ func (x *IntentVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentVerdict.ProtoReflect.Descriptor instead.
 func (*IntentVerdict) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IntentVerdict) GetNonce() uint64 {
@@ -792,9 +1011,10 @@ func (x *IntentVerdict) GetIsGranted() bool {
 
 // Probe is a leader's heartbeat to a host, which answers with HostStatus at once.
 type Probe struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Cell       uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	LeaderName string                 `protobuf:"bytes,2,opt,name=leader_name,json=leaderName,proto3" json:"leader_name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The address of the host in the leader's process, or empty.
+	LeaderAddress string `protobuf:"bytes,2,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	// The cell's log clock, and the shortest round trip to the host that the leader has measured.
 	ClockUs        int64 `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	MinRoundTripUs int64 `protobuf:"varint,4,opt,name=min_round_trip_us,json=minRoundTripUs,proto3" json:"min_round_trip_us,omitempty"`
@@ -805,13 +1025,17 @@ type Probe struct {
 	// If not 0, the host lists the requests of this cell that it holds.
 	InventoryRound uint64         `protobuf:"varint,8,opt,name=inventory_round,json=inventoryRound,proto3" json:"inventory_round,omitempty"`
 	Cancellations  *Cancellations `protobuf:"bytes,12,opt,name=cancellations,proto3" json:"cancellations,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Sent after each change, and until the host answers.
+	Roster *Roster `protobuf:"bytes,13,opt,name=roster,proto3" json:"roster,omitempty"`
+	// From the coordinator, while the host reports other roles.
+	Assignment    *Assignment `protobuf:"bytes,14,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1047,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1060,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Probe) GetCell() uint32 {
@@ -846,9 +1070,9 @@ func (x *Probe) GetCell() uint32 {
 	return 0
 }
 
-func (x *Probe) GetLeaderName() string {
+func (x *Probe) GetLeaderAddress() string {
 	if x != nil {
-		return x.LeaderName
+		return x.LeaderAddress
 	}
 	return ""
 }
@@ -895,6 +1119,20 @@ func (x *Probe) GetCancellations() *Cancellations {
 	return nil
 }
 
+func (x *Probe) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *Probe) GetAssignment() *Assignment {
+	if x != nil {
+		return x.Assignment
+	}
+	return nil
+}
+
 // Cancellations lists the requests of a cell that a host should put in no further batch.
 type Cancellations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -906,7 +1144,7 @@ type Cancellations struct {
 
 func (x *Cancellations) Reset() {
 	*x = Cancellations{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1156,7 @@ func (x *Cancellations) String() string {
 func (*Cancellations) ProtoMessage() {}
 
 func (x *Cancellations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1169,7 @@ func (x *Cancellations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellations.ProtoReflect.Descriptor instead.
 func (*Cancellations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cancellations) GetTerms() []uint64 {
@@ -957,28 +1195,21 @@ type HostStatus struct {
 	LowestCell uint32 `protobuf:"varint,3,opt,name=lowest_cell,json=lowestCell,proto3" json:"lowest_cell,omitempty"`
 	// The host's process leads a cell.
 	IsLeader bool `protobuf:"varint,4,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	// The host is stopping, and asks for its stages to be moved.
+	// The host is stopping, and takes no more items.
 	IsLeaving bool           `protobuf:"varint,5,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	Stages    []*StageReport `protobuf:"bytes,6,rep,name=stages,proto3" json:"stages,omitempty"`
-	// The hosts that do not acknowledge this one's transfers.
-	BlockedAddresses []string `protobuf:"bytes,7,rep,name=blocked_addresses,json=blockedAddresses,proto3" json:"blocked_addresses,omitempty"`
 	// The stage outputs and effects that the host holds, for all cells.
 	HeldBytes int64      `protobuf:"varint,8,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
 	Inventory *Inventory `protobuf:"bytes,9,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	// Only to lowest_cell.
-	Events []*HostEvent `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`
-	// The recent mean time from a batch's dispatch to its result, less the worker's own
-	// time, or 0 if the host has had too few batches.
-	HopUs int64 `protobuf:"varint,11,opt,name=hop_us,json=hopUs,proto3" json:"hop_us,omitempty"`
-	// The share of the last half second in which the host's process could not run.
-	StallRatio    float32 `protobuf:"fixed32,12,opt,name=stall_ratio,json=stallRatio,proto3" json:"stall_ratio,omitempty"`
+	Events        []*HostEvent `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1221,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1234,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostStatus) GetClockUs() int64 {
@@ -1048,13 +1279,6 @@ func (x *HostStatus) GetStages() []*StageReport {
 	return nil
 }
 
-func (x *HostStatus) GetBlockedAddresses() []string {
-	if x != nil {
-		return x.BlockedAddresses
-	}
-	return nil
-}
-
 func (x *HostStatus) GetHeldBytes() int64 {
 	if x != nil {
 		return x.HeldBytes
@@ -1076,34 +1300,22 @@ func (x *HostStatus) GetEvents() []*HostEvent {
 	return nil
 }
 
-func (x *HostStatus) GetHopUs() int64 {
-	if x != nil {
-		return x.HopUs
-	}
-	return 0
-}
-
-func (x *HostStatus) GetStallRatio() float32 {
-	if x != nil {
-		return x.StallRatio
-	}
-	return 0
-}
-
 type StageReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stage uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	// The stage's workers that have a link to the host, whether or not it dispatches the stage.
+	// The stage's workers that have a link to the host, whatever its role, and those that have joined it.
 	LinkedWorkers uint32 `protobuf:"varint,2,opt,name=linked_workers,json=linkedWorkers,proto3" json:"linked_workers,omitempty"`
-	// An encoded scheduler.Summary, if it does.
-	Summary       []byte `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	JoinedWorkers uint32 `protobuf:"varint,4,opt,name=joined_workers,json=joinedWorkers,proto3" json:"joined_workers,omitempty"`
+	// An encoded scheduler.Summary, if the host has a queue for the stage.
+	Summary       []byte    `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	Role          ShardRole `protobuf:"varint,5,opt,name=role,proto3,enum=vireo.wire.ShardRole" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageReport) Reset() {
 	*x = StageReport{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1327,7 @@ func (x *StageReport) String() string {
 func (*StageReport) ProtoMessage() {}
 
 func (x *StageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1340,7 @@ func (x *StageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReport.ProtoReflect.Descriptor instead.
 func (*StageReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageReport) GetStage() uint32 {
@@ -1145,11 +1357,25 @@ func (x *StageReport) GetLinkedWorkers() uint32 {
 	return 0
 }
 
+func (x *StageReport) GetJoinedWorkers() uint32 {
+	if x != nil {
+		return x.JoinedWorkers
+	}
+	return 0
+}
+
 func (x *StageReport) GetSummary() []byte {
 	if x != nil {
 		return x.Summary
 	}
 	return nil
+}
+
+func (x *StageReport) GetRole() ShardRole {
+	if x != nil {
+		return x.Role
+	}
+	return ShardRole_SHARD_ROLE_NONE
 }
 
 // Inventory has one element per item in each of its repeated fields.
@@ -1165,7 +1391,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1403,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1416,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Inventory) GetRound() uint64 {
@@ -1233,7 +1459,7 @@ type HostEvent struct {
 
 func (x *HostEvent) Reset() {
 	*x = HostEvent{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1471,7 @@ func (x *HostEvent) String() string {
 func (*HostEvent) ProtoMessage() {}
 
 func (x *HostEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1484,7 @@ func (x *HostEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEvent.ProtoReflect.Descriptor instead.
 func (*HostEvent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostEvent) GetKind() int32 {
@@ -1280,41 +1506,50 @@ var File_internal_protocol_wire_dispatch_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"%internal/protocol/wire/dispatch.proto\x12\n" +
-	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\"\xcc\x03\n" +
+	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\"\xd3\x03\n" +
 	"\x0fDispatchMessage\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
 	"leadership\x12+\n" +
 	"\x05hello\x18\x02 \x01(\v2\x15.vireo.wire.HostHelloR\x05hello\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x125\n" +
-	"\n" +
-	"placements\x18\x04 \x03(\v2\x15.vireo.wire.PlacementR\n" +
-	"placements\x120\n" +
-	"\btransfer\x18\x05 \x01(\v2\x14.vireo.wire.TransferR\btransfer\x12G\n" +
-	"\x10acknowledgements\x18\x06 \x03(\v2\x1b.vireo.wire.AcknowledgementR\x10acknowledgements\x12'\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x120\n" +
+	"\btransfer\x18\x05 \x01(\v2\x14.vireo.wire.TransferR\btransfer\x12-\n" +
+	"\x12committed_sequence\x18\n" +
+	" \x01(\x04R\x11committedSequence\x12(\n" +
+	"\x04ping\x18\v \x01(\v2\x14.vireo.wire.HostLoadR\x04ping\x12,\n" +
+	"\x06answer\x18\f \x01(\v2\x14.vireo.wire.HostLoadR\x06answer\x12'\n" +
 	"\x05probe\x18\a \x01(\v2\x11.vireo.wire.ProbeR\x05probe\x12.\n" +
 	"\x06status\x18\b \x01(\v2\x16.vireo.wire.HostStatusR\x06status\x125\n" +
 	"\bverdicts\x18\t \x03(\v2\x19.vireo.wire.IntentVerdictR\bverdicts\"\\\n" +
 	"\tHostHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
-	"\fis_dedicated\x18\x03 \x01(\bR\visDedicated\"\xdc\x01\n" +
-	"\tPlacement\x12\x14\n" +
+	"\fis_dedicated\x18\x03 \x01(\bR\visDedicated\"X\n" +
+	"\n" +
+	"Assignment\x12#\n" +
+	"\ractive_stages\x18\x01 \x03(\rR\factiveStages\x12%\n" +
+	"\x0estandby_stages\x18\x02 \x03(\rR\rstandbyStages\"3\n" +
+	"\x06Roster\x12)\n" +
+	"\x06shards\x18\x01 \x03(\v2\x11.vireo.wire.ShardR\x06shards\"K\n" +
+	"\x05Shard\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\thost_name\x18\x04 \x01(\tR\bhostName\x12\x18\n" +
-	"\aaddress\x18\x05 \x01(\tR\aaddress\x12'\n" +
-	"\x0fstandby_address\x18\x06 \x01(\tR\x0estandbyAddress\x12)\n" +
-	"\x10standby_collects\x18\a \x01(\bR\x0fstandbyCollects\"\x99\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04rank\x18\x03 \x01(\rR\x04rank\"S\n" +
+	"\bHostLoad\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
+	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\xb2\x01\n" +
+	"\tShardLoad\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\x12%\n" +
+	"\x0eneeded_workers\x18\x03 \x01(\x02R\rneededWorkers\x12\x1d\n" +
+	"\n" +
+	"backlog_us\x18\x04 \x01(\x03R\tbacklogUs\x12/\n" +
+	"\x14worker_round_trip_us\x18\x05 \x01(\x03R\x11workerRoundTripUs\"\x99\x01\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\x123\n" +
-	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"C\n" +
-	"\x0fAcknowledgement\x12\x14\n" +
-	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xb6\x05\n" +
+	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"\xf5\x05\n" +
 	"\x04Item\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.vireo.wire.ItemKindR\x04kind\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -1341,26 +1576,34 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04tier\x18( \x01(\rR\x04tier\x12'\n" +
 	"\x05retry\x18\x14 \x01(\v2\x11.vireo.wire.RetryR\x05retry\x12)\n" +
 	"\afailure\x18\x15 \x01(\v2\x0f.vireo.v1.ErrorR\afailure\x12\x14\n" +
-	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\"t\n" +
+	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\x12\x1e\n" +
+	"\n" +
+	"capability\x18\x17 \x01(\x06R\n" +
+	"capability\x12\x1d\n" +
+	"\n" +
+	"transit_us\x18\x18 \x01(\x03R\ttransitUs\"t\n" +
 	"\rIntentVerdict\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x06R\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\x04 \x01(\bR\tisGranted\"\x96\x02\n" +
+	"is_granted\x18\x04 \x01(\bR\tisGranted\"\x80\x03\n" +
 	"\x05Probe\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
-	"\vleader_name\x18\x02 \x01(\tR\n" +
-	"leaderName\x12\x19\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
+	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\x12)\n" +
 	"\x11min_round_trip_us\x18\x04 \x01(\x03R\x0eminRoundTripUs\x12\x14\n" +
 	"\x05chain\x18\x06 \x01(\fR\x05chain\x12\x12\n" +
 	"\x04plan\x18\a \x01(\fR\x04plan\x12'\n" +
 	"\x0finventory_round\x18\b \x01(\x04R\x0einventoryRound\x12?\n" +
-	"\rcancellations\x18\f \x01(\v2\x19.vireo.wire.CancellationsR\rcancellations\"C\n" +
+	"\rcancellations\x18\f \x01(\v2\x19.vireo.wire.CancellationsR\rcancellations\x12*\n" +
+	"\x06roster\x18\r \x01(\v2\x12.vireo.wire.RosterR\x06roster\x126\n" +
+	"\n" +
+	"assignment\x18\x0e \x01(\v2\x16.vireo.wire.AssignmentR\n" +
+	"assignment\"C\n" +
 	"\rCancellations\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\xbc\x03\n" +
+	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\xd7\x02\n" +
 	"\n" +
 	"HostStatus\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x1d\n" +
@@ -1371,20 +1614,18 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
 	"is_leaving\x18\x05 \x01(\bR\tisLeaving\x12/\n" +
-	"\x06stages\x18\x06 \x03(\v2\x17.vireo.wire.StageReportR\x06stages\x12+\n" +
-	"\x11blocked_addresses\x18\a \x03(\tR\x10blockedAddresses\x12\x1d\n" +
+	"\x06stages\x18\x06 \x03(\v2\x17.vireo.wire.StageReportR\x06stages\x12\x1d\n" +
 	"\n" +
 	"held_bytes\x18\b \x01(\x03R\theldBytes\x123\n" +
 	"\tinventory\x18\t \x01(\v2\x15.vireo.wire.InventoryR\tinventory\x12-\n" +
 	"\x06events\x18\n" +
-	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\x12\x15\n" +
-	"\x06hop_us\x18\v \x01(\x03R\x05hopUs\x12\x1f\n" +
-	"\vstall_ratio\x18\f \x01(\x02R\n" +
-	"stallRatio\"d\n" +
+	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\"\xb6\x01\n" +
 	"\vStageReport\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12%\n" +
-	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12\x18\n" +
-	"\asummary\x18\x03 \x01(\fR\asummary\"k\n" +
+	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12%\n" +
+	"\x0ejoined_workers\x18\x04 \x01(\rR\rjoinedWorkers\x12\x18\n" +
+	"\asummary\x18\x03 \x01(\fR\asummary\x12)\n" +
+	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\"k\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12\x1c\n" +
@@ -1392,7 +1633,11 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x05bases\x18\x04 \x03(\rR\x05bases\"9\n" +
 	"\tHostEvent\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\x05R\x04kind\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*\x97\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage*O\n" +
+	"\tShardRole\x12\x13\n" +
+	"\x0fSHARD_ROLE_NONE\x10\x00\x12\x16\n" +
+	"\x12SHARD_ROLE_STANDBY\x10\x01\x12\x15\n" +
+	"\x11SHARD_ROLE_ACTIVE\x10\x02*\x97\x01\n" +
 	"\bItemKind\x12\x12\n" +
 	"\x0eITEM_KIND_WORK\x10\x00\x12\x18\n" +
 	"\x14ITEM_KIND_CHECKPOINT\x10\x01\x12\x18\n" +
@@ -1413,51 +1658,60 @@ func file_internal_protocol_wire_dispatch_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_wire_dispatch_proto_rawDescData
 }
 
-var file_internal_protocol_wire_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_wire_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
-	(ItemKind)(0),           // 0: vireo.wire.ItemKind
-	(*DispatchMessage)(nil), // 1: vireo.wire.DispatchMessage
-	(*HostHello)(nil),       // 2: vireo.wire.HostHello
-	(*Placement)(nil),       // 3: vireo.wire.Placement
-	(*Transfer)(nil),        // 4: vireo.wire.Transfer
-	(*Acknowledgement)(nil), // 5: vireo.wire.Acknowledgement
-	(*Item)(nil),            // 6: vireo.wire.Item
-	(*IntentVerdict)(nil),   // 7: vireo.wire.IntentVerdict
-	(*Probe)(nil),           // 8: vireo.wire.Probe
-	(*Cancellations)(nil),   // 9: vireo.wire.Cancellations
-	(*HostStatus)(nil),      // 10: vireo.wire.HostStatus
-	(*StageReport)(nil),     // 11: vireo.wire.StageReport
-	(*Inventory)(nil),       // 12: vireo.wire.Inventory
-	(*HostEvent)(nil),       // 13: vireo.wire.HostEvent
-	(*Leadership)(nil),      // 14: vireo.wire.Leadership
-	(*StageEffect)(nil),     // 15: vireo.wire.StageEffect
-	(*Retry)(nil),           // 16: vireo.wire.Retry
-	(*vireov1.Error)(nil),   // 17: vireo.v1.Error
+	(ShardRole)(0),          // 0: vireo.wire.ShardRole
+	(ItemKind)(0),           // 1: vireo.wire.ItemKind
+	(*DispatchMessage)(nil), // 2: vireo.wire.DispatchMessage
+	(*HostHello)(nil),       // 3: vireo.wire.HostHello
+	(*Assignment)(nil),      // 4: vireo.wire.Assignment
+	(*Roster)(nil),          // 5: vireo.wire.Roster
+	(*Shard)(nil),           // 6: vireo.wire.Shard
+	(*HostLoad)(nil),        // 7: vireo.wire.HostLoad
+	(*ShardLoad)(nil),       // 8: vireo.wire.ShardLoad
+	(*Transfer)(nil),        // 9: vireo.wire.Transfer
+	(*Item)(nil),            // 10: vireo.wire.Item
+	(*IntentVerdict)(nil),   // 11: vireo.wire.IntentVerdict
+	(*Probe)(nil),           // 12: vireo.wire.Probe
+	(*Cancellations)(nil),   // 13: vireo.wire.Cancellations
+	(*HostStatus)(nil),      // 14: vireo.wire.HostStatus
+	(*StageReport)(nil),     // 15: vireo.wire.StageReport
+	(*Inventory)(nil),       // 16: vireo.wire.Inventory
+	(*HostEvent)(nil),       // 17: vireo.wire.HostEvent
+	(*Leadership)(nil),      // 18: vireo.wire.Leadership
+	(*StageEffect)(nil),     // 19: vireo.wire.StageEffect
+	(*Retry)(nil),           // 20: vireo.wire.Retry
+	(*vireov1.Error)(nil),   // 21: vireo.v1.Error
 }
 var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
-	14, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
-	2,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
-	3,  // 2: vireo.wire.DispatchMessage.placements:type_name -> vireo.wire.Placement
-	4,  // 3: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
-	5,  // 4: vireo.wire.DispatchMessage.acknowledgements:type_name -> vireo.wire.Acknowledgement
-	8,  // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
-	10, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
-	7,  // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
-	6,  // 8: vireo.wire.Transfer.items:type_name -> vireo.wire.Item
-	0,  // 9: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
-	15, // 10: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
-	16, // 11: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
-	17, // 12: vireo.wire.Item.failure:type_name -> vireo.v1.Error
-	9,  // 13: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
-	11, // 14: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
-	12, // 15: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
-	13, // 16: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
+	3,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
+	9,  // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
+	7,  // 3: vireo.wire.DispatchMessage.ping:type_name -> vireo.wire.HostLoad
+	7,  // 4: vireo.wire.DispatchMessage.answer:type_name -> vireo.wire.HostLoad
+	12, // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
+	14, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
+	11, // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
+	6,  // 8: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
+	8,  // 9: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
+	10, // 10: vireo.wire.Transfer.items:type_name -> vireo.wire.Item
+	1,  // 11: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
+	19, // 12: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
+	20, // 13: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
+	21, // 14: vireo.wire.Item.failure:type_name -> vireo.v1.Error
+	13, // 15: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
+	5,  // 16: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
+	4,  // 17: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
+	15, // 18: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
+	16, // 19: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
+	17, // 20: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
+	0,  // 21: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_dispatch_proto_init() }
@@ -1472,8 +1726,8 @@ func file_internal_protocol_wire_dispatch_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_dispatch_proto_rawDesc), len(file_internal_protocol_wire_dispatch_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   13,
+			NumEnums:      2,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,35 +34,40 @@ func (i *Item) Advance(result *BatchResult, index int, timing *pb.StageTiming, i
 	i.Input, i.Route, i.Step = result.Outputs[index], i.Route[enteredCount:], i.Step+uint32(enteredCount)
 }
 
-// TakeForwarded moves the outputs and effects of the items that simply succeeded from
-// result to a transfer for the next host. It returns nil if there are none. It consumes
-// b.Forwarding, and needs the times of result to be set.
-func (b *Batch) TakeForwarded(result *BatchResult) *Transfer {
-	forwarding, itemCount := b.Forwarding, len(b.Accepts)
-	memberCount := len(forwarding.GetIsTransactional())
-	if len(forwarding.GetItems()) != itemCount || len(forwarding.GetQueueUs()) != itemCount ||
-		!result.HasShape(itemCount, memberCount) || result.SizeVT() > MaxForwardedBytes {
+// TakeForwardings removes the forwardings from b. It returns none if result cannot be forwarded.
+func (b *Batch) TakeForwardings(result *BatchResult) []*Forwarding {
+	forwardings := b.Forwardings
+	b.Forwardings = nil
+	if len(forwardings) == 0 || !result.HasShape(len(b.Accepts), len(b.IsTransactional)) || result.SizeVT() > MaxForwardedBytes {
 		return nil
 	}
+	return forwardings
+}
+
+// Forward returns a transfer of the items of forwarding that simply succeeded, or nil if there are none.
+// Unless it is for a leader, their outputs and effects leave result, whose times must be set.
+func (b *Batch) Forward(forwarding *Forwarding, result *BatchResult) *Transfer {
 	transfer := &Transfer{Stage: forwarding.Stage, Items: forwarding.Items[:0]}
-	timing := pb.StageTiming{RunUs: uint32(result.RunUs), BatchSize: uint32(itemCount)}
-	for index, item := range forwarding.Items {
-		if result.Statuses[index] != ItemStatus_ITEM_STATUS_SUCCEEDED || result.FindForbiddenEffect(index, forwarding.IsTransactional) >= 0 ||
-			len(item.Route) < memberCount {
+	timing := pb.StageTiming{RunUs: uint32(result.RunUs), BatchSize: uint32(len(b.Accepts))}
+	memberCount := len(b.IsTransactional)
+	for position, item := range forwarding.Items {
+		index := int(forwarding.Indexes[position])
+		if result.Statuses[index] != ItemStatus_ITEM_STATUS_SUCCEEDED || result.FindForbiddenEffect(index, b.IsTransactional) >= 0 {
 			continue
 		}
-		timing.QueueUs, timing.Attempts = forwarding.QueueUs[index], b.Attempts[index]
+		timing.QueueUs, timing.Attempts = forwarding.QueueUs[position], b.Attempts[index]
 		timing.BudgetUs = uint32(max(b.BudgetsUs[index]+int64(timing.QueueUs), 0))
-		item.Advance(result, index, &timing, forwarding.IsTransactional)
-		if item.Kind == ItemKind_ITEM_KIND_WORK {
-			item.Accept = b.Accepts[index]
-		}
+		item.Advance(result, index, &timing, b.IsTransactional)
 		transfer.Items = append(transfer.Items, item)
-
+		if forwarding.IsToLeader {
+			item.Route = nil
+			continue
+		}
+		item.Accept = b.Accepts[index]
 		result.Statuses[index], result.Outputs[index] = ItemStatus_ITEM_STATUS_FORWARDED, nil
 		clear(result.Effects[index*memberCount:][:memberCount])
 	}
-	if b.Forwarding = nil; len(transfer.Items) == 0 {
+	if len(transfer.Items) == 0 {
 		return nil
 	}
 	return transfer

@@ -284,7 +284,9 @@ type Accept struct {
 	MinDueClockUs int64 `protobuf:"zigzag64,14,opt,name=min_due_clock_us,json=minDueClockUs,proto3" json:"min_due_clock_us,omitempty"`
 	// The IDs of the stages that the request passes. A step is an index into it. In disk
 	// format 1 it is empty, which means every stage that the cluster was created with.
-	Route         []uint32 `protobuf:"varint,5,rep,packed,name=route,proto3" json:"route,omitempty"`
+	Route []uint32 `protobuf:"varint,5,rep,packed,name=route,proto3" json:"route,omitempty"`
+	// A random number, which only those learn who are given the request. It is 0 in older logs.
+	Capability    uint64 `protobuf:"fixed64,15,opt,name=capability,proto3" json:"capability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (x *Accept) GetRoute() []uint32 {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *Accept) GetCapability() uint64 {
+	if x != nil {
+		return x.Capability
+	}
+	return 0
 }
 
 // Checkpoint fixes the input of a stage with an external effect. It is ignored
@@ -863,7 +872,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xdc\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xfc\x01\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -872,7 +881,10 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\fdue_clock_us\x18\x04 \x01(\x12R\n" +
 	"dueClockUs\x12'\n" +
 	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\x12\x14\n" +
-	"\x05route\x18\x05 \x03(\rR\x05route\"\xa8\x01\n" +
+	"\x05route\x18\x05 \x03(\rR\x05route\x12\x1e\n" +
+	"\n" +
+	"capability\x18\x0f \x01(\x06R\n" +
+	"capability\"\xa8\x01\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +

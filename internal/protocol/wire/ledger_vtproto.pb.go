@@ -265,6 +265,12 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Capability != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Capability))
+		i--
+		dAtA[i] = 0x79
+	}
 	if m.MinDueClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.MinDueClockUs)<<1)^uint64((m.MinDueClockUs>>63))))
 		i--
@@ -998,6 +1004,9 @@ func (m *Accept) SizeVT() (n int) {
 	}
 	if m.MinDueClockUs != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MinDueClockUs))
+	}
+	if m.Capability != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1985,6 +1994,16 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.MinDueClockUs = int64(v)
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capability", wireType)
+			}
+			m.Capability = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Capability = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

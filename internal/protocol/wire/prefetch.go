@@ -73,8 +73,10 @@ func (m *ToWorker) Prefetch() {
 		prefetch.Slice(accept)
 		prefetch.Slice(m.Batch.Inputs[index])
 	}
-	PrefetchItems(m.Batch.GetForwarding().GetItems())
-	PrefetchPayloads(m.Batch.GetForwarding().GetItems())
+	for _, forwarding := range m.Batch.GetForwardings() {
+		PrefetchItems(forwarding.Items)
+		PrefetchPayloads(forwarding.Items)
+	}
 }
 
 // Prefetch loads what the encoder reads.

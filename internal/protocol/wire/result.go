@@ -101,6 +101,13 @@ func (r *BatchResult) HasItemInDoubt() bool {
 	return slices.Contains(r.Statuses, ItemStatus_ITEM_STATUS_IN_DOUBT)
 }
 
+// HasOnlyLostAttempts reports whether the handler gave no item a result or a permanent error.
+func (r *BatchResult) HasOnlyLostAttempts() bool {
+	return !slices.ContainsFunc(r.Statuses, func(status ItemStatus) bool {
+		return status != ItemStatus_ITEM_STATUS_RETRYABLE && status != ItemStatus_ITEM_STATUS_IN_DOUBT && status != ItemStatus_ITEM_STATUS_DEFERRED
+	})
+}
+
 // IsComplete reports whether the handler ran every item to its end, so that the run time is the batch's cost.
 func (r *BatchResult) IsComplete() bool {
 	return !slices.ContainsFunc(r.Statuses, func(status ItemStatus) bool {

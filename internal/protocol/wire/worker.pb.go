@@ -101,20 +101,18 @@ func (ItemStatus) EnumDescriptor() ([]byte, []int) {
 
 // FromWorker has exactly one field set. The first message is hello.
 type FromWorker struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Hello *WorkerHello           `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
-	// The worker obeys this epoch and runs no batch. Sent once per claim; the
-	// dispatcher sends no batch before it.
-	ReadyEpoch uint64       `protobuf:"varint,2,opt,name=ready_epoch,json=readyEpoch,proto3" json:"ready_epoch,omitempty"`
-	Result     *BatchResult `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	// The ID of a batch that never started and will never run: it was revoked, its
-	// stage has moved, or the worker's handler is unavailable.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hello  *WorkerHello           `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
+	Join   *Join                  `protobuf:"bytes,8,opt,name=join,proto3" json:"join,omitempty"`
+	Leave  *Leave                 `protobuf:"bytes,9,opt,name=leave,proto3" json:"leave,omitempty"`
+	Result *BatchResult           `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	// The ID of a batch that never started and will never run: it was revoked, the
+	// worker had left, or the worker's handler is unavailable.
 	RevokedBatch uint64 `protobuf:"varint,4,opt,name=revoked_batch,json=revokedBatch,proto3" json:"revoked_batch,omitempty"`
-	// The worker asks for no more batches and waits for ToWorker.drained.
-	Drain bool `protobuf:"varint,5,opt,name=drain,proto3" json:"drain,omitempty"`
-	// To Directory.next_address, before the result that names its items as
-	// forwarded. It is not acknowledged.
-	Transfer      *Transfer `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// To a shard of a later stage, before the result that names its items as forwarded.
+	Transfer *Transfer `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// To a leader: a copy of outputs that the result has too. Neither is acknowledged.
+	Reports       *Transfer `protobuf:"bytes,10,opt,name=reports,proto3" json:"reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,11 +154,18 @@ func (x *FromWorker) GetHello() *WorkerHello {
 	return nil
 }
 
-func (x *FromWorker) GetReadyEpoch() uint64 {
+func (x *FromWorker) GetJoin() *Join {
 	if x != nil {
-		return x.ReadyEpoch
+		return x.Join
 	}
-	return 0
+	return nil
+}
+
+func (x *FromWorker) GetLeave() *Leave {
+	if x != nil {
+		return x.Leave
+	}
+	return nil
 }
 
 func (x *FromWorker) GetResult() *BatchResult {
@@ -177,18 +182,128 @@ func (x *FromWorker) GetRevokedBatch() uint64 {
 	return 0
 }
 
-func (x *FromWorker) GetDrain() bool {
-	if x != nil {
-		return x.Drain
-	}
-	return false
-}
-
 func (x *FromWorker) GetTransfer() *Transfer {
 	if x != nil {
 		return x.Transfer
 	}
 	return nil
+}
+
+func (x *FromWorker) GetReports() *Transfer {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+// Join asks for batches. The worker has none.
+type Join struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Higher for each join of a process.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The worker's health, for a shard that has not seen its results: how many there
+	// were, and how many of the last ones had only lost attempts.
+	CompletedBatches uint32 `protobuf:"varint,2,opt,name=completed_batches,json=completedBatches,proto3" json:"completed_batches,omitempty"`
+	FailedBatches    uint32 `protobuf:"varint,3,opt,name=failed_batches,json=failedBatches,proto3" json:"failed_batches,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Join) Reset() {
+	*x = Join{}
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Join) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Join) ProtoMessage() {}
+
+func (x *Join) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Join.ProtoReflect.Descriptor instead.
+func (*Join) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Join) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Join) GetCompletedBatches() uint32 {
+	if x != nil {
+		return x.CompletedBatches
+	}
+	return 0
+}
+
+func (x *Join) GetFailedBatches() uint32 {
+	if x != nil {
+		return x.FailedBatches
+	}
+	return 0
+}
+
+// Leave asks for no more batches. The host answers with ToWorker.released_epoch.
+type Leave struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The worker is stopping. Otherwise it joins another shard.
+	IsFinal       bool `protobuf:"varint,1,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leave) Reset() {
+	*x = Leave{}
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leave) ProtoMessage() {}
+
+func (x *Leave) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leave.ProtoReflect.Descriptor instead.
+func (*Leave) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Leave) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
 }
 
 type WorkerHello struct {
@@ -211,7 +326,7 @@ type WorkerHello struct {
 
 func (x *WorkerHello) Reset() {
 	*x = WorkerHello{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +338,7 @@ func (x *WorkerHello) String() string {
 func (*WorkerHello) ProtoMessage() {}
 
 func (x *WorkerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +351,7 @@ func (x *WorkerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerHello.ProtoReflect.Descriptor instead.
 func (*WorkerHello) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WorkerHello) GetName() string {
@@ -291,23 +406,24 @@ func (x *WorkerHello) GetMembers() []string {
 // ToWorker has exactly one field set.
 type ToWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Claim *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
 	Batch *Batch                 `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
 	// The ID of a batch to drop if it has not started. A started batch is
 	// answered by its result instead.
 	RevokeBatch uint64 `protobuf:"varint,3,opt,name=revoke_batch,json=revokeBatch,proto3" json:"revoke_batch,omitempty"`
-	// No batch follows on this link.
-	Drained bool `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The hello is invalid, for this reason; the worker exits.
-	Rejection     string     `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	Directory     *Directory `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
+	Rejection string     `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Directory *Directory `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
+	Redirect  *Redirect  `protobuf:"bytes,8,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	Claim     *Claim     `protobuf:"bytes,9,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The host has an answer for every batch up to this epoch, and sends no more. Until then the worker keeps the link open.
+	ReleasedEpoch uint64 `protobuf:"varint,10,opt,name=released_epoch,json=releasedEpoch,proto3" json:"released_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ToWorker) Reset() {
 	*x = ToWorker{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +435,7 @@ func (x *ToWorker) String() string {
 func (*ToWorker) ProtoMessage() {}
 
 func (x *ToWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,14 +448,7 @@ func (x *ToWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToWorker.ProtoReflect.Descriptor instead.
 func (*ToWorker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ToWorker) GetClaim() *Claim {
-	if x != nil {
-		return x.Claim
-	}
-	return nil
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ToWorker) GetBatch() *Batch {
@@ -356,13 +465,6 @@ func (x *ToWorker) GetRevokeBatch() uint64 {
 	return 0
 }
 
-func (x *ToWorker) GetDrained() bool {
-	if x != nil {
-		return x.Drained
-	}
-	return false
-}
-
 func (x *ToWorker) GetRejection() string {
 	if x != nil {
 		return x.Rejection
@@ -377,20 +479,91 @@ func (x *ToWorker) GetDirectory() *Directory {
 	return nil
 }
 
-// Claim says that the sender begins or ceases to dispatch the worker's stage. Among
-// its open links, a worker obeys the active claim with the highest epoch.
-type Claim struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 releases the link: the sender has no batch left. Until then the worker keeps it open.
-	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	IsActive      bool   `protobuf:"varint,2,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+func (x *ToWorker) GetRedirect() *Redirect {
+	if x != nil {
+		return x.Redirect
+	}
+	return nil
+}
+
+func (x *ToWorker) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *ToWorker) GetReleasedEpoch() uint64 {
+	if x != nil {
+		return x.ReleasedEpoch
+	}
+	return 0
+}
+
+// Redirect ends an epoch. After its batches, the worker joins the host at address, or else the sender again.
+type Redirect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *Redirect) Reset() {
+	*x = Redirect{}
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redirect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redirect) ProtoMessage() {}
+
+func (x *Redirect) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
+func (*Redirect) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Redirect) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Redirect) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// Claim asks a worker to join the sender, unless it serves one of exempt_addresses.
+type Claim struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ExemptAddresses []string               `protobuf:"bytes,1,rep,name=exempt_addresses,json=exemptAddresses,proto3" json:"exempt_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +575,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,40 +588,33 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Claim) GetEpoch() uint64 {
+func (x *Claim) GetExemptAddresses() []string {
 	if x != nil {
-		return x.Epoch
+		return x.ExemptAddresses
 	}
-	return 0
+	return nil
 }
 
-func (x *Claim) GetIsActive() bool {
-	if x != nil {
-		return x.IsActive
-	}
-	return false
-}
-
-// Directory lists the hosts that the worker should keep links to. Among its open links, the highest version wins.
+// Directory is what one host tells the workers of one stage.
 type Directory struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The dispatchers and standbys of the worker's stage and of the next one.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hosts to keep links to: the shards of the stage, and wherever its outputs go.
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// The next stage's dispatcher, or the standby that collects reports for the leaders, or empty.
-	NextAddress string `protobuf:"bytes,3,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
-	// The host has lost a cell, which may have placed the stages elsewhere. The worker asks its log nodes too.
-	IsCellMissing bool `protobuf:"varint,4,opt,name=is_cell_missing,json=isCellMissing,proto3" json:"is_cell_missing,omitempty"`
+	// The host has lost a cell, whose leader may use other shards. The worker asks its log nodes too.
+	IsCellMissing bool      `protobuf:"varint,4,opt,name=is_cell_missing,json=isCellMissing,proto3" json:"is_cell_missing,omitempty"`
+	Role          ShardRole `protobuf:"varint,5,opt,name=role,proto3,enum=vireo.wire.ShardRole" json:"role,omitempty"`
+	// The host is stopping or hears no leader, so it takes neither workers nor items.
+	IsClosing     bool `protobuf:"varint,6,opt,name=is_closing,json=isClosing,proto3" json:"is_closing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +626,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,14 +639,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Directory) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Directory) GetAddresses() []string {
@@ -490,13 +649,6 @@ func (x *Directory) GetAddresses() []string {
 	return nil
 }
 
-func (x *Directory) GetNextAddress() string {
-	if x != nil {
-		return x.NextAddress
-	}
-	return ""
-}
-
 func (x *Directory) GetIsCellMissing() bool {
 	if x != nil {
 		return x.IsCellMissing
@@ -504,7 +656,21 @@ func (x *Directory) GetIsCellMissing() bool {
 	return false
 }
 
-// Batch is run in arrival order, and only while the worker obeys its epoch. Its
+func (x *Directory) GetRole() ShardRole {
+	if x != nil {
+		return x.Role
+	}
+	return ShardRole_SHARD_ROLE_NONE
+}
+
+func (x *Directory) GetIsClosing() bool {
+	if x != nil {
+		return x.IsClosing
+	}
+	return false
+}
+
+// Batch is run in arrival order, if it arrives in the worker's current epoch. Its
 // repeated fields have one element per item: columns need no allocation per item.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -519,15 +685,17 @@ type Batch struct {
 	// The time left in the stage budget at dispatch; negative if overdue.
 	BudgetsUs []int64  `protobuf:"zigzag64,6,rep,packed,name=budgets_us,json=budgetsUs,proto3" json:"budgets_us,omitempty"`
 	Attempts  []uint32 `protobuf:"varint,7,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`
-	// If set, the worker may send the items that succeed to Directory.next_address.
-	Forwarding    *Forwarding `protobuf:"bytes,8,opt,name=forwarding,proto3" json:"forwarding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Where the worker may send the items that succeed. Each item is in one at most.
+	Forwardings []*Forwarding `protobuf:"bytes,9,rep,name=forwardings,proto3" json:"forwardings,omitempty"`
+	// With forwardings: for each stage that the worker runs, whether it may return an effect.
+	IsTransactional []bool `protobuf:"varint,10,rep,packed,name=is_transactional,json=isTransactional,proto3" json:"is_transactional,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +707,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +720,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Batch) GetEpoch() uint64 {
@@ -604,31 +772,39 @@ func (x *Batch) GetAttempts() []uint32 {
 	return nil
 }
 
-func (x *Batch) GetForwarding() *Forwarding {
+func (x *Batch) GetForwardings() []*Forwarding {
 	if x != nil {
-		return x.Forwarding
+		return x.Forwardings
 	}
 	return nil
 }
 
-// Forwarding has what a worker needs to build the next stage's items.
+func (x *Batch) GetIsTransactional() []bool {
+	if x != nil {
+		return x.IsTransactional
+	}
+	return nil
+}
+
+// Forwarding has what a worker needs to build one transfer.
 type Forwarding struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The next stage's ID, if items go there.
-	Stage uint32 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	// For each stage that the worker runs, whether it may return an effect.
-	IsTransactional []bool `protobuf:"varint,2,rep,packed,name=is_transactional,json=isTransactional,proto3" json:"is_transactional,omitempty"`
-	// For each item of the batch, its state without accept and input, and its queue time.
-	// The state's kind is the one to forward. An item without a route goes back in the result.
-	Items         []*Item  `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
-	QueueUs       []uint32 `protobuf:"varint,4,rep,packed,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The items go to a shard of stage, or as reports to a leader.
+	Stage      uint32 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	IsToLeader bool   `protobuf:"varint,3,opt,name=is_to_leader,json=isToLeader,proto3" json:"is_to_leader,omitempty"`
+	// For each item, its index in the batch, its state without accept and input, and its queue time.
+	// The state's kind is the one to forward.
+	Indexes       []uint32 `protobuf:"varint,4,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Items         []*Item  `protobuf:"bytes,5,rep,name=items,proto3" json:"items,omitempty"`
+	QueueUs       []uint32 `protobuf:"varint,6,rep,packed,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Forwarding) Reset() {
 	*x = Forwarding{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +816,7 @@ func (x *Forwarding) String() string {
 func (*Forwarding) ProtoMessage() {}
 
 func (x *Forwarding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +829,14 @@ func (x *Forwarding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarding.ProtoReflect.Descriptor instead.
 func (*Forwarding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Forwarding) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 func (x *Forwarding) GetStage() uint32 {
@@ -663,9 +846,16 @@ func (x *Forwarding) GetStage() uint32 {
 	return 0
 }
 
-func (x *Forwarding) GetIsTransactional() []bool {
+func (x *Forwarding) GetIsToLeader() bool {
 	if x != nil {
-		return x.IsTransactional
+		return x.IsToLeader
+	}
+	return false
+}
+
+func (x *Forwarding) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
 	}
 	return nil
 }
@@ -713,7 +903,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +915,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +928,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BatchResult) GetEpoch() uint64 {
@@ -816,16 +1006,23 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\x80\x02\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\xc2\x02\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
-	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x1f\n" +
-	"\vready_epoch\x18\x02 \x01(\x04R\n" +
-	"readyEpoch\x12/\n" +
+	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12$\n" +
+	"\x04join\x18\b \x01(\v2\x10.vireo.wire.JoinR\x04join\x12'\n" +
+	"\x05leave\x18\t \x01(\v2\x11.vireo.wire.LeaveR\x05leave\x12/\n" +
 	"\x06result\x18\x03 \x01(\v2\x17.vireo.wire.BatchResultR\x06result\x12#\n" +
-	"\rrevoked_batch\x18\x04 \x01(\x04R\frevokedBatch\x12\x14\n" +
-	"\x05drain\x18\x05 \x01(\bR\x05drain\x120\n" +
-	"\btransfer\x18\a \x01(\v2\x14.vireo.wire.TransferR\btransferJ\x04\b\x06\x10\a\"\xb5\x01\n" +
+	"\rrevoked_batch\x18\x04 \x01(\x04R\frevokedBatch\x120\n" +
+	"\btransfer\x18\a \x01(\v2\x14.vireo.wire.TransferR\btransfer\x12.\n" +
+	"\areports\x18\n" +
+	" \x01(\v2\x14.vireo.wire.TransferR\areports\"p\n" +
+	"\x04Join\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
+	"\x11completed_batches\x18\x02 \x01(\rR\x10completedBatches\x12%\n" +
+	"\x0efailed_batches\x18\x03 \x01(\rR\rfailedBatches\"\"\n" +
+	"\x05Leave\x12\x19\n" +
+	"\bis_final\x18\x01 \x01(\bR\aisFinal\"\xb5\x01\n" +
 	"\vWorkerHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -833,22 +1030,27 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x12\n" +
 	"\x04cell\x18\x05 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\rR\x04pool\x12\x18\n" +
-	"\amembers\x18\a \x03(\tR\amembers\"\xf2\x01\n" +
+	"\amembers\x18\a \x03(\tR\amembers\"\xab\x02\n" +
 	"\bToWorker\x12'\n" +
-	"\x05claim\x18\x01 \x01(\v2\x11.vireo.wire.ClaimR\x05claim\x12'\n" +
 	"\x05batch\x18\x02 \x01(\v2\x11.vireo.wire.BatchR\x05batch\x12!\n" +
-	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x18\n" +
-	"\adrained\x18\x04 \x01(\bR\adrained\x12\x1c\n" +
+	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x1c\n" +
 	"\trejection\x18\x05 \x01(\tR\trejection\x123\n" +
-	"\tdirectory\x18\a \x01(\v2\x15.vireo.wire.DirectoryR\tdirectoryJ\x04\b\x06\x10\a\":\n" +
-	"\x05Claim\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tis_active\x18\x02 \x01(\bR\bisActive\"\x8e\x01\n" +
-	"\tDirectory\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\x12!\n" +
-	"\fnext_address\x18\x03 \x01(\tR\vnextAddress\x12&\n" +
-	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\"\xf1\x01\n" +
+	"\tdirectory\x18\a \x01(\v2\x15.vireo.wire.DirectoryR\tdirectory\x120\n" +
+	"\bredirect\x18\b \x01(\v2\x14.vireo.wire.RedirectR\bredirect\x12'\n" +
+	"\x05claim\x18\t \x01(\v2\x11.vireo.wire.ClaimR\x05claim\x12%\n" +
+	"\x0ereleased_epoch\x18\n" +
+	" \x01(\x04R\rreleasedEpoch\":\n" +
+	"\bRedirect\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"2\n" +
+	"\x05Claim\x12)\n" +
+	"\x10exempt_addresses\x18\x01 \x03(\tR\x0fexemptAddresses\"\x9b\x01\n" +
+	"\tDirectory\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12&\n" +
+	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\x12)\n" +
+	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12\x1d\n" +
+	"\n" +
+	"is_closing\x18\x06 \x01(\bR\tisClosing\"\x9e\x02\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -858,16 +1060,19 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x06inputs\x18\x05 \x03(\fR\x06inputs\x12\x1d\n" +
 	"\n" +
 	"budgets_us\x18\x06 \x03(\x12R\tbudgetsUs\x12\x1a\n" +
-	"\battempts\x18\a \x03(\rR\battempts\x126\n" +
+	"\battempts\x18\a \x03(\rR\battempts\x128\n" +
+	"\vforwardings\x18\t \x03(\v2\x16.vireo.wire.ForwardingR\vforwardings\x12)\n" +
+	"\x10is_transactional\x18\n" +
+	" \x03(\bR\x0fisTransactional\"\xbb\x01\n" +
 	"\n" +
-	"forwarding\x18\b \x01(\v2\x16.vireo.wire.ForwardingR\n" +
-	"forwarding\"\x90\x01\n" +
-	"\n" +
-	"Forwarding\x12\x14\n" +
-	"\x05stage\x18\x01 \x01(\rR\x05stage\x12)\n" +
-	"\x10is_transactional\x18\x02 \x03(\bR\x0fisTransactional\x12&\n" +
-	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12\x19\n" +
-	"\bqueue_us\x18\x04 \x03(\rR\aqueueUs\"\xb7\x02\n" +
+	"Forwarding\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\rR\x05stage\x12 \n" +
+	"\fis_to_leader\x18\x03 \x01(\bR\n" +
+	"isToLeader\x12\x18\n" +
+	"\aindexes\x18\x04 \x03(\rR\aindexes\x12&\n" +
+	"\x05items\x18\x05 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12\x19\n" +
+	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\xb7\x02\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
@@ -905,35 +1110,44 @@ func file_internal_protocol_wire_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_protocol_wire_worker_proto_goTypes = []any{
 	(ItemStatus)(0),     // 0: vireo.wire.ItemStatus
 	(*FromWorker)(nil),  // 1: vireo.wire.FromWorker
-	(*WorkerHello)(nil), // 2: vireo.wire.WorkerHello
-	(*ToWorker)(nil),    // 3: vireo.wire.ToWorker
-	(*Claim)(nil),       // 4: vireo.wire.Claim
-	(*Directory)(nil),   // 5: vireo.wire.Directory
-	(*Batch)(nil),       // 6: vireo.wire.Batch
-	(*Forwarding)(nil),  // 7: vireo.wire.Forwarding
-	(*BatchResult)(nil), // 8: vireo.wire.BatchResult
-	(*Transfer)(nil),    // 9: vireo.wire.Transfer
-	(*Item)(nil),        // 10: vireo.wire.Item
+	(*Join)(nil),        // 2: vireo.wire.Join
+	(*Leave)(nil),       // 3: vireo.wire.Leave
+	(*WorkerHello)(nil), // 4: vireo.wire.WorkerHello
+	(*ToWorker)(nil),    // 5: vireo.wire.ToWorker
+	(*Redirect)(nil),    // 6: vireo.wire.Redirect
+	(*Claim)(nil),       // 7: vireo.wire.Claim
+	(*Directory)(nil),   // 8: vireo.wire.Directory
+	(*Batch)(nil),       // 9: vireo.wire.Batch
+	(*Forwarding)(nil),  // 10: vireo.wire.Forwarding
+	(*BatchResult)(nil), // 11: vireo.wire.BatchResult
+	(*Transfer)(nil),    // 12: vireo.wire.Transfer
+	(ShardRole)(0),      // 13: vireo.wire.ShardRole
+	(*Item)(nil),        // 14: vireo.wire.Item
 }
 var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
-	2,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
-	8,  // 1: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
-	9,  // 2: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
-	4,  // 3: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
-	6,  // 4: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
-	5,  // 5: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
-	7,  // 6: vireo.wire.Batch.forwarding:type_name -> vireo.wire.Forwarding
-	10, // 7: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
-	0,  // 8: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
+	2,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
+	3,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
+	11, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
+	12, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
+	12, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
+	9,  // 6: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
+	8,  // 7: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
+	6,  // 8: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
+	7,  // 9: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
+	13, // 10: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
+	10, // 11: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
+	14, // 12: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
+	0,  // 13: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_worker_proto_init() }
@@ -948,7 +1162,7 @@ func file_internal_protocol_wire_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_worker_proto_rawDesc), len(file_internal_protocol_wire_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

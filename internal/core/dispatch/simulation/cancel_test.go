@@ -7,9 +7,6 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// maxClockError bounds how far a dispatcher's estimate of a cell's clock is ahead: half of a slow round trip.
-const maxClockError = 250 * time.Millisecond
-
 // cancel repeats the cancellation to each leader until r has an outcome, as a gateway does.
 func (w *world) cancel(r *request) {
 	if r.cell.unfinished[r.id] != r && (r.isAccepted || r.id.Term < r.cell.term) {
@@ -24,13 +21,9 @@ func (w *world) cancel(r *request) {
 
 // checkAbort checks an outcome that ends r before its stage at step.
 func (w *world) checkAbort(r *request, outcome *wire.Item, step int) {
-	tolerance := w.networkDelay
-	if w.level == levelAll {
-		tolerance = maxClockError
-	}
 	switch r.abortCode = outcome.Failure.Code; {
 	case r.abortCode == pb.CodeCancelled && !r.isCancelRequested,
-		r.abortCode == pb.CodeDeadlineExceeded && (!r.cell.chain.Streams[r.stream].FailLate || w.now+tolerance < r.deadline):
+		r.abortCode == pb.CodeDeadlineExceeded && (!r.cell.chain.Streams[r.stream].FailLate || w.now <= r.deadline):
 		w.reportViolation("failure_without_cause", "%s, due at %v, ends with %v", r.name, r.deadline, outcome.Failure)
 	case isAtMostOnce(w.getStage(r, step)) && r.runCounts[step] > 0:
 		w.reportViolation("hidden_effect", "%s ends with %q although at_most_once %s has run", r.name, r.abortCode, w.getStage(r, step).Name)

@@ -12,6 +12,9 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
+// clientTransit is how long before its deadline a request should be finished.
+const clientTransit = 10 * time.Millisecond
+
 // cell models a replicated log. A term's records commit in order, and when it ends, any
 // prefix of the others survives. Its leader may run on without knowing that.
 type cell struct {
@@ -80,18 +83,16 @@ func (m *member) announceLeadership(ends ...*endpoint) {
 
 func (c *cell) elect(n *node) {
 	w, h := c.world, n.host
-	if h == nil || h.isLeaving || w.now < n.pausedUntil {
+	if h == nil || h.isLeaving || w.now < n.pausedUntil || slices.Contains(w.minority, n) {
 		w.healedAt = max(w.healedAt, w.now+10*time.Millisecond)
 		w.schedule(5*time.Millisecond, func() { c.elect(drawElement(w, w.logNodes)) })
 		return
 	}
 	c.term++
 	w.trace("%s leads term %d of cell %d", n.name, c.term, c.index)
-	// The wall clocks differ, so a later leader may have a lower MinVersion.
-	wallClock := w.now + w.drawDuration(0, time.Second)
 	l := &leader{member: h.members[c.index], term: c.term, recoveredRetries: map[uint64]*wire.Retry{}, core: dispatch.NewLeader(h.getTime(), dispatch.LeaderConfig{
 		Name: n.name, Cell: c.index, CellCount: len(w.cells), Term: c.term, Chain: c.chain, ParsePolicy: baseline.ParsePolicy,
-		ClockOffset: time.Duration(c.index)*time.Hour - h.clockOffset, MinVersion: uint64(wallClock.Microseconds()),
+		ClockOffset: time.Duration(c.index)*time.Hour - h.clockOffset, MinShardWorkers: 1,
 	})}
 	c.leader, l.leader, l.dispatched = l, l, map[*request]*dispatch.Request{}
 	for _, r := range w.requests {
@@ -128,7 +129,7 @@ func (c *cell) depose(electionTime, noticeDelay time.Duration) {
 func (l *leader) newRequest(r *request) *dispatch.Request {
 	l.dispatched[r] = &dispatch.Request{
 		Owner: r, ID: r.id, Accept: r.accept, Route: r.route, Stream: r.stream, SizeBytes: 1000,
-		PayloadBytes: len(r.name), Deadline: r.deadline + l.host.clockOffset,
+		PayloadBytes: len(r.name), Capability: r.capability, Transit: clientTransit, Deadline: r.deadline - clientTransit + l.host.clockOffset,
 	}
 	return l.dispatched[r]
 }

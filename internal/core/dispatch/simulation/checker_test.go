@@ -93,6 +93,9 @@ func (w *world) checkProgress(r *request, item *wire.Item) {
 }
 
 func (w *world) checkOutcome(r *request, outcome *wire.Item) {
+	if string(outcome.Input) == forgedOutput {
+		w.reportViolation("forged_outcome", "%s has the outcome of a worker that was not given it", r.name)
+	}
 	w.checkProgress(r, outcome)
 	w.checkTimings(r, outcome)
 	code, step := outcome.Failure.GetCode(), int(max(outcome.Step, r.logged.Step))
@@ -179,22 +182,21 @@ func (w *world) observeReports(source *process, transfer *wire.Transfer) {
 
 func (w *world) observeMove(description string) {
 	w.trace("%s", description)
-	_, cause, _ := strings.Cut(description, ": ")
-	if strings.Contains(cause, "could not reach") {
-		cause = "isolation"
-	} else if strings.Contains(cause, " ms against ") {
-		cause = "slow host"
-	}
-	w.counters["move: "+cause]++
-	if w.movedAt = w.now; w.level == levelNone {
+	w.counters["changes of the active shards"]++
+	w.movedAt = w.now
+	if w.level == levelNone && w.now > startTime+time.Second {
 		w.reportViolation("move_without_cause", "%s", description)
 	}
 }
 
-// observeBatch counts the batches that a host sends while another has a later epoch of the stage.
-func (w *world) observeBatch(unitIndex int, epoch uint64) {
-	if w.epochs[unitIndex] = max(w.epochs[unitIndex], epoch); epoch < w.epochs[unitIndex] {
-		w.counters["batches of a replaced dispatcher"]++
+func (w *world) countMoves(received *wire.ToWorker) {
+	switch {
+	case received.Redirect != nil:
+		w.counters["redirected workers"]++
+	case len(received.Claim.GetExemptAddresses()) > 0:
+		w.counters["claims with exemptions"]++
+	case received.Claim != nil:
+		w.counters["claims without exemptions"]++
 	}
 }
 
@@ -204,10 +206,12 @@ func (w *world) traceMessage(receiver *endpoint, received message) {
 		return
 	}
 	if m, isDispatch := received.(*wire.DispatchMessage); isDispatch && (m.Probe != nil || m.Status != nil) {
-		if m.Status.GetInventory() == nil && (m.Probe == nil || len(m.Placements)+len(m.Acknowledgements) == 0) {
+		probe := &wire.Probe{Roster: m.Probe.GetRoster(), Assignment: m.Probe.GetAssignment()}
+		status := &wire.HostStatus{Inventory: m.Status.GetInventory()}
+		if probe.SizeVT()+status.SizeVT() == 0 && m.CommittedSequence == 0 {
 			return
 		}
-		received = &wire.DispatchMessage{Term: m.Term, Placements: m.Placements, Acknowledgements: m.Acknowledgements, Status: &wire.HostStatus{Inventory: m.Status.GetInventory()}}
+		received = &wire.DispatchMessage{Term: m.Term, CommittedSequence: m.CommittedSequence, Probe: probe, Status: status}
 	}
 	w.trace("%s -> %s on link %d: %v", receiver.peer.process.name, receiver.process.name, receiver.id, received)
 }

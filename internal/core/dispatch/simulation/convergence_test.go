@@ -7,11 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/core/replica"
-	"example.com/vireo/internal/protocol/wire"
 )
 
 // This file holds the liveness rules, which are checked once the faults have healed.
@@ -57,8 +55,9 @@ func (w *world) checkConvergence() {
 	}
 }
 
+func isUnfinished(r *request) bool { return r.cell.unfinished[r.id] == r }
+
 func (w *world) finishRequests() bool {
-	isUnfinished := func(r *request) bool { return r.cell.unfinished[r.id] == r }
 	isFinished := w.waitUntil(w.now+maxRecoveryTime, func() bool { return !slices.ContainsFunc(w.requests, isUnfinished) })
 	if index := slices.IndexFunc(w.requests, isUnfinished); index >= 0 {
 		w.reportViolation("no_outcome", "%s is at step %d, and the faults ended at %v", w.requests[index].name, w.requests[index].logged.Step, w.healedAt)
@@ -70,7 +69,7 @@ func (w *world) listRunningNodes() []*node {
 	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == w.lostNode })
 }
 
-// findUnsettledPlacement returns "" if all nodes agree on the placement, and all workers serve it.
+// findUnsettledPlacement returns "" if every stage has two shards, and all workers serve an active one.
 func (w *world) findUnsettledPlacement() string {
 	if w.now < w.movedAt+settleTime {
 		return fmt.Sprintf("a stage moved at %v", w.movedAt)
@@ -81,17 +80,14 @@ func (w *world) findUnsettledPlacement() string {
 			return k.name + " does not serve"
 		}
 	}
-	nodes := w.listRunningNodes()
-	expected := nodes[0].host.lastStatus.GetPlacements()
-	for _, n := range nodes {
-		if actual := n.host.lastStatus.GetPlacements(); len(actual) != len(w.table.Units) || slices.ContainsFunc(actual, func(a *wire.Placement) bool {
-			return a.StandbyAddress == "" || !slices.ContainsFunc(expected, func(b *wire.Placement) bool { return proto.Equal(a, b) })
-		}) {
-			return fmt.Sprintf("%s has the placements %v, and %s has %v", n.name, actual, nodes[0].name, expected)
-		}
-	}
 	for _, c := range w.cells {
 		for unitIndex, status := range c.leader.core.ListStageStatus() {
+			if len(status.Shards) < 2 || !slices.ContainsFunc(status.Shards, (*pb.ShardStatus).GetIsActive) {
+				return fmt.Sprintf("cell %d sees the shards %v of %s", c.index, status.Shards, status.Name)
+			}
+			if slices.ContainsFunc(status.Shards, func(shard *pb.ShardStatus) bool { return !shard.IsActive && shard.Workers > 0 }) {
+				return fmt.Sprintf("workers of %s wait at a standby: %v", status.Name, status.Shards)
+			}
 			if status.Workers != workerCounts[unitIndex] || status.Queued+status.Running > 0 {
 				return fmt.Sprintf("cell %d sees %d workers of %d, %d queued and %d running requests at %s",
 					c.index, status.Workers, workerCounts[unitIndex], status.Queued, status.Running, status.Name)
@@ -146,7 +142,7 @@ func findRetainedState(value reflect.Value, visited map[uintptr]bool) (path stri
 		}
 		for index := 0; index < value.NumField() && value.Type().PkgPath() == reflect.TypeFor[dispatch.Leader]().PkgPath(); index++ {
 			field, name := value.Field(index), value.Type().Field(index).Name
-			if (strings.HasSuffix(name, "Bytes") || name == "uncommittedCount" || name == "isRetired") && !field.IsZero() {
+			if (strings.HasSuffix(name, "Bytes") || name == "isRetired") && !field.IsZero() {
 				return fmt.Sprintf(".%s is %v", name, field)
 			}
 			if path = findRetainedState(field, visited); path != "" {

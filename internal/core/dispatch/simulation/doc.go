@@ -6,6 +6,7 @@
 //	go test ./internal/core/dispatch/simulation -run TestRandomFaults -first-seed 7 -seeds 1 -trace-events
 //
 // A run has no faults, only planned changes, or faults of every kind. The fewer it has,
-// the more its checks demand. It then heals, and must finish every request, settle its
+// the more its checks demand. While a minority of the nodes is cut off, the others must go on
+// finishing requests. Every run then heals, and must finish every request, settle its
 // placement and release every item.
 package simulation

@@ -27,8 +27,6 @@ type host struct {
 	members   []*member
 	startedAt time.Duration
 	isLeaving bool
-	// lastStatus is the last answer to a probe.
-	lastStatus *wire.DispatchMessage
 }
 
 func (w *world) findNode(address string) *node {
@@ -50,7 +48,7 @@ func (n *node) start() {
 	h.peers = &peerSet{process: h.process, serve: func(target *node, local, remote *endpoint) {
 		h.serveLink(local)
 		target.host.serveLink(remote)
-		h.core.AddPeerLink(h.getTime(), local.id, target.name)
+		h.core.AddPeerLink(local.id, target.name)
 	}}
 	for _, c := range w.cells {
 		h.members = append(h.members, &member{host: h, cell: c})
@@ -90,7 +88,14 @@ func (h *host) serveLink(end *endpoint) {
 }
 
 func (h *host) serveWorker(end *endpoint) {
-	listen(end, func(received *wire.FromWorker) { h.core.HandleWorkerMessage(h.getTime(), end.id, received) }, h.openLink(end))
+	listen(end, func(received *wire.FromWorker) {
+		h.core.HandleWorkerMessage(h.getTime(), end.id, received)
+		for _, m := range h.members {
+			if m.leader != nil {
+				m.leader.core.HandleWorkerReports(h.getTime(), received.Reports.GetItems())
+			}
+		}
+	}, h.openLink(end))
 }
 
 func (h *host) takeOutput() (wakeAt time.Duration) {
@@ -100,9 +105,7 @@ func (h *host) takeOutput() (wakeAt time.Duration) {
 	}
 	for _, send := range output.Sends {
 		h.world.observeReports(h.process, send.Message.Transfer)
-		if h.links[send.Link].send(send.Message); send.Message.Status != nil {
-			h.lastStatus = send.Message
-		}
+		h.links[send.Link].send(send.Message)
 	}
 	if len(output.FaultyLinks) > 0 {
 		h.world.reportViolation("faulty_link", "%s rejects the result of a correct worker", h.name)
@@ -138,14 +141,13 @@ func (h *host) deposeLeaders(electionTime time.Duration) {
 func (h *host) leave(downtime time.Duration) {
 	w := h.world
 	h.isLeaving = true
-	h.poll(w.now+time.Second, func() bool { h.core.Leave(h.getTime()); return !h.core.CanMoveStage() }, func() {
-		h.deposeLeaders(5 * time.Millisecond)
-		h.poll(w.now+15*time.Second, func() bool { return h.core.IsDrained(h.getTime()) }, func() {
-			if w.level == levelAll {
-				h.recordOutage(lostOutage) // other faults may have kept its stages or its results here
-			}
-			h.stop(0, downtime)
-		})
+	h.core.Leave(h.getTime())
+	h.deposeLeaders(5 * time.Millisecond)
+	h.poll(w.now+15*time.Second, func() bool { return h.core.IsDrained(h.getTime()) }, func() {
+		if w.level == levelAll {
+			h.recordOutage(lostOutage) // other faults may have kept its items or its results here
+		}
+		h.stop(0, downtime)
 	})
 }
 

@@ -32,11 +32,12 @@ var oddStatuses = []wire.ItemStatus{
 
 // request is all that has happened to one submission.
 type request struct {
-	name   string
-	cell   *cell
-	id     dispatch.RequestID
-	accept []byte
-	stream int
+	name       string
+	cell       *cell
+	id         dispatch.RequestID
+	accept     []byte
+	capability uint64
+	stream     int
 	// route holds the stage at each step.
 	route    []uint32
 	deadline time.Duration
@@ -146,7 +147,7 @@ func (w *world) submit(b behavior) {
 		name: fmt.Sprint("request", len(w.requests)), cell: c, id: dispatch.RequestID{Term: l.term, Sequence: uint64(len(c.submitted))}, stream: stream, route: stages,
 		behavior: b, oddStep: w.random.IntN(stageCount), oddStatus: drawElement(w, oddStatuses), submittedAt: w.now,
 		runCounts: make([]int, stageCount), failedCounts: make([]int, len(w.table.Units)), outputs: map[string]bool{}, checkpoints: map[uint32]string{},
-		intentSenders: map[uint64]*machine{},
+		intentSenders: map[uint64]*machine{}, capability: w.random.Uint64(),
 	}
 	if laterUnits := w.table.Units[w.findUnitIndex(r, r.oddStep)+1:]; b == behaviorSkip && len(laterUnits) > 0 {
 		r.skipTarget = uint32(drawElement(w, laterUnits).First)

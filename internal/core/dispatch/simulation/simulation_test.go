@@ -24,9 +24,10 @@ var (
 // rarePaths holds the number of seeds that must reach each path. That is over ten times
 // as many as do on average, since any change of the protocol changes every run.
 var rarePaths = map[string]uint64{
-	"attempts resent in a later term": 2000, "batches of a replaced dispatcher": 300, "crashes by a poison document": 300, "denied intents": 300,
-	"failures by a lost worker": 300, "forwarded items": 300, "intents lost with their dispatcher": 1000, "move: isolation": 1000,
-	"move: it is stopping": 300, "move: it stopped answering": 300, "move: its link closed": 300, "move: slow host": 1000,
+	"attempts resent in a later term": 2000, "crashes by a poison document": 300, "denied intents": 300,
+	"failures by a lost worker": 300, "forwarded items": 300, "intents lost with their dispatcher": 1000,
+	"changes of the active shards": 300, "claims with exemptions": 300, "claims without exemptions": 300, "redirected workers": 300,
+	"forged reports": 300, "lasting partitions": 300, "reports from workers": 300,
 	"nodes lost for good": 300, "outcome: attempts_exhausted": 300, "records lost with their term": 300, "records that survived their leader": 300,
 	"skips": 300, "outcome: cancelled": 300, "outcome: deadline_exceeded": 300,
 	"repeated executions": 300, "reports with an old base": 300, "requests on a partial route": 300, "resent requests": 300, "revocations": 300,

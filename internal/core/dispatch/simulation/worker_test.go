@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/protocol/wire"
 )
+
+const forgedOutput = "forged"
 
 // worker is a machine that runs one unit of the chain.
 type worker struct {
@@ -46,6 +49,7 @@ func (k *worker) start() {
 			if received.Rejection != "" {
 				w.reportViolation("rejected_worker", "%s: %s", k.name, received.Rejection)
 			}
+			w.countMoves(received)
 			s.core.HandleMessage(s.getTime(), local, received)
 		}, func() { s.core.CloseLink(local) })
 		s.core.AddLink(local, target.name)
@@ -84,10 +88,23 @@ func (s *session) takeOutput() (wakeAt time.Duration) {
 
 func (s *session) sendMessages() {
 	for _, send := range s.core.TakeSends() {
-		if send.Link.send(send.Message); send.Message.Transfer != nil {
-			s.world.counters["forwarded items"] += len(send.Message.Transfer.Items)
+		w := s.world
+		w.counters["forwarded items"] += len(send.Message.Transfer.GetItems())
+		w.counters["reports from workers"] += len(send.Message.Reports.GetItems())
+		send.Link.send(send.Message)
+		if w.level == levelAll && (send.Message.Transfer != nil || send.Message.Reports != nil) && w.drawChance(0.2) {
+			s.forgeReport(send.Link, cmp.Or(send.Message.Transfer, send.Message.Reports).Items[0])
 		}
 	}
+}
+
+// forgeReport sends an outcome of the request after that of given, which the worker may never have seen.
+func (s *session) forgeReport(link *endpoint, given *wire.Item) {
+	s.world.counters["forged reports"]++
+	link.send(&wire.FromWorker{Reports: &wire.Transfer{Items: []*wire.Item{{
+		Kind: wire.ItemKind_ITEM_KIND_COMPLETION, Cell: given.Cell, Term: given.Term, Sequence: given.Sequence + 1,
+		Capability: given.Capability, Input: []byte(forgedOutput),
+	}}}})
 }
 
 func (s *session) runBatch(batch replica.Batch[*endpoint]) {
@@ -95,7 +112,6 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 	result := wire.NewGroupResult(len(batch.Accepts), unit.Count)
 	runTime := w.drawDuration(2000*time.Microsecond, 2200*time.Microsecond) + time.Duration(len(batch.Accepts))*500*time.Microsecond
 	crashes := false
-	w.observeBatch(s.worker.unitIndex, batch.Epoch)
 	for index, accept := range batch.Accepts {
 		r, data := w.findRequest(accept), string(batch.Inputs[index])
 		w.trace("%s runs attempt %d of %s on %q", s.name, batch.Attempts[index], r.name, data)

@@ -19,6 +19,8 @@ const (
 	// maxEventCount is far above what a run needs, and ends a loop that makes no progress.
 	maxEventCount = 2_000_000
 	stageTimeout  = time.Second
+	// The requests and the faults begin at startTime, and arrive for loadTime.
+	startTime, loadTime = 400 * time.Millisecond, 1500 * time.Millisecond
 )
 
 // faultLevel selects what a run injects.
@@ -87,21 +89,21 @@ type world struct {
 	recoveryTime time.Duration
 	counters     map[string]int
 	faultCount   int
-	// epochs holds, by unit, the highest epoch under which a batch has run.
-	epochs map[int]uint64
+	// minority holds the nodes that a lasting partition cuts off. None of them is elected.
+	minority []*node
 	// traceOutput may be nil.
 	traceOutput io.Writer
 	violation   error
 }
 
 func newWorld(seed uint64) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), counters: map[string]int{}, epochs: map[int]uint64{}}
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), counters: map[string]int{}}
 	w.level = drawElement(w, []faultLevel{levelNone, levelPlanned, levelPlanned, levelAll, levelAll, levelAll, levelAll, levelAll})
 	w.networkDelay, w.commitDelay = w.drawDuration(50*time.Microsecond, 1500*time.Microsecond), w.drawDuration(time.Millisecond, 8*time.Millisecond)
 	w.latestChain = w.drawChain()
 	w.cancelledShare, w.latestChain.Streams[0].FailLate = drawElement(w, []float64{0, 0, 0.2}), w.drawChance(0.25)
 	w.table = route.NewTable(w.latestChain)
-	for index := range 2 + w.random.IntN(4) {
+	for index := range 2 + w.random.IntN(drawElement(w, []int{4, 8})) {
 		w.nodes = append(w.nodes, &node{machine: w.newMachine(fmt.Sprint("node-", index))})
 	}
 	w.logNodes = w.nodes[:min(2+w.random.IntN(2), len(w.nodes))]
@@ -109,7 +111,7 @@ func newWorld(seed uint64) *world {
 		w.cells = append(w.cells, &cell{world: w, index: index, chain: w.table.Chain, unfinished: map[dispatch.RequestID]*request{}})
 	}
 	for unitIndex, unit := range w.table.Units {
-		for index := range 1 + w.random.IntN(3) {
+		for index := range 1 + w.random.IntN(4) {
 			w.workers = append(w.workers, &worker{machine: w.newMachine(fmt.Sprint(unit.Stage.Name, "-worker-", index)), unitIndex: unitIndex})
 		}
 	}
@@ -199,7 +201,6 @@ func (w *world) run() (err error) {
 			err = errors.Join(w.violation, fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
 	}()
-	const startTime, loadTime = 400 * time.Millisecond, 1500 * time.Millisecond
 	w.trace("%s, %d nodes, %d cells, %v", w.level, len(w.nodes), len(w.cells), w.table.Chain.Stages)
 	for _, n := range w.nodes {
 		n.start()
@@ -212,7 +213,11 @@ func (w *world) run() (err error) {
 	}
 	w.runUntil(startTime)
 	w.scheduleRequests(loadTime)
-	w.scheduleFaults(loadTime)
+	if w.level == levelAll && w.drawChance(0.2) {
+		w.checkProgressInPartition()
+	} else {
+		w.scheduleFaults(loadTime)
+	}
 	w.runUntil(startTime + loadTime)
 	w.healedAt = max(w.healedAt, w.now)
 	w.checkConvergence()

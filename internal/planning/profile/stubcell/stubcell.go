@@ -82,12 +82,12 @@ func (cell *Cell) AcceptWorker(ctx context.Context, memberIndex int) (*transport
 	return link, message.Hello, nil
 }
 
-// ClaimWorker claims the worker's stage with epoch, and waits until the worker has joined.
+// ClaimWorker waits until the worker has joined on link, as its join number epoch.
 func ClaimWorker(link *transport.Link, epoch uint64) error {
 	var message wire.FromWorker
-	err := errors.Join(link.Write(&wire.ToWorker{Claim: &wire.Claim{Epoch: epoch, IsActive: true}}), link.Receive(&message))
-	if err == nil && message.ReadyEpoch != epoch {
-		return fmt.Errorf("the worker joined epoch %d, expected %d", message.ReadyEpoch, epoch)
+	err := errors.Join(link.Write(&wire.ToWorker{Claim: &wire.Claim{}}), link.Receive(&message))
+	if err == nil && message.Join.GetEpoch() != epoch {
+		return fmt.Errorf("the worker joined with epoch %d, expected %d", message.Join.GetEpoch(), epoch)
 	}
 	return err
 }

@@ -1,0 +1,154 @@
+package dispatch
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/placement"
+	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	// A host is faulty once it has had a defect for faultDelay. Senders avoid it long before that, so
+	// replacing it only restores the redundancy. It is a last resort for faultMemory afterwards.
+	faultDelay  = 1500 * time.Millisecond
+	faultMemory = 20 * time.Second
+)
+
+// coordinator gives the hosts their roles. It is not on any request's path. The hosts report
+// their roles, so it needs no state of its predecessor, and two coordinators cost only efficiency.
+type coordinator struct {
+	minShardWorkers int
+	// hosts is empty while another leader coordinates.
+	hosts map[*host]*coordinatedHost
+}
+
+// coordinatedHost has the roles that the host is to have.
+type coordinatedHost struct {
+	placement.Host
+	// The host last had no defect at soundAt, and was last faulty at faultyAt.
+	soundAt, faultyAt time.Duration
+}
+
+// assignRoles returns an event for each stage that an active shard has left.
+func (c *coordinator) assignRoles(now time.Duration, table *route.Table, hosts []*host) (events []Event) {
+	candidates := c.updateHosts(now, hosts)
+	previousShards := c.listActiveShards(table)
+	for h, state := range c.hosts {
+		if !slices.Contains(hosts, h) {
+			delete(c.hosts, h)
+		} else if h.status.IsLeaving {
+			clear(state.Roles)
+		}
+	}
+	placement.Assign(candidates, c.minShardWorkers)
+	for index, shards := range c.listActiveShards(table) {
+		var names []string
+		for _, h := range shards {
+			names = append(names, h.Name)
+		}
+		for _, h := range previousShards[index] {
+			if len(shards) > 0 && !slices.Contains(shards, h) {
+				events = append(events, Event{pb.EventKind_EVENT_KIND_MOVE, fmt.Sprintf(
+					"stage %s moved from %s to %s: %s", table.Units[index].Stage.Name, h.Name, strings.Join(names, " and "), c.explainMove(h))})
+			}
+		}
+	}
+	return events
+}
+
+func (c *coordinator) explainMove(source *host) string {
+	switch state := c.hosts[source]; {
+	case source.status.IsLeaving:
+		return "it is stopping"
+	case state == nil:
+		return "its link closed"
+	case source.isSilent:
+		return "it stopped answering"
+	case state.WasFaulty:
+		return "a leader or most workers could not reach it"
+	}
+	return "the load of the hosts has changed"
+}
+
+// updateHosts returns the hosts that can take roles.
+func (c *coordinator) updateHosts(now time.Duration, hosts []*host) (candidates []*placement.Host) {
+	responsive := describeResponsiveHosts(hosts)
+	var cellCount uint32
+	for _, h := range hosts {
+		if h.isResponsive() {
+			cellCount = max(cellCount, h.status.CellCount)
+		}
+	}
+	for _, h := range hosts {
+		if h.status == nil {
+			continue
+		}
+		state := c.hosts[h]
+		if state == nil {
+			state = &coordinatedHost{Host: placement.Host{Roles: slices.Clone(h.reported.Roles)}, soundAt: now, faultyAt: -Never}
+		}
+		if h.isResponsive() && h.status.CellCount == cellCount && !h.lacksWorkerLinks(responsive) {
+			state.soundAt = now
+		}
+		state.IsFaulty = now-state.soundAt >= faultDelay
+		if state.IsFaulty {
+			state.faultyAt = now
+		}
+		state.WasFaulty = now < state.faultyAt+faultMemory
+		state.IsDedicated, state.IsLeader, state.LinkedWorkers = h.IsDedicated, h.status.IsLeader, h.reported.LinkedWorkers
+		c.hosts[h] = state
+		if !h.status.IsLeaving {
+			candidates = append(candidates, &state.Host)
+		}
+	}
+	return candidates
+}
+
+// lacksWorkerLinks reports whether most workers of one of the host's stages do not reach it.
+func (h *host) lacksWorkerLinks(responsive []*placement.Host) bool {
+	for index, role := range h.reported.Roles {
+		if role != wire.ShardRole_SHARD_ROLE_NONE && !placement.IsWellLinked(responsive, &h.reported, index) {
+			return true
+		}
+	}
+	return false
+}
+
+// listActiveShards returns them by unit, ordered by their links.
+func (c *coordinator) listActiveShards(table *route.Table) [][]*host {
+	shards := make([][]*host, len(table.Units))
+	for _, h := range slices.SortedFunc(maps.Keys(c.hosts), func(a, b *host) int { return cmp.Compare(a.link, b.link) }) {
+		for index, role := range c.hosts[h].Roles {
+			if role == wire.ShardRole_SHARD_ROLE_ACTIVE {
+				shards[index] = append(shards[index], h)
+			}
+		}
+	}
+	return shards
+}
+
+// getAssignment returns nil if h has the roles that it should have.
+func (c *coordinator) getAssignment(table *route.Table, h *host) *wire.Assignment {
+	state := c.hosts[h]
+	if state == nil || slices.Equal(state.Roles, h.reported.Roles) {
+		return nil
+	}
+	assignment := &wire.Assignment{}
+	for index, role := range state.Roles {
+		switch role {
+		case wire.ShardRole_SHARD_ROLE_ACTIVE:
+			assignment.ActiveStages = append(assignment.ActiveStages, table.GetUnitID(index))
+		case wire.ShardRole_SHARD_ROLE_STANDBY:
+			assignment.StandbyStages = append(assignment.StandbyStages, table.GetUnitID(index))
+		case wire.ShardRole_SHARD_ROLE_NONE:
+		}
+	}
+	return assignment
+}

@@ -1,0 +1,152 @@
+package dispatch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file makes a stage's workers follow its work. The shards, which are siblings, exchange their
+// loads in pings. Each is due a share of the workers in proportion to those that it needs, and
+// redirects its excess. Workers that no answering sibling has, it claims as it needs them.
+//
+// A move costs a worker one round trip, which it also waits for any batch that is not prefetched.
+
+const (
+	// A shard keeps up to minExcessWorkers and excessShare more than it is due, so that noise moves no worker.
+	minExcessWorkers, excessShare = 0.75, 0.03
+	// moveInterval spaces the attempts to move one worker, which may not reach its target.
+	moveInterval = 100 * time.Millisecond
+	// claimInterval spaces a shard's searches for workers.
+	claimInterval = 2 * time.Millisecond
+	// A shard claims claimFactor times its need, which lags behind the traffic of a silent sibling.
+	claimFactor = 1.25
+	// Up to 1/transitDivisor of the workers may be missing from the loads only because they are moving.
+	transitDivisor = 8
+)
+
+// sibling is another shard of a stage that answers.
+type sibling struct {
+	address         string
+	workers, needed float64
+}
+
+func (d *Dispatcher) pingSiblings(stage *hostedStage) {
+	for _, shard := range d.router.shards.ListShards(stage.id) {
+		shard.RequestPing(false)
+	}
+}
+
+func (d *Dispatcher) describeLoad(now time.Duration) *wire.HostLoad {
+	load := &wire.HostLoad{Address: d.config.Address}
+	for _, pool := range d.pools {
+		if stage := pool.stage; stage != nil {
+			load.Shards = append(load.Shards, &wire.ShardLoad{
+				Stage: stage.id, Workers: uint32(stage.joinedCount), NeededWorkers: float32(stage.estimateNeed(now)),
+				BacklogUs: stage.scheduler.GetBacklog().Microseconds(), WorkerRoundTripUs: stage.workerRoundTrip.Microseconds(),
+			})
+		}
+	}
+	return load
+}
+
+// estimateNeed is never 0 for an active shard, so the workers of an idle stage wait at those.
+func (s *hostedStage) estimateNeed(now time.Duration) float64 {
+	needed := s.scheduler.EstimateNeededWorkers(now)
+	if s.pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE {
+		needed++
+	}
+	return needed
+}
+
+// listSiblings also returns the workers that each shard is due per worker that it needs.
+func (d *Dispatcher) listSiblings(now time.Duration, stage *hostedStage) (siblings []sibling, supply float64) {
+	totalNeed := stage.estimateNeed(now)
+	for _, shard := range d.router.shards.ListShards(stage.id) {
+		if load := shard.GetLoad(stage.id); load != nil && d.router.shards.IsReachable(shard) {
+			siblings = append(siblings, sibling{shard.Address, float64(load.Workers), float64(load.NeededWorkers)})
+			totalNeed += float64(load.NeededWorkers)
+		}
+	}
+	return siblings, float64(len(stage.pool.workers)) / max(totalNeed, 1)
+}
+
+// redirectExcessWorkers is called whenever a sibling's load has arrived.
+func (d *Dispatcher) redirectExcessWorkers(now time.Duration, stage *hostedStage) {
+	siblings, supply := d.listSiblings(now, stage)
+	keptCount := supply*stage.estimateNeed(now)*(1+excessShare) + minExcessWorkers
+	isMovable := func(worker *scheduler.Worker) bool { return now >= getSession(worker).worker.redirectableAt }
+	for len(siblings) > 0 && float64(stage.joinedCount) > keptCount {
+		slices.SortStableFunc(siblings, func(a, b sibling) int { return cmp.Compare(b.needed/(b.workers+1), a.needed/(a.workers+1)) })
+		neediest, spare := &siblings[0], stage.scheduler.FindSpareWorker(isMovable)
+		if neediest.needed < minExcessWorkers || spare == nil {
+			return
+		}
+		neediest.workers++
+		worker := getSession(spare).worker
+		worker.redirectableAt = now + moveInterval
+		d.redirectWorker(now, worker, neediest.address)
+	}
+}
+
+// claimWorkers returns the time of the next call. A shard without a usable worker takes one
+// even from a sibling that answers, so every queue makes progress whatever the shards know of each other.
+func (d *Dispatcher) claimWorkers(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
+	workers := stage.pool.workers
+	if stage.joinedCount == len(workers) || !stage.scheduler.HasQueued() {
+		return Never
+	}
+	isStarved := stage.scheduler.IsStarved()
+	if now >= stage.claimAt {
+		stage.claimAt = now + claimInterval
+		claim, missingCount := d.planClaims(now, stage)
+		if isStarved {
+			claim, missingCount = &wire.Claim{}, max(missingCount, 1)
+		}
+		d.sendClaims(now, stage, claim, missingCount)
+	}
+	if isStarved {
+		return now + moveInterval/4
+	}
+	return Never
+}
+
+// planClaims returns how many of the workers that have not joined stage should have an open claim.
+func (d *Dispatcher) planClaims(now time.Duration, stage *hostedStage) (claim *wire.Claim, count int) {
+	siblings, supply := d.listSiblings(now, stage)
+	absentCount := float64(len(stage.pool.workers) - stage.joinedCount)
+	unservedCount := absentCount
+	claim = &wire.Claim{}
+	for _, other := range siblings {
+		unservedCount -= other.workers
+		claim.ExemptAddresses = append(claim.ExemptAddresses, other.address)
+	}
+	if unservedCount*transitDivisor <= float64(len(stage.pool.workers)) {
+		return claim, 0
+	}
+	missingCount := min(supply, claimFactor)*stage.estimateNeed(now) - float64(stage.joinedCount)
+	// The shard cannot tell which of the absent workers are exempt.
+	return claim, int(math.Ceil(missingCount * absentCount / unservedCount))
+}
+
+// sendClaims takes the workers in turn, so that one that does not answer holds nothing up.
+func (d *Dispatcher) sendClaims(now time.Duration, stage *hostedStage, claim *wire.Claim, count int) {
+	workers := stage.pool.workers
+	for index := 0; index < len(workers) && count > 0; index++ {
+		if now < workers[index].claimableAt {
+			count--
+		}
+	}
+	for remaining := len(workers); remaining > 0 && count > 0; remaining-- {
+		stage.claimIndex = (stage.claimIndex + 1) % len(workers)
+		if worker := workers[stage.claimIndex]; worker.joined == nil && now >= worker.claimableAt {
+			worker.claimableAt = now + moveInterval
+			d.sendToWorker(worker, &wire.ToWorker{Claim: claim})
+			count--
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// linkTimeout is how long the transport keeps a link on which it receives nothing.
+	linkTimeout = 5 * time.Second
+	// maxPartitionLatency bounds the time that a request takes once the cluster has adapted to a partition.
+	maxPartitionLatency = 2 * time.Second
+	partitionTime       = loadTime + linkTimeout + maxRecoveryTime + 3*maxPartitionLatency
+)
+
+// checkProgressInPartition cuts any of the links of some nodes, in either direction, and requires
+// outcomes while that lasts. The other nodes reach each other and every worker.
+func (w *world) checkProgressInPartition() {
+	w.runUntil(w.now + w.drawDuration(0, loadTime))
+	connected := drawElement(w, w.logNodes)
+	for len(w.minority) == 0 {
+		w.minority = slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == connected || w.drawChance(0.6) })
+	}
+	w.counters["lasting partitions"]++
+	for _, n := range w.minority {
+		w.faultCount++
+		w.partitionNetwork(n.machine, partitionTime)
+	}
+	for _, c := range w.cells {
+		if slices.Contains(w.minority, c.leader.host.node) {
+			c.depose(w.drawDuration(100*time.Millisecond, 400*time.Millisecond), w.drawDuration(0, 2*time.Second))
+		}
+	}
+	w.runUntil(w.now + linkTimeout)
+	w.closeSilentLinks()
+	w.finishRequests()
+	for range 3 {
+		for range 4 * len(w.cells) {
+			w.submit(behaviorSuccess)
+		}
+		w.runUntil(w.now + maxPartitionLatency)
+		if index := slices.IndexFunc(w.requests, isUnfinished); index >= 0 {
+			w.reportViolation("no_progress", "%s is still at step %d", w.requests[index].name, w.requests[index].logged.Step)
+		}
+	}
+	w.minority = nil
+}
+
+func (w *world) closeSilentLinks() {
+	for _, dialled := range w.connections {
+		for _, end := range []*endpoint{dialled, dialled.peer} {
+			if w.now < end.peer.process.blockedUntil[end.process.machine] {
+				end.process.post(0, func() { end.close(0) })
+			}
+		}
+	}
+}

@@ -1,0 +1,207 @@
+// Package placement decides which hosts are the shards of each stage. It is a pure function of the
+// hosts and their present roles, so a new coordinator continues where the last one stopped. It knows
+// nothing of delays: senders avoid a slow shard by themselves.
+//
+// Every stage has one active shard. Each dedicated host beyond one per stage becomes a further one,
+// where that leaves the shards enough workers. A stage with a single active shard also has a standby.
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	none, standby, active = wire.ShardRole_SHARD_ROLE_NONE, wire.ShardRole_SHARD_ROLE_STANDBY, wire.ShardRole_SHARD_ROLE_ACTIVE
+
+	// The costs of a host's other work. An idle dedicated host costs 0.
+	followerCost, leaderCost, activeCost, standbyCost = 2, 9, 2, 0.01
+	// A faulty host has a role only if no other can take it. One that has recovered may still have the fault's cause.
+	faultyCost, recoveredCost = 1000, 100
+	// A role changes hosts only for minGain.
+	minGain = 1
+)
+
+// MinShardWorkers is the argument of Assign for a real fleet. Fewer workers per queue would make requests wait longer for a free one.
+const MinShardWorkers = 32
+
+// Host is a process that can be a shard. Its slices have an element for each stage.
+type Host struct {
+	// IsDedicated means that the process is not a log node, and IsLeader that it leads a cell.
+	IsDedicated, IsLeader bool
+	// IsFaulty means that it is silent or cut off from some nodes, and WasFaulty that it was so recently.
+	IsFaulty, WasFaulty bool
+	LinkedWorkers       []int
+	Roles               []wire.ShardRole
+}
+
+// Assign updates the Roles of hosts. The order of hosts breaks ties. A further active shard is added if
+// each then has minShardWorkers, and kept down to half of that.
+func Assign(hosts []*Host, minShardWorkers int) {
+	if len(hosts) == 0 {
+		return
+	}
+	placeNewStages(hosts)
+	activeCounts := planActiveCounts(hosts, minShardWorkers)
+	for stage, count := range activeCounts {
+		resize(hosts, stage, active, count)
+	}
+	for stage, count := range activeCounts {
+		if isLinked(hosts, stage) && !improve(hosts, stage, active) {
+			improve(hosts, stage, standby)
+		}
+		standbyCount := max(2-count, 0)
+		if !isLinked(hosts, stage) {
+			standbyCount = max(standbyCount, countRole(hosts, stage, standby))
+		}
+		resize(hosts, stage, standby, standbyCount)
+	}
+}
+
+// isLinked reports whether the workers have reached the shards of stage. Until then, none loses its role.
+func isLinked(hosts []*Host, stage int) bool {
+	return !slices.ContainsFunc(hosts, func(h *Host) bool { return h.Roles[stage] != none && !h.IsFaulty && !IsWellLinked(hosts, h, stage) })
+}
+
+// IsWellLinked reports whether at least half of the workers of stage have a link to host.
+func IsWellLinked(hosts []*Host, host *Host, stage int) bool {
+	return 2*host.LinkedWorkers[stage] >= countWorkers(hosts, stage)
+}
+
+func countWorkers(hosts []*Host, stage int) (count int) {
+	for _, h := range hosts {
+		count = max(count, h.LinkedWorkers[stage])
+	}
+	return count
+}
+
+func countRole(hosts []*Host, stage int, role wire.ShardRole) (count int) {
+	for _, h := range hosts {
+		if h.Roles[stage] == role {
+			count++
+		}
+	}
+	return count
+}
+
+// computeCost returns the work that h has besides stage.
+func (h *Host) computeCost(stage int) (cost float64) {
+	switch {
+	case h.IsFaulty:
+		cost = faultyCost
+	case h.WasFaulty:
+		cost = recoveredCost
+	case h.IsLeader:
+		cost = leaderCost
+	case !h.IsDedicated:
+		cost = followerCost
+	}
+	for other, role := range h.Roles {
+		switch {
+		case other == stage:
+		case role == active:
+			cost += activeCost
+		case role == standby:
+			cost += standbyCost
+		}
+	}
+	return cost
+}
+
+// findCheapest returns the best host for role among those that have a lower one, or nil. A standby
+// is preferred, since the workers have links to it.
+func findCheapest(hosts []*Host, stage int, role wire.ShardRole) (cheapest *Host) {
+	leastCost := math.Inf(1)
+	for _, h := range hosts {
+		cost := h.computeCost(stage)
+		if h.Roles[stage] == standby {
+			cost -= minGain / 2.0
+		}
+		if h.Roles[stage] < role && cost < leastCost {
+			cheapest, leastCost = h, cost
+		}
+	}
+	return cheapest
+}
+
+// findCostliest returns nil if no host has role.
+func findCostliest(hosts []*Host, stage int, role wire.ShardRole) (costliest *Host) {
+	for _, h := range hosts {
+		if h.Roles[stage] == role && (costliest == nil || h.computeCost(stage) >= costliest.computeCost(stage)) {
+			costliest = h
+		}
+	}
+	return costliest
+}
+
+// placeNewStages gives each host a run of adjacent stages, whose outputs then need no message.
+func placeNewStages(hosts []*Host) {
+	var stages, hostIndexes []int
+	for stage := range hosts[0].Roles {
+		if countRole(hosts, stage, none) == len(hosts) {
+			cheapest := findCheapest(hosts, stage, active)
+			cheapest.Roles[stage] = active
+			stages, hostIndexes = append(stages, stage), append(hostIndexes, slices.Index(hosts, cheapest))
+		}
+	}
+	for index, sortedIndex := range slices.Sorted(slices.Values(hostIndexes)) {
+		hosts[hostIndexes[index]].Roles[stages[index]] = none
+		hosts[sortedIndex].Roles[stages[index]] = active
+	}
+}
+
+// planActiveCounts gives the spare hosts to the stages with the fewest shards. Among equals it prefers
+// one that already has the further shard, and then the one with the most workers.
+func planActiveCounts(hosts []*Host, minShardWorkers int) []int {
+	counts := slices.Repeat([]int{1}, len(hosts[0].Roles))
+	spareCount := -len(counts)
+	for _, h := range hosts {
+		if h.IsDedicated {
+			spareCount++
+		}
+	}
+	for range spareCount {
+		bestStage, bestKey := -1, []int(nil)
+		for stage, count := range counts {
+			workerCount, presentCount := countWorkers(hosts, stage), 0
+			if countRole(hosts, stage, active) > count {
+				presentCount = 1
+			}
+			key := []int{-count, presentCount, workerCount}
+			if workerCount*(1+presentCount) >= (count+1)*minShardWorkers && slices.Compare(key, bestKey) > 0 {
+				bestStage, bestKey = stage, key
+			}
+		}
+		if bestStage < 0 {
+			break
+		}
+		counts[bestStage]++
+	}
+	return counts
+}
+
+// resize gives role to count hosts, if there are enough.
+func resize(hosts []*Host, stage int, role wire.ShardRole, count int) {
+	present := countRole(hosts, stage, role)
+	for ; present > count; present-- {
+		findCostliest(hosts, stage, role).Roles[stage] = role - 1
+	}
+	for ; present < count; present++ {
+		if cheapest := findCheapest(hosts, stage, role); cheapest != nil {
+			cheapest.Roles[stage] = role
+		}
+	}
+}
+
+// improve gives role to a host with less other work, and reports whether there was one. A former
+// active shard becomes the standby, and so serves the stage until the workers have reached the new one.
+func improve(hosts []*Host, stage int, role wire.ShardRole) bool {
+	source, target := findCostliest(hosts, stage, role), findCheapest(hosts, stage, role)
+	if source == nil || target == nil || source.computeCost(stage)-target.computeCost(stage) < minGain {
+		return false
+	}
+	source.Roles[stage], target.Roles[stage] = role-1, role
+	return true
+}

@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// A host is written as its kind (Dedicated, Follower, Leader, or X for a faulty dedicated one), a
+// colon, and its role in each stage, from roleLetters.
+const roleLetters = "-sA"
+
+func parseHosts(description string, workerCount int) (hosts []*Host) {
+	for field := range strings.FieldsSeq(description) {
+		h := &Host{IsDedicated: field[0] == 'D' || field[0] == 'X', IsLeader: field[0] == 'L', IsFaulty: field[0] == 'X'}
+		for _, letter := range field[2:] {
+			h.Roles = append(h.Roles, wire.ShardRole(strings.IndexRune(roleLetters, letter)))
+		}
+		h.LinkedWorkers = slices.Repeat([]int{workerCount}, len(h.Roles))
+		hosts = append(hosts, h)
+	}
+	return hosts
+}
+
+func TestAssignmentReachesAFixedPoint(t *testing.T) {
+	for name, test := range map[string]struct {
+		workerCount       int
+		initial, expected string
+	}{
+		"one host":                          {4, "L:--", "L:AA"},
+		"followers get adjacent stages":     {4, "L:---- F:---- F:----", "L:---- F:AAss F:ssAA"},
+		"a new leader gives its stages up":  {4, "F:-- L:As F:sA", "F:As L:-- F:sA"},
+		"dedicated hosts relieve followers": {4, "F:As F:sA D:-- D:--", "F:s- F:-s D:A- D:-A"},
+		"spare hosts become shards":         {100, "D:-- D:-- D:-- D:--", "D:A- D:-A D:A- D:-A"},
+		"a small pool is not split":         {40, "D:-- D:-- D:-- D:--", "D:A- D:-A D:s- D:-s"},
+		"a pool that shrinks stays split":   {40, "D:A- D:-A D:A- D:-A", "D:A- D:-A D:A- D:-A"},
+		"until it is half as large":         {20, "D:A- D:-A D:A- D:-A", "D:A- D:-A D:s- D:-s"},
+		"the roles of two partitions merge": {4, "D:A D:s D:A D:s", "D:A D:s D:- D:-"},
+		"a faulty host is replaced":         {4, "X:A D:s F:-", "X:- D:A F:s"},
+		"unless there is no other":          {4, "X:A D:s", "X:s D:A"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hosts, expected := parseHosts(test.initial, test.workerCount), parseHosts(test.expected, test.workerCount)
+			for range 5 {
+				Assign(hosts, MinShardWorkers)
+			}
+			require.Equal(t, expected, hosts)
+			Assign(hosts, MinShardWorkers)
+			require.Equal(t, expected, hosts)
+		})
+	}
+}
+
+func TestFormerShardStaysUntilTheWorkersReachItsSuccessor(t *testing.T) {
+	hosts := parseHosts("L:A F:s D:-", 4)
+	hosts[2].LinkedWorkers[0] = 0
+	for range 5 {
+		Assign(hosts, MinShardWorkers)
+	}
+	require.Equal(t, []wire.ShardRole{standby, active}, []wire.ShardRole{hosts[0].Roles[0], hosts[2].Roles[0]})
+	hosts[2].LinkedWorkers[0] = 4
+	Assign(hosts, MinShardWorkers)
+	require.Equal(t, parseHosts("L:- F:s D:A", 4), hosts)
+}

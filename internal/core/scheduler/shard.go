@@ -1,0 +1,79 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// This file has what a Stage needs as one of several shards, which share the stage's traffic and workers.
+
+const (
+	// needHorizon is the time over which EstimateNeededWorkers averages arrivals, and in which it clears the queue.
+	needHorizon = 100 * time.Millisecond
+	// A request is at risk if its last batch leaves it less slack than riskRoundTrips to a worker.
+	riskRoundTrips = 12
+)
+
+// workRate is the rate of arriving work, in workers, as of sampledAt.
+type workRate struct {
+	rate                   float64
+	sampledAt, sampledWork time.Duration
+}
+
+// EstimateNeededWorkers returns how many workers the recent arrivals and the queue would occupy.
+func (s *Stage) EstimateNeededWorkers(now time.Duration) float64 {
+	arrivals, work := &s.arrivals, s.totals.sumWork()
+	kept := math.Exp(-float64(max(now-arrivals.sampledAt, 0)) / float64(needHorizon))
+	*arrivals = workRate{kept*arrivals.rate + float64(work-arrivals.sampledWork)/float64(needHorizon), now, work}
+	return arrivals.rate + float64(s.queuedWork)/float64(needHorizon)
+}
+
+// GetBacklog returns the queued work per worker.
+func (s *Stage) GetBacklog() time.Duration {
+	return s.queuedWork / time.Duration(max(s.usableWorkers, 1))
+}
+
+// HasQueued reports whether any request or hedge waits for a batch.
+func (s *Stage) HasQueued() bool { return slices.ContainsFunc(s.pools, (*Pool).hasQueued) }
+
+// IsStarved reports whether some request waits for a pool without a usable worker.
+func (s *Stage) IsStarved() bool {
+	return slices.ContainsFunc(s.pools, func(pool *Pool) bool {
+		return !slices.ContainsFunc(pool.workers, (*Worker).IsUsable) && pool.hasQueued()
+	})
+}
+
+func (p *Pool) hasQueued() bool {
+	return p.queue.Len() > 0 || slices.ContainsFunc(p.accounts, (*failureAccount).hasQueuedRequests)
+}
+
+// FindSpareWorker returns the matching worker that will be free first, or nil. It leaves a
+// pool with a queue its last usable worker.
+func (s *Stage) FindSpareWorker(matches func(*Worker) bool) (spare *Worker) {
+	for _, pool := range s.pools {
+		for _, worker := range pool.workers {
+			if worker.isDraining || spare != nil && worker.freeAt >= spare.freeAt || !matches(worker) {
+				continue
+			}
+			if slices.ContainsFunc(pool.workers, func(other *Worker) bool { return other != worker && other.isUsable }) || !pool.hasQueued() {
+				spare = worker
+			}
+		}
+	}
+	return spare
+}
+
+// IsAtRisk reports whether one trip may decide whether request, which is in a batch, is on time.
+func (s *Stage) IsAtRisk(request *Request) bool {
+	slack, roundTrip := request.History.ResultSlack-s.selectBudget(request.Stream).laterFixedTime, s.medianLatency.value()
+	return -riskRoundTrips*roundTrip/4 < slack && slack < riskRoundTrips*roundTrip
+}
+
+// restoreHealth continues from what another shard has seen of worker.
+func (w *Worker) restoreHealth() {
+	if w.profile.IsWarm() {
+		w.health.rampStep = min(max(w.health.rampStep, w.CompletedBatches), fullRamp)
+	}
+	w.failures.streak, w.failures.hasFailed = w.FailedBatches, w.FailedBatches > 0
+}

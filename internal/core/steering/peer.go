@@ -1,0 +1,99 @@
+package steering
+
+import (
+	"time"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	// A peer that shares a stage's traffic with others is pinged every fastPingInterval, so that
+	// a pause diverts that traffic before it is late. Any other is pinged every slowPingInterval.
+	fastPingInterval, slowPingInterval = 4 * time.Millisecond, 25 * time.Millisecond
+	// A peer is silent once a ping has waited for silentIntervals and silentRoundTrips.
+	silentIntervals, silentRoundTrips = 4, 3
+	// These are the weights of one answer in Peer.roundTrip and Peer.usualRoundTrip.
+	roundTripGain, usualRoundTripGain = 0.3, 0.05
+)
+
+// Peer is another host, as one sender sees it through its own link.
+type Peer struct {
+	Address string
+	// Link is the caller's handle of the connection, or 0 if there is none.
+	Link uint64
+
+	// loads is from the peer's last ping or answer.
+	loads                     []*wire.ShardLoad
+	roundTrip, usualRoundTrip time.Duration
+	pingInterval              time.Duration
+	// isUsed means that the sender has needed the peer's state since the last ping.
+	isUsed bool
+	// isAwaited means that the ping of pingedAt has no answer. waitTime advances by one interval
+	// at each checkAt, so a sender that has itself been paused does not take its peers for silent.
+	isAwaited                   bool
+	pingedAt, checkAt, waitTime time.Duration
+}
+
+// SetLink reports a new link, or with 0 the end of one.
+func (p *Peer) SetLink(link uint64) {
+	*p = Peer{Address: p.Address, Link: link, pingInterval: p.pingInterval}
+}
+
+// IsResponsive reports whether the peer has a link and answers on it.
+func (p *Peer) IsResponsive() bool {
+	return p.Link != 0 && p.waitTime <= silentIntervals*p.pingInterval+silentRoundTrips*p.usualRoundTrip
+}
+
+// RequestPing makes Table.Poll ping the peer within its interval, or at once if isUrgent is set.
+func (p *Peer) RequestPing(isUrgent bool) {
+	p.isUsed = true
+	if isUrgent && !p.isAwaited {
+		p.checkAt = p.pingedAt
+	}
+}
+
+// ObserveAnswer takes the answer to the last ping.
+func (p *Peer) ObserveAnswer(now time.Duration, loads []*wire.ShardLoad) {
+	p.loads = loads
+	if !p.isAwaited {
+		return
+	}
+	sample := min(now-p.pingedAt, p.waitTime+p.pingInterval)
+	p.roundTrip += time.Duration(roundTripGain * float64(sample-p.roundTrip))
+	p.usualRoundTrip += time.Duration(usualRoundTripGain * float64(sample-p.usualRoundTrip))
+	p.isAwaited, p.waitTime = false, 0
+}
+
+// SetLoads takes the loads that came with a ping from the peer.
+func (p *Peer) SetLoads(loads []*wire.ShardLoad) { p.loads = loads }
+
+// GetLoad returns nil if the peer has neither work nor workers of stage.
+func (p *Peer) GetLoad(stage uint32) *wire.ShardLoad {
+	for _, load := range p.loads {
+		if load.Stage == stage {
+			return load
+		}
+	}
+	return nil
+}
+
+// poll reports whether a ping is due, or whether the peer has just become silent.
+func (p *Peer) poll(now time.Duration) (isPingDue, hasFallenSilent bool) {
+	if now < p.getWakeTime() {
+		return false, false
+	}
+	p.checkAt = now + p.pingInterval
+	if p.isAwaited {
+		p.waitTime += p.pingInterval
+		return false, !p.IsResponsive()
+	}
+	p.isUsed, p.isAwaited, p.pingedAt = false, true, now
+	return true, false
+}
+
+func (p *Peer) getWakeTime() time.Duration {
+	if (p.isUsed || p.isAwaited) && p.IsResponsive() {
+		return p.checkAt
+	}
+	return never
+}

@@ -1,0 +1,216 @@
+// Package steering chooses, for each batch, the shard of a stage that it goes to. Every leader and
+// every dispatcher has its own Table, and judges the shards by its own links, so no node has to
+// decide whose fault a slow or broken link is.
+//
+// Only the shards of the highest rank get traffic, and among them those that answer. Each gets
+// the share
+//
+//	weight = exp(-delay / (deadline / toleranceDivisor))
+//
+// A shard that is 4 ms slower than its sibling thus gets a quarter of the batches with a
+// deadline of 150 ms, and nearly half of those with 2 s.
+package steering
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	never = scheduler.Never
+
+	toleranceDivisor = 40
+	// Tight requests overtake a backlog, and workers follow it, so 1/backlogDivisor of it counts as delay.
+	backlogDivisor = 8
+)
+
+// Shard is one host's part in a stage.
+type Shard struct {
+	*Peer
+	// Rank is the sum of wire.Shard.rank over the cells that list the shard.
+	Rank uint32
+}
+
+type stageShards struct {
+	id     uint32
+	shards []Shard
+	// phases spread each class of deadlines evenly over the shards. Each advances by the golden ratio.
+	phases [64]float64
+}
+
+// Table holds the shards of all stages. It is not safe for concurrent use.
+type Table struct {
+	// IsClosing means that the table's own host takes no items.
+	IsClosing bool
+
+	// self is the host that owns the table. It needs no link.
+	self    *Peer
+	peers   []*Peer
+	stages  []*stageShards
+	weights []float64
+}
+
+// NewTable returns a table without shards. ownAddress is empty for a leader.
+func NewTable(ownAddress string) *Table { return &Table{self: &Peer{Address: ownAddress}} }
+
+// IsSelf reports whether peer is the host that owns the table.
+func (t *Table) IsSelf(peer *Peer) bool { return peer == t.self }
+
+// GetPeer creates the peer if needed.
+func (t *Table) GetPeer(address string) *Peer {
+	if address == t.self.Address {
+		return t.self
+	}
+	for _, peer := range t.peers {
+		if peer.Address == address {
+			return peer
+		}
+	}
+	added := &Peer{Address: address, pingInterval: slowPingInterval}
+	t.peers = append(t.peers, added)
+	return added
+}
+
+// FindPeerByLink returns nil if no peer has link.
+func (t *Table) FindPeerByLink(link uint64) *Peer {
+	for _, peer := range t.peers {
+		if peer.Link == link {
+			return peer
+		}
+	}
+	return nil
+}
+
+// SetRosters replaces the shards by those that the leaders of the cells list.
+func (t *Table) SetRosters(rosters ...*wire.Roster) {
+	t.stages = nil
+	isListed := map[*Peer]bool{}
+	for _, roster := range rosters {
+		for _, listed := range roster.GetShards() {
+			peer := t.GetPeer(listed.Address)
+			isListed[peer], peer.pingInterval = true, slowPingInterval
+			t.getStage(listed.Stage).addRank(peer, listed.Rank)
+		}
+	}
+	t.peers = slices.DeleteFunc(t.peers, func(peer *Peer) bool { return peer.Link == 0 && !isListed[peer] })
+	for _, stage := range t.stages {
+		shards := stage.shards
+		slices.SortStableFunc(shards, func(a, b Shard) int { return int(b.Rank) - int(a.Rank) })
+		for index := 1; index < len(shards) && shards[index].Rank == shards[0].Rank; index++ {
+			shards[0].pingInterval, shards[index].pingInterval = fastPingInterval, fastPingInterval
+		}
+	}
+}
+
+func (s *stageShards) addRank(peer *Peer, rank uint32) {
+	for index := range s.shards {
+		if s.shards[index].Peer == peer {
+			s.shards[index].Rank += rank
+			return
+		}
+	}
+	s.shards = append(s.shards, Shard{peer, rank})
+}
+
+func (t *Table) getStage(id uint32) *stageShards {
+	for _, stage := range t.stages {
+		if stage.id == id {
+			return stage
+		}
+	}
+	added := &stageShards{id: id}
+	t.stages = append(t.stages, added)
+	return added
+}
+
+// ListShards returns the shards of stage, by descending rank. The caller must not modify them.
+func (t *Table) ListShards(stage uint32) []Shard { return t.getStage(stage).shards }
+
+// IsReachable reports whether items that are sent to shard now are expected to run there.
+func (t *Table) IsReachable(shard Shard) bool {
+	return shard.Rank > 0 && (shard.Peer == t.self && !t.IsClosing || shard.IsResponsive())
+}
+
+// IsOutranked reports whether stage has a shard of a higher rank than the table's own host.
+func (t *Table) IsOutranked(stage uint32) bool {
+	shards := t.ListShards(stage)
+	return len(shards) > 0 && shards[0].Rank > 0 && !slices.Contains(shards, Shard{t.self, shards[0].Rank})
+}
+
+// Select returns the reachable shard for a batch whose tightest request has the whole
+// deadline given, or nil if there is none.
+func (t *Table) Select(stageID uint32, deadline time.Duration) *Peer {
+	stage := t.getStage(stageID)
+	first := slices.IndexFunc(stage.shards, t.IsReachable)
+	if first < 0 {
+		return nil
+	}
+	end := first
+	for ; end < len(stage.shards) && stage.shards[end].Rank == stage.shards[first].Rank; end++ {
+		stage.shards[end].RequestPing(false)
+	}
+	candidates := stage.shards[first:end]
+	if len(candidates) == 1 {
+		return candidates[0].Peer
+	}
+	deadline = max(deadline, time.Millisecond)
+	phase := &stage.phases[bits.Len64(uint64(deadline))]
+	_, *phase = math.Modf(*phase + math.Phi)
+	position := *phase * t.computeWeights(stageID, candidates, deadline/toleranceDivisor)
+	for index, weight := range t.weights {
+		if position < weight {
+			return candidates[index].Peer
+		}
+		position -= weight
+	}
+	return candidates[0].Peer
+}
+
+// computeWeights sets t.weights, and returns their sum.
+func (t *Table) computeWeights(stage uint32, candidates []Shard, tolerance time.Duration) (sum float64) {
+	t.weights = t.weights[:0]
+	for _, shard := range candidates {
+		delay := math.Inf(1)
+		if t.IsReachable(shard) {
+			delay = float64(shard.estimateDelay(stage))
+		}
+		t.weights = append(t.weights, delay)
+	}
+	least := slices.Min(t.weights)
+	for index, delay := range t.weights {
+		t.weights[index] = math.Exp((least - delay) / float64(tolerance))
+		sum += t.weights[index]
+	}
+	return sum
+}
+
+// estimateDelay returns the time from a batch's departure to the start of its next one. That takes a trip
+// to the shard, which is judged by the sender's own link, and one from there to a worker.
+func (p *Peer) estimateDelay(stage uint32) time.Duration {
+	load := p.GetLoad(stage)
+	trips := (p.roundTrip + wire.FromMicroseconds(load.GetWorkerRoundTripUs())) / 2
+	return trips + max(p.waitTime-p.roundTrip, 0) + wire.FromMicroseconds(load.GetBacklogUs())/backlogDivisor
+}
+
+// Poll calls ping for each peer that is due for one, and divert for each that has just become
+// silent. It returns the time of the next call.
+func (t *Table) Poll(now time.Duration, ping, divert func(*Peer)) (wakeAt time.Duration) {
+	wakeAt = never
+	for _, peer := range t.peers {
+		isPingDue, hasFallenSilent := peer.poll(now)
+		if isPingDue {
+			ping(peer)
+		}
+		if hasFallenSilent {
+			divert(peer)
+			wakeAt = now
+		}
+		wakeAt = min(wakeAt, peer.getWakeTime())
+	}
+	return wakeAt
+}

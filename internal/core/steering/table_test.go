@@ -1,0 +1,91 @@
+package steering
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const tight, loose = 150 * time.Millisecond, 2 * time.Second
+
+// testSender has the active shards "a" and "b", and the standby "c". A peer without a round trip never answers.
+type testSender struct {
+	*Table
+	now        time.Duration
+	roundTrips map[string]time.Duration
+	answerAt   map[*Peer]time.Duration
+}
+
+func newTestSender() *testSender {
+	s := &testSender{Table: NewTable(""), roundTrips: map[string]time.Duration{}, answerAt: map[*Peer]time.Duration{}}
+	s.SetRosters(&wire.Roster{Shards: []*wire.Shard{{Address: "c", Rank: 1}, {Address: "a", Rank: 2}, {Address: "b", Rank: 2}}})
+	for index, address := range []string{"a", "b", "c"} {
+		s.GetPeer(address).SetLink(uint64(index + 1))
+		s.roundTrips[address] = time.Millisecond
+	}
+	return s
+}
+
+// send selects a shard in each of count milliseconds, and returns the shares by address.
+func (s *testSender) send(count int, deadline time.Duration) map[string]float64 {
+	shares := map[string]float64{}
+	for range count {
+		s.now += time.Millisecond
+		for peer, at := range s.answerAt {
+			if at == s.now {
+				peer.ObserveAnswer(s.now, nil)
+			}
+		}
+		shares[s.Select(0, deadline).Address] += 1 / float64(count)
+		s.Poll(s.now, func(peer *Peer) { s.answerAt[peer] = s.now + s.roundTrips[peer.Address] }, func(*Peer) {})
+	}
+	return shares
+}
+
+func TestShareFollowsTheDelayAndTheDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		roundTrip, deadline time.Duration
+		expected            float64
+	}{
+		"equal shards":             {time.Millisecond, tight, 0.5},
+		"tight batches avoid it":   {17 * time.Millisecond, tight, 0.1},
+		"loose batches still come": {17 * time.Millisecond, loose, 0.46},
+		"a silent shard":           {0, loose, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestSender()
+			s.roundTrips["a"] = test.roundTrip
+			s.send(500, test.deadline)
+			shares := s.send(1000, test.deadline)
+			require.InDelta(t, test.expected, shares["a"], 0.02)
+			require.Zero(t, shares["c"])
+		})
+	}
+}
+
+func TestStandbyGetsTrafficOnceEveryActiveShardIsSilent(t *testing.T) {
+	s := newTestSender()
+	s.roundTrips["a"] = 0
+	s.GetPeer("b").SetLink(0)
+	s.send(30, tight)
+	require.InDelta(t, 1, s.send(100, tight)["c"], 1e-9)
+}
+
+func TestPausedSenderTakesNoPeerForSilent(t *testing.T) {
+	s := newTestSender()
+	s.send(1, tight)
+	s.Poll(s.now+time.Minute, func(*Peer) {}, func(peer *Peer) { t.Errorf("%s is silent", peer.Address) })
+	require.True(t, s.GetPeer("a").IsResponsive())
+}
+
+func TestShardThatOneCellDoesNotReachLosesItsTraffic(t *testing.T) {
+	s := newTestSender()
+	s.SetRosters(
+		&wire.Roster{Shards: []*wire.Shard{{Address: "a", Rank: 2}, {Address: "b", Rank: 2}}},
+		&wire.Roster{Shards: []*wire.Shard{{Address: "a", Rank: 0}, {Address: "b", Rank: 2}}},
+	)
+	require.Zero(t, s.send(100, tight)["a"])
+}
