@@ -75,8 +75,9 @@ type Node struct {
 	// tasks counts the goroutines that may use the ledger.
 	tasks sync.WaitGroup
 
-	// anchor belongs to the apply goroutine.
-	anchor clockAnchor
+	// These belong to the apply goroutine. recovery is nil unless the node prepares to lead.
+	anchor   clockAnchor
+	recovery *recovery
 }
 
 // Open opens the node's data and its listener. The caller must call Run.

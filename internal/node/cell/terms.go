@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,14 +18,26 @@ const memberPollInterval = 100 * time.Millisecond
 // termObserver starts and stops the node's leader.
 type termObserver struct{ node *Node }
 
+func (o termObserver) PrepareLeading(term uint64) {
+	n := o.node
+	n.recovery = cmp.Or(n.recovery, &recovery{})
+	n.recovery.term = term
+	if err := n.recovery.update(n.ledger); err != nil {
+		n.stop(fmt.Errorf("prepare the requests of term %d: %w", term, err))
+	}
+}
+
 func (o termObserver) BeginLeading(term uint64) {
 	n := o.node
+	recovered := cmp.Or(n.recovery, &recovery{})
+	n.recovery = nil
 	l := newLeader(n, term)
 	n.ledger.SetLeading(true)
 	// Dispatchers and gateways answer while the requests are being rebuilt.
 	n.leader.Store(l)
-	n.peers.announceLeadership(&wire.Leadership{Term: term, Leading: true, MemberAddresses: n.listMemberAddresses()}, l.chain)
-	if err := l.recoverRequests(); err != nil {
+	leadership := &wire.Leadership{Term: term, Leading: true, MemberAddresses: n.listMemberAddresses(), HandedOver: recovered.term == term}
+	n.peers.announceLeadership(leadership, l.chain)
+	if err := l.recoverRequests(recovered); err != nil {
 		n.stop(fmt.Errorf("recover the requests of earlier terms: %w", err))
 		return
 	}
@@ -43,6 +56,12 @@ func (o termObserver) EndLeading(term uint64) {
 
 // observeCommit sees each committed record before the ledger stores it.
 func (n *Node) observeCommit(entry raftlog.Entry, clock time.Duration) {
+	if n.recovery != nil {
+		n.recovery.entries = append(n.recovery.entries, entry.Data)
+		if entry.Term >= n.recovery.term && len(entry.Data) > 0 {
+			n.recovery = nil // another node leads
+		}
+	}
 	if len(entry.Data) == 0 {
 		return // Raft's own entry, such as a membership change, is no proposal and has no clock
 	}

@@ -74,19 +74,30 @@ func (m *scriptedMember) disconnect() {
 
 // changeLeader submits one request after each step of a leader change. It returns
 // the number of refusals and the keys that reached the successor.
-func changeLeader(t *testing.T, isPlanned bool) (refusalCount int, successorKeys []string) {
+func changeLeader(t *testing.T, isPlanned, isSuccessorFirst bool) (refusalCount int, successorKeys []string) {
 	g := New(Options{Cells: make([]config.Cell, 1), Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry()})
 	r, replies := g.routes[0], make(httpResponder, 16)
 	previous, successor := connectMember(r), connectMember(r)
 	defer successor.disconnect()
-	for index, step := range []func(){
+	steps := []func(){
 		func() { previous.beginTerm(1); previous.grantCredit("") },
 		func() { previous.send(&wire.ToGateway{Leadership: &wire.Leadership{Term: 1, HandedOver: isPlanned}}) },
 		previous.disconnect,
-		func() { successor.beginTerm(2) },
-		func() { successor.grantCredit(pb.CodeUnavailable) }, // no worker has joined it yet
+		func() {
+			successor.send(&wire.ToGateway{Leadership: &wire.Leadership{Term: 2, Leading: true, HandedOver: isPlanned}, Chain: newTestChain()})
+		},
+		func() { successor.grantCredit(pb.CodeUnavailable) }, // no dispatcher has answered it yet
+		func() { // only the first stage's has
+			grant := newAmpleGrant(successor.lastSequence, "")
+			grant.UnavailableStages = 1 << 1
+			successor.send(&wire.ToGateway{Grant: grant})
+		},
 		func() { successor.grantCredit("") },
-	} {
+	}
+	if isSuccessorFirst {
+		steps[1], steps[2], steps[3] = steps[3], steps[1], steps[2]
+	}
+	for index, step := range steps {
 		step()
 		message := &pb.Call{Request: &pb.Request{Stream: "team-a", Key: strconv.Itoa(index)}}
 		c, cause := g.newCall(&pb.Token{Streams: []string{"*"}}, message, g.getTime())
@@ -103,19 +114,20 @@ func changeLeader(t *testing.T, isPlanned bool) (refusalCount int, successorKeys
 }
 
 func TestPlannedHandoverRefusesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		refusalCount, keys := changeLeader(t, true)
-		if expected := []string{"0", "1", "2", "3", "4", "5"}; refusalCount != 0 || !slices.Equal(keys, expected) {
-			t.Errorf("%d requests were refused and the successor got %v; expected 0 and %v", refusalCount, keys, expected)
-		}
-	})
+	for _, isSuccessorFirst := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			refusalCount, keys := changeLeader(t, true, isSuccessorFirst)
+			require.Zero(t, refusalCount, "isSuccessorFirst=%v", isSuccessorFirst)
+			require.Equal(t, []string{"0", "1", "2", "3", "4", "5", "6"}, keys)
+		})
+	}
 }
 
 func TestUnplannedLeaderChangeRefusesUntilTheSuccessorGrantsCredit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		refusalCount, keys := changeLeader(t, false)
-		if expected := []string{"0", "5"}; refusalCount != 4 || !slices.Equal(keys, expected) {
-			t.Errorf("%d requests were refused and the successor got %v; expected 4 and %v", refusalCount, keys, expected)
+		refusalCount, keys := changeLeader(t, false, false)
+		if expected := []string{"0", "6"}; refusalCount != 5 || !slices.Equal(keys, expected) {
+			t.Errorf("%d requests were refused and the successor got %v; expected 5 and %v", refusalCount, keys, expected)
 		}
 	})
 }

@@ -19,14 +19,16 @@ import (
 const (
 	// A leader that has granted nothing for livenessTimeout is paused or cut off.
 	livenessTimeout = 150 * time.Millisecond
+	// successorJoinTimeout is shorter than the lifetime of the previous leader's last grant.
+	successorJoinTimeout = 100 * time.Millisecond
 )
 
 // leaderSession is one term of one leader, on one link.
 type leaderSession struct {
 	link *transport.Link
 	// control connects on first use.
-	control     *grpc.ClientConn
-	lastGrantAt time.Duration
+	control                *grpc.ClientConn
+	adoptedAt, lastGrantAt time.Duration
 	// minClockOffset is a lower bound of the log clock minus the gateway's clock. It is set with lastGrantAt.
 	minClockOffset time.Duration
 }
@@ -83,7 +85,7 @@ func (r *route) serveLink(address string, link *transport.Link, members *transpo
 	defer func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if r.isLeaderLocked(link) && !r.isHandingOver {
+		if r.isLeaderLocked(link) && !r.isTransferringLeadership {
 			r.dropLeaderLocked()
 		}
 	}()
@@ -121,6 +123,9 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 			r.memberAddresses.Store(&leadership.MemberAddresses)
 		}
 		if leadership.Term > r.term || !r.isLeaderLocked(link) {
+			if leadership.HandedOver && leadership.Term == r.term+1 && r.leader != nil {
+				r.isTransferringLeadership = true
+			}
 			if err := r.adoptLeaderLocked(address, link, leadership.Term, message.Chain, now); err != nil {
 				return err
 			}
@@ -139,7 +144,8 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	}
 	r.handleRepliesLocked(replies, now)
 	if isCurrent && !leadership.Leading {
-		if r.isHandingOver = leadership.HandedOver; !r.isHandingOver {
+		r.isTransferringLeadership = leadership.HandedOver
+		if !r.isTransferringLeadership {
 			r.dropLeaderLocked()
 		}
 	}
@@ -149,9 +155,10 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 }
 
 func (r *route) installGrantLocked(grant *wire.Grant, now time.Duration) {
-	// A successor is unavailable until the workers have joined it, moments later.
-	if !r.isHandingOver || grant.RefusalCode != pb.CodeUnavailable {
-		r.isHandingOver = false
+	// A successor takes a stage to be unavailable until its dispatchers have answered, moments later.
+	isIncomplete := grant.RefusalCode == pb.CodeUnavailable || grant.UnavailableStages != 0
+	if !r.isTransferringLeadership || !isIncomplete || now-r.leader.adoptedAt >= successorJoinTimeout {
+		r.isTransferringLeadership = false
 		r.gate.Install(now, grant)
 	}
 	r.leader.lastGrantAt = now
@@ -170,8 +177,8 @@ func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uin
 	if r.leader != nil {
 		r.dropLeaderLocked()
 	}
-	r.term, r.leader = term, &leaderSession{link: link, control: conn}
-	if !r.isHandingOver {
+	r.term, r.leader = term, &leaderSession{link: link, control: conn, adoptedAt: now}
+	if !r.isTransferringLeadership {
 		r.gate.Reset(units.FuseChain(chain))
 	}
 	r.sendDemandLocked(now)

@@ -41,10 +41,10 @@ type route struct {
 	gate   *admission.Gate
 	term   uint64         // the highest that any member has led
 	leader *leaderSession // nil without a leader
-	// isHandingOver is set from a planned end of a term until the successor grants
+	// isTransferringLeadership is set from a planned end of a term until the successor grants
 	// credit. The old leader then counts as silent rather than gone: its last grant
 	// is spent until it expires, and the successor gets those submissions.
-	isHandingOver bool
+	isTransferringLeadership bool
 	// open holds every call that has not had its last reply, by tag.
 	open    map[uint64]*call
 	lastTag uint64

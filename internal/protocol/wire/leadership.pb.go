@@ -30,7 +30,7 @@ type Leadership struct {
 	Leading bool   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
 	// The addresses of the cell's log nodes; set if leading.
 	MemberAddresses []string `protobuf:"bytes,3,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty"`
-	// The term ended by a planned transfer, so a successor follows at once.
+	// The term began, or if leading is false ended, by a planned transfer. Either message may arrive first.
 	HandedOver    bool `protobuf:"varint,4,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -100,7 +100,8 @@ func (o electionObserver) BeginLeading(uint64) {
 	}
 }
 
-func (electionObserver) EndLeading(uint64) {}
+func (electionObserver) PrepareLeading(uint64) {}
+func (electionObserver) EndLeading(uint64)     {}
 
 // restartReleasedCell runs the members, on free ports, until each has stored the
 // first entry of a new term.

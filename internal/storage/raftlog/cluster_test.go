@@ -123,6 +123,8 @@ func (m *listMachine) Restore(directory string) error {
 	return errors.Join(os.Rename(filepath.Join(directory, "list"), m.path), m.load(m.path))
 }
 
+func (m *listMachine) PrepareLeading(uint64) {}
+
 func (m *listMachine) BeginLeading(term uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

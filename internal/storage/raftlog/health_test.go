@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/storage/raftlog"
 	"example.com/vireo/internal/sys/testwait"
 )
@@ -41,4 +43,14 @@ func TestLeaderWithSlowLinksNeedsATransfer(t *testing.T) {
 		slowNode.Store(leader)
 		return leader.Status().NeedsTransfer
 	})
+}
+
+func TestTransferEndsSoonIfNoSuccessorCanBeElected(t *testing.T) {
+	c := startCluster(t, 3)
+	leader, _ := c.waitForLeader()
+	c.stop(c.listOthers(leader)...)
+	testwait.Until(t, "the node has no leader", func() bool { return leader.Status().Leader == "" })
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.ErrorContains(t, leader.TransferLeadership(ctx), "no node was elected")
 }

@@ -11,7 +11,11 @@ import (
 // MaxEntryBytes limits a proposal, so that a message with it fits a link's frame.
 const MaxEntryBytes = 48 << 20
 
-const transferPollInterval = 2 * time.Millisecond
+const (
+	transferPollInterval = 2 * time.Millisecond
+	// successorTimeout covers an election after a failed transfer. If it passes, the other members are stopping too.
+	successorTimeout = time.Second
+)
 
 // Propose appends a copy of data to the log and sends it, on the caller's goroutine.
 // It waits for neither the disk nor the network. The proposals of one term commit in order
@@ -41,16 +45,17 @@ func (n *Node) ReadBarrier(ctx context.Context, term uint64) error {
 	}
 }
 
-// TransferLeadership returns once another node leads. Later proposals are dropped.
+// TransferLeadership returns once another node leads. Proposals commit while that node prepares.
 func (n *Node) TransferLeadership(ctx context.Context) error {
 	ticker := time.NewTicker(transferPollInterval)
 	defer ticker.Stop()
-	for {
+	for ledAt := time.Now(); time.Since(ledAt) < successorTimeout; {
 		var status Status
 		var err error
 		n.withReplica(func(r *replica.Replica) {
-			if status = r.GetStatus(); status.State == StateLeader {
-				err = r.TransferLeadership()
+			status = r.GetStatus()
+			if status.State == StateLeader {
+				ledAt, err = time.Now(), r.TransferLeadership()
 			}
 		})
 		if err != nil || status.State != StateLeader && status.Leader != "" {
@@ -62,6 +67,7 @@ func (n *Node) TransferLeadership(ctx context.Context) error {
 			return fmt.Errorf("no other node took over the leadership: %w", ctx.Err())
 		}
 	}
+	return fmt.Errorf("no node was elected within %v after this one stepped down", successorTimeout)
 }
 
 // Resign ends this node's leadership of term without naming a successor.

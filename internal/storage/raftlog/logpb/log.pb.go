@@ -714,7 +714,11 @@ type RaftMessage struct {
 	// The sender's StateMachine.StoredIndex.
 	Stored uint64 `protobuf:"varint,13,opt,name=stored,proto3" json:"stored,omitempty"`
 	// Set in the response to a heartbeat.
-	Health        *Health `protobuf:"bytes,14,opt,name=health,proto3" json:"health,omitempty"`
+	Health *Health `protobuf:"bytes,14,opt,name=health,proto3" json:"health,omitempty"`
+	// From a leader: the receiver is to prepare for leading the next term.
+	IsSuccessor bool `protobuf:"varint,15,opt,name=is_successor,json=isSuccessor,proto3" json:"is_successor,omitempty"`
+	// To a leader: the sender has done so.
+	IsPrepared    bool `protobuf:"varint,16,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +849,20 @@ func (x *RaftMessage) GetHealth() *Health {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetIsSuccessor() bool {
+	if x != nil {
+		return x.IsSuccessor
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsPrepared() bool {
+	if x != nil {
+		return x.IsPrepared
+	}
+	return false
 }
 
 // Health is what decides how well a node can lead.
@@ -1397,7 +1415,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x05Probe\x12\x17\n" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12-\n" +
 	"\x10reverse_delay_us\x18\x02 \x01(\x12H\x00R\x0ereverseDelayUs\x88\x01\x01B\x13\n" +
-	"\x11_reverse_delay_us\"\x86\x03\n" +
+	"\x11_reverse_delay_us\"\xca\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1414,7 +1432,10 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\acontext\x18\v \x01(\fR\acontext\x12\x18\n" +
 	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x16\n" +
 	"\x06stored\x18\r \x01(\x04R\x06stored\x12-\n" +
-	"\x06health\x18\x0e \x01(\v2\x15.vireo.raftlog.HealthR\x06health\"\xe9\x01\n" +
+	"\x06health\x18\x0e \x01(\v2\x15.vireo.raftlog.HealthR\x06health\x12!\n" +
+	"\fis_successor\x18\x0f \x01(\bR\visSuccessor\x12\x1f\n" +
+	"\vis_prepared\x18\x10 \x01(\bR\n" +
+	"isPrepared\"\xe9\x01\n" +
 	"\x06Health\x12!\n" +
 	"\fuptime_ticks\x18\x01 \x01(\x03R\vuptimeTicks\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12&\n" +

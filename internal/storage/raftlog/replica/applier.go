@@ -24,8 +24,16 @@ type applierState struct {
 // leadershipNotice is an Observer call that is due once index is applied.
 type leadershipNotice struct {
 	index, term uint64
-	isBeginning bool
+	kind        noticeKind
 }
+
+type noticeKind uint8
+
+const (
+	noticePrepare noticeKind = iota
+	noticeBegin
+	noticeEnd
+)
 
 type applyTask struct {
 	// If entries is nil, they are read from disk, from firstIndex to lastIndex.
@@ -147,12 +155,20 @@ func (t *applyTask) finish(r *Replica) {
 func (n leadershipNotice) GetLane() Lane { return LaneApply }
 
 func (n leadershipNotice) Run(storage Storage) error {
-	if n.isBeginning {
+	switch n.kind {
+	case noticePrepare:
+		storage.Observer.PrepareLeading(n.term)
+	case noticeBegin:
 		storage.Observer.BeginLeading(n.term)
-	} else {
+	case noticeEnd:
 		storage.Observer.EndLeading(n.term)
 	}
 	return nil
 }
 
-func (n leadershipNotice) finish(r *Replica) { r.applier.isRunning = false }
+func (n leadershipNotice) finish(r *Replica) {
+	r.applier.isRunning = false
+	if n.kind == noticePrepare {
+		r.finishPreparationRound()
+	}
+}

@@ -70,6 +70,9 @@ func (r *Replica) receiveRaftMessage(message *logpb.RaftMessage) {
 		if messageType == raftpb.MsgApp && r.writer.unwrittenBytes > maxBacklogBytes {
 			return
 		}
+		if message.IsSuccessor && message.Term == r.term {
+			r.prepareLeading()
+		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if r.isBelowFloor(&logpb.Position{Index: message.Index, Term: message.LogTerm}) {
 			return
@@ -77,11 +80,17 @@ func (r *Replica) receiveRaftMessage(message *logpb.RaftMessage) {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		r.observeFollower(message)
 	case raftpb.MsgVoteResp:
+		if message.Index > 0 && !r.acceptTransfer(message) {
+			return
+		}
 		// The others' votes alone could elect this node before its own is durable. Its
 		// next process might then lead the same term again.
 		r.deliverWhenDurable(convertMessageToRaft(message))
 		return
-	case raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+	case raftpb.MsgTimeoutNow:
+		r.acceptTransfer(message)
+		return
+	case raftpb.MsgPreVoteResp:
 	default:
 		return
 	}
@@ -111,15 +120,19 @@ func (r *Replica) handleReady(ready raft.Ready) {
 		r.confirmBarriers(readState)
 	}
 	for _, message := range ready.Messages {
-		switch message.GetTo() {
-		case raft.LocalAppendThread:
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
 			r.appendEntries(message)
-		case raft.LocalApplyThread:
+		case raftpb.MsgStorageApply:
 			r.commitEntries(message)
+		case raftpb.MsgTimeoutNow:
+			r.holdCampaignOrder(message)
 		default:
 			r.deliverMessage(message)
 		}
 	}
+	r.announceLeadership()
+	r.finishTransfer()
 }
 
 // appendEntries puts entries in the memory log, which Raft may treat as stable:
@@ -149,7 +162,6 @@ func (r *Replica) commitEntries(request *raftpb.Message) {
 			r.commitMembership(raftEntry.Data)
 		}
 	}
-	r.announceLeadership()
 	for _, response := range request.Responses {
 		r.deliverMessage(response)
 	}
@@ -182,11 +194,22 @@ func (r *Replica) deliverMessage(message *raftpb.Message) {
 		// Step fails only if this node has been removed meanwhile.
 		_ = r.raft.Step(message)
 	} else if member := findMemberByID(r.membership, message.GetTo()); member != nil && !r.throttleEmptyAppend(message) {
-		converted := convertMessageFromRaft(message)
-		converted.Applied, converted.Stored = r.applier.appliedIndex, r.applier.storedIndex
-		if message.GetType() == raftpb.MsgHeartbeatResp {
-			converted.Health = r.buildHealth()
-		}
-		r.environment.Send(member.Name, &logpb.Envelope{Raft: converted})
+		r.environment.Send(member.Name, &logpb.Envelope{Raft: r.buildRaftMessage(message)})
 	}
+}
+
+// buildRaftMessage adds the fields that Raft does not know.
+func (r *Replica) buildRaftMessage(message *raftpb.Message) *logpb.RaftMessage {
+	built := convertMessageFromRaft(message)
+	built.Applied, built.Stored = r.applier.appliedIndex, r.applier.storedIndex
+	built.IsSuccessor = r.leadership != nil && r.leadership.successorID == built.To
+	built.IsPrepared = r.isPreparedFor(r.term + 1)
+	if message.GetType() == raftpb.MsgHeartbeatResp {
+		built.Health = r.buildHealth()
+	}
+	if r.isTransferMessage(message) {
+		last := r.log.getLastPosition()
+		built.Index, built.LogTerm, built.Commit = last.Index, last.Term, r.commit
+	}
+	return built
 }

@@ -135,6 +135,7 @@ func (s *recordingStateMachine) DurablePosition() (index, term uint64) {
 
 func (s *recordingStateMachine) StoredIndex() uint64             { return 1 + uint64(len(s.entries)) }
 func (s *recordingStateMachine) Snapshot(string) (uint64, error) { return s.StoredIndex(), nil }
+func (s *recordingStateMachine) PrepareLeading(uint64)           {}
 func (s *recordingStateMachine) BeginLeading(uint64)             {}
 func (s *recordingStateMachine) EndLeading(uint64)               {}
 func (s *recordingStateMachine) IsStorageFull() bool             { return false }

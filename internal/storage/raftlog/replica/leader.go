@@ -26,9 +26,15 @@ type leadership struct {
 	startTick int64
 	// baselineHealth is this node's health at baselineTicks into the term, and nil before.
 	baselineHealth *logpb.Health
-	// isAnnounced is set once the term's first entry is committed, unless the node
+	// isAnnounced is set once every entry of earlier terms is committed, unless the node
 	// passes the leadership on instead.
 	isAnnounced bool
+	// successorID is the voter that prepares to lead, until transferTick at the latest.
+	successorID  uint64
+	transferTick int64
+	// campaignOrder waits for the last entry's commit, until campaignTick at the latest.
+	campaignOrder *raftpb.Message
+	campaignTick  int64
 	// isEnding is set by a transfer, after which every proposal is dropped.
 	isEnding bool
 	// membershipIndex is the entry of the last proposed membership.
@@ -48,6 +54,7 @@ type followerState struct {
 	advantage           string
 	advantageTicks      int64
 	isReceivingSnapshot bool
+	isPrepared          bool
 	// snapshotTick is the earliest start of the next transfer.
 	snapshotTick int64
 	// pinnedIndex is 0 except from a snapshot's last round until the follower has
@@ -62,9 +69,15 @@ func (r *Replica) beginLeadership() {
 	r.config.Logger.Info("elected leader", "term", r.term)
 }
 
+func (r *Replica) hasCommittedInTerm() bool { return r.log.terms.GetTerm(r.commit) == r.term }
+
 func (r *Replica) announceLeadership() {
 	l := r.leadership
-	if l == nil || l.isAnnounced || l.isEnding || r.log.terms.GetTerm(r.commit) != l.term {
+	if l == nil || l.isAnnounced || l.isEnding {
+		return
+	}
+	isTransferComplete := r.isPreparedFor(l.term) && r.log.terms.Contains(&logpb.Position{Index: r.commit + 1, Term: l.term})
+	if !isTransferComplete && !r.hasCommittedInTerm() {
 		return
 	}
 	// Elections compare logs only. A node that has just rejoined can win with
@@ -78,7 +91,7 @@ func (r *Replica) announceLeadership() {
 		}
 	}
 	l.isAnnounced = true
-	r.applier.notices = append(r.applier.notices, leadershipNotice{index: r.commit, term: l.term, isBeginning: true})
+	r.applier.notices = append(r.applier.notices, leadershipNotice{index: r.commit, term: l.term, kind: noticeBegin})
 }
 
 func (r *Replica) endLeadership() {
@@ -89,7 +102,7 @@ func (r *Replica) endLeadership() {
 	r.leadership = nil
 	l.barriers.failAll()
 	if l.isAnnounced {
-		r.applier.notices = append(r.applier.notices, leadershipNotice{index: r.commit, term: l.term})
+		r.applier.notices = append(r.applier.notices, leadershipNotice{index: r.commit, term: l.term, kind: noticeEnd})
 	}
 	r.resetElectionTimer(voteTicks, r.id)
 	r.config.Logger.Info("no longer the leader", "term", l.term)
@@ -127,7 +140,7 @@ func (r *Replica) observeFollower(message *logpb.RaftMessage) {
 	follower.contactTick = r.ticks
 	// These fall if the ID has passed to a new process.
 	follower.appliedIndex, follower.storedIndex = message.Applied, message.Stored
-	follower.health = cmp.Or(message.Health, follower.health)
+	follower.health, follower.isPrepared = cmp.Or(message.Health, follower.health), message.IsPrepared
 }
 
 // throttleEmptyAppend reports whether message is to be dropped. Raft announces each
@@ -213,6 +226,7 @@ func (r *Replica) tickLeader() {
 	r.watchHealth()
 	r.startSnapshots()
 	r.advanceMembership()
+	r.finishTransfer()
 }
 
 // watchDisk hands leadership over if the followers' disks work and this one does

@@ -16,7 +16,7 @@ var ErrChangeInProgress = errors.New("another membership change is in progress")
 // canChangeMembership holds once every earlier change is known to be committed.
 func (r *Replica) canChangeMembership() bool {
 	l := r.leadership
-	return l != nil && l.isAnnounced && !l.isEnding && l.membershipIndex <= r.commit && isVoter(r.membership, r.id)
+	return l != nil && l.isAnnounced && r.hasCommittedInTerm() && !l.isEnding && l.membershipIndex <= r.commit && isVoter(r.membership, r.id)
 }
 
 func (r *Replica) proposeMembership(next *logpb.Membership) {

@@ -105,14 +105,17 @@ type Replica struct {
 	confirmedUntilTick int64
 	// leadership is nil unless Raft is in the leader state.
 	leadership *leadership
+	// transferredTerm is the last term in which this node voted for its successor.
+	transferredTerm uint64
 
-	election  electionTimer
-	health    healthState
-	recovery  recoveryState
-	writer    writerState
-	applier   applierState
-	isReading bool
-	compactor compactorState
+	election    electionTimer
+	health      healthState
+	preparation preparation
+	recovery    recoveryState
+	writer      writerState
+	applier     applierState
+	isReading   bool
+	compactor   compactorState
 }
 
 // New returns a replica for the given log, whose state machine has
@@ -204,6 +207,7 @@ func (r *Replica) FinishTask(task Task) {
 
 // advance ends every input: it drains Raft and starts the tasks that are due.
 func (r *Replica) advance() {
+	r.advanceTransfer()
 	for r.raft != nil && r.raft.HasReady() {
 		r.handleReady(r.raft.Ready())
 	}

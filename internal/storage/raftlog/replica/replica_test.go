@@ -58,15 +58,37 @@ func TestCandidateBelowTheRestartFloorGetsNoVote(t *testing.T) {
 
 func TestProposalDuringATransferIsDroppedAndTheTransferContinues(t *testing.T) {
 	h := newLeader(t)
-	h.Propose(2, []byte("before"))
 	require.NoError(t, h.TransferLeadership())
-	h.Propose(2, []byte("during"))
+	h.Propose(2, []byte("while the successor prepares"))
+	h.receive(raftpb.MsgHeartbeatResp, &logpb.RaftMessage{From: secondID, Term: 2, IsPrepared: true})
+	h.Propose(2, []byte("after that"))
 	require.EqualValues(t, 3, h.log.terms.GetLastIndex())
 
 	replies := h.receive(raftpb.MsgAppResp, &logpb.RaftMessage{From: secondID, Term: 2, Index: 3})
 	require.True(t, slices.ContainsFunc(replies, func(reply *logpb.RaftMessage) bool {
 		return raftpb.MessageType(reply.Type) == raftpb.MsgTimeoutNow
 	}), "the successor is told to campaign")
+}
+
+func TestTransferStopsWaitingForASuccessorThatNeverPrepares(t *testing.T) {
+	h := newLeader(t)
+	require.NoError(t, h.TransferLeadership())
+	for range maxPreparationTicks {
+		require.Equal(t, StateLeader, h.getState())
+		h.receive(raftpb.MsgHeartbeatResp, &logpb.RaftMessage{From: secondID, Term: 2})
+		h.tick()
+	}
+	vote := h.sent[len(h.sent)-1]
+	require.Equal(t, []uint64{uint64(raftpb.MsgVoteResp), secondID, 3}, []uint64{uint64(vote.Type), vote.To, vote.Term})
+}
+
+func TestUnrequestedVoteElectsOnlyANodeThatHasTheVotersLog(t *testing.T) {
+	for lastIndex, expected := range map[uint64]State{2: StateLeader, 3: StateFollower} {
+		h := newVoter(t, nil)
+		h.receive(raftpb.MsgApp, &logpb.RaftMessage{From: secondID, Term: 2, Index: 1, LogTerm: 1, Entries: []*logpb.Entry{{Index: 2, Term: 2}}})
+		h.receive(raftpb.MsgVoteResp, &logpb.RaftMessage{From: secondID, Term: 3, Index: lastIndex, LogTerm: 2, Commit: lastIndex})
+		require.Equal(t, expected, h.getState())
+	}
 }
 
 func TestEntryIsLiveOnlyIfItsOwnLeaderSentItBeforeItsCommit(t *testing.T) {

@@ -1,138 +1,154 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
-	"math"
-	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
+// A planned transfer has three steps, and the cell serves during the first:
+//
+//  1. The leader names a successor, whose Observer prepares the term.
+//  2. The leader drops proposals, and waits until its whole log has committed and reached the successor.
+//  3. It sends its commit index, the order to campaign and its vote together. The successor
+//     thus needs no round trip to win among three members, and none to learn what has committed.
+
 const (
-	// warmUpTicks after its start, a restarted node has grown its heap, and
-	// every worker and gateway has had time to reconnect to it.
-	warmUpTicks = 200
-	// lagToleranceTicks covers how much two healthy followers' reports differ, since
-	// each applies entries and samples its stored index once per tick.
-	lagToleranceTicks = 3
+	maxPreparationTicks = 50
+	maxLastCommitTicks  = 2
+	// The second round covers the entries that committed during the long first one.
+	minPreparationRounds = 2
+	// transferVoteContext is Raft's mark of a vote request that overrides a leader's lease.
+	transferVoteContext = "CampaignTransfer"
 )
+
+// preparation is a follower's progress as the named successor.
+type preparation struct {
+	term       uint64
+	roundCount int
+	isPending  bool
+}
 
 // TransferLeadership begins to hand the leadership to another voter. If it returns
 // nil, this node's term ends whether or not that succeeds.
 func (r *Replica) TransferLeadership() error {
-	if r.leadership == nil {
+	l := r.leadership
+	if l == nil {
 		return ErrNotLeader
 	}
-	if r.leadership.isEnding {
+	if l.isEnding || l.successorID != raft.None {
 		return nil
 	}
-	id := r.findSuccessor()
-	if id == raft.None {
+	l.successorID, l.transferTick = r.findSuccessor(), r.ticks+maxPreparationTicks
+	if l.successorID == raft.None {
 		return errors.New("no other voter is active")
 	}
-	r.startTransfer(id)
-	r.advance()
-	return nil
-}
-
-func (r *Replica) startTransfer(successorID uint64) {
 	if reason := r.findTransferReason(); reason != "" {
-		attributes := []any{"reason", reason, "successor", findMemberByID(r.membership, successorID).Name}
+		attributes := []any{"reason", reason, "successor", findMemberByID(r.membership, l.successorID).Name}
 		if metric := findMetric(reason); metric != nil {
 			r.penalizeSlowness(metric)
-			successorValue := *metric.getField(r.leadership.followers[successorID].health)
+			successorValue := *metric.getField(l.followers[l.successorID].health)
 			attributes = append(attributes, metric.name, r.health.penalty.value, "successor_"+metric.name, successorValue)
 		}
 		r.config.Logger.Warn("transferring leadership", attributes...)
 	}
+	if findMemberByID(r.membership, r.id).VoterId != r.id {
+		r.startTransfer(l.successorID) // the next membership removes this node, and would end the term without a successor
+		r.advance()
+	}
+	return nil
+}
+
+// prepareLeading runs on the successor for each message of its leader.
+func (r *Replica) prepareLeading() {
+	p := &r.preparation
+	if p.isPending {
+		return
+	}
+	if p.term != r.term+1 {
+		*p = preparation{term: r.term + 1}
+	}
+	p.isPending = true
+	r.applier.notices = append(r.applier.notices, leadershipNotice{index: r.commit, term: p.term, kind: noticePrepare})
+}
+
+func (r *Replica) finishPreparationRound() {
+	p := &r.preparation
+	p.isPending = false
+	p.roundCount++
+	if p.roundCount < minPreparationRounds && p.term == r.term+1 {
+		r.prepareLeading()
+	}
+}
+
+func (r *Replica) isPreparedFor(term uint64) bool {
+	return r.preparation.term == term && r.preparation.roundCount >= minPreparationRounds
+}
+
+// advanceTransfer ends the first step once the successor is prepared, lost or overdue.
+func (r *Replica) advanceTransfer() {
+	l := r.leadership
+	switch {
+	case l == nil || l.isEnding || l.successorID == raft.None:
+	case !r.isActive(l.successorID) || !isVoter(r.membership, l.successorID):
+		r.startTransfer(r.findSuccessor()) // without one, the next tick ends the term
+	case l.followers[l.successorID].isPrepared || r.ticks >= l.transferTick:
+		r.startTransfer(l.successorID)
+	}
+}
+
+func (r *Replica) startTransfer(successorID uint64) {
 	r.leadership.isEnding = true
 	r.raft.TransferLeader(successorID)
 }
 
-// listPossibleSuccessors returns the other active voters that are not being replaced.
-func (r *Replica) listPossibleSuccessors() (ids []uint64) {
-	for _, member := range r.membership.Members {
-		if id := member.VoterId; id != r.id && r.isActive(id) && findReplacement(r.membership, member.Name) == nil {
-			ids = append(ids, id)
+func (r *Replica) holdCampaignOrder(order *raftpb.Message) {
+	if l := r.leadership; l != nil && l.campaignOrder == nil {
+		l.campaignOrder, l.campaignTick = order, r.ticks+maxLastCommitTicks
+	}
+}
+
+// finishTransfer sends the order to campaign if that is due, and answers the vote request that it will cause.
+func (r *Replica) finishTransfer() {
+	l := r.leadership
+	if l == nil || l.campaignOrder == nil || r.commit < r.log.terms.GetLastIndex() && r.ticks < l.campaignTick {
+		return
+	}
+	order := l.campaignOrder
+	l.campaignOrder = nil
+	r.deliverMessage(order)
+	if r.raft.BasicStatus().LeadTransferee != order.GetTo() {
+		return // a membership has just committed and ended the transfer
+	}
+	last := r.log.getLastPosition()
+	r.transferredTerm = order.GetTerm() + 1
+	r.deliverMessage(&raftpb.Message{
+		Type: raftpb.MsgVote.Enum(), From: order.To, To: order.From, Term: new(r.transferredTerm),
+		Index: &last.Index, LogTerm: &last.Term, Context: []byte(transferVoteContext),
+	})
+}
+
+// isTransferMessage holds for the two messages of finishTransfer. Each carries the sender's
+// last position and commit index, so that they may arrive in either order.
+func (r *Replica) isTransferMessage(message *raftpb.Message) bool {
+	isVote := message.GetType() == raftpb.MsgVoteResp && !message.GetReject()
+	return message.GetType() == raftpb.MsgTimeoutNow || isVote && message.GetTerm() == r.transferredTerm
+}
+
+// acceptTransfer starts the successor's campaign, unless it has begun. It reports whether
+// this node has the log that the sender's vote assumes.
+func (r *Replica) acceptTransfer(message *logpb.RaftMessage) bool {
+	if !r.log.terms.Contains(&logpb.Position{Index: message.Index, Term: message.LogTerm}) {
+		return false
+	}
+	for _, messageType := range []raftpb.MessageType{raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow} {
+		if r.raft != nil && r.term == message.LogTerm {
+			r.deliverMessage(&raftpb.Message{Type: &messageType, From: &message.From, To: &message.To, Term: &message.LogTerm, Commit: &message.Commit})
+			r.advance()
 		}
 	}
-	return ids
-}
-
-// findSuccessor chooses among the healthiest voters whose stored state is the most
-// current. A slow leader takes the fastest. Any other prefers the one that started last, once
-// that has warmed up: in a rolling restart the rest are still to be restarted, which would
-// cost a further transfer.
-func (r *Replica) findSuccessor() uint64 {
-	ids := r.listBetterSuccessors()
-	if len(ids) == 0 {
-		ids = r.listPossibleSuccessors()
-	}
-	if len(ids) == 0 {
-		return raft.None
-	}
-	ids = r.removeInferior(ids)
-	compareProgress := func(a, b uint64) int { return cmp.Compare(r.findStoredIndex(a), r.findStoredIndex(b)) }
-	bestIndex := r.findStoredIndex(slices.MaxFunc(ids, compareProgress))
-	toleratedEntries := (r.applier.commitSamples[1] - r.applier.commitSamples[0]) * lagToleranceTicks / lagSampleTicks
-	ids = slices.DeleteFunc(ids, func(id uint64) bool { return r.findStoredIndex(id)+1+toleratedEntries < bestIndex })
-	followers := r.leadership.followers
-	if metric := findMetric(followers[ids[0]].advantage); metric != nil && followers[ids[0]].isBetterSuccessor() {
-		return slices.MinFunc(ids, func(a, b uint64) int {
-			return cmp.Compare(*metric.getField(followers[a].health), *metric.getField(followers[b].health))
-		})
-	}
-	return slices.MaxFunc(ids, func(a, b uint64) int {
-		return cmp.Or(cmp.Compare(r.rankByUptime(a), r.rankByUptime(b)), compareProgress(a, b))
-	})
-}
-
-// findStoredIndex returns the last entry that is in both the follower's log and its store.
-func (r *Replica) findStoredIndex(id uint64) uint64 {
-	return min(r.leadership.followers[id].storedIndex, r.findMatch(id))
-}
-
-// removeInferior drops the voters to which another one, which has caught up, is superior.
-func (r *Replica) removeInferior(ids []uint64) []uint64 {
-	followers := r.leadership.followers
-	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool {
-		return slices.ContainsFunc(ids, func(other uint64) bool {
-			return findDeficit(followers[id].health, followers[other].health) != "" && r.isCaughtUp(other)
-		})
-	})
-}
-
-// rankByUptime is negative during the follower's warm-up, and otherwise the higher the
-// later it started.
-func (r *Replica) rankByUptime(id uint64) int64 {
-	uptimeTicks := r.leadership.followers[id].health.GetUptimeTicks()
-	if uptimeTicks < warmUpTicks {
-		return uptimeTicks - warmUpTicks
-	}
-	return math.MaxInt64 - uptimeTicks
-}
-
-// findTransferReason returns why this node should pass the leadership on, or "". The
-// caller of TransferLeadership picks the moment, since it may have work to finish first.
-func (r *Replica) findTransferReason() string {
-	if r.leadership == nil {
-		return ""
-	}
-	if r.isAwaitedByReplacement() {
-		return reasonReplaced
-	}
-	if ids := r.listBetterSuccessors(); len(ids) > 0 {
-		return r.leadership.followers[ids[0]].advantage
-	}
-	return ""
-}
-
-// isAwaitedByReplacement holds for a leader whose replacement has caught up. An earlier
-// transfer would coincide with the snapshot, and be in vain if the replacement never
-// starts. A sole voter simply leaves.
-func (r *Replica) isAwaitedByReplacement() bool {
-	replacement := findReplacement(r.membership, r.config.Name)
-	return replacement != nil &&
-		(r.isCaughtUp(replacement.LearnerId) || replacement.VoterId != 0) && r.findSuccessor() != raft.None
+	return r.raft != nil
 }

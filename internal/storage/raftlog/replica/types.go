@@ -45,7 +45,10 @@ type StateMachine interface {
 // Observer is told when this node gains and loses leadership. Its methods run
 // one at a time, in order with StateMachine.Apply.
 type Observer interface {
-	// BeginLeading follows the application of the first entry of term.
+	// PrepareLeading is called repeatedly while a planned transfer is about to make this
+	// node the leader of term. The transfer waits for it, but may still fail.
+	PrepareLeading(term uint64)
+	// BeginLeading follows the application of every entry that precedes term.
 	BeginLeading(term uint64)
 	// EndLeading follows every BeginLeading, before any entry of a later term
 	// is applied.

@@ -187,12 +187,23 @@ func (p *process) Restore(directory string) error {
 	return err
 }
 
+func (p *process) PrepareLeading(term uint64) {
+	if p.leadingTerm != 0 {
+		p.world.fail("leadership: %s prepared term %d while leading term %d", p.machine.Name, term, p.leadingTerm)
+	}
+	p.preparedTerm = term
+}
+
 func (p *process) BeginLeading(term uint64) {
 	w, h := p.world, &p.world.history
 	if other, isTaken := h.leaderNames[term]; isTaken || p.leadingTerm != 0 {
 		w.fail("leadership: %s began term %d, which %q led, while leading term %d", p.machine.Name, term, other, p.leadingTerm)
 	}
-	if appliedTerm := h.entries[p.appliedIndex-1].Term; appliedTerm != term {
+	// A planned successor may begin just before its first entry. Apply checks that no other comes between.
+	hasAppliedEarlierTerms := p.preparedTerm == term && (p.appliedIndex == h.getCommitIndex() || h.entries[p.appliedIndex].Term >= term)
+	if appliedTerm := h.entries[p.appliedIndex-1].Term; appliedTerm < term && hasAppliedEarlierTerms {
+		w.counters["began a term before its first entry"]++
+	} else if appliedTerm != term {
 		w.fail("leadership: %s began term %d after applying only term %d", p.machine.Name, term, appliedTerm)
 	}
 	h.leaderNames[term], p.leadingTerm, p.proposalCount = p.machine.Name, term, 0

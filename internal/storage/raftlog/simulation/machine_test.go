@@ -75,6 +75,7 @@ type process struct {
 	diskBeforeLastWrite *vfs.MemFS
 
 	appliedIndex, leadingTerm uint64
+	preparedTerm              uint64
 	proposalCount             uint64
 	hasReplayed               bool
 }

@@ -63,6 +63,7 @@ func TestRandomFaults(t *testing.T) {
 	for _, path := range []string{
 		"restored a snapshot", "kept a file of an earlier round", "read from disk", "crash inside a task", "rejoining as a learner",
 		"restarting the cell", "resuming the previous Raft ID", "the data directory is an old copy", "fault: wipe", "fault: rollback", "fault: decommission",
+		"began a term before its first entry",
 	} {
 		if totals[path] == 0 && getSeedCount() >= 20 {
 			t.Errorf("no run reached %q", path)

@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/storage/raftlog/replica"
 )
 
@@ -94,5 +97,36 @@ func TestReplacedLeaderLeadsUntilItsReplacementHasCaughtUp(t *testing.T) {
 		w.runUntil(w.now + 2*time.Second)
 		require.True(t, leader.replica.GetStatus().NeedsTransfer)
 		require.Equal(t, replica.StateLearner, next.process.replica.GetStatus().State)
+	})
+}
+
+func TestConstantTransfersAmidRandomFaults(t *testing.T) {
+	for seed := range getSeedCount() / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, newWorld(seed, defects{}).run(func(w *world) {
+				for at := time.Duration(0); at < faultDuration; at += w.drawDelay(200 * time.Millisecond) {
+					w.schedule(at, func() {
+						for _, leader := range w.listLeaders() {
+							w.transferLeadership(leader.machine)
+						}
+					})
+				}
+				injectFaultsAndConverge(w)
+			}))
+		})
+	}
+}
+
+func TestSuccessorBeginsWithoutAskingForVotesOrCommitting(t *testing.T) {
+	runWithEachFollower(t, func(w *world, leader *process, successor, other *machine) {
+		w.closeLinks(other)
+		other.stop()
+		runUnderLoad(leader)
+		term := leader.leadingTerm
+		w.defects.tamper = func(envelope *logpb.Envelope) bool {
+			return envelope.Raft.GetTerm() <= term || raftpb.MessageType(envelope.Raft.Type) == raftpb.MsgVoteResp
+		}
+		requireTransferTo(t, leader, successor)
 	})
 }

@@ -82,6 +82,8 @@ func (n *node) BeginLeading(term uint64) {
 	n.terms <- term
 }
 
+func (n *node) PrepareLeading(uint64) {}
+
 func (n *node) EndLeading(uint64) {}
 
 func (n *node) observeCommit(entry raftlog.Entry, _ time.Duration) {
