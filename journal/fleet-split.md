@@ -79,3 +79,28 @@ The margin was the wrong tool. What differs between seeds is whether bursts coin
 candidate seeds by the peak backlog of a thinned copy of their traffic, and simulates the worst three. From 18 candidates it recommended 635, and from
 60 it recommended 659. The hardest of eleven fresh seeds failed at 630 and held at 645, so it uses 60. The search also starts below its estimate,
 because a run that fails stops early and one that holds does not.
+
+## Correcting the split from failed runs
+
+On routed workloads the model's split lost 6 to 7% to one by hand. A private stage that is one replica short fails, and a proportional split buys that
+replica only with fifty others. Small fleets lost more, because the model gives a stage that is little used batches which its rate cannot fill.
+
+The gradient of the misses is noise, as above, but the queues of a failed run are not: under `slack` at 660 replicas, `routes` waits 1,383 ms at its
+private stage and 1 ms or less elsewhere. Utilization says nothing, since it is 93 to 98% at all seven. So each failed run raises the minimum of the stage at which its
+worst stream queued longest, and the size below the best is tried again until two such splits have failed.
+
+`sim --find-minimum --tune=false` on one seed, before and after. The numbered workloads are `demo` at twice its rate, with random routes, costs and batch limits;
+the odd ones skip two stages for 70% of the documents.
+
+| workload | `deadline` | `slack` |
+| --- | --- | --- |
+| `routes` at a sixth of its rate | 98, 97 | 112, 106 |
+| 0 | 28, 27 | 37, 29 |
+| 1 | 36, 27 | 35, 28 |
+| 2 | 30, 29 | 30, 30 |
+| 3 | 21, 21 | 35, 23 |
+| 4 | 28, 26 | 31, 29 |
+| 5, 6 | unchanged | unchanged |
+| 7 | 20, 20 | 20, 19 |
+
+It costs about two more trials a search.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log"
 	"runtime"
 	"slices"
 
@@ -61,7 +62,8 @@ func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error
 	o.search.Policies = append([]string{o.policy}, slices.DeleteFunc(o.baselines, func(name string) bool { return name == o.policy })...)
 	o.search.CellCount, o.search.MeasuresCurves = o.cellCount, o.files.htmlPath != ""
 	o.search.AdvisesFusion = !o.flags.Changed("fuse")
-	o.search.OnTrial = func(trial plan.Trial) { fmt.Fprintln(progress, trial) }
+	logger := log.New(progress, "", 0)
+	o.search.OnProgress = func(line string) { logger.Print(line) }
 	if len(o.search.Policies) > 1 {
 		fmt.Fprintf(progress, "Also sizing %q, which takes most of the time; --compare= skips that.\n", o.search.Policies[1:])
 	}

@@ -19,7 +19,7 @@ type CurvePoint struct {
 func (s Search) MeasureCurve(ctx context.Context, minimum Trial) ([]CurvePoint, error) {
 	worst := minimum.FindWorst()
 	s.Config.Policy, s.Seeds = worst.Policy, []uint64{worst.Seed}
-	smallest, err := countMinimumReplicas(s.Config.Workload, s.Config.Policy, s.CellCount)
+	pools, err := newPoolModels(s.Config.Workload, s.Config.Policy, s.CellCount)
 	if err != nil {
 		return nil, err
 	}
@@ -28,10 +28,18 @@ func (s Search) MeasureCurve(ctx context.Context, minimum Trial) ([]CurvePoint, 
 	group, ctx := errgroup.WithContext(ctx)
 	for i, factor := range factors {
 		group.Go(func() error {
-			replicas := max(int(math.Round(factor*float64(worst.Replicas))), smallest)
-			trial, err := s.runSize(ctx, replicas)
+			config, counts := s.Config, make([]int, len(worst.ReplicasPerStage))
+			for unit, count := range worst.ReplicasPerStage {
+				counts[unit] = max(int(math.Round(factor*float64(count))), min(count, len(pools)))
+			}
+			var err error
+			config.Fleet, err = SplitStages(config.Workload, config.Policy, counts, s.CellCount)
+			if err != nil {
+				return err
+			}
+			trial, err := RunTrial(ctx, config, s.Seeds)
 			if err == nil {
-				curve[i] = CurvePoint{replicas, trial[0].FindWorstStream().OnTimeShare()}
+				curve[i] = CurvePoint{trial[0].Replicas, trial[0].FindWorstStream().OnTimeShare()}
 			}
 			return err
 		})

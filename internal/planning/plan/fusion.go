@@ -62,7 +62,7 @@ func planFusion(ctx context.Context, w *workload.Workload, options Options) (*Fu
 	if err := fused.Fuse(groups); err != nil {
 		return nil, err
 	}
-	options.Policies, options.MeasuresCurves, options.OnTrial = options.Policies[:1], false, nil
+	options.Policies, options.MeasuresCurves, options.isFusionSearch = options.Policies[:1], false, true
 	plan, err := Build(ctx, fused, options)
 	if errors.Is(err, ErrInfeasible) {
 		return nil, nil

@@ -83,6 +83,12 @@ func (p *Plan) listConditions() (lines []string) {
 	if len(p.Baselines) > 0 && !p.IsTuned {
 		lines = append(lines, "The other policies were not tuned, and may need fewer replicas.")
 	}
+	for _, sizing := range p.listSizings() {
+		if sizing.EstimatedPools > 0 {
+			lines = append(lines, fmt.Sprintf("The count for %s is an estimate: %d of its chains were simulated, and %d scaled from those.",
+				sizing.Policy, len(sizing.PoolPolicies), sizing.EstimatedPools))
+		}
+	}
 	if p.SearchedTraceSeconds > 0 {
 		lines = append(lines, fmt.Sprintf("The counts are for the %.0f s around the trace's highest load. The fleet of %s also holds the whole trace.",
 			p.SearchedTraceSeconds, p.Policy))

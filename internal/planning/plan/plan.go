@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,8 +43,12 @@ type Options struct {
 	AdvisesFusion bool
 	// MeasuresCurves fills Sizing.Curve.
 	MeasuresCurves bool
-	// OnTrial is called after each simulated fleet of the first policy. Calls do not overlap.
-	OnTrial func(Trial)
+	// OnProgress gets a line for each simulated fleet of the first policy, and periodic summaries of the
+	// other searches. Calls may overlap.
+	OnProgress func(line string)
+
+	// isFusionSearch marks the additional search of AdvisesFusion.
+	isFusionSearch bool
 }
 
 // NewOptions returns the default options.
@@ -110,21 +113,11 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		Config:    sim.Config{Workload: planned, Platform: options.Platform, AdmitAll: options.AdmitAll},
 		CellCount: options.CellCount, Seeds: seeds, Tolerance: options.Tolerance, TunesBaseline: options.TunesBaseline,
 	}
-	if options.OnTrial != nil {
-		var mutex sync.Mutex
-		search.OnTrial = func(trial Trial) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			options.OnTrial(trial)
-		}
-	}
 	sizings := make([]Sizing, len(options.Policies))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, policy := range options.Policies {
-		policySizer := sizer{search: search, options: &options, runSeconds: runSeconds, checksWholeTrace: i == 0 && w.IsRecorded()}
-		if policySizer.search.Config.Policy = policy; i > 0 {
-			policySizer.search.OnTrial = nil
-		}
+		policySizer := sizer{search: search, options: &options, runSeconds: runSeconds, isFirstPolicy: i == 0}
+		policySizer.search.Config.Policy = policy
 		group.Go(func() (err error) {
 			sizings[i], err = policySizer.sizeFleet(ctx)
 			if i > 0 && errors.Is(err, ErrInfeasible) {

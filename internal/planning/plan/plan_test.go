@@ -86,7 +86,9 @@ func TestMinimumHoldsAndOneReplicaFewerDoesNot(t *testing.T) {
 	search := Search{Config: sim.Config{Workload: loadSmallWorkload(t), Platform: sim.NewLocalPlatform()}, CellCount: 1, Seeds: []uint64{1, 2}}
 	minimum, err := search.FindMinimum(t.Context())
 	require.NoError(t, err)
-	smaller, err := search.runSize(t.Context(), minimum[0].Replicas-1)
+	search.Config.Fleet, err = Split(search.Config.Workload, "", minimum[0].Replicas-1, 1)
+	require.NoError(t, err)
+	smaller, err := RunTrial(t.Context(), search.Config, search.Seeds)
 	if err != nil || !minimum.Holds() || len(minimum) != 2 || smaller.Holds() {
 		t.Errorf("minimum: %v; smaller: %v; error %v", minimum, smaller, err)
 	}

@@ -23,10 +23,14 @@ func ParseFleet(w *workload.Workload, policy, replicas string, cellCount int) (w
 		return Split(w, policy, total, cellCount)
 	}
 	var counts []int
+	minimum := 1
+	if strings.Contains(replicas, ",") {
+		minimum = 0 // for a stage that is on no route
+	}
 	for field := range strings.SplitSeq(replicas, ",") {
 		count, err := strconv.Atoi(strings.TrimSpace(field))
-		if err != nil || count < 1 || count > maxReplicas {
-			return nil, fmt.Errorf("replicas %q: %q is not an integer between 1 and %d", replicas, field, maxReplicas)
+		if err != nil || count < minimum || count > maxReplicas {
+			return nil, fmt.Errorf("replicas %q: %q is not an integer between %d and %d", replicas, field, minimum, maxReplicas)
 		}
 		counts = append(counts, count)
 	}

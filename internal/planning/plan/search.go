@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,9 +12,6 @@ import (
 )
 
 const (
-	// stopAtMissRatio ends a simulation that can no longer hold. It is above 1
-	// because a stream may offer more requests than its mean rate predicts.
-	stopAtMissRatio = 1.4
 	// maxGrowth bounds a fleet's size, as a multiple of its estimate.
 	maxGrowth = 8
 	// startShare removes the room to spare from an estimate. It errs on the low
@@ -21,13 +19,15 @@ const (
 	startShare = 0.74
 	// firstStep is the first relative step away from the start; each further one doubles.
 	firstStep, firstStepFromKnownSize = 0.08, 0.02
+	// maxFailedSplits is the number of other splits that are tried just below the smallest fleet that held.
+	maxFailedSplits = 2
 )
 
 // ErrInfeasible means that no fleet of a plausible size holds the workload.
 var ErrInfeasible = errors.New("no fleet holds the workload")
 
-// Search describes a search for the fewest replicas that hold a workload when
-// Split divides them.
+// Search describes a search for the fewest replicas that hold a workload. It starts with the
+// proportions of Split, and shifts replicas to the stages at which a fleet fails.
 type Search struct {
 	// Config is simulated with each candidate fleet in place of its own.
 	Config    sim.Config
@@ -46,53 +46,43 @@ type Search struct {
 	// OnTrial, if set, is called after each simulated fleet.
 	OnTrial func(Trial)
 
-	// firstPolicy, if set, is the parameter set that tuning starts with.
-	firstPolicy string
+	// screened, if set, is the result of a search of one pool on fewer seeds or a part of the workload. It gives
+	// the parameter set that tuning starts with, and the minimum of each unit.
+	screened Trial
+	// trials may be shared by the searches of one workload.
+	trials *trialRunner
+}
+
+// searchState is a Search in progress.
+type searchState struct {
+	Search
+	splitter *splitter
+	// best is the smallest trial that held, with bestCounts, or else the first of the largest size.
+	best       Trial
+	bestCounts [][]int
 }
 
 // FindMinimum returns the runs of the smallest fleet that holds on every seed.
 func (s Search) FindMinimum(ctx context.Context) (Trial, error) {
-	initial, err := s.newBracket()
+	splitter, err := newSplitter(s.Config.Workload, s.Config.Policy, s.CellCount)
 	if err != nil {
 		return nil, err
 	}
-	s.Config.StopAtMissRatio = stopAtMissRatio
-	var best Trial
-	sizes := initial
-	for _, s.Config.Policy = range s.listPolicies() {
-		trial, err := s.bisect(ctx, sizes)
-		if err != nil {
+	if s.screened != nil {
+		splitter.minima[0], s.Start = slices.Clone(s.screened[0].ReplicasPerStage), s.screened[0].Replicas
+	}
+	s.Config.StopsAtFailure = true
+	s.Floor, s.trials = max(s.Floor, splitter.sumMinima()), cmp.Or(s.trials, new(trialRunner))
+	state := &searchState{Search: s, splitter: splitter}
+	for _, state.Config.Policy = range s.listPolicies() {
+		if err := state.searchPolicy(ctx); err != nil {
 			return nil, err
 		}
-		if best == nil || trial.Holds() {
-			best = trial
-		}
-		// A further parameter set costs one trial, unless it holds with fewer replicas.
-		if sizes = initial; !best.Holds() {
-			sizes.current = sizes.limit
-		} else if sizes.startBelow(best[0].Replicas, s.Tolerance) {
-			break
-		}
 	}
-	if !best.Holds() {
-		return nil, describeInfeasible(best)
+	if !state.best.Holds() {
+		return nil, describeInfeasible(state.best)
 	}
-	return best, nil
-}
-
-func (s Search) newBracket() (bracket, error) {
-	estimate, err := EstimateReplicas(s.Config.Workload, s.Config.Policy, s.CellCount)
-	if err != nil {
-		return bracket{}, err
-	}
-	minimum, err := countMinimumReplicas(s.Config.Workload, s.Config.Policy, s.CellCount)
-	minimum = max(minimum, s.Floor)
-	sizes := bracket{failing: minimum - 1, current: max(int(startShare*float64(estimate)), minimum), step: firstStep}
-	if s.Start > 0 {
-		sizes.current, sizes.step = max(s.Start, minimum), firstStepFromKnownSize
-	}
-	sizes.limit = max(min(maxGrowth*estimate, maxReplicas), sizes.current)
-	return sizes, err
+	return state.best, nil
 }
 
 // listPolicies returns the parameter sets to try.
@@ -101,35 +91,104 @@ func (s Search) listPolicies() []string {
 		return []string{s.Config.Policy}
 	}
 	policies := ListParameterSets(s.Config.Policy)
-	first := max(slices.Index(policies, s.firstPolicy), 0)
-	policies[0], policies[first] = policies[first], policies[0]
+	if s.screened != nil {
+		first := slices.Index(policies, s.screened[0].Policy)
+		policies[0], policies[first] = policies[first], policies[0]
+	}
 	return policies
 }
 
-// bisect returns the smallest trial that holds, or the last one if none does.
-func (s Search) bisect(ctx context.Context, sizes bracket) (best Trial, err error) {
+// searchPolicy tries to improve on the best fleet. A further parameter set costs one trial, unless it holds with fewer replicas.
+func (s *searchState) searchPolicy(ctx context.Context) error {
+	previousSize := s.getBestSize()
+	var err error
+	if previousSize == 0 {
+		err = s.searchFromEstimate(ctx)
+	} else {
+		s.splitter.adoptCounts(s.bestCounts)
+		err = s.searchBelowBest(ctx)
+	}
+	if err != nil || s.getBestSize() == previousSize {
+		return err
+	}
+	return s.tryOtherSplits(ctx)
+}
+
+// tryOtherSplits repeats the size below the best one, whose split changes with each failure.
+func (s *searchState) tryOtherSplits(ctx context.Context) error {
+	for failedCount := 0; failedCount < maxFailedSplits; {
+		size := s.getBestSize()
+		if err := s.searchBelowBest(ctx); err != nil {
+			return err
+		}
+		failedCount++
+		if s.getBestSize() < size {
+			failedCount = 0
+		}
+	}
+	return nil
+}
+
+// getBestSize returns 0 until a fleet has held.
+func (s *searchState) getBestSize() int { return sumCounts(slices.Concat(s.bestCounts...)) }
+
+func (s *searchState) searchFromEstimate(ctx context.Context) error {
+	estimate, err := EstimateReplicas(s.Config.Workload, s.Config.Policy, s.CellCount)
+	if err != nil {
+		return err
+	}
+	sizes := bracket{failing: s.Floor - 1, current: max(int(startShare*float64(estimate)), s.Floor), step: firstStep}
+	if s.Start > 0 {
+		sizes.current, sizes.step = max(s.Start, s.Floor), firstStepFromKnownSize
+	}
+	sizes.limit = max(min(maxGrowth*estimate, maxReplicas), sizes.current)
+	if s.best != nil { // another parameter set has failed at every size
+		s.splitter.resetMinima()
+		sizes.current = sizes.limit
+	}
+	return s.bisect(ctx, sizes)
+}
+
+func (s *searchState) searchBelowBest(ctx context.Context) error {
+	sizes := bracket{failing: s.Floor - 1}
+	if sizes.startBelow(s.getBestSize(), s.Tolerance) {
+		return nil
+	}
+	return s.bisect(ctx, sizes)
+}
+
+func (s *searchState) bisect(ctx context.Context, sizes bracket) error {
 	for {
-		trial, err := s.runSize(ctx, sizes.current)
-		if err != nil {
-			return nil, err
-		}
-		if s.OnTrial != nil {
-			s.OnTrial(trial)
-		}
-		if trial.Holds() || best == nil || !best.Holds() {
-			best = trial
-		}
-		if sizes.advance(trial.Holds(), s.Tolerance) {
-			return best, nil
+		holds, err := s.trySize(ctx, sizes.current)
+		if err != nil || sizes.advance(holds, s.Tolerance) {
+			return err
 		}
 	}
 }
 
-func (s Search) runSize(ctx context.Context, replicas int) (trial Trial, err error) {
-	if s.Config.Fleet, err = Split(s.Config.Workload, s.Config.Policy, replicas, s.CellCount); err != nil {
-		return nil, err
+// trySize takes a size below the sum of the minima to fail.
+func (s *searchState) trySize(ctx context.Context, replicas int) (holds bool, _ error) {
+	if replicas < s.splitter.sumMinima() {
+		return false, nil
 	}
-	return RunTrial(ctx, s.Config, s.Seeds)
+	counts := s.splitter.divide(replicas)
+	s.Config.Fleet = spreadOverCells(counts, s.CellCount)
+	trial, err := s.trials.runTrial(ctx, s.Config, s.Seeds)
+	if err != nil {
+		return false, err
+	}
+	if s.OnTrial != nil {
+		s.OnTrial(trial)
+	}
+	if trial.Holds() {
+		s.best, s.bestCounts = trial, counts
+		return true, nil
+	}
+	if s.best == nil || (!s.best.Holds() && replicas > s.best[0].Replicas) {
+		s.best = trial
+	}
+	s.splitter.relieveBottleneck(trial.FindWorst(), counts)
+	return false, nil
 }
 
 func describeInfeasible(trial Trial) error {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,7 +22,9 @@ type Sizing struct {
 	ReplicasPerStage []int `json:"replicas_per_stage"`
 	// SparePerStage is the part of ReplicasPerStage that Options.Spare added.
 	SparePerStage []int `json:"spare_per_stage"`
-	// PoolPolicies holds each pool's policy with the parameters that the search chose.
+	// EstimatedPools counts the pools that were not simulated; see stratifyPools.
+	EstimatedPools int `json:"estimated_pools,omitempty"`
+	// PoolPolicies holds each simulated pool's policy with the parameters that the search chose.
 	PoolPolicies []string     `json:"pool_policies,omitempty"`
 	Problem      string       `json:"problem,omitempty"`
 	Curve        []CurvePoint `json:"curve,omitempty"`
@@ -37,8 +40,8 @@ type sizer struct {
 	options *Options
 	// runSeconds is the measured time to which the search cuts the workload.
 	runSeconds float64
-	// checksWholeTrace makes the fleet hold all of a trace that was cut.
-	checksWholeTrace bool
+	// isFirstPolicy marks the fleet that the plan recommends, which must hold all of a trace that was cut.
+	isFirstPolicy bool
 }
 
 // sizeFleet returns the smallest fleet of the policy under any of its poolings.
@@ -71,15 +74,25 @@ func (s sizer) sizePools(ctx context.Context) (Sizing, error) {
 	if err != nil {
 		return sizing, err
 	}
-	poolSizings := make([]Sizing, len(pools))
+	strata := stratifyPools(pools, maxSimulatedPools)
+	sizing.EstimatedPools = len(pools) - len(strata)
+	progress := s.newProgress(len(strata))
+	s.search.OnTrial = progress.addTrial
+	poolSizings := make([]Sizing, len(strata))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i, pool := range pools {
-		group.Go(func() (err error) {
-			if poolSizings[i], err = s.sizePool(ctx, pool.extractWorkload()); i > 0 {
-				poolSizings[i].worstRun = nil // a report of a long trace is large
+	for i, stratum := range strata {
+		group.Go(func() error {
+			measured, err := s.sizePool(ctx, getRepresentative(stratum).extractWorkload())
+			if err != nil {
+				return err
 			}
-			return err
+			if i > 0 {
+				measured.worstRun = nil // a report of a long trace is large
+			}
+			poolSizings[i] = extrapolateSizing(measured, stratum)
+			progress.addSizedPool()
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -103,6 +116,16 @@ func (s sizer) sizePools(ctx context.Context) (Sizing, error) {
 	return sizing, nil
 }
 
+func (s sizer) newProgress(poolCount int) *progress {
+	p := &progress{subject: s.search.Config.Policy, report: s.options.OnProgress, poolCount: poolCount, reportedAt: time.Now()}
+	if s.options.isFusionSearch {
+		p.subject += " with fused stages"
+	} else {
+		p.listsTrials = s.isFirstPolicy
+	}
+	return p
+}
+
 // sizePool searches with the first seed on the pool's peak, and then adds
 // replicas until the fleet holds on every seed and, if required, the whole trace.
 func (s sizer) sizePool(ctx context.Context, pool *workload.Workload) (Sizing, error) {
@@ -111,16 +134,21 @@ func (s sizer) sizePool(ctx context.Context, pool *workload.Workload) (Sizing, e
 	// A run that is short beside its deadlines can hold with less than the mean load needs.
 	screening.Floor = max(pool.ComputeLowerBound(), screening.Config.Workload.ComputeLowerBound())
 	final := screening
-	if final.Seeds = s.search.Seeds; s.checksWholeTrace {
+	final.Seeds = s.search.Seeds
+	if s.isFirstPolicy && pool.IsRecorded() {
 		final.Config.Workload = pool
 	}
 	isCut := final.Config.Workload != screening.Config.Workload
+	if !isCut {
+		screening.trials = new(trialRunner)
+		final.trials = screening.trials
+	}
 	trial, err := screening.FindMinimum(ctx)
 	switch {
 	case isCut && errors.Is(err, ErrInfeasible): // the whole trace allows more misses than its peak
 		trial, err = final.FindMinimum(ctx)
 	case err == nil && (isCut || len(final.Seeds) > 1):
-		final.Start, final.Floor, final.firstPolicy = trial[0].Replicas, trial[0].Replicas, trial[0].Policy
+		final.screened = trial
 		trial, err = final.FindMinimum(ctx)
 	}
 	if err != nil {

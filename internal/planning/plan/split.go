@@ -3,7 +3,7 @@
 //
 // A split depends on mean rates, deadlines and cost curves, and between the
 // pools of a baseline also on how bursty each pool is. It never depends on a
-// run's seed, events or faults.
+// run's seed, events or faults. A search corrects it by the queues of the runs that fail.
 package plan
 
 import (
@@ -18,22 +18,53 @@ import (
 
 // Split divides replicas between cells, the policy's pools and stages.
 func Split(w *workload.Workload, policy string, replicas, cellCount int) (workload.Fleet, error) {
-	pools, err := newPoolModels(w, policy, cellCount)
+	s, err := newSplitter(w, policy, cellCount)
 	if err != nil {
 		return nil, err
 	}
-	minima, weights := make([]int, len(pools)), make([]float64, len(pools))
-	for i, pool := range pools {
-		minima[i], weights[i] = pool.countUsedUnits(), pool.estimateReplicas()
+	if minimum := s.sumMinima(); replicas < minimum {
+		return nil, fmt.Errorf("%d replicas are too few: %d stages in %d pools need at least %d", replicas, len(w.ListUnits()), len(s.pools), minimum)
 	}
-	if minimum := sumCounts(minima); replicas < minimum {
-		return nil, fmt.Errorf("%d replicas are too few: %d stages in %d pools need at least %d", replicas, len(w.ListUnits()), len(pools), minimum)
+	return spreadOverCells(s.divide(replicas), cellCount), nil
+}
+
+// splitter divides fleets by the pools' models, within limits that a search may set.
+type splitter struct {
+	pools []*poolModel
+	// estimates is indexed by pool, and minima by pool and unit.
+	estimates []float64
+	minima    [][]int
+}
+
+func newSplitter(w *workload.Workload, policy string, cellCount int) (*splitter, error) {
+	pools, err := newPoolModels(w, policy, cellCount)
+	s := &splitter{pools: pools}
+	for _, pool := range pools {
+		s.estimates = append(s.estimates, pool.estimateReplicas())
 	}
-	counts := make([][]int, len(pools))
-	for i, poolReplicas := range apportion(replicas, minima, weights) {
-		counts[i] = apportion(poolReplicas, pools[i].listMinimumReplicas(), pools[i].fitDemand(float64(poolReplicas)))
+	s.resetMinima()
+	return s, err
+}
+
+func (s *splitter) resetMinima() {
+	s.minima = nil
+	for _, pool := range s.pools {
+		s.minima = append(s.minima, pool.listMinimumReplicas())
 	}
-	return spreadOverCells(counts, cellCount), nil
+}
+
+func (s *splitter) sumMinima() int { return sumCounts(slices.Concat(s.minima...)) }
+
+// divide returns the counts by pool and unit. replicas must be at least sumMinima.
+func (s *splitter) divide(replicas int) [][]int {
+	poolMinima, counts := make([]int, len(s.pools)), make([][]int, len(s.pools))
+	for i := range s.pools {
+		poolMinima[i] = sumCounts(s.minima[i])
+	}
+	for i, poolReplicas := range apportion(replicas, poolMinima, s.estimates) {
+		counts[i] = apportion(poolReplicas, s.minima[i], s.pools[i].fitDemand(float64(poolReplicas)))
+	}
+	return counts
 }
 
 // SplitStages divides each stage's replicas between cells and the policy's pools.
@@ -71,16 +102,6 @@ func EstimateReplicas(w *workload.Workload, policy string, cellCount int) (int, 
 	}
 	if total > maxReplicas {
 		return 0, fmt.Errorf("the workload needs about %d replicas, above the limit of %d", total, maxReplicas)
-	}
-	return total, err
-}
-
-// countMinimumReplicas returns the size of a fleet with one replica for each pool and stage that it uses.
-func countMinimumReplicas(w *workload.Workload, policy string, cellCount int) (int, error) {
-	pools, err := newPoolModels(w, policy, cellCount)
-	total := 0
-	for _, pool := range pools {
-		total += pool.countUsedUnits()
 	}
 	return total, err
 }

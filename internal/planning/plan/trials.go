@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/sim"
+	"example.com/vireo/internal/planning/workload"
 )
 
 // Trial is one fleet's reports, one per seed.
@@ -21,7 +23,7 @@ type Trial []*report.Report
 var errRunFailed = errors.New("a run did not hold")
 
 // RunTrial simulates config once for each seed, in parallel. If
-// config.StopAtMissRatio is set, the first run that fails ends the trial, which
+// config.StopsAtFailure is set, the first run that fails ends the trial, which
 // then lacks the unfinished runs.
 func RunTrial(ctx context.Context, config sim.Config, seeds []uint64) (Trial, error) {
 	trial := make(Trial, len(seeds))
@@ -32,7 +34,7 @@ func RunTrial(ctx context.Context, config sim.Config, seeds []uint64) (Trial, er
 		seeded.Workload = config.Workload.Clone()
 		seeded.Workload.Seed = seed
 		group.Go(func() (err error) {
-			if trial[i], err = sim.Run(ctx, seeded); err == nil && !trial[i].Holds && config.StopAtMissRatio > 0 {
+			if trial[i], err = sim.Run(ctx, seeded); err == nil && !trial[i].Holds && config.StopsAtFailure {
 				return errRunFailed
 			}
 			return err
@@ -42,6 +44,44 @@ func RunTrial(ctx context.Context, config sim.Config, seeds []uint64) (Trial, er
 		return nil, err
 	}
 	return slices.DeleteFunc(trial, func(r *report.Report) bool { return r == nil }), nil
+}
+
+// trialRunner saves simulations in a series of trials of one workload.
+type trialRunner struct {
+	// hardestSeed is the one that failed last, or nil.
+	hardestSeed *uint64
+	// held has the runs of the last trial that held.
+	held      Trial
+	heldFleet workload.Fleet
+}
+
+// runTrial is RunTrial for a config that stops at a failure. It runs one seed ahead of the others: the one that
+// is likeliest to fail, or whose result it has.
+func (r *trialRunner) runTrial(ctx context.Context, config sim.Config, seeds []uint64) (trial Trial, err error) {
+	switch {
+	case r.held != nil && r.held[0].Policy == config.Policy && reflect.DeepEqual(r.heldFleet, config.Fleet):
+		trial = r.held
+	case r.hardestSeed != nil:
+		trial, err = RunTrial(ctx, config, []uint64{*r.hardestSeed})
+	}
+	if err == nil && trial.Holds() {
+		var others Trial
+		others, err = RunTrial(ctx, config, slices.DeleteFunc(slices.Clone(seeds), trial.hasSeed))
+		trial = slices.Concat(trial, others)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case trial.Holds():
+		r.held, r.heldFleet = trial, config.Fleet
+	default:
+		r.hardestSeed = new(trial.FindWorst().Seed)
+	}
+	return trial, nil
+}
+
+func (t Trial) hasSeed(seed uint64) bool {
+	return slices.ContainsFunc(t, func(r *report.Report) bool { return r.Seed == seed })
 }
 
 // Holds reports whether the fleet held the workload on every seed.

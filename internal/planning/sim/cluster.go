@@ -20,8 +20,6 @@ const (
 	// drainTimeout is how long a run waits for outcomes after the last deadline
 	// has passed. It covers every attempt of a document that hangs its stage.
 	drainTimeout = 10 * workload.StageTimeout
-	// minStopMisses keeps a few misses in a slow stream from stopping a run.
-	minStopMisses = 10
 	// goldenRatio turns consecutive numbers into evenly spread ones.
 	goldenRatio = 0x9e3779b97f4a7c15
 )
@@ -44,8 +42,8 @@ type cluster struct {
 	requests                 requestPool
 	lastLinkID               dispatch.LinkID
 
-	// missesUntilStop counts down, per stream, if Config.StopAtMissRatio is set.
-	missesUntilStop []float64
+	// missesUntilStop counts down, per stream, if Config.StopsAtFailure is set.
+	missesUntilStop []int
 	isStopped       bool
 	err             error
 }
@@ -65,9 +63,8 @@ func newCluster(config *Config) *cluster {
 	c.oneWayDelay = delay{platform.RoundTrip / 2, platform.Jitter, newGenerator(), &c.clock}
 	c.commitDelay = delay{platform.Commit, platform.Jitter, newGenerator(), &c.clock}
 	c.scheduleInterference(newGenerator())
-	for i := range w.Streams {
-		allowedMisses := (1 - report.RequiredOnTime) * w.Streams[i].ComputeMeanRate() * w.DurationSeconds
-		c.missesUntilStop = append(c.missesUntilStop, config.StopAtMissRatio*max(allowedMisses, minStopMisses))
+	if config.StopsAtFailure {
+		c.missesUntilStop = w.CountAllowedMisses()
 	}
 	for index := range config.Fleet {
 		c.addCell(index)
@@ -182,7 +179,7 @@ func (c *cluster) selectGateway(documentID uint64) *gateway {
 // recordResult counts a request whose answer reaches its client at the given instant.
 func (c *cluster) recordResult(arrival workload.Arrival, verdict report.Verdict, at time.Duration) {
 	c.collector.Record(report.Result{At: arrival.At, Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Verdict: verdict, Latency: at - arrival.At})
-	if verdict != report.OnTime && c.config.StopAtMissRatio > 0 && c.collector.IsMeasured(arrival.At) {
+	if verdict != report.OnTime && c.config.StopsAtFailure && c.collector.IsMeasured(arrival.At) {
 		c.missesUntilStop[arrival.Stream]--
 		c.isStopped = c.isStopped || c.missesUntilStop[arrival.Stream] < 0
 	}

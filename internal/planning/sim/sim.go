@@ -88,10 +88,9 @@ type Config struct {
 	ScalingInterval time.Duration
 	// AdmitAll disables admission control, to measure a scheduling policy by itself.
 	AdmitAll bool
-	// StopAtMissRatio, if positive, ends the run once a stream has missed this
-	// multiple of the misses that a whole run allows it. The report then covers
-	// only the requests that had ended.
-	StopAtMissRatio float64
+	// StopsAtFailure ends the run once a stream has more misses than the whole run
+	// allows it. The report then covers only the requests that had ended.
+	StopsAtFailure bool
 }
 
 // Run simulates the workload and returns its report.
