@@ -228,6 +228,41 @@ check_cell_is_recovered_from_one_volume() {
   check_outcomes_are_kept
 }
 
+# create_backup_claim backs the cluster up to the claim "backups", which every node can mount.
+create_backup_claim() {
+  start_daemon port-forward kubectl port-forward service/vireo-gateway 8444:8443
+  wait_until 30 vireo backup --output-dir "$state/backups/monday" --url https://localhost:8444
+  chown -R 65532 "$state/backups"
+  kubectl apply -f - >/dev/null <<EOF
+apiVersion: v1
+kind: PersistentVolume
+metadata: {name: backups}
+spec: {storageClassName: "", capacity: {storage: 1Gi}, accessModes: [ReadOnlyMany], hostPath: {path: $state/backups}}
+---
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: {name: backups}
+spec: {storageClassName: "", resources: {requests: {storage: 1Gi}}, accessModes: [ReadOnlyMany], volumeName: backups}
+EOF
+}
+
+check_backup_is_restored() {
+  local restore=(--set 'restore.volume.persistentVolumeClaim.claimName=backups,restore.path=monday')
+  start_load 4
+  sleep 3
+  stop_load
+  create_backup_claim
+  ! deploy_chart --values "$state/values.yaml" "${restore[@]}" || fail "a restore over a running cluster was ignored"
+  kubectl logs job/vireo-init | grep -q "was not restored" || fail "the job names no cause"
+  uninstall_chart
+  kubectl delete pvc,secret,configmap --selector app.kubernetes.io/instance=vireo >/dev/null
+  deploy_chart --wait --values "$state/values.yaml" "${restore[@]}" || fail "helm install: $(cat "$state/logs/helm.log")"
+  deploy_chart --wait --values "$state/values.yaml" || fail "helm upgrade: $(cat "$state/logs/helm.log")"
+  connect_clients
+  wait_until 30 is_serving
+  check_outcomes_are_kept
+}
+
 check_empty_volumes_start_no_second_cluster() {
   uninstall_chart
   kubectl delete pvc --all >/dev/null
@@ -256,7 +291,7 @@ run_checks() {
   trap save_cluster_state EXIT
   (($# > 0)) || set -- upgrade_replaces_every_pod_under_load dispatchers_join_restart_and_leave_under_load \
     second_member_waits_while_one_is_down member_with_an_empty_volume_rejoins workers_follow_desired_replicas \
-    change_of_cells_is_refused reinstall_keeps_the_data cell_is_recovered_from_one_volume \
+    change_of_cells_is_refused reinstall_keeps_the_data cell_is_recovered_from_one_volume backup_is_restored \
     empty_volumes_start_no_second_cluster new_cluster_has_two_cells_and_fused_stages
   for check in one_install_serves_requests "$@"; do
     echo "=== $check"
