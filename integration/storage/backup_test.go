@@ -48,9 +48,13 @@ func (c *cluster) submitAll(keys []string) map[string]outcome {
 func backUpFromFollowers(t *testing.T, c *cluster, o original, cellCount int) {
 	readStatuses := func() (statuses []*pb.CellStatus) {
 		for cell := range cellCount {
-			status, err := c.admin.Admin().GetStatus(c.newContext(), &pb.GetStatusRequest{Cell: uint32(cell)})
-			require.NoError(t, err)
-			statuses = append(statuses, status)
+			testwait.Until(t, "the cell has a leader", func() bool {
+				status, err := c.admin.Admin().GetStatus(c.newContext(), &pb.GetStatusRequest{Cell: uint32(cell)})
+				if err == nil {
+					statuses = append(statuses, status)
+				}
+				return err == nil
+			})
 		}
 		return statuses
 	}

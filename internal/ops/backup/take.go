@@ -13,11 +13,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/storage/raftlog/snapshot"
 	"example.com/vireo/internal/sys/pacedfs"
 )
+
+// leaderTimeout is how long a backup waits for a cell to have a leader.
+const leaderTimeout = 10 * time.Second
 
 // TakeOptions configures Take.
 type TakeOptions struct {
@@ -53,19 +57,32 @@ func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) err
 	})
 }
 
+// openStream waits for an election to end.
+func openStream(
+	ctx context.Context, client pb.BackupsClient, request *pb.ReadBackupRequest,
+) (stream pb.Backups_ReadBackupClient, header *pb.BackupHeader, err error) {
+	retryContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	err = control.RetryCall(retryContext, func() (err error) {
+		stream, err = client.ReadBackup(ctx, request)
+		if err != nil {
+			return err
+		}
+		first, err := stream.Recv()
+		header = first.GetHeader()
+		return err
+	})
+	return stream, header, err
+}
+
 func copyCell(ctx context.Context, client pb.BackupsClient, request *pb.ReadBackupRequest, directory string) (copied CellCopy, clusterID string, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	copied.StartedAt = time.Now().UTC()
-	stream, err := client.ReadBackup(ctx, request)
+	stream, header, err := openStream(ctx, client, request)
 	if err != nil {
 		return copied, "", err
 	}
-	first, err := stream.Recv()
-	if err != nil {
-		return copied, "", err
-	}
-	header := first.GetHeader()
 	copied.Member, copied.Index = header.GetMember(), header.GetIndex()
 	var files []*logpb.SnapshotFile
 	for _, file := range header.GetFiles() {

@@ -29,7 +29,7 @@ type ChainUpdate struct {
 // run. It retries through leader changes until ctx ends.
 func UpdateChain(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit Edit) (ChainUpdate, error) {
 	var cellCount uint32
-	err := retry(ctx, func() error {
+	err := RetryCall(ctx, func() error {
 		cellStatus, err := admin.GetStatus(ctx, &pb.GetStatusRequest{})
 		cellCount = cellStatus.GetCellCount()
 		return err
@@ -54,7 +54,7 @@ func UpdateChain(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit 
 
 // FetchChain returns cell 0's chain.
 func FetchChain(ctx context.Context, admin pb.AdminClient) (chain *pb.Chain, err error) {
-	err = retry(ctx, func() error {
+	err = RetryCall(ctx, func() error {
 		chain, err = admin.GetChain(ctx, &pb.GetChainRequest{})
 		return err
 	})
@@ -62,7 +62,7 @@ func FetchChain(ctx context.Context, admin pb.AdminClient) (chain *pb.Chain, err
 }
 
 func editFirstCell(ctx context.Context, admin pb.AdminClient, cellCount uint32, isDryRun bool, edit Edit) (result ChainUpdate, err error) {
-	err = retry(ctx, func() error {
+	err = RetryCall(ctx, func() error {
 		current, err := admin.GetChain(ctx, &pb.GetChainRequest{})
 		if err != nil || proto.Equal(current, result.After) {
 			return err // nil: an attempt whose reply was lost has committed
@@ -104,7 +104,7 @@ func checkOtherCells(ctx context.Context, admin pb.AdminClient, cellCount uint32
 
 func propagateChain(ctx context.Context, admin pb.AdminClient, cellCount uint32) error {
 	for cell := uint32(1); cell < cellCount; cell++ {
-		err := retry(ctx, func() error {
+		err := RetryCall(ctx, func() error {
 			// Reading the target before the source means that the swap can never
 			// replace a newer copy by an older one.
 			current, err := admin.GetChain(ctx, &pb.GetChainRequest{Cell: cell})
@@ -137,8 +137,8 @@ func replaceChain(ctx context.Context, admin pb.AdminClient, cell uint32, curren
 	return err
 }
 
-// retry repeats attempt while it fails with a missing leader or a conflict.
-func retry(ctx context.Context, attempt func() error) error {
+// RetryCall repeats attempt while it fails with a missing leader or a conflict, until ctx ends.
+func RetryCall(ctx context.Context, attempt func() error) error {
 	for {
 		err := attempt()
 		if code := status.Code(err); code != codes.Unavailable && code != codes.Aborted {

@@ -1,0 +1,46 @@
+package backup
+
+import (
+	"context"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// electingCell has no leader until electedAt, and then sends a copy without files.
+type electingCell struct {
+	grpc.ClientStream
+	electedAt     time.Time
+	hasSentHeader bool
+}
+
+func (c *electingCell) ReadBackup(context.Context, *pb.ReadBackupRequest, ...grpc.CallOption) (pb.Backups_ReadBackupClient, error) {
+	return c, nil
+}
+
+func (c *electingCell) Recv() (*pb.BackupPart, error) {
+	if time.Now().Before(c.electedAt) {
+		return nil, status.Error(codes.Unavailable, "no leader")
+	}
+	if c.hasSentHeader {
+		return nil, io.EOF
+	}
+	c.hasSentHeader = true
+	return &pb.BackupPart{Header: &pb.BackupHeader{ClusterId: "cluster"}}, nil
+}
+
+func TestBackupOutlastsAnElectionButNotAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := TakeOptions{Directory: t.TempDir(), CellCount: 1, OnCell: func(int, CellCopy) {}}
+		require.ErrorContains(t, Take(t.Context(), &electingCell{electedAt: time.Now().Add(time.Hour)}, options), "no leader")
+		require.NoError(t, Take(t.Context(), &electingCell{electedAt: time.Now().Add(time.Second)}, options))
+	})
+}
