@@ -49,10 +49,10 @@ paths:
           description: The time since the first attempt. It marks a resend, which is never refused.
           schema: {type: number, minimum: 0}
       requestBody:
-        description: The payload, at most 262,144 bytes. Its content type is ignored, and a Content-Encoding is refused.
+        description: The payload, at most 262,144 bytes, or up to 1 GiB if the cluster has an object store. Its content type is ignored, and a Content-Encoding is refused.
         content:
           application/octet-stream:
-            schema: {type: string, format: binary, maxLength: 262144}
+            schema: {type: string, format: binary, maxLength: 1073741824}
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
         "202": {$ref: "#/components/responses/Accepted"}
@@ -61,6 +61,7 @@ paths:
         "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "409": {$ref: "#/components/responses/Error"}
+        "410": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "415": {$ref: "#/components/responses/Error"}
         "429": {$ref: "#/components/responses/Refused"}
@@ -92,6 +93,7 @@ paths:
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
+        "410": {$ref: "#/components/responses/Error"}
         "504": {$ref: "#/components/responses/Unknown"}
     delete:
       operationId: cancelRequest
@@ -110,6 +112,7 @@ paths:
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
+        "410": {$ref: "#/components/responses/Error"}
         "504": {$ref: "#/components/responses/Unknown"}
   /v1/overview:
     get:
@@ -284,6 +287,7 @@ components:
         key: {type: string}
         request_id: {type: string}
         status: {type: string, enum: [accepted]}
+        duplicate: {type: boolean, description: "As in Outcome. Only for a payload above 262,144 bytes."}
         error: {type: object, nullable: true, description: Always null.}
     Refused:
       type: object
@@ -303,6 +307,7 @@ components:
         stream: {type: string}
         key: {type: string}
         status: {type: string, enum: [unknown]}
+        request_id: {type: string, description: Only if the request has finished and the object store cannot deliver its result now.}
         reason: {$ref: "#/components/schemas/Reason"}
         error: {$ref: "#/components/schemas/Error"}
     Reason:
@@ -315,5 +320,5 @@ components:
       properties:
         code:
           type: string
-          description: A Reason, or one of invalid_request, unauthenticated, forbidden, unknown_stream, not_found, conflict, payload_too_large and unsupported_encoding.
+          description: A Reason, or one of invalid_request, unauthenticated, forbidden, unknown_stream, not_found, conflict, payload_too_large, result_lost and unsupported_encoding.
         message: {type: string, description: Names the cause.}

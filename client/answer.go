@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -15,7 +16,11 @@ type Request struct {
 	// Key is the idempotency key. If it is empty, Submit generates one.
 	Key string
 	// Payload must not be modified until Submit returns or HandleAnswer is called.
+	// More than 256 KiB needs an object store in the cluster.
 	Payload []byte
+	// PayloadReader replaces Payload by content that need not be in memory, such as
+	// io.NewSectionReader(file, 0, size). A resend reads it again.
+	PayloadReader *io.SectionReader
 	// SizeBytes and Type describe the document that the payload refers to.
 	// A SizeBytes of 0 selects the payload's length.
 	SizeBytes int64

@@ -22,6 +22,10 @@ type call struct {
 	request Request
 	handler Handler
 	isGet   bool
+	// upload is nil unless the payload is large. It does not change once the call has started.
+	upload *largePayload
+	// isDuplicate is what the gateway said of an upload; the read that follows is always one.
+	isDuplicate bool
 	// isCancel marks a read that also cancels the request.
 	isCancel bool
 	// isPayloadBorrowed means that the caller may return, and reuse the payload, before the call ends.
@@ -99,12 +103,21 @@ func (c *call) encode(message *pb.Call, now time.Time) {
 	message.Request.Traceparent, message.Request.Tracestate = c.request.Traceparent, c.request.Tracestate
 }
 
+// matchesReply is false for a reply that names another request.
+func (c *call) matchesReply(reply *pb.Reply) bool {
+	return reply.Key == "" || reply.Key == c.request.Key && reply.Stream == c.request.Stream
+}
+
 // recordAccepted handles a reply that proves acceptance.
 func (c *call) recordAccepted(reply *pb.Reply) {
-	c.failureCount = 0
+	// An outcome whose result could not be downloaded is no progress when it is read again.
+	if c.acceptedID.Load() == nil || reply.Outcome.GetResultObject() == nil {
+		c.failureCount = 0
+	}
 	if c.acceptedID.Load() != nil {
 		return
 	}
+	c.isDuplicate = reply.Duplicate
 	switch {
 	case c.isGet || c.request.Resend: // only the caller knows when the first attempt was
 	case !reply.Duplicate:
@@ -118,7 +131,7 @@ func (c *call) recordAccepted(reply *pb.Reply) {
 
 func (c *call) finishWithOutcome(reply *pb.Reply) {
 	answer := c.completeAnswer(convertOutcome(reply.Outcome))
-	answer.Duplicate = reply.Duplicate
+	answer.Duplicate = reply.Duplicate && (c.upload == nil || c.isDuplicate)
 	answer.Deadline = time.Duration(reply.DeadlineUs) * time.Microsecond
 	answer.Late = answer.CompletedLate || !c.isTimed || answer.Elapsed > answer.Deadline
 	c.handler.HandleAnswer(answer)

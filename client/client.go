@@ -1,7 +1,7 @@
 // Package client is the Go SDK for submitting requests to a Vireo cluster.
 //
 // A Client keeps one gRPC connection to each gateway and sends concurrent calls in
-// batches. It maintains these invariants:
+// batches. Large payloads and results use a second one. It maintains these invariants:
 //
 //   - Every call gets exactly one Answer.
 //   - A call whose attempt may have been accepted is resent under the same key,
@@ -140,7 +140,8 @@ func (c *Client) Cancel(ctx context.Context, request Request) (Answer, error) {
 	return c.waitForAnswer(ctx, call)
 }
 
-// SubmitAsync is Submit without blocking. It uses no goroutine or timer per call.
+// SubmitAsync is Submit without blocking. It uses no goroutine or timer per call,
+// except during the transfer of a large payload or result.
 func (c *Client) SubmitAsync(request Request, handler Handler) {
 	c.start(newCall(request, false, handler))
 }
@@ -163,6 +164,7 @@ func (c *Client) waitForAnswer(ctx context.Context, call *call) (Answer, error) 
 		return answer, nil
 	case <-ctx.Done():
 		call.isAbandoned.Store(true)
+		call.upload.release()
 		answer := Answer{Status: StatusUnknown, Key: call.request.Key, RequestID: call.acceptedID.Load()}
 		if answer.RequestID != nil {
 			answer.Status = StatusAccepted
@@ -172,6 +174,11 @@ func (c *Client) waitForAnswer(ctx context.Context, call *call) (Answer, error) 
 }
 
 func (c *Client) start(call *call) {
+	invalid := call.preparePayload()
+	if invalid != nil {
+		call.finish(Answer{Status: StatusError, Error: invalid})
+		return
+	}
 	// An oversized message would end the stream, and with it other calls.
 	if cause := pb.CheckRequestLimits(call.request.Stream, call.request.Key, call.request.Type, len(call.request.Payload)); cause != nil {
 		call.finish(Answer{Status: StatusError, Error: convertError(cause)})

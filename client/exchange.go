@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
@@ -44,7 +45,7 @@ type exchange struct {
 
 // openExchange does not wait for the gateway.
 func (s *session) openExchange(ctx context.Context) (*exchange, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, pb.AcceptsObjectsKey, "true"))
 	stream, err := pb.NewRequestsClient(s.conn).Exchange(ctx, grpc.ForceCodecV2(grpccodec.Codec{}))
 	if err != nil {
 		cancel()
@@ -150,7 +151,7 @@ func (e *exchange) matchReplies(replies []*pb.Reply, calls []*call) ([]*call, er
 	defer e.mutex.Unlock()
 	for _, reply := range replies {
 		call := e.sent[reply.Tag]
-		if call != nil && reply.Key != "" && (reply.Key != call.request.Key || reply.Stream != call.request.Stream) {
+		if call != nil && !call.matchesReply(reply) {
 			return calls, errWrongAnswer
 		}
 		if call != nil && (reply.Status != pb.Status_STATUS_ACCEPTED || call.request.NoWait) {

@@ -32,6 +32,7 @@ const (
 // To apply each effect once, store the next offset in the same transaction as
 // the effects, resume from the stored offset, and acknowledge it afterwards.
 type Feed struct {
+	client  *Client
 	service pb.FeedClient
 	cell    uint32
 	stream  string
@@ -39,13 +40,13 @@ type Feed struct {
 
 // Feed returns the effect feed of cell, which is in [0, CountCells()). It needs an admin token.
 func (c *Client) Feed(cell int) Feed {
-	return Feed{service: pb.NewFeedClient(c.Conn()), cell: uint32(cell)}
+	return Feed{client: c, service: pb.NewFeedClient(c.Conn()), cell: uint32(cell)}
 }
 
 // OutcomeFeed returns the outcomes of stream in cell, each as an Effect with a Completion. The
 // stream needs outcome_feed. A token for the stream may read it; sinks need an admin token.
 func (c *Client) OutcomeFeed(cell int, stream string) Feed {
-	return Feed{service: pb.NewFeedClient(c.Conn()), cell: uint32(cell), stream: stream}
+	return Feed{client: c, service: pb.NewFeedClient(c.Conn()), cell: uint32(cell), stream: stream}
 }
 
 // GetStatus returns the offsets that the feed holds and its sinks. The end
@@ -72,8 +73,20 @@ func (f Feed) RemoveSink(ctx context.Context, name string) (*pb.FeedStatus, erro
 }
 
 // ReadPage returns consecutive effects from offset. At the end of the feed it
-// waits up to wait for one, and may return none.
+// waits up to wait for one, and may return none. Large results are downloaded.
 func (f Feed) ReadPage(ctx context.Context, offset uint64, wait time.Duration) (*pb.ReadFeedResponse, error) {
+	page, err := f.readRawPage(ctx, offset, wait)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.loadResults(ctx, page); err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+// readRawPage leaves large results in the object store.
+func (f Feed) readRawPage(ctx context.Context, offset uint64, wait time.Duration) (*pb.ReadFeedResponse, error) {
 	request := &pb.ReadFeedRequest{Cell: f.cell, Stream: f.stream, Offset: offset, WaitUs: wait.Microseconds(), FeatureLevel: feature.Supported}
 	return callLeader(ctx, wait, f.service.ReadFeed, request)
 }
@@ -105,7 +118,12 @@ func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Ef
 				yield(nil, err)
 				return
 			}
-			for _, effect := range effects[:min(uint64(len(effects)), end-offset)] {
+			for index, effect := range effects[:min(uint64(len(effects)), end-offset)] {
+				if err := f.loadResult(ctx, effect); err != nil {
+					yield(nil, err)
+					return
+				}
+				effects[index] = nil // the page must not keep a large result
 				if !yield(effect, nil) {
 					return
 				}
@@ -132,14 +150,14 @@ type pendingPage struct {
 
 func (r *pageReader) startRead(ctx context.Context, offset uint64) pendingPage {
 	// The second caller of a OnceValues function waits for the first.
-	wait := sync.OnceValues(func() (*pb.ReadFeedResponse, error) { return r.feed.ReadPage(ctx, offset, feedPollWait) })
+	wait := sync.OnceValues(func() (*pb.ReadFeedResponse, error) { return r.feed.readRawPage(ctx, offset, feedPollWait) })
 	go wait() //nolint:errcheck // readEffects receives the error
 	return pendingPage{offset, wait}
 }
 
 // readEffects returns consecutive effects from offset, or none.
 func (r *pageReader) readEffects(ctx context.Context, offset uint64) ([]*pb.Effect, error) {
-	next := pendingPage{offset, func() (*pb.ReadFeedResponse, error) { return r.feed.ReadPage(ctx, offset, feedPollWait) }}
+	next := pendingPage{offset, func() (*pb.ReadFeedResponse, error) { return r.feed.readRawPage(ctx, offset, feedPollWait) }}
 	if len(r.pending) > 0 && r.pending[0].offset <= offset {
 		next, r.pending = r.pending[0], r.pending[1:]
 	}
@@ -175,10 +193,18 @@ func callLeader[Request, Reply any](
 		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded {
 			return reply, err
 		}
-		select {
-		case <-ctx.Done():
-			return reply, fmt.Errorf("%w (%w)", err, ctx.Err())
-		case <-time.After(feedRetryDelay/2 + rand.N(feedRetryDelay)):
+		if err := waitForRetry(ctx, err); err != nil {
+			return reply, err
 		}
+	}
+}
+
+// waitForRetry returns cause if ctx ends first.
+func waitForRetry(ctx context.Context, cause error) error {
+	select {
+	case <-ctx.Done():
+		return fmt.Errorf("%w (%w)", cause, ctx.Err())
+	case <-time.After(feedRetryDelay/2 + rand.N(feedRetryDelay)):
+		return nil
 	}
 }

@@ -121,6 +121,11 @@ func (g *gateway) runSession(ctx context.Context, client *Client, requestSuccess
 	defer func() { _ = conn.Close() }()
 	s := newSession(client, g, conn)
 	s.requestSuccessor = requestSuccessor
+	s.transferConn, err = grpc.NewClient(conn.Target(), g.dialOptions...)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = s.transferConn.Close() }()
 	return s.run(ctx)
 }
 

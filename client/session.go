@@ -41,6 +41,8 @@ type session struct {
 	gateway  *gateway
 	conn     *grpc.ClientConn
 	openedAt time.Time
+	// transferConn connects on first use. It keeps large content from delaying calls and pings.
+	transferConn *grpc.ClientConn
 	// queue holds the calls that are certainly unsent.
 	queue *coalesce.Queue[*call]
 	// ctx ends with the session.
@@ -93,7 +95,11 @@ func (s *session) observeQueueDelay(taken []*call) {
 func (s *session) add(call *call) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isClosed {
+	switch {
+	case s.isClosed:
+	case call.needsUpload():
+		s.tasks.Go(func() { s.uploadPayload(call) })
+	default:
 		if call.getSizeBytes() >= largeCallBytes {
 			call.queuedAt = time.Now()
 		}
@@ -284,7 +290,11 @@ func (s *session) handleReply(call *call, reply *pb.Reply) {
 		}
 	case pb.Status_STATUS_FINISHED:
 		call.recordAccepted(reply)
-		call.finishWithOutcome(reply)
+		if reply.Outcome.GetResultObject() != nil {
+			s.startDownload(call, reply)
+		} else {
+			call.finishWithOutcome(reply)
+		}
 	case pb.Status_STATUS_REFUSED:
 		s.handleRefusal(call, cause)
 	case pb.Status_STATUS_ERROR:

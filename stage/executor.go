@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -27,6 +28,9 @@ type executor struct {
 	logger    *slog.Logger
 	accepts   wire.AcceptDecoder
 	backoff   backoff
+	objects   *worker.ObjectClient
+	// missing lists the large content of the items that were decoded last.
+	missing []itemObjects
 }
 
 func (e *executor) CheckReadiness(ctx context.Context) error {
@@ -59,11 +63,11 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 	var replicaError error
 	for index := 0; index < len(e.members) && len(remaining) > 0; index++ {
 		startTime := time.Now()
-		items, err := e.decodeItems(batch, arrivalTime, e.members[index].name, remaining, encoded.Outputs)
+		items, err := e.decodeItems(batch, arrivalTime, index, remaining, encoded.Outputs)
 		if err != nil {
 			return nil, err
 		}
-		results, err := e.runMember(ctx, e.members[index], items)
+		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items)
 		if err != nil {
 			return nil, err
 		}
@@ -76,6 +80,7 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 			encoded.StageRunUs[index] = time.Since(startTime).Microseconds()
 		}
 	}
+	e.encodeOutputs(ctx, batch, encoded)
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {
 		e.logger.Warn("results did not fit into one message and will be computed again; lower max_batch", "items", droppedCount, "limit_bytes", maxResultBytes)
 	}
@@ -143,8 +148,10 @@ func (e *executor) callHandler(ctx context.Context, handler Handler, items []Ite
 	return handler.HandleBatch(ctx, items)
 }
 
-// decodeItems returns the items of batch at indexes, as the stage called stageName sees them.
-func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time, stageName string, indexes []int, inputs [][]byte) ([]Item, error) {
+// decodeItems returns the items of batch at indexes, as the member with index member sees them.
+func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time, member int, indexes []int, inputs [][]byte) ([]Item, error) {
+	stageName := e.members[member].name
+	e.missing = nil
 	items := make([]Item, len(indexes))
 	// All keys of a batch share one allocation, which a Builder only appends to.
 	var keys strings.Builder
@@ -175,6 +182,7 @@ func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time, stageNa
 			Deadline: arrivalTime.Add(time.Duration(batch.BudgetsUs[index]) * time.Microsecond),
 			Attempt:  int(batch.Attempts[index]), Traceparent: request.GetTraceparent(), Tracestate: request.GetTracestate(),
 		}
+		e.noteObjects(&items[position], position, member, request.GetPayloadObject())
 	}
 	return items, nil
 }

@@ -27,9 +27,9 @@ func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, res
 		encoded.EnteredStages[item]++
 	}
 	err := result.Err
-	if err == nil && max(len(result.Output), len(result.Effect)) > pb.MaxPayloadBytes {
-		err = fmt.Errorf("output has %d bytes and effect has %d, limit is %d each; pass larger data by reference",
-			len(result.Output), len(result.Effect), pb.MaxPayloadBytes)
+	if err == nil && (len(result.Output) > pb.MaxObjectBytes || len(result.Effect) > pb.MaxPayloadBytes) {
+		err = fmt.Errorf("output has %d bytes and effect has %d, limits are %d and %d",
+			len(result.Output), len(result.Effect), pb.MaxObjectBytes, pb.MaxPayloadBytes)
 	}
 	if err == nil {
 		encoded.Outputs[item], getEffects(encoded, item)[member] = result.Output, result.Effect
@@ -56,6 +56,9 @@ func getEffects(encoded *wire.BatchResult, item int) [][]byte {
 func classifyError(err error) wire.ItemStatus {
 	if _, isInDoubt := errors.AsType[inDoubtError](err); isInDoubt || errors.Is(err, ErrItemTimeout) {
 		return wire.ItemStatus_ITEM_STATUS_IN_DOUBT
+	}
+	if errors.Is(err, errPostponed) {
+		return wire.ItemStatus_ITEM_STATUS_POSTPONED
 	}
 	if errors.Is(err, ErrNotStarted) {
 		return wire.ItemStatus_ITEM_STATUS_UNSTARTED

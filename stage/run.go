@@ -20,6 +20,7 @@ import (
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/objectstore"
 )
 
 // ErrBatchTimeout is wrapped in the error of Run when a batch runs longer than
@@ -119,14 +120,21 @@ func RunStages(ctx context.Context, options Options, handlers map[string]Handler
 		return fmt.Errorf("pool is %d, expected 0 or more", options.Pool)
 	}
 	logger := cmp.Or(options.Logger, slog.Default())
-	return worker.Run(ctx, worker.Config{
+	dialer := transport.Dialer{Credentials: node.Credentials, Name: options.Name, Proxy: options.DialProxy}
+	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
+	defer endLifetime()
+	objects := &worker.ObjectClient{
+		Lifetime: lifetime, Dialer: dialer, Addresses: node.Cells[options.Cell].ListAddresses(),
+		Opener: objectstore.NewOpener(node.ClusterID, node.Directory), Stage: options.Stage, Logger: logger,
+	}
+	return worker.Run(worker.WithLargeOutputCheck(ctx, objects.MayStoreOutputs), worker.Config{
 		Hello: &wire.WorkerHello{
 			Name: options.Name, Incarnation: rand.Uint64(), Stage: options.Stage, Members: options.Members, Version: options.Version,
 			Cell: uint32(options.Cell), Pool: uint32(options.Pool),
 		},
-		Dialer:        transport.Dialer{Credentials: node.Credentials, Name: options.Name, Proxy: options.DialProxy},
+		Dialer:        dialer,
 		Addresses:     node.Cells[options.Cell].ListAddresses(),
-		Executor:      &executor{members: members, clusterID: node.ClusterID, logger: logger},
+		Executor:      &executor{members: members, clusterID: node.ClusterID, objects: objects, logger: logger},
 		AsyncResults:  options.AsyncResults,
 		OnStateChange: options.OnStateChange,
 		OnBatch:       options.OnBatch,

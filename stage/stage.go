@@ -47,7 +47,8 @@ type Item struct {
 }
 
 // Result is what a stage returns for one item. Output and Effect are limited to
-// 256 KiB each and must not be modified after the handler has returned.
+// 256 KiB each, or Output to 1 GiB if the cluster has an object store. They must not be
+// modified after the handler has returned.
 type Result struct {
 	// Output is the next stage's input, or the request's result at the last stage.
 	Output []byte

@@ -3,6 +3,9 @@ package vireov1
 // DefaultPolicy is the scheduling policy that an empty Chain.Policy selects.
 const DefaultPolicy = "deadline"
 
+// LocalObjectStoreURL selects the directory "objects" in the data directory of `vireo up`.
+const LocalObjectStoreURL = "local"
+
 // IsExternal reports whether the stage writes to a system outside the cluster.
 func (mode EffectMode) IsExternal() bool {
 	return mode == EffectMode_EFFECT_MODE_IDEMPOTENT || mode == EffectMode_EFFECT_MODE_AT_MOST_ONCE

@@ -90,7 +90,12 @@ type Chain struct {
 	Policy string `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Every node must support this level. The cell raises it to what the other settings
 	// need, and never lowers it.
-	FeatureLevel  uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// If absent, payloads and outputs are limited to what the log holds.
+	ObjectStore *ObjectStore `protobuf:"bytes,14,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
+	// 0 until the cluster is restored from a backup, and different after each restore. A
+	// cluster removes only the objects that were written under its own value.
+	RestoreId     uint64 `protobuf:"varint,15,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +172,83 @@ func (x *Chain) GetFeatureLevel() uint32 {
 	return 0
 }
 
+func (x *Chain) GetObjectStore() *ObjectStore {
+	if x != nil {
+		return x.ObjectStore
+	}
+	return nil
+}
+
+func (x *Chain) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+// ObjectStore holds the payloads and outputs that are too large for the log.
+type ObjectStore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Fixed once it is set.
+	Url             string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	MaxPayloadBytes int64  `protobuf:"varint,2,opt,name=max_payload_bytes,json=maxPayloadBytes,proto3" json:"max_payload_bytes,omitempty"`
+	// The least time between two searches of a cell for objects to remove.
+	SweepIntervalUs int64 `protobuf:"varint,3,opt,name=sweep_interval_us,json=sweepIntervalUs,proto3" json:"sweep_interval_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ObjectStore) Reset() {
+	*x = ObjectStore{}
+	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectStore) ProtoMessage() {}
+
+func (x *ObjectStore) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectStore.ProtoReflect.Descriptor instead.
+func (*ObjectStore) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ObjectStore) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *ObjectStore) GetMaxPayloadBytes() int64 {
+	if x != nil {
+		return x.MaxPayloadBytes
+	}
+	return 0
+}
+
+func (x *ObjectStore) GetSweepIntervalUs() int64 {
+	if x != nil {
+		return x.SweepIntervalUs
+	}
+	return 0
+}
+
 type Stage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -185,7 +267,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	mi := &file_api_vireov1_chain_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +279,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	mi := &file_api_vireov1_chain_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +292,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{1}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Stage) GetName() string {
@@ -280,7 +362,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[2]
+	mi := &file_api_vireov1_chain_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +374,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[2]
+	mi := &file_api_vireov1_chain_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +387,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{2}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stream) GetName() string {
@@ -391,7 +473,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[3]
+	mi := &file_api_vireov1_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +485,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[3]
+	mi := &file_api_vireov1_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +498,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{3}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Token) GetName() string {
@@ -451,14 +533,21 @@ var File_api_vireov1_chain_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/vireov1/chain.proto\x12\bvireo.v1\"\xdc\x01\n" +
+	"\x17api/vireov1/chain.proto\x12\bvireo.v1\"\xb5\x02\n" +
 	"\x05Chain\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x06stages\x18\x02 \x03(\v2\x0f.vireo.v1.StageR\x06stages\x12*\n" +
 	"\astreams\x18\x03 \x03(\v2\x10.vireo.v1.StreamR\astreams\x12'\n" +
 	"\x06tokens\x18\x04 \x03(\v2\x0f.vireo.v1.TokenR\x06tokens\x12\x16\n" +
 	"\x06policy\x18\x05 \x01(\tR\x06policy\x12#\n" +
-	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\"\xbe\x01\n" +
+	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\x128\n" +
+	"\fobject_store\x18\x0e \x01(\v2\x15.vireo.v1.ObjectStoreR\vobjectStore\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x0f \x01(\x04R\trestoreId\"w\n" +
+	"\vObjectStore\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
+	"\x11max_payload_bytes\x18\x02 \x01(\x03R\x0fmaxPayloadBytes\x12*\n" +
+	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xbe\x01\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x14.vireo.v1.EffectModeR\x06effect\x12\x1b\n" +
@@ -506,24 +595,26 @@ func file_api_vireov1_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_vireov1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_vireov1_chain_proto_goTypes = []any{
-	(EffectMode)(0), // 0: vireo.v1.EffectMode
-	(*Chain)(nil),   // 1: vireo.v1.Chain
-	(*Stage)(nil),   // 2: vireo.v1.Stage
-	(*Stream)(nil),  // 3: vireo.v1.Stream
-	(*Token)(nil),   // 4: vireo.v1.Token
+	(EffectMode)(0),     // 0: vireo.v1.EffectMode
+	(*Chain)(nil),       // 1: vireo.v1.Chain
+	(*ObjectStore)(nil), // 2: vireo.v1.ObjectStore
+	(*Stage)(nil),       // 3: vireo.v1.Stage
+	(*Stream)(nil),      // 4: vireo.v1.Stream
+	(*Token)(nil),       // 5: vireo.v1.Token
 }
 var file_api_vireov1_chain_proto_depIdxs = []int32{
-	2, // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
-	3, // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
-	4, // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
-	0, // 3: vireo.v1.Stage.effect:type_name -> vireo.v1.EffectMode
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
+	4, // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
+	5, // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
+	2, // 3: vireo.v1.Chain.object_store:type_name -> vireo.v1.ObjectStore
+	0, // 4: vireo.v1.Stage.effect:type_name -> vireo.v1.EffectMode
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_chain_proto_init() }
@@ -537,7 +628,7 @@ func file_api_vireov1_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_chain_proto_rawDesc), len(file_api_vireov1_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,10 @@ const (
 	CodeNotFound        = "not_found"
 	CodeConflict        = "conflict"
 	CodePayloadTooLarge = "payload_too_large"
+	// CodeResultTooLarge replaces an outcome with a ResultObject in an Exchange without AcceptsObjectsKey.
+	CodeResultTooLarge = "result_too_large"
+	// CodeResultLost replaces an outcome whose result is missing or damaged in the object store.
+	CodeResultLost = "result_lost"
 	// CodeUnsupportedEncoding occurs only over HTTP.
 	CodeUnsupportedEncoding = "unsupported_encoding"
 )

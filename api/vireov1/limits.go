@@ -8,7 +8,8 @@ import (
 
 // Limits on a request and on what a stage returns for it.
 const (
-	MaxPayloadBytes = 256 << 10 // also limits each stage output and effect
+	MaxPayloadBytes = 256 << 10 // limits each effect, and each payload and stage output outside the object store
+	MaxObjectBytes  = 1 << 30   // limits each payload and stage output in it
 	MaxKeyBytes     = 256
 	MaxTypeBytes    = 64
 	MaxStageCount   = 12
@@ -19,8 +20,7 @@ func CheckRequestLimits(stream, key, documentType string, payloadBytes int) *Err
 	var message string
 	switch {
 	case payloadBytes > MaxPayloadBytes:
-		return &Error{Code: CodePayloadTooLarge, Message: fmt.Sprintf(
-			"the payload exceeds the limit of %d bytes; send a reference to the document instead", MaxPayloadBytes)}
+		return NewPayloadTooLargeError()
 	case stream == "" || len(stream) > MaxKeyBytes:
 		message = fmt.Sprintf("the stream name has %d bytes; expected 1 to %d", len(stream), MaxKeyBytes)
 	case key == "" || len(key) > MaxKeyBytes:
@@ -36,4 +36,10 @@ func CheckRequestLimits(stream, key, documentType string, payloadBytes int) *Err
 		return nil
 	}
 	return &Error{Code: CodeInvalidRequest, Message: message}
+}
+
+// NewPayloadTooLargeError returns the answer to a payload above MaxPayloadBytes that cannot go to an object store.
+func NewPayloadTooLargeError() *Error {
+	return &Error{Code: CodePayloadTooLarge, Message: fmt.Sprintf(
+		"the payload exceeds the limit of %d bytes; a larger one needs object_store in the cluster file", MaxPayloadBytes)}
 }

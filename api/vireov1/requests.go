@@ -5,6 +5,9 @@ import "fmt"
 // MaxClockDrift bounds the rate difference of two machines' monotonic clocks.
 const MaxClockDrift = 2e-4
 
+// AcceptsObjectsKey is the metadata of an Exchange whose caller handles Outcome.ResultObject.
+const AcceptsObjectsKey = "vireo-accepts-objects"
+
 // Format returns the ID as users see it: "CELL-TERM-SEQUENCE".
 func (id *RequestID) Format() string {
 	return fmt.Sprintf("%d-%d-%d", id.GetCell(), id.GetTerm(), id.GetSequence())

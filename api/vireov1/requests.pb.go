@@ -150,8 +150,10 @@ type Request struct {
 	SizeBytes int64  `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Type      string `protobuf:"bytes,5,opt,name=type,proto3" json:"type,omitempty"`
 	// W3C trace context. It is not part of the content that a resend must match.
-	Traceparent   string `protobuf:"bytes,6,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
-	Tracestate    string `protobuf:"bytes,15,opt,name=tracestate,proto3" json:"tracestate,omitempty"`
+	Traceparent string `protobuf:"bytes,6,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	Tracestate  string `protobuf:"bytes,15,opt,name=tracestate,proto3" json:"tracestate,omitempty"`
+	// Replaces payload. Only a gateway sets it; a call that has it is invalid.
+	PayloadObject *Object `protobuf:"bytes,14,opt,name=payload_object,json=payloadObject,proto3" json:"payload_object,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +237,84 @@ func (x *Request) GetTracestate() string {
 	return ""
 }
 
+func (x *Request) GetPayloadObject() *Object {
+	if x != nil {
+		return x.PayloadObject
+	}
+	return nil
+}
+
+// Object refers to immutable content in the cluster's object store.
+type Object struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	SizeBytes int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The 128-bit XXH3 of the content, big-endian.
+	Checksum []byte `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// For a payload: an index that its cell's log had committed before the object existed.
+	LogIndex      uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Object) Reset() {
+	*x = Object{}
+	mi := &file_api_vireov1_requests_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Object) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Object) ProtoMessage() {}
+
+func (x *Object) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_requests_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Object.ProtoReflect.Descriptor instead.
+func (*Object) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Object) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Object) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *Object) GetChecksum() []byte {
+	if x != nil {
+		return x.Checksum
+	}
+	return nil
+}
+
+func (x *Object) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 type CallBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
@@ -251,7 +331,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[1]
+	mi := &file_api_vireov1_requests_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +343,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[1]
+	mi := &file_api_vireov1_requests_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +356,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{1}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -311,7 +391,7 @@ type ClockInterval struct {
 
 func (x *ClockInterval) Reset() {
 	*x = ClockInterval{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	mi := &file_api_vireov1_requests_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +403,7 @@ func (x *ClockInterval) String() string {
 func (*ClockInterval) ProtoMessage() {}
 
 func (x *ClockInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	mi := &file_api_vireov1_requests_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +416,7 @@ func (x *ClockInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockInterval.ProtoReflect.Descriptor instead.
 func (*ClockInterval) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{2}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClockInterval) GetEarliestUs() int64 {
@@ -379,7 +459,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[3]
+	mi := &file_api_vireov1_requests_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +471,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[3]
+	mi := &file_api_vireov1_requests_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +484,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{3}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -485,7 +565,7 @@ type ReplyBatch struct {
 
 func (x *ReplyBatch) Reset() {
 	*x = ReplyBatch{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	mi := &file_api_vireov1_requests_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +577,7 @@ func (x *ReplyBatch) String() string {
 func (*ReplyBatch) ProtoMessage() {}
 
 func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	mi := &file_api_vireov1_requests_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +590,7 @@ func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyBatch.ProtoReflect.Descriptor instead.
 func (*ReplyBatch) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplyBatch) GetReplies() []*Reply {
@@ -560,7 +640,7 @@ type ClusterLayout struct {
 
 func (x *ClusterLayout) Reset() {
 	*x = ClusterLayout{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[5]
+	mi := &file_api_vireov1_requests_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +652,7 @@ func (x *ClusterLayout) String() string {
 func (*ClusterLayout) ProtoMessage() {}
 
 func (x *ClusterLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[5]
+	mi := &file_api_vireov1_requests_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +665,7 @@ func (x *ClusterLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterLayout.ProtoReflect.Descriptor instead.
 func (*ClusterLayout) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClusterLayout) GetStageNames() []string {
@@ -626,7 +706,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[6]
+	mi := &file_api_vireov1_requests_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +718,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[6]
+	mi := &file_api_vireov1_requests_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +731,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -736,7 +816,7 @@ type RequestID struct {
 
 func (x *RequestID) Reset() {
 	*x = RequestID{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[7]
+	mi := &file_api_vireov1_requests_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +828,7 @@ func (x *RequestID) String() string {
 func (*RequestID) ProtoMessage() {}
 
 func (x *RequestID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[7]
+	mi := &file_api_vireov1_requests_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +841,7 @@ func (x *RequestID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestID.ProtoReflect.Descriptor instead.
 func (*RequestID) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RequestID) GetCell() uint32 {
@@ -795,7 +875,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[8]
+	mi := &file_api_vireov1_requests_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +887,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[8]
+	mi := &file_api_vireov1_requests_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +900,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Error) GetCode() string {
@@ -845,14 +925,16 @@ type Outcome struct {
 	CompletedLate bool                   `protobuf:"varint,3,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
 	// One entry per stage of the chain, up to the last one reached. Every field is 0 for a
 	// stage that the request did not enter.
-	Stages        []*StageTiming `protobuf:"bytes,4,rep,name=stages,proto3" json:"stages,omitempty"`
+	Stages []*StageTiming `protobuf:"bytes,4,rep,name=stages,proto3" json:"stages,omitempty"`
+	// Replaces a result of more than 256 KiB. Objects.Download returns its content.
+	ResultObject  *Object `protobuf:"bytes,15,opt,name=result_object,json=resultObject,proto3" json:"result_object,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[9]
+	mi := &file_api_vireov1_requests_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +946,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[9]
+	mi := &file_api_vireov1_requests_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +959,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetResult() []byte {
@@ -908,6 +990,13 @@ func (x *Outcome) GetStages() []*StageTiming {
 	return nil
 }
 
+func (x *Outcome) GetResultObject() *Object {
+	if x != nil {
+		return x.ResultObject
+	}
+	return nil
+}
+
 type StageTiming struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BudgetUs      uint32                 `protobuf:"varint,1,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
@@ -921,7 +1010,7 @@ type StageTiming struct {
 
 func (x *StageTiming) Reset() {
 	*x = StageTiming{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[10]
+	mi := &file_api_vireov1_requests_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1022,7 @@ func (x *StageTiming) String() string {
 func (*StageTiming) ProtoMessage() {}
 
 func (x *StageTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[10]
+	mi := &file_api_vireov1_requests_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1035,7 @@ func (x *StageTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTiming.ProtoReflect.Descriptor instead.
 func (*StageTiming) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{10}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageTiming) GetBudgetUs() uint32 {
@@ -988,7 +1077,7 @@ var File_api_vireov1_requests_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/vireov1/requests.proto\x12\bvireo.v1\"\xc2\x01\n" +
+	"\x1aapi/vireov1/requests.proto\x12\bvireo.v1\"\xfb\x01\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -999,7 +1088,14 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vtraceparent\x18\x06 \x01(\tR\vtraceparent\x12\x1e\n" +
 	"\n" +
 	"tracestate\x18\x0f \x01(\tR\n" +
-	"tracestate\"w\n" +
+	"tracestate\x127\n" +
+	"\x0epayload_object\x18\x0e \x01(\v2\x10.vireo.v1.ObjectR\rpayloadObject\"t\n" +
+	"\x06Object\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x1b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"w\n" +
 	"\tCallBatch\x12$\n" +
 	"\x05calls\x18\x01 \x03(\v2\x0e.vireo.v1.CallR\x05calls\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\x04R\x04ping\x120\n" +
@@ -1053,12 +1149,13 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x9e\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xd5\x01\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
 	"\x0ecompleted_late\x18\x03 \x01(\bR\rcompletedLate\x12-\n" +
-	"\x06stages\x18\x04 \x03(\v2\x15.vireo.v1.StageTimingR\x06stages\"\x97\x01\n" +
+	"\x06stages\x18\x04 \x03(\v2\x15.vireo.v1.StageTimingR\x06stages\x125\n" +
+	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\"\x97\x01\n" +
 	"\vStageTiming\x12\x1b\n" +
 	"\tbudget_us\x18\x01 \x01(\rR\bbudgetUs\x12\x19\n" +
 	"\bqueue_us\x18\x02 \x01(\rR\aqueueUs\x12\x15\n" +
@@ -1093,42 +1190,45 @@ func file_api_vireov1_requests_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_requests_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_vireov1_requests_proto_goTypes = []any{
 	(GatewayState)(0),     // 0: vireo.v1.GatewayState
 	(Status)(0),           // 1: vireo.v1.Status
 	(*Request)(nil),       // 2: vireo.v1.Request
-	(*CallBatch)(nil),     // 3: vireo.v1.CallBatch
-	(*ClockInterval)(nil), // 4: vireo.v1.ClockInterval
-	(*Call)(nil),          // 5: vireo.v1.Call
-	(*ReplyBatch)(nil),    // 6: vireo.v1.ReplyBatch
-	(*ClusterLayout)(nil), // 7: vireo.v1.ClusterLayout
-	(*Reply)(nil),         // 8: vireo.v1.Reply
-	(*RequestID)(nil),     // 9: vireo.v1.RequestID
-	(*Error)(nil),         // 10: vireo.v1.Error
-	(*Outcome)(nil),       // 11: vireo.v1.Outcome
-	(*StageTiming)(nil),   // 12: vireo.v1.StageTiming
+	(*Object)(nil),        // 3: vireo.v1.Object
+	(*CallBatch)(nil),     // 4: vireo.v1.CallBatch
+	(*ClockInterval)(nil), // 5: vireo.v1.ClockInterval
+	(*Call)(nil),          // 6: vireo.v1.Call
+	(*ReplyBatch)(nil),    // 7: vireo.v1.ReplyBatch
+	(*ClusterLayout)(nil), // 8: vireo.v1.ClusterLayout
+	(*Reply)(nil),         // 9: vireo.v1.Reply
+	(*RequestID)(nil),     // 10: vireo.v1.RequestID
+	(*Error)(nil),         // 11: vireo.v1.Error
+	(*Outcome)(nil),       // 12: vireo.v1.Outcome
+	(*StageTiming)(nil),   // 13: vireo.v1.StageTiming
 }
 var file_api_vireov1_requests_proto_depIdxs = []int32{
-	5,  // 0: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
-	4,  // 1: vireo.v1.CallBatch.sent_at:type_name -> vireo.v1.ClockInterval
-	2,  // 2: vireo.v1.Call.request:type_name -> vireo.v1.Request
-	8,  // 3: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
-	0,  // 4: vireo.v1.ReplyBatch.state:type_name -> vireo.v1.GatewayState
-	7,  // 5: vireo.v1.ReplyBatch.layout:type_name -> vireo.v1.ClusterLayout
-	1,  // 6: vireo.v1.Reply.status:type_name -> vireo.v1.Status
-	9,  // 7: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
-	11, // 8: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
-	10, // 9: vireo.v1.Reply.error:type_name -> vireo.v1.Error
-	10, // 10: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
-	12, // 11: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
-	3,  // 12: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
-	6,  // 13: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: vireo.v1.Request.payload_object:type_name -> vireo.v1.Object
+	6,  // 1: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
+	5,  // 2: vireo.v1.CallBatch.sent_at:type_name -> vireo.v1.ClockInterval
+	2,  // 3: vireo.v1.Call.request:type_name -> vireo.v1.Request
+	9,  // 4: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
+	0,  // 5: vireo.v1.ReplyBatch.state:type_name -> vireo.v1.GatewayState
+	8,  // 6: vireo.v1.ReplyBatch.layout:type_name -> vireo.v1.ClusterLayout
+	1,  // 7: vireo.v1.Reply.status:type_name -> vireo.v1.Status
+	10, // 8: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
+	12, // 9: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
+	11, // 10: vireo.v1.Reply.error:type_name -> vireo.v1.Error
+	11, // 11: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
+	13, // 12: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
+	3,  // 13: vireo.v1.Outcome.result_object:type_name -> vireo.v1.Object
+	4,  // 14: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
+	7,  // 15: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
+	15, // [15:16] is the sub-list for method output_type
+	14, // [14:15] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_requests_proto_init() }
@@ -1142,7 +1242,7 @@ func file_api_vireov1_requests_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_requests_proto_rawDesc), len(file_api_vireov1_requests_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

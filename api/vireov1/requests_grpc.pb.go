@@ -30,7 +30,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type RequestsClient interface {
 	// Exchange carries many calls in each message, in both directions. Replies
-	// are matched to calls by tag and arrive in any order.
+	// are matched to calls by tag and arrive in any order. Without the metadata
+	// "vireo-accepts-objects", an outcome with result_object becomes the error "result_too_large".
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CallBatch, ReplyBatch], error)
 }
 
@@ -60,7 +61,8 @@ type Requests_ExchangeClient = grpc.BidiStreamingClient[CallBatch, ReplyBatch]
 // for forward compatibility.
 type RequestsServer interface {
 	// Exchange carries many calls in each message, in both directions. Replies
-	// are matched to calls by tag and arrive in any order.
+	// are matched to calls by tag and arrive in any order. Without the metadata
+	// "vireo-accepts-objects", an outcome with result_object becomes the error "result_too_large".
 	Exchange(grpc.BidiStreamingServer[CallBatch, ReplyBatch]) error
 	mustEmbedUnimplementedRequestsServer()
 }

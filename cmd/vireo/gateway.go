@@ -14,6 +14,7 @@ import (
 	"example.com/vireo/internal/node/gateway"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/storage/objectstore"
 	"example.com/vireo/internal/sys/goruntime"
 	"example.com/vireo/internal/sys/rawio"
 )
@@ -48,12 +49,17 @@ func newGatewayCommand() *cobra.Command {
 	flags.DurationVar(&options.LateMargin, "late-margin", gateway.DefaultLateMargin, "network round trip to HTTP clients; an outcome with less time left is late")
 	flags.DurationVar(&options.DrainDelay, "drain-delay", gateway.DefaultDrainDelay, "time after SIGTERM in which /readyz fails but new connections are still accepted")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout, "time to wait for open calls after --drain-delay")
+	uploadBufferMiB := flags.Uint32("upload-buffer-mib", gateway.DefaultUploadBufferBytes>>20, "`MiB` of memory for all open uploads to the object store")
 	traces := addTracingFlags(command)
 	command.MarkFlagsMutuallyExclusive("tls-certificate", "allow-plaintext")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if min(options.CommitTimeout, options.LateMargin, options.DrainDelay, options.DrainTimeout) <= 0 {
 			return errors.New("--commit-timeout, --late-margin, --drain-delay and --drain-timeout must be positive")
+		}
+		options.UploadBufferBytes = int64(*uploadBufferMiB) << 20
+		if options.UploadBufferBytes < objectstore.MaxBufferBytes {
+			return fmt.Errorf("--upload-buffer-mib is %d, expected at least %d", *uploadBufferMiB, objectstore.MaxBufferBytes>>20)
 		}
 		ctx, reloadSignals := command.Context(), make(chan os.Signal, 1)
 		signal.Ignore(syscall.SIGHUP) // undoes main's use of it
@@ -82,6 +88,7 @@ func newGatewayCommand() *cobra.Command {
 			}
 			options.Name, options.Cells, options.Dialer = environment.Name, environment.Cells, environment.Dialer
 			options.Logger, options.Registerer = environment.Logger, environment.Registry
+			options.Objects = objectstore.NewOpener(environment.ClusterID, environment.Directory)
 			server := gateway.New(options)
 			environment.Readiness.SetCheck(server.CheckReadiness)
 			go goruntime.FollowLoad(ctx, func() bool { return server.TakeRefusalCount() >= floodRefusalCount })

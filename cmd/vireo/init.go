@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/planning/baseline"
@@ -35,6 +36,9 @@ cluster file that lists its cells. It never overwrites an existing cluster.`,
 	return attachProvisioning(command, func(file *config.File, layout provision.Layout) error {
 		if len(file.Cells) == 0 {
 			return errors.New(`the key cells is required, with the name and address of each log node; "vireo up" runs a local cluster without it`)
+		}
+		if file.Chain().GetObjectStore().GetUrl() == pb.LocalObjectStoreURL {
+			return errors.New(`object_store.url is local, which only "vireo up" provides; name a bucket or a shared directory`)
 		}
 		if _, err := baseline.ParsePolicy(file.Policy); err != nil {
 			return err

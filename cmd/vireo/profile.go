@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/planning/profile"
 	"example.com/vireo/internal/planning/report"
@@ -80,5 +81,5 @@ func selectProfileChain(configPath string, single config.Stage) (config.File, er
 	if single.MaxBatch == 0 || single.Concurrency < 1 {
 		return config.File{}, errors.New("--max-batch and --concurrency must be 1 or more")
 	}
-	return config.File{Stages: []config.Stage{single}}, nil
+	return config.File{Stages: []config.Stage{single}, ObjectStore: &config.ObjectStore{URL: pb.LocalObjectStoreURL}}, nil
 }

@@ -33,7 +33,7 @@ func newSubmitCommand() *cobra.Command {
 	flags.StringVar(&call.request.Type, "type", "", "`type` of the document")
 	flags.DurationVar(&call.request.Deadline, "deadline", 0, "deadline, such as 500ms (default: the stream's)")
 	flags.BoolVar(&call.request.Resend, "resend", false, "an earlier attempt with this --key ended as unknown")
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		switch {
 		case call.request.Resend && call.request.Key == "":
 			return errors.New("--resend needs the --key of the first attempt")
@@ -42,7 +42,16 @@ func newSubmitCommand() *cobra.Command {
 		case flags.Changed("data"):
 			call.request.Payload = []byte(*data)
 		default:
-			if call.request.Payload, err = readPayload(command.InOrStdin(), arguments); err != nil {
+			input := command.InOrStdin()
+			if len(arguments) > 0 && arguments[0] != "-" {
+				file, err := os.Open(arguments[0])
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				input = file
+			}
+			if err := setPayload(&call.request, input); err != nil {
 				return err
 			}
 		}
@@ -51,17 +60,19 @@ func newSubmitCommand() *cobra.Command {
 	return command
 }
 
-// readPayload reads one byte beyond the limit, so that the client reports the excess.
-func readPayload(input io.Reader, arguments []string) ([]byte, error) {
-	if len(arguments) > 0 && arguments[0] != "-" {
-		file, err := os.Open(arguments[0])
-		if err != nil {
-			return nil, err
+// setPayload streams a large file. Any other input is read into memory, because a resend
+// needs it again, and one byte beyond the limit, so that the gateway reports the excess.
+func setPayload(request *client.Request, input io.Reader) (err error) {
+	if file, isFile := input.(*os.File); isFile {
+		info, err := file.Stat()
+		if err == nil && info.Mode().IsRegular() && info.Size() > pb.MaxPayloadBytes {
+			offset, err := file.Seek(0, io.SeekCurrent)
+			request.PayloadReader = io.NewSectionReader(file, offset, info.Size()-offset)
+			return err
 		}
-		defer file.Close()
-		input = file
 	}
-	return io.ReadAll(io.LimitReader(input, pb.MaxPayloadBytes+1))
+	request.Payload, err = io.ReadAll(io.LimitReader(input, pb.MaxObjectBytes+1))
+	return err
 }
 
 // callFlags are the flags that `vireo submit`, `vireo get` and `vireo cancel` share.

@@ -7,6 +7,9 @@ clusterDomain: cluster.local
 # `helm upgrade` applies a change to the running cluster.
 stages: []
 streams: []
+# The cluster file's object_store; see docs/uploads.md. The log nodes, the gateways
+# and the workers need its credentials.
+objectStore: {}
 
 # Makes the first install continue from a backup; see docs/backup.md.
 restore:

@@ -162,11 +162,15 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 		case status == wire.ItemStatus_ITEM_STATUS_DEFERRED:
 			visit.lastError = result.GetItemError(resultIndex)
 			stage.scheduler.Defer(now, scheduled.Request)
-		case status == wire.ItemStatus_ITEM_STATUS_UNSTARTED:
+		case status == wire.ItemStatus_ITEM_STATUS_UNSTARTED || status == wire.ItemStatus_ITEM_STATUS_POSTPONED:
 			if d.isAtMostOnce(stage) {
 				d.report(now, wire.ItemKind_ITEM_KIND_REVOCATION, visit.message).Nonce = b.nonce
 			}
-			stage.scheduler.Requeue(now, scheduled.Request)
+			if status == wire.ItemStatus_ITEM_STATUS_POSTPONED {
+				stage.removeItem(visit)
+			} else {
+				stage.scheduler.Requeue(now, scheduled.Request)
+			}
 		default:
 			timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(scheduled.Budget), toMicroseconds(scheduled.QueueTime), uint32(scheduled.Attempt)
 			d.advance(now, stage, visit, result, resultIndex, &timing)

@@ -80,6 +80,9 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 	if err := s.node.checkFeatureLevel(ctx, next.FeatureLevel); err != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "cell %d cannot apply the new settings: %v", s.node.identity.Cell, err)
 	}
+	if err := s.node.checkNewObjectStore(ctx, next); err != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "object_store.url: log node %q cannot use it: %v", s.node.name, err)
+	}
 	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) {
 		if err := l.checkChainChange(current, next); err != nil || request.DryRun {
 			finish(next, err)

@@ -55,10 +55,12 @@ func (e *entryEncoder) addRecord(entry *wire.LogEntry, r *request, record dispat
 		e.accepts = append(e.accepts, r.Accept)
 	case dispatch.RecordCheckpoint:
 		checkpoint := e.checkpoints.add()
-		checkpoint.Id, checkpoint.Step, checkpoint.Input, checkpoint.Effects, checkpoint.Timings = &r.id, item.Step, item.Input, item.Effects, item.Timings
+		checkpoint.Id, checkpoint.Step, checkpoint.Effects, checkpoint.Timings = &r.id, item.Step, item.Effects, item.Timings
+		checkpoint.Input, checkpoint.InputObject = wire.DecodeOutput(item.Input)
 	case dispatch.RecordCompletion:
 		completion, outcome := e.completions.add(), e.outcomes.add()
-		outcome.Result, outcome.Error, outcome.CompletedLate, outcome.Timings = item.Input, item.Failure, r.isLate, item.Timings
+		outcome.Error, outcome.CompletedLate, outcome.Timings = item.Failure, r.isLate, item.Timings
+		outcome.Result, outcome.ResultObject = wire.DecodeOutput(item.Input)
 		completion.Id, completion.Outcome, completion.Effects = &r.id, outcome, item.Effects
 		r.outcome = outcome.Encode()
 	case dispatch.RecordRetry:

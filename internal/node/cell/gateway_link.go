@@ -77,5 +77,8 @@ func (n *Node) serveGateway(link *transport.Link) error {
 
 func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
 	state := admission.State{CommitDelay: l.proposals.getCommitDelay(l.now), StorageFull: l.node.log.IsStorageFull(), MemoryBytes: l.node.memoryLimitBytes}
-	gateway.send(&wire.ToGateway{Grant: l.core.GrantCredit(l.now, gateway.id, demand, state), LogClockUs: (l.now + l.clockOffset).Microseconds()})
+	gateway.send(&wire.ToGateway{
+		Grant: l.core.GrantCredit(l.now, gateway.id, demand, state), LogClockUs: (l.now + l.clockOffset).Microseconds(),
+		CommittedIndex: l.node.ledger.StoredIndex(),
+	})
 }

@@ -67,6 +67,8 @@ type leader struct {
 	timings []pb.StageTiming
 
 	modelLoggedAt time.Duration
+	// minUploadIndex is the highest that the log holds or that this term has proposed.
+	minUploadIndex uint64
 
 	// The replies of repliedGateways leave at the end of the pass.
 	repliedGateways []*gatewaySession
@@ -81,6 +83,7 @@ func newLeader(node *Node, term uint64) *leader {
 		proposals: newProposals(), clockLostTerm: node.ledger.ClockLostTerm(), storeIsCurrent: make(chan struct{}),
 	}
 	l.lastSequence.Store(ledger.DrawFirstSequence())
+	l.minUploadIndex = node.ledger.MinUploadIndex()
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
 	l.timings = make([]pb.StageTiming, len(l.chain.Stages))
@@ -101,6 +104,7 @@ func (l *leader) start() {
 	tasks := &l.node.tasks
 	tasks.Go(func() { l.run(l.ctx, l.node.getTime, l.finishPass) })
 	tasks.Go(l.encodeProposals)
+	tasks.Go(l.sweepObjects)
 	tasks.Go(l.watchMembers)
 	tasks.Go(l.recordTimeline)
 }

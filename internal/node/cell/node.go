@@ -20,6 +20,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/storage/objectstore"
 	"example.com/vireo/internal/storage/raftlog"
 )
 
@@ -66,6 +67,8 @@ type Node struct {
 	ledger *ledger.Ledger
 	peers  peerRegistry
 	host   *dispatcher.Host
+	// objects is opened when a leader first needs it.
+	objects *objectstore.Opener
 	// leader is nil unless this node leads. Only the apply goroutine sets it.
 	leader atomic.Pointer[leader]
 
@@ -90,6 +93,7 @@ func Open(options Options) (*Node, error) {
 		name: options.Name, identity: id, logger: options.Logger, parsePolicy: options.ParsePolicy, memoryLimitBytes: options.MemoryLimitBytes, openedAt: time.Now(),
 		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}}, dialer: options.Dialer,
 	}
+	n.objects = objectstore.NewOpener(options.Cluster.ClusterID, options.Cluster.Directory)
 	if n.parsePolicy == nil {
 		n.parsePolicy = scheduler.ParsePolicy
 	}
@@ -130,6 +134,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() { stop(control.Serve(n.mux.Listener(transport.ChannelControl))) })
 	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelGateway, n.serveGateway)) })
 	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelDispatch, n.serveDispatcher)) })
+	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelObjects, n.sendObjectSettings)) })
 	n.tasks.Go(func() { stop(n.host.Run(running)) })
 	n.logger.Info("the log node is listening", "address", n.mux.Addr().String(), "cell", n.identity.Cell)
 

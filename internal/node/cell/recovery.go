@@ -120,7 +120,7 @@ func (c *recovery) rebuildRequests(saved []*wire.UnfinishedRequest, requests []*
 		r := newRequest(logged.Accept, source.Accept, stageIDs)
 		r.assignStream(c.streamIndexes[logged.Accept.Request.Stream], wire.FromMicroseconds(logged.Accept.DueClockUs), 0)
 		r.state, r.LoggedState = stateAccepted, dispatch.LoggedState{
-			Step: logged.Checkpoint.GetStep(), Input: logged.Checkpoint.GetInput(), Timings: slices.Clone(logged.Checkpoint.GetTimings()),
+			Step: logged.Checkpoint.GetStep(), Input: logged.Checkpoint.EncodeInput(), Timings: slices.Clone(logged.Checkpoint.GetTimings()),
 			Retry: logged.Retry, HasIntent: logged.HasIntent, IntentNonce: logged.IntentNonce,
 		}
 		requests[index] = r

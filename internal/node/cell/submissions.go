@@ -125,6 +125,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		candidate := batch.candidates[index]
 		caller := waiter{gateway: batch.gateway, tag: submission.Tag, waitForOutcome: submission.WaitForOutcome}
 		stream, isKnown := l.streamIndexes[submission.Request.Stream]
+		objectRefusal := l.checkPayloadObject(submission.Request.PayloadObject)
 		switch original := l.index.find(batch.getDigest(index)); {
 		case !isKnown:
 			l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", submission.Request.Stream))
@@ -132,6 +133,8 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.attachDuplicate(caller, submission, original)
 		case batch.records[index] != nil:
 			l.replyStored(caller, submission, batch.records[index])
+		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT && objectRefusal != "":
+			l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeUnavailable, objectRefusal)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
 			candidate.waiters = append(candidate.waiters, caller)
 			candidate.AdmissionKind = submission.AdmissionKind

@@ -109,6 +109,8 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 
 func checkRanges(message *pb.Call) *pb.Error {
 	switch {
+	case message.Request.PayloadObject != nil:
+		return newInvalidError("payload_object is set; send the content with Objects.Upload")
 	case message.Request.SizeBytes < 0 || message.Request.SizeBytes > maxSizeBytes:
 		return newInvalidError("size_bytes is %d; expected 0 to %d", message.Request.SizeBytes, int64(maxSizeBytes))
 	case message.DeadlineUs < 0 || message.DeadlineUs > maxDeadline.Microseconds():

@@ -84,7 +84,7 @@ func (s *catalogStore) authenticate(authorization string) (*pb.Token, *pb.Error)
 
 // authenticateStream is authenticate for a gRPC call.
 func (s *catalogStore) authenticateStream(ctx context.Context) (*pb.Token, error) {
-	token, cause := s.authenticate(strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ","))
+	token, cause := s.authenticate(getAuthorization(ctx))
 	switch cause.GetCode() {
 	case "":
 		return token, nil
@@ -93,6 +93,10 @@ func (s *catalogStore) authenticateStream(ctx context.Context) (*pb.Token, error
 	default:
 		return nil, status.Error(codes.Unauthenticated, cause.Message)
 	}
+}
+
+func getAuthorization(ctx context.Context) string {
+	return strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ",")
 }
 
 // watchToken returns a gRPC status once token is revoked or changed, or the

@@ -142,6 +142,7 @@ func estimateReplyBytes(reply *pb.Reply) int {
 }
 
 func (e *exchange) sendReply(reply *pb.Reply, isLast bool) {
+	reply = e.hideResultObject(reply)
 	sizeBytes := estimateReplyBytes(reply)
 	totalBytes := e.gateway.bufferedBytes.Add(int64(sizeBytes))
 	unreadBytes := e.replies.Push(reply, sizeBytes)

@@ -31,6 +31,7 @@ import (
 	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/grpccodec"
 	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/storage/objectstore"
 	"example.com/vireo/internal/sys/rawio"
 )
 
@@ -81,6 +82,10 @@ type Options struct {
 	Registerer   prometheus.Registerer
 	// Tracer is optional. Serve runs it.
 	Tracer *tracing.Tracer
+	// Objects is needed once the chain has an object store.
+	Objects *objectstore.Opener
+	// UploadBufferBytes bounds the memory of all open uploads; 0 selects the default.
+	UploadBufferBytes int64
 }
 
 // Gateway is one gateway node.
@@ -92,6 +97,7 @@ type Gateway struct {
 	metrics   *gatewayMetrics
 	catalogs  *catalogStore
 	snapshots snapshotCache
+	objects   *objectAccess
 
 	bufferedBytes atomic.Int64
 	refusalCount  atomic.Int64
@@ -113,6 +119,7 @@ func New(options Options) *Gateway {
 	startedAt := time.Now()
 	g.getTime = func() time.Duration { return time.Since(startedAt) }
 	g.metrics = newMetrics()
+	g.objects = newObjectAccess(cmp.Or(options.UploadBufferBytes, DefaultUploadBufferBytes))
 	g.catalogs = &catalogStore{metrics: g.metrics}
 	for cell := range options.Cells {
 		g.routes = append(g.routes, newRoute(g, cell))
@@ -196,6 +203,7 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: clientTimeout, Timeout: clientTimeout, MaxConnectionIdle: idleTimeout}),
 	)
 	pb.RegisterRequestsServer(server, requestsService{gateway: g})
+	pb.RegisterObjectsServer(server, objectsService{gateway: g})
 	return server
 }
 

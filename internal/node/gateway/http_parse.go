@@ -32,6 +32,9 @@ type httpCall struct {
 	hasSizeBytes bool
 	// writtenKey is the key as the client wrote it, which may be quoted.
 	writtenKey string
+	// isLarge means that the body exceeds pb.MaxPayloadBytes. Only head has been read of it.
+	isLarge bool
+	head    []byte
 }
 
 // parseHTTPCall reads everything but the body. The message has its stream, key

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"io"
+	"context"
 	"net/http"
 	"time"
 
@@ -42,7 +42,7 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 		cause = parseError
 	}
 	if cause == nil && !isGet {
-		cause = g.receivePayload(response, request, parsed)
+		cause = g.receivePayload(response, request, &parsed)
 	}
 	if cause == nil {
 		cause = g.findStoredKey(request, token, parsed)
@@ -51,28 +51,39 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	if cause == nil {
 		c, cause = g.newCall(token, message, arrivedAt)
 	}
-	if cause.GetCode() == pb.CodePayloadTooLarge && request.Header.Get("Expect") == "" {
-		// Many clients read no response until they have sent the whole body.
-		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
-	}
-	if cause != nil {
+	if cause != nil && parsed.isLarge {
+		g.writeEarlyReply(response, request, message.Request, newLocalReply(message, cause), delivery{})
+		return
+	} else if cause != nil {
 		g.writeReply(response, message.Request, newLocalReply(message, cause), delivery{})
 		return
+	}
+	if parsed.isLarge {
+		reply := g.storeHTTPPayload(response, request, parsed, c)
+		if reply != nil {
+			g.writeEarlyReply(response, request, message.Request, reply, delivery{isRetryFutile: c.isRetryFutile})
+			return
+		}
 	}
 
 	name := &pb.Request{Stream: message.Request.Stream, Key: message.Request.Key}
 	isTimed := parsed.isTimed
-	reply := g.waitForReply(request, c)
+	reply := g.waitForReply(request.Context(), c)
 	if cause := g.checkAccess(authorization, name.Stream); cause != nil && reply.Outcome != nil {
 		reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause} // revoked while the call waited
 	}
 	isTimed = isTimed || !isGet && !reply.Duplicate
-	g.writeReply(response, name, reply, delivery{
-		connection: connection, isRetryFutile: c.isRetryFutile,
+	timedDelivery := delivery{
+		connection: connection, isRetryFutile: c.isRetryFutile, isUpload: parsed.isLarge,
 		isLate: func() bool {
 			return !isTimed || g.getTime()-c.startedAt+g.options.LateMargin > wire.FromMicroseconds(reply.DeadlineUs)
 		},
-	})
+	}
+	if reply.Outcome.GetResultObject() != nil {
+		g.writeLargeResult(request.Context(), response, name, reply, timedDelivery)
+	} else {
+		g.writeReply(response, name, reply, timedDelivery)
+	}
 }
 
 func (g *Gateway) checkAccess(authorization, stream string) *pb.Error {
@@ -95,10 +106,11 @@ func newLocalReply(message *pb.Call, cause *pb.Error) *pb.Reply {
 	}
 }
 
-// receivePayload reads the body into parsed.message, within the gateway's buffer limit.
-func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Request, parsed httpCall) *pb.Error {
+// receivePayload reads a small body into parsed.message, within the gateway's buffer limit.
+func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Request, parsed *httpCall) *pb.Error {
 	content := parsed.message.Request
-	if cause := pb.CheckRequestLimits(content.Stream, content.Key, content.Type, int(min(request.ContentLength, pb.MaxPayloadBytes+1))); cause != nil {
+	parsed.isLarge = request.ContentLength > pb.MaxPayloadBytes
+	if cause := pb.CheckRequestLimits(content.Stream, content.Key, content.Type, 0); cause != nil || parsed.isLarge {
 		return cause
 	}
 	maxBytes := request.ContentLength
@@ -113,6 +125,10 @@ func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Req
 	if err != nil {
 		return newInvalidError("read the body: %v", err)
 	}
+	if len(payload) > pb.MaxPayloadBytes {
+		parsed.isLarge, parsed.head = true, payload
+		return nil
+	}
 	// A deadline that passed during the wait would cancel the request's context.
 	_ = http.NewResponseController(response).SetReadDeadline(time.Time{})
 	content.Payload = payload
@@ -124,7 +140,7 @@ func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Req
 
 // waitForReply starts c and returns its last reply, or the latest one if the
 // wait ends first.
-func (g *Gateway) waitForReply(request *http.Request, c *call) *pb.Reply {
+func (g *Gateway) waitForReply(ctx context.Context, c *call) *pb.Reply {
 	replies := make(httpResponder, 2)
 	c.responder = replies
 	timeout := time.NewTimer(c.deadline + maxOutcomeWait)
@@ -141,7 +157,7 @@ func (g *Gateway) waitForReply(request *http.Request, c *call) *pb.Reply {
 				continue
 			}
 			return latest
-		case <-request.Context().Done():
+		case <-ctx.Done():
 		case <-timeout.C:
 		case <-g.expired:
 		}

@@ -24,6 +24,7 @@ type delivery struct {
 	// isLate judges an outcome by the time at which it is called.
 	isLate        func() bool
 	isRetryFutile bool
+	isUpload      bool
 }
 
 // writeReply answers an HTTP call.
@@ -41,6 +42,9 @@ func (g *Gateway) writeReply(response http.ResponseWriter, name *pb.Request, rep
 		stageNames = current.stageNames
 	}
 	document := answerjson.NewDocument(name.Stream, name.Key, reply, stageNames)
+	if delivery.isUpload && reply.Status == pb.Status_STATUS_ACCEPTED {
+		document.Duplicate = &reply.Duplicate // the client needs it to judge the outcome that it reads next
+	}
 	if document.Outcome != nil && !document.Late {
 		if document.Late = delivery.isLate(); !document.Late {
 			delivery.connection.isLate = delivery.isLate
@@ -77,6 +81,8 @@ func getErrorStatusCode(cause *pb.Error) int {
 		return http.StatusNotFound
 	case pb.CodeConflict:
 		return http.StatusConflict
+	case pb.CodeResultLost:
+		return http.StatusGone
 	case pb.CodePayloadTooLarge:
 		return http.StatusRequestEntityTooLarge
 	case pb.CodeUnsupportedEncoding:
@@ -112,12 +118,16 @@ func (g *Gateway) writeBody(response http.ResponseWriter, statusCode int, body [
 		timeout = congestedWriteTimeout
 	}
 	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(timeout))
+	g.writeHeader(response, statusCode, len(body))
+	_, _ = response.Write(body)
+}
+
+func (g *Gateway) writeHeader(response http.ResponseWriter, statusCode, bodyBytes int) {
 	g.closeIfDraining(response)
 	header := response.Header()
 	header.Set("Content-Type", "application/json")
-	header.Set("Content-Length", strconv.Itoa(len(body)))
+	header.Set("Content-Length", strconv.Itoa(bodyBytes))
 	header.Set("Cache-Control", "no-store")
 	header.Set("X-Content-Type-Options", "nosniff")
 	response.WriteHeader(statusCode)
-	_, _ = response.Write(body)
 }

@@ -139,6 +139,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 		r.gateway.catalogs.install(message.Chain)
 	}
 	if message.Grant != nil {
+		r.committedIndex.Store(message.CommittedIndex)
 		r.installGrantLocked(message.Grant, now)
 		r.leader.minClockOffset = wire.FromMicroseconds(message.LogClockUs) - now
 	}

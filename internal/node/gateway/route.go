@@ -34,6 +34,8 @@ type route struct {
 	acceptTimes prometheus.Observer
 	// isLive means that the leader has recently granted credit.
 	isLive atomic.Bool
+	// committedIndex is the log index that came with the last grant.
+	committedIndex atomic.Uint64
 	// memberAddresses is nil until a leader has announced them.
 	memberAddresses atomic.Pointer[[]string]
 

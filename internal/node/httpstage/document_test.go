@@ -124,7 +124,7 @@ func TestDocumentStatusDecidesOnlyItsOwnItem(t *testing.T) {
 		"failed: the service answered status 404: text",
 		"retryable: the service answered status 408",
 		"in doubt: status 503, expected 2xx or 4xx",
-		"failed: the service's response exceeds the limit of 262144 bytes; pass larger data by reference",
+		"failed: the service's response exceeds the limit of 262144 bytes, or 1073741824 with object_store",
 		"in doubt: the response has a Content-Encoding that the call did not ask for",
 	}, describeResults(t, handler, "200", "204", "202", "307", "403", "422", "404", "408", "503", "large", "gzip"))
 }

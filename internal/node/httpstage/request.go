@@ -13,11 +13,15 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/stage"
 )
 
 // An output and an effect in base64, with room for escaping and the other keys.
 const maxResponseBytesPerItem = 4 * pb.MaxPayloadBytes
+
+// With an object store, a response may also hold the largest output in base64.
+const maxLargeOutputBytes = pb.MaxObjectBytes / 3 * 4
 
 // call is one request to the service.
 type call struct {
@@ -32,7 +36,7 @@ type response struct {
 	status int
 	header http.Header
 	body   []byte
-	// isTruncated is set if the body exceeded maxResponseBytesPerItem for each item.
+	// isTruncated is set if the body exceeded maxResponseBytesPerItem for each item, and maxLargeOutputBytes where that applies.
 	isTruncated bool
 	// isCloseDelimited is set if only the end of the connection ended the body, as a crash would too.
 	isCloseDelimited bool
@@ -44,7 +48,7 @@ func (r *response) checkSuccess() error {
 	case r.status != http.StatusOK:
 		return fmt.Errorf("status %d, expected 200", r.status)
 	case r.isTruncated:
-		return fmt.Errorf("the response exceeds %d bytes per item", maxResponseBytesPerItem)
+		return fmt.Errorf("the response exceeds %d bytes per item; object_store allows %d more per call", maxResponseBytesPerItem, maxLargeOutputBytes)
 	}
 	return nil
 }
@@ -71,6 +75,12 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, c cal
 	maxBytes := int64(max(len(c.results), 1)) * maxResponseBytesPerItem
 	body := bytes.NewBuffer(make([]byte, 0, min(max(received.ContentLength, 0), maxBytes)+bytes.MinRead))
 	sizeBytes, err := body.ReadFrom(io.LimitReader(received.Body, maxBytes+1))
+	if err == nil && sizeBytes > maxBytes && len(c.results) > 0 && received.StatusCode/100 == 2 && worker.AllowsLargeOutputs(ctx) {
+		maxBytes += maxLargeOutputBytes
+		body.Grow(int(min(max(received.ContentLength-sizeBytes, 0), maxBytes)) + bytes.MinRead)
+		_, err = body.ReadFrom(io.LimitReader(received.Body, maxLargeOutputBytes))
+		sizeBytes = int64(body.Len())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the response: %w", err)
 	}

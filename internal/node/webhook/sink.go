@@ -29,6 +29,7 @@ const (
 	// acknowledgeInterval limits the log entries that acknowledgements cost.
 	acknowledgeInterval = time.Second
 	// An outcome counts as its result and recordOverheadBytes, so at most 4,096 wait at once.
+	// A result from the object store counts as at most a quarter of the limit.
 	maxPendingBytes     = 64 << 20
 	recordOverheadBytes = 16 << 10
 )
@@ -122,7 +123,7 @@ func (r *cellReader) readPages(ctx context.Context, deliveries *errgroup.Group, 
 		}
 		for _, record := range page.Effects {
 			message := r.receiver.newMessage(record, page, requestedAt)
-			sizeBytes := int64(recordOverheadBytes + len(record.Completion.GetOutcome().GetResult()))
+			sizeBytes := int64(min(recordOverheadBytes+len(record.Completion.GetOutcome().GetResult()), maxPendingBytes/4))
 			if err := r.pendingBytes.Acquire(ctx, sizeBytes); err != nil {
 				return err
 			}

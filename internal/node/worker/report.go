@@ -7,7 +7,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// BatchReport counts how the attempts of one batch ended. Items that were not started are not counted.
+// BatchReport counts how the attempts of one batch ended. Items that were not started or were postponed are not counted.
 type BatchReport struct {
 	Succeeded, Failed, Retryable, Deferred, InDoubt int
 	// RunTime is 0 if the batch was cut short, or may include a backoff.
@@ -27,7 +27,7 @@ func newBatchReport(result *wire.BatchResult, runTime time.Duration) BatchReport
 		case wire.ItemStatus_ITEM_STATUS_DEFERRED:
 			report.Deferred++
 			report.RunTime = 0
-		case wire.ItemStatus_ITEM_STATUS_UNSTARTED:
+		case wire.ItemStatus_ITEM_STATUS_UNSTARTED, wire.ItemStatus_ITEM_STATUS_POSTPONED:
 			report.RunTime = 0
 		default:
 			report.Succeeded++

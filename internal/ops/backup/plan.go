@@ -110,7 +110,12 @@ func applySettings(stored, settings *pb.Chain, restoredAt time.Time) (*pb.Chain,
 	}
 	chain.Version++
 	chain.FeatureLevel = feature.ComputeLevel(stored, chain)
-	return chain, config.ValidateChainChange(stored, chain)
+	previous := proto.CloneOf(stored)
+	previous.RestoreId, chain.RestoreId = uint64(restoredAt.UnixMicro()), uint64(restoredAt.UnixMicro())
+	if chain.ObjectStore != nil {
+		previous.ObjectStore = nil // the file may name a copy of the store
+	}
+	return chain, config.ValidateChainChange(previous, chain)
 }
 
 // listRequestsInDoubt selects by the stages from the checkpoint on. The effects of earlier ones are in the backup.

@@ -95,6 +95,7 @@ func ValidateChain(chain *pb.Chain) error {
 		v.validateStage(fmt.Sprintf("stages[%d]", index), stage, stageNames)
 	}
 	v.validateGroups(chain)
+	v.validateObjectStore(chain.GetObjectStore())
 	v.require(len(chain.GetStreams()) > 0, "streams", "needs at least one entry")
 	v.require(len(chain.GetStreams()) <= maxStreamCount, "streams", "has %d entries, limit is %d", len(chain.GetStreams()), maxStreamCount)
 	for index, stream := range chain.GetStreams() {
@@ -151,6 +152,7 @@ func ValidateChainChange(current, next *pb.Chain) error {
 	v.require(len(next.GetStages()) == len(current.GetStages()), "stages",
 		"has %d entries but the cluster has %d; stages are fixed when a cluster is created", len(next.GetStages()), len(current.GetStages()))
 	v.require(len(next.GetStreams()) >= len(current.GetStreams()), "streams", "cannot be removed; pause the stream instead")
+	v.validateObjectStoreChange(current, next)
 	if v.err != nil {
 		return v.err
 	}

@@ -72,6 +72,9 @@ func (lines lineIndex) decodeValue(node *yaml.Node, target reflect.Value, path s
 	switch {
 	case isNull(node):
 		return &fieldError{path, "has no value"}
+	case target.Kind() == reflect.Pointer:
+		target.Set(reflect.New(target.Type().Elem()))
+		return lines.decodeValue(node, target.Elem(), path)
 	case target.Kind() == reflect.Struct:
 		return lines.decodeMapping(node, target, path)
 	case target.Kind() == reflect.Map:

@@ -21,6 +21,11 @@ type setting struct {
 // changed, using the cluster file's keys. The change must be a valid one.
 func ListChainChanges(before, after *pb.Chain) []string {
 	changes := compareSettings("chain", listChainSettings(before), listChainSettings(after))
+	if before.GetObjectStore() != nil {
+		changes = append(changes, compareSettings(objectStoreKey, listObjectStoreSettings(before), listObjectStoreSettings(after))...)
+	} else if after.GetObjectStore() != nil {
+		changes = append(changes, "+ "+formatSettings(objectStoreKey, listObjectStoreSettings(after)))
+	}
 	for index, stage := range after.GetStages() {
 		subject := fmt.Sprintf("stage %q", stage.GetName())
 		changes = append(changes, compareSettings(subject, listStageSettings(before.GetStages()[index]), listStageSettings(stage))...)
@@ -39,6 +44,9 @@ func ListChainChanges(before, after *pb.Chain) []string {
 // DescribeChain returns one line for the policy, and one for each stage and stream.
 func DescribeChain(chain *pb.Chain) []string {
 	lines := []string{formatSettings("chain", listChainSettings(chain))}
+	if chain.GetObjectStore() != nil {
+		lines = append(lines, formatSettings(objectStoreKey, listObjectStoreSettings(chain)))
+	}
 	for _, stage := range chain.GetStages() {
 		lines = append(lines, formatSettings(fmt.Sprintf("stage %q", stage.GetName()), listStageSettings(stage)))
 	}

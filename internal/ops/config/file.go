@@ -34,6 +34,8 @@ type File struct {
 	Cells    []Cell   `yaml:"cells"`
 	Gateways Gateways `yaml:"gateways"`
 
+	ObjectStore *ObjectStore `yaml:"object_store"`
+
 	// Directory holds the file; stage commands run in it.
 	Directory string `yaml:"-"`
 }
@@ -127,7 +129,7 @@ func (file *File) fillDefaults() {
 
 // Chain returns the replicated part of the file, without version or tokens.
 func (file *File) Chain() *pb.Chain {
-	chain := &pb.Chain{Policy: file.Policy}
+	chain := &pb.Chain{Policy: file.Policy, ObjectStore: file.ObjectStore.convert()}
 	for _, stage := range file.Stages {
 		chain.Stages = append(chain.Stages, &pb.Stage{
 			Name:        stage.Name,

@@ -65,6 +65,8 @@ func (topology Topology) FindMember(name string) (member Member, cellIndex int, 
 type Node struct {
 	Topology
 	Credentials *pki.Credentials
+	// Directory is the one that LoadNode read.
+	Directory string
 }
 
 // LoadNode reads the directory that `vireo init` wrote for a role.
@@ -74,7 +76,7 @@ func LoadNode(directory string) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("expected a role's directory from `vireo init`: %w", err)
 	}
-	node := new(Node)
+	node := &Node{Directory: directory}
 	if err := json.Unmarshal(content, &node.Topology); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -10,7 +10,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
-// ApplyFile returns the edit that gives a chain the policy, stages and streams
+// ApplyFile returns the edit that gives a chain the policy, object store, stages and streams
 // of a cluster file. Streams are matched by name, and tokens are preserved.
 func ApplyFile(file *pb.Chain) Edit {
 	return func(chain *pb.Chain) error {
@@ -26,7 +26,7 @@ func ApplyFile(file *pb.Chain) Edit {
 				chain.Streams = append(chain.Streams, stream)
 			}
 		}
-		chain.Stages = file.GetStages()
+		chain.Stages, chain.ObjectStore = file.GetStages(), file.GetObjectStore()
 		if cmp.Or(chain.GetPolicy(), pb.DefaultPolicy) != cmp.Or(file.GetPolicy(), pb.DefaultPolicy) {
 			chain.Policy = file.GetPolicy()
 		}

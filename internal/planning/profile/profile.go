@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"time"
 
+	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/planning/workload"
 )
@@ -62,6 +63,10 @@ func Measure(ctx context.Context, options Options) (*Profile, error) {
 				"point it at a test system and pass --allow-effects", stage.Name, stage.Effect)
 		}
 	}
+	if err := checkSampleSizes(options); err != nil {
+		return nil, err
+	}
+	ctx = worker.WithLargeOutputCheck(ctx, func(context.Context) bool { return options.ObjectStore != nil })
 	router := newRouter(options.Chain(), options.Samples)
 	observations := make([][]observation, len(options.Stages))
 	for index, stage := range options.Stages {

@@ -146,14 +146,15 @@ func TestCommandThatExitsIsReported(t *testing.T) {
 
 func TestLoadSamples(t *testing.T) {
 	directory := t.TempDir()
-	for name, sizeBytes := range map[string]int{"large.PDF": 300 << 10, ".hidden": 1} {
-		require.NoError(t, os.WriteFile(filepath.Join(directory, name), make([]byte, sizeBytes), 0o600))
+	for name, sizeBytes := range map[string]int64{"large.PDF": 1<<30 + 1, ".hidden": 1} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+		require.NoError(t, os.Truncate(filepath.Join(directory, name), sizeBytes))
 	}
 	if _, err := LoadSamples([]string{directory}, false); err == nil || !strings.Contains(err.Error(), "--by-reference") {
 		t.Errorf("an oversize payload gave %v", err)
 	}
 	samples, err := LoadSamples([]string{directory}, true)
-	if err != nil || len(samples) != 1 || samples[0].Type != "pdf" || samples[0].SizeBytes != 300<<10 ||
+	if err != nil || len(samples) != 1 || samples[0].Type != "pdf" || samples[0].SizeBytes != 1<<30+1 ||
 		string(samples[0].Payload) != filepath.Join(directory, "large.PDF") {
 		t.Errorf("samples = %+v, error = %v", samples, err)
 	}

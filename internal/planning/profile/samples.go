@@ -15,6 +15,9 @@ import (
 // maxSampleCount bounds the untimed first pass, which runs every sample.
 const maxSampleCount = 200
 
+// maxSampleBytes ends the loading of samples. The last one may take them past it.
+const maxSampleBytes = 1 << 30
+
 // Sample is one document as a client would submit it.
 type Sample struct {
 	Name      string
@@ -39,12 +42,13 @@ func LoadSamples(paths []string, byReference bool) ([]Sample, error) {
 		return nil, errors.New("found no sample files")
 	}
 	rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
-	samples := make([]Sample, min(len(files), maxSampleCount))
-	for index := range samples {
-		var err error
-		if samples[index], err = loadSample(files[index], byReference); err != nil {
+	var samples []Sample
+	for totalBytes := 0; len(samples) < min(len(files), maxSampleCount) && totalBytes < maxSampleBytes; {
+		sample, err := loadSample(files[len(samples)], byReference)
+		if err != nil {
 			return nil, err
 		}
+		samples, totalBytes = append(samples, sample), totalBytes+len(sample.Payload)
 	}
 	return samples, nil
 }
@@ -83,9 +87,9 @@ func loadSample(path string, byReference bool) (Sample, error) {
 	case byReference:
 		path, err = filepath.Abs(path)
 		sample.Payload = []byte(path)
-	case info.Size() > pb.MaxPayloadBytes:
+	case info.Size() > pb.MaxObjectBytes:
 		err = fmt.Errorf("%s has %d bytes, and a payload is limited to %d; pass --by-reference to send each file's path",
-			path, info.Size(), pb.MaxPayloadBytes)
+			path, info.Size(), pb.MaxObjectBytes)
 	default:
 		sample.Payload, err = os.ReadFile(path)
 	}

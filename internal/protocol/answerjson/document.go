@@ -13,7 +13,9 @@ type Document struct {
 	// Reason is the error code of a refusal or an unknown.
 	Reason string `json:"reason,omitempty"`
 	*Outcome
-	Error *Error `json:"error"`
+	// Duplicate is set with an outcome, and with the accept of a large payload.
+	Duplicate *bool  `json:"duplicate,omitempty"`
+	Error     *Error `json:"error"`
 }
 
 // Outcome holds the fields that only a finished request has.
@@ -22,9 +24,8 @@ type Outcome struct {
 	Late          bool    `json:"late"`
 	Result        []byte  `json:"result"`
 	Stages        []Stage `json:"stages"`
-	// DeadlineMs and Duplicate let a client judge lateness on its own clock.
+	// DeadlineMs and Document.Duplicate let a client judge lateness on its own clock.
 	DeadlineMs float64 `json:"deadline_ms,omitempty"`
-	Duplicate  bool    `json:"duplicate"`
 }
 
 // Error names a cause.
@@ -56,7 +57,7 @@ func NewDocument(stream, key string, reply *pb.Reply, stageNames []string) *Docu
 		document.Status = "accepted"
 	case pb.Status_STATUS_FINISHED:
 		document.Status, document.Outcome = "succeeded", newOutcome(reply.Outcome, stageNames)
-		document.DeadlineMs, document.Duplicate = float64(reply.DeadlineUs)/1000, reply.Duplicate
+		document.DeadlineMs, document.Duplicate = float64(reply.DeadlineUs)/1000, new(reply.Duplicate)
 		if cause = reply.Outcome.GetError(); cause != nil {
 			document.Status = "failed"
 		}

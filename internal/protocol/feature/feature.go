@@ -35,7 +35,9 @@ type setting struct {
 }
 
 func listSettings() []setting {
-	return []setting{}
+	return []setting{
+		{level: Uploads, isUsed: func(chain *pb.Chain) bool { return chain.GetObjectStore() != nil }, changesFeeds: true},
+	}
 }
 
 // ComputeLevel returns the level of next when it replaces current, which is nil in a new cell.

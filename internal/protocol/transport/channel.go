@@ -33,10 +33,12 @@ const (
 	// ChannelDispatch leads from a dispatcher to a log node, and ChannelTransfer to another dispatcher.
 	ChannelDispatch Channel = "dispatch"
 	ChannelTransfer Channel = "transfer"
+	// ChannelObjects tells a worker where the object store is.
+	ChannelObjects Channel = "objects"
 )
 
 func listChannels() []Channel {
-	return []Channel{ChannelRaft, ChannelSnapshot, ChannelGateway, ChannelControl, ChannelWorker, ChannelDispatch, ChannelTransfer}
+	return []Channel{ChannelRaft, ChannelSnapshot, ChannelGateway, ChannelControl, ChannelWorker, ChannelDispatch, ChannelTransfer, ChannelObjects}
 }
 
 // formatProtocol returns the channel's ALPN identifier.
@@ -49,7 +51,7 @@ func (channel Channel) allowsCaller(role pki.Role) bool {
 	switch channel {
 	case ChannelGateway, ChannelControl:
 		return role == pki.RoleGateway
-	case ChannelWorker:
+	case ChannelWorker, ChannelObjects:
 		return role == pki.RoleWorker
 	case ChannelDispatch, ChannelTransfer:
 		return role == pki.RoleLog || role == pki.RoleDispatcher

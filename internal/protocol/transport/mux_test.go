@@ -43,7 +43,7 @@ func TestOnlyTheChannelsRoleMayOpenIt(t *testing.T) {
 	allowedChannels := map[pki.Role][]Channel{
 		pki.RoleLog:        {ChannelRaft, ChannelSnapshot, ChannelDispatch, ChannelTransfer},
 		pki.RoleGateway:    {ChannelGateway, ChannelControl},
-		pki.RoleWorker:     {ChannelWorker},
+		pki.RoleWorker:     {ChannelWorker, ChannelObjects},
 		pki.RoleDispatcher: {ChannelDispatch, ChannelTransfer},
 	}
 	for _, role := range pki.ListRoles() {

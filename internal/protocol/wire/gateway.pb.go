@@ -414,9 +414,11 @@ type ToGateway struct {
 	// A log clock from before this message was sent, set with grant.
 	LogClockUs int64 `protobuf:"varint,14,opt,name=log_clock_us,json=logClockUs,proto3" json:"log_clock_us,omitempty"`
 	// The hello is invalid, for this reason.
-	Rejection     string `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rejection string `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// With each grant: an index that the log has committed, for Object.log_index.
+	CommittedIndex uint64 `protobuf:"varint,15,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ToGateway) Reset() {
@@ -489,6 +491,13 @@ func (x *ToGateway) GetRejection() string {
 		return x.Rejection
 	}
 	return ""
+}
+
+func (x *ToGateway) GetCommittedIndex() uint64 {
+	if x != nil {
+		return x.CommittedIndex
+	}
+	return 0
 }
 
 // Reply is the part of a vireo.v1.Reply that the leader determines.
@@ -627,7 +636,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\n" +
 	"transit_us\x18\a \x01(\x03R\ttransitUs\x12'\n" +
 	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\x12@\n" +
-	"\x0eadmission_kind\x18\f \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\"\x80\x02\n" +
+	"\x0eadmission_kind\x18\f \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\"\xa9\x02\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -637,7 +646,8 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x05grant\x18\x04 \x01(\v2\x11.vireo.wire.GrantR\x05grant\x12 \n" +
 	"\flog_clock_us\x18\x0e \x01(\x03R\n" +
 	"logClockUs\x12\x1c\n" +
-	"\trejection\x18\x05 \x01(\tR\trejection\"\xf3\x01\n" +
+	"\trejection\x18\x05 \x01(\tR\trejection\x12'\n" +
+	"\x0fcommitted_index\x18\x0f \x01(\x04R\x0ecommittedIndex\"\xf3\x01\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x12\x12\n" +

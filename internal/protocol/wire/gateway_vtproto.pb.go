@@ -350,6 +350,11 @@ func (m *ToGateway) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommittedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedIndex))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.LogClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogClockUs))
 		i--
@@ -677,6 +682,9 @@ func (m *ToGateway) SizeVT() (n int) {
 	}
 	if m.LogClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogClockUs))
+	}
+	if m.CommittedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1672,6 +1680,25 @@ func (m *ToGateway) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedIndex", wireType)
+			}
+			m.CommittedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

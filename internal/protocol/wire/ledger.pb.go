@@ -101,8 +101,10 @@ type LogEntry struct {
 	// If not 0, the Unix time in microseconds at which the cell lost the end of its log. Each
 	// feed skips at least to this offset, after chain and before the other fields.
 	MinFeedOffset uint64 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// No later entry accepts a request whose payload_object has a lower log_index.
+	MinUploadIndex uint64 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
@@ -215,6 +217,13 @@ func (x *LogEntry) GetClockLost() bool {
 func (x *LogEntry) GetMinFeedOffset() uint64 {
 	if x != nil {
 		return x.MinFeedOffset
+	}
+	return 0
+}
+
+func (x *LogEntry) GetMinUploadIndex() uint64 {
+	if x != nil {
+		return x.MinUploadIndex
 	}
 	return 0
 }
@@ -381,7 +390,9 @@ type Checkpoint struct {
 	// The effects since the previous checkpoint.
 	Effects []*StageEffect `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
 	// The timings of all earlier stages, from PackTimings.
-	Timings       []uint32 `protobuf:"varint,5,rep,packed,name=timings,proto3" json:"timings,omitempty"`
+	Timings []uint32 `protobuf:"varint,5,rep,packed,name=timings,proto3" json:"timings,omitempty"`
+	// Replaces input.
+	InputObject   *vireov1.Object `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +458,13 @@ func (x *Checkpoint) GetEffects() []*StageEffect {
 func (x *Checkpoint) GetTimings() []uint32 {
 	if x != nil {
 		return x.Timings
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetInputObject() *vireov1.Object {
+	if x != nil {
+		return x.InputObject
 	}
 	return nil
 }
@@ -717,6 +735,7 @@ type PackedOutcome struct {
 	Error         *vireov1.Error         `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	CompletedLate bool                   `protobuf:"varint,3,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
 	Timings       []uint32               `protobuf:"varint,4,rep,packed,name=timings,proto3" json:"timings,omitempty"`
+	ResultObject  *vireov1.Object        `protobuf:"bytes,15,opt,name=result_object,json=resultObject,proto3" json:"result_object,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +794,13 @@ func (x *PackedOutcome) GetCompletedLate() bool {
 func (x *PackedOutcome) GetTimings() []uint32 {
 	if x != nil {
 		return x.Timings
+	}
+	return nil
+}
+
+func (x *PackedOutcome) GetResultObject() *vireov1.Object {
+	if x != nil {
+		return x.ResultObject
 	}
 	return nil
 }
@@ -853,7 +879,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\x9c\x04\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xc6\x04\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -868,7 +894,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
 	"clock_lost\x18\v \x01(\bR\tclockLost\x12&\n" +
-	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffsetJ\x04\b\f\x10\r\"D\n" +
+	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffset\x12(\n" +
+	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndexJ\x04\b\f\x10\r\"D\n" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
@@ -884,14 +911,15 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x05route\x18\x05 \x03(\rR\x05route\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x0f \x01(\x06R\n" +
-	"capability\"\xa8\x01\n" +
+	"capability\"\xdd\x01\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x121\n" +
 	"\aeffects\x18\x04 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12\x18\n" +
-	"\atimings\x18\x05 \x03(\rR\atimings\"7\n" +
+	"\atimings\x18\x05 \x03(\rR\atimings\x123\n" +
+	"\finput_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\vinputObject\"7\n" +
 	"\vStageEffect\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"y\n" +
@@ -909,12 +937,13 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"Completion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.vireo.wire.PackedOutcomeR\aoutcome\x121\n" +
-	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\"\x8f\x01\n" +
+	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\"\xc6\x01\n" +
 	"\rPackedOutcome\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
 	"\x0ecompleted_late\x18\x03 \x01(\bR\rcompletedLate\x12\x18\n" +
-	"\atimings\x18\x04 \x03(\rR\atimings\"\xd9\x01\n" +
+	"\atimings\x18\x04 \x03(\rR\atimings\x125\n" +
+	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\"\xd9\x01\n" +
 	"\n" +
 	"SinkChange\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.vireo.wire.SinkChange.KindR\x04kind\x12\x12\n" +
@@ -956,7 +985,8 @@ var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(*vireov1.Chain)(nil),     // 11: vireo.v1.Chain
 	(*vireov1.RequestID)(nil), // 12: vireo.v1.RequestID
 	(*vireov1.Request)(nil),   // 13: vireo.v1.Request
-	(*vireov1.Error)(nil),     // 14: vireo.v1.Error
+	(*vireov1.Object)(nil),    // 14: vireo.v1.Object
+	(*vireov1.Error)(nil),     // 15: vireo.v1.Error
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
 	11, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
@@ -971,18 +1001,20 @@ var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
 	13, // 9: vireo.wire.Accept.request:type_name -> vireo.v1.Request
 	12, // 10: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
 	5,  // 11: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	12, // 12: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	12, // 13: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	12, // 14: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	9,  // 15: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	5,  // 16: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	14, // 17: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	0,  // 18: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 12: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
+	12, // 13: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	12, // 14: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	12, // 15: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	9,  // 16: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	5,  // 17: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	15, // 18: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	14, // 19: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
+	0,  // 20: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }

@@ -46,7 +46,10 @@ func UnpackTimings(timings []pb.StageTiming, packed []uint32) int {
 
 // PackOutcome returns the form of outcome that is logged and stored.
 func PackOutcome(outcome *pb.Outcome) *PackedOutcome {
-	return &PackedOutcome{Result: outcome.Result, Error: outcome.Error, CompletedLate: outcome.CompletedLate, Timings: PackTimings(outcome.Stages)}
+	return &PackedOutcome{
+		Result: outcome.Result, ResultObject: outcome.ResultObject, Error: outcome.Error,
+		CompletedLate: outcome.CompletedLate, Timings: PackTimings(outcome.Stages),
+	}
 }
 
 // Encode returns the form of the outcome that a Reply carries.
@@ -56,7 +59,8 @@ func (p *PackedOutcome) Encode() []byte { return encodeMessage(p) }
 func (p *PackedOutcome) Unpack() *pb.Outcome {
 	timings := make([]pb.StageTiming, len(p.GetTimings())/timingFieldCount)
 	outcome := &pb.Outcome{
-		Result: p.GetResult(), Error: p.GetError(), CompletedLate: p.GetCompletedLate(), Stages: make([]*pb.StageTiming, len(timings)),
+		Result: p.GetResult(), ResultObject: p.GetResultObject(), Error: p.GetError(),
+		CompletedLate: p.GetCompletedLate(), Stages: make([]*pb.StageTiming, len(timings)),
 	}
 	for index := range UnpackTimings(timings, p.GetTimings()) {
 		outcome.Stages[index] = &timings[index]

@@ -11,6 +11,7 @@ import (
 func TestPackingKeepsEveryFieldOfAnOutcome(t *testing.T) {
 	timing := &pb.StageTiming{BudgetUs: 1, QueueUs: 2, RunUs: 3, BatchSize: 4, Attempts: 5}
 	outcome := &pb.Outcome{Result: []byte("result"), Error: &pb.Error{Code: "code"}, CompletedLate: true, Stages: []*pb.StageTiming{{}, timing}}
+	outcome.ResultObject = &pb.Object{Name: "name"}
 	for _, message := range []proto.Message{timing, outcome} {
 		fields := message.ProtoReflect().Descriptor().Fields()
 		for index := range fields.Len() {

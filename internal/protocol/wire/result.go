@@ -111,7 +111,8 @@ func (r *BatchResult) HasOnlyLostAttempts() bool {
 // IsComplete reports whether the handler ran every item to its end, so that the run time is the batch's cost.
 func (r *BatchResult) IsComplete() bool {
 	return !slices.ContainsFunc(r.Statuses, func(status ItemStatus) bool {
-		return status == ItemStatus_ITEM_STATUS_IN_DOUBT || status == ItemStatus_ITEM_STATUS_UNSTARTED || status == ItemStatus_ITEM_STATUS_DEFERRED
+		return status == ItemStatus_ITEM_STATUS_IN_DOUBT || status == ItemStatus_ITEM_STATUS_UNSTARTED ||
+			status == ItemStatus_ITEM_STATUS_DEFERRED || status == ItemStatus_ITEM_STATUS_POSTPONED
 	})
 }
 

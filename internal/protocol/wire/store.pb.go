@@ -46,10 +46,11 @@ type LedgerState struct {
 	// The term of the last entry with clock_lost, or 0.
 	ClockLostTerm uint64 `protobuf:"varint,20,opt,name=clock_lost_term,json=clockLostTerm,proto3" json:"clock_lost_term,omitempty"`
 	// Ordered by stream.
-	OutcomeFeeds  []*OutcomeFeed     `protobuf:"bytes,30,rep,name=outcome_feeds,json=outcomeFeeds,proto3" json:"outcome_feeds,omitempty"`
-	FeedGaps      []*vireov1.FeedGap `protobuf:"bytes,31,rep,name=feed_gaps,json=feedGaps,proto3" json:"feed_gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutcomeFeeds   []*OutcomeFeed     `protobuf:"bytes,30,rep,name=outcome_feeds,json=outcomeFeeds,proto3" json:"outcome_feeds,omitempty"`
+	FeedGaps       []*vireov1.FeedGap `protobuf:"bytes,31,rep,name=feed_gaps,json=feedGaps,proto3" json:"feed_gaps,omitempty"`
+	MinUploadIndex uint64             `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -185,6 +186,13 @@ func (x *LedgerState) GetFeedGaps() []*vireov1.FeedGap {
 		return x.FeedGaps
 	}
 	return nil
+}
+
+func (x *LedgerState) GetMinUploadIndex() uint64 {
+	if x != nil {
+		return x.MinUploadIndex
+	}
+	return 0
 }
 
 // OutcomeFeed has the fields that LedgerState has for the effect feed.
@@ -689,9 +697,11 @@ type StoredRecord struct {
 	Sequence    uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	DeadlineUs  int64                  `protobuf:"varint,5,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
 	// An encoded PackedOutcome.
-	Outcome       []byte `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outcome []byte `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// The XXH3 of the name of the request's payload_object, or 0.
+	PayloadNameHash uint64 `protobuf:"fixed64,15,opt,name=payload_name_hash,json=payloadNameHash,proto3" json:"payload_name_hash,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredRecord) Reset() {
@@ -766,6 +776,13 @@ func (x *StoredRecord) GetOutcome() []byte {
 	return nil
 }
 
+func (x *StoredRecord) GetPayloadNameHash() uint64 {
+	if x != nil {
+		return x.PayloadNameHash
+	}
+	return 0
+}
+
 // FeedBlock holds consecutive effects of one log entry. Their offsets are not
 // set, because the block's key gives them.
 type FeedBlock struct {
@@ -813,21 +830,22 @@ func (x *FeedBlock) GetEffects() []*vireov1.Effect {
 }
 
 type RawEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClockUs       int64                  `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	Chain         []byte                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
-	Accepts       [][]byte               `protobuf:"bytes,3,rep,name=accepts,proto3" json:"accepts,omitempty"`
-	Checkpoints   [][]byte               `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	Intents       []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
-	Retries       []*Retry               `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
-	Completions   [][]byte               `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
-	Model         []byte                 `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
-	SinkChanges   []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
-	History       []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
-	ClockLost     bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
-	MinFeedOffset uint64                 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClockUs        int64                  `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	Chain          []byte                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Accepts        [][]byte               `protobuf:"bytes,3,rep,name=accepts,proto3" json:"accepts,omitempty"`
+	Checkpoints    [][]byte               `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Intents        []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
+	Retries        []*Retry               `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
+	Completions    [][]byte               `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
+	Model          []byte                 `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	SinkChanges    []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
+	History        []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
+	ClockLost      bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
+	MinFeedOffset  uint64                 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
+	MinUploadIndex uint64                 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RawEntry) Reset() {
@@ -944,6 +962,13 @@ func (x *RawEntry) GetMinFeedOffset() uint64 {
 	return 0
 }
 
+func (x *RawEntry) GetMinUploadIndex() uint64 {
+	if x != nil {
+		return x.MinUploadIndex
+	}
+	return 0
+}
+
 type RawCheckpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -951,6 +976,7 @@ type RawCheckpoint struct {
 	Input         []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
 	Effects       [][]byte               `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
 	Timings       []byte                 `protobuf:"bytes,5,opt,name=timings,proto3" json:"timings,omitempty"`
+	InputObject   []byte                 `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1046,13 @@ func (x *RawCheckpoint) GetTimings() []byte {
 	return nil
 }
 
+func (x *RawCheckpoint) GetInputObject() []byte {
+	if x != nil {
+		return x.InputObject
+	}
+	return nil
+}
+
 type RawCompletion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1085,7 +1118,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xda\x04\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\x84\x05\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1105,7 +1138,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x04term\x18\f \x01(\x04R\x04term\x12&\n" +
 	"\x0fclock_lost_term\x18\x14 \x01(\x04R\rclockLostTerm\x12<\n" +
 	"\routcome_feeds\x18\x1e \x03(\v2\x17.vireo.wire.OutcomeFeedR\foutcomeFeeds\x12.\n" +
-	"\tfeed_gaps\x18\x1f \x03(\v2\x11.vireo.v1.FeedGapR\bfeedGaps\"\xe8\x01\n" +
+	"\tfeed_gaps\x18\x1f \x03(\v2\x11.vireo.v1.FeedGapR\bfeedGaps\x12(\n" +
+	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\"\xe8\x01\n" +
 	"\vOutcomeFeed\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
@@ -1150,7 +1184,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12!\n" +
 	"\ffilter_bytes\x18\x03 \x01(\x04R\vfilterBytes\x12\"\n" +
-	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\xb0\x01\n" +
+	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\xdc\x01\n" +
 	"\fStoredRecord\x12!\n" +
 	"\fcontent_hash\x18\x01 \x01(\fR\vcontentHash\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -1158,9 +1192,10 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vdeadline_us\x18\x05 \x01(\x03R\n" +
 	"deadlineUs\x12\x18\n" +
-	"\aoutcome\x18\x06 \x01(\fR\aoutcome\"7\n" +
+	"\aoutcome\x18\x06 \x01(\fR\aoutcome\x12*\n" +
+	"\x11payload_name_hash\x18\x0f \x01(\x06R\x0fpayloadNameHash\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xc7\x03\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xf1\x03\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1175,13 +1210,15 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
 	"clock_lost\x18\v \x01(\bR\tclockLost\x12&\n" +
-	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffsetJ\x04\b\f\x10\r\"\x92\x01\n" +
+	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffset\x12(\n" +
+	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndexJ\x04\b\f\x10\r\"\xb5\x01\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x12\x18\n" +
 	"\aeffects\x18\x04 \x03(\fR\aeffects\x12\x18\n" +
-	"\atimings\x18\x05 \x01(\fR\atimings\"h\n" +
+	"\atimings\x18\x05 \x01(\fR\atimings\x12!\n" +
+	"\finput_object\x18\x0f \x01(\fR\vinputObject\"h\n" +
 	"\rRawCompletion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\fR\aoutcome\x12\x18\n" +

@@ -52,6 +52,13 @@ func (m *LedgerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinUploadIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinUploadIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.FeedGaps) > 0 {
 		for iNdEx := len(m.FeedGaps) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.FeedGaps[iNdEx]).(interface {
@@ -713,6 +720,12 @@ func (m *StoredRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PayloadNameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PayloadNameHash))
+		i--
+		dAtA[i] = 0x79
+	}
 	if len(m.Outcome) > 0 {
 		i -= len(m.Outcome)
 		copy(dAtA[i:], m.Outcome)
@@ -836,6 +849,13 @@ func (m *RawEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinUploadIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinUploadIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.MinFeedOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinFeedOffset))
@@ -980,6 +1000,13 @@ func (m *RawCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.InputObject) > 0 {
+		i -= len(m.InputObject)
+		copy(dAtA[i:], m.InputObject)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.InputObject)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if len(m.Timings) > 0 {
 		i -= len(m.Timings)
@@ -1191,6 +1218,9 @@ func (m *LedgerState) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MinUploadIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinUploadIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1413,6 +1443,9 @@ func (m *StoredRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PayloadNameHash != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1504,6 +1537,9 @@ func (m *RawEntry) SizeVT() (n int) {
 	if m.MinFeedOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinFeedOffset))
 	}
+	if m.MinUploadIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinUploadIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1538,6 +1574,10 @@ func (m *RawCheckpoint) SizeVT() (n int) {
 		}
 	}
 	l = len(m.Timings)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.InputObject)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2034,6 +2074,25 @@ func (m *LedgerState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinUploadIndex", wireType)
+			}
+			m.MinUploadIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinUploadIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3288,6 +3347,16 @@ func (m *StoredRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Outcome = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadNameHash", wireType)
+			}
+			m.PayloadNameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PayloadNameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3781,6 +3850,25 @@ func (m *RawEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinUploadIndex", wireType)
+			}
+			m.MinUploadIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinUploadIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3987,6 +4075,37 @@ func (m *RawCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Timings = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InputObject", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InputObject = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -44,6 +44,9 @@ const (
 	// The item is retryable, and the cause is its service, which takes no calls. The attempt
 	// does not count before the request's deadline. It may have had its effect.
 	ItemStatus_ITEM_STATUS_DEFERRED ItemStatus = 8
+	// The item needs the object store, which is unavailable. The dispatcher forgets it, so its
+	// leader sends it again later. At an at_most_once stage, the handler provably never started it.
+	ItemStatus_ITEM_STATUS_POSTPONED ItemStatus = 9
 )
 
 // Enum value maps for ItemStatus.
@@ -58,6 +61,7 @@ var (
 		6: "ITEM_STATUS_SKIPPING",
 		7: "ITEM_STATUS_UNSTARTED",
 		8: "ITEM_STATUS_DEFERRED",
+		9: "ITEM_STATUS_POSTPONED",
 	}
 	ItemStatus_value = map[string]int32{
 		"ITEM_STATUS_SUCCEEDED": 0,
@@ -69,6 +73,7 @@ var (
 		"ITEM_STATUS_SKIPPING":  6,
 		"ITEM_STATUS_UNSTARTED": 7,
 		"ITEM_STATUS_DEFERRED":  8,
+		"ITEM_STATUS_POSTPONED": 9,
 	}
 )
 
@@ -1084,7 +1089,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\fstage_run_us\x18\b \x03(\x03R\n" +
 	"stageRunUs\x12%\n" +
 	"\x0eentered_stages\x18\t \x03(\rR\renteredStages\x12!\n" +
-	"\fskip_targets\x18\x0f \x03(\tR\vskipTargets*\xf5\x01\n" +
+	"\fskip_targets\x18\x0f \x03(\tR\vskipTargets*\x90\x02\n" +
 	"\n" +
 	"ItemStatus\x12\x19\n" +
 	"\x15ITEM_STATUS_SUCCEEDED\x10\x00\x12\x15\n" +
@@ -1095,7 +1100,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x15ITEM_STATUS_FORWARDED\x10\x05\x12\x18\n" +
 	"\x14ITEM_STATUS_SKIPPING\x10\x06\x12\x19\n" +
 	"\x15ITEM_STATUS_UNSTARTED\x10\a\x12\x18\n" +
-	"\x14ITEM_STATUS_DEFERRED\x10\bB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x14ITEM_STATUS_DEFERRED\x10\b\x12\x19\n" +
+	"\x15ITEM_STATUS_POSTPONED\x10\tB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_worker_proto_rawDescOnce sync.Once

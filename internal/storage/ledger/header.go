@@ -14,6 +14,8 @@ const (
 	chainField     = 2
 	modelField     = 8
 	clockLostField = 11
+
+	minUploadIndexField = 40
 )
 
 // decodeHeader decodes the fields of an entry that a position depends on. Skipping
@@ -27,7 +29,7 @@ func decodeHeader(data []byte) (*wire.LogEntry, error) {
 			return nil, protowire.ParseError(length)
 		}
 		switch number {
-		case clockField, chainField, modelField, clockLostField:
+		case clockField, chainField, modelField, minUploadIndexField, clockLostField:
 			// A copy, because a chain would keep its whole entry in memory.
 			if err := header.UnmarshalVTUnsafe(bytes.Clone(data[:length])); err != nil {
 				return nil, err

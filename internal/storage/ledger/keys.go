@@ -8,6 +8,7 @@ import "encoding/binary"
 //	'h' Unix second (8) log index (8) position (4)   -> wire.HistoryRecord.data
 //	'o' stream, 0, offset of the last outcome (8)    -> wire.FeedBlock
 //	'p'                                              -> log index of the last batch (8)
+//	'r' stream, 0, offset of an outcome (8)          -> the name of its result's object
 //
 // Within a prefix, keys arrive in order and expire in order, so compaction rarely
 // rewrites a value and one range deletion removes many.
@@ -16,6 +17,7 @@ const (
 	historyPrefix  = 'h'
 	outcomePrefix  = 'o'
 	progressPrefix = 'p'
+	resultPrefix   = 'r'
 )
 
 // makeFeedPrefix relies on a stream's name having no control character.
@@ -28,6 +30,10 @@ func makeFeedPrefix(feed string) []byte {
 
 func makeFeedKey(feed string, lastOffset uint64) []byte {
 	return binary.BigEndian.AppendUint64(makeFeedPrefix(feed), lastOffset)
+}
+
+func makeResultKey(stream string, offset uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append([]byte{resultPrefix}, stream...), 0), offset)
 }
 
 // makeHistoryKey returns the prefix of the history keys of unixSecond.

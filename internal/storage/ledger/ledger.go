@@ -20,7 +20,7 @@ var ErrClosed = errors.New("the ledger is closed")
 
 // Ledger implements raftlog.StateMachine.
 //
-// Apply, SetLeading, Restore, Clock, ClockLostTerm, Model,
+// Apply, SetLeading, Restore, Clock, ClockLostTerm, MinUploadIndex, Model,
 // HashState and Close must be called by one goroutine at a time. The other methods
 // are safe for concurrent use.
 type Ledger struct {
@@ -50,11 +50,14 @@ type position struct {
 	model   []byte
 	// clockLostTerm is the term of the last entry with ClockLost.
 	clockLostTerm uint64
+	// minUploadIndex is the highest MinUploadIndex of any entry.
+	minUploadIndex uint64
 }
 
 func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	p.index, p.term = index, term
 	p.clockUS = max(p.clockUS, entry.ClockUs)
+	p.minUploadIndex = max(p.minUploadIndex, entry.MinUploadIndex)
 	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1 {
 		p.chain = entry.Chain
 	}

@@ -16,7 +16,11 @@ func (l *Ledger) Lookup(requests []*pb.Request) ([]*Record, error) {
 	for index, request := range requests {
 		digests[index] = slot.Hash(request.GetStream(), request.GetKey())
 	}
-	records := make([]*Record, len(requests))
+	return l.lookUpDigests(digests)
+}
+
+func (l *Ledger) lookUpDigests(digests []slot.Digest) ([]*Record, error) {
+	records := make([]*Record, len(digests))
 	err := l.read(func(e *engine) error {
 		values, err := e.records.Lookup(digests, wire.FromMicroseconds(e.progress.stored.Load().clockUS))
 		for index := 0; err == nil && index < len(values); index++ {
@@ -29,7 +33,7 @@ func (l *Ledger) Lookup(requests []*pb.Request) ([]*Record, error) {
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("look up %d keys: %w", len(requests), err)
+		return nil, fmt.Errorf("look up %d keys: %w", len(digests), err)
 	}
 	return records, nil
 }

@@ -56,6 +56,9 @@ func (e *encoder) encodeOutcomes(batch *pebble.Batch, outcomes []emittedOutcome,
 		if err == nil {
 			err = e.appendValue(&wire.FeedBlock{Effects: []*pb.Effect{record}})
 		}
+		if object := record.Completion.Outcome.ResultObject; err == nil && object != nil {
+			err = batch.Set(makeResultKey(emitted.stream, emitted.offset), []byte(object.Name), nil)
+		}
 		if isLast := index == len(outcomes)-1 || outcomes[index+1].stream != emitted.stream; err == nil && (isLast || len(e.value) >= feedBlockTargetBytes) {
 			err = batch.Set(makeFeedKey(emitted.stream, emitted.offset), e.value, nil)
 			e.value = e.value[:0]

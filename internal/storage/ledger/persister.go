@@ -126,5 +126,5 @@ func (e *engine) deleteFeedBefore(feed string, offset uint64) error {
 		return nil
 	}
 	defer e.deletedFeedEnds.Store(feed, offset)
-	return e.db.DeleteRange(makeFeedKey(feed, start), makeFeedKey(feed, offset), pebble.NoSync)
+	return errors.Join(e.db.DeleteRange(makeFeedKey(feed, start), makeFeedKey(feed, offset), pebble.NoSync), e.deleteResultNames(feed, start, offset))
 }

@@ -19,6 +19,9 @@ type ContentHash [16]byte
 func HashContent(request *pb.Request) ContentHash {
 	var buffer [96]byte
 	payloadHash := xxh3.Hash128(request.GetPayload()).Bytes()
+	if object := request.GetPayloadObject(); object != nil {
+		copy(payloadHash[:], object.Checksum) // the same function of the content
+	}
 	input := binary.BigEndian.AppendUint64(append(buffer[:0], payloadHash[:]...), uint64(request.GetSizeBytes()))
 	return xxh3.Hash128(append(input, request.GetType()...)).Bytes()
 }
@@ -29,6 +32,8 @@ type Record struct {
 	ContentHash ContentHash
 	Deadline    time.Duration
 	Outcome     *pb.Outcome
+
+	payloadNameHash uint64
 }
 
 // fillStoredRecord overwrites stored, which then aliases finished.
@@ -36,6 +41,7 @@ func fillStoredRecord(stored *wire.StoredRecord, finished *finishedRequest) {
 	id := finished.completion.Id
 	stored.Cell, stored.Term, stored.Sequence = id.GetCell(), id.GetTerm(), id.GetSequence()
 	stored.ContentHash, stored.DeadlineUs, stored.Outcome = finished.contentHash[:], finished.deadlineUS, finished.completion.Outcome
+	stored.PayloadNameHash = finished.payloadNameHash
 }
 
 // decodeRecord returns a Record that aliases value.
@@ -57,5 +63,7 @@ func decodeRecord(value []byte) (*Record, error) {
 		ContentHash: ContentHash(stored.ContentHash),
 		Deadline:    wire.FromMicroseconds(stored.DeadlineUs),
 		Outcome:     outcome.Unpack(),
+
+		payloadNameHash: stored.PayloadNameHash,
 	}, nil
 }

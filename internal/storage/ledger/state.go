@@ -32,6 +32,8 @@ type finishedRequest struct {
 	contentHash ContentHash
 	deadlineUS  int64
 	retention   time.Duration
+
+	payloadNameHash uint64
 }
 
 type emittedEffect struct {
@@ -60,6 +62,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 			expiries: saved.FeedExpiries, sinks: saved.Sinks, gaps: saved.FeedGaps,
 		},
 	}
+	s.minUploadIndex = saved.MinUploadIndex
 	s.loadOutcomeFeeds(saved.OutcomeFeeds)
 	s.setChain(saved.Chain)
 	var accept decodedAccept
@@ -80,7 +83,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 func (s *state) capture() *wire.LedgerState {
 	return &wire.LedgerState{
 		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.saveRequests(),
-		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired,
+		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired, MinUploadIndex: s.minUploadIndex,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
 		OutcomeFeeds: s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps,
 	}
@@ -164,6 +167,7 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 	r, content := &ref.page.requests[ref.index], accept.message.Request
 	r.accept, r.deadlineUS, r.stream, r.key = accept.data, accept.message.DeadlineUs, content.Stream, content.Key
 	r.digest, r.contentHash = slot.Hash(r.stream, r.key), HashContent(content)
+	r.payloadNameHash = hashObjectName(content.PayloadObject.GetName())
 	// The chain's copy of the name stays in the CPU cache.
 	if stream := s.streams[r.stream]; stream != nil {
 		r.stream = stream.Name
@@ -209,6 +213,7 @@ func (s *state) applyCompletion(completion *decodedCompletion, out *output) {
 	s.emitOutcome(&completion.message, r, out)
 	out.finished = append(out.finished, finishedRequest{
 		completion: &completion.message, digest: r.digest, contentHash: r.contentHash, deadlineUS: r.deadlineUS, retention: s.getRetention(r),
+		payloadNameHash: r.payloadNameHash,
 	})
 	s.unfinished.remove(ref)
 }

@@ -2,14 +2,16 @@
 
 import asyncio
 import os
+from collections.abc import AsyncIterator
 from typing import Self, Unpack
 
 import aiohttp
 from yarl import URL
 
-from vireo._answer import Answer
+from vireo._answer import Answer, RequestError
 from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_key
 from vireo._config import Config
+from vireo._payload import LargePayload, Payload
 
 
 class AsyncClient:
@@ -26,9 +28,12 @@ class AsyncClient:
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=config.create_ssl_context()),
             cookie_jar=aiohttp.DummyCookieJar(),
+            timeout=aiohttp.ClientTimeout(),
         )
 
-    async def submit(self, stream: str, payload: bytes, **options: Unpack[SubmitOptions]) -> Answer:
+    async def submit(
+        self, stream: str, payload: Payload, **options: Unpack[SubmitOptions]
+    ) -> Answer:
         """Submit a request and return its answer, or raise RequestError."""
         return await self._run_call(Call(self._gateways, stream, payload, options))
 
@@ -69,17 +74,54 @@ class AsyncClient:
 
     async def _send_attempt(self, call: Call) -> Answer | float:
         attempt = call.create_attempt()
+        transfer, payload = _Transfer(attempt.timeout_s), attempt.body
+        data = transfer.read_parts(payload) if isinstance(payload, LargePayload) else payload
         try:
-            async with self._session.request(
-                attempt.method,
-                URL(self._urls[attempt.gateway_index] + attempt.target, encoded=True),
-                data=attempt.body,
-                headers=attempt.headers,
-                timeout=aiohttp.ClientTimeout(total=attempt.timeout_s),
-                allow_redirects=False,
-            ) as response:
-                body = await response.read()
+            async with (
+                transfer.timeout,
+                self._session.request(
+                    attempt.method,
+                    URL(self._urls[attempt.gateway_index] + attempt.target, encoded=True),
+                    data=data,
+                    headers=attempt.headers,
+                    allow_redirects=False,
+                ) as response,
+            ):
+                body = await transfer.read_body(response)
         except (aiohttp.ClientError, TimeoutError) as error:
+            if isinstance(error.__cause__, RequestError):
+                raise error.__cause__ from None
             was_sent = not isinstance(error, aiohttp.ClientConnectorError)
             return call.handle_transport_error(error, was_sent=was_sent)
+        finally:
+            transfer.has_ended = True
         return call.handle_response(response.status, body)
+
+
+class _Transfer:
+    """The bodies of one attempt, whose timeout restarts with each part."""
+
+    def __init__(self, timeout_s: float) -> None:
+        self._timeout_s = timeout_s
+        self.timeout = asyncio.timeout(timeout_s)
+        self.has_ended = False
+
+    def _restart_timeout(self) -> None:
+        if not self.has_ended and not self.timeout.expired():
+            self.timeout.reschedule(asyncio.get_running_loop().time() + self._timeout_s)
+
+    async def read_parts(self, payload: LargePayload) -> AsyncIterator[bytes]:
+        offset = 0
+        while offset < payload.size_bytes:
+            part = await asyncio.to_thread(payload.read_part, offset)
+            offset += len(part)
+            self._restart_timeout()
+            yield part
+
+    async def read_body(self, response: aiohttp.ClientResponse) -> bytes:
+        parts = []
+        async for part in response.content.iter_any():
+            parts.append(part)
+            if not response.content.is_eof():
+                self._restart_timeout()
+        return b"".join(parts)

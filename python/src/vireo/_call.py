@@ -12,8 +12,8 @@ import msgspec
 
 from vireo._answer import Answer, Error, RequestError, StageTiming, Status
 from vireo._config import Config
+from vireo._payload import LargePayload, Payload, prepare_payload
 
-MAX_PAYLOAD_BYTES = 256 << 10
 MIN_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
 
@@ -74,7 +74,7 @@ class Attempt:
     method: str
     target: str
     headers: dict[str, str]
-    body: bytes | None
+    body: bytes | LargePayload | None
     timeout_s: float
 
 
@@ -101,7 +101,7 @@ class Call:
         self,
         gateways: Gateways,
         stream: str,
-        payload: bytes | None,
+        payload: Payload | None,
         options: SubmitOptions,
         *,
         is_cancel: bool = False,
@@ -111,7 +111,7 @@ class Call:
         self._gateways = gateways
         self._stream = stream
         self._path = f"/v1/streams/{_quote_segment(stream)}/requests"
-        self._payload = payload
+        self._payload = None if payload is None else prepare_payload(payload)
         self._is_cancel = is_cancel
         self._options = options
         self._key = options["key"] if "key" in options else secrets.token_hex(16)
@@ -148,6 +148,9 @@ class Call:
         else:
             method, path, body = "POST", self._path, self._payload
             headers["Idempotency-Key"] = written_key
+            if isinstance(body, LargePayload):
+                # A slow outcome must not cause a second upload.
+                headers["Content-Length"], query["wait"] = str(body.size_bytes), "accept"
             if "traceparent" in self._options:
                 headers["Traceparent"] = self._options["traceparent"]
             if "tracestate" in self._options:
@@ -191,14 +194,18 @@ class Call:
             case None if document.error and status_code < HTTPStatus.INTERNAL_SERVER_ERROR:
                 return self._handle_request_error(error)
             case _:  # "unknown", or the response of a proxy
+                # It has a request_id if only a large result is unavailable.
+                self._request_id = self._request_id or document.request_id
                 self._is_in_doubt = True
                 return self._retry(error)
 
     def _handle_accepted(self, document: _Document) -> Answer | float:
+        is_submission = not self._is_read()
+        self._is_timed |= is_submission and not document.duplicate
         self._request_id, self._is_in_doubt, self._failure_count = document.request_id, True, 0
         if self._options.get("wait") == "accept" or time.monotonic() >= self._ends_at:
             return self._create_answer("accepted", None)
-        return MIN_BACKOFF_S
+        return 0.0 if is_submission else MIN_BACKOFF_S
 
     def _handle_request_error(self, error: Error) -> Answer:
         # A token that was revoked in between says nothing about the earlier attempts.
@@ -254,17 +261,11 @@ def _quote_segment(text: str) -> str:
     return quote(text, safe="").replace(".", "%2E")
 
 
-def _validate_arguments(payload: bytes | None, options: SubmitOptions) -> None:
+def _validate_arguments(payload: Payload | None, options: SubmitOptions) -> None:
     if unknown_names := options.keys() - SubmitOptions.__optional_keys__:
         raise TypeError(f"unexpected keyword arguments {sorted(unknown_names)}")
     if payload is None:
         return
-    if not isinstance(payload, bytes):
-        raise TypeError(f"payload is {type(payload).__name__}, expected bytes")
-    if len(payload) > MAX_PAYLOAD_BYTES:
-        raise RequestError(
-            "payload_too_large", f"payload has {len(payload)} bytes, limit is {MAX_PAYLOAD_BYTES}"
-        )
     if "started_at" in options and "key" not in options:
         raise ValueError("started_at marks a resend, which needs the key of the first attempt")
     # A header loses surrounding spaces, which would make two keys collide.

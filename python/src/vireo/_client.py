@@ -11,6 +11,7 @@ from urllib3.exceptions import ClosedPoolError, ConnectTimeoutError, HTTPError
 from vireo._answer import Answer
 from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_key
 from vireo._config import Config
+from vireo._payload import Payload
 
 MAX_IDLE_CONNECTIONS = 64
 
@@ -24,7 +25,7 @@ class Client:
         self._is_closed = False
         self._pools_by_process_id: dict[int, list[urllib3.HTTPConnectionPool]] = {}
 
-    def submit(self, stream: str, payload: bytes, **options: Unpack[SubmitOptions]) -> Answer:
+    def submit(self, stream: str, payload: Payload, **options: Unpack[SubmitOptions]) -> Answer:
         """Submit a request and return its answer, or raise RequestError."""
         return self._run_call(Call(self._gateways, stream, payload, options))
 

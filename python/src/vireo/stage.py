@@ -28,8 +28,8 @@ from vireo._handler_token import load_token, require_token
 
 __all__ = ["Handler", "Item", "Result", "StageError", "create_app", "per_item", "serve"]
 
-# A batch holds at most 16 MiB, which base64 and the other keys make larger.
-MAX_REQUEST_BYTES = 64 << 20
+# A batch may hold a payload and an input of 1 GiB each, which base64 makes larger.
+MAX_REQUEST_BYTES = 3 << 30
 MAX_THREADS = 256
 # After a timeout, the response has this long to reach the worker before the process exits.
 EXIT_DELAY_S = 0.5

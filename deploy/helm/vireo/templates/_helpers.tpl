@@ -128,6 +128,9 @@ subjects: [{kind: ServiceAccount, name: {{ $name }}, namespace: {{ (index . 0).R
 {{- $domain := printf "%s.svc.%s" .Release.Namespace .Values.clusterDomain }}
 stages: {{- toYaml .Values.stages | nindent 2 }}
 streams: {{- toYaml .Values.streams | nindent 2 }}
+{{- with .Values.objectStore }}
+object_store: {{- toYaml . | nindent 2 }}
+{{- end }}
 cells:
 {{- range $cell := until (int .Values.log.cells) }}
   - members:

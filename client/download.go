@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/grpccodec"
+)
+
+// maxPageResultBytes ends a page of a feed. Its last result may take it past this.
+const maxPageResultBytes = 16 << 20
+
+// downloadObject relies on the gateway to verify the content and to end a stalled transfer,
+// and on the session to notice a silent gateway.
+func (s *session) downloadObject(ctx context.Context, stream string, object *pb.Object) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	request := &pb.DownloadRequest{Stream: stream, Object: object}
+	parts, err := pb.NewObjectsClient(s.transferConn).Download(ctx, request, grpc.ForceCodecV2(grpccodec.Codec{}))
+	var content []byte
+	for err == nil {
+		var part *pb.DownloadPart
+		part, err = parts.Recv()
+		if err == nil && content == nil {
+			content = make([]byte, 0, object.SizeBytes)
+		}
+		content = append(content, part.GetData()...)
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if int64(len(content)) != object.SizeBytes {
+		return nil, status.Errorf(codes.Unavailable, "the download ended after %d of %d bytes", len(content), object.SizeBytes)
+	}
+	return content, nil
+}
+
+func (s *session) startDownload(call *call, reply *pb.Reply) {
+	s.tasks.Go(func() { s.downloadResult(call, reply) })
+}
+
+// downloadResult ends call with the outcome in reply. After a failure, the call reads the outcome again.
+func (s *session) downloadResult(call *call, reply *pb.Reply) {
+	var err error
+	if !call.isAbandoned.Load() {
+		reply.Outcome.Result, err = s.downloadObject(s.ctx, call.request.Stream, reply.Outcome.ResultObject)
+	}
+	switch status.Code(err) {
+	case codes.OK:
+		call.finishWithOutcome(reply)
+	case codes.DataLoss:
+		call.finish(Answer{Status: StatusError, Error: &Error{pb.CodeResultLost, status.Convert(err).Message()}})
+	default:
+		s.client.resends.add(call, s.gateway.describeFailure(err))
+	}
+}
+
+// loadResult replaces the record's ResultObject, if it has one, by the content. It retries
+// through outages of the gateways and of the object store.
+func (f Feed) loadResult(ctx context.Context, record *pb.Effect) error {
+	outcome := record.GetCompletion().GetOutcome()
+	for outcome.GetResultObject() != nil {
+		err := status.Error(codes.Unavailable, f.client.describeOutage().Message)
+		if session := f.client.pickSession(); session != nil {
+			outcome.Result, err = session.downloadObject(ctx, f.stream, outcome.ResultObject)
+		}
+		if code := status.Code(err); code == codes.OK {
+			outcome.ResultObject = nil
+		} else if code != codes.Unavailable && code != codes.Canceled {
+			return fmt.Errorf("read the result at offset %d: %w", record.Offset, err)
+		} else if err := waitForRetry(ctx, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadResults is loadResult for a page, which it shortens to bound its memory.
+func (f Feed) loadResults(ctx context.Context, page *pb.ReadFeedResponse) error {
+	loadedBytes := int64(0)
+	for index, record := range page.Effects {
+		if loadedBytes >= maxPageResultBytes {
+			page.Effects = page.Effects[:index]
+			break
+		}
+		loadedBytes += record.GetCompletion().GetOutcome().GetResultObject().GetSizeBytes()
+		if err := f.loadResult(ctx, record); err != nil {
+			return err
+		}
+	}
+	return nil
+}

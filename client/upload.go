@@ -1,0 +1,133 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/grpccodec"
+)
+
+// With its header, a part fits gRPC's pooled buffer of 32 KiB. The next size is 1 MiB.
+const uploadPartBytes = 32<<10 - 16
+
+var errAbandoned = errors.New("the caller has returned")
+
+// largePayload is a payload that goes to the object store. Each attempt reads it again.
+type largePayload struct {
+	sizeBytes int64
+	mutex     sync.Mutex
+	// source is nil once the caller may have reused it.
+	source io.ReaderAt
+}
+
+func (p *largePayload) readPart(part []byte, offset int64) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.source == nil {
+		return errAbandoned
+	}
+	count, err := p.source.ReadAt(part, offset)
+	if count < len(part) {
+		return fmt.Errorf("read the payload at byte %d of %d: %w", offset+int64(count), p.sizeBytes, err)
+	}
+	return nil
+}
+
+// release ends all use of the source. p may be nil.
+func (p *largePayload) release() {
+	if p != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.source = nil
+	}
+}
+
+// preparePayload leaves a small payload in request.Payload, and a large one in upload.
+func (c *call) preparePayload() *Error {
+	request := &c.request
+	if request.PayloadReader == nil && len(request.Payload) <= pb.MaxPayloadBytes {
+		return nil
+	}
+	payload := &largePayload{sizeBytes: int64(len(request.Payload)), source: bytes.NewReader(request.Payload)}
+	if request.PayloadReader != nil {
+		if len(request.Payload) > 0 {
+			return &Error{pb.CodeInvalidRequest, "both Payload and PayloadReader are set"}
+		}
+		payload = &largePayload{sizeBytes: request.PayloadReader.Size(), source: request.PayloadReader}
+		request.SizeBytes = cmp.Or(request.SizeBytes, payload.sizeBytes)
+	}
+	if payload.sizeBytes > pb.MaxPayloadBytes {
+		request.Payload, c.upload = nil, payload
+		return nil
+	}
+	request.Payload = make([]byte, payload.sizeBytes)
+	if err := payload.readPart(request.Payload, 0); err != nil {
+		return &Error{pb.CodeInvalidRequest, err.Error()}
+	}
+	return nil
+}
+
+// needsUpload reports whether the next attempt sends a large payload.
+func (c *call) needsUpload() bool { return c.upload != nil && !c.isRead() }
+
+// uploadPayload makes one attempt of call, which continues as a read once it is accepted.
+func (s *session) uploadPayload(call *call) {
+	call.attemptCount++
+	reply := s.sendUpload(call)
+	isWaiting := reply.Status == pb.Status_STATUS_ACCEPTED && !call.request.NoWait
+	s.handleReply(call, reply)
+	if isWaiting {
+		s.client.dispatch(call)
+	}
+}
+
+// sendUpload turns a failure into the reply that says what is known after it.
+func (s *session) sendUpload(call *call) *pb.Reply {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	var reply *pb.Reply
+	stream, err := pb.NewObjectsClient(s.transferConn).Upload(ctx, grpc.ForceCodecV2(grpccodec.Codec{}))
+	if err == nil {
+		if err := s.sendParts(stream, call); err != nil {
+			return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: &pb.Error{Code: pb.CodeInvalidRequest, Message: err.Error()}}
+		}
+		reply, err = stream.CloseAndRecv()
+	}
+	if err == nil && !call.matchesReply(reply) {
+		err = errWrongAnswer
+	}
+	if status.Code(err) == codes.Unimplemented { // a gateway without this service has no store
+		return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewPayloadTooLargeError()}
+	} else if err != nil {
+		cause := s.gateway.describeFailure(err)
+		return &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: cause.Code, Message: cause.Message}}
+	}
+	return reply
+}
+
+// sendParts returns only the payload's errors. After a failed Send, the stream holds the reply or the cause.
+func (s *session) sendParts(stream pb.Objects_UploadClient, call *call) error {
+	payload, message := call.upload, &pb.Call{Request: &pb.Request{}, TransitUs: s.roundTripUs.Load()}
+	call.encode(message, time.Now())
+	isOpen := stream.Send(&pb.UploadPart{Call: message, PayloadBytes: payload.sizeBytes}) == nil
+	buffer := make([]byte, uploadPartBytes) // Send encodes before it returns
+	for offset := int64(0); isOpen && offset < payload.sizeBytes; offset += uploadPartBytes {
+		part := buffer[:min(uploadPartBytes, payload.sizeBytes-offset)]
+		if err := payload.readPart(part, offset); err != nil {
+			return err
+		}
+		isOpen = stream.Send(&pb.UploadPart{Data: part}) == nil
+	}
+	return nil
+}

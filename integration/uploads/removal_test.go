@@ -1,0 +1,173 @@
+package uploads
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+	"example.com/vireo/internal/node/webhook"
+	"example.com/vireo/internal/ops/backup"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/protocol/answerjson"
+	"example.com/vireo/internal/protocol/objectname"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+func TestObjectsLastAsLongAsTheirRequestOrItsFeed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{store: "{url: local, sweep_interval: 200ms}"})
+	admin := c.dial(c.AdminToken)
+	_, err := admin.OutcomeFeed(0, "brief").RegisterSink(c.newContext(), "hook")
+	require.NoError(t, err)
+
+	entered, release := c.holdStage("second")
+	c.submitLarge("brief", "expiring")
+	<-entered
+	c.waitForSweep()
+	release()
+	c.submitLarge("team", "retained")
+	c.submitLarge("team", "retained")
+	c.requireResult("team", "retained")
+
+	// Only the feed refers to the result after the retention.
+	c.waitForObjectCount("brief", "expiring", 1)
+	c.Stop()
+	c.start()
+	c.waitForSweep()
+	retained := c.listObjects("team", "retained")
+	require.Len(t, slices.DeleteFunc(retained, func(name objectname.Name) bool { return !name.IsPayload() }), 1, "the duplicate's payload remains")
+	c.requireResult("team", "retained")
+
+	require.True(t, isResultOf(newDocument("expiring", largeBytes), c.receiveWebhook("hook", "brief").Result))
+	c.waitForObjectCount("brief", "expiring", 0)
+}
+
+// receiveWebhook runs a sink until the test ends, and returns its first message.
+func (c *testCluster) receiveWebhook(sinkName, stream string) answerjson.Document {
+	messages := make(chan answerjson.Document, 100)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var message struct{ Data answerjson.Document }
+		assert.NoError(c.tb, json.NewDecoder(request.Body).Decode(&message))
+		messages <- message.Data
+	}))
+	c.tb.Cleanup(receiver.Close)
+	ctx, admin, ended := c.newContext(), c.dial(c.AdminToken), make(chan error, 1)
+	go func() {
+		ended <- webhook.Run(ctx, admin, webhook.Options{
+			Name: sinkName, Stream: stream, URL: receiver.URL, Secrets: []string{"whsec_" + base64.StdEncoding.EncodeToString(newDocument("", 32))},
+			Concurrency: 1, Timeout: callTimeout, RetryTimeout: callTimeout, Logger: slog.New(slog.DiscardHandler),
+		})
+	}()
+	select {
+	case message := <-messages:
+		return message
+	case err := <-ended:
+		c.tb.Fatalf("the sink ended without a message: %v", err)
+		return answerjson.Document{}
+	}
+}
+
+// Sweeps run as often as is allowed, so they race with uploads, accepts and outputs.
+func TestCrashesAndPausesLoseNoAcceptedDocument(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{
+		store: "{url: local, sweep_interval: 100ms}", first: "max_attempts: 100", second: "effect: idempotent, max_attempts: 100",
+	})
+	var statuses sync.Map
+	var acceptedCount atomic.Int64
+	var senders sync.WaitGroup
+	ctx := c.newContext()
+	sending, stopSending := context.WithCancel(ctx)
+	defer stopSending()
+	for sender := range 4 {
+		senders.Go(func() {
+			for index := 0; sending.Err() == nil; index++ {
+				key := fmt.Sprint(sender, "-", index)
+				answer, _ := c.client.Submit(ctx, client.Request{Stream: "team", Key: key, Payload: newDocument(key, largeBytes), NoWait: true})
+				statuses.Store(key, answer.Status)
+				if answer.RequestID != nil {
+					acceptedCount.Add(1)
+				}
+				time.Sleep(50 * time.Millisecond)
+			}
+		})
+	}
+	waitForAccepts := func() {
+		expectedCount := acceptedCount.Load() + 8
+		testwait.Until(t, "more documents are accepted", func() bool { return acceptedCount.Load() >= expectedCount })
+	}
+	for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleLog, localcluster.RoleWorker} {
+		for _, fault := range []struct {
+			begin, end func(*localcluster.Node) error
+		}{
+			{(*localcluster.Node).Pause, (*localcluster.Node).Resume}, {(*localcluster.Node).Kill, (*localcluster.Node).Start},
+		} {
+			require.NoError(t, c.WaitUntilServing(ctx))
+			waitForAccepts()
+			node, err := c.FindLeader(ctx, 0)
+			require.NoError(t, err)
+			if role != localcluster.RoleLog {
+				node = c.ListNodes(role)[0]
+			}
+			require.NoError(t, fault.begin(node))
+			time.Sleep(300 * time.Millisecond)
+			waitForAccepts()
+			require.NoError(t, fault.end(node))
+		}
+	}
+	stopSending()
+	senders.Wait()
+	c.waitForSweep()
+	for key, status := range statuses.Range {
+		if status == client.StatusRefused {
+			c.waitForObjectCount("team", key.(string), 0)
+		} else {
+			c.requireResult("team", key.(string))
+		}
+	}
+}
+
+// The original may still be running, as in a drill.
+func TestRestoredClusterReadsButNeverRemovesTheObjectsOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{store: "{url: local, sweep_interval: 200ms}"})
+	c.submitLarge("team", "before")
+	c.requireResult("team", "before")
+	directory := c.GetPath("backup")
+	options := backup.TakeOptions{Directory: directory, CellCount: 1, MaxBytesPerSecond: 1 << 30, OnCell: func(int, backup.CellCopy) {}}
+	require.NoError(t, backup.Take(c.newContext(), pb.NewBackupsClient(c.dial(c.AdminToken).Conn()), options))
+	c.submitLarge("team", "after")
+	c.requireResult("team", "after")
+	c.Stop()
+	expected := c.listObjects("team", "after")
+
+	node, err := config.LoadNode(c.Layout.GetRoleDirectory(pki.RoleLog))
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(string(c.Layout)))
+	taken, err := backup.Open(directory)
+	require.NoError(t, err)
+	_, err = taken.Restore(t.Context(), c.Layout, provision.Options{Chain: c.options.Chain, Cells: node.Cells}, backup.Parameters{Time: time.Now()})
+	require.NoError(t, err)
+	c.start()
+	c.waitForSweep()
+	c.requireResult("team", "before")
+	require.Equal(t, expected, c.listObjects("team", "after"))
+}

@@ -1,0 +1,184 @@
+package cell
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/objectname"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/objectstore"
+)
+
+// The leader removes the objects of its cell in sweeps:
+//
+//  1. It lists objects.
+//  2. It commits an entry, at index B. A listed payload has a LogIndex below B, because that
+//     had committed before the payload existed. A listed output's accept was proposed before B.
+//  3. It waits, so that the payloads on their way to it can be accepted.
+//  4. It commits MinUploadIndex = B. No leader accepts a listed payload after that.
+//  5. It deletes the listed objects that the ledger does not refer to.
+//
+// Nothing can refer to those again, so the deletion is safe at any later time, even after the
+// term. No step depends on a clock: a short wait only refuses more uploads.
+
+const (
+	// maxSweptObjects bounds the memory of one sweep. The listing continues in the next.
+	maxSweptObjects     = 200_000
+	concurrentDeletions = 16
+	// A listing takes at most a fifth of the time, however many objects are retained.
+	pausePerListingTime = 4
+)
+
+// checkPayloadObject returns why payload must not be accepted, or "". It is nil for a small one.
+func (l *leader) checkPayloadObject(payload *pb.Object) (refusalMessage string) {
+	switch {
+	case payload == nil:
+	case l.chain.ObjectStore == nil:
+		return "object_store has not reached this cell yet"
+	case payload.LogIndex < l.minUploadIndex:
+		return "the stored payload took longer than object_store.sweep_interval to reach the leader; send it again"
+	}
+	return ""
+}
+
+// sweepObjects runs beside the event loop until the term ends.
+func (l *leader) sweepObjects() {
+	for pause := chainPollInterval; l.sleep(pause) == nil; {
+		chain := l.node.ledger.Chain()
+		if chain.GetObjectStore() == nil {
+			pause = time.Second
+			continue
+		}
+		s := sweeper{leader: l, interval: wire.FromMicroseconds(chain.ObjectStore.SweepIntervalUs)}
+		err := s.sweepStore(chain)
+		if err != nil && l.ctx.Err() == nil {
+			l.node.logger.Warn("could not remove expired objects; retrying after sweep_interval", "error", err)
+		}
+		pause = max(s.interval, pausePerListingTime*s.listingTime) - s.waitedTime
+	}
+}
+
+// sleep returns an error if the term ends first.
+func (l *leader) sleep(duration time.Duration) error {
+	select {
+	case <-l.ctx.Done():
+	case <-time.After(duration):
+	}
+	return l.ctx.Err()
+}
+
+// sweeper passes once over all objects of a cell.
+type sweeper struct {
+	leader                  *leader
+	store                   *objectstore.Store
+	interval                time.Duration
+	listingTime, waitedTime time.Duration
+}
+
+func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
+	ctx, node := s.leader.ctx, s.leader.node
+	s.store, err = node.objects.GetStore(ctx, chain)
+	if err != nil {
+		return err
+	}
+	readName, stopListing := iter.Pull2(s.store.List(ctx, s.store.GetOwner(node.identity.Cell)))
+	defer stopListing()
+	for {
+		candidates, err := s.listCandidates(readName)
+		if err != nil || len(candidates) == 0 {
+			return err
+		}
+		if err := s.fenceUploads(); err != nil {
+			return err
+		}
+		if err := s.deleteUnreferenced(candidates); err != nil {
+			return err
+		}
+	}
+}
+
+// listCandidates is step 1. It omits the objects of retained outcomes, which are most.
+func (s *sweeper) listCandidates(readName func() (objectname.Name, error, bool)) (candidates []objectname.Name, _ error) {
+	startedAt := time.Now()
+	defer func() { s.listingTime += time.Since(startedAt) }()
+	for len(candidates) < maxSweptObjects {
+		name, err, exists := readName()
+		if err != nil || !exists {
+			return candidates, err
+		}
+		unretained, err := s.leader.node.ledger.FilterUnretained([]objectname.Name{name})
+		if err != nil {
+			return nil, err
+		}
+		candidates = append(candidates, unretained...)
+	}
+	return candidates, nil
+}
+
+// fenceUploads is steps 2 to 4.
+func (s *sweeper) fenceUploads() error {
+	l := s.leader
+	barrierIndex, err := l.commitMinUploadIndex(0)
+	if err != nil {
+		return err
+	}
+	s.waitedTime += s.interval
+	if err := l.sleep(s.interval); err != nil {
+		return err
+	}
+	fenceIndex, err := l.commitMinUploadIndex(barrierIndex)
+	if err != nil {
+		return err
+	}
+	return l.node.ledger.WaitUntilStored(l.ctx, fenceIndex)
+}
+
+// commitMinUploadIndex returns the index of an entry that was proposed after the call.
+func (l *leader) commitMinUploadIndex(minUploadIndex uint64) (uint64, error) {
+	return call(l.ctx, l, func(finish func(uint64, error)) {
+		l.minUploadIndex = max(l.minUploadIndex, minUploadIndex)
+		l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) }).MinUploadIndex = l.minUploadIndex
+	})
+}
+
+// deleteUnreferenced is step 5.
+func (s *sweeper) deleteUnreferenced(candidates []objectname.Name) error {
+	unreferenced, err := s.leader.node.ledger.FilterUnreferenced(candidates)
+	if err != nil {
+		return err
+	}
+	deletions, ctx := errgroup.WithContext(s.leader.ctx)
+	deletions.SetLimit(concurrentDeletions)
+	for _, name := range unreferenced {
+		if ctx.Err() == nil {
+			deletions.Go(func() error { return s.store.Delete(ctx, name.String()) })
+		}
+	}
+	return deletions.Wait()
+}
+
+// checkNewObjectStore tests the store that next adds, because its URL cannot be corrected later.
+func (n *Node) checkNewObjectStore(ctx context.Context, next *pb.Chain) error {
+	if next.ObjectStore == nil || n.ledger.Chain().GetObjectStore() != nil {
+		return nil
+	}
+	return n.objects.CheckStore(ctx, next)
+}
+
+// sendObjectSettings answers a worker, which closes the link.
+func (n *Node) sendObjectSettings(link *transport.Link) error {
+	isLeader := n.leader.Load() != nil
+	chain := n.ledger.Chain()
+	err := link.Send(&wire.ObjectSettings{
+		Chain: &pb.Chain{Stages: chain.GetStages(), ObjectStore: chain.GetObjectStore(), RestoreId: chain.GetRestoreId()}, IsLeader: isLeader,
+	})
+	if err != nil {
+		return err
+	}
+	return link.Receive(&wire.ObjectSettings{})
+}

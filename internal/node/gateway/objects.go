@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/objectname"
+	"example.com/vireo/internal/storage/objectstore"
+)
+
+// A gateway never deletes an object. It cannot know whether a leader has accepted it.
+
+const (
+	// DefaultUploadBufferBytes is the default of Options.UploadBufferBytes.
+	DefaultUploadBufferBytes = 1 << 30
+	// A download holds a part that it reads and one that it sends.
+	downloadPartBytes, maxDownloadCount = 128 << 10, 1024
+	storeWarningInterval                = 10 * time.Second
+)
+
+// objectAccess is what a gateway's uploads and downloads share.
+type objectAccess struct {
+	uploads, downloads *transferBudget
+	warnings           rate.Sometimes
+}
+
+func newObjectAccess(uploadBufferBytes int64) *objectAccess {
+	return &objectAccess{
+		uploads: newTransferBudget(uploadBufferBytes), downloads: newTransferBudget(maxDownloadCount * downloadPartBytes),
+		warnings: rate.Sometimes{Interval: storeWarningInterval},
+	}
+}
+
+// storePayload makes body durable in the object store, as the payload of the submission c,
+// which has not started. It returns nil, or else the reply that ends c.
+func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *pb.Reply {
+	chain := g.catalogs.current.Load().chain
+	body.maxBytes = chain.ObjectStore.GetMaxPayloadBytes()
+	if chain.ObjectStore == nil {
+		return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewPayloadTooLargeError()}
+	} else if body.declaredBytes > body.maxBytes {
+		return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: newTooLargeError(body.maxBytes)}
+	}
+	if code := c.predictRefusal(); code != "" {
+		return c.route.declineUpload(c, code, c.describeRefusal(code))
+	}
+	bufferBytes := int64(objectstore.MaxBufferBytes)
+	if body.declaredBytes >= 0 {
+		bufferBytes = min(max(body.declaredBytes, pb.MaxPayloadBytes), bufferBytes)
+	}
+	release := g.objects.uploads.reserve(c.stream.Name, bufferBytes)
+	if release == nil {
+		return c.route.declineUpload(c, pb.CodeOverloaded, "the gateway has too many open uploads")
+	}
+	defer release()
+
+	store, err := g.options.Objects.GetStore(ctx, chain)
+	if err == nil {
+		name := objectname.New(store.GetOwner(c.route.cell), c.stream.Name, c.key)
+		// A client that leaves fails the next read. The store then needs a live context to drop the parts.
+		c.request.PayloadObject, err = store.Write(context.WithoutCancel(ctx), name, body, c.route.committedIndex.Load)
+	}
+	if cause := cmp.Or(body.failure, g.checkAccess(body.authorization, c.stream.Name)); cause != nil {
+		return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}
+	} else if err != nil {
+		return c.route.declineUpload(c, pb.CodeUnavailable, g.reportStoreError(err).Message)
+	}
+	c.receivedAt = g.getTime() // the deadline still counts from startedAt
+	return nil
+}
+
+// predictRefusal returns the code with which c would be refused whatever its payload, or "".
+// A resend needs its payload even then, to be compared with the original's.
+func (c *call) predictRefusal() string {
+	switch {
+	case c.route.gateway.isClosing():
+		return pb.CodeUnavailable
+	case c.isResend:
+		return ""
+	case c.isTighterThanAllowed():
+		return pb.CodeDeadlineInfeasible
+	case c.stream.Paused:
+		return pb.CodeStreamPaused
+	case c.route.getControlConn() == nil:
+		return pb.CodeUnavailable
+	}
+	return ""
+}
+
+// declineUpload returns the reply to a call that will not be started.
+func (r *route) declineUpload(c *call, code, message string) *pb.Reply {
+	replies := make(httpResponder, 1)
+	c.responder, c.isRetryFutile = replies, code == pb.CodeDeadlineInfeasible
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.declineLocked(c, code, r.gateway.getTime())
+	return &pb.Reply{Status: (<-replies).Status, Error: &pb.Error{Code: code, Message: message}}
+}
+
+// reportStoreError logs err, which names the store, and returns what a client may know of it.
+func (g *Gateway) reportStoreError(err error) *pb.Error {
+	g.objects.warnings.Do(func() { g.options.Logger.Warn("a call to the object store failed", "error", err) })
+	if errors.Is(err, objectstore.ErrLost) {
+		return &pb.Error{Code: pb.CodeResultLost, Message: "the request succeeded, but its result is missing or damaged in the object store"}
+	}
+	return &pb.Error{Code: pb.CodeUnavailable, Message: "the object store is unavailable; the gateway's log has the cause"}
+}
+
+// download is an open result.
+type download struct {
+	gateway *Gateway
+	content io.ReadCloser
+	release func()
+}
+
+// openResult expects that the caller may use stream.
+func (g *Gateway) openResult(ctx context.Context, stream string, object *pb.Object) (*download, *pb.Error) {
+	d := &download{gateway: g, release: g.objects.downloads.reserve(stream, downloadPartBytes)}
+	if d.release == nil {
+		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway has too many open downloads"}
+	}
+	store, err := g.options.Objects.GetStore(ctx, g.catalogs.current.Load().chain)
+	if err == nil {
+		// A client that leaves fails the next write, and is not taken for a failure of the store.
+		d.content, err = store.Open(context.WithoutCancel(ctx), stream, object)
+	}
+	if err == nil {
+		return d, nil
+	}
+	d.release()
+	if errors.Is(err, objectstore.ErrForeign) || errors.Is(err, objectstore.ErrNotConfigured) {
+		return nil, &pb.Error{Code: pb.CodeNotFound, Message: objectstore.ErrForeign.Error()}
+	}
+	return nil, g.reportStoreError(err)
+}
+
+// sendParts passes the content to send, which must not keep a part, and closes d.
+func (d *download) sendParts(send func(part []byte) error) *pb.Error {
+	defer d.release()
+	defer d.content.Close()
+	for buffer := make([]byte, downloadPartBytes); ; {
+		count, err := d.content.Read(buffer)
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return d.gateway.reportStoreError(err)
+		}
+		if err := send(buffer[:count]); err != nil {
+			return &pb.Error{Code: pb.CodeUnavailable, Message: err.Error()}
+		}
+	}
+}

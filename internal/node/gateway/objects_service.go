@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"cmp"
+	"io"
+	"os"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
+)
+
+// objectsService serves pb.Objects. Its goroutines block in a stream, which only the
+// return of the handler interrupts, so they outlive it.
+type objectsService struct {
+	pb.UnimplementedObjectsServer
+	gateway *Gateway
+}
+
+func (s objectsService) Upload(stream pb.Objects_UploadServer) error {
+	g, ctx := s.gateway, stream.Context()
+	token, err := g.catalogs.authenticateStream(ctx)
+	if err != nil {
+		return err
+	}
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	message := cmp.Or(first.Call, &pb.Call{})
+	message.WaitForOutcome = false
+	c, cause := g.newCall(token, message, g.getTime())
+	if cause == nil && (!c.isSubmission || len(message.Request.Payload) > 0 || first.PayloadBytes <= 0) {
+		cause = newInvalidError("expected a submission without a payload, and payload_bytes above 0")
+	}
+	if cause != nil {
+		return stream.SendAndClose(newLocalReply(message, cause))
+	}
+
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() { writer.CloseWithError(receiveParts(stream, first, writer)) }()
+	timer := time.AfterFunc(clientTimeout, func() { writer.CloseWithError(os.ErrDeadlineExceeded) })
+	defer timer.Stop()
+	setDeadline := func(deadline time.Time) error {
+		timer.Stop()
+		if !deadline.IsZero() {
+			timer.Reset(time.Until(deadline))
+		}
+		return nil
+	}
+	reply := g.storePayload(ctx, c, &uploadBody{
+		source: reader, authorization: getAuthorization(ctx), setDeadline: setDeadline, declaredBytes: first.PayloadBytes,
+	})
+	if reply == nil {
+		reply = g.waitForReply(ctx, c)
+	}
+	return stream.SendAndClose(reply)
+}
+
+// receiveParts returns io.EOF after the last part.
+func receiveParts(stream pb.Objects_UploadServer, part *pb.UploadPart, writer io.Writer) (err error) {
+	for err == nil {
+		if _, err := writer.Write(part.Data); err != nil {
+			return err
+		}
+		part, err = stream.Recv()
+	}
+	return err
+}
+
+func (s objectsService) Download(request *pb.DownloadRequest, stream pb.Objects_DownloadServer) error {
+	g := s.gateway
+	token, err := g.catalogs.authenticateStream(stream.Context())
+	if err != nil {
+		return err
+	}
+	if token.Admin { // as for the feeds
+		token = &pb.Token{Streams: []string{config.AllStreams}}
+	}
+	entry, cause := g.catalogs.current.Load().findStream(token, request.Stream)
+	if cause != nil {
+		return status.Error(codes.PermissionDenied, cause.Message)
+	}
+	result, cause := g.openResult(stream.Context(), entry.Name, request.Object)
+	if cause != nil {
+		return convertDownloadError(cause)
+	}
+	ended, timeout := make(chan *pb.Error, 1), time.NewTimer(clientTimeout)
+	defer timeout.Stop()
+	go func() {
+		ended <- result.sendParts(func(part []byte) error {
+			timeout.Reset(clientTimeout)
+			return stream.Send(&pb.DownloadPart{Data: part})
+		})
+	}()
+	select {
+	case cause := <-ended:
+		return convertDownloadError(cause)
+	case <-timeout.C:
+		return status.Errorf(codes.Unavailable, "the download made no progress for %v", clientTimeout)
+	}
+}
+
+func convertDownloadError(cause *pb.Error) error {
+	switch cause.GetCode() {
+	case "":
+		return nil
+	case pb.CodeNotFound:
+		return status.Error(codes.NotFound, cause.Message)
+	case pb.CodeResultLost:
+		return status.Error(codes.DataLoss, cause.Message)
+	default:
+		return status.Error(codes.Unavailable, cause.Message)
+	}
+}
+
+// hideResultObject keeps a caller that knows nothing of objects from reading an empty result.
+func (e *exchange) hideResultObject(reply *pb.Reply) *pb.Reply {
+	if reply.Outcome.GetResultObject() == nil || len(metadata.ValueFromIncomingContext(e.stream.Context(), pb.AcceptsObjectsKey)) > 0 {
+		return reply
+	}
+	return &pb.Reply{Tag: reply.Tag, Status: pb.Status_STATUS_ERROR, Error: &pb.Error{
+		Code: pb.CodeResultTooLarge, Message: "the request succeeded, but its result is in the object store; read it over HTTP or with a current SDK",
+	}}
+}

@@ -1,0 +1,143 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/objectstore"
+)
+
+const (
+	settingsTimeout    = 2 * time.Second
+	storeProbeInterval = 250 * time.Millisecond
+)
+
+var errStoreUnavailable = errors.New("the object store is unavailable")
+
+// ObjectClient is a worker's access to the object store. It contacts nobody until an item
+// needs the store. It is safe for concurrent use.
+type ObjectClient struct {
+	// Lifetime ends with the worker.
+	Lifetime context.Context
+	Dialer   transport.Dialer
+	// Addresses are those of the log nodes of one cell.
+	Addresses []string
+	Opener    *objectstore.Opener
+	Stage     string
+	Logger    *slog.Logger
+
+	settingsMutex sync.Mutex
+	// chain is nil until a log node has named a store.
+	chain atomic.Pointer[pb.Chain]
+	// isUnavailable keeps an outage from delaying every batch that has a large item.
+	isUnavailable atomic.Bool
+}
+
+// GetStore fails at once from ReportFailure until the store answers again.
+func (c *ObjectClient) GetStore(ctx context.Context) (*objectstore.Store, error) {
+	if c.isUnavailable.Load() {
+		return nil, errStoreUnavailable
+	}
+	c.settingsMutex.Lock()
+	defer c.settingsMutex.Unlock()
+	if c.chain.Load() == nil {
+		chain, err := c.fetchChain(ctx)
+		if err != nil {
+			return nil, err
+		}
+		c.chain.Store(chain)
+	}
+	return c.Opener.GetStore(ctx, c.chain.Load())
+}
+
+// CanRunTwice reports whether the worker's stage is known not to be at_most_once.
+func (c *ObjectClient) CanRunTwice() bool {
+	chain := c.chain.Load()
+	return chain != nil && !slices.ContainsFunc(chain.Stages, func(stage *pb.Stage) bool {
+		return stage.Name == c.Stage && stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
+	})
+}
+
+// ReportFailure takes an error that may be an outage of the store.
+func (c *ObjectClient) ReportFailure(cause error) {
+	if c.chain.Load() == nil || errors.Is(cause, errStoreUnavailable) || c.isUnavailable.Swap(true) {
+		return
+	}
+	c.Logger.Warn("the object store failed; large items wait until it answers", "error", cause)
+	go func() {
+		defer c.isUnavailable.Store(false)
+		for err := cause; err != nil && c.Lifetime.Err() == nil; err = c.probeStore() {
+			time.Sleep(storeProbeInterval)
+		}
+	}()
+}
+
+func (c *ObjectClient) probeStore() error {
+	store, err := c.Opener.GetStore(c.Lifetime, c.chain.Load())
+	if err != nil {
+		return err
+	}
+	return store.CheckAccess(c.Lifetime)
+}
+
+// fetchChain believes any log node that there is a store, and only a leader that there is none.
+func (c *ObjectClient) fetchChain(ctx context.Context) (*pb.Chain, error) {
+	answers := make(chan *wire.ObjectSettings, len(c.Addresses))
+	for _, address := range c.Addresses {
+		go func() { answers <- c.askLogNode(ctx, address) }()
+	}
+	for range c.Addresses {
+		settings := <-answers
+		if settings.GetChain().GetObjectStore() != nil {
+			return settings.Chain, nil
+		} else if settings.GetIsLeader() {
+			return nil, objectstore.ErrNotConfigured
+		}
+	}
+	return nil, fmt.Errorf("none of the log nodes at %q named the object store", c.Addresses)
+}
+
+// askLogNode returns nil without an answer.
+func (c *ObjectClient) askLogNode(ctx context.Context, address string) *wire.ObjectSettings {
+	ctx, cancel := context.WithTimeout(ctx, settingsTimeout)
+	defer cancel()
+	connection, err := c.Dialer.Dial(ctx, address, transport.ChannelObjects)
+	if err != nil {
+		return nil
+	}
+	link, settings := transport.NewLink(connection), &wire.ObjectSettings{}
+	context.AfterFunc(ctx, func() { _ = link.Close() })
+	if link.Receive(settings) != nil {
+		return nil
+	}
+	return settings
+}
+
+// MayStoreOutputs is false if the cluster has no object store. It may ask the log nodes.
+func (c *ObjectClient) MayStoreOutputs(ctx context.Context) bool {
+	_, err := c.GetStore(ctx)
+	return !errors.Is(err, objectstore.ErrNotConfigured)
+}
+
+type largeOutputKey struct{}
+
+// WithLargeOutputCheck returns the context in which AllowsLargeOutputs calls isAllowed.
+func WithLargeOutputCheck(ctx context.Context, isAllowed func(context.Context) bool) context.Context {
+	return context.WithValue(ctx, largeOutputKey{}, isAllowed)
+}
+
+// AllowsLargeOutputs tells a handler that has found an output above pb.MaxPayloadBytes
+// whether to read the rest of it.
+func AllowsLargeOutputs(ctx context.Context) bool {
+	isAllowed, hasCheck := ctx.Value(largeOutputKey{}).(func(context.Context) bool)
+	return hasCheck && isAllowed(ctx)
+}

@@ -1,0 +1,75 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"sync"
+
+	"gocloud.dev/blob"
+	_ "gocloud.dev/blob/s3blob" // registers its URL scheme
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// ErrNotConfigured means that the chain has no object store.
+var ErrNotConfigured = errors.New("the cluster file has no object_store")
+
+// Opener holds a node's Store. It is safe for concurrent use.
+type Opener struct {
+	clusterID, roleDirectory string
+
+	mutex sync.Mutex
+	store *Store
+}
+
+// NewOpener takes the node's directory from `vireo init`, which locates the store of `vireo up`.
+func NewOpener(clusterID, roleDirectory string) *Opener {
+	return &Opener{clusterID: clusterID, roleDirectory: roleDirectory}
+}
+
+// GetStore opens the store of a committed chain on the first call. No later chain names another one.
+func (o *Opener) GetStore(ctx context.Context, chain *pb.Chain) (_ *Store, err error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.store == nil {
+		// A driver may keep the context for refreshing its credentials.
+		o.store, err = o.open(context.WithoutCancel(ctx), chain)
+	}
+	return o.store, err
+}
+
+// CheckStore verifies that a proposed chain's store can be listed.
+func (o *Opener) CheckStore(ctx context.Context, chain *pb.Chain) error {
+	store, err := o.open(ctx, chain)
+	if err != nil {
+		return err
+	}
+	return errors.Join(store.CheckAccess(ctx), store.bucket.Close())
+}
+
+func (o *Opener) open(ctx context.Context, chain *pb.Chain) (*Store, error) {
+	if chain.GetObjectStore() == nil {
+		return nil, ErrNotConfigured
+	}
+	store, address := &Store{clusterID: o.clusterID, restoreID: chain.RestoreId, stallTimeout: maxStallTimeout}, chain.ObjectStore.Url
+	parsed, err := url.Parse(address)
+	switch {
+	case err != nil:
+	case address == pb.LocalObjectStoreURL:
+		// The role's directory is DATA/cluster/ROLE. A path in the chain would tie a copy of DATA to the original's objects.
+		err = store.openDirectory(filepath.Join(o.roleDirectory, "..", "..", "objects"), true)
+	case parsed.Scheme == "file":
+		err = store.openDirectory(parsed.Path, false)
+	case !blob.DefaultURLMux().ValidBucketScheme(parsed.Scheme):
+		err = fmt.Errorf("this program has no driver for %s://; build it with -tags gcs or -tags azure", parsed.Scheme)
+	default:
+		store.bucket, err = blob.OpenBucket(ctx, address)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the object store: %w", err)
+	}
+	return store, nil
+}

@@ -1,0 +1,93 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/zeebo/xxh3"
+	"gocloud.dev/blob"
+	"gocloud.dev/gcerrors"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/objectname"
+)
+
+// These errors come from a store that works. Any other one may be an outage.
+var (
+	ErrForeign = errors.New("the stream has no such object")
+	ErrLost    = errors.New("the object is missing or damaged")
+)
+
+// Open returns the content of object, which must be one of stream's.
+func (s *Store) Open(ctx context.Context, stream string, object *pb.Object) (io.ReadCloser, error) {
+	name, isValid := objectname.Parse(object.GetName())
+	if !isValid || !name.BelongsTo(s.clusterID, stream) {
+		return nil, ErrForeign
+	}
+	r := &verifyingReader{object: object, remainingBytes: object.SizeBytes, hasher: xxh3.New(), watchdog: s.startWatchdog(ctx)}
+	defer r.watchdog.pause()
+	var err error
+	r.source, err = s.bucket.NewReader(r.watchdog.ctx, object.Name, nil)
+	if err != nil {
+		defer r.watchdog.stop()
+		if gcerrors.Code(err) == gcerrors.NotFound {
+			return nil, fmt.Errorf("%w: %s does not exist", ErrLost, object.Name)
+		}
+		return nil, fmt.Errorf("open an object: %w", r.watchdog.explainError(err))
+	}
+	if r.source.Size() != object.SizeBytes {
+		defer r.Close()
+		return nil, fmt.Errorf("%w: %s has %d bytes, expected %d", ErrLost, object.Name, r.source.Size(), object.SizeBytes)
+	}
+	return r, nil
+}
+
+// ReadAll returns the content of object, which must be one of stream's.
+func (s *Store) ReadAll(ctx context.Context, stream string, object *pb.Object) ([]byte, error) {
+	reader, err := s.Open(ctx, stream, object)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	content := make([]byte, object.SizeBytes)
+	_, err = io.ReadFull(reader, content)
+	return content, err
+}
+
+type verifyingReader struct {
+	source         *blob.Reader
+	object         *pb.Object
+	remainingBytes int64
+	hasher         *xxh3.Hasher
+	watchdog       *watchdog
+}
+
+// Read withholds the last bytes of damaged content, so a caller that knows the size notices too.
+func (r *verifyingReader) Read(buffer []byte) (int, error) {
+	if r.remainingBytes == 0 {
+		return 0, io.EOF
+	}
+	r.watchdog.resume()
+	count, err := r.source.Read(buffer)
+	r.watchdog.pause()
+	_, _ = r.hasher.Write(buffer[:count]) // never fails
+	if int64(count) >= r.remainingBytes {
+		checksum := r.hasher.Sum128().Bytes()
+		if !bytes.Equal(checksum[:], r.object.Checksum) {
+			return 0, fmt.Errorf("%w: %s has the checksum %x, expected %x", ErrLost, r.object.Name, checksum, r.object.Checksum)
+		}
+	} else if err != nil {
+		// The cause may be io.EOF, which must not look like the end of the content.
+		return 0, errors.New("read an object: " + r.watchdog.explainError(err).Error())
+	}
+	r.remainingBytes -= int64(count)
+	return count, nil
+}
+
+func (r *verifyingReader) Close() error {
+	defer r.watchdog.stop()
+	return r.source.Close()
+}

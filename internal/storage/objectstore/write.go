@@ -1,0 +1,93 @@
+package objectstore
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/zeebo/xxh3"
+	"gocloud.dev/blob"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/objectname"
+)
+
+const (
+	partBytes, concurrentParts = 8 << 20, 4
+	// MaxBufferBytes is what one Write holds at most. The S3 driver reads 16 MiB before it
+	// decides to send parts, and fills one part while it sends the others.
+	MaxBufferBytes = 16<<20 + (concurrentParts+1)*partBytes
+)
+
+// Write stores the content of source under name. It returns an error of source unwrapped.
+// getLogIndex may be nil. It is called after the last read, while the object does not exist yet.
+func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reader, getLogIndex func() uint64) (*pb.Object, error) {
+	content := &contentSource{source: source, hasher: xxh3.New(), watchdog: s.startWatchdog(ctx), getLogIndex: getLogIndex}
+	defer content.watchdog.stop()
+	key := name.String()
+	err := s.bucket.Upload(content.watchdog.ctx, key, content, &blob.WriterOptions{
+		ContentType: "application/octet-stream", BufferSize: partBytes, MaxConcurrency: concurrentParts,
+		BeforeWrite: func(convert func(any) bool) error {
+			convert(&content.file)
+			return nil
+		},
+	})
+	if content.err != nil && !content.isComplete() {
+		return nil, content.err
+	}
+	if err == nil {
+		err = s.syncParents(key)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("write an object: %w", content.watchdog.explainError(err))
+	}
+	checksum := content.hasher.Sum128().Bytes()
+	return &pb.Object{Name: key, SizeBytes: content.sizeBytes, Checksum: checksum[:], LogIndex: content.logIndex}, nil
+}
+
+// contentSource observes what a driver reads.
+type contentSource struct {
+	source      io.Reader
+	watchdog    *watchdog
+	getLogIndex func() uint64
+	// file is the partial file in a directory, or nil.
+	file *os.File
+
+	hasher    *xxh3.Hasher
+	sizeBytes int64
+	logIndex  uint64
+	// err is the first one of source or of file, which may be io.EOF.
+	err error
+}
+
+// Read never returns data together with an error, so file holds everything when the end is reported.
+func (c *contentSource) Read(buffer []byte) (count int, _ error) {
+	c.watchdog.pause()
+	defer c.watchdog.resume()
+	if c.err == nil {
+		count, c.err = c.source.Read(buffer)
+		_, _ = c.hasher.Write(buffer[:count]) // never fails
+		c.sizeBytes += int64(count)
+	}
+	if count > 0 || c.err == nil {
+		return count, nil
+	}
+	if c.isComplete() && c.file != nil {
+		if err := c.file.Sync(); err != nil {
+			c.err = err
+		}
+	}
+	if !c.isComplete() && c.file != nil {
+		// Otherwise fileblob completes the partial file. S3 needs the context to abort its upload.
+		c.watchdog.cancel(c.err)
+	}
+	if c.getLogIndex != nil {
+		c.logIndex, c.getLogIndex = c.getLogIndex(), nil
+	}
+	return 0, c.err
+}
+
+func (c *contentSource) isComplete() bool {
+	return c.err == io.EOF //nolint:errorlint // a failure that wraps io.EOF is not the end of the content
+}

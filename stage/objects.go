@@ -1,0 +1,217 @@
+package stage
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/objectname"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/objectstore"
+)
+
+// This file replaces references by content before a handler runs, and large outputs by
+// references after it. An outage of the store uses up no attempt.
+
+const (
+	// maxLoadedBytes bounds the large payloads and inputs of one batch, unless one item has more.
+	maxLoadedBytes      = 256 << 20
+	concurrentTransfers = 8
+	storeRetryDelay     = 50 * time.Millisecond
+	// outputGrace is the time after the timeout for the outputs of the items that finished before it.
+	// A dispatcher waits half a second.
+	outputGrace = 300 * time.Millisecond
+)
+
+// errPostponed takes an item out of its queue, where it would block the small ones behind it.
+var errPostponed = errors.New("the item waits for the object store")
+
+// PayloadUser is implemented by a Handler that may not need Item.Payload. If UsesPayload is
+// false, a payload of more than 256 KiB is not downloaded for it, and Item.Payload is empty.
+type PayloadUser interface {
+	UsesPayload() bool
+}
+
+// itemObjects names what the item at position still lacks. Either reference may be nil.
+type itemObjects struct {
+	position       int
+	payload, input *pb.Object
+	err            error
+}
+
+// noteObjects is called for each item that member will get. The input of a later member comes straight from a handler.
+func (e *executor) noteObjects(item *Item, position, member int, payload *pb.Object) {
+	var input *pb.Object
+	if member == 0 {
+		item.Input, input = wire.DecodeOutput(item.Input)
+	}
+	if payload != nil {
+		if user, canTell := e.members[member].handler.(PayloadUser); canTell && !user.UsesPayload() {
+			payload = nil
+		}
+	}
+	if payload != nil || input != nil {
+		e.missing = append(e.missing, itemObjects{position: position, payload: payload, input: input})
+	}
+}
+
+// runMemberWithObjects is runMember for items that may lack content.
+func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, member member, items []Item) ([]Result, error) {
+	missing := e.missing
+	if len(missing) == 0 {
+		return e.runMember(ctx, member, items)
+	}
+	e.loadObjects(ctx, batch, items, missing)
+	results := make([]Result, len(items))
+	for _, objects := range missing {
+		results[objects.position].Err = objects.err
+	}
+	var loaded []Item
+	var positions []int
+	for position := range items {
+		if ctx.Err() != nil {
+			results[position].Err = cmp.Or(results[position].Err, ErrNotStarted)
+		} else if results[position].Err == nil {
+			loaded, positions = append(loaded, items[position]), append(positions, position)
+		}
+	}
+	if len(loaded) == 0 {
+		return results, nil
+	}
+	loadedResults, err := e.runMember(ctx, member, loaded)
+	for index, result := range loadedResults {
+		results[positions[index]] = result
+	}
+	return results, err
+}
+
+// loadObjects completes items, or sets the errors in missing.
+func (e *executor) loadObjects(ctx context.Context, batch *wire.Batch, items []Item, missing []itemObjects) {
+	var loads errgroup.Group
+	loads.SetLimit(concurrentTransfers)
+	loadedBytes := int64(0)
+	for index := range missing {
+		objects := &missing[index]
+		sizeBytes := objects.payload.GetSizeBytes() + objects.input.GetSizeBytes()
+		if index > 0 && loadedBytes+sizeBytes > maxLoadedBytes {
+			objects.err = ErrNotStarted
+			continue
+		}
+		loadedBytes += sizeBytes
+		loads.Go(func() error {
+			objects.err = e.classifyStoreError(ctx, e.loadItem(ctx, batch, &items[objects.position], objects))
+			return nil
+		})
+	}
+	_ = loads.Wait() // the loads return no error
+}
+
+func (e *executor) loadItem(ctx context.Context, batch *wire.Batch, item *Item, objects *itemObjects) error {
+	store, err := e.getStore(ctx, batch)
+	if err == nil && objects.payload != nil {
+		item.Payload, err = store.ReadAll(ctx, item.Stream, objects.payload)
+	}
+	if err == nil && objects.input != nil {
+		item.Input, err = store.ReadAll(ctx, item.Stream, objects.input)
+	}
+	return err
+}
+
+// getStore returns a store that reports a stall before the batch times out.
+func (e *executor) getStore(ctx context.Context, batch *wire.Batch) (*objectstore.Store, error) {
+	store, err := e.objects.GetStore(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return store.LimitStallTimeout(wire.FromMicroseconds(batch.TimeoutUs) / 4), nil
+}
+
+// classifyStoreError returns the item's error after a transfer.
+func (e *executor) classifyStoreError(ctx context.Context, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, objectstore.ErrLost) || errors.Is(err, objectstore.ErrForeign):
+		e.logger.Error("the object store lacks the content of a request", "error", err)
+		return Retryable(errors.New("the payload or the input is missing or damaged in the object store"))
+	case ctx.Err() != nil:
+		return InDoubt(errors.New("the stage's timeout passed during a transfer from or to the object store"))
+	}
+	e.objects.ReportFailure(err)
+	return errPostponed
+}
+
+// encodeOutputs gives the outputs of encoded the form in which they travel.
+func (e *executor) encodeOutputs(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult) {
+	var largeItems []int
+	for item, output := range encoded.Outputs {
+		if (len(output) > pb.MaxPayloadBytes || wire.HasOutputMarker(output)) && encoded.GetItemError(item) == nil {
+			if len(output) > pb.MaxPayloadBytes {
+				largeItems = append(largeItems, item)
+			} else {
+				encoded.Outputs[item] = wire.EncodeOutput(output, nil)
+			}
+		}
+	}
+	if len(largeItems) > 0 {
+		e.storeOutputs(ctx, batch, encoded, largeItems)
+	}
+}
+
+func (e *executor) storeOutputs(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult, items []int) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(outputGrace))
+		defer cancel()
+	}
+	var writes errgroup.Group
+	writes.SetLimit(concurrentTransfers)
+	for _, item := range items {
+		writes.Go(func() error {
+			object, err := e.storeOutput(ctx, batch, item, encoded.Outputs[item])
+			if err == nil {
+				encoded.Outputs[item] = wire.EncodeOutput(nil, object)
+				return nil
+			}
+			getEffects(encoded, item)[encoded.GetEnteredCount(item)-1] = nil
+			encodeError(encoded, item, classifyError(err), err.Error())
+			return nil
+		})
+	}
+	_ = writes.Wait() // the writes return no error
+}
+
+// storeOutput retries until ctx ends if the output cannot be computed again.
+func (e *executor) storeOutput(ctx context.Context, batch *wire.Batch, item int, output []byte) (*pb.Object, error) {
+	for {
+		object, err := e.writeOutput(ctx, batch, item, output)
+		if errors.Is(err, objectstore.ErrNotConfigured) {
+			return nil, fmt.Errorf("output has %d bytes, limit is %d without object_store in the cluster file", len(output), pb.MaxPayloadBytes)
+		}
+		err = e.classifyStoreError(ctx, err)
+		if !errors.Is(err, errPostponed) || e.objects.CanRunTwice() {
+			return object, err
+		}
+		time.Sleep(storeRetryDelay)
+	}
+}
+
+func (e *executor) writeOutput(ctx context.Context, batch *wire.Batch, item int, output []byte) (*pb.Object, error) {
+	store, err := e.getStore(ctx, batch)
+	if err != nil {
+		return nil, err
+	}
+	accept, err := new(wire.AcceptDecoder).Decode(batch.Accepts[item])
+	if err != nil {
+		return nil, err
+	}
+	name := objectname.New(store.GetOwner(int(accept.Id.Cell)), accept.Request.Stream, accept.Request.Key)
+	name.Term, name.Sequence = accept.Id.Term, accept.Id.Sequence
+	return store.Write(ctx, name, bytes.NewReader(output), nil)
+}
