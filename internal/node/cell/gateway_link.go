@@ -4,15 +4,18 @@ import (
 	"fmt"
 
 	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
 )
 
-// Store lookups run beside a link's reader, so that one that waits for the disk
-// delays neither other submissions nor the link's credit.
+// Store lookups that need the disk, and messages of over maxDirectSubmissions, run beside a
+// link's reader, so that they delay neither other submissions nor the link's credit.
 const (
-	lookupGoroutines  = 4
-	lookupQueueLength = 64
+	lookupGoroutines     = 4
+	lookupQueueLength    = 64
+	maxDirectSubmissions = 32
 )
 
 // gatewaySession is one gateway link as one leader sees it.
@@ -70,14 +73,38 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			l.post(func() { l.recordRefusals(message.Refusals) })
 		}
 		if len(message.Submissions) > 0 {
-			lookups <- &submissionBatch{gateway: session, sentAt: receivedAt - delay, delay: delay, submissions: message.Submissions}
+			batch := &submissionBatch{gateway: session, sentAt: receivedAt - delay, delay: delay, submissions: message.Submissions}
+			if len(batch.submissions) <= maxDirectSubmissions && l.lookUpKeysInMemory(batch) {
+				l.receiveSubmissions(batch)
+			} else {
+				lookups <- batch
+			}
 		}
 	}
 }
 
+// lookUpKeysInMemory sets the records of batch if it can tell without waiting that there are none.
+func (l *leader) lookUpKeysInMemory(batch *submissionBatch) (isComplete bool) {
+	select {
+	case <-l.storeIsCurrent:
+	default:
+		return false
+	}
+	digests := make([]slot.Digest, 0, maxDirectSubmissions)
+	for _, submission := range batch.submissions {
+		digests = append(digests, slot.Hash(submission.Request.GetStream(), submission.Request.GetKey()))
+	}
+	storedIndex := l.node.ledger.StoredIndex()
+	if !l.node.ledger.AreKeysAbsent(digests) {
+		return false
+	}
+	batch.storedIndex, batch.records = storedIndex, make([]*ledger.Record, len(digests))
+	return true
+}
+
 func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
 	state := admission.State{CommitDelay: l.proposals.getCommitDelay(l.now), StorageFull: l.node.log.IsStorageFull(), MemoryBytes: l.node.memoryLimitBytes}
-	gateway.send(&wire.ToGateway{
+	l.send(gateway, &wire.ToGateway{
 		Grant: l.core.GrantCredit(l.now, gateway.id, demand, state), LogClockUs: (l.now + l.clockOffset).Microseconds(),
 		CommittedIndex: l.node.ledger.StoredIndex(),
 	})

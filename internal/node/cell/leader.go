@@ -102,12 +102,14 @@ func newLeader(node *Node, term uint64) *leader {
 // start runs the term's goroutines, which end with it.
 func (l *leader) start() {
 	tasks := &l.node.tasks
-	tasks.Go(func() { l.run(l.ctx, l.node.getTime, l.finishPass) })
+	tasks.Go(func() { l.run(l.ctx, l) })
 	tasks.Go(l.encodeProposals)
 	tasks.Go(l.sweepObjects)
 	tasks.Go(l.watchMembers)
 	tasks.Go(l.recordTimeline)
 }
+
+func (l *leader) getTime() time.Duration { return l.node.getTime() }
 
 func (l *leader) finishPass() (wakeAt time.Duration) {
 	wakeAt = l.carryOut(l.core.TakeOutput(l.now))
@@ -123,7 +125,7 @@ func (l *leader) finishPass() (wakeAt time.Duration) {
 func (l *leader) carryOut(output *dispatch.LeaderOutput) (wakeAt time.Duration) {
 	for _, send := range output.Sends {
 		if host := l.hostLinks[send.Link]; host != nil {
-			host.send(send.Message)
+			l.send(host, send.Message)
 		}
 	}
 	for _, record := range output.Records {

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/vireo/internal/core/dispatch"
@@ -41,6 +42,10 @@ type proposals struct {
 	proposedCount int
 	proposedAt    time.Duration
 	encodeQueue   chan *proposal
+	flushRequests chan struct{}
+	// The holder of encoderMutex receives from encodeQueue, and owns encoder.
+	encoderMutex sync.Mutex
+	encoder      entryEncoder
 	// committedIndex is the log index of the last proposal that committed.
 	committedIndex uint64
 	// spare holds committed proposals, whose slices are reused.
@@ -48,7 +53,7 @@ type proposals struct {
 }
 
 func newProposals() proposals {
-	return proposals{encodeQueue: make(chan *proposal, encodeQueueLength)}
+	return proposals{encodeQueue: make(chan *proposal, encodeQueueLength), flushRequests: make(chan struct{}, 1)}
 }
 
 // open returns the proposal that takes a record with the given payload size.
@@ -106,7 +111,7 @@ func (l *leader) propose() (wakeAt time.Duration) {
 		next.entry.ClockUs = (l.now + l.clockOffset).Microseconds()
 		select {
 		case p.encodeQueue <- next:
-			p.proposedCount, p.proposedAt = p.proposedCount+1, l.now
+			p.proposedCount, p.proposedAt, l.hasProposed = p.proposedCount+1, l.now, true
 		default:
 			return l.now + proposalInterval
 		}
@@ -114,21 +119,39 @@ func (l *leader) propose() (wakeAt time.Duration) {
 	return dispatch.Never
 }
 
-// encodeProposals runs beside the event loop.
+// encodeProposals serves flushProposalsLater until the term ends.
 func (l *leader) encodeProposals() {
-	var encoder entryEncoder
 	for {
 		select {
 		case <-l.ctx.Done():
 			return
-		case proposed := <-l.proposals.encodeQueue:
-			data, err := encoder.encode(proposed)
+		case <-l.proposals.flushRequests:
+			l.flushProposals()
+		}
+	}
+}
+
+func (l *leader) flushProposalsLater() {
+	select {
+	case l.proposals.flushRequests <- struct{}{}:
+	default:
+	}
+}
+
+// flushProposals passes the closed entries to the log. It runs beside the event loop.
+func (l *leader) flushProposals() {
+	p := &l.proposals
+	// The holder of the mutex looks at the queue again after unlocking it.
+	for len(p.encodeQueue) > 0 && p.encoderMutex.TryLock() {
+		for len(p.encodeQueue) > 0 {
+			data, err := p.encoder.encode(<-p.encodeQueue)
 			if err != nil {
 				l.node.stop(err)
-				return
+				return // with the mutex, since a later entry would leave a gap
 			}
 			l.node.log.Propose(l.term, data)
 		}
+		p.encoderMutex.Unlock()
 	}
 }
 

@@ -75,7 +75,7 @@ func (l *leader) sendReplies() {
 
 func (l *leader) flushReplies(g *gatewaySession) {
 	if len(g.replies) > 0 {
-		g.peer.send(&wire.ToGateway{Replies: g.replies})
+		l.send(g.peer, &wire.ToGateway{Replies: g.replies})
 		g.replies, g.replyBytes = nil, 0
 	}
 }

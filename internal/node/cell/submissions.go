@@ -62,6 +62,10 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), accept.Route)
 		}
 	}
+	if batch.records != nil {
+		l.postSubmissions(batch)
+		return
+	}
 	select {
 	case <-l.storeIsCurrent:
 		l.lookUpKeys(batch, 0)
@@ -102,6 +106,10 @@ func (l *leader) lookUpKeys(batch *submissionBatch, floor uint64) {
 		l.node.stop(fmt.Errorf("look up keys: %w", err))
 		return
 	}
+	l.postSubmissions(batch)
+}
+
+func (l *leader) postSubmissions(batch *submissionBatch) {
 	select {
 	case l.submissionSlots <- struct{}{}:
 		l.post(func() { l.handleSubmissions(batch) })

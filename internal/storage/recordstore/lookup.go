@@ -36,6 +36,13 @@ func (s *Store) Lookup(digests []slot.Digest, now time.Duration) ([][]byte, erro
 	return values, err
 }
 
+// MayContainAny is false if Lookup would find none of digests. It does no I/O.
+func (s *Store) MayContainAny(digests []slot.Digest) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.findCandidatesLocked(digests)) > 0
+}
+
 // findCandidatesLocked probes one structure at a time for all digests, so that
 // the cache misses overlap.
 func (s *Store) findCandidatesLocked(digests []slot.Digest) (candidates []candidate) {
