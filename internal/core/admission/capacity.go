@@ -90,7 +90,7 @@ func findClass(deadlinesUs []int64, deadlineUs int64) int {
 func (m *capacityModel) update(model predictor.Snapshot, fixedTime time.Duration, queues []stageQueue) {
 	var setups, weights [pb.MaxStageCount]float64
 	for stage := range m.stages {
-		itemWork := max(queues[stage].itemWork.getValue(model.ItemCost(stage, typicalSizeBytes, "").Seconds()), minimumWork)
+		itemWork := max(queues[stage].itemWork.getValue(model.ItemCost(stage, predictor.AnyStream, typicalSizeBytes, "").Seconds()), minimumWork)
 		m.stages[stage].itemWork, setups[stage] = itemWork, max(model.SetupCost(stage).Seconds(), minimumWork)
 		weights[stage] = math.Sqrt(setups[stage] * itemWork)
 	}

@@ -137,9 +137,9 @@ func (g *Gate) recordRoundTrip(sequence uint64, roundTrip time.Duration) {
 }
 
 // predictCost sets cost.itemWork for cost.stages, from the model's prior if it is cold. Both results are 0 then.
-func (g *Gate) predictCost(cost *prediction, sizeBytes int64, documentType string) (itemTime, aloneTime time.Duration) {
+func (g *Gate) predictCost(cost *prediction, stream int, sizeBytes int64, documentType string) (itemTime, aloneTime time.Duration) {
 	for stage := range cost.stages.All() {
-		itemCost := g.model.ItemCost(stage, sizeBytes, documentType)
+		itemCost := g.model.ItemCost(stage, stream, sizeBytes, documentType)
 		cost.itemWork[stage] = itemCost.Seconds()
 		itemTime, aloneTime = itemTime+itemCost, aloneTime+itemCost+g.model.SetupCost(stage)
 	}
@@ -167,7 +167,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (refusalCode string) {
 		return pb.CodeStreamPaused
 	}
 	stream, cost := &g.streams[request.Stream], prediction{stages: g.routes[request.Stream]}
-	itemTime, aloneTime := g.predictCost(&cost, request.SizeBytes, request.Type)
+	itemTime, aloneTime := g.predictCost(&cost, request.Stream, request.SizeBytes, request.Type)
 	if aloneTime > max(request.Remaining, 0) && !stream.isProbeDue(now) {
 		return pb.CodeDeadlineInfeasible
 	}

@@ -30,9 +30,9 @@ func newTestChain(reservedRates ...float64) *pb.Chain {
 func trainModel() predictor.Snapshot {
 	model := predictor.NewModel()
 	for index := range 400 {
-		document, itemCost := model.DescribeDocument(1000, ""), testItemCost
+		document, itemCost := model.DescribeDocument(0, 1000, ""), testItemCost
 		if index%5 == 0 {
-			document, itemCost = model.DescribeDocument(10e6, ""), 50*testItemCost
+			document, itemCost = model.DescribeDocument(0, 10e6, ""), 50*testItemCost
 		}
 		documents := make([]predictor.Document, 1+index%8)
 		for item := range documents {

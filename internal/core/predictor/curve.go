@@ -2,6 +2,7 @@ package predictor
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -11,6 +12,8 @@ const (
 	maxCost          = float64(time.Hour)
 	maxTypeFactor    = 100
 	maxInputExponent = 1.5
+	maxTypeSlope     = 1.5
+	maxLogItemFactor = 7
 	maxInputExcess   = 6
 )
 
@@ -20,6 +23,13 @@ const meanInputGain = 0.005
 // curve is the cost function of one stage version. Costs are in nanoseconds.
 // The fields are exported for encoding/binary.
 type curve struct {
+	baseCurve
+	// TypeSlope is added to the logarithm of a type's cost for each knot above centerKnot.
+	TypeSlope [typeSlotCount]float64
+}
+
+// baseCurve is the part of a curve that every version of the encoding has.
+type baseCurve struct {
 	Setup   float64
 	Padding float64
 	// An item's cost is multiplied by exp(InputExponent * (inputLog - MeanInputLog)).
@@ -31,7 +41,7 @@ type curve struct {
 // newPriorCurve returns the starting point of the filter. Only its shape
 // matters, because the first observation sets the scale.
 func newPriorCurve() curve {
-	prior := curve{Setup: float64(time.Millisecond)}
+	prior := curve{baseCurve: baseCurve{Setup: float64(time.Millisecond)}}
 	for knot := range prior.SizeCost {
 		prior.SizeCost[knot] = float64(100*time.Microsecond) * math.Sqrt(1+float64(knotSize(knot))/(64<<10))
 	}
@@ -51,7 +61,8 @@ func (c *curve) itemCost(document Document) float64 {
 }
 
 func (c *curve) itemFactor(document Document, inputExcess float64) float64 {
-	return c.TypeFactor[document.typeSlot] * exponential(c.InputExponent*inputExcess)
+	exponent := c.InputExponent*inputExcess + c.TypeSlope[document.typeSlot]*float64(document.sizeRank()-centerKnot)
+	return c.TypeFactor[document.typeSlot] * approximateExponential(clamp(exponent, -maxLogItemFactor, maxLogItemFactor))
 }
 
 // inputExcess is 0 for an unknown input, which is thus taken to be typical.
@@ -76,13 +87,13 @@ func (c *curve) isValid() bool {
 	for _, cost := range c.SizeCost {
 		valid = valid && cost >= minCost && cost <= maxCost
 	}
-	for _, factor := range c.TypeFactor {
-		valid = valid && factor >= 1.0/maxTypeFactor && factor <= maxTypeFactor
+	for slot, factor := range c.TypeFactor {
+		valid = valid && factor >= 1.0/maxTypeFactor && factor <= maxTypeFactor && math.Abs(c.TypeSlope[slot]) <= maxTypeSlope
 	}
 	return valid
 }
 
-// applyStep adds step to the padding, to the input exponent and to the logarithm of every other parameter.
+// applyStep adds step to the padding, the input exponent, the type slopes and the logarithm of every other parameter.
 func (c *curve) applyStep(step *vector) {
 	c.Setup = clamp(c.Setup*exponential(step[setupIndex]), minCost, maxCost)
 	c.Padding = clamp(c.Padding+step[paddingIndex], 0, 1)
@@ -90,9 +101,20 @@ func (c *curve) applyStep(step *vector) {
 	for knot, cost := range c.SizeCost {
 		c.SizeCost[knot] = clamp(cost*exponential(step[firstKnotIndex+knot]), minCost, maxCost)
 	}
-	for slot, factor := range c.TypeFactor {
-		c.TypeFactor[slot] = clamp(factor*exponential(step[firstTypeIndex+slot]), 1.0/maxTypeFactor, maxTypeFactor)
+	for slot := range uint8(typeSlotCount) {
+		if index := getTypeIndex(slot); step[index] != 0 {
+			c.TypeFactor[slot] = clamp(c.TypeFactor[slot]*exponential(step[index]), 1.0/maxTypeFactor, maxTypeFactor)
+			c.TypeSlope[slot] = clamp(c.TypeSlope[slot]+step[index+1], -maxTypeSlope, maxTypeSlope)
+		}
 	}
+}
+
+// approximateExponential is within 3% of math.Exp from -2 to 2, increases above -8, and is several times faster.
+func approximateExponential(x float64) float64 {
+	root := 1 + x/8 + x*x/128
+	root *= root
+	root *= root
+	return root * root
 }
 
 // exponential is math.Exp with a short series for the small steps of a converged filter.
@@ -114,55 +136,80 @@ func clamp(value, lower, upper float64) float64 {
 	return value
 }
 
-// evaluation is a curve's prediction for one batch.
+// evaluation is the prediction for one batch if all its items have their usual mode.
 type evaluation struct {
 	runTime float64
-	// concentration is the sum of the squared item costs over runTime squared:
-	// the share of per-item variance that does not average out in this batch.
-	concentration float64
-	// gradient is the derivative of log(runTime) by the filter's parameters.
-	gradient vector
+	// itemCosts has an element for each document, with its padding.
+	itemCosts []float64
+	// itemVariance is what the items add to the squared coefficient of variation of runTime.
+	itemVariance float64
+	// modeCount is the expected number of items in a costly mode, which add modeTime with modeVariance.
+	modeCount, modeTime, modeVariance float64
+	// factors has the ratio of each item cost to its padded size cost.
+	factors []float64
+	largest Document
 }
 
-func (c *curve) evaluate(documents []Document, result *evaluation) {
-	*result = evaluation{}
+func (c *curve) evaluate(documents []Document, classes []costClass, result *evaluation) {
 	var largest Document
 	for _, document := range documents {
 		if document.sizeRank() > largest.sizeRank() {
 			largest = document
 		}
 	}
-	gradient := &result.gradient
-	knots, types := gradient[firstKnotIndex:firstTypeIndex], gradient[firstTypeIndex:]
-	largestCost := c.sizeCost(largest)
-	var factorSum, itemSum, squareSum float64
-	for _, document := range documents {
-		inputExcess, ownCost := c.inputExcess(document), c.sizeCost(document)
-		factor := c.itemFactor(document, inputExcess)
+	count, largestCost := len(documents), c.sizeCost(largest)
+	itemCosts, factors := slices.Grow(result.itemCosts[:0], count)[:count], slices.Grow(result.factors[:0], count)[:count]
+	*result = evaluation{itemCosts: itemCosts, factors: factors, largest: largest}
+	var itemSum, varianceSum float64
+	for i, document := range documents {
+		class, ownCost := &classes[document.class], c.sizeCost(document)
+		factor := c.itemFactor(document, c.inputExcess(document)) * float64(class.Factor)
 		cost := factor * (ownCost + c.Padding*(largestCost-ownCost))
-		factorSum += factor
+		itemCosts[i], factors[i] = cost, factor
 		itemSum += cost
-		squareSum += cost * cost
-		types[document.typeSlot] += cost
-		gradient[inputIndex] += cost * inputExcess
-		gradient[paddingIndex] += factor * (largestCost - ownCost)
+		varianceSum += cost * cost * float64(class.ItemVariance)
+		if class.ModeProbability > 0 {
+			result.modeCount += float64(class.ModeProbability)
+			result.modeTime += float64(class.ModeProbability * class.ModeCost)
+			result.modeVariance += class.computeModeVariance()
+		}
+	}
+	result.runTime = c.Setup + itemSum
+	result.itemVariance = varianceSum / (result.runTime * result.runTime)
+}
+
+// computeGradient returns the derivative of the logarithm of batch.runTime by the filter's parameters.
+func (c *curve) computeGradient(documents []Document, batch *evaluation) (gradient vector) {
+	knots, largestCost, inverse := gradient[firstKnotIndex:firstTypeIndex], c.sizeCost(batch.largest), 1/batch.runTime
+	var factorSum float64
+	for i, document := range documents {
+		cost, factor, typeIndex := batch.itemCosts[i]*inverse, batch.factors[i]*inverse, getTypeIndex(document.typeSlot)
+		factorSum += factor
+		gradient[typeIndex] += cost
+		gradient[typeIndex+1] += cost * float64(document.sizeRank()-centerKnot)
+		gradient[inputIndex] += cost * c.inputExcess(document)
+		gradient[paddingIndex] += factor * (largestCost - c.sizeCost(document))
 		document.addInterpolationWeights(knots, factor*(1-c.Padding))
 	}
-	largest.addInterpolationWeights(knots, factorSum*c.Padding)
+	batch.largest.addInterpolationWeights(knots, factorSum*c.Padding)
 	for knot, cost := range c.SizeCost {
 		knots[knot] *= cost
 	}
-	gradient[setupIndex] = c.Setup
-	result.runTime = c.Setup + itemSum
-	inverse := 1 / result.runTime
-	result.concentration = squareSum * inverse * inverse
-	for i := range gradient {
-		gradient[i] *= inverse
-	}
+	gradient[setupIndex] = c.Setup * inverse
+	return gradient
 }
 
 func (d Document) addInterpolationWeights(knots []float64, scale float64) {
 	upper := scale * float64(d.weight)
 	knots[d.knot] += scale - upper
 	knots[d.knot+1] += upper
+}
+
+// countLearnedSlots returns the first type slot from which all have their prior factor.
+func (c *curve) countLearnedSlots() uint8 {
+	count := uint8(typeSlotCount)
+	for count > 0 && c.TypeFactor[count-1] == 1 {
+		count--
+	}
+	return count
 }

@@ -25,12 +25,14 @@ const (
 	minTypeUses = 4
 )
 
-// Document is a size and a type, reduced to table indexes.
+// Document is a size, a type and a stream, reduced to table indexes.
 type Document struct {
 	// weight in [0, 1] interpolates between knot and knot+1.
 	weight float32
 	// inputLog is about the logarithm of the stage input's length, or 0 if that is unknown.
 	inputLog float32
+	// class is an index in classTable.classes.
+	class    uint32
 	knot     uint8
 	typeSlot uint8
 }

@@ -8,38 +8,33 @@ const (
 	minNoiseGain = 0.004
 )
 
-// noise splits the variance of log(run time) into a part per batch and a part
+// noise splits the squared coefficient of variation of a run time into a part per batch and a part
 // per item. A batch of many small items is predictable; one that a single
 // large document dominates is not. The fields are exported for encoding/binary.
 type noise struct {
 	Batch float64
-	Item  float64
+	// Item follows the classes' own variances, and is only the value that a new class starts from.
+	Item float64
 }
 
 func newPriorNoise() noise { return noise{Batch: 0.01, Item: 0.1} }
-
-func (n noise) variance(concentration float64) float64 { return n.Batch + n.Item*concentration }
 
 func (n noise) isValid() bool {
 	return n.Batch >= minVariance && n.Batch <= maxVariance && n.Item >= minVariance && n.Item <= maxVariance
 }
 
-// observe takes one stochastic gradient step on the Gaussian likelihood, in
-// the logarithm of each part.
-func (n *noise) observe(residual, concentration float64, observations uint64) {
-	variance := n.variance(concentration)
-	gain := max(minNoiseGain, 4/float64(observations+40))
-	step := gain * (min(residual*residual/variance, outlierDeviations*outlierDeviations) - 1)
-	batchShare := n.Batch / variance
-	n.Batch = clamp(n.Batch*(1+step*batchShare), minVariance, maxVariance)
-	n.Item = clamp(n.Item*(1+step*(1-batchShare)), minVariance, maxVariance)
+// computeNoiseGain returns the step size, in the logarithm of a variance, of stochastic gradient ascent on the Gaussian likelihood.
+func computeNoiseGain(observations float64) float64 {
+	return clamp(4/(observations+40), minNoiseGain, 1)
 }
 
 const (
 	// replicaPriorVariance is the uncertainty about a replica without observations.
 	replicaPriorVariance = 0.005
 	minReplicaGain       = 0.04
-	maxLogSlowdown       = 7
+	// A batch with more than informativeVariance changes a replica's speed less, in proportion.
+	informativeVariance = 0.1
+	maxLogSlowdown      = 7
 	// A run of outliers means a change of speed once its probability by chance is below maxChanceProbability.
 	maxChanceProbability = 1e-6
 	// minOutlierShare makes that run two batches long where outliers are rare.
@@ -63,10 +58,11 @@ func (r *Replica) Slowdown() float64 { return exponential(r.logSlowdown) }
 func (r *Replica) variance() float64 { return replicaPriorVariance / float64(1+r.observations) }
 
 // observe treats an outlier as a stall, and an improbable run of them as a change of
-// the replica's speed. outlierShare is the share of the stage's batches that are outliers.
-func (r *Replica) observe(residual, limit, outlierShare float64) {
+// the replica's speed. outlierShare is the probability of an outlier on any replica.
+func (r *Replica) observe(sample *innovation, outlierShare float64) {
+	residual := sample.logRatio
 	switch {
-	case math.Abs(residual) <= limit:
+	case sample.outlierSide == 0:
 		r.smallestOutlier, r.runProbability = 0, 1
 	case residual*r.smallestOutlier <= 0:
 		r.smallestOutlier, r.runProbability = residual, max(outlierShare, minOutlierShare)
@@ -78,7 +74,7 @@ func (r *Replica) observe(residual, limit, outlierShare float64) {
 		r.logSlowdown += r.smallestOutlier
 		r.observations, r.smallestOutlier = 0, 0
 	} else {
-		r.logSlowdown += max(minReplicaGain, 1/float64(r.observations+3)) * clamp(residual, -limit, limit)
+		r.logSlowdown += max(minReplicaGain, 1/float64(r.observations+3)) * sample.residual * min(informativeVariance/sample.variance, 1)
 		r.observations++
 	}
 	r.logSlowdown = clamp(r.logSlowdown, -maxLogSlowdown, maxLogSlowdown)

@@ -46,7 +46,7 @@ func (s *trueStage) drawBatch() (documents []Document, mean, actual time.Duratio
 	for i := range terms {
 		sizeKiB := 100 * math.Exp(s.random.NormFloat64())
 		documentType := []string{"pdf", "office", "scan"}[s.random.IntN(3)]
-		documents = append(documents, s.model.DescribeDocument(int64(sizeKiB*1024), documentType))
+		documents = append(documents, s.model.DescribeDocument(0, int64(sizeKiB*1024), documentType))
 		terms[i], factors[i] = math.Pow(sizeKiB/100, s.exponent), typeFactors[documentType]
 	}
 	meanMs, actualMs, largest := s.setupMs, s.setupMs, slices.Max(terms)
@@ -108,7 +108,7 @@ func TestProfileSeparatesSetupPaddingAndNoise(t *testing.T) {
 	stage := newTrueStage()
 	stage.exponent, stage.padding = 0.5, 0.5
 	stage.train(make([]Replica, 10), 20000)
-	batchVariance, itemVariance := stage.profile.Variances()
+	batchVariance, itemVariance := stage.profile.BatchVariance(), stage.profile.noise.Item
 	for name, values := range map[string][2]float64{
 		"setup in ms": {stage.profile.SetupCost().Seconds() * 1000, stage.setupMs},
 		"padding":     {stage.profile.Padding(), stage.padding},
@@ -124,7 +124,7 @@ func TestProfileSeparatesSetupPaddingAndNoise(t *testing.T) {
 func TestProfileLearnsACostThatFollowsTheInputLength(t *testing.T) {
 	stage, replica := newTrueStage(), &Replica{}
 	drawDocument := func(inputBytes float64) Document {
-		return stage.model.DescribeDocument(int64(1e5*stage.drawNoise(1)), "").WithInput(int(inputBytes))
+		return stage.model.DescribeDocument(0, int64(1e5*stage.drawNoise(1)), "").WithInput(int(inputBytes))
 	}
 	const costPerByte = 100 * time.Nanosecond
 	for range 3000 {
@@ -138,7 +138,7 @@ func TestProfileLearnsACostThatFollowsTheInputLength(t *testing.T) {
 		stage.profile.Recenter([]*Replica{replica})
 	}
 	for _, inputBytes := range []float64{5e3, 1e5} {
-		got, expected := stage.profile.ItemCost(drawDocument(inputBytes)), time.Duration(inputBytes)*costPerByte
+		got, expected := stage.profile.PredictItem(drawDocument(inputBytes)).Mean, time.Duration(inputBytes)*costPerByte
 		if math.Abs(float64(got)/float64(expected)-1) > 0.15 {
 			t.Errorf("ItemCost = %v for an input of %v bytes, expected %v within 15%%", got, inputBytes, expected)
 		}
@@ -209,11 +209,12 @@ func TestPredictionsAreFiniteAndPositiveOnDegenerateSamples(t *testing.T) {
 			// Low trial numbers repeat one sample; high ones mix all extremes.
 			documents := make([]Document, 1+random.IntN(1+trial))
 			for i := range documents {
-				documents[i] = model.DescribeDocument(sizes[(trial+random.IntN(1+trial/10))%len(sizes)], "pdf")
+				documents[i] = model.DescribeDocument(0, sizes[(trial+random.IntN(1+trial/10))%len(sizes)], "pdf")
 			}
 			profile.Observe(documents, replica, runTimes[(trial/2+random.IntN(1+trial/10))%len(runTimes)])
 			prediction := profile.PredictBatch(documents, replica)
-			if !profile.curve.isValid() || !profile.noise.isValid() || prediction.Mean <= 0 || prediction.Deviation < 0 {
+			isValid := profile.curve.isValid() && profile.noise.isValid() && model.classes.classes[documents[0].class].isValid()
+			if !isValid || prediction.Mean <= 0 || prediction.Deviation < 0 {
 				t.Fatalf("trial %d: prediction %+v from curve %+v", trial, prediction, profile.curve)
 			}
 		}
@@ -223,13 +224,13 @@ func TestPredictionsAreFiniteAndPositiveOnDegenerateSamples(t *testing.T) {
 func TestFrequentTypesDisplaceRareOnesInBoundedMemory(t *testing.T) {
 	model := NewModel()
 	for i := range 20 * typeEpochUses {
-		model.DescribeDocument(0, fmt.Sprint("rare-", i/minTypeUses))
+		model.DescribeDocument(0, 0, fmt.Sprint("rare-", i/minTypeUses))
 	}
 	for i := range 2 * typeEpochUses {
-		model.DescribeDocument(0, fmt.Sprint("unique-", i))
-		model.DescribeDocument(0, "frequent")
+		model.DescribeDocument(0, 0, fmt.Sprint("unique-", i))
+		model.DescribeDocument(0, 0, "frequent")
 	}
-	if model.DescribeDocument(0, "frequent").typeSlot == 0 {
+	if model.DescribeDocument(0, 0, "frequent").typeSlot == 0 {
 		t.Error("the frequent type has no slot")
 	}
 	if len(model.types.slots) >= typeSlotCount || len(model.types.candidates) > maxTypeCandidates {
@@ -248,14 +249,13 @@ func TestSnapshotSurvivesEncoding(t *testing.T) {
 	var decoded Snapshot
 	require.NoError(t, decoded.UnmarshalBinary(encoded))
 	restored := NewModel()
-	restored.Restore(decoded.Stage(0))
-	expected := stage.profile.ItemCost(stage.model.DescribeDocument(300<<10, "scan"))
-	if got := decoded.ItemCost(0, 300<<10, "scan"); got != expected || !decoded.IsWarm() {
-		t.Errorf("decoded ItemCost = %v, IsWarm = %v, expected %v and true", got, decoded.IsWarm(), expected)
-	}
-	if got := restored.ProfileOf("v1").ItemCost(restored.DescribeDocument(300<<10, "scan")); got != expected {
-		t.Errorf("restored ItemCost = %v, expected %v", got, expected)
-	}
+	restored.Restore(decoded.Stage(0), 1)
+	expected := stage.profile.PredictItem(stage.model.DescribeDocument(0, 300<<10, "scan")).Mean
+	require.True(t, decoded.IsWarm())
+	require.Equal(t, stage.model.TakeSnapshot(), decoded.Stage(0))
+	got := decoded.ItemCost(0, 0, 300<<10, "scan")
+	require.InEpsilon(t, expected, got, 0.05)
+	require.Equal(t, got, restored.ProfileOf("v1").PredictItem(restored.DescribeDocument(0, 300<<10, "scan")).Mean)
 }
 
 func FuzzUnmarshalBinary(f *testing.F) {
@@ -270,30 +270,35 @@ func FuzzUnmarshalBinary(f *testing.F) {
 			return
 		}
 		for stage := range snapshot.StageCount() {
-			if snapshot.SetupCost(stage) <= 0 || snapshot.ItemCost(stage, 1<<20, "pdf") <= 0 {
+			if snapshot.SetupCost(stage) <= 0 || snapshot.ItemCost(stage, 0, 1<<20, "pdf") <= 0 {
 				t.Errorf("stage %d of an accepted snapshot has a cost that is not positive", stage)
 			}
 		}
 	})
 }
 
-// In the file, stage n has a setup of 5n ms, and items of n ms for "pdf" and 3n ms for "scan".
-func TestVersion1EncodingStillOpens(t *testing.T) {
-	encoded, err := os.ReadFile("testdata/version-1.bin")
+// In the files, stage n has a setup of 5n ms, and items of n ms for "pdf" and 3n ms for "scan".
+func TestEarlierEncodingsStillOpen(t *testing.T) {
+	checkEncodedModel(t, "testdata/version-1.bin")
+	checkEncodedModel(t, "testdata/version-2.bin")
+}
+
+func checkEncodedModel(t *testing.T, path string) {
+	encoded, err := os.ReadFile(path)
 	require.NoError(t, err)
 	var snapshot Snapshot
 	require.NoError(t, snapshot.UnmarshalBinary(encoded))
 	require.True(t, snapshot.IsWarm())
 	require.InEpsilon(t, 10*time.Millisecond, snapshot.SetupCost(1), 0.05)
-	require.InEpsilon(t, 6*time.Millisecond, snapshot.ItemCost(1, 100<<10, "scan"), 0.05)
+	require.InEpsilon(t, 6*time.Millisecond, snapshot.ItemCost(1, 0, 100<<10, "scan"), 0.05)
 
 	// This model gives "scan" another slot than the file does.
 	model := NewModel()
 	for range minTypeUses {
-		model.DescribeDocument(0, "scan")
+		model.DescribeDocument(0, 0, "scan")
 	}
 	costs := model.SumRouteCosts([]*StageSnapshot{snapshot.Stage(0), snapshot.Stage(1)})
-	require.InEpsilon(t, 9*time.Millisecond, costs.ItemCost(model.DescribeDocument(100<<10, "scan")), 0.05)
+	require.InEpsilon(t, 9*time.Millisecond, costs.ItemCost(model.DescribeDocument(0, 100<<10, "scan")), 0.05)
 }
 
 // A new stage runs single requests first, which cannot tell its setup from its item
@@ -314,7 +319,7 @@ func TestNoisyColdStartFindsTheSplitBetweenSetupAndItems(t *testing.T) {
 			drawn := batch{meanMs: setupMs, runMs: setupMs}
 			for range 1 + random.IntN(min(1+index/workerCount, 12)) {
 				size := math.Exp(random.NormFloat64())
-				drawn.documents = append(drawn.documents, model.DescribeDocument(int64(1e5*size), []string{"pdf", "scan"}[random.IntN(2)]))
+				drawn.documents = append(drawn.documents, model.DescribeDocument(0, int64(1e5*size), []string{"pdf", "scan"}[random.IntN(2)]))
 				drawn.meanMs += 50 + 50*size
 				drawn.runMs += (50 + 50*size) * math.Exp(itemSigma*random.NormFloat64()-itemSigma*itemSigma/2)
 			}
@@ -367,6 +372,6 @@ func TestProfileFollowsAChangeOfTheItemCostAlone(t *testing.T) {
 		}
 		observe(5000, 0.1)
 		observe(150, 80)
-		require.InEpsilon(t, 80*time.Millisecond, profile.ItemCost(Document{}), 0.2)
+		require.InEpsilon(t, 80*time.Millisecond, profile.PredictItem(Document{}).Mean, 0.2)
 	}
 }

@@ -20,6 +20,8 @@ const (
 	// shiftObservations consecutive outliers on one side mean that the costs
 	// changed, so the filter reopens the common scale.
 	shiftObservations = 6
+	// A slow batch is no sign of a change if more than maxUnexpectedModeCount of its items were expected to be costly.
+	maxUnexpectedModeCount = 0.1
 	// Every forgetInterval observations the covariance moves toward the prior
 	// by forgetShare.
 	forgetInterval = 64
@@ -38,9 +40,10 @@ type Profile struct {
 	curve        curve
 	covariance   covariance
 	noise        noise
+	classes      *classTable
 	observations uint64
 	// outlierRun counts consecutive outliers; it is negative for fast ones.
-	outlierRun int
+	outlierRun int8
 	// The profile is fitted again when fitCount reaches refitAt, unless that is 0.
 	// samples holds the later half of those batches.
 	fitCount, refitAt int
@@ -62,8 +65,9 @@ type Prediction struct {
 	Deviation time.Duration
 }
 
-func newProfile(start curve, observations uint64) *Profile {
-	profile := &Profile{curve: start, noise: newPriorNoise(), observations: observations}
+func newProfile(start curve, classes *classTable, observations uint64) *Profile {
+	profile := &Profile{curve: start, noise: newPriorNoise(), classes: classes, observations: observations}
+	profile.covariance = make(covariance, getTypeIndex(start.countLearnedSlots()))
 	if profile.IsWarm() {
 		profile.covariance.blendWithPrior(restoredPriorShare)
 	} else {
@@ -76,7 +80,7 @@ func newProfile(start curve, observations uint64) *Profile {
 
 func (p *Profile) restore(record *profileRecord) {
 	version := p.version
-	*p = *newProfile(record.Curve, record.Observations)
+	*p = *newProfile(record.Curve, p.classes, record.Observations)
 	p.version, p.noise = version, record.Noise
 }
 
@@ -86,39 +90,73 @@ func (p *Profile) IsWarm() bool { return p.observations >= warmObservations }
 // SetupCost returns the run time that a batch takes regardless of its items.
 func (p *Profile) SetupCost() time.Duration { return time.Duration(p.curve.Setup) }
 
-// ItemCost returns the run time that document adds to a batch, without padding.
-func (p *Profile) ItemCost(document Document) time.Duration {
-	return time.Duration(clamp(p.curve.itemCost(document), 1, maxCost))
+// ItemPrediction is the distribution of the run time that one document adds to a batch, without padding.
+type ItemPrediction struct {
+	// SizeCost is Mean without the effects of the document's type, stream and input.
+	Mean, SizeCost time.Duration
+	// Variance is in nanoseconds squared.
+	Variance float64
+	// ModeCost is what the document takes beyond its usual cost if it is in the costly mode, or 0 if its class has none.
+	ModeCost time.Duration
 }
 
-// SizeCost returns ItemCost without the factors of the document's type and input.
-func (p *Profile) SizeCost(document Document) time.Duration {
-	return time.Duration(p.curve.sizeCost(document))
+// PredictItem covers both modes of the document's class.
+func (p *Profile) PredictItem(document Document) ItemPrediction {
+	class, sizeCost := &p.classes.classes[document.class], p.curve.sizeCost(document)
+	curveCost := sizeCost * p.curve.itemFactor(document, p.curve.inputExcess(document))
+	usualCost := curveCost * float64(class.Factor)
+	return ItemPrediction{
+		Mean: time.Duration(class.computeMeanCost(curveCost)), SizeCost: time.Duration(sizeCost), ModeCost: time.Duration(class.ModeCost),
+		Variance: usualCost*usualCost*float64(class.ItemVariance) + class.computeModeVariance(),
+	}
 }
 
 // Padding returns the share, in [0, 1], of the difference to the SizeCost of
 // the batch's largest document that every other item also pays.
 func (p *Profile) Padding() float64 { return p.curve.Padding }
 
-// Variances returns the squared coefficients of variation of a whole batch's
-// run time and of one item's cost.
-func (p *Profile) Variances() (batch, item float64) { return p.noise.Batch, p.noise.Item }
+// BatchVariance returns the squared coefficient of variation of a batch's run time, apart from that of its items.
+func (p *Profile) BatchVariance() float64 { return p.noise.Batch }
 
 // PredictBatch returns the run time of documents on a replica.
 func (p *Profile) PredictBatch(documents []Document, replica *Replica) Prediction {
-	p.curve.evaluate(documents, &p.scratch)
-	mean := min(p.scratch.runTime*replica.Slowdown(), maxCost)
-	deviation := mean * math.Sqrt(p.noise.variance(p.scratch.concentration))
-	return Prediction{Mean: time.Duration(max(mean, 1)), Deviation: time.Duration(deviation)}
+	batch, slowdown := p.evaluate(documents), replica.Slowdown()
+	deviation := math.Sqrt(batch.runTime*batch.runTime*(p.noise.Batch+batch.itemVariance) + batch.modeVariance)
+	return Prediction{
+		Mean:      time.Duration(clamp((batch.runTime+batch.modeTime)*slowdown, 1, maxCost)),
+		Deviation: time.Duration(min(deviation*slowdown, maxCost)),
+	}
+}
+
+// evaluate returns a value that its next call overwrites.
+func (p *Profile) evaluate(documents []Document) *evaluation {
+	p.curve.evaluate(documents, p.classes.classes, &p.scratch)
+	return &p.scratch
 }
 
 // Observe learns from the run time of documents, at least one, on a replica.
 func (p *Profile) Observe(documents []Document, replica *Replica, runTime time.Duration) {
-	p.updateFilter(documents, replica, runTime)
+	p.observeBatch(documents, replica, runTime, true)
+}
+
+// ObserveSuperseded is Observe for documents that have run sooner on another replica, and so are in no costly mode.
+func (p *Profile) ObserveSuperseded(documents []Document, replica *Replica, runTime time.Duration) {
+	p.observeBatch(documents, replica, runTime, false)
+}
+
+func (p *Profile) observeBatch(documents []Document, replica *Replica, runTime time.Duration, mayBeCostly bool) {
+	update := p.updateFilter(documents, replica, runTime)
+	if !mayBeCostly {
+		update.excessTime = 0
+	}
+	if p.IsWarm() {
+		p.classes.observe(&update)
+	}
 	if p.refitAt == 0 {
 		return
 	}
-	if p.fitCount++; 2*p.fitCount > p.refitAt {
+	p.fitCount++
+	if 2*p.fitCount > p.refitAt {
 		p.samples = append(p.samples, sample{slices.Clone(documents), runTime})
 	}
 	if p.fitCount == p.refitAt {
@@ -132,7 +170,7 @@ func (p *Profile) scheduleRefits() { p.fitCount, p.refitAt, p.samples = 0, first
 // batches of a stage mislead the filter for good: they have one item each, so they do
 // not tell setup from item cost, and the shortest of them end first.
 func (p *Profile) refit() {
-	fitted := newProfile(newPriorCurve(), 0)
+	fitted := newProfile(newPriorCurve(), p.classes, 0)
 	for _, batch := range slices.Backward(p.samples) {
 		fitted.updateFilter(batch.documents, &Replica{}, batch.runTime)
 	}
@@ -146,44 +184,86 @@ func (p *Profile) refit() {
 
 func (p *Profile) sumErrors(samples []sample) (sum float64) {
 	for _, batch := range samples {
-		p.curve.evaluate(batch.documents, &p.scratch)
-		sum += math.Abs(math.Log(float64(max(batch.runTime, minRunTime)) / p.scratch.runTime))
+		predicted := p.evaluate(batch.documents)
+		sum += math.Abs(math.Log(float64(max(batch.runTime, minRunTime))/predicted.runTime)) / max(predicted.itemVariance, informativeVariance)
 	}
 	return sum
 }
 
-func (p *Profile) updateFilter(documents []Document, replica *Replica, runTime time.Duration) {
-	batch := &p.scratch
-	p.curve.evaluate(documents, batch)
-	noiseVariance := p.noise.variance(batch.concentration)
-	// Adding half the variance makes the curve estimate the mean, not the median.
-	residual := math.Log(float64(max(runTime, minRunTime))/(batch.runTime*replica.Slowdown())) + noiseVariance/2
+// innovation compares a run time with its prediction.
+type innovation struct {
+	logRatio float64
+	// residual is relative to the prediction, and within outlierDeviations. variance is its expected square.
+	residual, variance float64
+	// excess is the share of the prediction by which the run time was above that limit.
+	excess float64
+	// outlierSide is 1 for a slow outlier, -1 for a fast one, and otherwise 0.
+	outlierSide int8
+}
 
+// newInnovation uses the ratio itself, which estimates the mean of any distribution. While the
+// model is less certain than the sample, the ratio may be far from 1, and its logarithm is used.
+func newInnovation(ratio, modelVariance, noiseVariance float64) innovation {
+	sample := innovation{logRatio: math.Log(ratio), variance: modelVariance + noiseVariance}
+	limit := outlierDeviations * math.Sqrt(sample.variance)
+	residual, maxRatio := ratio-1, 1+limit
+	if modelVariance > noiseVariance {
+		residual, maxRatio = sample.logRatio+noiseVariance/2, math.Exp(limit-noiseVariance/2)
+	}
+	sample.residual = clamp(residual, -limit, limit)
+	if residual > limit {
+		sample.outlierSide, sample.excess = 1, ratio-maxRatio
+	} else if residual < -limit {
+		sample.outlierSide = -1
+	}
+	return sample
+}
+
+// updateFilter leaves it to the caller to apply the result to the classes.
+func (p *Profile) updateFilter(documents []Document, replica *Replica, runTime time.Duration) classUpdate {
+	batch := p.evaluate(documents)
+	gradient := p.curve.computeGradient(documents, batch)
+	for _, document := range documents {
+		p.covariance = p.covariance.extendTo(getTypeIndex(document.typeSlot + 1))
+	}
 	p.covariance.addScaleVariance(scaleDrift)
-	cross, modelVariance := p.covariance.project(&batch.gradient)
+	cross, modelVariance := p.covariance.project(&gradient)
 	annealing := float64(annealObservations) / float64(annealObservations+p.observations)
-	innovationVariance := modelVariance + noiseVariance + replica.variance() + 0.1*annealing*annealing
-	limit := outlierDeviations * math.Sqrt(innovationVariance)
-	clipped := clamp(residual, -limit, limit)
+	modelVariance += p.classes.collectParts(documents, batch) + replica.variance() + 0.1*annealing*annealing
+	noiseVariance := p.noise.Batch + batch.itemVariance
+	sample := newInnovation(float64(max(runTime, minRunTime))/(batch.runTime*replica.Slowdown()), modelVariance, noiseVariance)
+	update := classUpdate{
+		gain: sample.residual / sample.variance, innovationVariance: sample.variance,
+		varianceGradient: min(sample.residual*sample.residual/noiseVariance, outlierDeviations*outlierDeviations) - 1,
+		isFarOutlier:     sample.outlierSide > 0 && sample.excess > sample.residual,
+		outlierSide:      sample.outlierSide, runTime: batch.runTime, excessTime: min(sample.excess*batch.runTime, maxCost),
+	}
 
 	var step vector
-	gain := clipped / innovationVariance
-	for i, value := range cross {
-		step[i] = value * gain
+	for i, value := range cross[:len(p.covariance)] {
+		step[i] = value * update.gain
 	}
 	p.curve.applyStep(&step)
-	p.covariance.condition(&cross, innovationVariance)
+	p.covariance.condition(&cross, sample.variance)
 	p.curve.observeInput(documents[0])
 	p.observations++
 	if p.IsWarm() {
-		p.noise.observe(clipped, batch.concentration, p.observations-warmObservations)
-		p.observeOutlierShare(replica, math.Abs(residual) > limit)
-		replica.observe(residual, limit, p.outlierShare)
+		gain := computeNoiseGain(float64(p.observations - warmObservations))
+		if !update.isFarOutlier { // all streams share this variance, and one may cause all of those
+			p.noise.Batch = clamp(p.noise.Batch*(1+gain*update.varianceGradient*p.noise.Batch/noiseVariance), minVariance, maxVariance)
+		}
+		p.noise.Item = clamp(p.noise.Item+gain*(float64(p.classes.classes[documents[0].class].ItemVariance)-p.noise.Item), minVariance, maxVariance)
+		p.observeOutlierShare(replica, sample.outlierSide != 0)
+		replica.observe(&sample, min(p.outlierShare+batch.modeCount, 1))
 	}
-	p.detectShift(residual, limit)
+	if sample.outlierSide > 0 && batch.modeCount > maxUnexpectedModeCount {
+		update.outlierSide = 0
+	}
+	p.detectShift(sample.logRatio, update.outlierSide)
 	if p.observations%forgetInterval == 0 {
 		p.covariance.blendWithPrior(forgetShare)
 	}
+	return update
 }
 
 // Recenter moves the median slowdown of replicas into the profile and leaves
@@ -221,25 +301,30 @@ func (p *Profile) observeOutlierShare(replica *Replica, isOutlier bool) {
 	}
 }
 
-func (p *Profile) detectShift(residual, limit float64) {
-	switch {
-	case residual > limit:
-		p.outlierRun = max(p.outlierRun, 0) + 1
-	case residual < -limit:
-		p.outlierRun = min(p.outlierRun, 0) - 1
-	default:
-		p.outlierRun = 0
+// extendOutlierRun returns the number of consecutive outliers on one side, with the sign of that side.
+func extendOutlierRun(run, side int8) int8 {
+	if run*side > 0 {
+		return run + side
 	}
-	if p.outlierRun >= shiftObservations || p.outlierRun <= -shiftObservations {
-		p.outlierRun = 0
-		p.covariance.addScaleVariance(residual * residual)
-		if math.Abs(residual) > maxScaleShift {
-			p.scheduleRefits()
-		}
+	return side
+}
+
+func (p *Profile) detectShift(logRatio float64, outlierSide int8) {
+	p.outlierRun = extendOutlierRun(p.outlierRun, outlierSide)
+	if p.outlierRun*outlierSide < shiftObservations {
+		return
+	}
+	p.outlierRun = 0
+	p.covariance.addScaleVariance(logRatio * logRatio)
+	p.classes.reopenFactors()
+	if math.Abs(logRatio) > maxScaleShift {
+		p.scheduleRefits()
 	}
 }
 
 func (p *Profile) resetType(slot uint8) {
-	p.curve.TypeFactor[slot] = p.curve.TypeFactor[0]
-	p.covariance.resetParameter(firstTypeIndex + int(slot))
+	p.curve.TypeFactor[slot], p.curve.TypeSlope[slot] = p.curve.TypeFactor[0], p.curve.TypeSlope[0]
+	p.covariance = p.covariance.extendTo(getTypeIndex(slot + 1))
+	p.covariance.resetParameter(getTypeIndex(slot))
+	p.covariance.resetParameter(getTypeIndex(slot) + 1)
 }

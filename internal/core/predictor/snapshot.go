@@ -1,6 +1,7 @@
 package predictor
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,19 +11,24 @@ import (
 	"example.com/vireo/internal/core/route"
 )
 
-// Logs hold both versions of the encoding. In the first, one list of type names precedes all records.
+// Logs hold every version of the encoding. In the first, one list of type names precedes
+// all records. The first two have no type slopes and no classes.
 const (
 	sharedNamesVersion = 1
-	encodingVersion    = 2
+	encodingVersion    = 3
 )
+
+// AnyStream selects the costs that all streams share.
+const AnyStream = -1
 
 // StageSnapshot is an immutable copy of one stage's primary profile.
 type StageSnapshot struct {
 	typeNames [typeSlotCount]string
 	record    profileRecord
+	// classes is ordered by key.
+	classes []classRecord
 }
 
-// profileRecord has exported fields for encoding/binary.
 type profileRecord struct {
 	Curve        curve
 	Noise        noise
@@ -39,13 +45,37 @@ func (s *StageSnapshot) findTypeSlot(documentType string) uint8 {
 	return uint8(max(slices.Index(s.typeNames[:], documentType), 0))
 }
 
-// AppendBinary appends the type names, with one length byte each, and one
-// fixed-size little-endian record.
+func (s *StageSnapshot) findClass(stream int, typeSlot uint8) classRecord {
+	compareKey := func(record classRecord, key classKey) int { return cmp.Compare(record.Key, key) }
+	if index, found := slices.BinarySearchFunc(s.classes, newClassKey(stream, typeSlot), compareKey); found && stream != AnyStream {
+		return s.classes[index]
+	}
+	return classRecord{Factor: 1}
+}
+
+// AppendBinary appends the type names, with one length byte each, the profile's record, a
+// count byte and the records of the classes. Records are little-endian and of fixed size.
 func (s *StageSnapshot) AppendBinary(data []byte) ([]byte, error) {
 	for _, name := range s.typeNames {
 		data = append(append(data, byte(len(name))), name...)
 	}
-	return binary.Append(data, binary.LittleEndian, &s.record)
+	for _, field := range append(s.record.listFields(encodingVersion), uint8(len(s.classes)), s.classes) {
+		var err error
+		data, err = binary.Append(data, binary.LittleEndian, field)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+// listFields returns references to what version of the encoding holds, in its order.
+func (r *profileRecord) listFields(version byte) []any {
+	fields := []any{&r.Curve.baseCurve, &r.Noise, &r.Observations}
+	if version == encodingVersion {
+		fields = append(fields, r.Curve.TypeSlope[:])
+	}
+	return fields
 }
 
 // DecodeStageSnapshot reads what AppendBinary wrote, and returns the bytes after it.
@@ -54,7 +84,7 @@ func DecodeStageSnapshot(data []byte) (snapshot *StageSnapshot, rest []byte, err
 	if data, err = snapshot.decodeTypeNames(data); err != nil {
 		return nil, nil, err
 	}
-	rest, err = snapshot.decodeRecord(data)
+	rest, err = snapshot.decodeRecords(data, encodingVersion)
 	return snapshot, rest, err
 }
 
@@ -69,15 +99,36 @@ func (s *StageSnapshot) decodeTypeNames(data []byte) (rest []byte, err error) {
 	return data, nil
 }
 
-func (s *StageSnapshot) decodeRecord(data []byte) (rest []byte, err error) {
-	size, err := binary.Decode(data, binary.LittleEndian, &s.record)
-	if err != nil {
-		return nil, fmt.Errorf("cost model is truncated in a stage record: %w", err)
+func (s *StageSnapshot) decodeRecords(data []byte, version byte) (rest []byte, err error) {
+	var classCount uint8
+	fields := s.record.listFields(version)
+	if version == encodingVersion {
+		fields = append(fields, &classCount)
 	}
-	if !s.record.Curve.isValid() || !s.record.Noise.isValid() {
+	data, err = decodeFields(data, fields...)
+	if err == nil && classCount > 0 {
+		s.classes = make([]classRecord, classCount)
+		data, err = decodeFields(data, s.classes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	hasInvalidClass := slices.ContainsFunc(s.classes, func(record classRecord) bool { return !record.isValid() })
+	if !s.record.Curve.isValid() || !s.record.Noise.isValid() || hasInvalidClass {
 		return nil, errors.New("cost model has a parameter out of range")
 	}
-	return data[size:], nil
+	return data, nil
+}
+
+func decodeFields(data []byte, fields ...any) (rest []byte, err error) {
+	for _, field := range fields {
+		size, err := binary.Decode(data, binary.LittleEndian, field)
+		if err != nil {
+			return nil, fmt.Errorf("cost model is truncated in a record: %w", err)
+		}
+		data = data[size:]
+	}
+	return data, nil
 }
 
 // Snapshot holds the profiles of a chain, and is immutable. The zero value is
@@ -118,14 +169,16 @@ func (s Snapshot) SetupCost(stage int) time.Duration {
 	return s.stages[stage].SetupCost()
 }
 
-// ItemCost returns the run time that a document adds to a batch of stage,
+// ItemCost returns the mean run time that a document of stream adds to a batch of stage,
 // without padding.
-func (s Snapshot) ItemCost(stage int, sizeBytes int64, documentType string) time.Duration {
+func (s Snapshot) ItemCost(stage, stream int, sizeBytes int64, documentType string) time.Duration {
 	if stage >= len(s.stages) {
 		return 0
 	}
 	profile := s.stages[stage]
-	return time.Duration(max(profile.record.Curve.itemCost(newDocument(sizeBytes, profile.findTypeSlot(documentType))), 1))
+	slot := profile.findTypeSlot(documentType)
+	class := profile.findClass(stream, slot)
+	return time.Duration(class.computeMeanCost(profile.record.Curve.itemCost(newDocument(sizeBytes, slot))))
 }
 
 // MarshalBinary encodes a version byte and each stage.
@@ -141,18 +194,18 @@ func (s Snapshot) MarshalBinary() (data []byte, err error) {
 
 // UnmarshalBinary replaces s by the decoded data, or leaves it unchanged on an error.
 func (s *Snapshot) UnmarshalBinary(data []byte) (err error) {
-	if len(data) == 0 || (data[0] != encodingVersion && data[0] != sharedNamesVersion) {
-		return fmt.Errorf("cost model does not start with encoding version %d or %d", sharedNamesVersion, encodingVersion)
+	if len(data) == 0 || data[0] < sharedNamesVersion || data[0] > encodingVersion {
+		return fmt.Errorf("cost model does not start with an encoding version from %d to %d", sharedNamesVersion, encodingVersion)
 	}
 	version, data := data[0], data[1:]
 	var stages []*StageSnapshot
 	var stage StageSnapshot
 	for len(data) > 0 {
-		if version == encodingVersion || len(stages) == 0 {
+		if version != sharedNamesVersion || len(stages) == 0 {
 			data, err = stage.decodeTypeNames(data)
 		}
 		if err == nil {
-			data, err = stage.decodeRecord(data)
+			data, err = stage.decodeRecords(data, version)
 		}
 		if err != nil {
 			return fmt.Errorf("stage %d: %w", len(stages), err)

@@ -38,8 +38,8 @@ type candidate struct {
 	maxRunTime time.Duration
 	// drainItemTime clears the queued urgent requests soonest. It is at most the fixed cost of a
 	// batch, and takes at most half of a slack.
-	drainItemTime               time.Duration
-	batchVariance, itemVariance float64
+	drainItemTime time.Duration
+	batchVariance float64
 
 	anchor int
 	// Requests with up to groupItemTime are about as urgent as the anchor. Others
@@ -55,9 +55,12 @@ type candidate struct {
 	// limit is the shortest run time that a member allows.
 	runTime, limit time.Duration
 	score          float64
-	// costSquares is the sum of the members' squared costs.
-	costSquares float64
-	ranking     []uint64
+	// costVariance is the sum of the variances of the members' costs.
+	costVariance float64
+	// modeCost is the largest of a member. protectedSlack is the least delay that a member can afford,
+	// which is half of what its item time leaves, among those that can afford their own costly mode.
+	modeCost, protectedSlack time.Duration
+	ranking                  []uint64
 }
 
 // computeNeed returns the share of a batch with itemTime that cost takes.
@@ -73,7 +76,7 @@ func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *Batc
 	c.queue, c.builder, c.anchor = queue, builder, -1
 	c.now, c.workerGap = now, queue.plan.UrgentRunTime/time.Duration(max(stage.usableWorkers, 1))
 	c.maxRunTime = stage.computeMaxRunTime()
-	c.batchVariance, c.itemVariance = stage.profile().Variances()
+	c.batchVariance = stage.profile().BatchVariance()
 	// With urgent work w and a free worker every g, batches of item time x end
 	// the last of them after x + g*w/x, which is least at the square root of g*w.
 	urgentWork := queue.waiting.sumWindowCostBefore(builder.resultBase + queue.plan.UrgentSlack)
@@ -91,7 +94,8 @@ func (c *candidate) clear() {
 	c.topUpLimit = plan.setup + anchor.cost + max(c.getRequest(c.anchor).budget.allotItemTime(slack), min(c.drainItemTime, slack/2))
 	c.leftSlack, c.maxAllowance = float64(max(slack-itemTime, 0)), itemTime-max(plan.MinItemTime, min(c.drainItemTime, slack/2), c.getRequest(c.anchor).keptItemTime)
 	c.indexes, c.shape = c.indexes[:0], c.builder.batchShape
-	c.runTime, c.limit, c.score, c.costSquares = 0, c.maxRunTime, 0, 0
+	c.runTime, c.limit, c.score, c.costVariance = 0, c.maxRunTime, 0, 0
+	c.modeCost, c.protectedSlack = 0, Never
 }
 
 // allotItemTime returns the item time that the request at index allows now.
@@ -144,20 +148,28 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 }
 
 // tryAdd adds the request at index unless the batch would become too long for
-// it or for a member. The first request is always added.
+// it or for a member, or if the costly mode of one could make another late. The first request is always added.
 func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
 	plan, request := c.queue.plan, c.getRequest(index)
 	runTime := c.shape.PredictWith(request)
 	ownLimit := min(plan.setup+request.cost+itemTime, c.maxRunTime)
-	costSquares := c.costSquares + float64(request.cost)*float64(request.cost)
-	allowance := c.computeAllowance(runTime, costSquares)
+	costVariance := c.costVariance + request.costVariance
+	allowance := c.computeAllowance(runTime, costVariance)
 	limit := min(c.limit, ownLimit)
 	if len(c.indexes) > 0 && (runTime+allowance > limit || (itemTime > c.groupItemTime && runTime+allowance > c.topUpLimit)) {
 		return false
 	}
+	modeCost, protectedSlack := max(c.modeCost, request.modeCost), c.protectedSlack
+	if slack := max(c.queue.waiting.window[index].key-c.builder.resultBase-itemTime, 0) / 2; request.modeCost <= slack {
+		protectedSlack = min(protectedSlack, slack)
+	}
+	if modeCost > protectedSlack {
+		return false
+	}
+	c.modeCost, c.protectedSlack = modeCost, protectedSlack
 	c.shape.include(request)
 	c.indexes = append(c.indexes, index)
-	c.runTime, c.limit, c.costSquares = runTime, limit, costSquares
+	c.runTime, c.limit, c.costVariance = runTime, limit, costVariance
 
 	ownItemTime := max(ownLimit-plan.setup-allowance, request.cost)
 	need := computeNeed(scaleDuration(request.cost, c.shape.slowdown), ownItemTime, c.shape.maxCount)
@@ -165,15 +177,15 @@ func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
 	return true
 }
 
-func (c *candidate) computeVariance(runTime time.Duration, costSquares float64) float64 {
-	return c.batchVariance*float64(runTime)*float64(runTime) + c.itemVariance*costSquares
+func (c *candidate) computeVariance(runTime time.Duration, costVariance float64) float64 {
+	return c.batchVariance*float64(runTime)*float64(runTime) + costVariance
 }
 
 // computeAllowance returns the time to keep free in a batch that is less
 // predictable than an urgent one. Independent errors add in quadrature, so it is
 // near 0 while much slack is left, and matters at the end of the chain.
-func (c *candidate) computeAllowance(runTime time.Duration, costSquares float64) time.Duration {
-	excess := c.computeVariance(runTime, costSquares) - c.queue.pool.stage.urgentVariance
+func (c *candidate) computeAllowance(runTime time.Duration, costVariance float64) time.Duration {
+	excess := c.computeVariance(runTime, costVariance) - c.queue.pool.stage.urgentVariance
 	if excess <= 0 {
 		return 0
 	}

@@ -164,7 +164,7 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 	c.regroupBySize()
 	if anchor := c.getRequest(c.anchor); anchor.class == q.plan.UrgentClass {
 		stage.urgentWait.add(now, now-anchor.enqueuedAt)
-		stage.urgentVariance += varianceGain * (c.computeVariance(c.runTime, c.costSquares) - stage.urgentVariance)
+		stage.urgentVariance += varianceGain * (c.computeVariance(c.runTime, c.costVariance) - stage.urgentVariance)
 	}
 	maxRecordedWait := max(q.plan.UrgentRunTime/recordedWaitDivisor, recordedWaitGaps*c.workerGap)
 	for _, index := range c.indexes {

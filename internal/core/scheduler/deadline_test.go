@@ -46,6 +46,21 @@ func TestBatchIsLimitedByBytes(t *testing.T) {
 	}
 }
 
+func TestDocumentsWithACostlyModeStayOutOfTightBatches(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(16))
+	var tight []*testRequest
+	for range 6000 {
+		tight = append(tight, c.enqueue(100*ms, c.drawSize()))
+		loose := c.enqueueOnStream(1, 3*time.Second, c.drawSize())
+		if c.random.IntN(50) == 0 {
+			loose.hiddenCost = 200 * ms
+		}
+		c.advance(ms)
+	}
+	c.drain()
+	expectOnTime(t, tight[2000:], 0.995)
+}
+
 // Each case sits between the capacity that the policy has with the mechanism
 // and the capacity that it has without.
 func TestMechanismDecidesWhetherALoadHolds(t *testing.T) {
@@ -58,7 +73,7 @@ func TestMechanismDecidesWhetherALoadHolds(t *testing.T) {
 		rate           float64
 		deadlines      []time.Duration
 	}{
-		{"grouping by slack", "ready_score=0", []testStage{newTestStage(40)}, 33600, []time.Duration{32 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms}},
+		{"grouping by slack", "ready_score=0", []testStage{newTestStage(40)}, 33800, []time.Duration{32 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms, 400 * ms}},
 		{"grouping by size", "regroup_gain=0", []testStage{padded}, 13500, []time.Duration{500 * ms}},
 		{"a worker reserved for short batches", "reserved_workers=0", []testStage{newTestStage(2)}, 1400, append(slices.Repeat([]time.Duration{2 * time.Second}, 99), 50*ms)},
 	} {

@@ -199,7 +199,11 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 		for i := range batch.Items {
 			s.documents = append(s.documents, batch.Items[i].document)
 		}
-		worker.profile.Observe(s.documents, &worker.replica, runTime)
+		if slices.ContainsFunc(batch.Items, func(item Item) bool { return !item.Superseded }) {
+			worker.profile.Observe(s.documents, &worker.replica, runTime)
+		} else {
+			worker.profile.ObserveSuperseded(s.documents, &worker.replica, runTime)
+		}
 		if batch.isPredicted {
 			s.overrun.add(now, runTime-batch.Predicted)
 		}

@@ -285,7 +285,7 @@ func TestRolloutOfASlowerVersionKeepsDeadlinesAndBecomesTheCostModel(t *testing.
 	}
 	c.drain()
 	expectOnTime(t, c.requests, 0.995)
-	if cost := c.scheduler.CostModel().ItemCost(0, 100<<10, ""); cost < 1300*time.Microsecond || cost > 1700*time.Microsecond {
+	if cost := c.scheduler.CostModel().ItemCost(0, 0, 100<<10, ""); cost < 1300*time.Microsecond || cost > 1700*time.Microsecond {
 		t.Errorf("ItemCost = %v, expected that of the new version, 1.5ms", cost)
 	}
 }

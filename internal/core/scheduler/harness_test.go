@@ -48,6 +48,8 @@ const (
 type testRequest struct {
 	Request
 	poison poison
+	// hiddenCost is added to the run time of each of its batches.
+	hiddenCost time.Duration
 	// nextStage is where the request must be seen next; starts counts its runs per stage.
 	nextStage  int
 	starts     []int
@@ -244,6 +246,7 @@ func (c *testCell) startBatch(worker *testWorker, at time.Duration) {
 	for _, item := range batch.Items {
 		request := item.Request.Owner.(*testRequest)
 		sizeSum, largest, worst = sizeSum+request.SizeBytes, max(largest, request.SizeBytes), max(worst, request.poison)
+		stage.setup += request.hiddenCost
 		if request.starts[batch.Stage]++; stage.effect == effectAtMostOnce && request.starts[batch.Stage] > 1 {
 			c.tb.Fatal("a request started twice at an at_most_once stage")
 		}

@@ -60,6 +60,7 @@ func (s *Stage) reviewWorkers(now time.Duration) {
 	for _, version := range s.versions {
 		version.profile.Recenter(version.replicas)
 	}
+	s.model.RecenterClasses()
 	s.selectPrimaryProfile()
 	for _, pool := range s.pools {
 		// Fewer than half of a pool can be stragglers, so that others always remain.

@@ -125,7 +125,7 @@ func (s *Stage) SetPlan(now time.Duration, plan *Plan) {
 	}
 	record, current := &plan.stages[s.index], &s.plan
 	if costs := plan.costs[s.index]; costs.IsWarm() && !s.profile().IsWarm() {
-		s.model.Restore(costs)
+		s.model.Restore(costs, len(s.routes))
 		s.endRampUp(now)
 	}
 	if current.source == nil && record.Measured.MeanItemCost > 0 {

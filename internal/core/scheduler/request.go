@@ -41,6 +41,9 @@ type Request struct {
 	// cost is the predicted run time that the request adds to a batch of its
 	// stage. sizeCost leaves out the document's type, and determines padding.
 	cost, sizeCost time.Duration
+	// costVariance and modeCost are those of predictor.ItemPrediction.
+	costVariance float64
+	modeCost     time.Duration
 	// stageDeadline is the end of the stage budget.
 	stageDeadline time.Duration
 
@@ -88,8 +91,10 @@ func (r *Request) StageDeadline() time.Duration { return r.stageDeadline }
 
 // Enqueue makes request ready for the stage.
 func (s *Stage) Enqueue(now time.Duration, request *Request) {
-	request.document = s.model.DescribeDocument(request.SizeBytes, request.Type).WithInput(request.Bytes)
-	request.cost, request.sizeCost = s.profile().ItemCost(request.document), s.profile().SizeCost(request.document)
+	request.document = s.model.DescribeDocument(request.Stream, request.SizeBytes, request.Type).WithInput(request.Bytes)
+	prediction := s.profile().PredictItem(request.document)
+	request.cost, request.sizeCost = prediction.Mean, prediction.SizeCost
+	request.costVariance, request.modeCost = prediction.Variance, prediction.ModeCost
 	request.class = computeClassIndex(getNominalDeadline(s.chain, request.Stream, request.History.TotalTime))
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
 	request.enqueuedAt, request.stageDeadline = now, request.Deadline

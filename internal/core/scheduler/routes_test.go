@@ -26,7 +26,7 @@ func TestBudgetFollowsTheRouteOfTheStream(t *testing.T) {
 	first.SetPlan(c.now, plan)
 
 	whole, alone := first.selectBudget(0), first.selectBudget(len(chain.Streams)-1)
-	document := first.model.DescribeDocument(100<<10, "")
+	document := first.model.DescribeDocument(0, 100<<10, "")
 	require.Positive(t, whole.laterCosts.ItemCost(document))
 	require.Zero(t, alone.laterCosts.ItemCost(document))
 	require.Less(t, alone.laterFixedTime, whole.laterFixedTime)
