@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/control"
@@ -19,14 +20,18 @@ import (
 
 const adminPollInterval = 10 * time.Millisecond
 
+func (c *testCell) connectControl() *grpc.ClientConn {
+	conn, err := control.NewLogNodeConn(transport.Dialer{Credentials: c.loadRole(pki.RoleGateway).Credentials}, c.address)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
 // connectAdmin returns the index of the leader among members, and its control plane.
 func connectAdmin(t *testing.T, members ...*testCell) (leaderIndex int, admin pb.AdminClient) {
 	var clients []pb.AdminClient
 	for _, member := range members {
-		conn, err := control.NewLogNodeConn(transport.Dialer{Credentials: member.loadRole(pki.RoleGateway).Credentials}, member.address)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = conn.Close() })
-		clients = append(clients, pb.NewAdminClient(conn))
+		clients = append(clients, pb.NewAdminClient(member.connectControl()))
 	}
 	require.Eventually(t, func() bool {
 		leaderIndex = (leaderIndex + 1) % len(clients)
@@ -102,6 +107,26 @@ func TestEveryMemberMustConfirmAFeatureLevel(t *testing.T) {
 	stopped.stop()
 	_, err = applyFeatureLevel(t, admin, feature.Supported)
 	require.ErrorContains(t, err, `node "`+stopped.name+`" must confirm feature level`)
+}
+
+func TestOlderReaderIsRefusedOnlyAfterASettingChangesTheFeeds(t *testing.T) {
+	c := startCell(t, "none")
+	_, admin := connectAdmin(t, c)
+	feed := pb.NewFeedClient(c.connectControl())
+	_, err := feed.ReadFeed(t.Context(), &pb.ReadFeedRequest{})
+	require.NoError(t, err)
+
+	chain, err := admin.GetChain(t.Context(), &pb.GetChainRequest{})
+	require.NoError(t, err)
+	chain.Version++
+	chain.ObjectStore = &pb.ObjectStore{Url: "file://" + t.TempDir(), MaxPayloadBytes: 1 << 20, SweepIntervalUs: time.Minute.Microseconds()}
+	_, err = admin.ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: chain})
+	require.NoError(t, err)
+
+	_, err = feed.ReadFeed(t.Context(), &pb.ReadFeedRequest{FeatureLevel: feature.Base})
+	require.ErrorContains(t, err, "the reader of the feed supports feature level 1")
+	_, err = feed.ReadFeed(t.Context(), &pb.ReadFeedRequest{FeatureLevel: feature.Uploads})
+	require.NoError(t, err)
 }
 
 func TestRaisingTheFeatureLevelClosesOlderConnections(t *testing.T) {

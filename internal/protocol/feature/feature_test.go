@@ -1,0 +1,27 @@
+package feature
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+func TestLevelRisesWithASettingAndOutlastsIt(t *testing.T) {
+	plain, withStore := &pb.Chain{}, &pb.Chain{ObjectStore: &pb.ObjectStore{}}
+	require.Equal(t, Base, ComputeLevel(nil, plain))
+	withStore.FeatureLevel = ComputeLevel(plain, withStore)
+	require.Equal(t, Uploads, withStore.FeatureLevel)
+	require.Equal(t, Uploads, ComputeLevel(withStore, plain))
+}
+
+// An older member stores and ignores an unknown field of the chain, and so diverges from the others.
+func TestEveryNewFieldOfTheChainIsGivenALevel(t *testing.T) {
+	expectedCounts := map[proto.Message]int{&pb.Chain{}: 8, &pb.Stage{}: 6, &pb.Stream{}: 10, &pb.Token{}: 4, &pb.ObjectStore{}: 3}
+	for message, expectedCount := range expectedCounts {
+		descriptor := message.ProtoReflect().Descriptor()
+		require.Equal(t, expectedCount, descriptor.Fields().Len(), "add the new field of %s to listSettings, and then count it here", descriptor.Name())
+	}
+}
