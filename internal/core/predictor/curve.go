@@ -51,31 +51,31 @@ func newPriorCurve() curve {
 	return prior
 }
 
-func (c *curve) sizeCost(document Document) float64 {
+func (c *curve) sizeCost(document *Document) float64 {
 	lower := c.SizeCost[document.knot]
-	return lower + float64(document.weight)*(c.SizeCost[document.knot+1]-lower)
+	return lower + document.weight*(c.SizeCost[document.knot+1]-lower)
 }
 
-func (c *curve) itemCost(document Document) float64 {
+func (c *curve) itemCost(document *Document) float64 {
 	return c.sizeCost(document) * c.itemFactor(document, c.inputExcess(document))
 }
 
-func (c *curve) itemFactor(document Document, inputExcess float64) float64 {
-	exponent := c.InputExponent*inputExcess + c.TypeSlope[document.typeSlot]*float64(document.sizeRank()-centerKnot)
+func (c *curve) itemFactor(document *Document, inputExcess float64) float64 {
+	exponent := c.InputExponent*inputExcess + c.TypeSlope[document.typeSlot]*document.sizeRank
 	return c.TypeFactor[document.typeSlot] * approximateExponential(clamp(exponent, -maxLogItemFactor, maxLogItemFactor))
 }
 
 // inputExcess is 0 for an unknown input, which is thus taken to be typical.
-func (c *curve) inputExcess(document Document) float64 {
+func (c *curve) inputExcess(document *Document) float64 {
 	if document.inputLog == 0 || c.MeanInputLog == 0 {
 		return 0
 	}
-	return clamp(float64(document.inputLog)-c.MeanInputLog, -maxInputExcess, maxInputExcess)
+	return clamp(document.inputLog-c.MeanInputLog, -maxInputExcess, maxInputExcess)
 }
 
-func (c *curve) observeInput(document Document) {
+func (c *curve) observeInput(document *Document) {
 	if c.MeanInputLog == 0 {
-		c.MeanInputLog = float64(document.inputLog)
+		c.MeanInputLog = document.inputLog
 	}
 	c.MeanInputLog += meanInputGain * c.inputExcess(document)
 }
@@ -147,21 +147,22 @@ type evaluation struct {
 	modeCount, modeTime, modeVariance float64
 	// factors has the ratio of each item cost to its padded size cost.
 	factors []float64
-	largest Document
+	largest *Document
 }
 
 func (c *curve) evaluate(documents []Document, classes []costClass, result *evaluation) {
-	var largest Document
-	for _, document := range documents {
-		if document.sizeRank() > largest.sizeRank() {
-			largest = document
+	largest := &documents[0]
+	for i := range documents {
+		if documents[i].sizeRank > largest.sizeRank {
+			largest = &documents[i]
 		}
 	}
 	count, largestCost := len(documents), c.sizeCost(largest)
 	itemCosts, factors := slices.Grow(result.itemCosts[:0], count)[:count], slices.Grow(result.factors[:0], count)[:count]
 	*result = evaluation{itemCosts: itemCosts, factors: factors, largest: largest}
 	var itemSum, varianceSum float64
-	for i, document := range documents {
+	for i := range documents {
+		document := &documents[i]
 		class, ownCost := &classes[document.class], c.sizeCost(document)
 		factor := c.itemFactor(document, c.inputExcess(document)) * float64(class.Factor)
 		cost := factor * (ownCost + c.Padding*(largestCost-ownCost))
@@ -182,11 +183,12 @@ func (c *curve) evaluate(documents []Document, classes []costClass, result *eval
 func (c *curve) computeGradient(documents []Document, batch *evaluation) (gradient vector) {
 	knots, largestCost, inverse := gradient[firstKnotIndex:firstTypeIndex], c.sizeCost(batch.largest), 1/batch.runTime
 	var factorSum float64
-	for i, document := range documents {
+	for i := range documents {
+		document := &documents[i]
 		cost, factor, typeIndex := batch.itemCosts[i]*inverse, batch.factors[i]*inverse, getTypeIndex(document.typeSlot)
 		factorSum += factor
 		gradient[typeIndex] += cost
-		gradient[typeIndex+1] += cost * float64(document.sizeRank()-centerKnot)
+		gradient[typeIndex+1] += cost * document.sizeRank
 		gradient[inputIndex] += cost * c.inputExcess(document)
 		gradient[paddingIndex] += factor * (largestCost - c.sizeCost(document))
 		document.addInterpolationWeights(knots, factor*(1-c.Padding))
@@ -199,8 +201,8 @@ func (c *curve) computeGradient(documents []Document, batch *evaluation) (gradie
 	return gradient
 }
 
-func (d Document) addInterpolationWeights(knots []float64, scale float64) {
-	upper := scale * float64(d.weight)
+func (d *Document) addInterpolationWeights(knots []float64, scale float64) {
+	upper := scale * d.weight
 	knots[d.knot] += scale - upper
 	knots[d.knot+1] += upper
 }

@@ -3,6 +3,7 @@ package predictor
 import (
 	"math"
 	"math/bits"
+	"slices"
 )
 
 const (
@@ -28,9 +29,16 @@ const (
 // Document is a size, a type and a stream, reduced to table indexes.
 type Document struct {
 	// weight in [0, 1] interpolates between knot and knot+1.
-	weight float32
+	weight float64
+	// sizeRank is knot + weight - centerKnot.
+	sizeRank float64
 	// inputLog is about the logarithm of the stage input's length, or 0 if that is unknown.
-	inputLog float32
+	inputLog float64
+	documentIndexes
+}
+
+// documentIndexes is a separate struct because the compiler keeps one in registers only up to four fields.
+type documentIndexes struct {
 	// class is an index in classTable.classes.
 	class    uint32
 	knot     uint8
@@ -41,7 +49,9 @@ func newDocument(sizeBytes int64, typeSlot uint8) Document {
 	size := min(max(sizeBytes, 0), maxSizeBytes-1)
 	knot := (bits.Len64(uint64(size)>>firstKnotBits) + 1) / 2
 	lower, upper := knotSize(knot), knotSize(knot+1)
-	return Document{weight: float32(size-lower) / float32(upper-lower), knot: uint8(knot), typeSlot: typeSlot}
+	weight := float64(size-lower) / float64(upper-lower)
+	indexes := documentIndexes{knot: uint8(knot), typeSlot: typeSlot}
+	return Document{weight: weight, sizeRank: float64(knot-centerKnot) + weight, documentIndexes: indexes}
 }
 
 func knotSize(knot int) int64 {
@@ -57,19 +67,20 @@ func knotSize(knot int) int64 {
 func (d Document) WithInput(inputBytes int) Document {
 	// A float's bits are a piecewise linear approximation of its logarithm.
 	const mantissaScale, exponentBias = 1 << 23, 127
-	d.inputLog = (float32(math.Float32bits(float32(max(inputBytes, 0)+inputOffsetBytes)))/mantissaScale - exponentBias) * math.Ln2
+	d.inputLog = (float64(math.Float32bits(float32(max(inputBytes, 0)+inputOffsetBytes)))/mantissaScale - exponentBias) * math.Ln2
 	return d
 }
 
-// sizeRank increases with the size.
-func (d Document) sizeRank() float32 { return float32(d.knot) + d.weight }
+// typeNames is indexed by slot, and empty for an unassigned one.
+type typeNames [typeSlotCount]string
+
+// findSlot returns 0 for a type without a slot.
+func (n *typeNames) findSlot(name string) uint8 { return uint8(max(slices.Index(n[:], name), 0)) }
 
 // typeTable gives the most frequent document types a slot each. Clients choose
 // the type names, so a rare type must not keep a slot from a frequent one.
 type typeTable struct {
-	// names[slot] is empty for an unassigned slot.
-	names [typeSlotCount]string
-	slots map[string]uint8
+	names typeNames
 	// uses is halved and candidates is cleared at the end of each epoch.
 	uses       [typeSlotCount]int
 	candidates map[string]int
@@ -77,24 +88,26 @@ type typeTable struct {
 }
 
 func newTypeTable() typeTable {
-	return typeTable{slots: map[string]uint8{}, candidates: map[string]int{}}
+	return typeTable{candidates: map[string]int{}}
 }
 
 // recordUse returns the slot of name, and whether this call assigned it.
 func (t *typeTable) recordUse(name string) (slot uint8, reassigned bool) {
-	if t.epochUses++; t.epochUses == typeEpochUses {
+	t.epochUses++
+	if t.epochUses == typeEpochUses {
 		t.epochUses = 0
 		clear(t.candidates)
 		for i := range t.uses {
 			t.uses[i] /= 2
 		}
 	}
-	if slot, found := t.slots[name]; found {
+	slot = t.names.findSlot(name)
+	if slot > 0 || name == "" {
 		t.uses[slot]++
 		return slot, false
 	}
 	count := t.candidates[name] + 1
-	if name == "" || len(name) > maxTypeNameBytes || (count == 1 && len(t.candidates) == maxTypeCandidates) {
+	if len(name) > maxTypeNameBytes || (count == 1 && len(t.candidates) == maxTypeCandidates) {
 		return 0, false
 	}
 	t.candidates[name] = count
@@ -103,8 +116,7 @@ func (t *typeTable) recordUse(name string) (slot uint8, reassigned bool) {
 		return 0, false
 	}
 	delete(t.candidates, name)
-	t.assign(slot, name)
-	t.uses[slot] = count
+	t.names[slot], t.uses[slot] = name, count
 	return slot, true
 }
 
@@ -119,12 +131,4 @@ func (t *typeTable) findLeastUsedSlot() uint8 {
 		}
 	}
 	return least
-}
-
-func (t *typeTable) assign(slot uint8, name string) {
-	if name == "" {
-		return
-	}
-	delete(t.slots, t.names[slot])
-	t.names[slot], t.slots[name] = name, slot
 }

@@ -42,9 +42,7 @@ func NewModel() *Model {
 // that is not warm by snapshot. Pointers to profiles stay valid. Streams from streamCount on are ignored.
 func (m *Model) Restore(snapshot *StageSnapshot, streamCount int) {
 	m.types = newTypeTable()
-	for slot, name := range snapshot.typeNames {
-		m.types.assign(uint8(slot), name)
-	}
+	m.types.names = snapshot.typeNames
 	m.classes.resetClasses(snapshot.record.Noise.Item, func(classKey) bool { return true })
 	for _, record := range snapshot.classes {
 		if record.Key.getStream() < streamCount {
@@ -144,7 +142,7 @@ func (m *Model) SumRouteCosts(stages []*StageSnapshot) RouteCosts {
 	}
 	for _, stage := range stages {
 		for _, record := range stage.classes {
-			stream, slot := record.Key.getStream(), m.types.slots[stage.typeNames[record.Key.getTypeSlot()]]
+			stream, slot := record.Key.getStream(), m.types.names.findSlot(stage.typeNames[record.Key.getTypeSlot()])
 			if key := newClassKey(stream, slot); int(key) < len(m.classes.indexes) && m.classes.indexes[key] > 0 {
 				costs.byClass[m.classes.indexes[key]] = new(sumKnotCosts(stages, stream, m.types.names[slot]))
 			}
@@ -155,11 +153,11 @@ func (m *Model) SumRouteCosts(stages []*StageSnapshot) RouteCosts {
 
 func sumKnotCosts(stages []*StageSnapshot, stream int, documentType string) (costs knotCosts) {
 	for _, stage := range stages {
-		slot := stage.findTypeSlot(documentType)
+		slot := stage.typeNames.findSlot(documentType)
 		class := stage.findClass(stream, slot)
 		for knot := range costs {
-			document := Document{knot: uint8(knot), typeSlot: slot}
-			costs[knot] += class.computeMeanCost(stage.record.Curve.SizeCost[knot] * stage.record.Curve.itemFactor(document, 0))
+			document := Document{sizeRank: float64(knot - centerKnot), documentIndexes: documentIndexes{typeSlot: slot}}
+			costs[knot] += class.computeMeanCost(stage.record.Curve.SizeCost[knot] * stage.record.Curve.itemFactor(&document, 0))
 		}
 	}
 	return costs
@@ -171,5 +169,5 @@ func (c *RouteCosts) ItemCost(document Document) time.Duration {
 	if len(c.byClass) > 0 {
 		costs = cmp.Or(c.byClass[document.class], costs)
 	}
-	return time.Duration(costs[document.knot] + float64(document.weight)*(costs[document.knot+1]-costs[document.knot]))
+	return time.Duration(costs[document.knot] + document.weight*(costs[document.knot+1]-costs[document.knot]))
 }

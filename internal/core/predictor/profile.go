@@ -102,8 +102,8 @@ type ItemPrediction struct {
 
 // PredictItem covers both modes of the document's class.
 func (p *Profile) PredictItem(document Document) ItemPrediction {
-	class, sizeCost := &p.classes.classes[document.class], p.curve.sizeCost(document)
-	curveCost := sizeCost * p.curve.itemFactor(document, p.curve.inputExcess(document))
+	class, sizeCost := &p.classes.classes[document.class], p.curve.sizeCost(&document)
+	curveCost := sizeCost * p.curve.itemFactor(&document, p.curve.inputExcess(&document))
 	usualCost := curveCost * float64(class.Factor)
 	return ItemPrediction{
 		Mean: time.Duration(class.computeMeanCost(curveCost)), SizeCost: time.Duration(sizeCost), ModeCost: time.Duration(class.ModeCost),
@@ -223,8 +223,10 @@ func newInnovation(ratio, modelVariance, noiseVariance float64) innovation {
 func (p *Profile) updateFilter(documents []Document, replica *Replica, runTime time.Duration) classUpdate {
 	batch := p.evaluate(documents)
 	gradient := p.curve.computeGradient(documents, batch)
-	for _, document := range documents {
-		p.covariance = p.covariance.extendTo(getTypeIndex(document.typeSlot + 1))
+	for index := len(p.covariance); index < parameterCount; index += 2 {
+		if gradient[index] != 0 {
+			p.covariance = p.covariance.extendTo(index + 2)
+		}
 	}
 	p.covariance.addScaleVariance(scaleDrift)
 	cross, modelVariance := p.covariance.project(&gradient)
@@ -245,7 +247,7 @@ func (p *Profile) updateFilter(documents []Document, replica *Replica, runTime t
 	}
 	p.curve.applyStep(&step)
 	p.covariance.condition(&cross, sample.variance)
-	p.curve.observeInput(documents[0])
+	p.curve.observeInput(&documents[0])
 	p.observations++
 	if p.IsWarm() {
 		gain := computeNoiseGain(float64(p.observations - warmObservations))

@@ -23,7 +23,7 @@ const AnyStream = -1
 
 // StageSnapshot is an immutable copy of one stage's primary profile.
 type StageSnapshot struct {
-	typeNames [typeSlotCount]string
+	typeNames typeNames
 	record    profileRecord
 	// classes is ordered by key.
 	classes []classRecord
@@ -40,10 +40,6 @@ func (s *StageSnapshot) IsWarm() bool { return s.record.Observations >= warmObse
 
 // SetupCost returns the run time that a batch takes regardless of its items.
 func (s *StageSnapshot) SetupCost() time.Duration { return time.Duration(s.record.Curve.Setup) }
-
-func (s *StageSnapshot) findTypeSlot(documentType string) uint8 {
-	return uint8(max(slices.Index(s.typeNames[:], documentType), 0))
-}
 
 func (s *StageSnapshot) findClass(stream int, typeSlot uint8) classRecord {
 	compareKey := func(record classRecord, key classKey) int { return cmp.Compare(record.Key, key) }
@@ -176,9 +172,9 @@ func (s Snapshot) ItemCost(stage, stream int, sizeBytes int64, documentType stri
 		return 0
 	}
 	profile := s.stages[stage]
-	slot := profile.findTypeSlot(documentType)
+	slot := profile.typeNames.findSlot(documentType)
 	class := profile.findClass(stream, slot)
-	return time.Duration(class.computeMeanCost(profile.record.Curve.itemCost(newDocument(sizeBytes, slot))))
+	return time.Duration(class.computeMeanCost(profile.record.Curve.itemCost(new(newDocument(sizeBytes, slot)))))
 }
 
 // MarshalBinary encodes a version byte and each stage.
