@@ -8,6 +8,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/hashindex"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -264,6 +265,7 @@ func (l *Leader) CommitRecords(now time.Duration, records []Record) {
 		case RecordCheckpoint:
 			l.dispatch(now, r, readHistory(record.Item))
 		case RecordCompletion:
+			l.observeVisits(now, r, record.Item)
 			l.finish(now, r, record.Item)
 		case RecordIntent:
 			if h := l.findHostByLink(record.link); h != nil {
@@ -276,6 +278,22 @@ func (l *Leader) CommitRecords(now time.Duration, records []Record) {
 		case RecordRetry, RecordRevocation:
 		}
 	}
+}
+
+func (l *Leader) observeVisits(now time.Duration, r *Request, outcome *wire.Item) {
+	if outcome.Failure != nil {
+		return
+	}
+	var units, visited route.Set
+	for _, id := range r.Route {
+		if index, isUnit := l.table.FindUnit(id); isUnit {
+			units |= 1 << index
+			if wire.HasTiming(outcome.Timings, id) {
+				visited |= 1 << index
+			}
+		}
+	}
+	l.planner.ObserveVisits(now, r.Stream, r.Type, units, visited)
 }
 
 func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {

@@ -273,8 +273,7 @@ func (t *classTable) findMedianFactors() (medians [typeSlotCount]float64) {
 	for slot, values := range factors {
 		medians[slot] = 1
 		if len(values) > 0 {
-			slices.Sort(values)
-			medians[slot] = float64(values[(len(values)-1)/2])
+			medians[slot] = float64(findMedian(values))
 		}
 	}
 	return medians

@@ -40,9 +40,10 @@ func observeStreams(model *Model, streams []trueStream, batchCount int) {
 }
 
 func transmitSnapshot(t *testing.T, model *Model) (decoded Snapshot, byteCount int) {
-	encoded, err := NewSnapshot(model.TakeSnapshot()).MarshalBinary()
+	encoded, err := NewSnapshot(model.TakeSnapshot(), NewModel().TakeSnapshot()).MarshalBinary()
 	require.NoError(t, err)
 	require.NoError(t, decoded.UnmarshalBinary(encoded))
+	require.Empty(t, decoded.Stage(1).classes)
 	return decoded, len(encoded)
 }
 
@@ -93,7 +94,7 @@ func TestSnapshotOfManyStreamsIsSmallAndListsTheMostUnusual(t *testing.T) {
 	streams[2500].usualMs = 40
 	observeStreams(model, streams, 100_000)
 	snapshot, byteCount := transmitSnapshot(t, model)
-	require.Less(t, byteCount, 1700)
+	require.Less(t, byteCount, 2100)
 	require.InEpsilon(t, 40*time.Millisecond, snapshot.ItemCost(0, 2500, 1e5, "pdf"), 0.3)
 	require.InEpsilon(t, 2*time.Millisecond, snapshot.ItemCost(0, AnyStream, 1e5, "pdf"), 0.3)
 }

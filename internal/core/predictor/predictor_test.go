@@ -261,7 +261,7 @@ func FuzzUnmarshalBinary(f *testing.F) {
 	f.Add(encoded)
 	f.Add(encoded[:len(encoded)-1])
 	f.Add([]byte{encodingVersion, 200})
-	f.Add(append(encoded[:1+typeSlotCount:1+typeSlotCount], make([]byte, (len(encoded)-1-typeSlotCount)/2)...))
+	f.Add(append(encoded[:2+typeSlotCount:2+typeSlotCount], make([]byte, len(encoded)/2)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var snapshot Snapshot
 		if snapshot.UnmarshalBinary(data) != nil {

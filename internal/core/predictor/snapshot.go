@@ -12,7 +12,7 @@ import (
 )
 
 // Logs hold every version of the encoding. In the first, one list of type names precedes
-// all records. The first two have no type slopes and no classes.
+// all records. The first two have no skips, type slopes or classes.
 const (
 	sharedNamesVersion = 1
 	encodingVersion    = 3
@@ -52,9 +52,7 @@ func (s *StageSnapshot) findClass(stream int, typeSlot uint8) classRecord {
 // AppendBinary appends the type names, with one length byte each, the profile's record, a
 // count byte and the records of the classes. Records are little-endian and of fixed size.
 func (s *StageSnapshot) AppendBinary(data []byte) ([]byte, error) {
-	for _, name := range s.typeNames {
-		data = append(append(data, byte(len(name))), name...)
-	}
+	data = s.typeNames.appendBinary(data)
 	for _, field := range append(s.record.listFields(encodingVersion), uint8(len(s.classes)), s.classes) {
 		var err error
 		data, err = binary.Append(data, binary.LittleEndian, field)
@@ -77,20 +75,28 @@ func (r *profileRecord) listFields(version byte) []any {
 // DecodeStageSnapshot reads what AppendBinary wrote, and returns the bytes after it.
 func DecodeStageSnapshot(data []byte) (snapshot *StageSnapshot, rest []byte, err error) {
 	snapshot = new(StageSnapshot)
-	if data, err = snapshot.decodeTypeNames(data); err != nil {
+	data, err = snapshot.typeNames.decode(data)
+	if err != nil {
 		return nil, nil, err
 	}
 	rest, err = snapshot.decodeRecords(data, encodingVersion)
 	return snapshot, rest, err
 }
 
-func (s *StageSnapshot) decodeTypeNames(data []byte) (rest []byte, err error) {
-	for slot := range s.typeNames {
+func (n *typeNames) appendBinary(data []byte) []byte {
+	for _, name := range n {
+		data = append(append(data, byte(len(name))), name...)
+	}
+	return data
+}
+
+func (n *typeNames) decode(data []byte) (rest []byte, err error) {
+	for slot := range n {
 		if len(data) == 0 || len(data) <= int(data[0]) {
 			return nil, errors.New("cost model is truncated in its type names")
 		}
 		end := 1 + int(data[0])
-		s.typeNames[slot], data = string(data[1:end]), data[end:]
+		n[slot], data = string(data[1:end]), data[end:]
 	}
 	return data, nil
 }
@@ -101,6 +107,7 @@ func (s *StageSnapshot) decodeRecords(data []byte, version byte) (rest []byte, e
 	if version == encodingVersion {
 		fields = append(fields, &classCount)
 	}
+	s.classes = nil
 	data, err = decodeFields(data, fields...)
 	if err == nil && classCount > 0 {
 		s.classes = make([]classRecord, classCount)
@@ -131,10 +138,11 @@ func decodeFields(data []byte, fields ...any) (rest []byte, err error) {
 // cold and predicts a cost of 0 for every stage.
 type Snapshot struct {
 	stages []*StageSnapshot
+	Skips  *SkipSnapshot
 }
 
 // NewSnapshot returns the snapshot of the chain of stages.
-func NewSnapshot(stages ...*StageSnapshot) Snapshot { return Snapshot{slices.Clone(stages)} }
+func NewSnapshot(stages ...*StageSnapshot) Snapshot { return Snapshot{stages: slices.Clone(stages)} }
 
 // StageCount returns the number of stages that the snapshot describes.
 func (s Snapshot) StageCount() int { return len(s.stages) }
@@ -177,9 +185,18 @@ func (s Snapshot) ItemCost(stage, stream int, sizeBytes int64, documentType stri
 	return time.Duration(class.computeMeanCost(profile.record.Curve.itemCost(new(newDocument(sizeBytes, slot)))))
 }
 
-// MarshalBinary encodes a version byte and each stage.
+// VisitProbability returns the share of a stream's documents of one type that run at
+// stage, if that is on their route. It is 1 until requests have skipped the stage.
+func (s Snapshot) VisitProbability(stage, stream int, documentType string) float64 {
+	return 1 - float64(s.Skips.findShares(stream, documentType)[stage])/skipScale
+}
+
+// MarshalBinary encodes a version byte, the skips and each stage.
 func (s Snapshot) MarshalBinary() (data []byte, err error) {
-	data = []byte{encodingVersion}
+	data, err = s.Skips.AppendBinary([]byte{encodingVersion})
+	if err != nil {
+		return nil, err
+	}
 	for _, stage := range s.stages {
 		if data, err = stage.AppendBinary(data); err != nil {
 			return nil, err
@@ -194,11 +211,18 @@ func (s *Snapshot) UnmarshalBinary(data []byte) (err error) {
 		return fmt.Errorf("cost model does not start with an encoding version from %d to %d", sharedNamesVersion, encodingVersion)
 	}
 	version, data := data[0], data[1:]
+	var skips *SkipSnapshot
+	if version == encodingVersion {
+		skips, data, err = DecodeSkipSnapshot(data)
+		if err != nil {
+			return err
+		}
+	}
 	var stages []*StageSnapshot
 	var stage StageSnapshot
 	for len(data) > 0 {
 		if version != sharedNamesVersion || len(stages) == 0 {
-			data, err = stage.decodeTypeNames(data)
+			data, err = stage.typeNames.decode(data)
 		}
 		if err == nil {
 			data, err = stage.decodeRecords(data, version)
@@ -209,6 +233,6 @@ func (s *Snapshot) UnmarshalBinary(data []byte) (err error) {
 		decoded := stage
 		stages = append(stages, &decoded)
 	}
-	s.stages = stages
+	s.stages, s.Skips = stages, skips
 	return nil
 }

@@ -76,7 +76,7 @@ func (q *deadlineQueue) DeleteFunc(matches func(*Request) bool) {
 // stage is spread over all later ones.
 func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline time.Duration) {
 	stage, plan := q.pool.stage, q.plan
-	budget := stage.selectBudget(request.Stream)
+	budget := stage.selectBudget(request)
 	aloneTime := plan.setup + request.cost + budget.laterFixedTime + budget.laterCosts.ItemCost(request.document)
 	latestStart := request.Deadline - aloneTime
 	itemTime := budget.allotItemTime(latestStart - now)

@@ -14,6 +14,7 @@ type Plan struct {
 	chain  chainBudget
 	stages []planRecord
 	costs  []*predictor.StageSnapshot
+	skips  *predictor.SkipSnapshot
 	// routes has the budgets that differ from those of the stages' primary routes.
 	routes []routeRecord
 }
@@ -56,12 +57,13 @@ type stageBudget struct {
 	LogPrice        float64
 }
 
-// MarshalBinary encodes a version byte, the chain's record, the routes, and each stage's record and cost model.
+// MarshalBinary encodes a version byte, the chain's record, the routes, the skips, and each stage's record and cost model.
 func (p *Plan) MarshalBinary() (data []byte, err error) {
 	data = appendRecord(append(make([]byte, 0, typicalStageBytes*len(p.stages)), encodingVersion), getFields(&p.chain))
 	for index := range p.routes {
 		data = appendRecord(data, getFields(&p.routes[index]))
 	}
+	data, err = p.skips.AppendBinary(data)
 	for index := 0; index < len(p.stages) && err == nil; index++ {
 		data, err = p.costs[index].AppendBinary(appendRecord(data, getFields(&p.stages[index])))
 	}
@@ -76,6 +78,9 @@ func (p *Plan) UnmarshalBinary(data []byte) error {
 		var record routeRecord
 		input.readRecord(getFields(&record))
 		decoded.routes = append(decoded.routes, record)
+	}
+	if input.err == nil {
+		decoded.skips, input.rest, input.err = predictor.DecodeSkipSnapshot(input.rest)
 	}
 	for input.err == nil && len(input.rest) > 0 {
 		var record planRecord
@@ -98,6 +103,7 @@ type stagePlan struct {
 	routeBudget
 	// otherRoutes is indexed by the stages that are ahead.
 	otherRoutes map[route.Set]*routeBudget
+	skips       *predictor.SkipSnapshot
 	// setup follows the stage's own cost model. batchCost adds the overhead of a batch.
 	setup, batchCost time.Duration
 }

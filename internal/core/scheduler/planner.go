@@ -32,6 +32,10 @@ type Planner struct {
 	routeRecords []routeRecord
 	// entry is the first stage of the tightest stream.
 	entry *plannedStage
+	// skips was taken from skipTable at skipsUpdatedAt.
+	skipTable      *predictor.SkipTable
+	skips          *predictor.SkipSnapshot
+	skipsUpdatedAt time.Duration
 
 	budget         chainBudget
 	outcomeDelay   movingAverage
@@ -86,6 +90,7 @@ func NewPlanner(chain *pb.Chain, policy Policy, saved []byte) (*Planner, error) 
 	for index := range stageCount {
 		p.stages = append(p.stages, &plannedStage{costs: model.Stage(index), measured: Measurements{UrgentClass: noClass}})
 	}
+	p.skips, p.skipTable = model.Skips, predictor.NewSkipTable(model.Skips, len(chain.GetStreams()))
 	p.UpdateChain(chain)
 	return p, nil
 }
@@ -97,11 +102,10 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 	for _, stream := range chain.GetStreams() {
 		p.reservedRate += stream.GetReservedRate()
 	}
-	routes := route.ListStreamRoutes(chain)
 	for index, stage := range p.stages {
-		stage.stageLimits, stage.primaryRoute = newStageLimits(chain.GetStages()[index]), selectPrimaryRoute(chain, routes, 1<<index)
+		stage.stageLimits = newStageLimits(chain.GetStages()[index])
 	}
-	p.routes, p.entry = route.ListDistinctRoutes(chain), p.stages[selectPrimaryRoute(chain, routes, route.NewFullSet(len(p.stages))).First()]
+	p.updateRoutes()
 }
 
 // SetCellCount sets the number of cells that share the stages. It is 1 at first.
@@ -168,7 +172,7 @@ func (p *Planner) Update(now time.Duration) *Plan {
 	}
 	p.budget.OutcomeDelay, p.budget.OutcomeDelays = p.outcomeDelay.value(), p.outcomeDelays.weights.pack()
 	p.budget.RouteCount = uint16(len(p.routeRecords))
-	plan := &Plan{chain: p.budget, routes: p.routeRecords, stages: make([]planRecord, len(p.stages)), costs: p.listCosts()}
+	plan := &Plan{chain: p.budget, routes: p.routeRecords, stages: make([]planRecord, len(p.stages)), costs: p.listCosts(), skips: p.skips}
 	for index, stage := range p.stages {
 		stage.budget.LogPrice = stage.logPrice
 		plan.stages[index] = planRecord{stage.budget, stage.measured}
@@ -214,7 +218,11 @@ func (p *Planner) listCosts() []*predictor.StageSnapshot {
 }
 
 // CostModel returns an immutable copy of the learned costs.
-func (p *Planner) CostModel() predictor.Snapshot { return predictor.NewSnapshot(p.listCosts()...) }
+func (p *Planner) CostModel() predictor.Snapshot {
+	model := predictor.NewSnapshot(p.listCosts()...)
+	model.Skips = p.skips
+	return model
+}
 
 // EncodeModel returns the learned costs for NewPlanner.
 func (p *Planner) EncodeModel() []byte {

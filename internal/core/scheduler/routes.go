@@ -58,19 +58,24 @@ func (s *Stage) GetRoute(stream int) route.Set {
 // IsUsedBy reports whether new requests of stream pass this stage.
 func (s *Stage) IsUsedBy(stream int) bool { return s.routes[stream].Contains(s.index) }
 
-// selectBudget returns the budget of the primary route if the plan has none for stream.
-func (s *Stage) selectBudget(stream int) *routeBudget {
-	if len(s.plan.otherRoutes) > 0 {
-		if budget := s.plan.otherRoutes[s.GetRoute(stream).From(s.index)]; budget != nil {
-			return budget
-		}
+// selectBudget returns the budget of the request's usual route, or else of its stream's route, or else of the primary route.
+func (s *Stage) selectBudget(request *Request) *routeBudget {
+	plan := &s.plan
+	if len(plan.otherRoutes) == 0 {
+		return &plan.routeBudget
 	}
-	return &s.plan.routeBudget
+	ahead := s.GetRoute(request.Stream).From(s.index)
+	usual := ahead &^ plan.skips.FindUsualSkips(request.Stream, request.Type)
+	if usual == plan.Primary.Stages {
+		return &plan.routeBudget
+	}
+	return cmp.Or(plan.otherRoutes[usual], plan.otherRoutes[ahead], &plan.routeBudget)
 }
 
 // setRouteBudgets leaves the queued requests of other routes with the budgets that they have.
 func (s *Stage) setRouteBudgets(plan *Plan) {
 	s.unpackBudget(plan, &plan.stages[s.index].Budget.Primary, &s.plan.routeBudget)
+	s.plan.skips = plan.skips
 	clear(s.plan.otherRoutes)
 	for index := range plan.routes {
 		if record := &plan.routes[index]; record.Stages.First() == s.index {

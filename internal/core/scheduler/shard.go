@@ -66,7 +66,7 @@ func (s *Stage) FindSpareWorker(matches func(*Worker) bool) (spare *Worker) {
 
 // IsAtRisk reports whether one trip may decide whether request, which is in a batch, is on time.
 func (s *Stage) IsAtRisk(request *Request) bool {
-	slack, roundTrip := request.History.ResultSlack-s.selectBudget(request.Stream).laterFixedTime, s.medianLatency.value()
+	slack, roundTrip := request.History.ResultSlack-s.selectBudget(request).laterFixedTime, s.medianLatency.value()
 	return -riskRoundTrips*roundTrip/4 < slack && slack < riskRoundTrips*roundTrip
 }
 

@@ -68,6 +68,12 @@ func (p *PackedOutcome) Unpack() *pb.Outcome {
 	return outcome
 }
 
+// HasTiming reports whether a packed list of timings has a run of the stage with id.
+func HasTiming(packed []uint32, id uint32) bool {
+	attemptsIndex := int(id)*timingFieldCount + 4
+	return attemptsIndex < len(packed) && packed[attemptsIndex] > 0
+}
+
 // SumStageMicroseconds returns the queue and run times in a packed list of timings.
 func SumStageMicroseconds(packed []uint32) (sum int64) {
 	for ; len(packed) >= timingFieldCount; packed = packed[timingFieldCount:] {
