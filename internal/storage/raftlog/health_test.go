@@ -9,39 +9,68 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/storage/raftlog"
 	"example.com/vireo/internal/sys/testwait"
 )
 
 type delayedConnection struct {
 	net.Conn
-	isDelayed func() bool
+	transferredBytes *atomic.Int64
+	isDelayed        func() bool
+}
+
+func (c delayedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.transferredBytes.Add(int64(count))
+	return count, err
 }
 
 func (c delayedConnection) Write(data []byte) (int, error) {
 	if c.isDelayed() {
 		time.Sleep(40 * time.Millisecond)
 	}
+	c.transferredBytes.Add(int64(len(data)))
 	return c.Conn.Write(data)
+}
+
+func dialDelayed(transferredBytes *atomic.Int64, isDelayed func(address string) bool) transport.SocketDialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		return delayedConnection{connection, transferredBytes, func() bool { return isDelayed(address) }}, err
+	}
 }
 
 func TestLeaderWithSlowLinksNeedsATransfer(t *testing.T) {
 	c := newCluster(t, 3)
 	var slowNode atomic.Pointer[testNode]
 	c.configure = func(options *raftlog.Options) {
-		options.Dialer.DialSocket = func(ctx context.Context, network, address string) (net.Conn, error) {
-			connection, err := new(net.Dialer).DialContext(ctx, network, address)
-			return delayedConnection{connection, func() bool {
-				node := slowNode.Load()
-				return node != nil && (node.Name == options.Name || node.Address == address)
-			}}, err
-		}
+		options.Dialer.DialSocket = dialDelayed(new(atomic.Int64), func(address string) bool {
+			node := slowNode.Load()
+			return node != nil && (node.Name == options.Name || node.Address == address)
+		})
 	}
 	c.start(c.nodes...)
 	testwait.Until(t, "the leader needs a transfer", func() bool {
 		leader, _ := c.waitForLeader()
 		slowNode.Store(leader)
 		return leader.Status().NeedsTransfer
+	})
+}
+
+func TestEntriesAreCompressedOnSlowLinks(t *testing.T) {
+	const entryBytes = 1 << 20
+	c := newCluster(t, 3)
+	var transferredBytes atomic.Int64
+	c.configure = func(options *raftlog.Options) {
+		options.Dialer.DialSocket = dialDelayed(&transferredBytes, func(string) bool { return true })
+	}
+	c.start(c.nodes...)
+	testwait.Until(t, "an entry of zeros reaches every member in a fraction of its size", func() bool {
+		transferredBytes.Store(0)
+		c.commit(1, entryBytes)
+		c.waitUntilHealthy()
+		return transferredBytes.Load() < entryBytes/4
 	})
 }
 

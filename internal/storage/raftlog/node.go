@@ -293,7 +293,8 @@ type environment struct{ node *Node }
 // whatever matters.
 func (e environment) Send(name string, envelope *logpb.Envelope) {
 	n := e.node
-	if link := n.peers.findLink(name, envelope); link != nil && link.Queue(envelope) == nil && !slices.Contains(n.unflushedLinks, link) {
+	link := n.peers.queueEnvelope(name, envelope)
+	if link != nil && !slices.Contains(n.unflushedLinks, link) {
 		n.unflushedLinks = append(n.unflushedLinks, link)
 	}
 }

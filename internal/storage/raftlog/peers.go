@@ -31,8 +31,10 @@ type peerLinks struct {
 
 type peerLink struct {
 	*transport.Link
-	// roundTrip is guarded by peerLinks.mutex.
+	// The remaining fields are guarded by peerLinks.mutex.
 	roundTrip roundTripMeter
+	// compressedProbeCount counts down the probe intervals for which entries are compressed.
+	compressedProbeCount int
 }
 
 type route struct {
@@ -70,14 +72,22 @@ func (p *peerLinks) setContacts(contacts []Member) {
 	}
 }
 
-// findLink returns the link for envelope, or nil.
-func (p *peerLinks) findLink(name string, envelope *logpb.Envelope) *transport.Link {
+// queueEnvelope returns the link that the caller must flush, or nil if envelope is dropped.
+func (p *peerLinks) queueEnvelope(name string, envelope *logpb.Envelope) *transport.Link {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if links := p.links[route{name, replica.IsBulk(envelope)}]; len(links) > 0 {
-		return links[len(links)-1].Link
+	links := p.links[route{name, replica.IsBulk(envelope)}]
+	if len(links) == 0 {
+		return nil
 	}
-	return nil
+	link, message := links[len(links)-1], transport.Message(envelope)
+	if len(envelope.Raft.GetEntries()) > 0 && link.compressedProbeCount > 0 {
+		message = &compressedEnvelope{Envelope: envelope}
+	}
+	if link.Queue(message) != nil {
+		return nil
+	}
+	return link.Link
 }
 
 func (p *peerLinks) sendHello(link *transport.Link, isBulk bool) error {
@@ -126,6 +136,9 @@ func (p *peerLinks) serveLink(link *transport.Link, hello *logpb.Hello) error {
 		if err := link.Receive(envelope); err != nil {
 			return err
 		}
+		if err := decompressEntries(envelope.Raft); err != nil {
+			return err
+		}
 		if envelope.Probe == nil {
 			withReplica(func(r *replica.Replica) { r.Receive(envelope) })
 			continue
@@ -148,8 +161,13 @@ func (p *peerLinks) probeLinks() map[string]time.Duration {
 			continue
 		}
 		for _, link := range links {
-			if roundTrip, isKnown := link.roundTrip.getMedian(now); isKnown {
+			roundTrip, isKnown := link.roundTrip.getMedian(now)
+			if isKnown {
 				roundTrips[key.name] = max(roundTrips[key.name], roundTrip)
+			}
+			link.compressedProbeCount--
+			if roundTrip >= minCompressedRoundTrip {
+				link.compressedProbeCount = compressionProbeCount
 			}
 			_ = link.Queue(&logpb.Envelope{Probe: link.roundTrip.buildProbe(now)}) // the reader reports a closed link
 		}

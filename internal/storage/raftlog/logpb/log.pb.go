@@ -718,7 +718,9 @@ type RaftMessage struct {
 	// From a leader: the receiver is to prepare for leading the next term.
 	IsSuccessor bool `protobuf:"varint,15,opt,name=is_successor,json=isSuccessor,proto3" json:"is_successor,omitempty"`
 	// To a leader: the sender has done so.
-	IsPrepared    bool `protobuf:"varint,16,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
+	IsPrepared bool `protobuf:"varint,16,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
+	// The data of each entry is an S2 block.
+	IsCompressed  bool `protobuf:"varint,17,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +863,13 @@ func (x *RaftMessage) GetIsSuccessor() bool {
 func (x *RaftMessage) GetIsPrepared() bool {
 	if x != nil {
 		return x.IsPrepared
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsCompressed() bool {
+	if x != nil {
+		return x.IsCompressed
 	}
 	return false
 }
@@ -1415,7 +1424,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x05Probe\x12\x17\n" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12-\n" +
 	"\x10reverse_delay_us\x18\x02 \x01(\x12H\x00R\x0ereverseDelayUs\x88\x01\x01B\x13\n" +
-	"\x11_reverse_delay_us\"\xca\x03\n" +
+	"\x11_reverse_delay_us\"\xef\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1435,7 +1444,8 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x06health\x18\x0e \x01(\v2\x15.vireo.raftlog.HealthR\x06health\x12!\n" +
 	"\fis_successor\x18\x0f \x01(\bR\visSuccessor\x12\x1f\n" +
 	"\vis_prepared\x18\x10 \x01(\bR\n" +
-	"isPrepared\"\xe9\x01\n" +
+	"isPrepared\x12#\n" +
+	"\ris_compressed\x18\x11 \x01(\bR\fisCompressed\"\xe9\x01\n" +
 	"\x06Health\x12!\n" +
 	"\fuptime_ticks\x18\x01 \x01(\x03R\vuptimeTicks\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12&\n" +
