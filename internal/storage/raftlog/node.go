@@ -159,7 +159,6 @@ func (n *Node) Run(ctx context.Context) error {
 		n.goroutines.Go(func() { n.runLane(tasks) })
 	}
 	n.goroutines.Go(n.runTicker)
-	n.goroutines.Go(func() { n.stalls.Run(n.lifetime) })
 	n.goroutines.Go(func() { n.steal.Run(n.lifetime) })
 	n.goroutines.Go(func() { n.acceptLinks(transport.ChannelSnapshot, n.receiveSnapshot) })
 	n.peers.start()
@@ -246,18 +245,13 @@ func (n *Node) runLane(tasks <-chan replica.Task) {
 }
 
 func (n *Node) runTicker() {
-	ticker := time.NewTicker(replica.TickInterval)
-	defer ticker.Stop()
 	var roundTrips map[string]time.Duration
-	for tick := 0; ; tick++ {
-		select {
-		case <-n.lifetime.Done():
-			return
-		case <-ticker.C:
-		}
-		if tick%probeTicks == 0 {
+	tickCount := 0
+	n.stalls.Run(n.lifetime, replica.TickInterval, func() {
+		if tickCount%probeTicks == 0 {
 			roundTrips = n.peers.probeLinks()
 		}
+		tickCount++
 		var contacts []Member
 		storedIndex, health := n.options.StateMachine.StoredIndex(), n.measureHealth(roundTrips)
 		n.withReplica(func(r *replica.Replica) {
@@ -267,7 +261,7 @@ func (n *Node) runTicker() {
 			contacts = r.ListContacts()
 		})
 		n.peers.setContacts(contacts)
-	}
+	})
 }
 
 func (n *Node) measureHealth(roundTrips map[string]time.Duration) replica.Health {

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// The sleeps are random, so that they do not lock onto a periodic stall.
-	minSleep, maxSleep = 2 * time.Millisecond, 8 * time.Millisecond
 	// timerSlack is how late a timer fires on an idle machine.
 	timerSlack = 1500 * time.Microsecond
 	// The ratio is the median of windowCount windows, so a single pause does not move it.
@@ -30,17 +28,23 @@ type Monitor struct {
 }
 
 // GetRatio returns the share of the last half second that was lost to stalls of more
-// than 1.5 ms. It is about 0.3 for a process that is stopped for 10 ms of every 20.
+// than 1.5 ms. It is about 0.2 for a process that is stopped for 10 ms of every 20.
 func (m *Monitor) GetRatio() float64 { return m.ratio.getMedian() }
 
-// Run measures until ctx ends.
-func (m *Monitor) Run(ctx context.Context) {
-	for previous := time.Now(); ctx.Err() == nil; {
-		requested := minSleep + rand.N(maxSleep-minSleep)
+// Run calls tick once per meanInterval until ctx ends, and measures the sleeps in between, so
+// it adds no wake-ups to a process that needs a ticker anyway. The intervals vary by half at
+// random, so that they do not lock onto a periodic stall. Missed ticks are dropped.
+func (m *Monitor) Run(ctx context.Context, meanInterval time.Duration, tick func()) {
+	for dueAt := time.Now(); ctx.Err() == nil; {
+		sleptAt := time.Now()
+		if sleptAt.Sub(dueAt) > meanInterval {
+			dueAt = sleptAt
+		}
+		dueAt = dueAt.Add(meanInterval/2 + rand.N(meanInterval))
+		requested := max(dueAt.Sub(sleptAt), 0)
 		time.Sleep(requested)
-		now := time.Now()
-		m.recordSleep(requested, now.Sub(previous))
-		previous = now
+		m.recordSleep(requested, time.Since(sleptAt))
+		tick()
 	}
 }
 

@@ -1,7 +1,9 @@
 package stall
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +29,19 @@ func TestRatioFollowsLastingStallsWithinHalfASecond(t *testing.T) {
 	require.InDelta(t, 0.35, m.GetRatio(), 0.01)
 	m.recordSleeps(400*time.Millisecond, 0)
 	require.Zero(t, m.GetRatio())
+}
+
+func TestTicksKeepTheirMeanIntervalAndAreNotRepeatedAfterAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Second)
+		defer cancel()
+		tickCount := 0
+		new(Monitor).Run(ctx, 10*time.Millisecond, func() {
+			tickCount++
+			if tickCount == 1 {
+				time.Sleep(100 * time.Second)
+			}
+		})
+		require.InEpsilon(t, 10_000, tickCount, 0.03)
+	})
 }
