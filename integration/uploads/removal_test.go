@@ -42,6 +42,7 @@ func TestObjectsLastAsLongAsTheirRequestOrItsFeed(t *testing.T) {
 	c.submitLarge("brief", "expiring")
 	<-entered
 	c.waitForSweep()
+	require.GreaterOrEqual(t, len(c.listObjects("brief", "expiring")), 2, "an unfinished request keeps its payload and its checkpoint")
 	release()
 	c.submitLarge("team", "retained")
 	c.submitLarge("team", "retained")

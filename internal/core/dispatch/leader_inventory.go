@@ -22,6 +22,9 @@ const (
 	// be sent again, so a paused host gets intentLossDelay to deliver its result.
 	lossDelay       = 40 * time.Millisecond
 	intentLossDelay = 2 * time.Second
+	// From backoffLossCount on, each loss doubles that delay, up to 10 s. Otherwise requests
+	// that are postponed for a whole outage of the object store would keep the workers busy.
+	backoffLossCount, maxLossCount = 3, 10
 	// The first inventory after a loss still lists what workers are about to forward to the lost host.
 	quickRoundsAfterLoss = 2
 
@@ -103,6 +106,8 @@ func (l *Leader) finishInventory(now time.Duration) {
 		delay := lossDelay
 		if r.HasIntent {
 			delay = intentLossDelay
+		} else if r.lossCount >= backoffLossCount && !r.isCancelled {
+			delay <<= r.lossCount - backoffLossCount + 1
 		}
 		if r.missingAt = min(r.missingAt, now); now >= r.missingAt+delay {
 			lost = append(lost, r)
@@ -115,6 +120,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 		if !r.isCancelled || r.HasIntent {
 			l.resentCount++
 		}
+		r.lossCount = min(r.lossCount+1, maxLossCount)
 		l.resend(now, r)
 	}
 }

@@ -45,6 +45,8 @@ type Request struct {
 	// isContended means that a copy was dropped because another had the intent.
 	isContended bool
 	isCancelled bool
+	// lossCount is how often this term has found the request lost, up to maxLossCount.
+	lossCount uint8
 	// seenRound is the last inventory that listed the request or began before it was
 	// sent. Since missingAt, none has listed it.
 	seenRound uint64
