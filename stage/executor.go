@@ -182,7 +182,9 @@ func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time, member 
 			Deadline: arrivalTime.Add(time.Duration(batch.BudgetsUs[index]) * time.Microsecond),
 			Attempt:  int(batch.Attempts[index]), Traceparent: request.GetTraceparent(), Tracestate: request.GetTracestate(),
 		}
-		e.noteObjects(&items[position], position, member, request.GetPayloadObject())
+		if request.PayloadObject != nil || wire.HasOutputMarker(inputs[index]) {
+			e.noteObjects(&items[position], position, member, request.PayloadObject)
+		}
 	}
 	return items, nil
 }

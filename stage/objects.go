@@ -45,7 +45,7 @@ type itemObjects struct {
 	err            error
 }
 
-// noteObjects is called for each item that member will get. The input of a later member comes straight from a handler.
+// noteObjects lists what item lacks for member. The input of a later member comes straight from a handler.
 func (e *executor) noteObjects(item *Item, position, member int, payload *pb.Object) {
 	var input *pb.Object
 	if member == 0 {
@@ -151,12 +151,11 @@ func (e *executor) classifyStoreError(ctx context.Context, err error) error {
 func (e *executor) encodeOutputs(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult) {
 	var largeItems []int
 	for item, output := range encoded.Outputs {
-		if (len(output) > pb.MaxPayloadBytes || wire.HasOutputMarker(output)) && encoded.GetItemError(item) == nil {
-			if len(output) > pb.MaxPayloadBytes {
-				largeItems = append(largeItems, item)
-			} else {
-				encoded.Outputs[item] = wire.EncodeOutput(output, nil)
-			}
+		// An error message is short, and valid UTF-8, which the marker is not.
+		if len(output) > pb.MaxPayloadBytes {
+			largeItems = append(largeItems, item)
+		} else if wire.HasOutputMarker(output) {
+			encoded.Outputs[item] = wire.EncodeOutput(output, nil)
 		}
 	}
 	if len(largeItems) > 0 {

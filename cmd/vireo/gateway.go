@@ -49,7 +49,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.DurationVar(&options.LateMargin, "late-margin", gateway.DefaultLateMargin, "network round trip to HTTP clients; an outcome with less time left is late")
 	flags.DurationVar(&options.DrainDelay, "drain-delay", gateway.DefaultDrainDelay, "time after SIGTERM in which /readyz fails but new connections are still accepted")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout, "time to wait for open calls after --drain-delay")
-	uploadBufferMiB := flags.Uint32("upload-buffer-mib", gateway.DefaultUploadBufferBytes>>20, "`MiB` of memory for all open uploads to the object store")
+	uploadBufferMiB := flags.Uint32("upload-buffer-mib", gateway.DefaultUploadBufferBytes>>20, "`MiB` of memory for all open uploads")
 	traces := addTracingFlags(command)
 	command.MarkFlagsMutuallyExclusive("tls-certificate", "allow-plaintext")
 

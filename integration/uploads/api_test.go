@@ -56,7 +56,7 @@ func TestLargeContentThroughEveryInterface(t *testing.T) {
 
 func checkSizes(t *testing.T, c *testCluster) {
 	const limit = pb.MaxPayloadBytes
-	for _, sizeBytes := range []int{0, limit - len(suffix), limit - len(suffix) + 1, limit, limit + 1, 3<<20 + 1} {
+	for _, sizeBytes := range []int{0, limit - len(suffix), limit - len(suffix) + 1, limit, limit + 1, 1<<20 + 1} {
 		key := fmt.Sprint("size-", sizeBytes)
 		document := newDocument(key, sizeBytes)
 		reader := io.NewSectionReader(bytes.NewReader(document), 0, int64(sizeBytes))
@@ -154,7 +154,7 @@ func checkLateness(t *testing.T, c *testCluster) {
 	for key, test := range map[string]struct {
 		sizeBytes                  int
 		uploadDelay, downloadDelay time.Duration
-	}{"slow upload": {largeBytes, time.Second, 0}, "slow download": {16 << 20, 0, time.Second}} {
+	}{"slow upload": {largeBytes, time.Second, 0}, "slow download": {8 << 20, 0, time.Second}} {
 		var answer answerjson.Document
 		testwait.Until(t, "the resend has an outcome", func() bool {
 			connection := c.beginPost("team/requests?deadline_ms=1000&elapsed_ms=0", key+rand.Text(), test.sizeBytes)
@@ -234,7 +234,8 @@ func checkCommand(t *testing.T, c *testCluster) {
 	require.NoError(t, os.WriteFile(path, document, 0o600))
 	for _, argument := range []string{path, "-"} {
 		// With --resend, an upload that misses the short sweep_interval is repeated.
-		command := exec.Command(c.GetBinary(), "submit", "--cluster", c.GetPath(), "--stream", "team", "--key", "command", "--resend", "--raw", argument)
+		command := exec.Command(c.GetBinary(), "submit", "--cluster", c.GetPath(),
+			"--stream", "team", "--key", "command", "--resend", "--raw", argument)
 		command.Stdin, command.Stderr = bytes.NewReader(document), t.Output()
 		result, err := command.Output()
 		require.NoError(t, err)

@@ -33,12 +33,14 @@ func BenchmarkUpload(b *testing.B) {
 					key, startedAt := rand.Text(), time.Now()
 					switch name {
 					case "direct":
-						require.NoError(b, server.bucket.Upload(b.Context(), key, bytes.NewReader(document), &blob.WriterOptions{ContentType: "application/octet-stream"}))
+						options := &blob.WriterOptions{ContentType: "application/octet-stream"}
+						require.NoError(b, server.bucket.Upload(b.Context(), key, bytes.NewReader(document), options))
 					case "http":
 						statusCode, _ := c.sendHTTP(http.MethodPost, "team/requests?wait=accept", key, bytes.NewReader(document))
 						require.Equal(b, http.StatusAccepted, statusCode)
 					case "sdk":
-						require.Equal(b, client.StatusAccepted, c.submit(client.Request{Stream: "team", Key: key, Payload: document, NoWait: true}).Status)
+						answer := c.submit(client.Request{Stream: "team", Key: key, Payload: document, NoWait: true})
+						require.Equal(b, client.StatusAccepted, answer.Status)
 					}
 					times[index] = append(times[index], time.Since(startedAt))
 					_, err := c.client.Get(c.newContext(), client.Request{Stream: "team", Key: key})

@@ -52,7 +52,8 @@ func (p documentProtocol) encodeCalls(_ context.Context, items []stage.Item, res
 func (p documentProtocol) decodeResponse(received *response, results []*stage.Result) error {
 	switch status := received.status; {
 	case status/100 == 2 && received.isTruncated:
-		results[0].Err = fmt.Errorf("the service's response exceeds the limit of %d bytes, or %d with object_store", pb.MaxPayloadBytes, pb.MaxObjectBytes)
+		results[0].Err = fmt.Errorf("the service's response exceeds the limit of %d bytes, or %d with object_store",
+			pb.MaxPayloadBytes, pb.MaxObjectBytes)
 	case status == http.StatusAccepted || status == http.StatusPartialContent:
 		return fmt.Errorf("status %d, which holds no complete output", status)
 	case status/100 == 2 && !slices.Contains([]string{"", "identity"}, received.header.Get("Content-Encoding")):

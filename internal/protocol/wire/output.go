@@ -47,7 +47,9 @@ func DecodeOutput(encoded []byte) (content []byte, object *pb.Object) {
 }
 
 // HasOutputMarker is false for the bytes that EncodeOutput and DecodeOutput leave as they are.
-func HasOutputMarker(data []byte) bool { return bytes.HasPrefix(data, []byte(outputMarker)) }
+func HasOutputMarker(data []byte) bool {
+	return len(data) >= len(outputMarker) && string(data[:len(outputMarker)]) == outputMarker
+}
 
 // EncodeInput returns the checkpoint's input as EncodeOutput does. c may be nil.
 func (c *Checkpoint) EncodeInput() []byte { return EncodeOutput(c.GetInput(), c.GetInputObject()) }
