@@ -70,7 +70,8 @@ func (f Feed) loadResult(ctx context.Context, record *pb.Effect) error {
 	for outcome.GetResultObject() != nil {
 		err := status.Error(codes.Unavailable, f.client.describeOutage().Message)
 		if session := f.client.pickSession(); session != nil {
-			outcome.Result, err = session.downloadObject(ctx, f.stream, outcome.ResultObject)
+			stream, _ := pb.SplitFeedName(f.stream)
+			outcome.Result, err = session.downloadObject(ctx, stream, outcome.ResultObject)
 		}
 		if code := status.Code(err); code == codes.OK {
 			outcome.ResultObject = nil

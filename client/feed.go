@@ -32,10 +32,11 @@ const (
 // To apply each effect once, store the next offset in the same transaction as
 // the effects, resume from the stored offset, and acknowledge it afterwards.
 type Feed struct {
-	client  *Client
-	service pb.FeedClient
-	cell    uint32
-	stream  string
+	client      *Client
+	service     pb.FeedClient
+	cell        uint32
+	stream      string
+	destination string
 }
 
 // Feed returns the effect feed of cell, which is in [0, CountCells()). It needs an admin token.
@@ -49,6 +50,20 @@ func (c *Client) OutcomeFeed(cell int, stream string) Feed {
 	return Feed{client: c, service: pb.NewFeedClient(c.Conn()), cell: uint32(cell), stream: stream}
 }
 
+// WithDestination returns a Feed whose RegisterSink binds a sink to destination, which identifies what the sink writes to
+// and holds no secret. Its RegisterSink and AcknowledgeSink fail with FailedPrecondition for a sink that is bound to another.
+func (f Feed) WithDestination(destination string) Feed {
+	f.destination = destination
+	return f
+}
+
+// ParkedFeed returns the records that the sink called name has parked in this outcome feed. It exists once there has
+// been one. Acknowledging them under the same name deletes them.
+func (f Feed) ParkedFeed(name string) Feed {
+	f.stream, f.destination = pb.FormatParkedFeedName(f.stream, name), ""
+	return f
+}
+
 // GetStatus returns the offsets that the feed holds and its sinks. The end
 // offset covers the effects of every outcome received before the call.
 func (f Feed) GetStatus(ctx context.Context) (*pb.FeedStatus, error) {
@@ -58,13 +73,34 @@ func (f Feed) GetStatus(ctx context.Context) (*pb.FeedStatus, error) {
 // RegisterSink makes the cell keep every effect that the sink called name has
 // not acknowledged. It changes nothing if the sink exists.
 func (f Feed) RegisterSink(ctx context.Context, name string) (*pb.FeedStatus, error) {
-	return callLeader(ctx, 0, f.service.RegisterSink, &pb.RegisterSinkRequest{Cell: f.cell, Stream: f.stream, Name: name})
+	request := &pb.RegisterSinkRequest{Cell: f.cell, Stream: f.stream, Name: name, Destination: f.destination}
+	return callLeader(ctx, 0, f.service.RegisterSink, request)
 }
 
 // AcknowledgeSink records that the sink has durably stored every effect before
 // offset. clusterID is that of the status that RegisterSink returned.
-func (f Feed) AcknowledgeSink(ctx context.Context, clusterID, name string, offset uint64) (*pb.FeedStatus, error) {
-	return callLeader(ctx, 0, f.service.AcknowledgeSink, &pb.AcknowledgeSinkRequest{Cell: f.cell, Stream: f.stream, ClusterId: clusterID, Name: name, Offset: offset})
+//
+// In an outcome feed, rejections name the exceptions, in order, which the cell appends to the sink's ParkedFeed.
+func (f Feed) AcknowledgeSink(ctx context.Context, clusterID, name string, offset uint64, rejections ...*pb.Rejection) (*pb.FeedStatus, error) {
+	for {
+		request := &pb.AcknowledgeSinkRequest{
+			Cell: f.cell, Stream: f.stream, ClusterId: clusterID, Name: name, Destination: f.destination,
+			Offset: offset, Rejections: rejections[:min(len(rejections), pb.MaxRejectionsPerCall)],
+		}
+		rejections = rejections[len(request.Rejections):]
+		if len(rejections) > 0 {
+			request.Offset = min(offset, rejections[0].Offset)
+		}
+		feed, err := callLeader(ctx, 0, f.service.AcknowledgeSink, request)
+		if err != nil || len(rejections) == 0 {
+			return feed, err
+		}
+	}
+}
+
+// UnbindSink lets the next RegisterSink bind the sink called name to another destination.
+func (f Feed) UnbindSink(ctx context.Context, name string) (*pb.FeedStatus, error) {
+	return callLeader(ctx, 0, f.service.UnbindSink, &pb.UnbindSinkRequest{Cell: f.cell, Stream: f.stream, Name: name})
 }
 
 // RemoveSink lets the cell delete the effects that only this sink was keeping.

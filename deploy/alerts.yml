@@ -160,3 +160,11 @@ groups:
         annotations:
           summary: "Sink {{ $labels.sink }} is {{ $value | humanize }} effects behind in cell {{ $labels.cell }}"
           runbook: docs/monitoring.md#vireosinkfallingbehind
+
+      - alert: VireoWebhooksParked
+        expr: max by (cell, stream, sink) (vireo_sink_parked_outcomes) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Sink {{ $labels.sink }} has parked {{ $value }} outcomes of stream {{ $labels.stream }} in cell {{ $labels.cell }}"
+          runbook: docs/monitoring.md#vireowebhooksparked

@@ -20,10 +20,39 @@ the read, and each record its due time on that clock. The sink adds the differen
 The log clock can fall behind at an election, so only requests of the serving term qualify. Connecting happens after signing, so the body's reader
 fails once the time has passed, and the message is signed again as late.
 
-Like `completed_late`, the due time omits the least network delay from the client, which the margin covers, and a queue between a gateway and
-the leader that has stood for over half a second, which it does not.
+The first version took the leader's due time as proof. That is an estimate which errs late: it omitted a gRPC call's wait for a paused gateway, and
+a queue between gateway and leader that stood for over half a second. An audit got `late: false` 188 ms after the deadline.
+
+| option | verdict |
+| --- | --- |
+| Date gRPC calls by the socket's timestamp, as HTTP requests are | The kernel dates a read by its last segment, and calls also wait in the client, for flow control |
+| Filter the least delay, as the leader does for gateways | An estimate again, with the same blind spot |
+| Move the one due time to its lower bound | `fail_late` would end requests before their deadline |
+| Two due times: an upper bound to schedule and to fail by, and a lower bound to prove by | Chosen |
+
+Both bounds follow from causality. The gateway read its clock between a ping and its pong, and the leader read the log clock before its grant arrived.
+Only streams with a feed log the lower bound. The same audit scenario then passed, with 1,902 webhooks over 8 pauses.
 
 ## Order
 
 Delivering in feed order would let one rejected message stop a stream, and cap it at one round trip per outcome. Messages are independent, and
-the acknowledged offset is the oldest undelivered one. The price is that a restart repeats everything after a message that is stuck.
+the acknowledged offset is the oldest undelivered one.
+
+## Messages that are always rejected
+
+They filled the 64 MiB window: after 320 results of 200 KiB that got 413, none of 50 small ones arrived. They also held the offset, and so the whole feed, for 72 h.
+
+| option | verdict |
+| --- | --- |
+| Keep only their offsets in memory | Frees the window, but not the offset |
+| A directory of the sink | The sink would need a durable disk, and two processes would disagree |
+| A keyed set in the ledger | Removal is cheap, but it needs its own counts, erasure and reads |
+| A second feed for each sink, appended to by the acknowledgement that passes the message | Chosen. Snapshots, backups, gaps and reads apply unchanged, and a repeated call parks nothing twice. Removing a message rewrites those before it |
+
+No status code tells a bad message from a bad receiver: 400 also answers a wrong signature, and 500 a message that crashes the handler. The sink therefore retries
+parked messages itself, and a wrong guess costs only a copy.
+
+## Two URLs under one name
+
+They shared an offset, and the slower lost 30 of 30 outcomes at its restart. Two PostgreSQL tables had the same fault, once the retention had passed. A default name
+derived from the URL would have orphaned existing sinks, and left explicit names unprotected. The cell binds a name to a destination instead.

@@ -39,7 +39,9 @@ type Effect struct {
 	Stage string `protobuf:"bytes,5,opt,name=stage,proto3" json:"stage,omitempty"`
 	Data  []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
 	// Set instead of stage and data in an outcome feed.
-	Completion    *Completion `protobuf:"bytes,7,opt,name=completion,proto3" json:"completion,omitempty"`
+	Completion *Completion `protobuf:"bytes,7,opt,name=completion,proto3" json:"completion,omitempty"`
+	// Set in a parked feed.
+	Rejection     *Rejection `protobuf:"bytes,14,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +125,79 @@ func (x *Effect) GetCompletion() *Completion {
 	return nil
 }
 
+func (x *Effect) GetRejection() *Rejection {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
+// Rejection says why a sink could not deliver a record. The cell keeps a copy of that record in the
+// sink's parked feed, until the sink acknowledges it there or is removed. A request's field "stream"
+// selects that feed with the stream's name, U+001F and the sink's name.
+type Rejection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the feed that the record was read from.
+	Offset uint64 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	// At most 512 bytes.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// When the record was first parked, by the sink's clock.
+	ParkedUnixMs  int64 `protobuf:"varint,3,opt,name=parked_unix_ms,json=parkedUnixMs,proto3" json:"parked_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejection) Reset() {
+	*x = Rejection{}
+	mi := &file_api_vireov1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejection) ProtoMessage() {}
+
+func (x *Rejection) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
+func (*Rejection) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Rejection) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Rejection) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Rejection) GetParkedUnixMs() int64 {
+	if x != nil {
+		return x.ParkedUnixMs
+	}
+	return 0
+}
+
 // Completion is the end of one request. Its clocks are the cell's log clock.
 type Completion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -139,7 +214,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[1]
+	mi := &file_api_vireov1_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +226,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[1]
+	mi := &file_api_vireov1_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +239,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{1}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Completion) GetOutcome() *Outcome {
@@ -219,7 +294,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[2]
+	mi := &file_api_vireov1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +306,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[2]
+	mi := &file_api_vireov1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +319,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{2}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadFeedRequest) GetCell() uint32 {
@@ -300,7 +375,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[3]
+	mi := &file_api_vireov1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +387,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[3]
+	mi := &file_api_vireov1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +400,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{3}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadFeedResponse) GetEffects() []*Effect {
@@ -367,15 +442,18 @@ type RegisterSinkRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// 1 to 64 ASCII letters, digits, '.', '_' or '-'.
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Stream        string `protobuf:"bytes,3,opt,name=stream,proto3" json:"stream,omitempty"`
+	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Stream string `protobuf:"bytes,3,opt,name=stream,proto3" json:"stream,omitempty"`
+	// Identifies what the sink writes to, in at most 512 bytes and without a secret. Unless it is empty, the call
+	// fails with FAILED_PRECONDITION if the sink has another, because two destinations that share an offset lose records.
+	Destination   string `protobuf:"bytes,14,opt,name=destination,proto3" json:"destination,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterSinkRequest) Reset() {
 	*x = RegisterSinkRequest{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[4]
+	mi := &file_api_vireov1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +465,7 @@ func (x *RegisterSinkRequest) String() string {
 func (*RegisterSinkRequest) ProtoMessage() {}
 
 func (x *RegisterSinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[4]
+	mi := &file_api_vireov1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +478,7 @@ func (x *RegisterSinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterSinkRequest.ProtoReflect.Descriptor instead.
 func (*RegisterSinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegisterSinkRequest) GetCell() uint32 {
@@ -424,21 +502,32 @@ func (x *RegisterSinkRequest) GetStream() string {
 	return ""
 }
 
+func (x *RegisterSinkRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
 type AcknowledgeSinkRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cell   uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// From FeedStatus; another cluster refuses the call with FAILED_PRECONDITION.
-	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Stream        string `protobuf:"bytes,15,opt,name=stream,proto3" json:"stream,omitempty"`
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Stream    string `protobuf:"bytes,15,opt,name=stream,proto3" json:"stream,omitempty"`
+	// As in RegisterSinkRequest.
+	Destination string `protobuf:"bytes,14,opt,name=destination,proto3" json:"destination,omitempty"`
+	// At most 16 records before offset to park, in the same commit. Not for the effect feed.
+	Rejections    []*Rejection `protobuf:"bytes,13,rep,name=rejections,proto3" json:"rejections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcknowledgeSinkRequest) Reset() {
 	*x = AcknowledgeSinkRequest{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[5]
+	mi := &file_api_vireov1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +539,7 @@ func (x *AcknowledgeSinkRequest) String() string {
 func (*AcknowledgeSinkRequest) ProtoMessage() {}
 
 func (x *AcknowledgeSinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[5]
+	mi := &file_api_vireov1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +552,7 @@ func (x *AcknowledgeSinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeSinkRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeSinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AcknowledgeSinkRequest) GetCell() uint32 {
@@ -501,6 +590,80 @@ func (x *AcknowledgeSinkRequest) GetStream() string {
 	return ""
 }
 
+func (x *AcknowledgeSinkRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *AcknowledgeSinkRequest) GetRejections() []*Rejection {
+	if x != nil {
+		return x.Rejections
+	}
+	return nil
+}
+
+type UnbindSinkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Stream        string                 `protobuf:"bytes,3,opt,name=stream,proto3" json:"stream,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnbindSinkRequest) Reset() {
+	*x = UnbindSinkRequest{}
+	mi := &file_api_vireov1_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnbindSinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnbindSinkRequest) ProtoMessage() {}
+
+func (x *UnbindSinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnbindSinkRequest.ProtoReflect.Descriptor instead.
+func (*UnbindSinkRequest) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *UnbindSinkRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *UnbindSinkRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UnbindSinkRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
 type RemoveSinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -512,7 +675,7 @@ type RemoveSinkRequest struct {
 
 func (x *RemoveSinkRequest) Reset() {
 	*x = RemoveSinkRequest{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[6]
+	mi := &file_api_vireov1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +687,7 @@ func (x *RemoveSinkRequest) String() string {
 func (*RemoveSinkRequest) ProtoMessage() {}
 
 func (x *RemoveSinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[6]
+	mi := &file_api_vireov1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +700,7 @@ func (x *RemoveSinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveSinkRequest.ProtoReflect.Descriptor instead.
 func (*RemoveSinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemoveSinkRequest) GetCell() uint32 {
@@ -571,7 +734,7 @@ type GetFeedStatusRequest struct {
 
 func (x *GetFeedStatusRequest) Reset() {
 	*x = GetFeedStatusRequest{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[7]
+	mi := &file_api_vireov1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +746,7 @@ func (x *GetFeedStatusRequest) String() string {
 func (*GetFeedStatusRequest) ProtoMessage() {}
 
 func (x *GetFeedStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[7]
+	mi := &file_api_vireov1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +759,7 @@ func (x *GetFeedStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFeedStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetFeedStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetFeedStatusRequest) GetCell() uint32 {
@@ -633,7 +796,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[8]
+	mi := &file_api_vireov1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +808,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[8]
+	mi := &file_api_vireov1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +821,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedStatus) GetClusterId() string {
@@ -729,7 +892,7 @@ type FeedGap struct {
 
 func (x *FeedGap) Reset() {
 	*x = FeedGap{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[9]
+	mi := &file_api_vireov1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +904,7 @@ func (x *FeedGap) String() string {
 func (*FeedGap) ProtoMessage() {}
 
 func (x *FeedGap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[9]
+	mi := &file_api_vireov1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +917,7 @@ func (x *FeedGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedGap.ProtoReflect.Descriptor instead.
 func (*FeedGap) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedGap) GetStartOffset() uint64 {
@@ -775,14 +938,17 @@ type Sink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The offset of the first effect that the sink has not acknowledged.
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset      uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Destination string `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	// The number of records in its parked feed.
+	ParkedCount   uint64 `protobuf:"varint,4,opt,name=parked_count,json=parkedCount,proto3" json:"parked_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sink) Reset() {
 	*x = Sink{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[10]
+	mi := &file_api_vireov1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +960,7 @@ func (x *Sink) String() string {
 func (*Sink) ProtoMessage() {}
 
 func (x *Sink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[10]
+	mi := &file_api_vireov1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +973,7 @@ func (x *Sink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sink.ProtoReflect.Descriptor instead.
 func (*Sink) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{10}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Sink) GetName() string {
@@ -824,11 +990,25 @@ func (x *Sink) GetOffset() uint64 {
 	return 0
 }
 
+func (x *Sink) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *Sink) GetParkedCount() uint64 {
+	if x != nil {
+		return x.ParkedCount
+	}
+	return 0
+}
+
 var File_api_vireov1_feed_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/vireov1/feed.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\xde\x01\n" +
+	"\x16api/vireov1/feed.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\x91\x02\n" +
 	"\x06Effect\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x122\n" +
 	"\n" +
@@ -839,7 +1019,12 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x124\n" +
 	"\n" +
 	"completion\x18\a \x01(\v2\x14.vireo.v1.CompletionR\n" +
-	"completion\"\xd3\x01\n" +
+	"completion\x121\n" +
+	"\trejection\x18\x0e \x01(\v2\x13.vireo.v1.RejectionR\trejection\"a\n" +
+	"\tRejection\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
+	"\x0eparked_unix_ms\x18\x03 \x01(\x03R\fparkedUnixMs\"\xd3\x01\n" +
 	"\n" +
 	"Completion\x12+\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x11.vireo.v1.OutcomeR\aoutcome\x12\x1f\n" +
@@ -862,18 +1047,27 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x19\n" +
 	"\bclock_us\x18\x0e \x01(\x03R\aclockUs\x12\x12\n" +
-	"\x04term\x18\x0f \x01(\x04R\x04term\"U\n" +
+	"\x04term\x18\x0f \x01(\x04R\x04term\"w\n" +
 	"\x13RegisterSinkRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06stream\x18\x03 \x01(\tR\x06stream\"\x8f\x01\n" +
+	"\x06stream\x18\x03 \x01(\tR\x06stream\x12 \n" +
+	"\vdestination\x18\x0e \x01(\tR\vdestination\"\xe6\x01\n" +
 	"\x16AcknowledgeSinkRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12\x16\n" +
-	"\x06stream\x18\x0f \x01(\tR\x06stream\"S\n" +
+	"\x06stream\x18\x0f \x01(\tR\x06stream\x12 \n" +
+	"\vdestination\x18\x0e \x01(\tR\vdestination\x123\n" +
+	"\n" +
+	"rejections\x18\r \x03(\v2\x13.vireo.v1.RejectionR\n" +
+	"rejections\"S\n" +
+	"\x11UnbindSinkRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06stream\x18\x03 \x01(\tR\x06stream\"S\n" +
 	"\x11RemoveSinkRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -897,16 +1091,20 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\aFeedGap\x12!\n" +
 	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x02 \x01(\x04R\tendOffset\"2\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\"w\n" +
 	"\x04Sink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset2\xe1\x02\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12 \n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\x12!\n" +
+	"\fparked_count\x18\x04 \x01(\x04R\vparkedCount2\xa2\x03\n" +
 	"\x04Feed\x12A\n" +
 	"\bReadFeed\x12\x19.vireo.v1.ReadFeedRequest\x1a\x1a.vireo.v1.ReadFeedResponse\x12C\n" +
 	"\fRegisterSink\x12\x1d.vireo.v1.RegisterSinkRequest\x1a\x14.vireo.v1.FeedStatus\x12I\n" +
 	"\x0fAcknowledgeSink\x12 .vireo.v1.AcknowledgeSinkRequest\x1a\x14.vireo.v1.FeedStatus\x12?\n" +
 	"\n" +
-	"RemoveSink\x12\x1b.vireo.v1.RemoveSinkRequest\x1a\x14.vireo.v1.FeedStatus\x12E\n" +
+	"RemoveSink\x12\x1b.vireo.v1.RemoveSinkRequest\x1a\x14.vireo.v1.FeedStatus\x12?\n" +
+	"\n" +
+	"UnbindSink\x12\x1b.vireo.v1.UnbindSinkRequest\x1a\x14.vireo.v1.FeedStatus\x12E\n" +
 	"\rGetFeedStatus\x12\x1e.vireo.v1.GetFeedStatusRequest\x1a\x14.vireo.v1.FeedStatusB\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
 
 var (
@@ -921,44 +1119,50 @@ func file_api_vireov1_feed_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_feed_proto_rawDescData
 }
 
-var file_api_vireov1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_vireov1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_vireov1_feed_proto_goTypes = []any{
 	(*Effect)(nil),                 // 0: vireo.v1.Effect
-	(*Completion)(nil),             // 1: vireo.v1.Completion
-	(*ReadFeedRequest)(nil),        // 2: vireo.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),       // 3: vireo.v1.ReadFeedResponse
-	(*RegisterSinkRequest)(nil),    // 4: vireo.v1.RegisterSinkRequest
-	(*AcknowledgeSinkRequest)(nil), // 5: vireo.v1.AcknowledgeSinkRequest
-	(*RemoveSinkRequest)(nil),      // 6: vireo.v1.RemoveSinkRequest
-	(*GetFeedStatusRequest)(nil),   // 7: vireo.v1.GetFeedStatusRequest
-	(*FeedStatus)(nil),             // 8: vireo.v1.FeedStatus
-	(*FeedGap)(nil),                // 9: vireo.v1.FeedGap
-	(*Sink)(nil),                   // 10: vireo.v1.Sink
-	(*RequestID)(nil),              // 11: vireo.v1.RequestID
-	(*Outcome)(nil),                // 12: vireo.v1.Outcome
+	(*Rejection)(nil),              // 1: vireo.v1.Rejection
+	(*Completion)(nil),             // 2: vireo.v1.Completion
+	(*ReadFeedRequest)(nil),        // 3: vireo.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),       // 4: vireo.v1.ReadFeedResponse
+	(*RegisterSinkRequest)(nil),    // 5: vireo.v1.RegisterSinkRequest
+	(*AcknowledgeSinkRequest)(nil), // 6: vireo.v1.AcknowledgeSinkRequest
+	(*UnbindSinkRequest)(nil),      // 7: vireo.v1.UnbindSinkRequest
+	(*RemoveSinkRequest)(nil),      // 8: vireo.v1.RemoveSinkRequest
+	(*GetFeedStatusRequest)(nil),   // 9: vireo.v1.GetFeedStatusRequest
+	(*FeedStatus)(nil),             // 10: vireo.v1.FeedStatus
+	(*FeedGap)(nil),                // 11: vireo.v1.FeedGap
+	(*Sink)(nil),                   // 12: vireo.v1.Sink
+	(*RequestID)(nil),              // 13: vireo.v1.RequestID
+	(*Outcome)(nil),                // 14: vireo.v1.Outcome
 }
 var file_api_vireov1_feed_proto_depIdxs = []int32{
-	11, // 0: vireo.v1.Effect.request_id:type_name -> vireo.v1.RequestID
-	1,  // 1: vireo.v1.Effect.completion:type_name -> vireo.v1.Completion
-	12, // 2: vireo.v1.Completion.outcome:type_name -> vireo.v1.Outcome
-	0,  // 3: vireo.v1.ReadFeedResponse.effects:type_name -> vireo.v1.Effect
-	10, // 4: vireo.v1.FeedStatus.sinks:type_name -> vireo.v1.Sink
-	9,  // 5: vireo.v1.FeedStatus.gaps:type_name -> vireo.v1.FeedGap
-	2,  // 6: vireo.v1.Feed.ReadFeed:input_type -> vireo.v1.ReadFeedRequest
-	4,  // 7: vireo.v1.Feed.RegisterSink:input_type -> vireo.v1.RegisterSinkRequest
-	5,  // 8: vireo.v1.Feed.AcknowledgeSink:input_type -> vireo.v1.AcknowledgeSinkRequest
-	6,  // 9: vireo.v1.Feed.RemoveSink:input_type -> vireo.v1.RemoveSinkRequest
-	7,  // 10: vireo.v1.Feed.GetFeedStatus:input_type -> vireo.v1.GetFeedStatusRequest
-	3,  // 11: vireo.v1.Feed.ReadFeed:output_type -> vireo.v1.ReadFeedResponse
-	8,  // 12: vireo.v1.Feed.RegisterSink:output_type -> vireo.v1.FeedStatus
-	8,  // 13: vireo.v1.Feed.AcknowledgeSink:output_type -> vireo.v1.FeedStatus
-	8,  // 14: vireo.v1.Feed.RemoveSink:output_type -> vireo.v1.FeedStatus
-	8,  // 15: vireo.v1.Feed.GetFeedStatus:output_type -> vireo.v1.FeedStatus
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 0: vireo.v1.Effect.request_id:type_name -> vireo.v1.RequestID
+	2,  // 1: vireo.v1.Effect.completion:type_name -> vireo.v1.Completion
+	1,  // 2: vireo.v1.Effect.rejection:type_name -> vireo.v1.Rejection
+	14, // 3: vireo.v1.Completion.outcome:type_name -> vireo.v1.Outcome
+	0,  // 4: vireo.v1.ReadFeedResponse.effects:type_name -> vireo.v1.Effect
+	1,  // 5: vireo.v1.AcknowledgeSinkRequest.rejections:type_name -> vireo.v1.Rejection
+	12, // 6: vireo.v1.FeedStatus.sinks:type_name -> vireo.v1.Sink
+	11, // 7: vireo.v1.FeedStatus.gaps:type_name -> vireo.v1.FeedGap
+	3,  // 8: vireo.v1.Feed.ReadFeed:input_type -> vireo.v1.ReadFeedRequest
+	5,  // 9: vireo.v1.Feed.RegisterSink:input_type -> vireo.v1.RegisterSinkRequest
+	6,  // 10: vireo.v1.Feed.AcknowledgeSink:input_type -> vireo.v1.AcknowledgeSinkRequest
+	8,  // 11: vireo.v1.Feed.RemoveSink:input_type -> vireo.v1.RemoveSinkRequest
+	7,  // 12: vireo.v1.Feed.UnbindSink:input_type -> vireo.v1.UnbindSinkRequest
+	9,  // 13: vireo.v1.Feed.GetFeedStatus:input_type -> vireo.v1.GetFeedStatusRequest
+	4,  // 14: vireo.v1.Feed.ReadFeed:output_type -> vireo.v1.ReadFeedResponse
+	10, // 15: vireo.v1.Feed.RegisterSink:output_type -> vireo.v1.FeedStatus
+	10, // 16: vireo.v1.Feed.AcknowledgeSink:output_type -> vireo.v1.FeedStatus
+	10, // 17: vireo.v1.Feed.RemoveSink:output_type -> vireo.v1.FeedStatus
+	10, // 18: vireo.v1.Feed.UnbindSink:output_type -> vireo.v1.FeedStatus
+	10, // 19: vireo.v1.Feed.GetFeedStatus:output_type -> vireo.v1.FeedStatus
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_feed_proto_init() }
@@ -973,7 +1177,7 @@ func file_api_vireov1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_feed_proto_rawDesc), len(file_api_vireov1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	Feed_RegisterSink_FullMethodName    = "/vireo.v1.Feed/RegisterSink"
 	Feed_AcknowledgeSink_FullMethodName = "/vireo.v1.Feed/AcknowledgeSink"
 	Feed_RemoveSink_FullMethodName      = "/vireo.v1.Feed/RemoveSink"
+	Feed_UnbindSink_FullMethodName      = "/vireo.v1.Feed/UnbindSink"
 	Feed_GetFeedStatus_FullMethodName   = "/vireo.v1.Feed/GetFeedStatus"
 )
 
@@ -43,13 +44,15 @@ type FeedClient interface {
 	// with OUT_OF_RANGE if offset is before the start, in a gap or after the end of the feed.
 	ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (*ReadFeedResponse, error)
 	// RegisterSink keeps every effect from the start of the feed until the sink
-	// acknowledges it. It changes nothing if the sink exists.
+	// acknowledges it. If the sink exists, it only binds it to a destination if it has none.
 	RegisterSink(ctx context.Context, in *RegisterSinkRequest, opts ...grpc.CallOption) (*FeedStatus, error)
 	// AcknowledgeSink records that the sink has durably stored every effect
 	// before offset. It fails with NOT_FOUND if the sink is not registered.
 	AcknowledgeSink(ctx context.Context, in *AcknowledgeSinkRequest, opts ...grpc.CallOption) (*FeedStatus, error)
 	// RemoveSink changes nothing if the sink is not registered.
 	RemoveSink(ctx context.Context, in *RemoveSinkRequest, opts ...grpc.CallOption) (*FeedStatus, error)
+	// UnbindSink clears a sink's destination, and keeps its offset and its parked records.
+	UnbindSink(ctx context.Context, in *UnbindSinkRequest, opts ...grpc.CallOption) (*FeedStatus, error)
 	// GetFeedStatus lists the sinks. It is linearizable: end_offset covers the
 	// effects of every outcome that was reported before the call.
 	GetFeedStatus(ctx context.Context, in *GetFeedStatusRequest, opts ...grpc.CallOption) (*FeedStatus, error)
@@ -103,6 +106,16 @@ func (c *feedClient) RemoveSink(ctx context.Context, in *RemoveSinkRequest, opts
 	return out, nil
 }
 
+func (c *feedClient) UnbindSink(ctx context.Context, in *UnbindSinkRequest, opts ...grpc.CallOption) (*FeedStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FeedStatus)
+	err := c.cc.Invoke(ctx, Feed_UnbindSink_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *feedClient) GetFeedStatus(ctx context.Context, in *GetFeedStatusRequest, opts ...grpc.CallOption) (*FeedStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FeedStatus)
@@ -124,13 +137,15 @@ type FeedServer interface {
 	// with OUT_OF_RANGE if offset is before the start, in a gap or after the end of the feed.
 	ReadFeed(context.Context, *ReadFeedRequest) (*ReadFeedResponse, error)
 	// RegisterSink keeps every effect from the start of the feed until the sink
-	// acknowledges it. It changes nothing if the sink exists.
+	// acknowledges it. If the sink exists, it only binds it to a destination if it has none.
 	RegisterSink(context.Context, *RegisterSinkRequest) (*FeedStatus, error)
 	// AcknowledgeSink records that the sink has durably stored every effect
 	// before offset. It fails with NOT_FOUND if the sink is not registered.
 	AcknowledgeSink(context.Context, *AcknowledgeSinkRequest) (*FeedStatus, error)
 	// RemoveSink changes nothing if the sink is not registered.
 	RemoveSink(context.Context, *RemoveSinkRequest) (*FeedStatus, error)
+	// UnbindSink clears a sink's destination, and keeps its offset and its parked records.
+	UnbindSink(context.Context, *UnbindSinkRequest) (*FeedStatus, error)
 	// GetFeedStatus lists the sinks. It is linearizable: end_offset covers the
 	// effects of every outcome that was reported before the call.
 	GetFeedStatus(context.Context, *GetFeedStatusRequest) (*FeedStatus, error)
@@ -155,6 +170,9 @@ func (UnimplementedFeedServer) AcknowledgeSink(context.Context, *AcknowledgeSink
 }
 func (UnimplementedFeedServer) RemoveSink(context.Context, *RemoveSinkRequest) (*FeedStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveSink not implemented")
+}
+func (UnimplementedFeedServer) UnbindSink(context.Context, *UnbindSinkRequest) (*FeedStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method UnbindSink not implemented")
 }
 func (UnimplementedFeedServer) GetFeedStatus(context.Context, *GetFeedStatusRequest) (*FeedStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFeedStatus not implemented")
@@ -252,6 +270,24 @@ func _Feed_RemoveSink_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Feed_UnbindSink_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UnbindSinkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).UnbindSink(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_UnbindSink_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).UnbindSink(ctx, req.(*UnbindSinkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Feed_GetFeedStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetFeedStatusRequest)
 	if err := dec(in); err != nil {
@@ -292,6 +328,10 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveSink",
 			Handler:    _Feed_RemoveSink_Handler,
+		},
+		{
+			MethodName: "UnbindSink",
+			Handler:    _Feed_UnbindSink_Handler,
 		},
 		{
 			MethodName: "GetFeedStatus",

@@ -21,7 +21,8 @@ func newSinkCommand() *cobra.Command {
 	command := newGroupCommand("sink", "Run, list and remove the consumers of the effect and outcome feeds")
 	command.Long = command.Short + ".\nA cell keeps every record that a registered sink has not acknowledged."
 	connection := addClientFlags(command, true)
-	command.AddCommand(newSinkListCommand(connection), newSinkRemoveCommand(connection), newSinkPostgresCommand(connection), newSinkWebhookCommand(connection))
+	command.AddCommand(newSinkListCommand(connection), newSinkRemoveCommand(connection), newSinkUnbindCommand(connection))
+	command.AddCommand(newSinkPostgresCommand(connection), newSinkWebhookCommand(connection), newSinkParkedCommand(connection))
 	return command
 }
 
@@ -65,10 +66,11 @@ func newSinkListCommand(connection *clientFlags) *cobra.Command {
 			err := visitFeeds(command.Context(), connection, func(_ context.Context, stream string, _ client.Feed, status *pb.FeedStatus) error {
 				feedColumns := fmt.Sprintf("%d\t%d\t%d", status.Cell, status.StartOffset, status.EndOffset)
 				if len(status.Sinks) == 0 {
-					fmt.Fprintf(&rows, "%s\t(none)\t-\t-\t%s\n", feedColumns, describeFeed(stream))
+					fmt.Fprintf(&rows, "%s\t(none)\t-\t-\t%s\t-\t-\n", feedColumns, describeFeed(stream))
 				}
 				for _, sink := range status.Sinks {
-					fmt.Fprintf(&rows, "%s\t%s\t%d\t%d\t%s\n", feedColumns, sink.Name, sink.Offset, status.CountFrom(sink.Offset), describeFeed(stream))
+					fmt.Fprintf(&rows, "%s\t%s\t%d\t%d\t%s\t%d\t%s\n", feedColumns, sink.Name, sink.Offset, status.CountFrom(sink.Offset),
+						describeFeed(stream), sink.ParkedCount, cmp.Or(sink.Destination, "-"))
 				}
 				return nil
 			})
@@ -76,7 +78,7 @@ func newSinkListCommand(connection *clientFlags) *cobra.Command {
 				return err
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			_, writeError := fmt.Fprint(table, "CELL\tFEED_START\tFEED_END\tSINK\tOFFSET\tLAG\tFEED\n", rows.String())
+			_, writeError := fmt.Fprint(table, "CELL\tFEED_START\tFEED_END\tSINK\tOFFSET\tLAG\tFEED\tPARKED\tDESTINATION\n", rows.String())
 			return errors.Join(err, writeError, table.Flush())
 		},
 	}
@@ -89,37 +91,63 @@ func describeFeed(stream string) string {
 	return "outcomes of " + stream
 }
 
+// visitSink calls visit for each cell in which the feed of stream has the sink called name.
+func visitSink(ctx context.Context, connection *clientFlags, stream, name string, visit feedVisitor) error {
+	isFound := false
+	err := visitFeeds(ctx, connection, func(ctx context.Context, feedStream string, feed client.Feed, status *pb.FeedStatus) error {
+		if feedStream != stream || status.FindSink(name) == nil {
+			return nil
+		}
+		isFound = true
+		return visit(ctx, stream, feed, status)
+	})
+	if err == nil && !isFound {
+		return fmt.Errorf("no cell has a sink named %q for the %s; see \"vireo sink list\" and --stream", name, describeFeed(stream))
+	}
+	return err
+}
+
+// sinkChange is a method of client.Feed that takes a sink's name.
+type sinkChange func(client.Feed, context.Context, string) (*pb.FeedStatus, error)
+
+// addSinkChange makes command apply change in every cell, to the sink that its argument names.
+func addSinkChange(command *cobra.Command, connection *clientFlags, pastTense string, change sinkChange) *cobra.Command {
+	stream := command.Flags().String("stream", "", "`name` of the stream whose outcome feed has the sink (default: the effect feed)")
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		name := arguments[0]
+		return visitSink(command.Context(), connection, *stream, name, func(ctx context.Context, _ string, feed client.Feed, status *pb.FeedStatus) error {
+			_, err := change(feed, ctx, name)
+			if err != nil {
+				return err
+			}
+			sink := status.FindSink(name)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "cell %d: %s sink %q, %d effects behind, %d parked\n",
+				status.Cell, pastTense, name, status.CountFrom(sink.Offset), sink.ParkedCount)
+			return err
+		})
+	}
+	return command
+}
+
 func newSinkRemoveCommand(connection *clientFlags) *cobra.Command {
-	var selectedStream string
-	command := &cobra.Command{
+	return addSinkChange(&cobra.Command{
 		Use:   "remove NAME",
 		Short: "Unregister a sink in every cell",
-		Long: "Unregister a sink in every cell. Effects that are past their retention period and that\n" +
-			"only this sink was keeping are deleted. A running process of the sink exits with an error.",
+		Long: "Unregister a sink in every cell. Its parked outcomes are deleted, and so are effects that are past their retention\n" +
+			"period and that only this sink was keeping. A running process of the sink exits with an error.",
 		Example: "  vireo sink remove old-index --cluster ./data",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			name, isFound := arguments[0], false
-			err := visitFeeds(command.Context(), connection, func(ctx context.Context, stream string, feed client.Feed, status *pb.FeedStatus) error {
-				sink := status.FindSink(name)
-				if sink == nil || stream != selectedStream {
-					return nil
-				}
-				isFound = true
-				if _, err := feed.RemoveSink(ctx, name); err != nil {
-					return err
-				}
-				_, err := fmt.Fprintf(command.OutOrStdout(), "cell %d: removed sink %q, %d effects behind\n", status.Cell, name, status.CountFrom(sink.Offset))
-				return err
-			})
-			if err == nil && !isFound {
-				return fmt.Errorf("no cell has a sink named %q for the %s; see \"vireo sink list\" and --stream", name, describeFeed(selectedStream))
-			}
-			return err
-		},
-	}
-	command.Flags().StringVar(&selectedStream, "stream", "", "remove the sink from the outcome feed of this `stream` (default: from the effect feed)")
-	return command
+	}, connection, "removed", client.Feed.RemoveSink)
+}
+
+func newSinkUnbindCommand(connection *clientFlags) *cobra.Command {
+	return addSinkChange(&cobra.Command{
+		Use:   "unbind NAME",
+		Short: "Let a sink continue with another URL or database",
+		Long: "Let a sink continue with another URL or database. Stop it first. The next process that starts with\n" +
+			"its name binds it again, and takes over its offset and its parked outcomes.",
+		Example: "  vireo sink unbind webhook --stream imports --cluster ./data",
+	}, connection, "unbound", client.Feed.UnbindSink)
 }
 
 func newSinkPostgresCommand(connection *clientFlags) *cobra.Command {

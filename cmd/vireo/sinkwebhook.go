@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/vireo/client"
 	"example.com/vireo/internal/node/webhook"
 )
 
@@ -24,18 +26,26 @@ func newSinkWebhookCommand(connection *clientFlags) *cobra.Command {
 			"  vireo sink webhook --cluster ./data --stream imports --webhook-url https://imports.example/hook --secret-file webhook.secret",
 		Args: cobra.NoArgs,
 	}
-	var options webhook.Options
+	options := addWebhookFlags(command, connection, webhook.Run)
+	command.Flags().DurationVar(&options.RetryTimeout, "retry-timeout", options.RetryTimeout,
+		"time after which a parked outcome is no longer retried, and waits for \"vireo sink parked replay\"")
+	return command
+}
+
+// addWebhookFlags makes command call run with the options that its flags give.
+func addWebhookFlags(
+	command *cobra.Command, connection *clientFlags, run func(context.Context, *client.Client, webhook.Options) error,
+) *webhook.Options {
+	options := webhook.Options{RetryTimeout: 72 * time.Hour}
 	flags := command.Flags()
-	flags.StringVar(&options.Stream, "stream", "", "`name` of the stream")
+	addWebhookNameFlags(command, &options.Stream, &options.Name)
 	flags.StringVar(&options.URL, "webhook-url", "", "`URL` of the receiver ($VIREO_WEBHOOK_URL)")
 	secretPath := flags.String("secret-file", "", "`file` with the signing secret, or during a rotation several, one on each line")
-	flags.StringVar(&options.Name, "name", "webhook", "the sink's `name` in the stream's feed; use one name for each URL")
 	flags.IntVar(&options.Concurrency, "concurrency", 16, "most HTTP requests at once")
 	flags.DurationVar(&options.Timeout, "timeout", 15*time.Second, "time limit of one attempt")
-	flags.DurationVar(&options.RetryTimeout, "retry-timeout", 72*time.Hour, "time after which an outcome that the receiver keeps failing is logged and dropped")
 	flags.DurationVar(&options.LateMargin, "late-margin", 5*time.Millisecond, "network time from a client to the cluster, and from here to the receiver; an outcome with less time left is late")
 	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
-	requireFlags(command, "stream", "secret-file")
+	requireFlags(command, "secret-file")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.URL = cmp.Or(options.URL, os.Getenv("VIREO_WEBHOOK_URL")); options.URL == "" {
 			return errors.New("pass --webhook-url or set VIREO_WEBHOOK_URL")
@@ -51,7 +61,13 @@ func newSinkWebhookCommand(connection *clientFlags) *cobra.Command {
 		}
 		defer cluster.Close()
 		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-		return webhook.Run(command.Context(), cluster, options)
+		return run(command.Context(), cluster, options)
 	}
-	return command
+	return &options
+}
+
+func addWebhookNameFlags(command *cobra.Command, stream, name *string) {
+	command.Flags().StringVar(stream, "stream", "", "`name` of the stream")
+	command.Flags().StringVar(name, "name", "webhook", "the sink's `name` in the stream's feed; each URL needs its own")
+	requireFlags(command, "stream")
 }

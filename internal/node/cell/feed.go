@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"regexp"
 	"slices"
 	"time"
 
@@ -22,8 +21,6 @@ const (
 	// feedPageBytes leaves room for a last block below gRPC's default limit of 4 MiB.
 	feedPageBytes = 1 << 20
 )
-
-var sinkNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
 
 // feedService serves pb.Feed to gateways, which have checked the token.
 type feedService struct {
@@ -74,49 +71,15 @@ func (s *feedService) GetFeedStatus(ctx context.Context, request *pb.GetFeedStat
 	return s.commitChanges(ctx, request.Stream)
 }
 
-func (s *feedService) RegisterSink(ctx context.Context, request *pb.RegisterSinkRequest) (*pb.FeedStatus, error) {
-	feed, err := s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_REGISTER, Stream: request.Stream, Name: request.Name})
-	if err == nil && feed.FindSink(request.Name) == nil {
-		return nil, status.Errorf(codes.ResourceExhausted, "cell %d has %d sinks and the limit is %d", feed.Cell, len(feed.Sinks), ledger.MaxSinkCount)
-	}
-	return feed, err
-}
-
-func (s *feedService) AcknowledgeSink(ctx context.Context, request *pb.AcknowledgeSinkRequest) (*pb.FeedStatus, error) {
-	if clusterID := s.node.identity.ClusterID; request.ClusterId != clusterID {
-		return nil, status.Errorf(codes.FailedPrecondition, "cluster_id is %q, but this cluster is %q", request.ClusterId, clusterID)
-	}
-	feed, err := s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_ACKNOWLEDGE, Stream: request.Stream, Name: request.Name, Offset: request.Offset})
-	if err != nil {
-		return nil, err
-	}
-	switch sink := feed.FindSink(request.Name); {
-	case sink == nil:
-		return nil, status.Errorf(codes.NotFound, "sink %q is not registered in cell %d", request.Name, feed.Cell)
-	case sink.Offset < request.Offset:
-		return nil, status.Errorf(codes.OutOfRange, "offset %d is after the end of the feed", request.Offset)
-	default:
-		return feed, nil
-	}
-}
-
-func (s *feedService) RemoveSink(ctx context.Context, request *pb.RemoveSinkRequest) (*pb.FeedStatus, error) {
-	return s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_REMOVE, Stream: request.Stream, Name: request.Name})
-}
-
-func (s *feedService) changeSink(ctx context.Context, change *wire.SinkChange) (*pb.FeedStatus, error) {
-	if !sinkNamePattern.MatchString(change.Name) {
-		return nil, status.Errorf(codes.InvalidArgument, "sink name %.80q must have 1 to 64 ASCII letters, digits, '.', '_' or '-'", change.Name)
-	}
-	return s.commitChanges(ctx, change.Stream, change)
-}
-
 // commitChanges returns the status of stream's feed after an entry with changes has committed.
 // Without changes it is a linearizable read.
 func (s *feedService) commitChanges(ctx context.Context, stream string, changes ...*wire.SinkChange) (*pb.FeedStatus, error) {
 	index, err := callLeader(ctx, s.node, func(l *leader, finish func(uint64, error)) {
 		entry := l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) })
 		entry.SinkChanges = append(entry.SinkChanges, changes...)
+		for _, change := range changes {
+			l.proposals.open(l.now, change.SizeVT())
+		}
 	})
 	if err != nil {
 		return nil, err
@@ -130,10 +93,10 @@ func (s *feedService) commitChanges(ctx context.Context, stream string, changes 
 	}
 	var outcomeStreams []string
 	if stream == ledger.EffectFeed {
-		outcomeStreams = slices.Sorted(maps.Keys(s.node.ledger.ListFeeds()))[1:]
+		outcomeStreams = slices.DeleteFunc(slices.Sorted(maps.Keys(s.node.ledger.ListFeeds()))[1:], pb.IsParkedFeed)
 	}
 	return &pb.FeedStatus{
 		OutcomeStreams: outcomeStreams, ClusterId: id.ClusterID, Cell: uint32(id.Cell), CellCount: uint32(id.CellCount),
-		StartOffset: feed.StartOffset, EndOffset: feed.EndOffset, Sinks: feed.Sinks, Gaps: feed.Gaps,
+		StartOffset: feed.StartOffset, EndOffset: feed.EndOffset, Sinks: s.node.listSinks(stream, feed), Gaps: feed.Gaps,
 	}, nil
 }

@@ -78,10 +78,15 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		cell.withLabel("stage", stage.Name).writeStage(stage)
 	}
 	for stream, feed := range n.ledger.ListFeeds() {
+		if pb.IsParkedFeed(stream) {
+			continue
+		}
 		writer := cell.withLabel("stream", stream)
 		writer.writeGauge("vireo_feed_retained_effects", "Records that the feed holds.", float64(feed.CountFrom(feed.StartOffset)))
-		for _, sink := range feed.Sinks {
-			writer.withLabel("sink", sink.Name).writeGauge("vireo_sink_lag_effects", "Records that the sink has not acknowledged.", float64(feed.CountFrom(sink.Offset)))
+		for _, sink := range n.listSinks(stream, feed) {
+			writer := writer.withLabel("sink", sink.Name)
+			writer.writeGauge("vireo_sink_parked_outcomes", "Outcomes that the sink could not deliver.", float64(sink.ParkedCount))
+			writer.writeGauge("vireo_sink_lag_effects", "Records that the sink has not acknowledged.", float64(feed.CountFrom(sink.Offset)))
 		}
 	}
 }

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
+	"example.com/vireo/internal/protocol/retryafter"
 	"example.com/vireo/stage"
 )
 
@@ -63,7 +63,7 @@ func (h *Handler) checkProbeStatus(status int) error {
 func (h *Handler) findServiceError(ctx context.Context, received *response) error {
 	status := received.status
 	if status == http.StatusTooManyRequests || (status == http.StatusServiceUnavailable && received.header.Get("Retry-After") != "") {
-		return stage.RetryAfter(fmt.Errorf("the service answered status %d", status), parseRetryAfter(received.header))
+		return stage.RetryAfter(fmt.Errorf("the service answered status %d", status), retryafter.Parse(received.header))
 	}
 	if status/100 != 4 {
 		return nil
@@ -88,20 +88,4 @@ func (h *Handler) findServiceError(ctx context.Context, received *response) erro
 		return h.markInDoubt(errors.New("status 404, and a GET of the handler's URL did not show that its route exists"))
 	}
 	return nil
-}
-
-// parseRetryAfter returns at most 0 without a valid Retry-After header.
-func parseRetryAfter(header http.Header) time.Duration {
-	value := header.Get("Retry-After")
-	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
-		return time.Duration(seconds) * time.Second
-	}
-	retryTime, err := http.ParseTime(value)
-	if err != nil {
-		return 0
-	}
-	if serviceTime, err := http.ParseTime(header.Get("Date")); err == nil {
-		return retryTime.Sub(serviceTime)
-	}
-	return time.Until(retryTime)
 }

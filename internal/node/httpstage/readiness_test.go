@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/retryafter"
 )
 
 // startFaultyService returns a ready handler whose service answers with getStatus, and with Retry-After.
@@ -81,7 +82,7 @@ func TestParseRetryAfter(t *testing.T) {
 			{"", "", 0},
 			{"-1", "", 0},
 		} {
-			require.Equal(t, test.expected, parseRetryAfter(http.Header{"Retry-After": {test.retryAfter}, "Date": {test.date}}), test.retryAfter)
+			require.Equal(t, test.expected, retryafter.Parse(http.Header{"Retry-After": {test.retryAfter}, "Date": {test.date}}), test.retryAfter)
 		}
 	})
 }

@@ -8,6 +8,7 @@
 //     it and whenever they crash.
 //   - The database's offset is the only authority. The cluster learns it
 //     afterwards, and uses it only to decide what it may delete.
+//   - A sink's name is bound to one table, so the cluster keeps the effects that this table lacks.
 //   - Effects that have left the feed stop the sink with an error. It skips only the
 //     offsets that a restore of the cell has left unused.
 package pgsink
@@ -58,7 +59,8 @@ func Run(ctx context.Context, cluster *client.Client, options Options) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for cell := range cluster.CountCells() {
 		group.Go(func() error {
-			copier := cellCopier{feed: cluster.Feed(cell), table: table, name: options.Name, logger: options.Logger.With("cell", cell)}
+			feed := cluster.Feed(cell).WithDestination(table.destination)
+			copier := cellCopier{feed: feed, table: table, name: options.Name, logger: options.Logger.With("cell", cell)}
 			return fmt.Errorf("copy the feed of cell %d: %w", cell, copier.run(groupContext))
 		})
 	}

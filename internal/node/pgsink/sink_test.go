@@ -176,6 +176,9 @@ func TestFeedWaitsForASinkAndReportsAGapAfterItsRemoval(t *testing.T) {
 	testwait.Until(t, "the sink has stored the old effects", func() bool { return s.database.countRows("audit") == effectsPerRequest })
 	stop()
 	require.NoError(t, <-results)
+	secondTable := options
+	secondTable.Table = "second"
+	require.ErrorContains(t, Run(t.Context(), s.admin, secondTable), "its own --name", "it would release effects that the first table lacks")
 
 	s.submitRequest()
 	var stages []string

@@ -42,6 +42,11 @@ const createOffsetsSQL = `CREATE TABLE %s (
 	next_offset bigint  NOT NULL,
 	PRIMARY KEY (cluster_id, cell))`
 
+// destinationSQL identifies a table by its server's system identifier, which a standby shares and a pooler
+// passes on. The address in the URL changes with both.
+const destinationSQL = `SELECT format('%s.%s.%s#%s', current_database(), relnamespace::regnamespace, relname, system_identifier)
+	FROM pg_class, pg_control_system() WHERE oid = to_regclass($1)`
+
 // beginSQL makes the commit durable, since the cluster may delete what it
 // covers, and makes the server release the locks of a sink that has stalled.
 const beginSQL = `BEGIN ISOLATION LEVEL READ COMMITTED;
@@ -61,6 +66,8 @@ type position struct {
 type table struct {
 	pool             *pgxpool.Pool
 	effects, offsets pgx.Identifier
+	// destination identifies the table in the cluster.
+	destination string
 }
 
 func openTable(ctx context.Context, databaseURL, name string, cellCount int) (*table, error) {
@@ -77,7 +84,7 @@ func openTable(ctx context.Context, databaseURL, name string, cellCount int) (*t
 		return nil, err
 	}
 	t := &table{pool: pool, effects: strings.Split(name, "."), offsets: strings.Split(name+"_offsets", ".")}
-	if err := t.runTransaction(ctx, t.createTables); err != nil {
+	if err := t.runTransaction(ctx, t.prepareTables); err != nil {
 		pool.Close()
 		if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
 			return nil, fmt.Errorf("%w; add sslrootcert=FILE to the URL, or sslmode=require to skip the verification", err)
@@ -138,9 +145,9 @@ func (t *table) runTransaction(ctx context.Context, body func(context.Context, p
 	return err
 }
 
-// createTables avoids IF NOT EXISTS, which fails when two sessions race and needs
+// prepareTables avoids IF NOT EXISTS, which fails when two sessions race and needs
 // the CREATE privilege even if the table exists.
-func (t *table) createTables(ctx context.Context, tx pgx.Tx) error {
+func (t *table) prepareTables(ctx context.Context, tx pgx.Tx) error {
 	// In another encoding, one stream's key could stop the sink for all streams.
 	if encoding := tx.Conn().PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" && encoding != "SQL_ASCII" {
 		return fmt.Errorf("the database's encoding is %s; expected UTF8, which can hold every key", encoding)
@@ -158,7 +165,7 @@ func (t *table) createTables(ctx context.Context, tx pgx.Tx) error {
 			return err
 		}
 	}
-	return nil
+	return tx.QueryRow(ctx, destinationSQL, t.effects.Sanitize()).Scan(&t.destination)
 }
 
 // loadOffset returns the stored offset, after storing initial if there is none.

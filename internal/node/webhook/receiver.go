@@ -3,16 +3,17 @@ package webhook
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -21,12 +22,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
 	"example.com/vireo/internal/protocol/answerjson"
 	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/retryafter"
 )
 
 const (
-	minBackoff, maxBackoff = 200 * time.Millisecond, 5 * time.Minute
 	// Standard Webhooks requires keys of this size.
 	minKeyBytes, maxKeyBytes = 24, 64
 	maxResponseBytes         = 64 << 10
@@ -44,8 +46,14 @@ type receiver struct {
 	stageNames []string
 	signers    []*standardwebhooks.Webhook
 	client     *http.Client
-	slots      *semaphore.Weighted
-	warnings   rate.Sometimes
+	// destination identifies the URL in the cluster.
+	destination string
+	throttle    *throttle
+	retrySlots  *semaphore.Weighted
+	// failingSince is the time of the first failure since the last confirmation, or nil.
+	failingSince atomic.Pointer[time.Time]
+
+	retryWarnings, parkingWarnings rate.Sometimes
 }
 
 func newReceiver(options Options, stageNames []string) (*receiver, error) {
@@ -66,7 +74,9 @@ func newReceiver(options Options, stageNames []string) (*receiver, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = options.Concurrency, options.Concurrency
 	r := &receiver{
-		options: options, stageNames: stageNames, slots: semaphore.NewWeighted(int64(options.Concurrency)), warnings: rate.Sometimes{Interval: warningInterval},
+		options: options, stageNames: stageNames, destination: formatDestination(*parsed),
+		throttle: newThrottle(options.Concurrency), retrySlots: semaphore.NewWeighted(int64(options.Concurrency+1) / 2),
+		retryWarnings: rate.Sometimes{Interval: warningInterval}, parkingWarnings: rate.Sometimes{Interval: warningInterval},
 		// A redirect would let the receiver choose a URL, which only the operator may.
 		client: &http.Client{Transport: transport, Timeout: options.Timeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 	}
@@ -84,13 +94,29 @@ func newReceiver(options Options, stageNames []string) (*receiver, error) {
 	return r, nil
 }
 
+// formatDestination omits the user and the password, which can change, and hashes the path and the query, which may be secret.
+func formatDestination(address url.URL) string {
+	address.User = nil
+	digest := sha256.Sum256([]byte(address.String()))
+	return fmt.Sprintf("%s#%x", address.Host, digest[:6])
+}
+
+func (r *receiver) selectFeed(cluster *client.Client, cell int) client.Feed {
+	return cluster.OutcomeFeed(cell, r.options.Stream).WithDestination(r.destination)
+}
+
 // message is the body of a webhook.
 type message struct {
 	Type      string               `json:"type"`
 	Timestamp time.Time            `json:"timestamp"`
 	Data      *answerjson.Document `json:"data"`
 	// dueAt is the last time at which sending it is proven to be on time; zero if there is none.
-	dueAt time.Time
+	dueAt  time.Time
+	offset uint64
+	// attemptedAt is the start of the latest attempt.
+	attemptedAt time.Time
+	// rejection is set while the message is parked.
+	rejection *pb.Rejection
 }
 
 // newMessage copies record, which aliases all of page. The read of page began at requestedAt,
@@ -106,6 +132,10 @@ func (r *receiver) newMessage(record *pb.Effect, page *pb.ReadFeedResponse, requ
 	reply := &pb.Reply{Status: pb.Status_STATUS_FINISHED, RequestId: record.RequestId, Outcome: completion.GetOutcome(), DeadlineUs: completion.GetDeadlineUs()}
 	document := answerjson.NewDocument(r.options.Stream, strings.Clone(record.Key), reply, r.stageNames)
 	m := &message{Type: "request." + document.Status, Timestamp: convertClock(completion.GetCompletedClockUs()).UTC().Truncate(time.Millisecond), Data: document}
+	m.offset = record.Offset
+	if parked := record.Rejection; parked != nil {
+		m.rejection = &pb.Rejection{Offset: record.Offset, Reason: strings.Clone(parked.Reason), ParkedUnixMs: parked.ParkedUnixMs}
+	}
 	// The log clock may have fallen behind since an earlier term.
 	if !document.CompletedLate && record.RequestId.GetTerm() == page.Term && completion.GetMinDueClockUs() != 0 {
 		// The bound has passed from the client's clock to the log clock, and from that to this process's.
@@ -115,57 +145,26 @@ func (r *receiver) newMessage(record *pb.Effect, page *pb.ReadFeedResponse, requ
 	return m
 }
 
-// deliver returns nil once m is confirmed or has been retried for RetryTimeout.
-func (r *receiver) deliver(ctx context.Context, m *message) error {
-	startedAt, logger := time.Now(), r.options.Logger
-	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		retryAfter, err := r.post(ctx, m)
-		switch {
-		case err == nil || errors.Is(err, errGone):
-			return err
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case errors.Is(err, errDeadlinePassed):
-			continue
-		case time.Since(startedAt) >= r.options.RetryTimeout:
-			logger.Error("dropped a webhook after its last attempt", "request_id", m.Data.RequestID, "error", err)
-			return nil
-		}
-		r.warnings.Do(func() { logger.Warn("retrying a webhook", "request_id", m.Data.RequestID, "error", err) })
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(max(backoff/2+rand.N(backoff/2), min(retryAfter, maxBackoff))):
-		}
-	}
-}
-
-// post makes one attempt.
-func (r *receiver) post(ctx context.Context, m *message) (retryAfter time.Duration, _ error) {
-	if err := r.slots.Acquire(ctx, 1); err != nil {
-		return 0, err
-	}
-	defer r.slots.Release(1)
+func (r *receiver) sendRequest(ctx context.Context, m *message) error {
 	request, err := r.newRequest(ctx, m)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	response, err := r.client.Do(request)
 	if urlError, hasURL := errors.AsType[*url.Error](err); hasURL {
-		return 0, urlError.Err
+		return urlError.Err
 	} else if err != nil {
-		return 0, err
+		return err
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes) // lets the connection be reused
 	switch {
 	case response.StatusCode/100 == 2:
-		return 0, nil
+		return nil
 	case response.StatusCode == http.StatusGone:
-		return 0, errGone
+		return errGone
 	default:
-		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
-		return time.Duration(seconds) * time.Second, fmt.Errorf("the receiver answered %d", response.StatusCode)
+		return &statusError{statusCode: response.StatusCode, retryAfter: min(retryafter.Parse(response.Header), maxRetryAfter)}
 	}
 }
 

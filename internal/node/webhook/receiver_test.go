@@ -103,7 +103,8 @@ func TestMessageIsLateUnlessProvenOnTimeWhenItIsSent(t *testing.T) {
 			time.Sleep(test.connectDelay)
 			return new(net.Dialer).DialContext(ctx, network, address)
 		}}
-		require.NoError(t, r.deliver(t.Context(), newTestMessage(r, test.timeLeft, test.pageTerm)))
+		_, err = r.deliver(t.Context(), newTestMessage(r, test.timeLeft, test.pageTerm))
+		require.NoError(t, err)
 		require.Len(t, server.listAttempts(), 1, name)
 		require.Equal(t, test.isLate, server.listAttempts()[0].message.Data.Late, name)
 	}
@@ -114,17 +115,21 @@ func TestStatusCodeDecidesWhetherAMessageIsRepeated(t *testing.T) {
 		statusCodes  []int
 		retryTimeout time.Duration
 		expected     error
+		isParked     bool
 	}{
-		"failures and redirects are retried": {[]int{500, 307, 200}, time.Hour, nil},
-		"410 stops the sink":                 {[]int{410}, time.Hour, errGone},
-		"the retry timeout drops it":         {[]int{400}, time.Nanosecond, nil},
+		"failures and redirects are retried": {[]int{500, 307, 200}, time.Hour, nil, false},
+		"410 stops the sink":                 {[]int{410}, time.Hour, errGone, false},
+		"the retry timeout parks it":         {[]int{500}, time.Nanosecond, nil, true},
+		"413 parks it at once":               {[]int{413}, time.Hour, nil, true},
 	} {
 		server := startServer(t, func(attempts []attempt) int { return test.statusCodes[min(len(attempts), len(test.statusCodes))-1] })
 		options := newOptions(server.url)
 		options.RetryTimeout = test.retryTimeout
 		r, err := newReceiver(options, nil)
 		require.NoError(t, err)
-		require.Equal(t, test.expected, r.deliver(t.Context(), newTestMessage(r, 0, 1)), name)
+		rejection, err := r.deliver(t.Context(), newTestMessage(r, 0, 1))
+		require.Equal(t, test.expected, err, name)
+		require.Equal(t, test.isParked, rejection != nil, name)
 		require.Len(t, server.listAttempts(), len(test.statusCodes), name)
 		for _, received := range server.listAttempts() {
 			require.Equal(t, "msg_0-1-7", received.id, name)

@@ -3,16 +3,19 @@
 // Invariants:
 //
 //   - The cluster's offset for the sink passes an outcome only after the receiver has
-//     confirmed it, or RetryTimeout has passed. Delivery is at least once, in no order.
+//     confirmed it, or in the commit that parks it. Delivery is at least once, in no order.
+//   - A sink's name is bound to one URL, so no other receiver's confirmation moves its offset.
 //   - Every attempt for one request has the same webhook-id.
 //   - A body with "late": false is sent only before the request's deadline.
 //   - The outcomes in memory are bounded in count and bytes.
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,7 +48,7 @@ type Options struct {
 	Secrets []string
 	// Concurrency limits the open HTTP requests.
 	Concurrency int
-	// Timeout limits one attempt, and RetryTimeout all attempts for one outcome.
+	// Timeout limits one attempt, and RetryTimeout how long a parked outcome is retried without a Replay.
 	Timeout, RetryTimeout time.Duration
 	// LateMargin is the time allowed for the network from the client to the leader and from here to the receiver.
 	LateMargin time.Duration
@@ -65,7 +68,7 @@ func Run(ctx context.Context, cluster *client.Client, options Options) error {
 	for cell := range cluster.CountCells() {
 		group.Go(func() error {
 			for {
-				reader := &cellReader{feed: cluster.OutcomeFeed(cell, options.Stream), receiver: receiver, pendingBytes: pendingBytes}
+				reader := &cellReader{feed: receiver.selectFeed(cluster, cell), receiver: receiver, pendingBytes: pendingBytes}
 				// Another process of this sink has moved on.
 				if err := reader.run(groupContext); status.Code(err) != codes.OutOfRange {
 					return fmt.Errorf("deliver the outcomes of cell %d: %w", cell, err)
@@ -86,9 +89,13 @@ type cellReader struct {
 	pendingBytes *semaphore.Weighted
 
 	mutex sync.Mutex
-	// Every offset before nextOffset has been delivered, except those in pending.
+	// Every offset before nextOffset has been delivered, except those in pending and rejections.
 	nextOffset uint64
 	pending    map[uint64]struct{}
+	// rejections holds the messages that the next acknowledgements will park.
+	rejections []*pb.Rejection
+	// lastParkedAt starts as the time of the registration, because an earlier process may have parked messages.
+	lastParkedAt time.Time
 }
 
 // run returns only with an error.
@@ -99,47 +106,72 @@ func (r *cellReader) run(ctx context.Context) error {
 		return err
 	}
 	r.nextOffset, r.pending = registered.FindSink(options.Name).GetOffset(), map[uint64]struct{}{}
+	r.lastParkedAt = time.Now()
 	options.Logger.Info("delivering outcomes", "cell", registered.Cell, "offset", r.nextOffset, "end_offset", registered.EndOffset)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.acknowledgeDeliveries(ctx, registered) })
 	group.Go(func() error { return r.readPages(ctx, group, registered) })
+	group.Go(func() error { return r.retryParked(ctx) })
 	return group.Wait()
+}
+
+// readMessages returns one page of feed, which is empty at the end of the feed and in a gap.
+func (r *receiver) readMessages(
+	ctx context.Context, feed client.Feed, registered *pb.FeedStatus, offset uint64,
+) (messages []*message, nextOffset uint64, _ error) {
+	requestedAt := time.Now()
+	page, err := feed.ReadPage(ctx, offset, acknowledgeInterval)
+	gap := feed.FindGap(ctx, offset, err)
+	switch {
+	case gap != nil:
+		r.options.Logger.Warn("continuing after a restore of the cell", "cell", registered.Cell, "offset", offset, "gap_start_offset", gap.StartOffset)
+		return nil, gap.EndOffset, nil
+	case err != nil:
+		return nil, 0, err
+	case page.ClusterId != registered.ClusterId:
+		return nil, 0, fmt.Errorf("the gateway's cluster changed from %q to %q", registered.ClusterId, page.ClusterId)
+	}
+	for _, record := range page.Effects {
+		messages = append(messages, r.newMessage(record, page, requestedAt))
+	}
+	return messages, offset + uint64(len(messages)), nil
 }
 
 func (r *cellReader) readPages(ctx context.Context, deliveries *errgroup.Group, registered *pb.FeedStatus) error {
 	for offset := registered.FindSink(r.receiver.options.Name).GetOffset(); ; {
-		requestedAt := time.Now()
-		page, err := r.feed.ReadPage(ctx, offset, acknowledgeInterval)
-		if gap := r.feed.FindGap(ctx, offset, err); gap != nil {
-			r.receiver.options.Logger.Warn("continuing after a restore of the cell", "cell", registered.Cell, "offset", offset, "gap_start_offset", gap.StartOffset)
-			offset = gap.EndOffset
-			r.update(func() { r.nextOffset = offset })
-			continue
-		} else if err != nil {
+		messages, nextOffset, err := r.receiver.readMessages(ctx, r.feed, registered, offset)
+		if err != nil {
 			return err
 		}
-		if page.ClusterId != registered.ClusterId {
-			return fmt.Errorf("the gateway's cluster changed from %q to %q", registered.ClusterId, page.ClusterId)
-		}
-		for _, record := range page.Effects {
-			message := r.receiver.newMessage(record, page, requestedAt)
-			sizeBytes := int64(min(recordOverheadBytes+len(record.Completion.GetOutcome().GetResult()), maxPendingBytes/4))
-			if err := r.pendingBytes.Acquire(ctx, sizeBytes); err != nil {
+		for _, m := range messages {
+			sizeBytes := int64(min(recordOverheadBytes+len(m.Data.Result), maxPendingBytes/4))
+			err := r.pendingBytes.Acquire(ctx, sizeBytes)
+			if err != nil {
 				return err
 			}
-			recordOffset := offset
-			offset++
-			r.update(func() { r.pending[recordOffset], r.nextOffset = struct{}{}, offset })
+			r.update(func() { r.pending[m.offset], r.nextOffset = struct{}{}, m.offset+1 })
 			deliveries.Go(func() error {
 				defer r.pendingBytes.Release(sizeBytes)
-				err := r.receiver.deliver(ctx, message)
-				if err == nil {
-					r.update(func() { delete(r.pending, recordOffset) })
-				}
-				return err
+				return r.deliverMessage(ctx, m)
 			})
 		}
+		offset = nextOffset
+		r.update(func() { r.nextOffset = offset })
 	}
+}
+
+func (r *cellReader) deliverMessage(ctx context.Context, m *message) error {
+	rejection, err := r.receiver.deliver(ctx, m)
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.pending, m.offset)
+	if rejection != nil {
+		r.rejections = append(r.rejections, rejection)
+	}
+	return nil
 }
 
 func (r *cellReader) update(change func()) {
@@ -148,29 +180,46 @@ func (r *cellReader) update(change func()) {
 	change()
 }
 
-func (r *cellReader) getDeliveredOffset() uint64 {
+func (r *cellReader) getLastParkingTime() time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	offset := r.nextOffset
+	return r.lastParkedAt
+}
+
+// takeProgress returns the offset of the first pending message, and removes and returns the rejections before it, in order.
+func (r *cellReader) takeProgress() (offset uint64, rejections []*pb.Rejection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	offset = r.nextOffset
 	for pendingOffset := range r.pending {
 		offset = min(offset, pendingOffset)
 	}
-	return offset
+	slices.SortFunc(r.rejections, func(a, b *pb.Rejection) int { return cmp.Compare(a.Offset, b.Offset) })
+	for len(r.rejections) > 0 && r.rejections[0].Offset < offset {
+		rejections = append(rejections, r.rejections[0])
+		r.rejections = r.rejections[1:]
+	}
+	return offset, rejections
 }
 
 func (r *cellReader) acknowledgeDeliveries(ctx context.Context, registered *pb.FeedStatus) error {
 	name := r.receiver.options.Name
 	for acknowledgedOffset := registered.FindSink(name).GetOffset(); ; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(acknowledgeInterval):
+		err := sleep(ctx, acknowledgeInterval)
+		if err != nil {
+			return err
 		}
-		if offset := r.getDeliveredOffset(); offset > acknowledgedOffset {
-			if _, err := r.feed.AcknowledgeSink(ctx, registered.ClusterId, name, offset); err != nil {
-				return err
-			}
-			acknowledgedOffset = offset
+		offset, rejections := r.takeProgress()
+		if offset == acknowledgedOffset {
+			continue
+		}
+		_, err = r.feed.AcknowledgeSink(ctx, registered.ClusterId, name, offset, rejections...)
+		if err != nil {
+			return err
+		}
+		acknowledgedOffset = offset
+		if len(rejections) > 0 {
+			r.update(func() { r.lastParkedAt = time.Now() })
 		}
 	}
 }

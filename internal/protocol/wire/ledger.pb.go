@@ -28,12 +28,14 @@ type SinkChange_Kind int32
 
 const (
 	SinkChange_KIND_UNSPECIFIED SinkChange_Kind = 0
-	// Ignored if the sink exists or the number of sinks is at its limit.
+	// Ignored if the number of sinks is at its limit. A sink that exists gets the destination if it has none.
 	SinkChange_KIND_REGISTER SinkChange_Kind = 1
 	// Ignored unless the sink exists and offset is between its offset and the
-	// end of the feed.
+	// end of the feed, and destination is empty or the sink's.
 	SinkChange_KIND_ACKNOWLEDGE SinkChange_Kind = 2
 	SinkChange_KIND_REMOVE      SinkChange_Kind = 3
+	// Clears the destination.
+	SinkChange_KIND_UNBIND SinkChange_Kind = 4
 )
 
 // Enum value maps for SinkChange_Kind.
@@ -43,12 +45,14 @@ var (
 		1: "KIND_REGISTER",
 		2: "KIND_ACKNOWLEDGE",
 		3: "KIND_REMOVE",
+		4: "KIND_UNBIND",
 	}
 	SinkChange_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
 		"KIND_REGISTER":    1,
 		"KIND_ACKNOWLEDGE": 2,
 		"KIND_REMOVE":      3,
+		"KIND_UNBIND":      4,
 	}
 )
 
@@ -811,7 +815,10 @@ type SinkChange struct {
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The stream of an outcome feed, or empty for the effect feed. Ignored if there is no such feed.
-	Stream        string `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
+	Stream      string `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
+	Destination string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
+	// Those of these records that the sink's offset passes are appended to its parked feed.
+	Parked        []*vireov1.Effect `protobuf:"bytes,6,rep,name=parked,proto3" json:"parked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,12 +881,26 @@ func (x *SinkChange) GetStream() string {
 	return ""
 }
 
+func (x *SinkChange) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *SinkChange) GetParked() []*vireov1.Effect {
+	if x != nil {
+		return x.Parked
+	}
+	return nil
+}
+
 var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\"\xc6\x04\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\"\xc6\x04\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -943,18 +964,21 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
 	"\x0ecompleted_late\x18\x03 \x01(\bR\rcompletedLate\x12\x18\n" +
 	"\atimings\x18\x04 \x03(\rR\atimings\x125\n" +
-	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\"\xd9\x01\n" +
+	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\"\xb6\x02\n" +
 	"\n" +
 	"SinkChange\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.vireo.wire.SinkChange.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06stream\x18\x04 \x01(\tR\x06stream\"V\n" +
+	"\x06stream\x18\x04 \x01(\tR\x06stream\x12 \n" +
+	"\vdestination\x18\x05 \x01(\tR\vdestination\x12(\n" +
+	"\x06parked\x18\x06 \x03(\v2\x10.vireo.v1.EffectR\x06parked\"g\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_REGISTER\x10\x01\x12\x14\n" +
 	"\x10KIND_ACKNOWLEDGE\x10\x02\x12\x0f\n" +
-	"\vKIND_REMOVE\x10\x03B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\vKIND_REMOVE\x10\x03\x12\x0f\n" +
+	"\vKIND_UNBIND\x10\x04B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_ledger_proto_rawDescOnce sync.Once
@@ -987,6 +1011,7 @@ var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(*vireov1.Request)(nil),   // 13: vireo.v1.Request
 	(*vireov1.Object)(nil),    // 14: vireo.v1.Object
 	(*vireov1.Error)(nil),     // 15: vireo.v1.Error
+	(*vireov1.Effect)(nil),    // 16: vireo.v1.Effect
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
 	11, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
@@ -1010,11 +1035,12 @@ var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
 	15, // 18: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
 	14, // 19: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
 	0,  // 20: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 21: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }

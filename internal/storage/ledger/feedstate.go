@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -60,20 +61,26 @@ func (f *feedState) changeSink(change *wire.SinkChange) {
 	index, exists := slices.BinarySearchFunc(f.sinks, change.Name, func(sink *pb.Sink, name string) int {
 		return strings.Compare(sink.Name, name)
 	})
+	// The strings alias the whole log entry, which the sink would keep in memory.
+	name, destination := strings.Clone(change.Name), strings.Clone(change.Destination)
+	if !exists {
+		if change.Kind == wire.SinkChange_KIND_REGISTER && len(f.sinks) < MaxSinkCount {
+			f.sinks = slices.Insert(slices.Clone(f.sinks), index, &pb.Sink{Name: name, Offset: f.start, Destination: destination})
+		}
+		return
+	}
+	sink := f.sinks[index]
+	f.sinks = slices.Clone(f.sinks)
 	switch change.Kind {
 	case wire.SinkChange_KIND_REGISTER:
-		if !exists && len(f.sinks) < MaxSinkCount {
-			// The name aliases the whole log entry, which the sink would keep in memory.
-			f.sinks = slices.Insert(slices.Clone(f.sinks), index, &pb.Sink{Name: strings.Clone(change.Name), Offset: f.start})
-		}
+		f.sinks[index] = &pb.Sink{Name: name, Offset: sink.Offset, Destination: cmp.Or(sink.Destination, destination)}
 	case wire.SinkChange_KIND_ACKNOWLEDGE:
-		if exists && f.sinks[index].Offset < change.Offset && change.Offset <= f.end {
-			f.sinks = slices.Clone(f.sinks)
-			f.sinks[index] = &pb.Sink{Name: f.sinks[index].Name, Offset: change.Offset}
+		if sink.AllowsDestination(destination) && sink.Offset < change.Offset && change.Offset <= f.end {
+			f.sinks[index] = &pb.Sink{Name: name, Offset: change.Offset, Destination: sink.Destination}
 		}
+	case wire.SinkChange_KIND_UNBIND:
+		f.sinks[index] = &pb.Sink{Name: name, Offset: sink.Offset}
 	case wire.SinkChange_KIND_REMOVE:
-		if exists {
-			f.sinks = slices.Delete(slices.Clone(f.sinks), index, index+1)
-		}
+		f.sinks = slices.Delete(f.sinks, index, index+1)
 	}
 }

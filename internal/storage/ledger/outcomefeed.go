@@ -19,6 +19,8 @@ type emittedOutcome struct {
 	offset     uint64
 	accept     []byte
 	completion *wire.RawCompletion
+	// parked replaces accept and completion in a parked feed.
+	parked *pb.Effect
 }
 
 func (s *state) loadOutcomeFeeds(saved []*wire.OutcomeFeed) {
@@ -71,6 +73,9 @@ func (e *encoder) encodeOutcomes(batch *pebble.Batch, outcomes []emittedOutcome,
 }
 
 func (emitted emittedOutcome) decode(clockUS int64) (*pb.Effect, error) {
+	if emitted.parked != nil {
+		return emitted.parked, nil
+	}
 	var accept wire.Accept
 	var outcome wire.PackedOutcome
 	err := errors.Join(accept.UnmarshalVTUnsafe(emitted.accept), outcome.UnmarshalVTUnsafe(emitted.completion.Outcome))

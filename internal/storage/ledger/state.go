@@ -47,7 +47,7 @@ type state struct {
 	position
 	unfinished requestTable
 	feed       feedState
-	// outcomeFeeds holds a feed for each stream that has ever had OutcomeFeed.
+	// outcomeFeeds holds a feed for each stream that has ever had OutcomeFeed, and for each sink that has ever parked a record.
 	outcomeFeeds map[string]*feedState
 	// streams holds the chain's streams by name.
 	streams map[string]*pb.Stream
@@ -143,11 +143,7 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 		s.applyCompletion(&entry.completions[index], out)
 	}
 	for _, sinkChange := range entry.raw.SinkChanges {
-		if sinkChange.Stream == EffectFeed {
-			s.feed.changeSink(sinkChange)
-		} else if feed := s.outcomeFeeds[sinkChange.Stream]; feed != nil {
-			feed.changeSink(sinkChange)
-		}
+		s.applySinkChange(sinkChange, out)
 	}
 	s.feed.trim(s.clockUS)
 	for _, feed := range s.outcomeFeeds {

@@ -1,0 +1,168 @@
+package webhook
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+)
+
+// parkedRetryInterval limits the mean rate of attempts for the parked messages of one cell.
+const parkedRetryInterval = 20 * time.Millisecond
+
+// Replay makes one attempt for each parked message of the sink, however old. It can run beside the sink.
+func Replay(ctx context.Context, cluster *client.Client, options Options) (deliveredCount, parkedCount uint64, _ error) {
+	receiver, err := newReceiver(options, cluster.ListStageNames())
+	if err != nil {
+		return 0, 0, err
+	}
+	defer receiver.client.CloseIdleConnections()
+	for cell := range cluster.CountCells() {
+		replay := &replay{receiver: receiver, feed: receiver.selectFeed(cluster, cell)}
+		err := replay.run(ctx)
+		deliveredCount += replay.deliveredCount
+		if err != nil {
+			return deliveredCount, parkedCount, fmt.Errorf("replay the parked outcomes of cell %d: %w", cell, err)
+		}
+		feed, err := replay.feed.GetStatus(ctx)
+		if err != nil {
+			return deliveredCount, parkedCount, err
+		}
+		parkedCount += feed.FindSink(options.Name).GetParkedCount()
+	}
+	return deliveredCount, parkedCount, nil
+}
+
+// retryParked replays the messages that were parked within RetryTimeout. The interval is the time since the last one was parked,
+// at most maxBackoff, plus parkedRetryInterval for each that remains. It returns only with an error.
+func (r *cellReader) retryParked(ctx context.Context) error {
+	var startedAt, endedAt time.Time
+	last := &replay{}
+	for {
+		err := sleep(ctx, acknowledgeInterval)
+		if err != nil {
+			return err
+		}
+		parkedAt := r.getLastParkingTime()
+		interval := min(max(endedAt.Sub(parkedAt), 0), maxBackoff) + time.Duration(last.remainingCount)*parkedRetryInterval
+		if !last.hasFailure && parkedAt.Before(startedAt) || time.Since(endedAt) < interval {
+			continue
+		}
+		startedAt = time.Now()
+		last = &replay{receiver: r.receiver, feed: r.feed, minParkedUnixMs: startedAt.Add(-r.receiver.options.RetryTimeout).UnixMilli()}
+		err = last.run(ctx)
+		if err != nil {
+			return err
+		}
+		endedAt = time.Now()
+	}
+}
+
+// replay is one pass over the parked messages of one cell. They form a queue, so removing a delivered one moves
+// those before it to the end. A pass that delivers nothing stores nothing.
+type replay struct {
+	receiver *receiver
+	// feed is the outcome feed.
+	feed client.Feed
+	// A message that was parked before minParkedUnixMs gets no attempt.
+	minParkedUnixMs int64
+
+	deliveredCount, remainingCount uint64
+	hasFailure                     bool
+	// rejections holds the undelivered messages that no acknowledgement has passed.
+	rejections []*pb.Rejection
+}
+
+func (r *replay) run(ctx context.Context) error {
+	name := r.receiver.options.Name
+	feed, err := r.feed.GetStatus(ctx)
+	switch sink := feed.FindSink(name); {
+	case err != nil:
+		return err
+	case sink == nil:
+		return fmt.Errorf("sink %q is not registered; see \"vireo sink list\"", name)
+	case !sink.AllowsDestination(r.receiver.destination):
+		return fmt.Errorf("sink %q is bound to the destination %q, and the URL's is %q", name, sink.Destination, r.receiver.destination)
+	case sink.ParkedCount == 0:
+		return nil
+	}
+	parkedFeed := r.feed.ParkedFeed(name)
+	parked, err := parkedFeed.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for offset, endOffset := parked.StartOffset, parked.EndOffset; offset < endOffset; {
+		offset, err = r.replayPage(ctx, parked, offset, endOffset)
+		if status.Code(err) == codes.OutOfRange { // another process has replayed these offsets
+			parked, err = parkedFeed.GetStatus(ctx)
+			offset = parked.GetStartOffset()
+			r.rejections = nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replay) replayPage(ctx context.Context, parked *pb.FeedStatus, offset, endOffset uint64) (nextOffset uint64, _ error) {
+	name := r.receiver.options.Name
+	messages, nextOffset, err := r.receiver.readMessages(ctx, r.feed.ParkedFeed(name), parked, offset)
+	if err != nil {
+		return 0, err
+	}
+	messages = slices.DeleteFunc(messages, func(m *message) bool { return m.offset >= endOffset })
+	err = r.postMessages(ctx, messages)
+	if err != nil {
+		return 0, err
+	}
+	deliveredOffset, passedCount := uint64(0), 0
+	for _, m := range messages {
+		if m.rejection == nil {
+			r.deliveredCount++
+			deliveredOffset, passedCount = m.offset+1, len(r.rejections)
+		} else {
+			r.remainingCount++
+			r.hasFailure = r.hasFailure || r.isSelected(m)
+			r.rejections = append(r.rejections, m.rejection)
+		}
+	}
+	if deliveredOffset > 0 {
+		_, err = r.feed.ParkedFeed(name).AcknowledgeSink(ctx, parked.ClusterId, name, deliveredOffset, r.rejections[:passedCount]...)
+		r.rejections = r.rejections[passedCount:]
+	}
+	return nextOffset, err
+}
+
+func (r *replay) isSelected(m *message) bool { return m.rejection.ParkedUnixMs >= r.minParkedUnixMs }
+
+// postMessages clears the rejection of each message that it delivers, and updates that of each that fails.
+func (r *replay) postMessages(ctx context.Context, messages []*message) error {
+	attempts, ctx := errgroup.WithContext(ctx)
+	attempts.SetLimit(r.receiver.options.Concurrency)
+	for _, m := range messages {
+		if !r.isSelected(m) {
+			continue
+		}
+		attempts.Go(func() error {
+			err := r.receiver.repost(ctx, m)
+			switch {
+			case err == nil:
+				m.rejection = nil
+			case isFatal(ctx, err):
+				return err
+			default:
+				m.rejection = m.newRejection(err)
+			}
+			return nil
+		})
+	}
+	return attempts.Wait()
+}
