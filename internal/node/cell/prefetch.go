@@ -44,6 +44,12 @@ func (x *requestIndex) prefetchEvictions(finished []finishedKey) {
 	}
 }
 
+func prefetchRequests(requests []*request) {
+	for _, r := range requests {
+		prefetch.Object(r)
+	}
+}
+
 // prefetchRecords is for the event loop.
 func prefetchRecords(records []dispatch.Record) {
 	dispatch.PrefetchRecords(records)

@@ -21,6 +21,8 @@ const (
 	minRequestsPerRebuilder = 256
 )
 
+const prefetchGroupLength = 32
+
 // recovery holds the unfinished requests of earlier terms for a term that has not begun. A
 // planned successor builds it in advance, and then follows the log. It belongs to the apply goroutine.
 type recovery struct {
@@ -137,7 +139,10 @@ func (l *leader) recoverRequests(recovered *recovery) error {
 	close(l.storeIsCurrent)
 	l.index = recovered.index
 	now := l.node.getTime()
-	for _, r := range recovered.requests {
+	for index, r := range recovered.requests {
+		if index%prefetchGroupLength == 0 {
+			prefetchRequests(recovered.requests[index:min(index+prefetchGroupLength, len(recovered.requests))])
+		}
 		if r.state == stateFinished {
 			continue
 		}
