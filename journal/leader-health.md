@@ -14,9 +14,9 @@ earlier one, so a chain of transfers cannot return to its start. `storage_full` 
 **Gateways.** Counting only the gateways that the leader has heard from lately would react in 0.5 s instead of 5. But a follower hears nothing
 but keepalives, so with the only gateway paused, each leader in turn would look worse than its followers. Both sides count connections.
 
-**Slowness.** A follower is nearly idle, so the signal must not depend on load. It is the lateness of a timer. The Raft ticker would not do: its
-10 ms period divides that of a 20 ms throttle, so it sees anything from nothing to everything, depending on the phase. Package `stall` sleeps 2 to 8 ms at random,
-and takes the median of five windows of 100 ms, which one long pause does not move.
+**Slowness.** A follower is nearly idle, so the signal must not depend on load. It is the lateness of a timer. A periodic ticker would not do: a
+10 ms period divides that of a 20 ms throttle, so it sees anything from nothing to everything, depending on the phase. Raft's ticks are therefore 5 to 15 ms apart at random.
+Package `stall` takes the median of five windows of 100 ms, which one long pause does not move.
 
 **Load that follows the leader.** If leading is what makes a node stall, every follower looks better for ever. A node that has handed over keeps
 reporting its stalls for a minute, doubling with each recurrence. In simulation, such a load causes 2 transfers in the first minute and at most 6 in the next six.
@@ -33,6 +33,28 @@ reporting its stalls for a minute, doubling with each recurrence. In simulation,
 | the whole cluster shares two cores with 8 busy loops, for 40 s | no transfer. Two elections followed missed heartbeats |
 | the gateways are cut off from the leader (audit) | no accepts for 5.2 s |
 | the leader's disk is 92% full (audit) | no accepts for 0.05 s |
+
+## Steal and round trips
+
+On shared virtual machines a leader on a busy host was the largest cause of late requests: 7.9% in its cell against 1.2 to 1.6% in the others. The timer saw
+nothing, because steal comes as many waits of under its 1.5 ms of slack. A prototype that compared steal raised the worst stream from 84.8% to 97.6% in
+one pair of runs, and from 96.1% to 97.6% in another. Its threshold was kept.
+
+| signal | verdict |
+| --- | --- |
+| steal divided by steal plus busy time | Chosen. The median of five windows of 0.5 s replaces the prototype's mean, so that one burst moves nothing. The divisor has a floor of 0.4 cores, or rounding would move an idle cell |
+| the leader's commit time | A follower has none to compare, and a slow disk delays commits whoever leads |
+| the round trip to the nearest quorum | Chosen: it is the part of a commit that depends on the leader. Followers probe each other, on the links that carry entries, so a backlog counts |
+| the kernel's CPU pressure | Not used. A leader's own threads raise it, so every follower would look better. The timer sees other processes' load |
+
+A node that was fast 5 s into its term was not slowed by leading, so its penalty does not double. Otherwise hosts that change by the minute would all end with penalties of 32 minutes.
+
+With the whole cluster starved on four cores, the old rule for stalls caused a transfer at 0.185 against 0.046. With a margin of 0.1 added to the factor, two such runs had none.
+A throttled leader was replaced after 0.63 and 0.69 s, and a throttled follower caused nothing.
+
+Three runs of four cells on separate machines had nine transfers: seven for steal, one for stalls and one for the round trip. One host lost its leadership in each run
+before the measurement began, at a ratio of 0.42 to 0.43 against 0. **Four were within 16 s in one cell** whose three members all had steal: each metric preferred another
+member, and none was good. Steal there is mostly the delay of waking an idle CPU, so a follower shows a higher ratio than it would as the leader, which errs toward staying.
 
 ## Spreading the leaders of several cells
 
