@@ -1,14 +1,15 @@
 # Example Prometheus alert rules. docs/monitoring.md has a runbook for each.
+# Every aggregation keeps the target labels job, cluster, namespace and release, which identify a cluster.
 groups:
   - name: vireo
     rules:
       - alert: VireoStreamLate
         # Only the leader sees the outcomes of clients that do not wait for them.
         expr: |
-          sum by (stream) (rate(vireo_gateway_answers_total{answer="late"}[2m]))
-            / sum by (stream) (rate(vireo_gateway_answers_total{answer=~"on_time|late"}[2m])) > 0.01
-          or sum by (stream) (rate(vireo_outcomes_total{outcome="late"}[2m]))
-            / sum by (stream) (rate(vireo_outcomes_total{outcome=~"on_time|late"}[2m])) > 0.01
+          sum by (job, cluster, namespace, release, stream) (rate(vireo_gateway_answers_total{answer="late"}[2m]))
+            / sum by (job, cluster, namespace, release, stream) (rate(vireo_gateway_answers_total{answer=~"on_time|late"}[2m])) > 0.01
+          or sum by (job, cluster, namespace, release, stream) (rate(vireo_outcomes_total{outcome="late"}[2m]))
+            / sum by (job, cluster, namespace, release, stream) (rate(vireo_outcomes_total{outcome=~"on_time|late"}[2m])) > 0.01
         for: 2m
         labels: {severity: page}
         annotations:
@@ -17,8 +18,9 @@ groups:
 
       - alert: VireoStreamRefused
         expr: |
-          sum by (stream, reason) (rate(vireo_gateway_refusals_total{reason!~"rate_limited|stream_paused"}[2m]))
-            > on (stream) group_left 0.01 * sum by (stream) (rate(vireo_gateway_answers_total[2m]))
+          sum by (job, cluster, namespace, release, stream, reason) (rate(vireo_gateway_refusals_total{reason!~"rate_limited|stream_paused"}[2m]))
+            > on (job, cluster, namespace, release, stream) group_left
+              0.01 * sum by (job, cluster, namespace, release, stream) (rate(vireo_gateway_answers_total[2m]))
         for: 2m
         labels: {severity: page}
         annotations:
@@ -27,8 +29,8 @@ groups:
 
       - alert: VireoStreamFailing
         expr: |
-          sum by (stream) (rate(vireo_outcomes_total{outcome="failed"}[5m]))
-            / sum by (stream) (rate(vireo_outcomes_total[5m])) > 0.01
+          sum by (job, cluster, namespace, release, stream) (rate(vireo_outcomes_total{outcome="failed"}[5m]))
+            / sum by (job, cluster, namespace, release, stream) (rate(vireo_outcomes_total[5m])) > 0.01
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -37,7 +39,7 @@ groups:
 
       # Only the coordinator reports the stages. Dropping its labels keeps an alert across a change of coordinator.
       - alert: VireoStageWithoutWorkers
-        expr: max by (stage) (vireo_stage_workers) == 0
+        expr: max by (job, cluster, namespace, release, stage) (vireo_stage_workers) == 0
         for: 15s
         labels: {severity: page}
         annotations:
@@ -45,7 +47,9 @@ groups:
           runbook: docs/monitoring.md#vireostagewithoutworkers
 
       - alert: VireoStageShortOfReplicas
-        expr: max by (stage) (vireo_stage_desired_replicas) > 1.1 * max by (stage) (vireo_stage_workers)
+        expr: |
+          max by (job, cluster, namespace, release, stage) (vireo_stage_desired_replicas)
+            > 1.1 * max by (job, cluster, namespace, release, stage) (vireo_stage_workers)
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -54,23 +58,42 @@ groups:
 
       - alert: VireoPredictionErrorHigh
         expr: |
-          histogram_quantile(0.5, sum by (stage, le) (rate(vireo_stage_prediction_error_ratio_bucket[10m]))) > 0.3
+          histogram_quantile(0.5, sum by (job, cluster, namespace, release, stage, le) (rate(vireo_stage_prediction_error_ratio_bucket[10m]))) > 0.3
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "Half of the batches of stage {{ $labels.stage }} are mispredicted by {{ $value | humanizePercentage }} or more"
           runbook: docs/monitoring.md#vireopredictionerrorhigh
 
-      - alert: VireoFrequentMoves
-        expr: sum(increase(vireo_stage_moves_total[15m])) > 30
+      - alert: VireoStageWithoutDispatcher
+        expr: max by (job, cluster, namespace, release, stage) (vireo_stage_shards) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "No shard of stage {{ $labels.stage }} answers"
+          runbook: docs/monitoring.md#vireostagewithoutdispatcher
+
+      # The inner minimum omits the extra process of a rolling update.
+      - alert: VireoDispatchersMissing
+        expr: |
+          max by (job, cluster, namespace, release) (max_over_time(min_over_time(vireo_dispatchers[5m])[1h:1m]))
+            - max by (job, cluster, namespace, release) (vireo_dispatchers) > 0
+        for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Stages moved to another dispatcher {{ $value | humanize }} times in 15 minutes"
+          summary: "{{ $value }} fewer dispatcher processes answer than within the last hour"
+          runbook: docs/monitoring.md#vireodispatchersmissing
+
+      - alert: VireoFrequentMoves
+        expr: sum by (job, cluster, namespace, release) (increase(vireo_stage_moves_total[15m])) > 30
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shards were replaced {{ $value | humanize }} times in 15 minutes"
           runbook: docs/monitoring.md#vireofrequentmoves
 
       # One lost dispatcher causes a single burst, which ends before this fires.
       - alert: VireoRequestsLost
-        expr: sum by (cell) (rate(vireo_lost_requests_total[2m])) > 0
+        expr: sum by (job, cluster, namespace, release, cell) (rate(vireo_lost_requests_total[2m])) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -78,7 +101,7 @@ groups:
           runbook: docs/monitoring.md#vireorequestslost
 
       - alert: VireoNoLeader
-        expr: max by (cell) (vireo_gateway_leader_live) == 0
+        expr: max by (job, cluster, namespace, release, cell) (vireo_gateway_leader_live) == 0
         for: 15s
         labels: {severity: page}
         annotations:
@@ -87,7 +110,10 @@ groups:
 
       # Without a gateway's metrics, VireoNoLeader and VireoStreamRefused cannot fire.
       - alert: VireoNoGateway
-        expr: absent(vireo_gateway_leader_live)
+        expr: |
+          count by (job, cluster, namespace, release) (vireo_raft_term)
+            unless count by (job, cluster, namespace, release) (vireo_gateway_leader_live)
+          or absent(vireo_gateway_leader_live) unless on () vireo_raft_term
         for: 1m
         labels: {severity: page}
         annotations:
@@ -95,7 +121,7 @@ groups:
           runbook: docs/monitoring.md#vireonogateway
 
       - alert: VireoNodeDown
-        expr: up{job="vireo"} == 0
+        expr: up{job=~".*vireo.*"} == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -103,7 +129,9 @@ groups:
           runbook: docs/monitoring.md#vireonodedown
 
       - alert: VireoGatewayIsolated
-        expr: vireo_gateway_leader_live == 0 and on (cell) max by (cell) (vireo_gateway_leader_live) == 1
+        expr: |
+          vireo_gateway_leader_live == 0 and on (job, cluster, namespace, release, cell)
+            max by (job, cluster, namespace, release, cell) (vireo_gateway_leader_live) == 1
         for: 1m
         labels: {severity: ticket}
         annotations:
@@ -111,14 +139,14 @@ groups:
           runbook: docs/monitoring.md#vireogatewayisolated
 
       - alert: VireoFrequentElections
-        expr: changes(max by (cell) (vireo_raft_term)[15m:15s]) > 5
+        expr: changes(max by (job, cluster, namespace, release, cell) (vireo_raft_term)[15m:15s]) > 5
         labels: {severity: ticket}
         annotations:
           summary: "Cell {{ $labels.cell }} changed its term {{ $value }} times in 15 minutes"
           runbook: docs/monitoring.md#vireofrequentelections
 
       - alert: VireoMemberUnhealthy
-        expr: max by (cell, member) (vireo_raft_member_healthy) == 0
+        expr: max by (job, cluster, namespace, release, cell, member) (vireo_raft_member_healthy) == 0
         for: 10m
         labels: {severity: page}
         annotations:
@@ -155,14 +183,14 @@ groups:
           runbook: docs/monitoring.md#vireocertificateexpiring
 
       - alert: VireoSinkFallingBehind
-        expr: max by (cell, stream, sink) (min_over_time(vireo_sink_lag_effects[5m])) > 1e6
+        expr: max by (job, cluster, namespace, release, cell, stream, sink) (min_over_time(vireo_sink_lag_effects[5m])) > 1e6
         labels: {severity: ticket}
         annotations:
           summary: "Sink {{ $labels.sink }} is {{ $value | humanize }} effects behind in cell {{ $labels.cell }}"
           runbook: docs/monitoring.md#vireosinkfallingbehind
 
       - alert: VireoWebhooksParked
-        expr: max by (cell, stream, sink) (vireo_sink_parked_outcomes) > 0
+        expr: max by (job, cluster, namespace, release, cell, stream, sink) (vireo_sink_parked_outcomes) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -50,3 +50,9 @@ histogram a binary search over 16 bounds. Dividing a batch by predicted item cos
 those costs, and they would add a field per stage to every outcome.
 
 Grafana was not available here. The dashboard's queries run against Prometheus in a test; its layout has never been rendered.
+
+## Cost by predicted work
+
+Dividing a batch's time equally charged a stream of small documents 72% of a stage of which it used 10%. Carrying each request's share in its timings would be exact, but
+would enlarge every hop and every stored outcome. Charging the prediction itself would not add up to the workers' time. The leader therefore divides each second's
+measured time in proportion to the predictions. The same stream then used 9% and was charged 12%, from a cold model.

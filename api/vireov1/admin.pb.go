@@ -189,7 +189,11 @@ type CellStatus struct {
 	Stages             []*StageStatus  `protobuf:"bytes,11,rep,name=stages,proto3" json:"stages,omitempty"`
 	Streams            []*StreamStatus `protobuf:"bytes,12,rep,name=streams,proto3" json:"streams,omitempty"`
 	Gateways           []string        `protobuf:"bytes,13,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	FeatureLevel       uint32          `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The "vireo dispatcher" processes that answer, and those that are silent, or were lost
+	// within the last hour of this term and not replaced.
+	Dispatchers        uint32 `protobuf:"varint,40,opt,name=dispatchers,proto3" json:"dispatchers,omitempty"`
+	MissingDispatchers uint32 `protobuf:"varint,41,opt,name=missing_dispatchers,json=missingDispatchers,proto3" json:"missing_dispatchers,omitempty"`
+	FeatureLevel       uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -313,6 +317,20 @@ func (x *CellStatus) GetGateways() []string {
 		return x.Gateways
 	}
 	return nil
+}
+
+func (x *CellStatus) GetDispatchers() uint32 {
+	if x != nil {
+		return x.Dispatchers
+	}
+	return 0
+}
+
+func (x *CellStatus) GetMissingDispatchers() uint32 {
+	if x != nil {
+		return x.MissingDispatchers
+	}
+	return 0
 }
 
 func (x *CellStatus) GetFeatureLevel() uint32 {
@@ -710,7 +728,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x11ApplyChainRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xf5\x03\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xc8\x04\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -727,7 +745,9 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	" \x03(\v2\x16.vireo.v1.MemberStatusR\amembers\x12-\n" +
 	"\x06stages\x18\v \x03(\v2\x15.vireo.v1.StageStatusR\x06stages\x120\n" +
 	"\astreams\x18\f \x03(\v2\x16.vireo.v1.StreamStatusR\astreams\x12\x1a\n" +
-	"\bgateways\x18\r \x03(\tR\bgateways\x12#\n" +
+	"\bgateways\x18\r \x03(\tR\bgateways\x12 \n" +
+	"\vdispatchers\x18( \x01(\rR\vdispatchers\x12/\n" +
+	"\x13missing_dispatchers\x18) \x01(\rR\x12missingDispatchers\x12#\n" +
 	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\"\x8b\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

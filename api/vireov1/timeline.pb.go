@@ -307,7 +307,7 @@ type StreamInterval struct {
 	Failed   uint64                 `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
 	// By error code.
 	Refused map[string]uint64 `protobuf:"bytes,6,rep,name=refused,proto3" json:"refused,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The finished requests' share of their batches' run time.
+	// The finished requests' share of their batches' run time, by predicted work.
 	WorkUs uint64 `protobuf:"varint,7,opt,name=work_us,json=workUs,proto3" json:"work_us,omitempty"`
 	// Bucket i counts successes that took [5i, 5i + 5) percent of their deadline.
 	// Bucket 40 has no upper limit.
@@ -565,6 +565,7 @@ type StageInterval struct {
 	Workers         uint64 `protobuf:"varint,1,opt,name=workers,proto3" json:"workers,omitempty"`
 	DesiredReplicas uint64 `protobuf:"varint,2,opt,name=desired_replicas,json=desiredReplicas,proto3" json:"desired_replicas,omitempty"`
 	Queued          uint64 `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	Running         uint64 `protobuf:"varint,11,opt,name=running,proto3" json:"running,omitempty"`
 	// Sums over batches.
 	Batches                uint64 `protobuf:"varint,4,opt,name=batches,proto3" json:"batches,omitempty"`
 	BusyUs                 uint64 `protobuf:"varint,5,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
@@ -625,6 +626,13 @@ func (x *StageInterval) GetDesiredReplicas() uint64 {
 func (x *StageInterval) GetQueued() uint64 {
 	if x != nil {
 		return x.Queued
+	}
+	return 0
+}
+
+func (x *StageInterval) GetRunning() uint64 {
+	if x != nil {
+		return x.Running
 	}
 	return 0
 }
@@ -783,11 +791,12 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"latency_us\x18\x03 \x01(\x04R\tlatencyUs\x12\x18\n" +
 	"\aretries\x18\x04 \x01(\x04R\aretries\x12\x19\n" +
 	"\bqueue_us\x18\x05 \x03(\x04R\aqueueUs\x12\x15\n" +
-	"\x06run_us\x18\x06 \x03(\x04R\x05runUs\"\xbe\x02\n" +
+	"\x06run_us\x18\x06 \x03(\x04R\x05runUs\"\xd8\x02\n" +
 	"\rStageInterval\x12\x18\n" +
 	"\aworkers\x18\x01 \x01(\x04R\aworkers\x12)\n" +
 	"\x10desired_replicas\x18\x02 \x01(\x04R\x0fdesiredReplicas\x12\x16\n" +
 	"\x06queued\x18\x03 \x01(\x04R\x06queued\x12\x18\n" +
+	"\arunning\x18\v \x01(\x04R\arunning\x12\x18\n" +
 	"\abatches\x18\x04 \x01(\x04R\abatches\x12\x17\n" +
 	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\x128\n" +
 	"\x18prediction_error_percent\x18\x06 \x01(\x04R\x16predictionErrorPercent\x12\x14\n" +

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -52,7 +53,7 @@ func listDashboardQueries(t *testing.T) (queries []string) {
 	require.NoError(t, json.Unmarshal(content, &dashboard))
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
-			queries = append(queries, strings.NewReplacer("$__rate_interval", "1m", "$__range", "1h", "$stream", ".*").Replace(target.Expr))
+			queries = append(queries, strings.NewReplacer("$__rate_interval", "1m", "$__range", "1h", "$stream", ".*", "$job", "vireo").Replace(target.Expr))
 		}
 	}
 	require.NotEmpty(t, queries)
@@ -109,4 +110,10 @@ func TestDashboardQueriesAndAlertsWorkInPrometheus(t *testing.T) {
 	for _, rule := range rules.Groups[0].Rules {
 		require.Equal(t, prometheusv1.RuleHealth(prometheusv1.RuleHealthGood), rule.(prometheusv1.AlertingRule).Health, "%+v", rule)
 	}
+}
+
+func TestAlertRulesKeepTwoClustersApart(t *testing.T) {
+	command := exec.CommandContext(t.Context(), clustertest.RequireProgram(t, "promtool"), "test", "rules", "testdata/alerts_test.yml")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }

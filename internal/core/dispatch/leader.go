@@ -11,6 +11,7 @@ import (
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/hashindex"
 	"example.com/vireo/internal/core/placement"
+	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/core/steering"
@@ -90,6 +91,8 @@ type Leader struct {
 	admission *admission.Controller
 
 	pending, returned *LeaderOutput
+	// hostLossTimes is ordered, and has an element for each lost dedicated host that none has replaced.
+	hostLossTimes []time.Duration
 }
 
 // NewLeader returns a leader without hosts or requests.
@@ -167,6 +170,9 @@ func (l *Leader) CountUnfinishedRequests() int { return l.requests.Len() }
 
 // EncodeModel returns the learned costs, for LeaderConfig.Model.
 func (l *Leader) EncodeModel() []byte { return l.planner.EncodeModel() }
+
+// GetCostModel returns the predictions for each unit.
+func (l *Leader) GetCostModel() predictor.Snapshot { return l.planner.CostModel() }
 
 // HandleMessage takes a message of this term from a host. The first on a link has its hello.
 func (l *Leader) HandleMessage(now time.Duration, link LinkID, message *wire.DispatchMessage) {

@@ -110,6 +110,7 @@ func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) 
 		l.ownAddress = hello.Address
 	}
 	l.hosts = append(l.hosts, added)
+	l.recordHostReplacement(added)
 	slices.SortStableFunc(l.hosts, func(a, b *host) int { return cmp.Compare(a.Name, b.Name) })
 	l.router.addLink(link, hello.Address)
 	l.probeHost(now, added, nil)
@@ -117,9 +118,11 @@ func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) 
 
 // CloseLink reports the end of a host's link.
 func (l *Leader) CloseLink(now time.Duration, link LinkID) {
-	if l.findHostByLink(link) == nil {
+	lost := l.findHostByLink(link)
+	if lost == nil {
 		return
 	}
+	l.recordHostLoss(now, lost)
 	l.hosts = slices.DeleteFunc(l.hosts, func(h *host) bool { return h.link == link })
 	l.router.closeLink(link)
 	l.restartInventory(now)

@@ -61,11 +61,12 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	status := sample.status
 	cell.writeGauge("vireo_raft_commit_delay_seconds", "The age of the oldest uncommitted entry.", sample.commitDelay.Seconds())
+	cell.writeGauge("vireo_dispatchers", "Dispatcher processes that answer the leader, without log nodes.", float64(status.Dispatchers))
 	cell.writeGauge("vireo_chain_version", "The version of the chain's configuration.", float64(status.ChainVersion))
 	cell.writeGauge("vireo_unfinished_requests", "Accepted requests without an outcome.", float64(status.UnfinishedRequests))
 	cell.writeGauge("vireo_unfinished_bytes", "The payloads, inputs and effects of unfinished requests.", float64(status.UnfinishedBytes))
 	cell.writeCounter("vireo_lost_requests_total", "Requests that no dispatcher held, and that were sent again or failed.", float64(sample.resentCount))
-	cell.writeCounter("vireo_stage_moves_total", "Moves of a stage to another dispatcher that this leader made as the coordinator.", float64(sample.moveCount))
+	cell.writeCounter("vireo_stage_moves_total", "Active shards that this leader replaced as the coordinator.", float64(sample.moveCount))
 	for _, member := range raft.Members {
 		writer := cell.withLabel("member", member.Name)
 		writer.writeGauge("vireo_raft_member_healthy", "1 if the member is a voter that the leader hears from.", toGaugeValue(member.Voter && member.Active))
@@ -150,7 +151,20 @@ func (w metricWriter) writeStream(stream *pb.StreamStatus, totals *timeline.Stre
 }
 
 func (w metricWriter) writeStage(stage *pb.StageStatus) {
-	w.withLabel("dispatcher", stage.Dispatcher).writeGauge("vireo_stage_dispatcher", "1 for the node that dispatches the stage.", 1)
+	// A restarted node can be listed twice, until its old link has closed.
+	shardWorkers := map[string]uint32{}
+	for _, shard := range stage.Shards {
+		if shard.IsResponsive {
+			shardWorkers[shard.Name] += shard.Workers
+		}
+	}
+	for name, workerCount := range shardWorkers {
+		w.withLabel("dispatcher", name).writeGauge("vireo_stage_shard_workers", "Workers that have joined the shard.", float64(workerCount))
+	}
+	if stage.Dispatcher != "" {
+		w.withLabel("dispatcher", stage.Dispatcher).writeGauge("vireo_stage_dispatcher", "1 for the shard with the most workers.", 1)
+	}
+	w.writeGauge("vireo_stage_shards", "Shards that answer, standbys included.", float64(len(shardWorkers)))
 	w.writeGauge("vireo_stage_workers", "Workers that accept batches.", float64(stage.Workers))
 	w.writeGauge("vireo_stage_desired_replicas", "The replicas that the offered load needs; the signal for an autoscaler.", float64(stage.DesiredReplicas))
 	w.writeGauge("vireo_stage_queued_requests", "Requests that wait for a worker.", float64(stage.Queued))

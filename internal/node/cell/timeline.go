@@ -45,6 +45,7 @@ func (l *leader) recordTimeline() {
 			}
 			chain, members, gateways = l.chain, nextMembers, nextGateways
 			interval := l.timeline.CloseInterval(second.Unix(), l.core.ListStageStatus())
+			l.timeline.SetCostModel(l.chain, l.core.GetCostModel())
 			if !l.core.IsCoordinator() {
 				interval.Stages = nil // all cells share the stages
 			}
@@ -88,7 +89,7 @@ func (n *Node) describeGateways() map[string]string {
 
 func (l *leader) recordCompletion(r *request, outcome *wire.Item) {
 	l.timeline.RecordCompletion(timeline.Completion{
-		Stream: r.Stream, SizeBytes: r.SizeBytes, Latency: l.now - r.dueAt + r.deadline, Deadline: r.deadline,
+		Stream: r.Stream, SizeBytes: r.SizeBytes, Type: r.Type, Latency: l.now - r.dueAt + r.deadline, Deadline: r.deadline,
 		Timings: l.timings[:wire.UnpackTimings(l.timings, outcome.Timings)], Failure: outcome.Failure,
 	})
 }

@@ -35,6 +35,7 @@ func TestDashboardInABrowser(t *testing.T) {
 		"flood": checkFlood, "failures": checkFailures, "outage": checkOutage, "lost log node": checkLostLogNode,
 		"stage without workers": checkStageWithoutWorkers, "40 streams": checkManyStreams, "lost gateway": checkLostGateway,
 		"invalid token": checkInvalidToken, "markup in names": checkMarkup, "routes": checkRoutes,
+		"click and selection": checkClickAndSelection, "slow stage": checkSlowStage,
 	} {
 		t.Run(name, func(t *testing.T) {
 			page := &dashboardPage{t: t, browser: browser}
@@ -113,10 +114,51 @@ func checkFlood(p *dashboardPage) {
 	const reason = "they spent 80.0 ms in the queue of stage index, against 1.0 ms when on time."
 	p.waitForText(`[data-stream="team-a"]`, "100 late at index: "+reason)
 	require.Equal(p.t, "index", p.readText("#stages .bad"))
-	p.waitForText("#stages", "index log-2 4 16 7 50% 13.0 1.0 5.0 0% Causes misses of team-b, team-a.")
+	p.waitForText("#stages", "index log-2 (4), log-3 (standby) 4 16 7 50% 13.0 1.0 5.0 0% Causes misses of team-b, team-a.")
 
 	p.clickElement(`[data-stream="team-a"] button`)
 	p.waitForText("#explanation", "100 requests were late: "+reason+" * Stream team-b was above its reservation")
+}
+
+func checkClickAndSelection(p *dashboardPage) {
+	cluster := startReservedCluster(p.t, 1)
+	p.openDashboard(cluster, adminToken)
+	p.waitForText("#status", "Every stream")
+	const cell = "#streams tr:first-child .route"
+	mapElements[any](p, cell, `(window.pressed = e).dispatchEvent(new PointerEvent("pointerdown", {bubbles: true, buttons: 1}))`)
+	cluster.cell.setIncident(incident{changeStatus: func(status *pb.CellStatus) { status.Members[2].Active = false }})
+	p.waitForText("#status", "One more failure")
+	require.Equal(p.t, []bool{true}, mapElements[bool](p, cell, "e === pressed"))
+
+	mapElements[any](p, cell, `(getSelection().selectAllChildren(e), e.dispatchEvent(new PointerEvent("pointerup", {bubbles: true})))`)
+	cluster.cell.setIncident(incident{changeInterval: func(interval *pb.Interval) { interval.Streams[0].Late = newRequestSums(2, 80) }})
+	p.waitForText("#status.warning", "1 of 2 streams below 99% on time")
+	require.Equal(p.t, []string{"decode › index"}, mapElements[string](p, "body", "getSelection().toString()"))
+	mapElements[any](p, "body", "getSelection().empty()")
+	p.waitForText("#streams", "20 late")
+}
+
+func checkSlowStage(p *dashboardPage) {
+	cluster := startReservedCluster(p.t, 1)
+	addStreams(cluster, "team-")
+	cluster.cell.setIncident(incident{changeInterval: func(interval *pb.Interval) {
+		interval.Stages[1].BusyUs *= 2
+		for _, stream := range interval.Streams {
+			stream.Late = newRequestSums(50, 80)
+		}
+	}})
+	p.openDashboard(cluster, adminToken)
+	p.waitForText("#alerts", "Stage index was slower")
+	p.requireInViewport("#alerts")
+}
+
+// addStreams extends the chain to 40 streams.
+func addStreams(cluster *testCluster, prefix string) {
+	cluster.cell.changeChain(func(chain *pb.Chain) {
+		for index := 2; index < 40; index++ {
+			chain.Streams = append(chain.Streams, &pb.Stream{Name: fmt.Sprint(prefix, index), DeadlineUs: 150_000, ReservedRate: 100})
+		}
+	})
 }
 
 func checkRoutes(p *dashboardPage) {
@@ -183,11 +225,7 @@ func checkStageWithoutWorkers(p *dashboardPage) {
 
 func checkManyStreams(p *dashboardPage) {
 	cluster, prefix := startReservedCluster(p.t, 1), strings.Repeat("ingestion-", 10)
-	cluster.cell.changeChain(func(chain *pb.Chain) {
-		for index := 2; index < 40; index++ {
-			chain.Streams = append(chain.Streams, &pb.Stream{Name: fmt.Sprint(prefix, index), DeadlineUs: 150_000, ReservedRate: 100})
-		}
-	})
+	addStreams(cluster, prefix)
 	cluster.cell.setIncident(incident{changeInterval: func(interval *pb.Interval) {
 		interval.Streams[7].Late, interval.Streams[32].Late = newRequestSums(5, 80), newRequestSums(50, 80)
 	}})

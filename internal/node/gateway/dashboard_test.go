@@ -36,7 +36,10 @@ func (c *fakeCell) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.C
 		status.Members = append(status.Members, &pb.MemberStatus{Name: name, Voter: true, Active: true})
 	}
 	for _, stage := range chain.Stages {
-		status.Stages = append(status.Stages, &pb.StageStatus{Name: stage.Name, Dispatcher: "log-2", Workers: 4, DesiredReplicas: 4, Queued: 7})
+		status.Stages = append(status.Stages, &pb.StageStatus{
+			Name: stage.Name, Dispatcher: "log-2", Workers: 4, DesiredReplicas: 4, Queued: 7,
+			Shards: []*pb.ShardStatus{{Name: "log-2", IsActive: true, IsResponsive: true, Workers: 4}, {Name: "log-3", IsResponsive: true}},
+		})
 	}
 	if current.changeStatus != nil {
 		current.changeStatus(status)

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/timeline"
 )
 
 // ReadCells returns the cells that answered, in order, and the others' errors:
@@ -82,13 +83,14 @@ func writeMembers(table io.Writer, cell *pb.CellStatus) {
 }
 
 func writeStages(table io.Writer, stages []*pb.StageStatus) {
-	fmt.Fprintln(table, "STAGE\tDISPATCHER\tWORKERS\tDESIRED\tQUEUED\tRUNNING\tMEAN BATCH\tQUEUE MS\tRUN MS\tBUDGET MS")
+	fmt.Fprintln(table, "STAGE\tDISPATCHER\tWORKERS\tDESIRED\tQUEUED\tRUNNING\tMEAN BATCH\tQUEUE MS\tRUN MS\tBUDGET MS\tSHARDS (WORKERS)")
 	for _, stage := range stages {
 		itemCount := float64(max(stage.Items, 1))
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\n",
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%s\n",
 			stage.Name, cmp.Or(stage.Dispatcher, "-"), stage.Workers, stage.DesiredReplicas, stage.Queued, stage.Running,
 			float64(stage.Items)/float64(max(stage.Batches, 1)),
-			float64(stage.QueueUs)/itemCount/1000, float64(stage.RunUs)/itemCount/1000, float64(stage.BudgetUs)/itemCount/1000)
+			float64(stage.QueueUs)/itemCount/1000, float64(stage.RunUs)/itemCount/1000, float64(stage.BudgetUs)/itemCount/1000,
+			strings.Join(timeline.DescribeShards(stage), ", "))
 	}
 }
 

@@ -84,6 +84,10 @@ func findLostRedundancy(status *pb.CellStatus) *Alert {
 	if len(states) == 0 {
 		return nil
 	}
+	if healthyCount <= voterCount/2 {
+		return &Alert{"outage", fmt.Sprintf("Cell %d has lost its majority", status.Cell),
+			strings.Join(states, "; ") + ". The cell accepts and finishes no request until a majority of its members is back."}
+	}
 	title := fmt.Sprintf("One more failure stops cell %d", status.Cell)
 	if spareCount := healthyCount - (voterCount/2 + 1); spareCount > 0 {
 		title = fmt.Sprintf("%d more failures stop cell %d", spareCount+1, status.Cell)
@@ -91,8 +95,8 @@ func findLostRedundancy(status *pb.CellStatus) *Alert {
 	return &Alert{"warning", title, strings.Join(states, "; ") + ". Stop no other member. If a machine is gone for good, use `vireo member replace`."}
 }
 
-// listAlerts returns the standing conditions. If isCurrent is false, some cell's recent counts are unknown.
-func listAlerts(cells []CellReading, stages []*pb.StageStatus, toSecond int64) (alerts []Alert, isCurrent bool) {
+// listAlerts returns the standing conditions, outages first. If isCurrent is false, some cell's recent counts are unknown.
+func listAlerts(cells []CellReading, stageAlerts []Alert, toSecond int64) (alerts []Alert, isCurrent bool) {
 	alerts = []Alert{}
 	for index, cell := range cells {
 		if outage := cell.findOutage(index, len(cells), toSecond); outage != nil {
@@ -100,16 +104,37 @@ func listAlerts(cells []CellReading, stages []*pb.StageStatus, toSecond int64) (
 		}
 	}
 	isCurrent = len(alerts) == 0
-	for _, stage := range stages {
-		if stage.Workers == 0 {
-			alerts = append(alerts, Alert{"outage", fmt.Sprintf("Stage %s has no worker", stage.Name),
-				"New requests that need it are refused, and accepted ones wait in its queue."})
-		}
-	}
 	for _, cell := range cells {
-		if warning := findLostRedundancy(cell.Status); warning != nil {
-			alerts = append(alerts, *warning)
+		if alert := findLostRedundancy(cell.Status); alert != nil {
+			alerts = append(alerts, *alert)
 		}
 	}
+	alerts = append(alerts, stageAlerts...)
+	if status := selectCoordinator(cells); status.GetMissingDispatchers() > 0 {
+		title := fmt.Sprintf("%d of %d dispatcher processes are missing", status.MissingDispatchers, status.MissingDispatchers+status.Dispatchers)
+		alerts = append(alerts, Alert{"warning", title, "They crashed or are unreachable, and the remaining nodes carry their load. Restart them."})
+	}
+	slices.SortStableFunc(alerts, func(a, b Alert) int { return cmp.Compare(a.Severity, b.Severity) })
 	return alerts, isCurrent
+}
+
+// findStageAlert returns the stage's worst condition, or nil.
+func findStageAlert(stage *pb.StageStatus, stalledSeconds int) *Alert {
+	silentIndex := slices.IndexFunc(stage.Shards, func(shard *pb.ShardStatus) bool { return !shard.IsResponsive })
+	switch {
+	case stage.Dispatcher == "":
+		return &Alert{"outage", fmt.Sprintf("Stage %s has no dispatcher", stage.Name),
+			"None of its shards answers. Its requests wait until the coordinator has replaced them."}
+	case stalledSeconds > 0 && stage.Workers+stage.Running > 0:
+		return &Alert{"outage", fmt.Sprintf("Stage %s completes no batch", stage.Name), fmt.Sprintf(
+			"It has had workers and requests, but no result for at least %d s. Check its handler and what that depends on.", stalledSeconds)}
+	case stage.Workers == 0:
+		return &Alert{"outage", fmt.Sprintf("Stage %s has no worker", stage.Name),
+			"New requests that need it are refused, and accepted ones wait in its queue."}
+	case silentIndex >= 0:
+		return &Alert{"warning", fmt.Sprintf("Dispatcher %s of stage %s is silent", stage.Shards[silentIndex].Name, stage.Name),
+			"Requests go to the stage's other shards."}
+	default:
+		return nil
+	}
 }

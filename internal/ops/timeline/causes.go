@@ -81,6 +81,7 @@ type diagnosis struct {
 	chain                        *pb.Chain
 	window, baseline             total
 	windowStages, baselineStages []StageSummary
+	stalls                       []stall
 }
 
 func (h History) newDiagnosis(fromSecond, toSecond int64) diagnosis {
@@ -89,6 +90,7 @@ func (h History) newDiagnosis(fromSecond, toSecond int64) diagnosis {
 		baseline: sumIntervals(h.Chain, selectRange(h.Intervals, fromSecond-BaselineSeconds, fromSecond)),
 	}
 	d.windowStages, d.baselineStages = d.window.summarizeStages(h.Chain), d.baseline.summarizeStages(h.Chain)
+	d.stalls = d.findStalls(selectRange(h.Intervals, fromSecond-BaselineSeconds, toSecond), fromSecond)
 	return d
 }
 
@@ -174,6 +176,12 @@ func (d diagnosis) listRouteUnits(stream int) (units []int) {
 // findRefusalCause infers the stage from the stages' records, since a gateway refuses from a
 // credit that names none.
 func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason string) {
+	dependsOnStages := code == pb.CodeOverloaded || code == pb.CodeUnavailable || code == pb.CodeDeadlineInfeasible
+	for _, index := range d.listRouteUnits(stream) {
+		if name, seconds := d.windowStages[index].Name, d.stalls[index].longestSeconds; dependsOnStages && seconds > 0 {
+			return name, fmt.Sprintf("stage %s completed no batch for %d s, so its handler hangs or fails", name, seconds)
+		}
+	}
 	switch code {
 	case pb.CodeOverloaded:
 		return d.findOverloadCause(stream)

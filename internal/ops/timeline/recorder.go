@@ -13,6 +13,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/predictor"
 )
 
 const (
@@ -27,6 +28,7 @@ const (
 type Completion struct {
 	Stream            int
 	SizeBytes         int64
+	Type              string
 	Latency, Deadline time.Duration
 	Timings           []pb.StageTiming
 	// Failure is nil for a success. It arose at the last stage in Timings.
@@ -41,6 +43,11 @@ type Recorder struct {
 	totals  []StreamTotals // by index
 	// previousStages holds the cumulative counters at the last CloseInterval.
 	previousStages []*pb.StageStatus
+
+	model predictor.Snapshot
+	// unitIndexes and sharedWork are by stage.
+	unitIndexes []int
+	sharedWork  []sharedWork
 }
 
 func (r *Recorder) getStream(index int) *pb.StreamInterval {
@@ -59,12 +66,7 @@ func (r *Recorder) RecordAccept(stream int) { r.getStream(stream).Accepted++ }
 func (r *Recorder) RecordCompletion(completion Completion) {
 	stream, timings := r.getStream(completion.Stream), completion.Timings
 	totals := &r.totals[completion.Stream]
-	totals.WorkUs = grow(totals.WorkUs, len(timings))
-	for stage := range timings {
-		workUs := uint64(timings[stage].RunUs / max(timings[stage].BatchSize, 1))
-		stream.WorkUs += workUs
-		totals.WorkUs[stage] += workUs
-	}
+	r.recordWork(&completion)
 	if completion.Failure != nil {
 		stream.Failed++
 		addFailures(stream, uint32(max(len(timings)-1, 0)), completion.Failure.Code, 1)
@@ -110,6 +112,7 @@ func (r *Recorder) RecordEvent(kind pb.EventKind, message string) {
 // CloseInterval returns what was recorded since its last call. stages holds the
 // scheduler's cumulative counters, and must not be modified afterwards.
 func (r *Recorder) CloseInterval(unixSecond int64, stages []*pb.StageStatus) *pb.Interval {
+	r.divideSharedWork()
 	interval := &pb.Interval{UnixS: unixSecond, Closed: true, Events: r.events}
 	for _, stream := range r.streams {
 		if stream != nil {
@@ -121,7 +124,7 @@ func (r *Recorder) CloseInterval(unixSecond int64, stages []*pb.StageStatus) *pb
 		previous := r.previousStages[index]
 		interval.Stages = append(interval.Stages, &pb.StageInterval{
 			Workers: uint64(stage.Workers), DesiredReplicas: uint64(stage.DesiredReplicas), Queued: uint64(stage.Queued),
-			Batches: stage.Batches - previous.GetBatches(), Items: stage.Items - previous.GetItems(),
+			Running: uint64(stage.Running), Batches: stage.Batches - previous.GetBatches(), Items: stage.Items - previous.GetItems(),
 			BusyUs:  uint64(max(stage.BusyUs-previous.GetBusyUs(), 0)),
 			QueueUs: uint64(max(stage.QueueUs-previous.GetQueueUs(), 0)), RunUs: uint64(max(stage.RunUs-previous.GetRunUs(), 0)),
 			BudgetUs:               uint64(max(stage.BudgetUs-previous.GetBudgetUs(), 0)),

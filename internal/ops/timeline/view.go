@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
@@ -16,6 +17,8 @@ const (
 	maxViewEvents  = 100
 	// A stream is below its target if more than maxMissShare of its answers are misses.
 	maxMissShare = 0.01
+	// Its misses are an outage if they are at least minOutageMisses, and more than minOutageShare of its answers.
+	minOutageMisses, minOutageShare = 10, 0.05
 	// A cause with less than minCauseShare of a stream's misses is left to the explanation.
 	minCauseShare = 0.1
 )
@@ -55,6 +58,7 @@ type StreamView struct {
 	// Recent is nil during an outage of any cell, since the others' counts would look healthy.
 	Recent        *StreamFigures `json:"recent,omitempty"`
 	IsBelowTarget bool           `json:"below_target"`
+	HasOutage     bool           `json:"outage"`
 	Causes        []Cause        `json:"causes,omitempty"`
 }
 
@@ -90,16 +94,19 @@ type StageView struct {
 	// Live is nil if no leader answers, and Recent if no coordinator has a recent record.
 	Live   *StageState   `json:"live,omitempty"`
 	Recent *StageSummary `json:"recent,omitempty"`
+	// HasOutage is false for a stage that no visible stream uses.
+	HasOutage bool `json:"outage"`
 	// Changes says how a stage that causes misses differs from the minute before.
 	Changes []string `json:"changes,omitempty"`
 }
 
 // StageState describes a stage at the time of the view.
 type StageState struct {
-	Dispatcher      string `json:"dispatcher"`
-	Workers         uint32 `json:"workers"`
-	DesiredReplicas uint32 `json:"desired_replicas"`
-	Queued          uint32 `json:"queued"`
+	Dispatcher      string   `json:"dispatcher"`
+	Shards          []string `json:"shards,omitempty"`
+	Workers         uint32   `json:"workers"`
+	DesiredReplicas uint32   `json:"desired_replicas"`
+	Queued          uint32   `json:"queued"`
 }
 
 // NewHistory merges the readings of all cells.
@@ -114,18 +121,22 @@ func NewHistory(chain *pb.Chain, token *pb.Token, cells []CellReading) History {
 // NewView summarizes the ViewSeconds before toSecond for the holder of token.
 func NewView(chain *pb.Chain, token *pb.Token, cells []CellReading, toSecond int64) View {
 	h := NewHistory(chain, token, cells)
-	d, stages := h.newDiagnosis(toSecond-summarySeconds, toSecond), selectStageStatus(cells)
+	d, stages := h.newDiagnosis(toSecond-summarySeconds, toSecond), selectCoordinator(cells).GetStages()
 	view := View{FromUnixSecond: toSecond - ViewSeconds, ToUnixSecond: toSecond, SummarySeconds: summarySeconds, Overruns: []Overrun{}}
 	intervals := selectRange(h.Intervals, view.FromUnixSecond, toSecond)
 	view.Series = h.listSeconds(intervals, len(d.windowStages))
 
 	var isCurrent bool
-	view.Alerts, isCurrent = listAlerts(cells, stages, toSecond)
+	stageAlerts, outageUnits := h.listStageAlerts(d, stages)
+	view.Alerts, isCurrent = listAlerts(cells, stageAlerts, toSecond)
 	view.Streams = h.listStreams(d, isCurrent && d.window.secondCount > 0)
 	if len(view.Streams) > 0 && view.Streams[0].IsBelowTarget {
 		view.Overruns = h.listOverruns(d.window)
 	}
 	view.Stages = d.listStages(stages, view.Streams)
+	for _, unit := range outageUnits {
+		view.Stages[unit].HasOutage = true
+	}
 
 	events := h.listEvents(intervals)
 	view.Moves = selectNewestEvents(events, func(event Event) bool { return event.Kind == "move" })
@@ -133,14 +144,50 @@ func NewView(chain *pb.Chain, token *pb.Token, cells []CellReading, toSecond int
 	return view
 }
 
-// selectStageStatus returns the coordinator's view of the stages, or nil if no leader answers.
-func selectStageStatus(cells []CellReading) []*pb.StageStatus {
+// selectCoordinator returns nil if no leader answers.
+func selectCoordinator(cells []CellReading) *pb.CellStatus {
 	for _, cell := range cells {
 		if cell.Status != nil {
-			return cell.Status.Stages
+			return cell.Status
 		}
 	}
 	return nil
+}
+
+// listStageAlerts omits, for a team's token, the stages outside its streams' routes.
+func (h History) listStageAlerts(d diagnosis, stages []*pb.StageStatus) (alerts []Alert, outageUnits []int) {
+	isUsed := make([]bool, len(d.stalls))
+	for stream := range h.Chain.Streams {
+		for _, unit := range d.listRouteUnits(stream) {
+			isUsed[unit] = isUsed[unit] || h.IsVisible(stream)
+		}
+	}
+	for unit, stage := range stages[:min(len(stages), len(isUsed))] {
+		alert := findStageAlert(stage, d.stalls[unit].currentSeconds)
+		if alert == nil || !isUsed[unit] && !h.isEveryStreamVisible() {
+			continue
+		}
+		alerts = append(alerts, *alert)
+		if alert.Severity == "outage" {
+			outageUnits = append(outageUnits, unit)
+		}
+	}
+	return alerts, outageUnits
+}
+
+// DescribeShards returns the name and the state of each of the stage's shards.
+func DescribeShards(stage *pb.StageStatus) (descriptions []string) {
+	for _, shard := range stage.Shards {
+		switch {
+		case !shard.IsResponsive:
+			descriptions = append(descriptions, shard.Name+" (silent)")
+		case !shard.IsActive && shard.Workers == 0:
+			descriptions = append(descriptions, shard.Name+" (standby)")
+		default:
+			descriptions = append(descriptions, fmt.Sprintf("%s (%d)", shard.Name, shard.Workers))
+		}
+	}
+	return descriptions
 }
 
 func selectNewestEvents(events []Event, isIncluded func(Event) bool) []Event {
@@ -177,6 +224,7 @@ func (h History) listStreams(d diagnosis, isKnown bool) []StreamView {
 			stream.Recent, stream.IsBelowTarget = &summary.StreamFigures, summary.getMissShare() > maxMissShare
 		}
 		if stream.IsBelowTarget {
+			stream.HasOutage = summary.countMisses() >= minOutageMisses && summary.getMissShare() > minOutageShare
 			causes := d.listCauses(index)
 			stream.Causes = slices.DeleteFunc(causes, func(cause Cause) bool {
 				return cause != causes[0] && divide(cause.Count, summary.countMisses()) < minCauseShare
@@ -206,7 +254,7 @@ func (d diagnosis) listStages(statuses []*pb.StageStatus, streams []StreamView) 
 		stage := StageView{Name: unit.Stage.Name, Members: unit.ListMemberNames(d.chain)}
 		if index < len(statuses) {
 			status := statuses[index]
-			stage.Live = &StageState{status.Dispatcher, status.Workers, status.DesiredReplicas, status.Queued}
+			stage.Live = &StageState{status.Dispatcher, DescribeShards(status), status.Workers, status.DesiredReplicas, status.Queued}
 			if d.window.sampleCount > 0 {
 				stage.Recent = &d.windowStages[index]
 			}

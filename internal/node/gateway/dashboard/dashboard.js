@@ -9,6 +9,17 @@ const FETCH_TIMEOUT_MS = 4000;
 
 let lastView;
 let showsAllStreams = false;
+let isPointerDown = false;
+
+// Rendering replaces elements, which would cancel a click in progress and clear a selection.
+function renderUnlessInUse() {
+  const selection = getSelection(), overview = getElement("overview");
+  if (!overview.hidden && !selection.isCollapsed && selection.containsNode(overview, true)) {
+    getElement("updated").textContent = "paused while text is selected";
+  } else if (overview.hidden || !isPointerDown) {
+    renderView(lastView, showsAllStreams);
+  }
+}
 
 function showStatus(className, text) {
   const status = getElement("status");
@@ -61,7 +72,7 @@ async function refreshView() {
     const view = await fetchDocument("overview", token);
     if (token !== sessionStorage.getItem("token")) return;
     lastView = view;
-    renderView(view, showsAllStreams);
+    renderUnlessInUse();
     showStatus(...summarizeStatus(view));
     overview.hidden = false;
     overview.classList.remove("stale");
@@ -111,8 +122,12 @@ getElement("toggle-streams").addEventListener("click", () => {
 });
 getElement("streams").addEventListener("click", (event) => {
   const stream = event.target.closest("tr")?.dataset.stream;
-  if (stream !== undefined) openExplanation(stream);
+  // A drag that selects text ends with a click too.
+  if (stream !== undefined && (getSelection().isCollapsed || event.target.closest("button"))) openExplanation(stream);
 });
+for (const type of ["pointerdown", "pointermove", "pointerup", "pointercancel"]) {
+  document.addEventListener(type, (event) => { isPointerDown = event.buttons === 1; });
+}
 document.addEventListener("visibilitychange", () => document.hidden || refreshView());
 signIn(sessionStorage.getItem("token"));
 pollView();

@@ -39,7 +39,8 @@ export function summarizeStatus(view) {
   if (outages.length > 0) return ["outage", `Outage: ${formatNames(outages.map((alert) => alert.title))}`];
   const missingCount = listMissingStreams(view).length;
   const warnings = view.alerts.map((alert) => alert.title);
-  if (missingCount > 0) return ["outage", [`${missingCount} of ${view.streams.length} streams below 99% on time`, ...warnings].join(". ")];
+  const severity = view.streams.some((stream) => stream.outage) ? "outage" : "warning";
+  if (missingCount > 0) return [severity, [`${missingCount} of ${view.streams.length} streams below 99% on time`, ...warnings].join(". ")];
   if (warnings.length > 0) return ["warning", formatNames(warnings)];
   if (!view.streams.some((stream) => stream.recent && countAnswers(stream.recent) > 0)) return ["unknown", `No answers in the last ${view.summary_s} s`];
   return ["healthy", "Every stream is at least 99% on time"];
@@ -54,7 +55,7 @@ function renderTotals(view) {
   const tiles = [
     [`On time, ${period}`, formatKnown(totals, formatOnTimeShare), listMissingStreams(view).length > 0],
     ["Offered/s", formatTotal("offered_rate")],
-    ["Workers", workers, view.stages.some((stage) => stage.live?.workers === 0)],
+    ["Workers", workers, view.stages.some((stage) => stage.outage && stage.live.workers === 0)],
     [`Late, ${period}`, formatTotal("late")],
     [`Failed, ${period}`, formatTotal("failed")],
     [`Refused, ${period}`, formatTotal("refused")],
@@ -99,7 +100,7 @@ function renderStreams(view, showsAll) {
   getElement("overruns").replaceChildren(...overruns.length > 0 ? [createElement("b", "", "Above reservation: "), `${overruns.join("; ")}.`] : []);
 }
 
-// A stage is marked only if it has no worker, or is the cause of a stream's misses.
+// A stage is marked only if it has an outage, or is the cause of a stream's misses.
 function createStageRows(view, stage, index) {
   const { live, recent } = stage;
   const streamNames = view.streams.filter((stream) => stream.causes?.some((cause) => cause.stage === stage.name)).map((stream) => stream.name);
@@ -107,10 +108,10 @@ function createStageRows(view, stage, index) {
   // A mean over no batch is not 0.
   const createMeanCell = (format) => createCell(formatKnown(recent, () => recent.batch_size > 0 ? format() : "–"));
   return createRows("stages", [
-    createElement("td", streamNames.length > 0 || live?.workers === 0 ? "name bad" : "name", createName(stage.name),
+    createElement("td", streamNames.length > 0 || stage.outage ? "name bad" : "name", createName(stage.name),
       stage.members.length > 1 ? createElement("small", "", ` (${stage.members.join(", ")})`) : ""),
-    createCell(formatKnown(live, () => live.dispatcher || "none"), "name"),
-    createCell(formatKnown(live, () => formatNumber(live.workers)), live?.workers === 0 ? "bad" : ""),
+    createCell(formatKnown(live, () => live.shards?.join(", ") ?? "none"), "name"),
+    createCell(formatKnown(live, () => formatNumber(live.workers)), stage.outage && live.workers === 0 ? "bad" : ""),
     createCell(formatKnown(live, () => formatNumber(live.desired_replicas))),
     createCell(formatKnown(live, () => formatNumber(live.queued))),
     createCell(createQueueSparkline(view, index)),
@@ -126,9 +127,18 @@ function renderEvents(id, events) {
   getElement(id).replaceChildren(...items.length > 0 ? items : [createElement("li", "muted", "None recorded")]);
 }
 
+// With many streams below their target, the stages' table is far below the first screen.
+function createCauseCards(view) {
+  const stream = view.streams.find((candidate) => candidate.outage);
+  if (!stream) return [];
+  const changes = view.stages.flatMap((stage) => (stage.changes ?? []).map((change) => ` Stage ${stage.name} ${change}.`));
+  const heading = createElement("b", "", "Worst stream ", createName(stream.name), ", ");
+  return [createElement("p", "card outage", heading, ...describeCause(stream.causes[0]), ...changes)];
+}
+
 export function renderView(view, showsAllStreams) {
   getElement("alerts").replaceChildren(...view.alerts.map((alert) =>
-    createElement("p", `card ${alert.severity}`, createElement("b", "", `${alert.title}. `), alert.detail)));
+    createElement("p", `card ${alert.severity}`, createElement("b", "", `${alert.title}. `), alert.detail)), ...createCauseCards(view));
   renderTotals(view);
   renderAnswerChart(view);
   renderStreams(view, showsAllStreams);

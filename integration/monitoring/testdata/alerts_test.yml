@@ -1,0 +1,25 @@
+# Cluster a has each fault. Cluster b is healthy and busier, and must not hide them.
+rule_files: [../../../deploy/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'vireo_raft_term{job="vireo", cluster="a", cell="0"}', values: 1+0x10}
+      - {series: 'vireo_raft_term{job="vireo", cluster="b", cell="0"}', values: 1+0x10}
+      - {series: 'vireo_gateway_leader_live{job="vireo", cluster="b", cell="0"}', values: 1+0x10}
+      - {series: 'vireo_stage_workers{job="vireo", cluster="a", stage="scan"}', values: 0+0x10}
+      - {series: 'vireo_stage_workers{job="vireo", cluster="b", stage="scan"}', values: 4+0x10}
+      - {series: 'vireo_stage_shards{job="vireo", cluster="a", stage="scan"}', values: 0+0x10}
+      - {series: 'vireo_stage_shards{job="vireo", cluster="b", stage="scan"}', values: 2+0x10}
+      - {series: 'vireo_dispatchers{job="vireo", cluster="a"}', values: 2 2 2 0+0x7}
+      - {series: 'vireo_dispatchers{job="vireo", cluster="b"}', values: 7+0x10}
+      - {series: 'vireo_outcomes_total{job="vireo", cluster="a", stream="s", outcome="late"}', values: 0+10x10}
+      - {series: 'vireo_outcomes_total{job="vireo", cluster="b", stream="s", outcome="on_time"}', values: 0+100000x10}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="VireoStreamLate", cluster="a"}', value: 1}
+          - {labels: '{alertname="VireoStageWithoutWorkers", cluster="a"}', value: 1}
+          - {labels: '{alertname="VireoStageWithoutDispatcher", cluster="a"}', value: 1}
+          - {labels: '{alertname="VireoDispatchersMissing", cluster="a"}', value: 1}
+          - {labels: '{alertname="VireoNoGateway", cluster="a"}', value: 1}

@@ -1,0 +1,112 @@
+package timeline
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/predictor"
+)
+
+func newRoutedChain() *pb.Chain {
+	return &pb.Chain{
+		Stages:  []*pb.Stage{{Name: "decode"}, {Name: "ocr"}},
+		Streams: []*pb.Stream{{Name: "images", DeadlineUs: 1e6}, {Name: "text", DeadlineUs: 1e6, Route: []string{"decode"}}},
+	}
+}
+
+// newReading returns 70 healthy seconds, in which a batch takes runTime. change is applied to the last 10.
+func newReading(runTime time.Duration, change func(*pb.Interval)) CellReading {
+	reading := CellReading{Status: &pb.CellStatus{}}
+	for _, name := range []string{"decode", "ocr"} {
+		reading.Status.Stages = append(reading.Status.Stages, &pb.StageStatus{Name: name, Workers: 2, Dispatcher: "log-1"})
+	}
+	for _, name := range []string{"log-1", "log-2", "log-3"} {
+		reading.Status.Members = append(reading.Status.Members, &pb.MemberStatus{Name: name, Voter: true, Active: true})
+	}
+	for second := range int64(70) {
+		interval, runUs := &pb.Interval{UnixS: second, Closed: true}, uint64(runTime.Microseconds())
+		for range 2 {
+			interval.Stages = append(interval.Stages, &pb.StageInterval{Workers: 2, Running: 2, Batches: 1, Items: 1, BusyUs: runUs, RunUs: runUs})
+		}
+		if second >= 60 {
+			change(interval)
+		}
+		reading.Intervals = append(reading.Intervals, interval)
+	}
+	return reading
+}
+
+func viewReading(reading CellReading, stream string) (view View, alerts []string) {
+	view = NewView(newRoutedChain(), &pb.Token{Streams: []string{stream}}, []CellReading{reading}, 70)
+	for _, alert := range view.Alerts {
+		alerts = append(alerts, alert.Severity+": "+alert.Title)
+	}
+	return view, alerts
+}
+
+func TestAlertsNameTheConditionToTheTeamsThatItAffects(t *testing.T) {
+	for expected, test := range map[string]struct {
+		change   func(*pb.CellStatus)
+		isShared bool
+	}{
+		"outage: Stage ocr has no worker":                  {func(s *pb.CellStatus) { s.Stages[1].Workers = 0 }, false},
+		"outage: Stage ocr has no dispatcher":              {func(s *pb.CellStatus) { s.Stages[1].Dispatcher = "" }, false},
+		"warning: Dispatcher d-1 of stage ocr is silent":   {func(s *pb.CellStatus) { s.Stages[1].Shards = []*pb.ShardStatus{{Name: "d-1"}} }, false},
+		"warning: 2 of 3 dispatcher processes are missing": {func(s *pb.CellStatus) { s.Dispatchers, s.MissingDispatchers = 1, 2 }, true},
+		"warning: One more failure stops cell 0":           {func(s *pb.CellStatus) { s.Members[1].Active = false }, true},
+		"outage: Cell 0 has lost its majority":             {func(s *pb.CellStatus) { s.Members[1].Active, s.Members[2].Active = false, false }, true},
+	} {
+		reading := newReading(time.Millisecond, func(*pb.Interval) {})
+		test.change(reading.Status)
+		_, alerts := viewReading(reading, "images")
+		require.Equal(t, []string{expected}, alerts)
+		_, alerts = viewReading(reading, "text")
+		require.Equal(t, test.isShared, len(alerts) > 0, expected)
+	}
+}
+
+func TestHungStageIsNotReportedAsAnOverload(t *testing.T) {
+	hang := func(interval *pb.Interval) {
+		interval.Stages[1] = &pb.StageInterval{Workers: 2, Running: 2}
+		interval.Streams = []*pb.StreamInterval{{Refused: map[string]uint64{pb.CodeOverloaded: 50}}}
+	}
+	view, alerts := viewReading(newReading(time.Millisecond, hang), "images")
+	require.Equal(t, []string{"outage: Stage ocr completes no batch"}, alerts)
+	require.Equal(t, "stage ocr completed no batch for 10 s, so its handler hangs or fails", view.Streams[0].Causes[0].Reason)
+
+	_, alerts = viewReading(newReading(8*time.Second, hang), "images")
+	require.Empty(t, alerts, "10 s is a usual run time of this stage")
+}
+
+func TestOneLateRequestIsNoOutage(t *testing.T) {
+	for lateCount, expected := range map[uint64]bool{1: false, 50: true} {
+		reading := newReading(time.Millisecond, func(*pb.Interval) {})
+		reading.Intervals[69].Streams = []*pb.StreamInterval{{Late: &pb.RequestSums{Count: lateCount}}}
+		view, _ := viewReading(reading, "images")
+		require.True(t, view.Streams[0].IsBelowTarget)
+		require.Equal(t, expected, view.Streams[0].HasOutage)
+	}
+}
+
+func TestSharedBatchIsChargedByPredictedWork(t *testing.T) {
+	const smallBytes, largeBytes, costPerByte = 10 << 10, 1000 << 10, 100 * time.Nanosecond
+	model := predictor.NewModel()
+	small, large := model.DescribeDocument(0, smallBytes, ""), model.DescribeDocument(1, largeBytes, "")
+	var replica predictor.Replica
+	for range 100 {
+		model.Primary().Observe([]predictor.Document{small}, &replica, smallBytes*costPerByte)
+		model.Primary().Observe([]predictor.Document{small, large}, &replica, (smallBytes+largeBytes)*costPerByte)
+	}
+	var recorder Recorder
+	recorder.SetCostModel(newRoutedChain(), predictor.NewSnapshot(model.TakeSnapshot()))
+	for stream, sizeBytes := range []int64{smallBytes, largeBytes} {
+		recorder.RecordCompletion(Completion{Stream: stream, SizeBytes: sizeBytes, Timings: []pb.StageTiming{{RunUs: 202_000, BatchSize: 2}}})
+	}
+	recorder.CloseInterval(0, nil)
+	totals := recorder.CopyTotals(2, 1)
+	require.InDelta(t, 2000, totals[0].WorkUs[0], 2000)
+	require.InDelta(t, 202_000, totals[0].WorkUs[0]+totals[1].WorkUs[0], 1)
+}
