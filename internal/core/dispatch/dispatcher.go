@@ -16,6 +16,8 @@ const (
 	blockedTimeout = 250 * time.Millisecond
 	// A stopping host exits once no item has arrived for closingTime.
 	closingTime = 60 * time.Millisecond
+	// Above these, each further message delays the others by more than a smaller batch gains.
+	maxLoopUtilization, maxMachineUtilization = 0.7, 0.75
 )
 
 // DispatcherConfig describes one process that can dispatch stages.
@@ -153,6 +155,13 @@ func (d *Dispatcher) CloseLink(now time.Duration, link LinkID) {
 func (d *Dispatcher) Leave(now time.Duration) {
 	d.leaveAt, d.receivedAt = min(d.leaveAt, now+maxLeavingTime), now
 	d.updateView(now)
+}
+
+// SetUtilization reports the recent share of time that the caller's event loop, and the CPUs of its machine, were busy.
+func (d *Dispatcher) SetUtilization(loop, machine float64) {
+	for _, stage := range d.stages {
+		stage.scheduler.SetPlatformLoad(max(loop/maxLoopUtilization, machine/maxMachineUtilization))
+	}
 }
 
 // HasLeader reports whether the host hears the leader of some cell.

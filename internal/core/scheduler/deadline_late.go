@@ -8,7 +8,7 @@ import (
 const (
 	// lateShare of a busy stage's time goes to late requests, so they cannot starve.
 	lateShare = 0.03
-	// lateLinger is how long a late request waits for others to share a batch with.
+	// lateLinger is how long a late request waits for others to share a batch with, unless a worker is idle.
 	lateLinger = 100 * time.Millisecond
 
 	// A queue is overloaded while the requests without efficient slack exceed,
@@ -36,8 +36,12 @@ type lateQueue struct {
 
 func (l *lateQueue) isReady(now time.Duration, maxCount int) bool {
 	l.requests.refillWindow(maxCount)
-	window := l.requests.window
-	return len(window) >= maxCount || (len(window) > 0 && now-l.requests.getRequest(0).enqueuedAt >= lateLinger)
+	return len(l.requests.window) >= maxCount || l.hasWaited(now, lateLinger)
+}
+
+// hasWaited is called after isReady, which fills the window.
+func (l *lateQueue) hasWaited(now, duration time.Duration) bool {
+	return len(l.requests.window) > 0 && now-l.requests.getRequest(0).enqueuedAt >= duration
 }
 
 func (l *lateQueue) earnCredit(runTime time.Duration) {

@@ -42,7 +42,7 @@ const (
 
 // stageLoad compares a stage's demand with its workers, and prices their time.
 type stageLoad struct {
-	// utilization is at most 1. backlog is a share of the mean slack.
+	// utilization is that of the workers, up to 1, or else of the platform. backlog is a share of the mean slack.
 	utilization, backlog float64
 	// logPrice is relative to saturatedPrice.
 	logPrice float64
@@ -76,7 +76,7 @@ func (s *plannedStage) measureLoad(meanSlack float64) {
 	workerCount, demand := float64(max(s.workerCount, 1)), s.measured.Demand
 	utilization := (demand + queueingAllowance*math.Sqrt(demand)) / workerCount
 	drainTime := float64(s.queue.Work-s.queue.LateWork)/workerCount + max(utilization-saturatedUtilization, 0)*float64(burstHorizon)
-	s.utilization, s.backlog = min(utilization, 1), drainTime/meanSlack
+	s.utilization, s.backlog = max(min(utilization, 1), s.measured.PlatformLoad), drainTime/meanSlack
 }
 
 func (l *stageLoad) adjustPrice(elapsed time.Duration, target float64) {

@@ -12,9 +12,6 @@ const (
 	BatchOverhead = 100 * time.Microsecond
 	// minRunTime is the shortest batch time that a request can insist on.
 	minRunTime = 20 * BatchOverhead
-	// maxUrgentBatchRate, per second, bounds the tightest class's batches at one stage,
-	// because each batch costs the dispatcher two messages however many workers are idle.
-	maxUrgentBatchRate = 4500
 	// minItemTimeShare times the setup cost is the least item time of any batch
 	// that has requests to fill it with.
 	minItemTimeShare = 0.2
@@ -45,8 +42,7 @@ func (p *Planner) planItemTimes() routeSolutions {
 	for _, stage := range p.stages {
 		// One prefetched batch cannot hide a latency that exceeds its run time.
 		setup, measured := stage.costs.SetupCost(), &stage.measured
-		stage.budget.MinItemTime = max(scaleDuration(setup, minItemTimeShare), max(minRunTime, measured.MedianLatency)-setup,
-			scaleDuration(time.Second, measured.UrgentDemand/maxUrgentBatchRate)-measured.MeanItemCost/2)
+		stage.budget.MinItemTime = max(scaleDuration(setup, minItemTimeShare), max(minRunTime, measured.MedianLatency)-setup)
 	}
 	createRecord := func(ahead route.Set) routeRecord {
 		solution := p.solveRoute(ahead, requestWork, solutions)

@@ -18,6 +18,8 @@ const (
 	infeasibilityTolerance = 16
 	// A partial batch is held for at most 1/maxGapDivisor of its slack.
 	maxGapDivisor = 16
+	// The gap between partial batches is 1.03 times as long at half of the platform's limit, and 9 times at the limit.
+	loadedGapFactor, loadedGapExponent = 8, 8
 	// A batch is prefetched only if the uncertainty of its start is at most
 	// this share of its item time.
 	startDeviationShare = 0.15
@@ -88,7 +90,6 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 	q.missingNeed -= need
 	if request.class == plan.UrgentClass {
 		stage.urgentNeed += need
-		stage.urgentWork += float64(request.cost)
 	}
 	q.waiting.push(latestStart, request, q.windowSize())
 	return now + plan.setup + request.cost + itemTime
@@ -114,7 +115,7 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 		if q.candidate.toleratesStart() {
 			q.commitCandidate(now)
 		}
-	case isLateReady || (isIdle && len(q.waiting.window) == 0):
+	case isLateReady || (isIdle && (len(q.waiting.window) == 0 || q.late.hasWaited(now, q.plan.batchCost/2))):
 		q.late.fillBatch(builder, q.limitBlocking(builder))
 	case isIdle && !builder.isStraggler:
 		return q.fillPartialBatch(now, bestScore)
@@ -140,7 +141,8 @@ func (q *deadlineQueue) findReadyCandidate() (bestScore float64) {
 // idle workers that would send each request alone, at a cost to the platform
 // and with no worker left for a burst, so partial batches are spaced out.
 func (q *deadlineQueue) fillPartialBatch(now time.Duration, bestScore float64) (retryAt time.Duration) {
-	gap := min(q.tuning.dispatchGap, (q.waiting.window[0].key-q.plan.getReserve(q.waiting.getRequest(0))-q.dispatchedAt)/maxGapDivisor)
+	gap := scaleDuration(q.tuning.dispatchGap, 1+loadedGapFactor*math.Pow(q.pool.stage.platformLoad, loadedGapExponent))
+	gap = min(gap, (q.waiting.window[0].key-q.plan.getReserve(q.waiting.getRequest(0))-q.dispatchedAt)/maxGapDivisor)
 	if now < q.dispatchedAt+gap {
 		q.heldUntil, q.missingNeed = q.dispatchedAt+gap, q.tuning.readyScore-bestScore
 		return q.heldUntil

@@ -88,13 +88,15 @@ type Measurements struct {
 	Demand float64
 	// Utilization is the share of time that the workers ran batches.
 	Utilization float64
+	// PlatformLoad is the argument of SetPlatformLoad.
+	PlatformLoad float64
 
 	// UrgentClass is the tightest deadline class in use that can be on time, or
 	// noClass. The remaining fields describe it; see stageMeters.
-	UrgentClass                                   uint8
-	UrgentDeadline, UrgentWait                    time.Duration
-	UrgentBatchRate, UrgentDemand, UrgentVariance float64
-	Delays                                        packedCurve
+	UrgentClass                     uint8
+	UrgentDeadline, UrgentWait      time.Duration
+	UrgentBatchRate, UrgentVariance float64
+	Delays                          packedCurve
 }
 
 // stageMeters is the state behind a stage's Measurements.
@@ -125,8 +127,6 @@ type stageMeters struct {
 	// urgentBatchRate, per nanosecond, is the smoothed sum of the needs of the
 	// tightest class. urgentNeed is that sum since sampledAt.
 	urgentBatchRate, urgentNeed float64
-	// urgentDemand, in workers, is the smoothed rate of that class's item work. urgentWork is its sum since sampledAt.
-	urgentDemand, urgentWork float64
 	// urgentVariance is the mean variance of the run time of that class's batches.
 	urgentVariance float64
 	// urgentWait is the queue time of those requests of that class that lead a batch.
@@ -221,8 +221,7 @@ func (s *Stage) updateRates(now time.Duration) {
 	}
 	s.demand = smooth(s.demand, float64(s.totals.sumWork()-s.sampledWork)/float64(elapsed), elapsed, demandTimeConstant)
 	s.urgentBatchRate = smooth(s.urgentBatchRate, s.urgentNeed/float64(elapsed), elapsed, demandTimeConstant)
-	s.urgentDemand = smooth(s.urgentDemand, s.urgentWork/float64(elapsed), elapsed, demandTimeConstant)
-	s.sampledAt, s.sampledWork, s.urgentNeed, s.urgentWork = now, s.totals.sumWork(), 0, 0
+	s.sampledAt, s.sampledWork, s.urgentNeed = now, s.totals.sumWork(), 0
 	kept := smooth(1, 0, elapsed, trafficTimeConstant)
 	s.workSum, s.deadlineWorkSum = kept*s.workSum, kept*s.deadlineWorkSum
 	s.streamWork.decay(kept, elapsed)
@@ -238,8 +237,8 @@ func (s *Stage) takeMeasurements() Measurements {
 		MeanItemCost: s.meanItemCost.value(), MeanDeadline: time.Duration(s.deadlineWorkSum / max(s.workSum, 1)),
 		MedianLatency: s.medianLatency.value(), MeanOverrun: s.overrun.value(),
 		MeanLatency: s.dispatchLatency.value(), LatencyDeviation: s.dispatchLatency.deviation(), EntryDelay: s.entryDelay.value(),
-		Demand: s.demand, Utilization: s.utilization,
-		UrgentClass: noClass, UrgentWait: s.urgentWait.value(), UrgentBatchRate: s.urgentBatchRate, UrgentDemand: s.urgentDemand, UrgentVariance: s.urgentVariance,
+		Demand: s.demand, Utilization: s.utilization, PlatformLoad: s.platformLoad,
+		UrgentClass: noClass, UrgentWait: s.urgentWait.value(), UrgentBatchRate: s.urgentBatchRate, UrgentVariance: s.urgentVariance,
 		Delays: s.delays.weights.pack(),
 	}
 	for index := range s.classes {

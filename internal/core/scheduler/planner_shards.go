@@ -116,7 +116,6 @@ func (m *Measurements) add(other *Measurements) {
 	}
 	m.Demand += other.Demand
 	m.UrgentBatchRate += other.UrgentBatchRate
-	m.UrgentDemand += other.UrgentDemand
 	share := other.Demand / m.Demand
 	blend := func(mean *time.Duration, sample time.Duration) { *mean += scaleDuration(sample-*mean, share) }
 	blend(&m.MeanItemCost, other.MeanItemCost)
@@ -128,6 +127,7 @@ func (m *Measurements) add(other *Measurements) {
 	blend(&m.EntryDelay, other.EntryDelay)
 	blend(&m.UrgentWait, other.UrgentWait)
 	m.Utilization += share * (other.Utilization - m.Utilization)
+	m.PlatformLoad += share * (other.PlatformLoad - m.PlatformLoad)
 	m.UrgentVariance += share * (other.UrgentVariance - m.UrgentVariance)
 	if other.UrgentClass < m.UrgentClass {
 		m.UrgentClass, m.UrgentDeadline = other.UrgentClass, other.UrgentDeadline

@@ -13,6 +13,8 @@ const (
 	needHorizon = 100 * time.Millisecond
 	// A request is at risk if its last batch leaves it less slack than riskRoundTrips to a worker.
 	riskRoundTrips = 12
+	// maxPlatformLoad bounds the price on a machine that other work keeps busy, where larger batches cure nothing.
+	maxPlatformLoad = 1.05
 )
 
 // workRate is the rate of arriving work, in workers, as of sampledAt.
@@ -28,6 +30,10 @@ func (s *Stage) EstimateNeededWorkers(now time.Duration) float64 {
 	*arrivals = workRate{kept*arrivals.rate + float64(work-arrivals.sampledWork)/float64(needHorizon), now, work}
 	return arrivals.rate + float64(s.queuedWork)/float64(needHorizon)
 }
+
+// SetPlatformLoad reports how busy the stage's host is, where 1 is its limit. A batch costs the host two
+// messages however many workers are idle, so this raises the price as their utilization does.
+func (s *Stage) SetPlatformLoad(load float64) { s.platformLoad = min(load, maxPlatformLoad) }
 
 // GetBacklog returns the queued work per worker.
 func (s *Stage) GetBacklog() time.Duration {

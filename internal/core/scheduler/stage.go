@@ -39,7 +39,8 @@ type Stage struct {
 	queuedWork   time.Duration
 	runningCount int
 	stageMeters
-	arrivals workRate
+	arrivals     workRate
+	platformLoad float64
 
 	// pending collects decisions between calls of Schedule; the two are swapped.
 	pending, returned *Decisions

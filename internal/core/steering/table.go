@@ -27,6 +27,8 @@ const (
 	toleranceDivisor = 40
 	// Tight requests overtake a backlog, and workers follow it, so 1/backlogDivisor of it counts as delay.
 	backlogDivisor = 8
+	// A shard with under fullWorkerRatio of a sibling's workers, as after a pause, regains its traffic as they return.
+	fullWorkerRatio = 0.5
 )
 
 // Shard is one host's part in a stage.
@@ -174,16 +176,19 @@ func (t *Table) Select(stageID uint32, deadline time.Duration) *Peer {
 // computeWeights sets t.weights, and returns their sum.
 func (t *Table) computeWeights(stage uint32, candidates []Shard, tolerance time.Duration) (sum float64) {
 	t.weights = t.weights[:0]
+	var mostWorkers float64
 	for _, shard := range candidates {
 		delay := math.Inf(1)
 		if t.IsReachable(shard) {
 			delay = float64(shard.estimateDelay(stage))
+			mostWorkers = max(mostWorkers, float64(shard.GetLoad(stage).GetWorkers()))
 		}
 		t.weights = append(t.weights, delay)
 	}
 	least := slices.Min(t.weights)
 	for index, delay := range t.weights {
-		t.weights[index] = math.Exp((least - delay) / float64(tolerance))
+		workerRatio := (float64(candidates[index].GetLoad(stage).GetWorkers()) + 1) / (mostWorkers + 1)
+		t.weights[index] = min(workerRatio/fullWorkerRatio, 1) * math.Exp((least-delay)/float64(tolerance))
 		sum += t.weights[index]
 	}
 	return sum

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/vireo/internal/core/dispatch"
@@ -39,6 +40,8 @@ type eventLoop struct {
 	isOwned bool
 	// backlog passes the ownership to run.
 	backlog chan struct{}
+	// busyTime sums the durations of the passes since measureLoad last read it.
+	busyTime atomic.Int64
 
 	core      *dispatch.Dispatcher
 	mux       *transport.Mux
@@ -139,6 +142,7 @@ func (e *eventLoop) runPass(events []event, written []*transport.Link, send func
 		e.timerAt = output.WakeAt
 		e.timer.Reset(e.timerAt - now)
 	}
+	e.busyTime.Add(int64(time.Since(e.startTime) - now))
 	return written
 }
 

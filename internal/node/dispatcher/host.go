@@ -61,6 +61,7 @@ func New(options Options) *Host {
 func (h *Host) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { h.loop.run(ctx); return nil })
+	tasks.Go(func() error { h.loop.measureLoad(ctx); return nil })
 	tasks.Go(func() error { h.peers.Run(ctx); return nil })
 	tasks.Go(func() error { return h.options.Mux.ServeLinks(ctx, transport.ChannelWorker, h.serveWorker) })
 	tasks.Go(func() error {

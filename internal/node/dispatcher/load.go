@@ -1,0 +1,36 @@
+package dispatcher
+
+import (
+	"context"
+	"time"
+
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/sys/stall"
+)
+
+const (
+	loadInterval = 200 * time.Millisecond
+	// Below minLoopUtilization the host's batches are too few to matter to its machine.
+	minLoopUtilization = 0.05
+)
+
+// measureLoad tells the core how busy the loop and the machine are, until ctx ends.
+func (e *eventLoop) measureLoad(ctx context.Context) {
+	ticker := time.NewTicker(loadInterval)
+	defer ticker.Stop()
+	var machine stall.UtilizationMeter
+	for sampledAt := time.Now(); ; sampledAt = time.Now() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		loopUtilization, machineUtilization := float64(e.busyTime.Swap(0))/float64(time.Since(sampledAt)), 0.0
+		if loopUtilization >= minLoopUtilization {
+			machineUtilization = machine.Sample(ctx)
+		}
+		e.post(event{inspect: func(_ time.Duration, core *dispatch.Dispatcher) {
+			core.SetUtilization(loopUtilization, machineUtilization)
+		}})
+	}
+}
