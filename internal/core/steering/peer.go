@@ -14,6 +14,9 @@ const (
 	silentIntervals, silentRoundTrips = 4, 3
 	// These are the weights of one answer in Peer.roundTrip and Peer.usualRoundTrip.
 	roundTripGain, usualRoundTripGain = 0.3, 0.05
+	// Diverting traffic repeats work, which a machine that is short of CPU cannot afford. So the answer
+	// of a peer that was taken for silent has this weight, and more than doubles its next wait.
+	falseSilenceGain = 0.5
 )
 
 // Peer is another host, as one sender sees it through its own link.
@@ -58,9 +61,12 @@ func (p *Peer) ObserveAnswer(now time.Duration, loads []*wire.ShardLoad) {
 	if !p.isAwaited {
 		return
 	}
-	sample := min(now-p.pingedAt, p.waitTime+p.pingInterval)
+	sample, usualGain := min(now-p.pingedAt, p.waitTime+p.pingInterval), usualRoundTripGain
+	if !p.IsResponsive() {
+		usualGain = falseSilenceGain
+	}
 	p.roundTrip += time.Duration(roundTripGain * float64(sample-p.roundTrip))
-	p.usualRoundTrip += time.Duration(usualRoundTripGain * float64(sample-p.usualRoundTrip))
+	p.usualRoundTrip += time.Duration(usualGain * float64(sample-p.usualRoundTrip))
 	p.isAwaited, p.waitTime = false, 0
 }
 
