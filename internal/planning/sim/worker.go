@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -121,16 +122,33 @@ func (l *workerLink) closeAtWorker() {
 
 func (w *worker) carryOut() {
 	for _, send := range w.session.TakeSends() {
-		l, h, items := send.Link, send.Link.host, send.Message.Transfer.GetItems()
+		l, h, items := send.Link, send.Link.host, cmp.Or(send.Message.Transfer, send.Message.Reports).GetItems()
 		itemCount := len(items) + len(send.Message.Result.GetStatuses())
 		l.toHost.sendBytes(w.cluster.countItemBytes(items), func() {
+			if send.Message.Reports != nil {
+				h.node.receiveReports(items)
+				return
+			}
 			h.post(func() {
-				if h.charge(itemCount); h.workerLinks[l.id] != nil {
+				h.charge(itemCount)
+				if h.workerLinks[l.id] != nil {
 					h.core.HandleWorkerMessage(w.cluster.getNodeTime(), l.id, send.Message)
 				}
 			})
 		})
 	}
+}
+
+// receiveReports drops them unless the node leads.
+func (n *node) receiveReports(reports []*wire.Item) {
+	if !n.isLeader() {
+		return
+	}
+	l := n.cell.leader
+	l.post(func() {
+		l.charge(len(reports))
+		l.core.HandleWorkerReports(l.cluster.getNodeTime(), reports)
+	})
 }
 
 func (w *worker) startNextBatch() {
