@@ -8,7 +8,7 @@ import (
 const (
 	// lateShare of a busy stage's time goes to late requests, so they cannot starve.
 	lateShare = 0.03
-	// lateLinger is how long a late request waits for others to share a batch with, unless a worker is idle.
+	// lateLinger is how long a late request waits for others to share a batch with.
 	lateLinger = 100 * time.Millisecond
 
 	// A queue is overloaded while the requests without efficient slack exceed,
@@ -36,12 +36,8 @@ type lateQueue struct {
 
 func (l *lateQueue) isReady(now time.Duration, maxCount int) bool {
 	l.requests.refillWindow(maxCount)
-	return len(l.requests.window) >= maxCount || l.hasWaited(now, lateLinger)
-}
-
-// hasWaited is called after isReady, which fills the window.
-func (l *lateQueue) hasWaited(now, duration time.Duration) bool {
-	return len(l.requests.window) > 0 && now-l.requests.getRequest(0).enqueuedAt >= duration
+	window := l.requests.window
+	return len(window) >= maxCount || (len(window) > 0 && now-l.requests.getRequest(0).enqueuedAt >= lateLinger)
 }
 
 func (l *lateQueue) earnCredit(runTime time.Duration) {
@@ -64,6 +60,24 @@ func (l *lateQueue) fillBatch(builder *BatchBuilder, maxRunTime time.Duration) (
 	l.requests.removeAll(l.indexes)
 	l.work -= builder.itemSum
 	return runTime
+}
+
+// addLateRequest puts one late request into an urgent candidate, in place of its least urgent members.
+// Late requests that are too few to fill a batch would otherwise linger, and then run long, at every stage.
+func (q *deadlineQueue) addLateRequest() {
+	c, late := &q.candidate, &q.late
+	if count := late.requests.length(); count == 0 || count >= c.builder.maxCount || len(c.indexes) < 2 || c.getRequest(c.anchor).class != q.plan.UrgentClass {
+		return
+	}
+	request := late.requests.getRequest(0)
+	shape := c.builder.batchShape
+	if shape.include(request); request.cost+request.modeCost > c.allotItemTime(c.anchor)/2 || !shape.HasRoomFor(c.getRequest(c.anchor)) {
+		return
+	}
+	c.builder.Add(request)
+	late.requests.removeAll([]int{0})
+	late.work -= request.cost
+	c.build(c.anchor)
 }
 
 // demote moves the requests with a latest start before limit that match to the

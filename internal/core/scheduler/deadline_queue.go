@@ -115,7 +115,7 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 		if q.candidate.toleratesStart() {
 			q.commitCandidate(now)
 		}
-	case isLateReady || (isIdle && (len(q.waiting.window) == 0 || q.late.hasWaited(now, q.plan.batchCost/2))):
+	case isLateReady || (isIdle && len(q.waiting.window) == 0):
 		q.late.fillBatch(builder, q.limitBlocking(builder))
 	case isIdle && !builder.isStraggler:
 		return q.fillPartialBatch(now, bestScore)
@@ -157,6 +157,7 @@ func (q *deadlineQueue) fillPartialBatch(now time.Duration, bestScore float64) (
 // commitCandidate moves the candidate's requests from the window to the builder.
 func (q *deadlineQueue) commitCandidate(now time.Duration) {
 	c, stage := &q.candidate, q.pool.stage
+	q.addLateRequest()
 	if c.runTime > q.plan.MaxBlockingTime {
 		if c.maxRunTime = q.limitBlocking(c.builder); c.runTime > c.maxRunTime {
 			c.build(c.anchor)

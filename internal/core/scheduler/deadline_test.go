@@ -148,6 +148,32 @@ func TestLateRequestProgressesWhileTheStageIsSaturated(t *testing.T) {
 	}
 }
 
+func TestLoneLateRequestRunsInUrgentBatches(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(20), newTestStage(20))
+	c.offer(12_000, time.Second, 80*ms, time.Second)
+	submittedAt, late := c.now, c.enqueue(-time.Second, 100<<10)
+	fresh := c.offer(12_000, 500*ms, 80*ms, time.Second)
+	c.drain()
+	expectOnTime(t, fresh, 0.99)
+	if latency := late.finishedAt - submittedAt; latency > 80*ms {
+		t.Errorf("the late request took %v, expected no more than the urgent deadline", latency)
+	}
+}
+
+func TestLoadedPlatformGetsFewerBatches(t *testing.T) {
+	countBatches := func(load float64) int {
+		c := newWarmCell(t, "", newTestStage(80))
+		c.scheduler.Stage(0).SetPlatformLoad(load)
+		c.offer(10_000, 2*time.Second, 150*ms)
+		c.drain()
+		expectOnTime(t, c.requests, 0.99)
+		return len(c.listBatchSizes())
+	}
+	if idle, loaded := countBatches(0), countBatches(1); loaded > idle/2 {
+		t.Errorf("%d batches at the platform's limit and %d without load, expected at most half as many", loaded, idle)
+	}
+}
+
 func TestStagesWithoutCostStillFormLargeBatches(t *testing.T) {
 	c := newWarmCell(t, "", testStage{workers: 16, effect: effectNone})
 	c.offer(50_000, 500*ms, 150*ms, 2*time.Second)
