@@ -22,6 +22,8 @@ type workerPool struct {
 	role      wire.ShardRole
 	workers   []*workerLink
 	directory *wire.Directory
+	// missingCount counts the closed links that no new one has replaced.
+	missingCount int
 	// stage takes the unit's items and workers. It is nil while the host has no queue for them.
 	stage *hostedStage
 }
@@ -96,6 +98,7 @@ func (d *Dispatcher) resolveWorkers() {
 		}
 		pool := d.pools[unitIndex]
 		worker.pool, pool.workers = pool, append(pool.workers, worker)
+		pool.missingCount = max(pool.missingCount-1, 0)
 		if pool.directory != nil {
 			d.sendToWorker(worker, &wire.ToWorker{Directory: pool.directory})
 		}
@@ -198,12 +201,16 @@ func (d *Dispatcher) closeSessions(now time.Duration, worker *workerLink, matche
 func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
 	if worker.joined != nil {
 		d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_WORKER_LOST, "was lost")
+		if session := worker.joined; len(session.batches) == 0 {
+			session.stage.scheduler.RemoveWorker(now, session.scheduled) // after a drain it would not count as lost
+		}
 	}
 	d.endSession(now, worker)
 	d.closeSessions(now, worker, func(*workerSession) bool { return true })
 	isThis := func(other *workerLink) bool { return other == worker }
 	if worker.pool != nil {
 		worker.pool.workers = slices.DeleteFunc(worker.pool.workers, isThis)
+		worker.pool.missingCount++
 	}
 	d.unresolvedWorkers = slices.DeleteFunc(d.unresolvedWorkers, isThis)
 	delete(d.workerByLink, worker.link)

@@ -13,7 +13,7 @@ const (
 	// A document that fails its batch quarantines the next requests of its stream:
 	// quarantineBatches full batches of them, within minQuarantineTime.
 	quarantineBatches = 2
-	// One that uses up its attempts on lost workers does so for twice as long as that has been recurring, within these limits.
+	// Documents that lose workers do so for twice as long as they have been recurring, within these limits.
 	minQuarantineTime, maxQuarantineTime = time.Second, 30 * time.Second
 
 	// toleratedLosses is the number of lost workers that can be charged to a stream by coincidence.
@@ -41,7 +41,11 @@ type failureAccount struct {
 	// running batches and lost workers together are limited to workerLimit.
 	isRestricted bool
 	workerLimit  int
-	// Its requests have been ending as failures since confirmedAt, which restricts it until confirmedUntil.
+	// failedAttempts counts the attempts that its requests have lost alone during the restriction.
+	failedAttempts int
+	// isConfirmed means that the present losses are no coincidence. Such losses have
+	// been recurring since confirmedAt, which restricts the stream until confirmedUntil.
+	isConfirmed                 bool
 	confirmedAt, confirmedUntil time.Duration
 }
 
@@ -68,7 +72,7 @@ func (a *failureAccount) recordFailedBatch(now time.Duration) {
 // restrictStream also quarantines the requests that are already queued.
 func (a *failureAccount) restrictStream() {
 	if !a.isRestricted {
-		a.isRestricted = true
+		a.isRestricted, a.isConfirmed, a.failedAttempts = true, false, 0
 		a.workerLimit = a.computeWorkerLimit()
 		a.moveRequests(a.pool.queue, a.quarantine)
 	}
@@ -84,6 +88,14 @@ func (a *failureAccount) moveRequests(source, target Queue) {
 	a.pool.requestDispatch()
 }
 
+// recordFailedAttempt takes an attempt that counts against Stage.max_attempts.
+func (a *failureAccount) recordFailedAttempt(now time.Duration, isLast bool) {
+	a.failedAttempts++
+	if a.isRestricted && (isLast || a.failedAttempts > toleratedLosses+a.pool.countWorkerFaults()) {
+		a.confirmRestriction(now, now)
+	}
+}
+
 // confirmRestriction records that the stream's documents have been losing workers since startedAt, or longer.
 func (a *failureAccount) confirmRestriction(now, startedAt time.Duration) {
 	if now-a.confirmedUntil > maxQuarantineTime {
@@ -91,6 +103,7 @@ func (a *failureAccount) confirmRestriction(now, startedAt time.Duration) {
 	}
 	a.confirmedUntil = now + min(max(2*(now-a.confirmedAt), minQuarantineTime), maxQuarantineTime)
 	a.restrictStream()
+	a.isConfirmed = true
 }
 
 // computeWorkerLimit gives the stream its share of the pool by demand, or its part of a quarter of the pool if that
@@ -138,12 +151,18 @@ func (a *failureAccount) canStartBatch(now time.Duration, kind batchKind) bool {
 	// One worker each would let many streams take the pool.
 	isPoolExhausted := restrictedWorkers >= max(pool.countNominalWorkers()/2, toleratedLosses+1)
 	switch {
-	case runningCount == 0 && now >= a.confirmedUntil && lostCount <= toleratedLosses+pool.countWorkerFaults() && !isPoolExhausted:
+	case runningCount == 0 && a.mayBeMischarged(now) && lostCount <= toleratedLosses+pool.countWorkerFaults() && !isPoolExhausted:
 		return true // only a further batch can show that the losses were a coincidence
 	case kind == batchIsolated && a.runningBatches[kind] >= quarter, a.workerLimit == 1 && isPoolExhausted:
 		return false
 	}
 	return runningCount+lostCount < a.workerLimit
+}
+
+// mayBeMischarged also holds for old exits, whose workers may have been removed for good or have lost only their link.
+func (a *failureAccount) mayBeMischarged(now time.Duration) bool {
+	isRecent := func(loss *workerLoss) bool { return loss.account == a && now-loss.exitedAt < usualRestartTime }
+	return !a.isConfirmed || a.pool.countMatchingLosses(isRecent) == 0
 }
 
 func (a *failureAccount) countRunningBatches() int {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxRestartTime is how long a worker that has exited counts as lost if none joins.
-	maxRestartTime = time.Minute
+	usualRestartTime, maxRestartTime = 2 * time.Second, time.Minute
 	// maxRecurrenceInterval is the longest time between two losses at an at_most_once stage that are taken to have one cause.
 	maxRecurrenceInterval = 10 * time.Second
 )
@@ -105,14 +105,24 @@ func (p *Pool) recordAnswer(worker *Worker) {
 	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool { return loss.worker == worker })
 }
 
-// recordJoin takes a new worker to replace one that has exited, first one that is charged to a stream.
+// recordJoin takes a new worker to replace the last one that has exited, first among those that are charged to a stream.
 func (p *Pool) recordJoin() {
-	index := slices.IndexFunc(p.losses, func(loss workerLoss) bool { return loss.exitedAt != Never && loss.account != nil })
-	if index < 0 {
-		index = slices.IndexFunc(p.losses, func(loss workerLoss) bool { return loss.exitedAt != Never })
+	for _, isCharged := range []bool{true, false} {
+		for index, loss := range slices.Backward(p.losses) {
+			if loss.exitedAt != Never && (loss.account != nil) == isCharged {
+				p.losses = slices.Delete(p.losses, index, index+1)
+				return
+			}
+		}
 	}
-	if index >= 0 {
-		p.losses = slices.Delete(p.losses, index, index+1)
+}
+
+// LimitExitedWorkers reports that all but missingCount of the workers that have exited are back, at any shard.
+func (s *Stage) LimitExitedWorkers(missingCount int) {
+	for _, pool := range s.pools {
+		for range pool.countMatchingLosses(func(loss *workerLoss) bool { return loss.exitedAt != Never }) - missingCount {
+			pool.recordJoin()
+		}
 	}
 }
 

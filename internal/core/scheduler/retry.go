@@ -98,19 +98,24 @@ func (s *Stage) loseAttempt(now time.Duration, request *Request, kind batchKind,
 		request.FailedAttempts++
 	}
 	if kind == batchQuarantined || (isOnlyCause && kind == batchIsolated) {
-		s.getStreamPool(request.Stream).getAccount(request.Stream).recordFailedBatch(now)
+		account := s.getStreamPool(request.Stream).getAccount(request.Stream)
+		account.recordFailedBatch(now)
+		if isLast := !s.canRetry(request); isLast || isOnlyCause {
+			account.recordFailedAttempt(now, isLast)
+		}
 	}
 	s.retryOrFail(now, request)
 }
 
+func (s *Stage) canRetry(request *Request) bool {
+	return !s.isAtMostOnce() && request.FailedAttempts < s.maxAttempts
+}
+
 func (s *Stage) retryOrFail(now time.Duration, request *Request) {
-	if !s.isAtMostOnce() && request.FailedAttempts < s.maxAttempts {
+	if s.canRetry(request) {
 		s.pending.Retried = append(s.pending.Retried, request)
 		s.requeueUnlessLive(now, request)
 		return
-	}
-	if account := s.getStreamPool(request.Stream).accountOfStream[request.Stream]; account != nil && account.isRestricted {
-		account.confirmRestriction(now, now)
 	}
 	code := pb.CodeAttemptsExhausted
 	if s.isAtMostOnce() || s.effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT {

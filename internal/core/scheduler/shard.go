@@ -28,16 +28,19 @@ func (s *Stage) EstimateNeededWorkers(now time.Duration) float64 {
 	arrivals, work := &s.arrivals, s.totals.sumWork()
 	kept := math.Exp(-float64(max(now-arrivals.sampledAt, 0)) / float64(needHorizon))
 	*arrivals = workRate{kept*arrivals.rate + float64(work-arrivals.sampledWork)/float64(needHorizon), now, work}
-	return arrivals.rate + float64(s.queuedWork)/float64(needHorizon)
+	return arrivals.rate + float64(s.getSharedWork())/float64(needHorizon)
 }
 
 // SetPlatformLoad reports how busy the stage's host is, where 1 is its limit. A batch costs the host two
 // messages however many workers are idle, so this raises the price as their utilization does.
 func (s *Stage) SetPlatformLoad(load float64) { s.platformLoad = min(load, maxPlatformLoad) }
 
+// getSharedWork leaves out the queued work of restricted streams, which further workers must not run.
+func (s *Stage) getSharedWork() time.Duration { return max(s.queuedWork-s.restrictedWork, 0) }
+
 // GetBacklog returns the queued work per worker.
 func (s *Stage) GetBacklog() time.Duration {
-	return s.queuedWork / time.Duration(max(s.usableWorkers, 1))
+	return s.getSharedWork() / time.Duration(max(s.usableWorkers, 1))
 }
 
 // HasQueued reports whether any request or hedge waits for a batch.

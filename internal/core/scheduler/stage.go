@@ -38,6 +38,8 @@ type Stage struct {
 	queuedCount  int
 	queuedWork   time.Duration
 	runningCount int
+	// restrictedWork is the part of queuedWork that the last Summary left out.
+	restrictedWork time.Duration
 	stageMeters
 	arrivals     workRate
 	platformLoad float64

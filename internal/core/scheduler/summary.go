@@ -78,6 +78,7 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 			account.summarizeAccount(now, &queue)
 		}
 	}
+	s.restrictedWork = s.queuedWork - queue.Work
 	return &Summary{Stage: s.index, costs: s.model.TakeSnapshot(), record: summaryRecord{
 		Stage: uint32(s.index), InstanceID: uint64(s.firstSampledAt), Age: now - s.firstSampledAt, HasPlan: s.plan.source != nil,
 		Measured: s.takeMeasurements(), Queue: queue, Totals: s.totals, SinceOverload: min(now-s.overloadedAt, maxReportedAge),
