@@ -49,7 +49,4 @@ predict, gives a median of 2.7%, and item noise adds to that.
   is 17 ms, or a handful of commits, since the requests of one commit share their
   delay. Delays are now averaged over about two seconds.
 
-## Not done
-
-Learning a document's hidden difficulty from earlier stages needs a time per item.
-A batch of 15 to 64 reveals almost nothing about one member.
+[Costs by stream](stream-costs.md) continues from here.

@@ -73,5 +73,10 @@ What went wrong on the way:
 - **One square root of headroom for the other streams was too much.** On `chaos`, where one stream has a hang every 70 s, that stream fell from 97% to between 80 and 87%, because three lost workers
   were its whole limit. With the 0.2 square roots that prices use it is back at 97%, and no row above changed.
 
+- **A charge outlived its cause.** With several shards, a worker can restart at another one, or connect again before its old link closes. Its stream then stayed blocked, which
+  the protocol simulation reported on 5 of 300 seeds. Exits now count only up to the links that the host misses, and two exits older than 2 s no longer block a single batch.
+  Guessing from the time of a link's last result whether it had been replaced let 80 crashes a second through on 120 workers (96 to 97% on time).
+- **A restricted backlog attracted workers** to its shard and away from healthy traffic (94% on one of three seeds, with 120 workers). Shards no longer count it as a need.
+
 Charging every stream that was in a lost batch was not built: after a partition of many workers it would block streams whose retries are the only way to clear them.
 Retries in batches of one stream made no difference on `herd` (27 to 39 late requests, against 28 to 36).
