@@ -36,6 +36,9 @@ that it assumes, because a successor can lose an installed snapshot in a restart
 still wait for that entry. The simulation's checker had required the entry. It now also accepts a prepared successor that has applied every entry of earlier terms,
 and still fails if a leader applies another term's entry. `TestConstantTransfersAmidRandomFaults` asks for ten transfers a second under the random faults.
 
+That test also found an older fault, in seeds 131 and 1039. A node that drew a new Raft ID forgot the other members' reports, and then restarted the cell as soon as four of five
+had answered. Leaving out a running member could lose entries if two of the four had undetected old disks. The node now keeps the reports.
+
 **Refusals** had two causes in the gateway. The successor's announcement could overtake the old leader's, and was then taken for an unplanned change. And the
 successor's first grant could list the stages whose dispatchers had not answered yet as unavailable.
 

@@ -29,7 +29,8 @@ func describeRequests(t *testing.T, recovered *recovery) (descriptions []string)
 	for _, r := range recovered.requests {
 		if r.state != stateFinished {
 			require.Same(t, r, recovered.index.find(r.digest))
-			descriptions = append(descriptions, fmt.Sprint(r.ID, r.Stream, r.Step, string(r.Input), r.HasIntent, r.IntentNonce, r.Retry.GetLostAttempts()))
+			description := fmt.Sprint(r.ID, r.Stream, r.Step, string(r.Input), r.HasIntent, r.IntentNonce, r.Retry.GetLostAttempts())
+			descriptions = append(descriptions, description)
 		}
 	}
 	require.Len(t, descriptions, recovered.index.byDigest.Len())

@@ -23,7 +23,9 @@ func TestStealRatio(t *testing.T) {
 			var m StealMonitor
 			m.recordTimes(&cpu.TimesStat{User: 5000, Steal: 900})
 			for _, stealSeconds := range test.stealSeconds {
-				m.recordTimes(&cpu.TimesStat{User: m.previous.User + test.busySeconds, Steal: m.previous.Steal + stealSeconds, Idle: m.previous.Idle + 2})
+				m.recordTimes(&cpu.TimesStat{
+					User: m.previous.User + test.busySeconds, Steal: m.previous.Steal + stealSeconds, Idle: m.previous.Idle + 2,
+				})
 			}
 			require.InDelta(t, test.expected, m.GetRatio(), 0.001)
 		})

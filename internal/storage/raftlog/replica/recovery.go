@@ -48,7 +48,8 @@ func (r *Replica) startRecovery(reason string) {
 	// The two highest IDs are reserved by Raft.
 	r.id = minProcessID + r.config.Random.Uint64N(raft.LocalApplyThread-minProcessID)
 	r.raft, r.vote, r.leaderID, r.writer.isStateDirty = nil, raft.None, raft.None, true
-	r.recovery = recoveryState{reports: map[string]receivedReport{}, surrenderCount: r.lastWrite.Count + 1}
+	// Without the reports, the next plan would leave out a running member whose report comes last.
+	r.recovery = recoveryState{reports: r.recovery.reports, surrenderCount: r.lastWrite.Count + 1}
 	r.config.Logger.Info("recovering", "reason", reason, "term", r.term, "last_index", r.log.terms.GetLastIndex())
 }
 

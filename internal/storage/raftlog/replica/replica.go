@@ -139,8 +139,9 @@ func New(config Config, environment Environment, contents *wal.Contents, applied
 		config: config, environment: environment, log: newMemoryLog(contents),
 		term: max(state.Term, applied.Term), commit: state.Commit,
 		membership: state.Membership, isIncomplete: state.IsIncomplete, isRolledBack: state.IsRolledBack,
-		writer:  writerState{nextIndex: contents.Terms.GetLastIndex() + 1, durable: state},
-		applier: applierState{appliedIndex: applied.Index},
+		writer:   writerState{nextIndex: contents.Terms.GetLastIndex() + 1, durable: state},
+		applier:  applierState{appliedIndex: applied.Index},
+		recovery: recoveryState{reports: map[string]receivedReport{}},
 	}
 	r.commitPosition(applied)
 	r.applier.commitSamples = [2]uint64{r.commit, r.commit}

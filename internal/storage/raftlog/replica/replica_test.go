@@ -138,6 +138,16 @@ func TestSurrenderedIDIsReportedOnlyOnceItCannotBeResumed(t *testing.T) {
 	require.NotEqual(t, id, h.id)
 }
 
+// A restart that leaves out a running member withstands one old disk fewer.
+func TestMembersStayPresentWhenANodeDrawsANewID(t *testing.T) {
+	h := newVoter(t, nil)
+	for _, name := range []string{"log-2", "log-3"} {
+		h.Receive(&logpb.Envelope{Report: &logpb.Report{Name: name, State: &logpb.State{Membership: h.membership}}})
+	}
+	h.startRecovery("a restart of the cell timed out")
+	require.Empty(t, h.takeAttendance().absentNames)
+}
+
 func TestEntriesAreAppliedOnlyInADurableTerm(t *testing.T) {
 	h := newVoter(t, nil)
 	h.Receive(&logpb.Envelope{Raft: &logpb.RaftMessage{

@@ -43,6 +43,5 @@ func (r *Replica) startProcess(state *logpb.State) {
 		r.vote = state.Vote
 	}
 	r.config.Logger.Info("resuming the previous Raft ID", "term", r.term, "last_index", r.log.terms.GetLastIndex())
-	r.recovery.reports = map[string]receivedReport{}
 	r.finishRecovery(electionTicks)
 }
