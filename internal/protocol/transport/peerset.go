@@ -87,7 +87,7 @@ func (set *PeerSet) Run(ctx context.Context) {
 	}
 }
 
-// A node that has just started or become a standby has no stage yet, so hundreds of workers
+// A node that has just become a shard has no traffic yet, so hundreds of workers
 // dial it at random times. All their handshakes at once take
 // seconds of CPU time, which delays any leader on the same machines.
 func (set *PeerSet) spreadsDials() bool { return set.channel == ChannelWorker }
