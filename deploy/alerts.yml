@@ -56,6 +56,14 @@ groups:
           summary: "Stage {{ $labels.stage }} needs {{ $value }} replicas"
           runbook: docs/monitoring.md#vireostageshortofreplicas
 
+      - alert: VireoReservationsExceedCapacity
+        expr: max by (stage) (avg_over_time(vireo_stage_reservation_shortfall_ratio[2m])) > 0.01
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Reservations at stage {{ $labels.stage }} have shrunk by {{ $value | humanizePercentage }}"
+          runbook: docs/monitoring.md#vireoreservationsexceedcapacity
+
       - alert: VireoPredictionErrorHigh
         expr: |
           histogram_quantile(0.5, sum by (job, cluster, namespace, release, stage, le) (rate(vireo_stage_prediction_error_ratio_bucket[10m]))) > 0.3

@@ -434,6 +434,8 @@ type StageStatus struct {
 	RunUs           int64  `protobuf:"varint,10,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	BudgetUs        int64  `protobuf:"varint,11,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
 	DesiredReplicas uint32 `protobuf:"varint,12,opt,name=desired_replicas,json=desiredReplicas,proto3" json:"desired_replicas,omitempty"`
+	// The share by which the reservations have shrunk, because those in use exceed the workers.
+	ReservationShortfall float64 `protobuf:"fixed64,13,opt,name=reservation_shortfall,json=reservationShortfall,proto3" json:"reservation_shortfall,omitempty"`
 	// The name of the shard that has the most workers, or empty if none answers.
 	Dispatcher    string         `protobuf:"bytes,20,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
 	Shards        []*ShardStatus `protobuf:"bytes,21,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -551,6 +553,13 @@ func (x *StageStatus) GetBudgetUs() int64 {
 func (x *StageStatus) GetDesiredReplicas() uint32 {
 	if x != nil {
 		return x.DesiredReplicas
+	}
+	return 0
+}
+
+func (x *StageStatus) GetReservationShortfall() float64 {
+	if x != nil {
+		return x.ReservationShortfall
 	}
 	return 0
 }
@@ -755,7 +764,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
-	"lagEntries\"\xb7\x03\n" +
+	"lagEntries\"\xec\x03\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x16\n" +
@@ -769,7 +778,8 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x06run_us\x18\n" +
 	" \x01(\x03R\x05runUs\x12\x1b\n" +
 	"\tbudget_us\x18\v \x01(\x03R\bbudgetUs\x12)\n" +
-	"\x10desired_replicas\x18\f \x01(\rR\x0fdesiredReplicas\x12\x1e\n" +
+	"\x10desired_replicas\x18\f \x01(\rR\x0fdesiredReplicas\x123\n" +
+	"\x15reservation_shortfall\x18\r \x01(\x01R\x14reservationShortfall\x12\x1e\n" +
 	"\n" +
 	"dispatcher\x18\x14 \x01(\tR\n" +
 	"dispatcher\x12-\n" +

@@ -1,110 +1,199 @@
 package admission
 
 import (
-	"math"
 	"slices"
 	"time"
 
+	"gonum.org/v1/gonum/floats"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
+
+// recentWorkTime is the time constant that decayRanks gives backlogTable.recentWork.
+const recentWorkTime = meanSampleCount * DemandInterval
 
 // backlogTable is a gateway's copy of a grant's backlogs, with the requests that it has admitted since.
 type backlogTable struct {
 	grant      *wire.Grant
 	stageCount int
-	// servedAt is a table of the times, in seconds, at which each backlog will have been served.
-	servedAt []float64
+	// servedAt holds a table for each tier, of the times, in seconds, at which each backlog will have been served.
+	servedAt [scheduler.TierCount][]float64
+	// By tier and stage: the recent admitted work, and the same weighted by rank.
+	recentWork, rankedWork [scheduler.TierCount][pb.MaxStageCount]float64
 }
 
-// prediction is the cost of one request, in seconds.
+// prediction is the expected cost of one request, in seconds.
 type prediction struct {
-	stages   route.Set
-	itemWork [pb.MaxStageCount]float64
-	class    int
+	route, likelyStages route.Set
+	// visits holds the probability of each stage. work includes setup.
+	visits, itemWork, work [pb.MaxStageCount]float64
+	totalWork              float64
+	isWarm                 bool
+	class                  int
 	// extraSlack is how far the request's deadline exceeds that of the last class.
 	extraSlack float64
-	// work includes setup, and occupies the busiest stage for stageTime. work is 0 while the model is cold.
-	work, stageTime float64
 }
 
-// addUnlimitedTables gives a grant without tables one class that no backlog fills, so that only its byte limits apply.
-func addUnlimitedTables(grant *wire.Grant, stageCount int) {
-	zeros, unlimited := make([]float32, stageCount), slices.Repeat([]float32{math.MaxFloat32}, stageCount)
-	grant.ClassDeadlinesUs, grant.DefaultShare = []int64{time.Second.Microseconds()}, 1
-	grant.SetupWork, grant.Backlogs, grant.BacklogLimits, grant.Workers = zeros, zeros, unlimited, unlimited
+// claim is how a request is tested against the backlogs of its tier.
+type claim struct {
+	tier scheduler.Tier
+	// rank grows with the stream's recent surplus, from 0. correction is the factor on its predicted waits.
+	rank, correction float64
+	// In multiples of this request: the stream's latest admitted traffic beyond its reservation, and its rates per second.
+	surge, reservedRate, offeredRate float64
+	// isGuaranteed means that the request is reserved, and that the fleet can serve all reservations on its route.
+	isGuaranteed bool
 }
 
 // hasValidTables reports whether a grant's tables fit a chain of stageCount stages.
 func hasValidTables(grant *wire.Grant, stageCount int) bool {
 	size := len(grant.ClassDeadlinesUs) * stageCount
-	return size > 0 && len(grant.SetupWork) == size && len(grant.Backlogs) == size && len(grant.BacklogLimits) == size && len(grant.Workers) == size
+	isInvalid := func(a *wire.AccountGrant) bool {
+		return !hasLength(size, a.Backlogs, a.BacklogLimits, a.Workers, a.Overloads)
+	}
+	return size > 0 && len(grant.SetupWork) == size && len(grant.Accounts) == scheduler.TierCount && !slices.ContainsFunc(grant.Accounts, isInvalid)
+}
+
+func hasDemandTables(demand *wire.Demand, stageCount, classCount int) bool {
+	isInvalid := func(a *wire.AccountDemand) bool {
+		return !hasLength(stageCount*classCount, a.AdmittedWork, a.BlockedWork)
+	}
+	return len(demand.RefusedWork) == stageCount && hasLength(stageCount*classCount, demand.Visits, demand.ItemWork) &&
+		len(demand.Accounts) == scheduler.TierCount && !slices.ContainsFunc(demand.Accounts, isInvalid)
+}
+
+func hasLength(length int, tables ...[]float32) bool {
+	return !slices.ContainsFunc(tables, func(table []float32) bool { return len(table) != length })
 }
 
 // reset adopts a grant with valid tables, whose Demand was created at demandAt.
 func (b *backlogTable) reset(grant *wire.Grant, demandAt time.Duration) {
-	b.grant, b.stageCount, b.servedAt = grant, len(grant.Backlogs)/len(grant.ClassDeadlinesUs), b.servedAt[:0]
-	for _, backlog := range grant.Backlogs {
-		b.servedAt = append(b.servedAt, demandAt.Seconds()+float64(backlog))
-	}
-}
-
-// addUnreportedWork adds a table of work that the leader did not know of when it made the grant.
-func (b *backlogTable) addUnreportedWork(table []float32) {
-	for stage := 0; stage < b.stageCount && len(table) == len(b.servedAt); stage++ {
-		var work float64
-		for index := stage; index < len(table); index += b.stageCount {
-			work += float64(table[index])
-			b.servedAt[index] += work / float64(b.grant.Workers[index])
+	b.grant, b.stageCount = grant, len(grant.SetupWork)/len(grant.ClassDeadlinesUs)
+	for tier, tables := range grant.Accounts {
+		b.servedAt[tier] = b.servedAt[tier][:0]
+		for _, backlog := range tables.Backlogs {
+			b.servedAt[tier] = append(b.servedAt[tier], demandAt.Seconds()+float64(backlog))
 		}
 	}
 }
 
-// classify completes a prediction that has its itemWork.
-func (b *backlogTable) classify(cost *prediction, deadlineUs int64) {
-	deadlinesUs := b.grant.ClassDeadlinesUs
-	cost.class, cost.extraSlack = findClass(deadlinesUs, deadlineUs), convertToSeconds(max(deadlineUs-deadlinesUs[len(deadlinesUs)-1], 0))
-	setupWork, workers := b.grant.SetupWork[cost.class*b.stageCount:], b.grant.Workers[len(b.servedAt)-b.stageCount:]
-	for stage := range cost.stages.All() {
-		work := cost.itemWork[stage] + float64(setupWork[stage])
-		cost.work, cost.stageTime = cost.work+work, max(cost.stageTime, work/float64(workers[stage]))
+// addUnreportedWork adds admitted work that the leader did not know of when it made the grant.
+func (b *backlogTable) addUnreportedWork(accounts []*wire.AccountDemand) {
+	for tier, tables := range accounts {
+		servedAt := b.servedAt[tier]
+		for stage := 0; stage < b.stageCount && len(tables.AdmittedWork) == len(servedAt); stage++ {
+			var work float64
+			for index := stage; index < len(servedAt); index += b.stageCount {
+				work += float64(tables.AdmittedWork[index])
+				servedAt[index] += work / float64(b.grant.Accounts[tier].Workers[index])
+			}
+		}
 	}
 }
 
-// hasCapacity tests the request's class and all looser ones, whose work the request would delay. Its own
-// work does not count, so that large documents are refused no more often than small ones.
-func (b *backlogTable) hasCapacity(now time.Duration, cost *prediction, judged standing) bool {
-	seconds, first := now.Seconds(), cost.class*b.stageCount
-	if judged.isHeavy {
-		first = 0
+// decayRanks is called once per Demand.
+func (b *backlogTable) decayRanks() {
+	for tier := range b.recentWork {
+		floats.Scale(computeKeptShare(1), b.recentWork[tier][:])
+		floats.Scale(computeKeptShare(1), b.rankedWork[tier][:])
 	}
-	for stage := range cost.stages.All() {
-		for index := first + stage; index < len(b.servedAt); index += b.stageCount {
-			if max(b.servedAt[index]-seconds, 0)+judged.extraWait > judged.allowedShare*(float64(b.grant.BacklogLimits[index])+cost.extraSlack) {
-				return false
+}
+
+// classify completes a prediction that has its visits and itemWork.
+func (b *backlogTable) classify(cost *prediction, deadlineUs int64) {
+	deadlinesUs := b.grant.ClassDeadlinesUs
+	cost.class, cost.extraSlack = findClass(deadlinesUs, deadlineUs), convertToSeconds(max(deadlineUs-deadlinesUs[len(deadlinesUs)-1], 0))
+	for stage := range cost.route.All() {
+		cost.work[stage] = cost.itemWork[stage] + cost.visits[stage]*float64(b.grant.SetupWork[cost.class*b.stageCount+stage])
+		cost.totalWork += cost.work[stage]
+	}
+}
+
+// tryAdd reports whether the request fits, and records it in demand as admitted or refused.
+func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, demand *wire.Demand) bool {
+	b.allocateTables(demand)
+	seconds := now.Seconds()
+	if index := b.findFullBacklog(seconds, cost, claim); index >= 0 {
+		if cost.isWarm { // refusals under a cold model say nothing about the fleet
+			for _, tables := range demand.Accounts[claim.tier:] {
+				tables.BlockedWork[index] += float32(cost.work[index%b.stageCount])
+			}
+			for stage := range cost.route.All() {
+				demand.RefusedWork[stage] += float32(cost.work[stage])
+			}
+		}
+		return false
+	}
+	for stage := range cost.route.All() {
+		first, work := cost.class*b.stageCount+stage, cost.work[stage]
+		demand.Visits[first] += float32(cost.visits[stage])
+		demand.ItemWork[first] += float32(cost.itemWork[stage])
+		b.recentWork[claim.tier][stage] += work
+		b.rankedWork[claim.tier][stage] += claim.rank * work
+		for tier := claim.tier; int(tier) < scheduler.TierCount; tier++ {
+			demand.Accounts[tier].AdmittedWork[first] += float32(work)
+			servedAt, workers := b.servedAt[tier], b.grant.Accounts[tier].Workers
+			for index := first; index < len(servedAt); index += b.stageCount {
+				servedAt[index] = max(servedAt[index], seconds) + work/float64(workers[index])
 			}
 		}
 	}
 	return true
 }
 
-// addRequest also adds it to demand.
-func (b *backlogTable) addRequest(now time.Duration, cost *prediction, demand *wire.Demand) {
-	if len(demand.AdmittedWork) != len(b.servedAt) || len(demand.ItemWork) != b.stageCount {
-		demand.AdmittedWork = make([]float32, len(b.servedAt))
-		demand.ItemWork, demand.StageRequests = make([]float32, b.stageCount), make([]uint32, b.stageCount)
+func (b *backlogTable) allocateTables(demand *wire.Demand) {
+	size := len(b.grant.SetupWork)
+	if len(demand.RefusedWork) == b.stageCount && len(demand.Visits) == size {
+		return
 	}
-	demand.AdmittedRequests++
-	seconds := now.Seconds()
-	for stage := range cost.stages.All() {
-		first, itemWork := cost.class*b.stageCount+stage, cost.itemWork[stage]
-		demand.StageRequests[stage]++
-		work := itemWork + float64(b.grant.SetupWork[first])
-		demand.ItemWork[stage] += float32(itemWork)
-		demand.AdmittedWork[first] += float32(work)
-		for index := first; index < len(b.servedAt); index += b.stageCount {
-			b.servedAt[index] = max(b.servedAt[index], seconds) + work/float64(b.grant.Workers[index])
+	demand.Visits, demand.ItemWork, demand.RefusedWork = make([]float32, size), make([]float32, size), make([]float32, b.stageCount)
+	demand.Accounts = nil
+	for range scheduler.TierCount {
+		demand.Accounts = append(demand.Accounts, &wire.AccountDemand{AdmittedWork: make([]float32, size), BlockedWork: make([]float32, size)})
+	}
+}
+
+// findFullBacklog returns the table index of a backlog that is too long for the request, or -1. It tests the request's
+// class and, unless the request is guaranteed, all looser ones, whose work it would delay. The
+// request's own work does not count, so that large documents are refused no more often than small ones.
+func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim claim) int {
+	servedAt, tables := b.servedAt[claim.tier], b.grant.Accounts[claim.tier]
+	if claim.isGuaranteed {
+		servedAt = servedAt[:(cost.class+1)*b.stageCount]
+	}
+	for stage := range cost.likelyStages.All() {
+		margin, surgeWait := overloadMargin*b.computeExposure(stage, claim), b.computeSurgeWait(stage, cost.work[stage], claim)
+		if claim.tier == scheduler.TierBurst {
+			margin, surgeWait = burstMarginShare*margin, burstSurgeShare*surgeWait
+		}
+		for index := cost.class*b.stageCount + stage; index < len(servedAt); index += b.stageCount {
+			wait := max(servedAt[index]-seconds, 0) * claim.correction * (1 + margin*float64(tables.Overloads[index]))
+			if wait+surgeWait > float64(tables.BacklogLimits[index])+cost.extraSlack {
+				return index
+			}
 		}
 	}
+	return -1
+}
+
+// computeExposure compares the claim's rank with the mean of its tier at stage, so that the streams with the most surplus are refused first.
+func (b *backlogTable) computeExposure(stage int, claim claim) float64 {
+	if claim.tier == scheduler.TierReserved {
+		return 1
+	}
+	ratio := claim.rank * (b.recentWork[claim.tier][stage] + minimumWork) / (b.rankedWork[claim.tier][stage] + max(claim.rank, 1)*minimumWork)
+	return min(ratio*ratio, maxExposure)
+}
+
+// computeSurgeWait limits how fast a stream takes the workers of a stage that the others' reserved
+// requests keep busy. Those would be late before any backlog shows it.
+func (b *backlogTable) computeSurgeWait(stage int, work float64, claim claim) float64 {
+	workers := float64(b.grant.Accounts[claim.tier].Workers[len(b.grant.SetupWork)-b.stageCount+stage])
+	otherRate := b.recentWork[scheduler.TierReserved][stage]/recentWorkTime.Seconds() - claim.reservedRate*work
+	utilization := min(otherRate/workers, 1)
+	excess := min(max(utilization+claim.offeredRate*work/workers-1, 0)/fullSurgeExcess, 1)
+	return surgeWeight * max(utilization-surgeUtilization, 0) * excess * claim.surge * work / workers
 }

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -24,9 +23,8 @@ const (
 type capacityModel struct {
 	// deadlinesUs holds the shortest deadline of each class. Grants share it, so it is never modified.
 	deadlinesUs []int64
-	slacks      []float64 // by class
-	// classRoutes holds the stages that any stream of each class passes.
-	classRoutes []route.Set
+	// classRoutes holds the distinct routes of each class's streams.
+	classRoutes [][]route.Set
 	stages      []stageCosts
 }
 
@@ -34,10 +32,10 @@ type stageCosts struct {
 	maxBatch float64
 	// companions holds the stages that every route through this one has.
 	companions route.Set
-	// itemWork is that of a mean request.
-	itemWork float64
-	// By class: a request's share of setup, padding and retries, and the length of its batch.
-	setupWork, runTimes []float64
+	// setup and overhead are those of a batch, and extraWork the padding and retries of a mean request.
+	setup, overhead, extraWork float64
+	// By class, for a mean request: its item cost, its share of setup and extraWork, the length of its batch, and the time that it can wait.
+	itemWork, setupWork, runTimes, slacks []float64
 }
 
 func newCapacityModel(chain *pb.Chain) capacityModel {
@@ -58,17 +56,22 @@ func newCapacityModel(chain *pb.Chain) capacityModel {
 	if len(m.deadlinesUs) == 0 { // a chain without streams
 		m.deadlinesUs = []int64{time.Second.Microseconds()}
 	}
-	m.slacks, m.classRoutes = make([]float64, len(m.deadlinesUs)), make([]route.Set, len(m.deadlinesUs))
+	classCount := len(m.deadlinesUs)
+	m.classRoutes = make([][]route.Set, classCount)
 	for _, stage := range chain.Stages {
 		m.stages = append(m.stages, stageCosts{
-			maxBatch: float64(max(stage.MaxBatch, 1)), companions: math.MaxUint32,
-			setupWork: make([]float64, len(m.slacks)), runTimes: make([]float64, len(m.slacks)),
+			maxBatch: float64(max(stage.MaxBatch, 1)), companions: math.MaxUint32, itemWork: make([]float64, classCount),
+			setupWork: make([]float64, classCount), runTimes: make([]float64, classCount), slacks: make([]float64, classCount),
 		})
 	}
 	for index, stages := range route.ListStreamRoutes(chain) {
 		stream := chain.Streams[index]
-		m.classRoutes[findClass(m.deadlinesUs, stream.DeadlineUs)] |= stages
-		m.classRoutes[findClass(m.deadlinesUs, cmp.Or(stream.MinDeadlineUs, stream.DeadlineUs))] |= stages
+		tightest := findClass(m.deadlinesUs, cmp.Or(stream.MinDeadlineUs, stream.DeadlineUs))
+		for class := tightest; class <= findClass(m.deadlinesUs, stream.DeadlineUs); class++ {
+			if !slices.Contains(m.classRoutes[class], stages) {
+				m.classRoutes[class] = append(m.classRoutes[class], stages)
+			}
+		}
 		for stage := range stages.All() {
 			m.stages[stage].companions &= stages
 		}
@@ -85,73 +88,55 @@ func findClass(deadlinesUs []int64, deadlineUs int64) int {
 	return max(index-1, 0)
 }
 
-// update divides each class's spare time between batching and waiting. A stage's part of the
-// batching time is proportional to sqrt(setup * item work), which minimizes the total setup.
+// update gives each class, at each stage, the values of its route with the most slack.
 func (m *capacityModel) update(model predictor.Snapshot, fixedTime time.Duration, queues []stageQueue) {
-	var setups, weights [pb.MaxStageCount]float64
 	for stage := range m.stages {
-		itemWork := max(queues[stage].itemWork.getValue(model.ItemCost(stage, predictor.AnyStream, typicalSizeBytes, "").Seconds()), minimumWork)
-		m.stages[stage].itemWork, setups[stage] = itemWork, max(model.SetupCost(stage).Seconds(), minimumWork)
-		weights[stage] = math.Sqrt(setups[stage] * itemWork)
+		costs := &m.stages[stage]
+		typicalWork := model.ItemCost(stage, predictor.AnyStream, typicalSizeBytes, "").Seconds()
+		for class := range costs.itemWork {
+			costs.itemWork[class] = max(queues[stage].itemWork[min(class, len(queues[stage].itemWork)-1)].getValue(typicalWork), minimumWork)
+		}
+		costs.setup, costs.extraWork = max(model.SetupCost(stage).Seconds(), minimumWork), queues[stage].extraWork.getValue(0)
+		costs.overhead = queues[stage].load.BatchOverhead.Seconds()
+		clear(costs.slacks)
 	}
-	for class, deadlineUs := range m.deadlinesUs {
-		deadline := convertToSeconds(deadlineUs)
-		setupSum, itemSum, weightSum := 0.0, 0.0, minimumWork
-		for stage := range m.classRoutes[class].All() {
-			setupSum, itemSum, weightSum = setupSum+setups[stage], itemSum+m.stages[stage].itemWork, weightSum+weights[stage]
+	for class, routes := range m.classRoutes {
+		for _, stages := range routes {
+			m.updateRoute(class, stages, fixedTime.Seconds())
 		}
-		if m.classRoutes[class].Len() == len(m.stages) {
-			setupSum = max(setupSum, fixedTime.Seconds())
-		}
-		spareTime := max(deadline-setupSum-itemSum, 0)
-		slack := spareTime
 		for stage, costs := range m.stages {
-			batchingTime := min(batchingShare*spareTime*weights[stage]/weightSum, (costs.maxBatch-1)*costs.itemWork)
-			costs.setupWork[class] = setups[stage]/(1+batchingTime/costs.itemWork) + queues[stage].extraWork.getValue(0)
-			costs.runTimes[class] = setups[stage] + costs.itemWork + batchingTime
-			if m.classRoutes[class].Contains(stage) {
-				slack -= min(keptBatchingShare*batchingTime, maxKeptSetups*setups[stage])
+			if costs.slacks[class] == 0 { // only a request with a deadline of its own has this class here
+				m.updateRoute(class, 1<<stage, fixedTime.Seconds())
 			}
 		}
-		m.slacks[class] = max(slack, minSlackShare*deadline)
 	}
 }
 
-// CheckReservations returns an error if next raises the reserved work above
-// what the present fleet can serve. It accepts any chain while the model is cold.
-func (c *Controller) CheckReservations(next *pb.Chain) error {
-	if !slices.ContainsFunc(route.ListStreamRoutes(c.chain), c.model.IsWarmOn) || len(next.Stages) != len(c.queues) {
-		return nil
+// updateRoute divides a route's spare time between batching and waiting. A stage's part of the
+// batching time is proportional to sqrt(setup * item work), which minimizes the total setup.
+func (m *capacityModel) updateRoute(class int, stages route.Set, fixedTime float64) {
+	deadline := convertToSeconds(m.deadlinesUs[class])
+	var setupSum, itemSum, weightSum float64
+	for stage := range stages.All() {
+		costs := &m.stages[stage]
+		setupSum, itemSum, weightSum = setupSum+costs.setup, itemSum+costs.itemWork[class], weightSum+math.Sqrt(costs.setup*costs.itemWork[class])
 	}
-	if needed := c.computeReservedShare(next); needed > 1 && needed > c.computeReservedShare(c.chain)*(1+1e-9) {
-		return fmt.Errorf("the reserved rates need %.0f%% of the fleet's capacity; add workers or lower reserved_rate", math.Ceil(100*needed))
+	if stages.Len() == len(m.stages) {
+		setupSum = max(setupSum, fixedTime)
 	}
-	return nil
-}
-
-// computeReservedShare returns the utilization that the reservations of chain cause at the busiest
-// stage. A stream that has sent nothing is assumed to send mean documents.
-func (c *Controller) computeReservedShare(chain *pb.Chain) (share float64) {
-	capacity := newCapacityModel(chain)
-	capacity.update(c.model, c.fixedTime, c.queues)
-	var stageWork [pb.MaxStageCount]float64
-	for index, stages := range route.ListStreamRoutes(chain) {
-		stream, meanWork, relativeWork := chain.Streams[index], 0.0, 1.0
-		for stage := range stages.All() {
-			meanWork += capacity.stages[stage].itemWork
-		}
-		if index < len(c.streamWork) {
-			relativeWork = c.streamWork[index].getValue(meanWork) / meanWork
-		}
-		for stage := range stages.All() {
-			costs := capacity.stages[stage]
-			stageWork[stage] += stream.ReservedRate * (relativeWork*costs.itemWork + costs.setupWork[findClass(capacity.deadlinesUs, stream.DeadlineUs)])
+	spareTime := max(deadline-setupSum-itemSum, 0)
+	slack := spareTime
+	var batchingTimes [pb.MaxStageCount]float64
+	for stage := range stages.All() {
+		costs := &m.stages[stage]
+		batchingTimes[stage] = min(batchingShare*spareTime*math.Sqrt(costs.setup*costs.itemWork[class])/weightSum, (costs.maxBatch-1)*costs.itemWork[class])
+		slack -= min(batchingShare*batchingTimes[stage], maxKeptSetups*costs.setup)
+	}
+	slack = max(slack, minSlackShare*deadline)
+	for stage := range stages.All() {
+		if costs := &m.stages[stage]; slack > costs.slacks[class] {
+			costs.setupWork[class] = (costs.setup+costs.overhead)/(1+batchingTimes[stage]/costs.itemWork[class]) + costs.extraWork
+			costs.runTimes[class], costs.slacks[class] = costs.setup+costs.itemWork[class]+batchingTimes[stage], slack
 		}
 	}
-	for stage := range c.queues {
-		if workers := c.queues[stage].workers; workers > 0 {
-			share = max(share, stageWork[stage]/float64(c.cellCount)/workers)
-		}
-	}
-	return share
 }

@@ -12,13 +12,11 @@ import (
 )
 
 const (
-	// The unfinished requests of a cell may take maxBudgetBytes, and those of all cells together 1/memoryDivisor
-	// of a node's memory. One node may hold them all, in the log too, and the heap grows to three times its live size.
-	maxBudgetBytes = 1 << 30
-	memoryDivisor  = 6
-
 	// modelInterval is how often a gateway receives the cost model.
 	modelInterval = 100 * time.Millisecond
+
+	// streamInterval is how often the streams' loads and corrections are updated.
+	streamInterval = 100 * time.Millisecond
 
 	// loadLag is how long an admitted request may take to show in State.Load.
 	loadLag = DemandInterval + scheduler.ExchangeInterval
@@ -47,19 +45,18 @@ type State struct {
 type Controller struct {
 	chain *pb.Chain
 	// routes has each route of chain once.
-	routes    []route.Set
-	cellCount int
-	gateways  []*gatewayTraffic
-	// streamWork holds each stream's item work per offered request, over all stages.
-	streamWork []movingMean
+	routes          []route.Set
+	cellCount       int
+	gateways        []*gatewayTraffic
+	streams         []streamState
+	hasReservations bool
 
 	model     predictor.Snapshot
 	fixedTime time.Duration
 	capacity  capacityModel
 	queues    []stageQueue
-	throttle  throttle
 	// updatedAt is the time of the last Grant, and negative before the first.
-	updatedAt time.Duration
+	updatedAt, streamsUpdatedAt time.Duration
 
 	unfinishedCount int
 	transit         transitMeter
@@ -67,11 +64,20 @@ type Controller struct {
 	payloads        payloadWindow
 }
 
+// streamState is what a cell's leader knows about one stream.
+type streamState struct {
+	route       route.Set
+	load        streamLoad
+	corrections [scheduler.TierCount]correction
+	// isModelPessimistic means that the stream's last probe was on time.
+	isModelPessimistic bool
+	unfinished         heldBytes
+}
+
 // NewController returns the controller for one of cellCount cells.
 func NewController(chain *pb.Chain, cellCount int) *Controller {
 	controller := &Controller{
 		cellCount: max(cellCount, 1),
-		throttle:  newThrottle(),
 		updatedAt: -1,
 		transit:   newTransitMeter(),
 		platform:  newPlatformLimit(),
@@ -84,16 +90,23 @@ func NewController(chain *pb.Chain, cellCount int) *Controller {
 // UpdateChain adopts a new version of the chain. If the classes change, the next Load restores the backlogs.
 func (c *Controller) UpdateChain(chain *pb.Chain) {
 	c.chain, c.routes, c.capacity = chain, route.ListDistinctRoutes(chain), newCapacityModel(chain)
+	c.hasReservations = slices.ContainsFunc(chain.Streams, func(stream *pb.Stream) bool { return stream.ReservedRate > 0 })
 	if len(c.queues) != len(chain.Stages) {
 		c.queues = make([]stageQueue, len(chain.Stages))
 	}
 	for stage := range c.queues {
-		if queue := &c.queues[stage]; len(queue.classes) != len(c.capacity.slacks) {
-			queue.classes = make([]classQueue, len(c.capacity.slacks))
+		for tier, queue := range c.queues[stage].accounts {
+			if classCount := len(c.capacity.deadlinesUs); len(queue) != classCount {
+				c.queues[stage].accounts[tier] = make(accountQueue, classCount)
+				c.queues[stage].itemWork = make([]movingMean, classCount)
+			}
 		}
 	}
-	addedCount := max(len(chain.Streams)-len(c.streamWork), 0)
-	c.streamWork = append(c.streamWork, make([]movingMean, addedCount)...)
+	addedCount := max(len(chain.Streams)-len(c.streams), 0)
+	c.streams = append(c.streams, make([]streamState, addedCount)...)
+	for index, stages := range route.ListStreamRoutes(chain) {
+		c.streams[index].route = stages
+	}
 	for _, gateway := range c.gateways {
 		gateway.requests = append(gateway.requests, make([]float64, addedCount)...)
 	}
@@ -101,68 +114,78 @@ func (c *Controller) UpdateChain(chain *pb.Chain) {
 
 // Ticket identifies a tracked request to Controller.Release.
 type Ticket struct {
-	addedAt, dueAt time.Duration
-	bytes          int
-	payload        *windowTicket
-	request        requestSum
-	// isInherited marks a request of an earlier leader, and isCounted one that the throttle counts.
-	isInherited, isCounted bool
+	addedAt, dueAt       time.Duration
+	stream, payloadBytes int32
+	payload              *windowTicket
+	kind                 wire.AdmissionKind
+	sample               correctionSample
+	// isRecovered marks a request of an earlier leader.
+	isRecovered bool
 }
 
 // Track counts an accepted request until its Ticket is released. Its outcome
 // must commit by dueAt.
-func (c *Controller) Track(now time.Duration, stream int, dueAt time.Duration, payloadBytes int, _ wire.AdmissionKind) Ticket {
+func (c *Controller) Track(now time.Duration, streamIndex int, dueAt time.Duration, payloadBytes int, kind wire.AdmissionKind) Ticket {
+	stream, deadlineUs, tier := &c.streams[streamIndex], c.chain.Streams[streamIndex].DeadlineUs, SelectTier(kind)
 	c.unfinishedCount++
-	deadline := max(dueAt-now, time.Duration(c.chain.Streams[stream].DeadlineUs)*time.Microsecond)
-	isInherited := c.updatedAt < 0 // gateways admit nothing before the first grant
-	ticket := Ticket{
-		addedAt: now, dueAt: dueAt, bytes: payloadBytes + requestOverheadBytes, payload: c.payloads.add(deadline, payloadBytes),
-		isInherited: isInherited, isCounted: !isInherited && dueAt > now,
+	stream.unfinished.add(1, payloadBytes)
+	class, fill := findClass(c.capacity.deadlinesUs, deadlineUs), 0.0
+	for stage := range stream.route.All() {
+		fill = max(fill, c.queues[stage].accounts[tier][class].fill)
 	}
-	if ticket.isCounted {
-		ticket.request = c.throttle.trackRequest(now, dueAt)
+	return Ticket{
+		addedAt: now, dueAt: dueAt, stream: int32(streamIndex), payloadBytes: int32(payloadBytes), kind: kind,
+		payload: c.payloads.add(max(dueAt-now, wire.FromMicroseconds(deadlineUs)), payloadBytes),
+		sample:  stream.corrections[tier].takeSample(fill),
+		// Gateways admit nothing before the first grant.
+		isRecovered: c.updatedAt < 0,
 	}
-	return ticket
 }
 
 // Release reports that a request has finished, after stageTime in the queues and batches of stages.
 func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
-	if ticket.isCounted {
-		c.throttle.releaseRequest(now, ticket.dueAt, ticket.request)
+	stream := &c.streams[ticket.stream]
+	var platformDelay time.Duration
+	if !ticket.isRecovered { // a part of its stageTime lies before addedAt
+		platformDelay = c.transit.observeRequest(max(now-ticket.addedAt-stageTime, 0))
 	}
-	var queueDelay time.Duration
-	if !ticket.isInherited { // a part of its stageTime lies before addedAt
-		queueDelay = c.transit.observeRequest(max(now-ticket.addedAt-stageTime, 0))
+	switch {
+	case ticket.kind == wire.AdmissionKind_ADMISSION_KIND_PROBE:
+		stream.isModelPessimistic = now <= ticket.dueAt
+	case !ticket.isRecovered && ticket.dueAt > ticket.addedAt:
+		// A shorter backlog at the stages would not have shortened platformDelay.
+		stream.corrections[SelectTier(ticket.kind)].recordOutcome(ticket.sample, now-platformDelay > ticket.dueAt)
 	}
 	c.unfinishedCount--
-	c.payloads.remove(queueDelay, ticket.payload)
-	c.platform.finishedBytes += float64(ticket.bytes)
+	stream.unfinished.add(-1, int(ticket.payloadBytes))
+	c.payloads.remove(platformDelay, ticket.payload)
+	c.platform.finishedBytes += float64(ticket.payloadBytes + requestOverheadBytes)
 }
 
-// Grant records a gateway's demand and answers it. The caller reports
-// demand.OverloadedRequests to the scheduler if state.Model is warm.
+// Grant records a gateway's demand and answers it.
 func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand, state State) *wire.Grant {
 	grant := &wire.Grant{Sequence: demand.Sequence}
 	gateway := c.findGateway(now, gatewayID)
 	share := c.recordOffers(gateway, demand, grant)
 	c.recordAdmissions(demand)
 	c.advanceQueues(now, state)
-	c.platform.observe(now, max(state.CommitDelay, c.transit.updateStandingDelay(now)), time.Duration(c.capacity.deadlinesUs[0])*time.Microsecond)
+	c.updateStreams(now)
+	c.platform.observe(now, max(state.CommitDelay, c.transit.updateStandingDelay(now)), wire.FromMicroseconds(c.capacity.deadlinesUs[0]))
 	if now-gateway.modelSentAt >= modelInterval && c.model.StageCount() > 0 {
 		// A model that cannot be encoded leaves the gateway with its previous one.
 		grant.Model, _ = c.model.MarshalBinary()
 		gateway.modelSentAt = now
 	}
 	unavailable := c.listUnavailableStages(now)
-	switch grant.UnavailableStages = uint32(unavailable); {
+	grant.UnavailableStages = uint32(unavailable)
+	switch {
 	case state.StorageFull:
 		grant.RefusalCode = pb.CodeStorageFull
 	case unavailable != 0 && !slices.ContainsFunc(c.routes, func(stages route.Set) bool { return stages&unavailable == 0 }):
 		grant.RefusalCode = pb.CodeUnavailable
-	default:
-		c.grantBacklogs(now, share, grant)
-		c.grantBytes(now, share, state, grant)
 	}
+	c.grantBacklogs(now, share, grant)
+	c.grantBytes(now, share, state, grant)
 	return grant
 }
 
@@ -177,89 +200,97 @@ func (c *Controller) listUnavailableStages(now time.Duration) (stages route.Set)
 
 // recordAdmissions ignores tables that were made for another version of the chain.
 func (c *Controller) recordAdmissions(demand *wire.Demand) {
-	c.throttle.recordVerdicts(demand.AdmittedRequests, demand.OverloadedRequests)
 	stageCount := len(c.queues)
-	if len(demand.ItemWork) != stageCount || len(demand.StageRequests) != stageCount || len(demand.AdmittedWork) != stageCount*len(c.capacity.slacks) {
+	if !hasDemandTables(demand, stageCount, len(c.capacity.deadlinesUs)) {
 		return
 	}
 	for stage := range c.queues {
-		queue, count, sum := &c.queues[stage], float64(demand.StageRequests[stage]), 0.0
-		for class := range queue.classes {
-			work := float64(demand.AdmittedWork[class*stageCount+stage])
-			queue.classes[class].addedWork += work
-			sum += work
-		}
-		queue.itemWork.add(float64(demand.ItemWork[stage]), count)
-		queue.work.add(sum, count)
+		c.queues[stage].recordAdmissions(demand, stage)
 	}
 }
 
-// advanceQueues brings the queues and the throttle up to now. The requests that
-// wait at one stage are part of the backlog of every later one that they are sure to pass.
+// advanceQueues brings the queues up to now.
 func (c *Controller) advanceQueues(now time.Duration, state State) {
 	elapsed, cellCount := (now - c.updatedAt).Seconds(), float64(max(state.PoolCellCount, 1))
 	c.updatedAt, c.model, c.fixedTime = now, state.Model, state.Load.FixedTime
 	c.capacity.update(c.model, c.fixedTime, c.queues)
-	var workers float64
-	for stage, costs := range c.capacity.stages {
-		queue := &c.queues[stage]
+	kept := computeDecay(elapsed, rateSeconds)
+	for stage := range c.queues {
+		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
 		if stage < len(state.Load.Stages) {
 			queue.observeLoad(now, state.Load.Stages[stage], cellCount)
 		}
-		upstreamCount, lag := 0.0, loadLag.Seconds()
-		for upstream, upstreamCosts := range c.capacity.stages[:stage] {
-			if upstreamCosts.companions.Contains(stage) {
-				upstreamCount, lag = upstreamCount+float64(c.queues[upstream].load.Queued), lag+upstreamCosts.runTimes[0]
-			}
+		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
+		measured, lag := c.measureBacklogs(stage)
+		for tier, classes := range queue.accounts {
+			classes.updateRates(elapsed, queue.workers, costs, queue.accounts[scheduler.TierReserved])
+			classes.advance(elapsed, measured[tier]/cellCount, lag, costs.slacks)
 		}
-		work, queuedCount := queue.work.getValue(costs.itemWork+costs.setupWork[0]), float64(queue.load.Queued)
-		measured := queue.load.QueuedWork.Seconds() + queuedCount*max(work-costs.itemWork, 0) + upstreamCount*work +
-			float64(queue.load.Isolated)*c.model.SetupCost(stage).Seconds()
-		queue.updateRates(elapsed, c.capacity.slacks, costs.runTimes)
-		queue.advance(elapsed, measured/cellCount, lag, c.capacity.slacks)
-		workers += queue.workers
 	}
-	c.throttle.observeWorkers(workers)
-	c.throttle.update(now, elapsed/max(throttleDeadlines*convertToSeconds(c.capacity.deadlinesUs[0]), minThrottleSeconds))
+}
+
+// measureBacklogs returns, by account, the work for stage that the dispatchers report, and the seconds that an admitted
+// request may take to show in it. The requests that wait at an earlier stage count as far as they are likely to arrive.
+func (c *Controller) measureBacklogs(stage int) (measured [scheduler.TierCount]float64, lag float64) {
+	queue, costs := &c.queues[stage], &c.capacity.stages[stage]
+	load := &queue.load
+	setupWork := queue.setupWork.getValue(costs.setupWork[0]) + costs.setup*float64(load.Isolated)/float64(max(load.Queued, 1))
+	for tier, queued := range load.SumTiers() {
+		measured[tier] = queued.Work.Seconds() + float64(queued.Count)*setupWork
+	}
+	typicalWork := costs.itemWork[0] + costs.setupWork[0]
+	lag = loadLag.Seconds()
+	for index, upstreamCosts := range c.capacity.stages[:stage] {
+		if upstream := &c.queues[index]; upstreamCosts.companions.Contains(stage) {
+			// This is the work here per second of item work there.
+			ratio := (queue.recentWork + typicalWork) / (upstream.recentItemWork + upstreamCosts.itemWork[0])
+			for tier, queued := range upstream.load.SumTiers() {
+				measured[tier] += ratio * queued.Work.Seconds()
+			}
+			lag += upstreamCosts.runTimes[0]
+		}
+	}
+	return measured, lag
+}
+
+func (c *Controller) updateStreams(now time.Duration) {
+	if now-c.streamsUpdatedAt < streamInterval {
+		return
+	}
+	elapsed := (now - c.streamsUpdatedAt).Seconds()
+	c.streamsUpdatedAt = now
+	for index, settings := range c.chain.Streams {
+		stream := &c.streams[index]
+		timeUnit := max(feedbackDeadlines*convertToSeconds(settings.DeadlineUs), minFeedbackSeconds)
+		stream.load.update(elapsed, timeUnit)
+		for tier := range stream.corrections {
+			stream.corrections[tier].update(elapsed / timeUnit)
+			stream.corrections[tier].level = max(stream.corrections[tier].level, stream.corrections[max(tier-1, 0)].level)
+		}
+	}
+	c.updateShortfalls()
 }
 
 // grantBacklogs fills the tables for a gateway that has share of the cell's requests.
 func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire.Grant) {
 	stageCount := len(c.queues)
-	size := stageCount * len(c.capacity.slacks)
-	c.throttle.fill = 0
-	tables := make([]float32, 4*size)
-	grant.SetupWork, grant.Backlogs, grant.BacklogLimits, grant.Workers = tables[:size], tables[size:2*size], tables[2*size:3*size], tables[3*size:]
-	grant.ClassDeadlinesUs, grant.Throttle = c.capacity.deadlinesUs, float32(c.throttle.level)
-	for stage := range c.queues {
-		queue := &c.queues[stage]
-		if route.Set(grant.UnavailableStages).Contains(stage) {
-			continue
+	newTable := func() []float32 { return make([]float32, stageCount*len(c.capacity.deadlinesUs)) }
+	grant.ClassDeadlinesUs, grant.SetupWork = c.capacity.deadlinesUs, newTable()
+	for range scheduler.TierCount {
+		tables := &wire.AccountGrant{Backlogs: newTable(), BacklogLimits: newTable(), Workers: newTable(), Overloads: newTable()}
+		grant.Accounts = append(grant.Accounts, tables)
+	}
+	for stage := range (route.NewFullSet(stageCount) &^ route.Set(grant.UnavailableStages)).All() {
+		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
+		for class, work := range costs.setupWork {
+			grant.SetupWork[class*stageCount+stage] = float32(work)
 		}
-		stallTime := queue.getStallTime(now, slices.Max(c.capacity.stages[stage].runTimes))
-		for class, limit := range queue.listLimits(c.capacity.slacks, c.throttle.overload) {
-			index, workers := class*stageCount+stage, queue.classes[class].workers
-			grant.SetupWork[index] = float32(c.capacity.stages[stage].setupWork[class])
-			grant.Backlogs[index] = float32(queue.classes[class].backlog/workers + stallTime)
-			grant.BacklogLimits[index], grant.Workers[index] = float32(limit), float32(share*workers)
-			c.throttle.fill = max(c.throttle.fill, float64(grant.Backlogs[index])/limit)
+		for _, stream := range queue.load.BlockedStreams {
+			grant.BlockedStreams = append(grant.BlockedStreams, uint32(stream))
+		}
+		stallTime := queue.getStallTime(now, slices.Max(costs.runTimes))
+		for tier, classes := range queue.accounts {
+			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, queue.workers, share, stallTime)
 		}
 	}
-}
-
-// grantBytes charges each unfinished request the mean size that requests have at the stage where they are
-// largest. Outputs may be far larger than payloads, and a backlog would grow to that size after its admission.
-func (c *Controller) grantBytes(now time.Duration, share float64, state State, grant *wire.Grant) {
-	budget, count := int64(maxBudgetBytes), int64(c.unfinishedCount)
-	if state.MemoryBytes > 0 {
-		budget = int64(min(state.MemoryBytes/memoryDivisor/uint64(max(state.PoolCellCount, 1)), maxBudgetBytes))
-	}
-	for stage := range c.queues {
-		grant.ExpectedBytes = max(grant.ExpectedBytes, int64(c.queues[stage].inputBytes.getValue(0)))
-	}
-	gatewayCount := int64(len(c.gateways))
-	grant.Bytes = (budget - max(state.UnfinishedBytes, count*grant.ExpectedBytes) - count*requestOverheadBytes) / gatewayCount
-	grant.LargePayloadBytes = int64(c.payloads.updateRoom(now)) / gatewayCount
-	// The platform's queues are first in, first out, so the tightest class bounds them.
-	grant.PlatformRate, grant.PlatformLimit = float32(share*c.platform.byteCapacity), float32(max(c.capacity.slacks[0], platformWindow.Seconds()))
 }

@@ -1,14 +1,16 @@
 // Package admission decides which requests enter a cell. docs/admission.md gives the rules as formulas.
 //
-// One model answers whether a request fits: for each deadline class and stage, the backlog that
-// a new request would wait for, and the wait that the class can afford. The leader's Controller
-// keeps that table and sends it to the gateways. Each gateway's Gate adds the requests that it
-// admits to its own copy, so a refusal needs no network round trip.
+// A gateway's Gate gives each request a scheduler.Tier by its stream's reservation. Each tier has an
+// account: for each deadline class and stage, the backlog of that tier and those before it, and the wait
+// that the class can afford. A request is tested against its own account only, so no later tier can get it refused.
+// The leader's Controller keeps the accounts and sends them to the gateways. Each Gate adds the
+// requests that it admits to its own copy, so a refusal needs no network round trip.
 //
+//   - stream.go assigns the tier, and reservations.go shrinks reservations that exceed the fleet.
 //   - capacity.go derives each class's work and slack from the cost model.
-//   - queue.go estimates a stage's backlogs, and stream.go ranks a request by its reservation.
-//   - throttle.go lowers all limits while accepted requests are late.
-//   - platform.go and payload_window.go limit what the cost model cannot see.
+//   - queue.go estimates a stage's backlogs, and backlog.go tests a request against them.
+//   - correction.go corrects a stream's predicted waits by its own outcomes.
+//   - bytes.go, payload_window.go and platform.go limit what the cost model cannot see.
 //
 // Both types are pure: the caller passes the time, on its own monotonic clock.
 // The two clocks are never compared.
@@ -27,7 +29,7 @@ const (
 
 	// grantLifetime counts from the moment the Demand was created, so a grant
 	// that waited in a socket during a pause is already expired when it is read.
-	grantLifetime = 200 * time.Millisecond
+	grantLifetime = 300 * time.Millisecond
 
 	// requestOverheadBytes expresses the platform's fixed cost per request in
 	// payload bytes, for both the byte budget and the platform's throughput.

@@ -2,12 +2,14 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -43,12 +45,12 @@ type Gate struct {
 	usage     usage
 	// platformServedAt is the time, in seconds, at which the platform will have carried the admitted bytes.
 	platformServedAt float64
-	traffic          admittedTraffic
+	// reservedDeadline is the tightest deadline, in seconds, of a stream with a reservation.
+	reservedDeadline float64
 
-	// next collects the next Demand, apart from its streams, which offeringStreams lists.
-	next            *wire.Demand
-	offeringStreams []int
-	marks           [demandHistory]demandMark // by sequence, modulo the length
+	// next collects the next Demand.
+	next  *wire.Demand
+	marks [demandHistory]demandMark // by sequence, modulo the length
 
 	roundTrips  [roundTripCount]time.Duration // by sequence, modulo the length
 	roundTrip   time.Duration
@@ -62,10 +64,10 @@ type usage struct {
 }
 
 type demandMark struct {
-	sequence     uint64
-	createdAt    time.Duration
-	usage        usage
-	admittedWork []float32
+	sequence  uint64
+	createdAt time.Duration
+	usage     usage
+	accounts  []*wire.AccountDemand
 }
 
 // NewGate returns a Gate that refuses everything until Reset and Install.
@@ -73,7 +75,7 @@ func NewGate() *Gate { return &Gate{next: &wire.Demand{Sequence: 1}} }
 
 // Reset drops all credit, because it is bound to the term that has ended.
 func (g *Gate) Reset(chain *pb.Chain) {
-	g.grant, g.next = nil, &wire.Demand{Sequence: g.next.Sequence}
+	g.grant, g.next = nil, &wire.Demand{Sequence: g.next.Sequence + 1}
 	g.marks = [demandHistory]demandMark{}
 	g.UpdateChain(chain)
 }
@@ -82,28 +84,26 @@ func (g *Gate) Reset(chain *pb.Chain) {
 func (g *Gate) UpdateChain(chain *pb.Chain) {
 	g.chain, g.routes = chain, route.ListStreamRoutes(chain)
 	g.streams = append(g.streams, make([]streamAccount, max(len(chain.GetStreams())-len(g.streams), 0))...)
+	g.reservedDeadline = math.Inf(1)
+	for _, stream := range chain.GetStreams() {
+		if stream.ReservedRate > 0 {
+			g.reservedDeadline = min(g.reservedDeadline, convertToSeconds(stream.DeadlineUs))
+		}
+	}
 }
 
 // NextDemand reports the traffic offered since its previous call.
 func (g *Gate) NextDemand(now time.Duration) *wire.Demand {
 	demand := g.next
 	g.next = &wire.Demand{Sequence: demand.Sequence + 1}
-	g.marks[demand.Sequence%demandHistory] = demandMark{sequence: demand.Sequence, createdAt: now, usage: g.usage, admittedWork: demand.AdmittedWork}
-	for _, index := range g.offeringStreams {
-		stream := &g.streams[index]
-		demand.Streams = append(demand.Streams, &wire.StreamDemand{Stream: uint32(index), Requests: stream.offeredRequests, Work: stream.offeredWork})
-		stream.offeredRequests, stream.offeredWork = 0, 0
-	}
-	g.offeringStreams = g.offeringStreams[:0]
+	g.marks[demand.Sequence%demandHistory] = demandMark{sequence: demand.Sequence, createdAt: now, usage: g.usage, accounts: demand.Accounts}
+	g.backlogs.decayRanks()
 	return demand
 }
 
 // Install replaces the current grant. It ignores a grant that does not fit the chain, or
 // whose Demand belongs to an earlier term or is older than the current grant's.
 func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
-	if len(grant.ClassDeadlinesUs) == 0 { // as from a leader of the second release, during an upgrade
-		addUnlimitedTables(grant, len(g.chain.GetStages()))
-	}
 	mark := g.marks[grant.GetSequence()%demandHistory]
 	if mark.sequence != grant.GetSequence() || mark.sequence <= g.grantBase.sequence || !hasValidTables(grant, len(g.chain.GetStages())) {
 		return
@@ -117,16 +117,16 @@ func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
 	if len(grant.Model) > 0 {
 		_ = g.model.UnmarshalBinary(grant.Model) // an error keeps the previous model
 	}
-	for _, listed := range grant.StreamShares {
+	for _, listed := range grant.Streams {
 		if int(listed.Stream) < len(g.streams) {
-			g.streams[listed.Stream].share = float64(listed.Share)
+			g.streams[listed.Stream].grant = listed
 		}
 	}
 	g.backlogs.reset(grant, mark.createdAt)
 	for sequence := mark.sequence + 1; sequence < g.next.Sequence; sequence++ {
-		g.backlogs.addUnreportedWork(g.marks[sequence%demandHistory].admittedWork)
+		g.backlogs.addUnreportedWork(g.marks[sequence%demandHistory].accounts)
 	}
-	g.backlogs.addUnreportedWork(g.next.AdmittedWork)
+	g.backlogs.addUnreportedWork(g.next.Accounts)
 }
 
 func (g *Gate) recordRoundTrip(sequence uint64, roundTrip time.Duration) {
@@ -136,78 +136,101 @@ func (g *Gate) recordRoundTrip(sequence uint64, roundTrip time.Duration) {
 	g.roundTrip = sorted[roundTripCount*3/4]
 }
 
-// predictCost sets cost.itemWork for cost.stages, from the model's prior if it is cold. Both results are 0 then.
-func (g *Gate) predictCost(cost *prediction, stream int, sizeBytes int64, documentType string) (itemTime, aloneTime time.Duration) {
-	for stage := range cost.stages.All() {
-		itemCost := g.model.ItemCost(stage, stream, sizeBytes, documentType)
-		cost.itemWork[stage] = itemCost.Seconds()
-		itemTime, aloneTime = itemTime+itemCost, aloneTime+itemCost+g.model.SetupCost(stage)
+// predictCost uses the model's prior while it is cold. It returns the time that the
+// request would take alone at the stages that it is sure to visit, or 0 if the model is cold.
+func (g *Gate) predictCost(cost *prediction, request *Request) (aloneTime time.Duration) {
+	cost.route = g.routes[request.Stream]
+	for stage := range cost.route.All() {
+		itemCost, probability := g.model.ItemCost(stage, request.Stream, request.SizeBytes, request.Type), g.model.VisitProbability(stage, request.Stream, request.Type)
+		cost.visits[stage], cost.itemWork[stage] = probability, probability*itemCost.Seconds()
+		if probability >= unlikelyProbability {
+			cost.likelyStages |= 1 << stage
+		}
+		if probability > 1-unlikelyProbability {
+			aloneTime += itemCost + g.model.SetupCost(stage)
+		}
 	}
-	if !g.model.IsWarmOn(cost.stages) {
-		return 0, 0
+	g.backlogs.classify(cost, cmp.Or(request.Deadline.Microseconds(), g.chain.Streams[request.Stream].DeadlineUs))
+	cost.isWarm = g.model.IsWarmOn(cost.likelyStages)
+	if !cost.isWarm {
+		return 0
 	}
-	return itemTime, aloneTime
+	return aloneTime
 }
 
 // RoundTrip returns the 75th percentile of recent times from Demand to Grant.
 func (g *Gate) RoundTrip() time.Duration { return g.roundTrip }
 
-// Admit charges the request to the gate's credit and returns "", or returns the
-// code of the refusal.
-func (g *Gate) Admit(now time.Duration, request Request) (refusalCode string) {
+// Admit charges the request to the gate's credit and returns its kind, or returns the code of the refusal.
+func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKind, refusalCode string) {
+	refusalCode = g.checkAvailability(now, request.Stream)
+	if refusalCode != "" {
+		return 0, refusalCode
+	}
+	var cost prediction
+	stream := &g.streams[request.Stream]
+	isProbe := g.predictCost(&cost, &request) > max(request.Remaining, 0)
+	if isProbe && !stream.grant.GetIsModelPessimistic() && !stream.isProbeDue(now) {
+		return 0, pb.CodeDeadlineInfeasible
+	}
+	settings := stream.getSettings(g.chain.Streams[request.Stream], float64(g.grant.DefaultShare))
+	stream.drain(now, settings)
+	amount := stream.recordOffer(request.Stream, &cost, g.next)
+	if stream.isRateLimited(settings) {
+		return 0, pb.CodeRateLimited
+	}
+	kind = stream.selectKind(settings, amount)
+	if isProbe {
+		kind = wire.AdmissionKind_ADMISSION_KIND_PROBE
+	}
+	claim := stream.describeClaim(settings, SelectTier(kind), amount)
+	if !g.hasByteCredit(&request, claim) || !g.hasPlatformCredit(now, settings.deadline, claim) || !g.backlogs.tryAdd(now, &cost, claim, g.next) {
+		return 0, pb.CodeOverloaded
+	}
+	stream.charge(settings, claim.tier, &cost, amount)
+	g.chargeBytes(now, int64(request.PayloadBytes))
+	return kind, ""
+}
+
+func (g *Gate) checkAvailability(now time.Duration, stream int) (refusalCode string) {
 	switch {
 	case g.grant == nil || now-g.grantBase.createdAt > grantLifetime:
 		return pb.CodeUnavailable
 	case g.grant.RefusalCode != "":
 		return g.grant.RefusalCode
-	case request.Stream >= len(g.routes) || g.backlogs.stageCount != len(g.chain.Stages),
-		g.routes[request.Stream]&route.Set(g.grant.UnavailableStages) != 0:
+	case stream >= len(g.routes) || g.backlogs.stageCount != len(g.chain.Stages), g.routes[stream]&route.Set(g.grant.UnavailableStages) != 0:
 		return pb.CodeUnavailable
-	case g.chain.Streams[request.Stream].Paused:
+	case g.chain.Streams[stream].Paused:
 		return pb.CodeStreamPaused
-	}
-	stream, cost := &g.streams[request.Stream], prediction{stages: g.routes[request.Stream]}
-	itemTime, aloneTime := g.predictCost(&cost, request.Stream, request.SizeBytes, request.Type)
-	if aloneTime > max(request.Remaining, 0) && !stream.isProbeDue(now) {
-		return pb.CodeDeadlineInfeasible
-	}
-	if stream.offeredRequests++; stream.offeredRequests == 1 {
-		g.offeringStreams = append(g.offeringStreams, request.Stream)
-	}
-	stream.offeredWork += itemTime.Seconds()
-	g.backlogs.classify(&cost, cmp.Or(request.Deadline.Microseconds(), g.chain.Streams[request.Stream].DeadlineUs))
-	if aloneTime == 0 {
-		cost.work = 0
-	}
-	return g.charge(now, request, &cost)
-}
-
-func (g *Gate) charge(now time.Duration, request Request, cost *prediction) (refusalCode string) {
-	stream := &g.streams[request.Stream]
-	settings := stream.getSettings(g.chain.Streams[request.Stream], float64(g.grant.DefaultShare), newTimeConstants(g.grant.ClassDeadlinesUs))
-	if stream.drain(now, settings); stream.isRateLimited(settings) {
-		return pb.CodeRateLimited
-	}
-	g.traffic.decay(now, settings.timeConstants)
-	judged := stream.computeStanding(settings, float64(g.grant.Throttle), &g.traffic)
-	stream.offeredTime += cost.stageTime
-	if !g.hasByteCredit(now, request, judged) || !g.backlogs.hasCapacity(now, cost, judged) {
-		g.next.OverloadedRequests++
+	case slices.Contains(g.grant.BlockedStreams, uint32(stream)):
 		return pb.CodeOverloaded
 	}
-	g.backlogs.addRequest(now, cost, g.next)
-	stream.charge(settings, judged.rank, cost, &g.traffic)
-	g.chargeBytes(now, int64(request.PayloadBytes))
 	return ""
 }
 
-func (g *Gate) hasByteCredit(now time.Duration, request Request, judged standing) bool {
-	largeBytes := g.grant.LargePayloadBytes - (g.usage.largePayloadBytes - g.grantBase.usage.largePayloadBytes)
-	if request.IsResend {
-		largeBytes += resendOverdraftBytes
+func (g *Gate) hasByteCredit(request *Request, claim claim) bool {
+	allowed := usage{g.grant.Bytes, g.grant.LargePayloadBytes}
+	if _, isOverShare := slices.BinarySearch(g.grant.StreamsOverByteShare, uint32(request.Stream)); claim.tier == scheduler.TierReserved && !isOverShare {
+		allowed = usage{max(allowed.bytes, g.grant.ReservedBytes), max(allowed.largePayloadBytes, g.grant.ReservedLargePayloadBytes)}
 	}
-	return g.usage.bytes-g.grantBase.usage.bytes < g.grant.Bytes && (request.PayloadBytes < largePayloadBytes || largeBytes > 0) &&
-		g.platformServedAt-now.Seconds() <= judged.allowedShare*float64(g.grant.PlatformLimit)
+	if request.IsResend {
+		allowed.largePayloadBytes += resendOverdraftBytes
+	}
+	return g.usage.bytes-g.grantBase.usage.bytes < allowed.bytes &&
+		(request.PayloadBytes < largePayloadBytes || g.usage.largePayloadBytes-g.grantBase.usage.largePayloadBytes < allowed.largePayloadBytes)
+}
+
+// hasPlatformCredit applies the platform's rate to a request whose own deadline the delay threatens,
+// and to surplus while it threatens that of a reserved stream. Refusing any other request would help nobody.
+func (g *Gate) hasPlatformCredit(now time.Duration, deadline float64, claim claim) bool {
+	toleratedDelay := deadline / standingDelayDivisor
+	if claim.tier == scheduler.TierReserved {
+		toleratedDelay *= reservedDelayFactor
+	}
+	if claim.tier == scheduler.TierSurplus {
+		toleratedDelay = min(deadline, g.reservedDeadline) / standingDelayDivisor
+	}
+	return float64(g.grant.PlatformDelay) <= toleratedDelay || g.platformServedAt <= (now+DemandInterval).Seconds()
 }
 
 func (g *Gate) chargeBytes(now time.Duration, payloadBytes int64) {
@@ -216,6 +239,7 @@ func (g *Gate) chargeBytes(now time.Duration, payloadBytes int64) {
 		g.usage.largePayloadBytes += payloadBytes
 	}
 	if rate := float64(g.grant.PlatformRate); rate > 0 {
-		g.platformServedAt = max(g.platformServedAt, now.Seconds()) + float64(payloadBytes+requestOverheadBytes)/rate
+		servedAt := max(g.platformServedAt, now.Seconds()) + float64(payloadBytes+requestOverheadBytes)/rate
+		g.platformServedAt = min(servedAt, (now + platformWindow).Seconds())
 	}
 }

@@ -7,15 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
 // newTestGrant allows a backlog of one second on one worker.
 func newTestGrant(sequence uint64) *wire.Grant {
-	return &wire.Grant{
-		Sequence: sequence, Bytes: 1 << 20, LargePayloadBytes: 1 << 20, ClassDeadlinesUs: []int64{5e6},
-		SetupWork: []float32{0}, Backlogs: []float32{0}, BacklogLimits: []float32{1}, Workers: []float32{1},
+	grant := &wire.Grant{Sequence: sequence, Bytes: 1 << 20, LargePayloadBytes: 1 << 20, ClassDeadlinesUs: []int64{5e6}, SetupWork: []float32{0}}
+	for range scheduler.TierCount {
+		tables := &wire.AccountGrant{Backlogs: []float32{0}, BacklogLimits: []float32{1}, Workers: []float32{1}, Overloads: []float32{0}}
+		grant.Accounts = append(grant.Accounts, tables)
 	}
+	return grant
 }
 
 // installGrant answers a new Demand at now with a test grant, after change if that is not nil.
@@ -38,7 +41,8 @@ func newTestGate() *Gate {
 
 func expectVerdict(t *testing.T, gate *Gate, now time.Duration, request Request, expected string) {
 	t.Helper()
-	if actual := gate.Admit(now, request); actual != expected {
+	_, actual := gate.Admit(now, request)
+	if actual != expected {
 		t.Fatalf("Admit(%v, %+v) = %q, expected %q", now, request, actual, expected)
 	}
 }
@@ -71,9 +75,9 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		expected string
 	}{
 		"short backlog":           {nil, feasible, ""},
-		"long backlog":            {func(grant *wire.Grant) { grant.Backlogs[0] = 2 }, feasible, pb.CodeOverloaded},
-		"tables of another chain": {func(grant *wire.Grant) { grant.Backlogs = nil }, feasible, pb.CodeUnavailable},
-		"no tables":               {func(grant *wire.Grant) { grant.ClassDeadlinesUs, grant.Backlogs = nil, nil }, feasible, ""},
+		"long backlog":            {func(grant *wire.Grant) { grant.Accounts[2].Backlogs[0] = 2 }, feasible, pb.CodeOverloaded},
+		"tables of another chain": {func(grant *wire.Grant) { grant.SetupWork = nil }, feasible, pb.CodeUnavailable},
+		"blocked stream":          {func(grant *wire.Grant) { grant.BlockedStreams = []uint32{0} }, feasible, pb.CodeOverloaded},
 		"paused stream":           {nil, Request{Stream: 1, Remaining: time.Second}, pb.CodeStreamPaused},
 		"deadline too short":      {nil, Request{SizeBytes: 1000, Remaining: 30 * time.Millisecond}, pb.CodeDeadlineInfeasible},
 	} {
@@ -119,7 +123,8 @@ func TestPessimisticModelIsProbedWhileOtherDocumentsAreAdmitted(t *testing.T) {
 	for now := time.Duration(0); now < 5*time.Second; now += DemandInterval {
 		installGrant(gate, now, nil)
 		expectVerdict(t, gate, now, Request{SizeBytes: 1000, Remaining: 300 * time.Millisecond}, "")
-		if gate.Admit(now, Request{SizeBytes: 10e6, Remaining: 300 * time.Millisecond}) == "" {
+		kind, _ := gate.Admit(now, Request{SizeBytes: 10e6, Remaining: 300 * time.Millisecond})
+		if kind == wire.AdmissionKind_ADMISSION_KIND_PROBE {
 			probeCount++
 		}
 	}
@@ -141,10 +146,12 @@ func TestOneStallDoesNotRaiseTheRoundTrip(t *testing.T) {
 }
 
 func countAdmitted(gate *Gate, now time.Duration, request Request) (count int) {
-	for gate.Admit(now, request) == "" {
-		count++
+	for ; ; count++ {
+		_, refusalCode := gate.Admit(now, request)
+		if refusalCode != "" {
+			return count
+		}
 	}
-	return count
 }
 
 func TestResendOverdrawsAFullPayloadWindow(t *testing.T) {

@@ -97,12 +97,13 @@ func (c *testCell) submit(gateway int, request Request) (refusalCode string) {
 	if request.Remaining = request.Deadline; request.Deadline == 0 {
 		request.Remaining = time.Duration(c.chain.Streams[request.Stream].DeadlineUs) * time.Microsecond
 	}
-	if refusalCode = c.gates[gateway].Admit(c.now, request); refusalCode != "" {
+	kind, refusalCode := c.gates[gateway].Admit(c.now, request)
+	if refusalCode != "" {
 		c.refusedCounts[request.Stream]++
 		return refusalCode
 	}
 	dueAt := c.now + request.Remaining
-	c.transit = append(c.transit, testRequest{stream: request.Stream, dueAt: dueAt, ticket: c.controller.Track(c.now, request.Stream, dueAt, request.PayloadBytes, 0)})
+	c.transit = append(c.transit, testRequest{stream: request.Stream, dueAt: dueAt, ticket: c.controller.Track(c.now, request.Stream, dueAt, request.PayloadBytes, kind)})
 	return ""
 }
 
@@ -161,7 +162,14 @@ func (c *testCell) serve(step time.Duration) {
 func (c *testCell) exchangeCredit() {
 	load := c.totals
 	load.Workers, load.Queued, load.QueuedWork = c.workers, len(c.queue), time.Duration(len(c.queue))*testItemCost
-	if c.state.Load.Stages = nil; !c.isUnreported {
+	tiers := [scheduler.TierCount]*scheduler.TierLoad{{}, &load.Burst, &load.Surplus}
+	for _, request := range c.queue {
+		tier := tiers[SelectTier(request.ticket.kind)]
+		tier.Count++
+		tier.Work += testItemCost
+	}
+	c.state.Load.Stages = nil
+	if !c.isUnreported {
 		c.state.Load.Stages = []scheduler.StageLoad{load}
 	}
 	for id, gate := range c.gates {

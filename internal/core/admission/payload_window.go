@@ -72,8 +72,8 @@ func (w *payloadWindow) remove(queueDelay time.Duration, ticket *windowTicket) {
 	w.outcomes.queueShare += ticket.bytes * float64(queueDelay) / float64(max(ticket.deadline, 1))
 }
 
-// updateRoom adjusts the limit and returns the bytes that may be admitted now.
-func (w *payloadWindow) updateRoom(now time.Duration) float64 {
+// updateAvailableBytes adjusts the limit and returns the bytes that may be admitted now.
+func (w *payloadWindow) updateAvailableBytes(now time.Duration) float64 {
 	if now-w.periodStart >= platformWindow {
 		w.adjustLimit(w.outcomes)
 		w.periodStart, w.outcomes = now, windowOutcomes{}

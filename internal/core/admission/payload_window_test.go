@@ -12,7 +12,7 @@ func floodWindow(deadline time.Duration, getRate func(now time.Duration) float64
 	var queue []Ticket
 	var credit float64
 	for now := time.Duration(0); now < 30*time.Second; now += DemandInterval {
-		for room := window.updateRoom(now); room > 0; room -= 256 << 10 {
+		for room := window.updateAvailableBytes(now); room > 0; room -= 256 << 10 {
 			queue = append(queue, Ticket{addedAt: now, payload: window.add(deadline, 256<<10)})
 		}
 		finishedAt := now + DemandInterval
@@ -58,7 +58,7 @@ func TestSmallPayloadsAreOutsideTheWindow(t *testing.T) {
 	window := newPayloadWindow()
 	window.remove(time.Hour, window.add(time.Second, largePayloadBytes-1))
 	window.add(time.Second, largePayloadBytes-1)
-	if room := window.updateRoom(time.Hour); room != initialWindowBytes {
+	if room := window.updateAvailableBytes(time.Hour); room != initialWindowBytes {
 		t.Errorf("the room is %v, expected %d", room, initialWindowBytes)
 	}
 }
@@ -71,7 +71,7 @@ func TestTimeInStagesDoesNotShrinkTheWindow(t *testing.T) {
 		for ; len(queue) > 0 && now-queue[0].addedAt > stageTime; queue = queue[1:] {
 			window.remove(now-queue[0].addedAt-stageTime, queue[0].payload)
 		}
-		room := window.updateRoom(now)
+		room := window.updateAvailableBytes(now)
 		if now > 10*time.Second && room < requestsPerInterval*64<<10 {
 			t.Fatalf("at %v the room is %v bytes, expected enough for %d requests", now, room, requestsPerInterval)
 		}

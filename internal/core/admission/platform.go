@@ -7,28 +7,21 @@ import (
 )
 
 const (
-	// initialByteCapacity is the request bytes per second, with
-	// requestOverheadBytes, that a cell is assumed to carry before any evidence.
-	initialByteCapacity = 512 << 20
-	minimumByteCapacity = 4 << 20
-
-	// A delay that stays above the recent minimum for a whole platformWindow is a queue, not a pause or
-	// a slow disk. It may reach 1/standingDelayDivisor of the tightest deadline, within these bounds.
-	platformWindow                     = 100 * time.Millisecond
-	standingDelayDivisor               = 5
-	minStandingDelay, maxStandingDelay = 15 * time.Millisecond, 100 * time.Millisecond
-
-	// Under a standing delay the capacity is the share of the best throughput of the last throughputWindows
-	// that drains it in drainTime, from minDrainShare to drainShare. Otherwise it grows by capacityGrowth
-	// a window, and by recoveryGrowth after recoveryWindows without any queue.
-	drainTime                       = time.Second
-	minDrainShare, drainShare       = 0.5, 0.9
-	recoveryWindows, recoveryGrowth = 30, 1.2
-	throughputWindows               = 5
-	capacityGrowth                  = 1.04
-	// A cut has drainWindows to reduce the delay. One that survives maxFutileCuts is no queue.
-	drainWindows  = 3
-	maxFutileCuts = 3
+	// A delay that stays above the recent minimum for standingWindows of platformWindow is a queue or a slow host,
+	// and no pause. A request tolerates 1/standingDelayDivisor of its deadline, and a reserved one reservedDelayFactor times that.
+	platformWindow       = 100 * time.Millisecond
+	standingWindows      = 4
+	standingDelayDivisor = 5
+	reservedDelayFactor  = 2
+	// Under such a delay the rate is the share of the best throughput of the last
+	// throughputWindows that drains it in a second, from minDrainShare to drainShare.
+	minDrainShare     = 0.5
+	drainShare        = 0.9
+	throughputWindows = 20
+	// Without that delay it grows by rateGrowth a window, and ends at twice that throughput.
+	rateGrowth = 1.02
+	// A limit has trialWindows to change the delay.
+	trialWindows = 10
 	// baseDelayGrowth lets the minimum follow a lasting change, per window.
 	baseDelayGrowth = 100 * time.Microsecond
 )
@@ -56,7 +49,8 @@ func (m *transitMeter) observeRequest(transitTime time.Duration) (queueDelay tim
 // updateStandingDelay returns 0 after a window in which no request finished.
 func (m *transitMeter) updateStandingDelay(now time.Duration) time.Duration {
 	if now-m.windowStart >= platformWindow {
-		if m.standingDelay = 0; m.windowDelay < noDelay {
+		m.standingDelay = 0
+		if m.windowDelay < noDelay {
 			m.standingDelay = m.windowDelay
 		}
 		m.windowStart, m.windowDelay, m.baseDelay = now, noDelay, m.baseDelay+baseDelayGrowth
@@ -67,74 +61,60 @@ func (m *transitMeter) updateStandingDelay(now time.Duration) time.Duration {
 // platformLimit finds the throughput of the log, the leader and the dispatchers,
 // which the stage cost model cannot see, from a standing delay.
 type platformLimit struct {
-	byteCapacity float64
-	baseDelay    time.Duration
+	// byteRate is 0 while there is no limit. standingDelay is the delay above baseDelay,
+	// and reportedDelay the last one that lowered byteRate.
+	byteRate                                float64
+	baseDelay, standingDelay, reportedDelay time.Duration
 
 	windowStart time.Duration
-	windowDelay time.Duration // the minimum in this window
 	// finishedBytes counts the requests that finished in this window.
 	finishedBytes float64
-	throughputs   [throughputWindows]float64 // newest first
-	// emptyWindowCount counts the latest consecutive windows without a queue.
-	windowCount, emptyWindowCount int
-
-	// The capacity was last cut windowsSinceCut ago, at a delay of cutDelay, which is 0 without a standing delay.
-	cutDelay        time.Duration
-	windowsSinceCut int
-	futileCutCount  int
+	// delays holds the minimum of each window, and throughputs its bytes per second, smoothed. Both start with the newest.
+	delays      [standingWindows]time.Duration
+	throughputs [throughputWindows]float64
+	// limitedWindows counts the windows of the present trial, which began at a standingDelay of limitedDelay.
+	limitedWindows int
+	limitedDelay   time.Duration
 }
 
-func newPlatformLimit() platformLimit {
-	return platformLimit{byteCapacity: initialByteCapacity, baseDelay: noDelay, windowDelay: math.MaxInt64}
-}
+func newPlatformLimit() platformLimit { return platformLimit{baseDelay: noDelay} }
 
 func (p *platformLimit) observe(now, delay, tightestDeadline time.Duration) {
-	p.windowDelay = min(p.windowDelay, delay)
+	p.delays[0] = min(p.delays[0], delay)
 	elapsed := now - p.windowStart
 	if elapsed < platformWindow {
 		return
 	}
 	copy(p.throughputs[1:], p.throughputs[:])
-	p.throughputs[0] = p.finishedBytes / elapsed.Seconds()
-	throughput := slices.Max(p.throughputs[:])
-	p.baseDelay = min(p.baseDelay+baseDelayGrowth, p.windowDelay)
-	p.windowCount++
-	standingDelayLimit := min(max(tightestDeadline/standingDelayDivisor, minStandingDelay), maxStandingDelay)
-	if p.emptyWindowCount++; p.windowDelay >= p.baseDelay+standingDelayLimit/4 {
-		p.emptyWindowCount = 0
+	p.throughputs[0] += (p.finishedBytes/elapsed.Seconds() - p.throughputs[0]) * 2 / standingWindows
+	p.baseDelay = min(p.baseDelay+baseDelayGrowth, p.delays[0])
+	p.standingDelay = max(slices.Min(p.delays[:])-p.baseDelay, 0)
+	if p.byteRate > 0 { // the queue is known, so one window shows its return
+		p.standingDelay = p.delays[0] - p.baseDelay
 	}
-	if p.windowDelay <= p.baseDelay+standingDelayLimit {
-		p.cutDelay, p.futileCutCount = 0, 0
-	}
-	switch {
-	case p.windowCount <= throughputWindows: // a new leader's throughput says nothing about its limit
-	case p.windowDelay > p.baseDelay+standingDelayLimit:
-		p.drainQueue(throughput, standingDelayLimit)
-	case p.byteCapacity < max(initialByteCapacity, 2*throughput):
-		p.byteCapacity *= capacityGrowth
-		if p.emptyWindowCount > recoveryWindows {
-			p.byteCapacity *= recoveryGrowth // the limit came from a stall that has ended
-		}
-	}
-	p.windowStart, p.windowDelay, p.finishedBytes = now, math.MaxInt64, 0
+	p.updateRate(max(tightestDeadline/standingDelayDivisor, DemandInterval))
+	copy(p.delays[1:], p.delays[:])
+	p.windowStart, p.delays[0], p.finishedBytes = now, noDelay, 0
 }
 
-// drainQueue cuts the capacity until the delay falls. The throughput follows the
-// capacity, so a cut in every window would feed on itself.
-func (p *platformLimit) drainQueue(throughput float64, standingDelayLimit time.Duration) {
-	p.windowsSinceCut++
-	switch {
-	case p.windowDelay > p.cutDelay+standingDelayLimit:
-		share := min(max(1-float64(p.windowDelay-p.baseDelay)/float64(drainTime), minDrainShare), drainShare)
-		p.byteCapacity = min(p.byteCapacity, throughput*share)
-	case p.windowsSinceCut < drainWindows:
+// updateRate accepts as usual a delay that a lower throughput leaves unchanged: it is a slow host's, and no queue.
+func (p *platformLimit) updateRate(toleratedDelay time.Duration) {
+	bestThroughput := slices.Max(p.throughputs[:])
+	if p.standingDelay <= toleratedDelay {
+		p.byteRate, p.limitedWindows = rateGrowth*p.byteRate, 0
+		if p.byteRate > 2*bestThroughput {
+			p.byteRate, p.reportedDelay = 0, 0
+		}
 		return
-	case p.windowDelay < p.cutDelay-standingDelayLimit:
-	case p.futileCutCount < maxFutileCuts:
-		p.byteCapacity *= drainShare
-		p.futileCutCount++
-	default:
-		p.baseDelay, p.emptyWindowCount = p.windowDelay, recoveryWindows
 	}
-	p.byteCapacity, p.cutDelay, p.windowsSinceCut = max(p.byteCapacity, minimumByteCapacity), p.windowDelay, 0
+	p.byteRate = bestThroughput * min(max(1-p.standingDelay.Seconds(), minDrainShare), drainShare)
+	p.reportedDelay = p.standingDelay
+	if p.limitedWindows == 0 {
+		p.limitedDelay = p.standingDelay
+	}
+	p.limitedWindows = (p.limitedWindows + 1) % trialWindows
+	isThroughputLower := p.throughputs[0] < (p.byteRate+bestThroughput)/2
+	if p.limitedWindows == 0 && isThroughputLower && (p.standingDelay-p.limitedDelay).Abs() < min(toleratedDelay, platformWindow/2) {
+		p.baseDelay += p.standingDelay
+	}
 }

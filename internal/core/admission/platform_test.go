@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"cmp"
+	"math"
 	"testing"
 	"time"
 
@@ -16,14 +18,14 @@ type platformModel struct {
 
 // offerBytes returns the lowest byte capacity during the given time.
 func (m *platformModel) offerBytes(rate float64, duration time.Duration) (minCapacity float64) {
-	minCapacity = m.limit.byteCapacity
+	minCapacity = math.Inf(1)
 	for end := m.now + duration; m.now < end; m.now += DemandInterval {
-		m.backlog += min(rate, m.limit.byteCapacity) * DemandInterval.Seconds()
+		m.backlog += min(rate, cmp.Or(m.limit.byteRate, math.Inf(1))) * DemandInterval.Seconds()
 		committed := min(m.backlog, m.throughput*DemandInterval.Seconds())
 		m.backlog -= committed
 		m.limit.finishedBytes += committed
 		m.limit.observe(m.now, m.latency+m.getQueueDelay(), 75*time.Millisecond)
-		minCapacity = min(minCapacity, m.limit.byteCapacity)
+		minCapacity = min(minCapacity, cmp.Or(m.limit.byteRate, math.Inf(1)))
 	}
 	return minCapacity
 }
@@ -58,9 +60,9 @@ func TestPausesOfTheLogDoNotLowerTheCapacity(t *testing.T) {
 	m := newPlatformModel()
 	for range 10 {
 		m.latency = 200 * time.Millisecond
-		m.offerBytes(100e6, 4*DemandInterval)
+		m.offerBytes(100e6, m.latency)
 		m.latency = 3 * time.Millisecond
-		require.GreaterOrEqual(t, m.offerBytes(100e6, DemandInterval), float64(initialByteCapacity))
+		require.GreaterOrEqual(t, m.offerBytes(100e6, DemandInterval), math.Inf(1))
 	}
 }
 
@@ -68,5 +70,5 @@ func TestNewLeaderIsNotLimitedByItsFirstWindows(t *testing.T) {
 	m := &platformModel{limit: newPlatformLimit(), throughput: 200e6}
 	m.offerBytes(0, DemandInterval)
 	m.limit.baseDelay, m.latency = 0, 60*time.Millisecond
-	require.GreaterOrEqual(t, m.offerBytes(1e6, 3*platformWindow), float64(initialByteCapacity))
+	require.GreaterOrEqual(t, m.offerBytes(1e6, 3*platformWindow), math.Inf(1))
 }

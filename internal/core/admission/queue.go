@@ -1,14 +1,14 @@
 package admission
 
 import (
-	"iter"
 	"time"
 
 	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
 )
 
-// minRateSeconds is the shortest time over which the rates of the classes are averaged.
-const minRateSeconds = 0.2
+// An overload decays as if the slack were at least minOverloadSeconds.
+const minOverloadSeconds = 0.2
 
 // stageQueue estimates this cell's work that has yet to start at one stage, wherever
 // in the chain it is. Work is in worker seconds, and includes setup unless stated otherwise.
@@ -21,22 +21,53 @@ type stageQueue struct {
 	// progressedAt is the last time at which it had a usable worker, and had completed an item or had no queue.
 	progressedAt time.Duration
 
-	// itemWork, without setup, and work are means over the admitted requests.
-	itemWork, work movingMean
+	// These are means over the admitted requests. itemWork is by class, and has no setup.
+	itemWork  []movingMean
+	setupWork movingMean
 	// extraWork and inputBytes are means over the growth of the totals in load.
 	extraWork, inputBytes movingMean
 	load                  scheduler.StageLoad
 
-	classes []classQueue
+	// These sums over the admitted requests decay with rateSeconds.
+	recentWork, recentItemWork float64
+
+	accounts [scheduler.TierCount]accountQueue
+	// shortfall is the share by which the reservations in use exceed the workers.
+	shortfall float64
 }
+
+// accountQueue covers the requests of one tier and of those before it. It is indexed by class.
+type accountQueue []classQueue
 
 type classQueue struct {
 	// backlog covers this class and all tighter ones, and workers is the number that can serve it soon.
 	backlog, workers float64
 	// workRate is the recent admitted work of this class per second.
 	workRate float64
-	// addedWork was admitted since the last call of advance.
-	addedWork float64
+	// overload, in [0, 1], rises with blockedWork.
+	overload float64
+	// fill is the highest ratio of a backlog to its limit, over this class and the looser ones.
+	fill float64
+	// Since the last call of advance, addedWork was admitted, and blockedWork refused because of this backlog.
+	addedWork, blockedWork float64
+}
+
+// recordAdmissions takes the column of stage from the tables of demand.
+func (q *stageQueue) recordAdmissions(demand *wire.Demand, stage int) {
+	var visits, work, itemWork float64
+	for class := range q.itemWork {
+		index := class*len(demand.RefusedWork) + stage
+		for tier, tables := range demand.Accounts {
+			q.accounts[tier][class].addedWork += float64(tables.AdmittedWork[index])
+			q.accounts[tier][class].blockedWork += float64(tables.BlockedWork[index])
+		}
+		q.itemWork[class].add(float64(demand.ItemWork[index]), float64(demand.Visits[index]))
+		visits += float64(demand.Visits[index])
+		itemWork += float64(demand.ItemWork[index])
+		work += float64(demand.Accounts[scheduler.TierSurplus].AdmittedWork[index])
+	}
+	q.setupWork.add(work-itemWork, visits)
+	q.recentWork, q.recentItemWork = q.recentWork+work, q.recentItemWork+itemWork
 }
 
 // observeLoad follows a fall in the workers only after grantLifetime. After a stall all of them
@@ -54,7 +85,8 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, ce
 	}
 	q.load = load
 	if workers := float64(load.Workers) / cellCount; workers > 0 {
-		if q.servedAt = now; workers >= q.workers || now-q.workersSeenAt > grantLifetime {
+		q.servedAt = now
+		if workers >= q.workers || now-q.workersSeenAt > grantLifetime {
 			q.workers, q.workersSeenAt = workers, now
 		}
 	}
@@ -67,58 +99,68 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 }
 
 // updateRates finds the workers that each class can count on: all, less those that still run looser batches.
-func (q *stageQueue) updateRates(elapsed float64, slacks, runTimes []float64) {
-	timeConstant := max(slacks[len(slacks)-1], minRateSeconds)
-	kept := computeDecay(elapsed, timeConstant)
-	for index := range q.classes {
-		class := &q.classes[index]
-		class.workRate = kept * (class.workRate + class.addedWork/timeConstant)
+func (q accountQueue) updateRates(elapsed, workers float64, costs *stageCosts, reserved accountQueue) {
+	for index := range q {
+		class, slack := &q[index], costs.slacks[index]
+		timeConstant := max(slack, rateSeconds)
+		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
+		class.overload *= computeDecay(elapsed, overloadSlacks*max(slack, minOverloadSeconds))
+		class.overload = min(class.overload+class.blockedWork/(overloadShare*slack*max(workers, minimumWork)), 1)
+		class.blockedWork = 0
 	}
 	var ownRate float64
-	for index, slack := range slacks {
-		ownRate += q.classes[index].workRate
+	for index, slack := range costs.slacks {
+		ownRate += reserved[index].workRate
 		var looserRate, blockingRate float64
-		for looser := index + 1; looser < len(slacks); looser++ {
-			yieldTime := yieldBatches * runTimes[looser]
-			looserRate += q.classes[looser].workRate
-			blockingRate += q.classes[looser].workRate * yieldTime / (yieldTime + slack)
+		for looser := index + 1; looser < len(q); looser++ {
+			yieldTime := yieldBatches * costs.runTimes[looser]
+			looserRate += q[looser].workRate
+			blockingRate += q[looser].workRate * yieldTime / (yieldTime + slack)
 		}
-		blockedShare := blockingRate / max(looserRate, q.workers, minimumWork)
-		q.classes[index].workers = min(max(q.workers*(1-blockedShare), ownRate+q.workers*minWorkerShare), q.workers)
+		blockedShare := blockingRate / max(looserRate, workers, minimumWork)
+		q[index].workers = min(max(workers*(1-blockedShare), ownRate+workers*minWorkerShare), workers)
 	}
 }
 
 // advance serves the backlogs for elapsed seconds and corrects them by the measured work. An estimate
 // above the measurement is work that the stages have not reported yet, or an error, and decays within lag.
-func (q *stageQueue) advance(elapsed, measured, lag float64, slacks []float64) {
+func (q accountQueue) advance(elapsed, measured, lag float64, slacks []float64) {
 	kept, addedWork := computeDecay(elapsed, lag), 0.0
-	for index := range q.classes {
-		class := &q.classes[index]
+	longestSlack := slacks[len(q)-1]
+	for index := range q {
+		class := &q[index]
 		addedWork, class.addedWork = addedWork+class.addedWork, 0
 		predicted := max(class.backlog+addedWork-class.workers*elapsed, 0)
 		class.backlog = min(predicted, measured+(predicted-measured)*kept)
+		if class.workRate > minimumWork {
+			longestSlack = slacks[index]
+		}
 	}
 	// Work beyond the estimate has come back, or runs slower than predicted. It yields to requests
 	// that can still be on time, so it counts in proportion to a class's slack.
-	last := len(slacks) - 1
-	excess := max(measured-q.classes[last].backlog, 0)
+	excess := max(measured-q[len(q)-1].backlog, 0)
 	for index, slack := range slacks {
-		q.classes[index].backlog += excess * min(slack/slacks[last], 1)
+		q[index].backlog += excess * min(slack/longestSlack, 1)
 	}
 }
 
-// listLimits yields, for each class, the seconds of backlog that it can wait for. Once its slack
-// exceeds that of a tighter class, the arrivals of that class overtake it. overload is throttle.overload.
-func (q *stageQueue) listLimits(slacks []float64, overload float64) iter.Seq2[int, float64] {
-	lastingShare := lastingRateShare + overload*(overloadRateShare-lastingRateShare)
-	return func(yield func(int, float64) bool) {
+// fillColumn sets the column of stage in grant, for a gateway that has share of the cell's requests.
+// Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
+func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks []float64, workers, share, stallTime float64) {
+	stageCount, fill := len(grant.Backlogs)/len(q), 0.0
+	for last := len(q) - 1; last >= 0; last-- {
+		class, index := &q[last], last*stageCount+stage
+		lastingShare := lastingRateShare + class.overload*(overloadRateShare-lastingRateShare)
 		var limit, previousSlack, tighterRate float64
-		for index, slack := range slacks {
-			limit += max(slack-previousSlack, 0) * max(1-lastingShare*tighterRate/q.workers, 0)
-			if !yield(index, overcommit*limit) {
-				return
-			}
-			previousSlack, tighterRate = max(slack, previousSlack), tighterRate+q.classes[index].workRate
+		for tighter, slack := range slacks[:last+1] {
+			slack = max(min(slack, slacks[last]), previousSlack)
+			limit += (slack - previousSlack) * max(1-lastingShare*tighterRate/workers, 0)
+			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
 		}
+		wait := class.backlog/class.workers + stallTime
+		grant.Backlogs[index], grant.BacklogLimits[index] = float32(wait), float32(limit)
+		grant.Workers[index], grant.Overloads[index] = float32(share*class.workers), float32(class.overload)
+		fill = max(fill, wait/limit, class.overload)
+		class.fill = fill
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -23,7 +24,7 @@ func (c *Controller) findGateway(now time.Duration, id int) *gatewayTraffic {
 	index := slices.IndexFunc(c.gateways, func(gateway *gatewayTraffic) bool { return gateway.id == id })
 	if index < 0 {
 		index = len(c.gateways)
-		c.gateways = append(c.gateways, &gatewayTraffic{id: id, modelSentAt: now - modelInterval, requests: make([]float64, 1+len(c.streamWork))})
+		c.gateways = append(c.gateways, &gatewayTraffic{id: id, modelSentAt: now - modelInterval, requests: make([]float64, 1+len(c.streams))})
 	}
 	c.gateways[index].seenAt = now
 	return c.gateways[index]
@@ -41,22 +42,27 @@ func (c *Controller) updateShare(gateway *gatewayTraffic, index int, requests ui
 	return (gateway.requests[index] + 1) / total
 }
 
-// recordOffers sets the grant's stream shares, and returns the gateway's share of the cell's capacity.
+// recordOffers sets grant.Streams, and returns the gateway's share of the cell's capacity.
 // That is at least an even one, because clients move to a gateway before its Demands show it.
 func (c *Controller) recordOffers(gateway *gatewayTraffic, demand *wire.Demand, grant *wire.Grant) float64 {
 	var requests uint32
-	shares := make([]wire.StreamShare, len(demand.Streams))
-	grant.StreamShares = make([]*wire.StreamShare, 0, len(shares))
+	listed := make([]wire.StreamGrant, len(demand.Streams))
+	corrections := make([]float32, scheduler.TierCount*len(listed))
+	grant.Streams = make([]*wire.StreamGrant, 0, len(listed))
 	for index, offered := range demand.Streams {
-		if int(offered.Stream) >= len(c.streamWork) {
+		if int(offered.Stream) >= len(c.streams) {
 			continue
 		}
-		if requests += offered.Requests; offered.Work > 0 {
-			c.streamWork[offered.Stream].add(offered.Work, float64(offered.Requests))
+		requests += offered.Requests
+		stream, entry := &c.streams[offered.Stream], &listed[index]
+		stream.load.recordOffer(offered)
+		entry.Stream, entry.Share = offered.Stream, float32(c.updateShare(gateway, 1+int(offered.Stream), offered.Requests)/float64(c.cellCount))
+		entry.ReservationShortfall, entry.IsModelPessimistic = float32(stream.load.shortfall), stream.isModelPessimistic
+		entry.Corrections = corrections[index*scheduler.TierCount:][:scheduler.TierCount]
+		for tier := range stream.corrections {
+			entry.Corrections[tier] = float32(stream.corrections[tier].level)
 		}
-		shares[index].Stream = offered.Stream
-		shares[index].Share = float32(c.updateShare(gateway, 1+int(offered.Stream), offered.Requests) / float64(c.cellCount))
-		grant.StreamShares = append(grant.StreamShares, &shares[index])
+		grant.Streams = append(grant.Streams, entry)
 	}
 	evenShare := 1 / float64(len(c.gateways))
 	grant.DefaultShare = float32(evenShare / float64(c.cellCount))

@@ -1,10 +1,13 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 const (
@@ -14,6 +17,8 @@ const (
 	rateLimitSeconds = 0.04
 	// usualWorkSeconds of reserved traffic define a stream's usual request.
 	usualWorkSeconds = 600
+	// A request moves that mean as one of at most maxUsualRatio times the usual work does.
+	maxUsualRatio = 4
 
 	// Of the requests that the model finds infeasible, one per probeInterval is admitted, and at most
 	// one in probeRefusals. A pessimistic model would otherwise never see the evidence that corrects it.
@@ -23,126 +28,127 @@ const (
 
 // streamAccount is what one gateway knows about one stream.
 type streamAccount struct {
-	// share is the gateway's part of the stream's requests, and 0 until a grant lists it.
-	share float64
+	// grant is nil until a Grant lists the stream.
+	grant *wire.StreamGrant
 
-	// reservedUsed and limitUsed are leaky buckets that drain at reserved_rate and max_rate, and surplus is the
-	// recent admitted traffic that did not fit the first. limitUsed counts requests, the others multiples of usualWork.
-	reservedUsed, limitUsed, surplus float64
-	// The seconds for which the latest requests occupy their busiest stage: the admitted
-	// ones inside and outside the reservation, and all that were offered.
-	reservedTime, surplusTime, offeredTime float64
-	drainedAt                              time.Duration
-	// usualWork is the mean over usualCount requests inside the reservation.
+	// limitUsed is a leaky bucket of requests that drains at max_rate.
+	limitUsed float64
+	// The next fields count multiples of usualWork. reservedUsed drains at the guaranteed rate, and burstUsed at what that leaves.
+	reservedUsed, burstUsed float64
+	// surplus and surge are the recent and the latest admitted traffic that did not fit reservedUsed.
+	surplus, surge float64
+	// reserved is the admitted traffic that did, of the last recentWorkTime.
+	reserved float64
+	// offered decays like surge, and includes refused requests.
+	offered   float64
+	drainedAt time.Duration
+	// usualWork is the mean over usualCount requests.
 	usualWork, usualCount float64
 
-	// These count since the last Demand.
-	offeredRequests uint32
-	offeredWork     float64
+	// offer is part of the Demand with offerSequence.
+	offer         *wire.StreamDemand
+	offerSequence uint64
 
 	infeasibleCount   int // since firstInfeasibleAt
 	firstInfeasibleAt time.Duration
 }
 
-// admittedTraffic sums, over all streams, the seconds for which requests occupy their busiest stage.
-type admittedTraffic struct {
-	// reservedTime decays like that of a stream, and the others like its surplus. rankedTime is weighted by rank.
-	reservedTime, rankedTime, totalTime float64
-	decayedAt                           time.Duration
-}
-
-func (t *admittedTraffic) decay(now time.Duration, constants timeConstants) {
-	elapsed := max(now-t.decayedAt, 0).Seconds()
-	kept := computeDecay(elapsed, constants.surplus)
-	t.reservedTime *= computeDecay(elapsed, constants.surge)
-	t.rankedTime, t.totalTime, t.decayedAt = kept*t.rankedTime, kept*t.totalTime, max(now, t.decayedAt)
-}
-
-// streamSettings holds one gateway's part of a stream's rates, per second, and times in seconds.
+// streamSettings holds one gateway's part of a stream's rates, per second, and its deadline in seconds.
+// guaranteedRate is the part of reservedRate that the fleet can serve.
 type streamSettings struct {
-	reservedRate, maxRate, deadline float64
-	timeConstants
+	reservedRate, guaranteedRate, maxRate, deadline float64
 }
 
-// timeConstants are those of streamAccount.surplus and of its three times, in seconds.
-type timeConstants struct{ surplus, surge float64 }
+// getSurplusSeconds returns the time constant of streamAccount.surplus.
+func (s streamSettings) getSurplusSeconds() float64 { return surplusDeadlines * max(s.deadline, 1) }
 
-func newTimeConstants(classDeadlinesUs []int64) timeConstants {
-	tightest, longest := convertToSeconds(classDeadlinesUs[0]), convertToSeconds(classDeadlinesUs[len(classDeadlinesUs)-1])
-	return timeConstants{surplus: surplusDeadlines * max(longest, 1), surge: max(surgeDeadlineShare*tightest, DemandInterval.Seconds())}
-}
-
-func (a *streamAccount) getSettings(stream *pb.Stream, defaultShare float64, constants timeConstants) streamSettings {
-	share := a.share
-	if share == 0 {
-		share = defaultShare
+func (a *streamAccount) getSettings(stream *pb.Stream, defaultShare float64) streamSettings {
+	share := cmp.Or(float64(a.grant.GetShare()), defaultShare)
+	return streamSettings{
+		reservedRate: share * stream.ReservedRate, guaranteedRate: share * stream.ReservedRate * float64(1-a.grant.GetReservationShortfall()),
+		maxRate: share * stream.MaxRate, deadline: convertToSeconds(max(stream.DeadlineUs, 1)),
 	}
-	return streamSettings{share * stream.ReservedRate, share * stream.MaxRate, convertToSeconds(stream.DeadlineUs), constants}
 }
 
 func (a *streamAccount) drain(now time.Duration, settings streamSettings) {
 	elapsed := max(now-a.drainedAt, 0).Seconds()
-	kept := computeDecay(elapsed, settings.surge)
-	a.reservedUsed = max(a.reservedUsed-settings.reservedRate*elapsed, 0)
+	used := a.reservedUsed - settings.guaranteedRate*elapsed
+	a.reservedUsed, a.burstUsed = max(used, 0), max(a.burstUsed+min(used, 0)-burstRefill*settings.guaranteedRate*elapsed, 0)
 	a.limitUsed = max(a.limitUsed-settings.maxRate*elapsed, 0)
-	a.surplus *= computeDecay(elapsed, settings.surplus)
-	a.reservedTime, a.surplusTime, a.offeredTime, a.drainedAt = kept*a.reservedTime, kept*a.surplusTime, kept*a.offeredTime, max(now, a.drainedAt)
+	a.surplus *= computeDecay(elapsed, settings.getSurplusSeconds())
+	kept := computeDecay(elapsed, surgeDeadlineShare*settings.deadline)
+	a.surge, a.offered = kept*a.surge, kept*a.offered
+	a.reserved *= computeDecay(elapsed, recentWorkTime.Seconds())
+	a.drainedAt = max(now, a.drainedAt)
+}
+
+// recordOffer adds a request of the stream at index to demand, and returns its work in multiples of usualWork.
+func (a *streamAccount) recordOffer(index int, cost *prediction, demand *wire.Demand) (amount float64) {
+	if a.offerSequence != demand.Sequence {
+		a.offer = &wire.StreamDemand{Stream: uint32(index), StageWork: make([]float32, cost.route.Last()+1)}
+		a.offerSequence, demand.Streams = demand.Sequence, append(demand.Streams, a.offer)
+	}
+	a.offer.Requests++
+	if !cost.isWarm || a.usualWork == 0 {
+		return 1
+	}
+	amount = max(cost.totalWork, minimumWork) / a.usualWork
+	a.offered += amount
+	a.offer.UsualRequests += float32(amount)
+	for stage := range a.offer.StageWork {
+		a.offer.StageWork[stage] += float32(cost.work[stage])
+	}
+	return amount
+}
+
+// selectKind returns the first bucket that a request of amount fits. A burst is charged
+// even if it is then refused, so that a flood soon becomes surplus.
+func (a *streamAccount) selectKind(settings streamSettings, amount float64) wire.AdmissionKind {
+	rate := settings.guaranteedRate
+	switch {
+	case rate > 0 && a.reservedUsed+amount <= rate*settings.deadline+randomRequests:
+		return wire.AdmissionKind_ADMISSION_KIND_RESERVED
+	case a.burstUsed+amount <= rate*savedDeadlines*max(settings.deadline, 1) && a.grant.GetReservationShortfall() == 0:
+		a.burstUsed += amount
+		return wire.AdmissionKind_ADMISSION_KIND_BURST
+	}
+	return wire.AdmissionKind_ADMISSION_KIND_SURPLUS
 }
 
 func (a *streamAccount) isRateLimited(settings streamSettings) bool {
 	return settings.maxRate > 0 && a.limitUsed >= settings.maxRate*rateLimitSeconds+randomRequests
 }
 
-// isReserved reports whether the stream's next request is inside its reservation.
-func (a *streamAccount) isReserved(settings streamSettings) bool {
-	return settings.reservedRate > 0 && a.reservedUsed < settings.reservedRate*settings.deadline+randomRequests
-}
-
-// standing is how a request is judged: it is admitted while backlog + extraWait <= allowedShare * limit.
-type standing struct {
-	rank, allowedShare, extraWait float64
-	// isHeavy means that the test also covers the tighter classes, whose workers the request would occupy.
-	isHeavy bool
-}
-
-// computeStanding ranks a request by its stream's surplus, relative to the reservation. Streams that compete
-// for a full queue therefore end up with surpluses in proportion to their reservations. A request that
-// ranks before the mean is largely spared by the throttle, which first refuses the cause of the backlog.
-func (a *streamAccount) computeStanding(settings streamSettings, throttle float64, all *admittedTraffic) standing {
-	judged := standing{rank: 1}
-	if !a.isReserved(settings) {
-		judged.rank += math.Log1p(a.surplus / (surplusShare*settings.reservedRate*settings.surplus + randomRequests))
-		otherUtilization := min(max(all.reservedTime-a.reservedTime, 0)/settings.surge, 1)
-		excess := a.offeredTime/settings.surge + otherUtilization - 1
-		judged.extraWait = surgeWeight * a.surplusTime * otherUtilization * min(max(excess, 0)/fullSurgeExcess, 1)
+// describeClaim ranks surplus relative to the reservation. Streams that compete for a
+// full queue therefore end up with surpluses in proportion to their reservations.
+func (a *streamAccount) describeClaim(settings streamSettings, tier scheduler.Tier, amount float64) claim {
+	described := claim{tier: tier, correction: 1, isGuaranteed: tier == scheduler.TierReserved && a.grant.GetReservationShortfall() == 0}
+	if levels := a.grant.GetCorrections(); int(tier) < len(levels) {
+		described.correction = math.Exp(float64(levels[tier]))
 	}
-	exposure := judged.rank * (all.totalTime + minimumWork) / (all.rankedTime + judged.rank*minimumWork)
-	if exposure < 1 {
-		exposure = math.Pow(exposure, exposureExponent)
+	if tier != scheduler.TierReserved {
+		described.surge, described.reservedRate = a.surge/amount, a.reserved/amount/recentWorkTime.Seconds()
+		described.offeredRate = a.offered / amount / (surgeDeadlineShare * settings.deadline)
+		described.rank = math.Log1p(a.surplus / (surplusShare*settings.reservedRate*settings.getSurplusSeconds() + randomRequests))
 	}
-	judged.allowedShare, judged.isHeavy = math.Exp(-throttle*exposure), exposure > heavyExposure && throttle > minThrottle
-	return judged
+	return described
 }
 
 // charge counts an admitted request.
-func (a *streamAccount) charge(settings streamSettings, rank float64, cost *prediction, all *admittedTraffic) {
-	work, stageTime := cost.work, cost.stageTime
-	isReserved, amount := a.isReserved(settings), 1.0
-	if work > 0 && (isReserved || settings.reservedRate == 0 || a.usualCount == 0) {
+func (a *streamAccount) charge(settings streamSettings, tier scheduler.Tier, cost *prediction, amount float64) {
+	if cost.isWarm {
 		a.usualCount = min(a.usualCount+1, max(settings.reservedRate, 1)*usualWorkSeconds)
-		a.usualWork += (work - a.usualWork) / a.usualCount
-	}
-	if work > 0 {
-		amount = work / a.usualWork
+		a.usualWork += (cost.totalWork*min(maxUsualRatio/amount, 1) - a.usualWork) / a.usualCount
 	}
 	if settings.maxRate > 0 {
 		a.limitUsed++
 	}
-	all.totalTime, all.rankedTime = all.totalTime+stageTime, all.rankedTime+rank*stageTime
-	if isReserved {
-		a.reservedUsed, a.reservedTime, all.reservedTime = a.reservedUsed+amount, a.reservedTime+stageTime, all.reservedTime+stageTime
+	if tier == scheduler.TierReserved {
+		a.reservedUsed += amount
+		a.reserved += amount
 	} else {
-		a.surplus, a.surplusTime = a.surplus+amount, a.surplusTime+stageTime
+		a.surplus += amount
+		a.surge += amount
 	}
 }
 

@@ -49,9 +49,9 @@ const (
 	shortageHeadroom = 6
 	// backlogDrainTime is how fast the desired fleet would clear late work.
 	backlogDrainTime = 2 * time.Second
-	// maxOfferedRatio bounds the extrapolation from admitted to refused requests.
-	// A larger shortfall takes more than one scaling step.
-	maxOfferedRatio = 4
+	// The refused work counts as at most maxRefusedRatio times the admitted work, or that many
+	// workers. A larger shortfall takes more than one scaling step.
+	maxRefusedRatio = 3
 )
 
 // Sample is the state of one stage.
@@ -61,10 +61,13 @@ type Sample struct {
 	// Work and SetupWork are running totals. Work charges each request its item cost and
 	// its SetupWork: its share of the setup of the largest batch that its budget allows.
 	Work, SetupWork time.Duration
+	// RefusedWork is the running total of the refused requests. Without it, a fleet that is too small would ask only for what it has.
+	RefusedWork time.Duration
 	// RequestCount is the running total of the requests behind Work.
 	RequestCount uint64
 	// LateWork is the cost of the queued requests that are past their stage budget.
-	LateWork time.Duration
+	LateWork    time.Duration
+	WorkerCount int
 	// MeanDeadline is weighted by item cost.
 	MeanDeadline time.Duration
 	// UrgentWait is the queue time of the requests with the tightest deadlines.
@@ -74,10 +77,8 @@ type Sample struct {
 // Estimator follows the demand of one chain. It reads no clock.
 type Estimator struct {
 	meters []demandMeter
-	// The current interval has lasted for elapsed. Without its refused requests, a
-	// fleet that is too small would ask only for what it already has.
-	elapsed                     time.Duration
-	admittedCount, refusedCount int
+	// The current interval has lasted for elapsed.
+	elapsed time.Duration
 	// shortage, in [0, 1], is the integral of the tightest class's miss rate above shortageMissRate.
 	shortage float64
 }
@@ -87,24 +88,18 @@ func NewEstimator(stageCount int) *Estimator {
 	return &Estimator{meters: make([]demandMeter, stageCount)}
 }
 
-// RecordAdmitted counts one admitted request.
-func (e *Estimator) RecordAdmitted() { e.admittedCount++ }
-
-// RecordRefused counts requests that were refused for lack of capacity.
-func (e *Estimator) RecordRefused(requestCount int) { e.refusedCount += requestCount }
-
 // Update takes one sample per stage, elapsed after the previous ones. urgentSlack
 // is the slack of a new request with the tightest deadline.
 func (e *Estimator) Update(elapsed time.Duration, samples []Sample, urgentSlack time.Duration) {
 	if e.elapsed += elapsed; e.elapsed < demandInterval {
 		return
 	}
-	offeredRatio := min(1+float64(e.refusedCount)/float64(max(e.admittedCount, 1)), maxOfferedRatio)
 	for index, sample := range samples {
-		e.meters[index].closeInterval(e.elapsed, sample, offeredRatio)
+		e.meters[index].closeInterval(e.elapsed, sample)
+		e.meters[index].saturation.observe(e.elapsed, sample)
 	}
 	e.divideShortage(samples, urgentSlack)
-	e.elapsed, e.admittedCount, e.refusedCount = 0, 0, 0
+	e.elapsed = 0
 }
 
 // EstimateReplicas returns the desired replicas of the stage at index, at least 1.
@@ -117,18 +112,20 @@ type demandMeter struct {
 	// requestRate, per second, is smoothed like setupShare.
 	requestRate float64
 	// shortage, in [0, 1], is how far waits at this stage explain missed deadlines.
-	shortage float64
+	shortage   float64
+	saturation saturation
 	// history holds the smoothed demand of the last intervals, in workers, newest first.
 	history [demandIntervals]float64
 }
 
-func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample, offeredRatio float64) {
+func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample) {
 	previous := m.last
 	if m.last = sample; !previous.IsWarm {
 		return // the totals include guessed costs, or the time before the first sample
 	}
 	work := float64(sample.Work - previous.Work)
-	demand := offeredRatio*work/float64(elapsed) + float64(sample.LateWork)/float64(backlogDrainTime)
+	refusedWork := min(float64(sample.RefusedWork-previous.RefusedWork), maxRefusedRatio*max(work, float64(elapsed)))
+	demand := (work+refusedWork)/float64(elapsed) + float64(sample.LateWork)/float64(backlogDrainTime)
 	copy(m.history[1:], m.history[:])
 	if m.history[0] = smooth(m.history[0], demand, elapsed, m.selectSmoothingTime()); m.history[0] < idleDemand {
 		m.history[0] = 0
@@ -182,7 +179,7 @@ func (m *demandMeter) estimateReplicas() int {
 	peak = m.removeNoise(peak)
 	unbufferedShare := 1 - float64(m.estimateBufferTime())/float64(minBufferTime)
 	rootCount := poolingHeadroom + tightnessHeadroom*max(m.setupShare, unbufferedShare) + shortageHeadroom*m.shortage
-	return max(int(math.Ceil(demandHeadroom*peak+rootCount*math.Sqrt(peak))), 1)
+	return max(int(math.Ceil(demandHeadroom*peak+rootCount*math.Sqrt(peak))), m.saturation.workerCount+1)
 }
 
 func smooth(mean, sample float64, elapsed, timeConstant time.Duration) float64 {

@@ -52,3 +52,22 @@ func TestRandomArrivalsAreNoBurst(t *testing.T) {
 	estimateAfter(250, 50)
 	require.GreaterOrEqual(t, estimateAfter(125, trendIntervals), 20, "a burst of 5 s is held")
 }
+
+func TestRefusedAndLateWorkRaiseTheEstimateOfTheirStageOnly(t *testing.T) {
+	estimator, samples := NewEstimator(3), make([]Sample, 3)
+	listEstimatesAfter := func(refusedWork, lateWork time.Duration) []int {
+		for range 2 * demandIntervals {
+			for index := range samples {
+				samples[index].IsWarm, samples[index].WorkerCount, samples[index].MeanDeadline = true, 2, 5*time.Second
+				samples[index].RequestCount++
+				samples[index].Work += 13 * demandInterval / 10
+			}
+			samples[1].RefusedWork += refusedWork
+			samples[2].LateWork = lateWork
+			estimator.Update(demandInterval, samples, time.Second)
+		}
+		return []int{estimator.EstimateReplicas(0), estimator.EstimateReplicas(1), estimator.EstimateReplicas(2)}
+	}
+	require.Equal(t, []int{2, 3, 3}, listEstimatesAfter(demandInterval, 400*time.Millisecond))
+	require.Equal(t, []int{2, 2, 2}, listEstimatesAfter(0, 0))
+}

@@ -32,3 +32,24 @@ func (e *Estimator) divideShortage(samples []Sample, urgentSlack time.Duration) 
 		e.meters[index].shortage = e.shortage * float64(sample.UrgentWait) / float64(totalWait)
 	}
 }
+
+// saturation remembers a fleet that has proved too small, whatever the predicted work says:
+// its late work alone would have kept every worker busy for a demandInterval, throughout maxBufferTime.
+type saturation struct {
+	// workerCount is 0 unless that was last seen within the history of a demandMeter, age ago.
+	workerCount   int
+	duration, age time.Duration
+}
+
+func (s *saturation) observe(elapsed time.Duration, sample Sample) {
+	s.duration += elapsed
+	s.age += elapsed
+	if sample.LateWork <= time.Duration(sample.WorkerCount)*demandInterval {
+		s.duration = 0
+	}
+	if s.duration >= maxBufferTime {
+		*s = saturation{workerCount: sample.WorkerCount}
+	} else if s.age > demandIntervals*demandInterval {
+		s.workerCount = 0
+	}
+}

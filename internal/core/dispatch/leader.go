@@ -149,9 +149,11 @@ func (l *Leader) CheckReservations(chain *pb.Chain) error {
 func (l *Leader) GrantCredit(now time.Duration, gatewayID int, demand *wire.Demand, state admission.State) *wire.Grant {
 	state.Model, state.Load, state.PoolCellCount = l.planner.CostModel(), l.planner.Load(now), l.config.CellCount
 	state.UnfinishedBytes = l.CountUnfinishedBytes()
-	if slices.ContainsFunc(l.table.UnitRoutes, state.Model.IsWarmOn) { // refusals under a cold model say nothing about the fleet
-		l.planner.RecordOverload(int(demand.OverloadedRequests))
+	var requestCount int
+	for _, offer := range demand.Streams {
+		requestCount += int(offer.Requests)
 	}
+	l.planner.RecordOffers(requestCount, demand.RefusedWork)
 	return l.admission.Grant(now, gatewayID, demand, state)
 }
 

@@ -137,7 +137,6 @@ func (l *Leader) log(record Record) {
 // Accept logs a new request. A first stage without an external effect starts at once.
 func (l *Leader) Accept(now time.Duration, r *Request) {
 	l.track(now, r)
-	l.planner.ObserveArrival(now, r.Stream, r.totalTime)
 	l.log(Record{Kind: RecordAccept, Request: r})
 	if !l.table.GetStage(r.Route[0]).GetEffect().IsExternal() {
 		l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})

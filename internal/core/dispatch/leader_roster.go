@@ -79,6 +79,7 @@ func describeResponsiveHosts(hosts []*host) (responsive []*placement.Host) {
 func (l *Leader) ListStageStatus() []*pb.StageStatus {
 	statuses := l.planner.Stats()
 	for index, status := range statuses {
+		status.ReservationShortfall = l.admission.GetReservationShortfall(index)
 		var bestKey []uint32
 		for _, h := range l.hosts {
 			workerCount, rank := uint32(h.joinedWorkers[index]), h.getRoleRank(index)

@@ -18,6 +18,8 @@ import (
 //   - deadline_budget.go and deadline_plan.go divide slack at the least expected cost.
 //   - deadline_queue.go and deadline_candidate.go group requests with similar slack.
 //   - deadline_late.go moves requests that would only delay others out of the way.
+//   - deadline_surplus.go lets reserved requests overtake those beyond a reservation.
+//   - deadline_long.go keeps workers free of requests that alone outlast a tight deadline.
 type deadlinePolicy struct {
 	tuning Tuning
 }

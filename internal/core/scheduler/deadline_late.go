@@ -87,10 +87,10 @@ func (q *deadlineQueue) demote(limit time.Duration, matches func(windowEntry, *R
 		q.waiting.refillWindow(q.windowSize())
 		late.indexes = late.indexes[:0]
 		for index, entry := range q.waiting.window {
-			if entry.key >= limit {
+			if entry.key >= limit && entry.key == entry.order {
 				break
 			}
-			if request := q.waiting.getRequest(index); matches(entry, request) {
+			if request := q.waiting.getRequest(index); entry.key < limit && matches(entry, request) {
 				late.indexes = append(late.indexes, index)
 				q.late.push(request)
 			}
@@ -103,7 +103,7 @@ func (q *deadlineQueue) demote(limit time.Duration, matches func(windowEntry, *R
 }
 
 func (l *lateQueue) push(request *Request) {
-	request.History.PlannedSlack = 0
+	request.History.PlannedSlack, request.deferral = 0, 0
 	l.requests.push(request.Deadline, request, minWindowSize)
 	l.work += request.cost
 }
@@ -152,7 +152,6 @@ func (q *deadlineQueue) shedOverload(now time.Duration) {
 			return false
 		}
 		excess -= entry.cost
-		q.pool.stage.overloadedAt = now
 		return true
 	})
 }

@@ -29,15 +29,6 @@ const (
 	// chainWeight is the part of a price that follows the whole chain. The first
 	// stage holds the backlog of a burst, and hides it from the others.
 	chainWeight = 0.5
-
-	// Admission keeps a backlog too short to raise the price as far as heavy-tailed
-	// delays require. So for shortageHoldTime after a refusal, the price also rises
-	// with the tailRisk above normalTailRisk, to the power tailRiskExponent.
-	shortageHoldTime                 = 5 * time.Second
-	normalTailRisk, tailRiskExponent = 0.02, 1.5
-
-	// A wait of less than backlogBatches urgent batches is no sign of a backlog.
-	backlogBatches = 4
 )
 
 // stageLoad compares a stage's demand with its workers, and prices their time.
@@ -48,19 +39,17 @@ type stageLoad struct {
 	logPrice float64
 }
 
-func (p *Planner) updatePrices(now, elapsed time.Duration) {
+func (p *Planner) updatePrices(elapsed time.Duration) {
 	// The work-weighted mean slack of requests is the backlog that the traffic can absorb.
 	meanSlack := float64(max(p.entry.measured.MeanDeadline-p.entry.budget.FixedTime, time.Millisecond))
 	p.limit.measureSurge(elapsed, p.reservedRate/float64(p.cellCount))
 	for _, stage := range p.stages {
 		stage.measureLoad(meanSlack)
 	}
-	shortage := max(1-float64(now-max(p.refusedAt, p.overloadedAt))/float64(shortageHoldTime), 0)
-	tailPenalty := shortage * tailRiskExponent * math.Log(max(p.tailRisk/normalTailRisk, 1))
 	for _, stage := range p.stages {
 		busiest, chainBacklog := p.sumRouteLoad(stage.primaryRoute)
 		pressure := chainWeight*(chainBacklog-spareWeight*(1-busiest)) + (1-chainWeight)*(stage.backlog-spareWeight*(1-stage.utilization))
-		stage.adjustPrice(elapsed, p.tuning.priceGain*pressure+tailPenalty)
+		stage.adjustPrice(elapsed, p.tuning.priceGain*pressure)
 		stage.logPrice = min(stage.logPrice, p.limit.computeLogPrice())
 	}
 }
@@ -91,12 +80,8 @@ func (l *stageLoad) getPrice() float64 { return saturatedPrice * math.Exp(l.logP
 
 // observeWait looks for signs of a backlog in the wait of a batch's anchor.
 func (s *Stage) observeWait(now time.Duration, anchor *Request, latestStart time.Duration) {
-	wait := now - anchor.enqueuedAt
-	if wait > s.plan.UrgentRunTime && latestStart-now < s.plan.UrgentSlack {
+	if now-anchor.enqueuedAt > s.plan.UrgentRunTime && latestStart-now < s.plan.UrgentSlack {
 		s.totals.DelayedBatches++
-	}
-	if wait > backlogBatches*s.plan.UrgentRunTime && wait+anchor.History.EarlierWait > anchor.History.TotalTime/2 {
-		s.overloadedAt = now
 	}
 }
 

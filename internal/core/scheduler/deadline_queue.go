@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -43,6 +44,7 @@ type deadlineQueue struct {
 	plan    *stagePlan
 	waiting orderedQueue
 	late    lateQueue
+	long    longQueue
 
 	dispatchedAt time.Duration
 	// Until heldUntil, no candidate is ready unless requests with a total need
@@ -53,23 +55,26 @@ type deadlineQueue struct {
 	candidate candidate
 }
 
-func (q *deadlineQueue) Len() int { return q.waiting.length() + q.late.requests.length() }
+func (q *deadlineQueue) Len() int {
+	return q.waiting.length() + q.late.requests.length() + len(q.long.requests)
+}
 
 func (q *deadlineQueue) windowSize() int {
 	return max(windowBatches*q.pool.stage.maxBatch, minWindowSize)
 }
 
 func (q *deadlineQueue) SumLateWork(now time.Duration) (late, shed time.Duration) {
-	return q.late.work + q.waiting.sumCostBefore(now), q.late.work
+	return q.late.work + q.waiting.sumCostBefore(now) + q.long.requests.SumCostBefore(now), q.late.work
 }
 
 func (q *deadlineQueue) TakeAll() []*Request {
 	q.late.work = 0
-	return append(q.waiting.takeAll(), q.late.requests.takeAll()...)
+	return slices.Concat(q.waiting.takeAll(), q.late.requests.takeAll(), q.long.requests.TakeAll())
 }
 
 func (q *deadlineQueue) DeleteFunc(matches func(*Request) bool) {
 	q.waiting.deleteFunc(matches)
+	q.long.requests.DeleteFunc(matches)
 	q.late.requests.deleteFunc(matches)
 	q.late.work = q.late.requests.sumCostBefore(Never)
 }
@@ -86,13 +91,23 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 
 	request.budget, request.infeasibleAt = budget, request.Deadline-aloneTime+aloneTime/infeasibilityTolerance
 	request.keptItemTime = scaleDuration(undelayedItemTime, q.tuning.keptItemTime)
+	request.deferral = q.computeDeferral(request, latestStart-now)
+	stageDeadline = now + plan.setup + request.cost + itemTime
+	if q.isLong(request) {
+		q.long.requests.Push(latestStart+request.deferral, request)
+		q.heldUntil = 0
+		return stageDeadline
+	}
 	need := computeNeed(request.cost, request.cost+itemTime, q.pool.stage.maxBatch)
 	q.missingNeed -= need
+	if request.Tier != TierSurplus {
+		stage.classes[request.class].reservedWork += float64(request.cost) + need*float64(plan.batchCost)
+	}
 	if request.class == plan.UrgentClass {
 		stage.urgentNeed += need
 	}
 	q.waiting.push(latestStart, request, q.windowSize())
-	return now + plan.setup + request.cost + itemTime
+	return stageDeadline
 }
 
 func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (retryAt time.Duration) {
@@ -110,6 +125,9 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 		return Never
 	}
 	bestScore := q.findReadyCandidate()
+	if q.tryFillLongBatch(now, builder, bestScore >= q.tuning.readyScore) {
+		return Never
+	}
 	switch isIdle := len(builder.worker.batches) == 0; {
 	case bestScore >= q.tuning.readyScore:
 		if q.candidate.toleratesStart() {
@@ -191,7 +209,7 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 // short batches.
 func (q *deadlineQueue) limitBlocking(builder *BatchBuilder) time.Duration {
 	urgentWorkers := q.pool.stage.urgentBatchRate * float64(q.plan.MaxBlockingTime)
-	missing := q.tuning.reservedWorkers * max(urgentWorkers+math.Sqrt(urgentWorkers), 1)
+	missing := q.tuning.reservedWorkers * max(urgentWorkers+q.countSpareRoots()*math.Sqrt(urgentWorkers), 1)
 	soon := builder.resultBase + q.plan.MaxBlockingTime
 	for _, worker := range q.pool.workers {
 		if missing <= 0 {

@@ -85,7 +85,7 @@ func (s *Stage) offerBatches(now time.Duration, pool *Pool, workers *workerSet) 
 		if builder.count == 0 {
 			return retryAt
 		}
-		s.recordDequeue(builder.count, builder.itemSum)
+		s.recordDequeue(builder.requests...)
 		s.sendBatch(now, kind, account)
 	}
 	return Never

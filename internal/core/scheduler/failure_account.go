@@ -216,6 +216,9 @@ func (a *failureAccount) summarizeAccount(now time.Duration, queue *queueState) 
 	}
 	a.quarantine.DeleteFunc(subtractRequest)
 	a.isolation.deleteFunc(subtractRequest)
+	tiers := a.pool.stage.surplus.getStream(a.stream)
+	queue.Burst.add(-1, tiers[TierBurst])
+	queue.Surplus.add(-1, tiers[TierSurplus])
 	if late > 0 {
 		queue.BlockedStreams[queue.BlockedCount] = uint32(a.stream)
 		queue.BlockedCount++

@@ -130,7 +130,7 @@ func (h *isolationHeap) fillBatch(builder *BatchBuilder) {
 		heap.Pop(h)
 		builder.Add(entry.request)
 		if entry.request.liveAttempts--; !entry.isHedge {
-			stage.recordDequeue(1, entry.request.cost)
+			stage.recordDequeue(entry.request)
 		}
 	}
 }

@@ -113,8 +113,6 @@ type stageMeters struct {
 	classes                  [classCount]classActivity
 	// arrivedAt is the time of the last Enqueue. Classes expire by it, so a plan outlasts a time without traffic.
 	arrivedAt time.Duration
-	// overloadedAt is when a request was last shed or had waited for half of its deadline.
-	overloadedAt time.Duration
 
 	// The rates were updated at sampledAt, from the counters beside them.
 	firstSampledAt, sampledAt time.Duration
@@ -140,10 +138,12 @@ type stageMeters struct {
 type classActivity struct {
 	deadline movingAverage
 	activeAt time.Duration
+	// reservedWork is that of its recent requests before TierSurplus, apart from long ones. It decays with trafficTimeConstant.
+	reservedWork float64
 }
 
 func newStageMeters() stageMeters {
-	return stageMeters{overloadedAt: -Never, firstSampledAt: Never}
+	return stageMeters{firstSampledAt: Never}
 }
 
 func (s *Stage) measureArrival(now time.Duration, request *Request) {
@@ -225,6 +225,9 @@ func (s *Stage) updateRates(now time.Duration) {
 	kept := smooth(1, 0, elapsed, trafficTimeConstant)
 	s.workSum, s.deadlineWorkSum = kept*s.workSum, kept*s.deadlineWorkSum
 	s.streamWork.decay(kept, elapsed)
+	for index := range s.classes {
+		s.classes[index].reservedWork *= kept
+	}
 	s.delays.decay(elapsed)
 	if interval := now - s.busySampledAt; interval >= utilizationInterval {
 		s.utilization = min(float64(s.totals.BusyTime-s.sampledBusyTime)/float64(interval)/float64(max(s.usableWorkers, 1)), 1)
@@ -259,7 +262,7 @@ func (m *stageMeters) restoreMeasurements(now time.Duration, saved *Measurements
 	m.deadlineWorkSum = m.workSum * float64(saved.MeanDeadline)
 	m.utilization = saved.Utilization
 	if saved.UrgentClass < noClass {
-		m.classes[saved.UrgentClass] = classActivity{newMovingAverage(now, saved.UrgentDeadline, 0), now}
+		m.classes[saved.UrgentClass] = classActivity{deadline: newMovingAverage(now, saved.UrgentDeadline, 0), activeAt: now}
 	}
 	m.urgentVariance, m.urgentWait = saved.UrgentVariance, newMovingAverage(now, saved.UrgentWait, 0)
 	m.delays = unpackHistogram(&saved.Delays)

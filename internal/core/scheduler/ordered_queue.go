@@ -8,7 +8,7 @@ import (
 // orderedQueue is a priority queue whose front can be read in order and removed
 // selectively. The front is a sorted array of bounded size; the rest is a heap.
 type orderedQueue struct {
-	// window is buffer[start:start+len(window)], sorted by key. No key in it
+	// window is buffer[start:start+len(window)], sorted by order. No order in it
 	// exceeds a key in backlog. The free space on both sides lets an insertion
 	// move the shorter part.
 	window  []windowEntry
@@ -23,8 +23,9 @@ type orderedQueue struct {
 // windowEntry has no pointer. An insertion moves hundreds of entries, and during a
 // collection each pointer among them would pass through the write barrier.
 type windowEntry struct {
-	key, cost time.Duration
-	slot      int
+	// order is key plus the request's deferral.
+	key, order, cost time.Duration
+	slot             int
 }
 
 // getRequest returns the request at index in the window.
@@ -49,22 +50,22 @@ func (q *orderedQueue) length() int { return len(q.window) + len(q.backlog) }
 
 // push keeps the window below twice windowSize.
 func (q *orderedQueue) push(key time.Duration, request *Request, windowSize int) {
-	count := len(q.window)
-	if (len(q.backlog) > 0 && key >= q.backlog[0].key) || (count >= windowSize && key >= q.window[count-1].key) {
-		q.backlog.Push(key, request)
+	count, order := len(q.window), key+request.deferral
+	if (len(q.backlog) > 0 && order >= q.backlog[0].key) || (count >= windowSize && order >= q.window[count-1].order) {
+		q.backlog.Push(order, request)
 		return
 	}
 	low, high := 0, count
 	for low < high {
-		if middle := (low + high) / 2; q.window[middle].key <= key {
+		if middle := (low + high) / 2; q.window[middle].order <= order {
 			low = middle + 1
 		} else {
 			high = middle
 		}
 	}
-	q.insert(low, heapEntry{key, request.cost, request})
+	q.insert(low, heapEntry{order, request.cost, request})
 	if count+1 >= 2*windowSize {
-		q.backlog.Push(q.window[count].key, q.getRequest(count))
+		q.backlog.Push(q.window[count].order, q.getRequest(count))
 		q.releaseSlot(q.window[count].slot)
 		q.window = q.window[:count]
 	}
@@ -83,7 +84,7 @@ func (q *orderedQueue) insert(index int, entry heapEntry) {
 		q.window = q.window[:count+1]
 		copy(q.window[index+1:], q.window[index:])
 	}
-	q.window[index] = windowEntry{entry.key, entry.cost, q.takeSlot(entry.request)}
+	q.window[index] = windowEntry{entry.key - entry.request.deferral, entry.key, entry.cost, q.takeSlot(entry.request)}
 }
 
 // centerWindow leaves at least the window's length free on each side.
@@ -143,14 +144,14 @@ func (q *orderedQueue) deleteFunc(matches func(*Request) bool) {
 	q.backlog.DeleteFunc(matches)
 }
 
-// sumCostBefore returns the cost of the requests whose key is below limit.
+// sumCostBefore returns the cost of the requests whose order is below limit.
 func (q *orderedQueue) sumCostBefore(limit time.Duration) time.Duration {
 	return q.backlog.SumCostBefore(limit) + q.sumWindowCostBefore(limit)
 }
 
 func (q *orderedQueue) sumWindowCostBefore(limit time.Duration) (sum time.Duration) {
 	for _, entry := range q.window {
-		if entry.key >= limit {
+		if entry.order >= limit {
 			break
 		}
 		sum += entry.cost

@@ -19,7 +19,7 @@ const (
 )
 
 // Planner turns the stages' summaries into a Plan. The summaries cover all cells,
-// and the arrivals, outcomes and refusals one cell.
+// and the outcomes and refusals one cell.
 type Planner struct {
 	chain     *pb.Chain
 	tuning    Tuning
@@ -40,14 +40,11 @@ type Planner struct {
 	budget         chainBudget
 	outcomeDelay   movingAverage
 	outcomeDelays  delayHistogram
-	tailRisk       float64
 	urgentOutcomes outcomeCounter
 	limit          priceLimit
 	replicas       *autoscale.Estimator
 
-	// isRefusing means that RecordOverload has reported requests since updatedAt.
-	isRefusing                                   bool
-	updatedAt, solvedAt, refusedAt, overloadedAt time.Duration
+	updatedAt, solvedAt time.Duration
 	// newRequestCount counts the requests that the stages have queued since solvedAt.
 	newRequestCount uint64
 }
@@ -65,6 +62,8 @@ type plannedStage struct {
 	queue           queueState
 	totals          stageTotals
 	workerCount     int
+	// refusedWork is a running total, which takes the other cells to refuse as much as this one.
+	refusedWork time.Duration
 
 	stageLoad
 	budget stageBudget
@@ -85,7 +84,7 @@ func NewPlanner(chain *pb.Chain, policy Policy, saved []byte) (*Planner, error) 
 	}
 	p := &Planner{
 		tuning: applyDefaultPolicy(policy).GetTuning(), cellCount: 1, replicas: autoscale.NewEstimator(stageCount),
-		updatedAt: -Never, solvedAt: -Never, refusedAt: -Never, overloadedAt: -Never,
+		updatedAt: -Never, solvedAt: -Never,
 	}
 	for index := range stageCount {
 		p.stages = append(p.stages, &plannedStage{costs: model.Stage(index), measured: Measurements{UrgentClass: noClass}})
@@ -111,18 +110,13 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 // SetCellCount sets the number of cells that share the stages. It is 1 at first.
 func (p *Planner) SetCellCount(cellCount int) { p.cellCount = max(cellCount, 1) }
 
-// ObserveArrival reports a request that the cell has admitted.
-func (p *Planner) ObserveArrival(_ time.Duration, _ int, _ time.Duration) {
-	p.limit.offerCount++
-	p.replicas.RecordAdmitted()
-}
-
-// RecordOverload reports requests that were refused for lack of capacity. They
-// count toward the desired replicas and the price of worker time.
-func (p *Planner) RecordOverload(requestCount int) {
-	p.isRefusing = p.isRefusing || requestCount > 0
+// RecordOffers reports requests that were offered to the cell. refusedWork is the work, in seconds by
+// stage, of those that it refused for lack of capacity, and counts toward the desired replicas.
+func (p *Planner) RecordOffers(requestCount int, refusedWork []float32) {
 	p.limit.offerCount += requestCount
-	p.replicas.RecordRefused(requestCount)
+	for index, seconds := range refusedWork[:min(len(refusedWork), len(p.stages))] {
+		p.stages[index].refusedWork += scaleDuration(time.Second, float64(seconds)*float64(p.cellCount))
+	}
 }
 
 // ObserveOutcome reports that the outcome of a request has committed. deadline is on the planner's clock.
@@ -161,12 +155,10 @@ func (p *Planner) Update(now time.Duration) *Plan {
 	for _, stage := range p.stages {
 		stage.mergeMeasurements()
 	}
-	if p.updatedAt = now; p.isRefusing {
-		p.refusedAt, p.isRefusing = now, false
-	}
+	p.updatedAt = now
 	if p.budget.IsComplete {
 		p.outcomeDelays.decay(elapsed)
-		p.updatePrices(now, elapsed)
+		p.updatePrices(elapsed)
 		p.solveIfDue(now)
 		p.updateReplicaEstimates(elapsed)
 	}
@@ -192,18 +184,17 @@ func (p *Planner) solveIfDue(now time.Duration) {
 			p.planUrgentBatches(stage.primaryRoute, solutions)
 		}
 	}
-	p.tailRisk = p.computeTailRisk()
 }
 
 func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
 	samples := make([]autoscale.Sample, len(p.stages))
 	for index, stage := range p.stages {
 		samples[index] = autoscale.Sample{
-			IsWarm: stage.costs.IsWarm(), Work: stage.totals.sumWork(), SetupWork: stage.totals.SetupWork,
+			IsWarm: stage.costs.IsWarm(), Work: stage.totals.sumWork(), SetupWork: stage.totals.SetupWork, RefusedWork: stage.refusedWork,
 			RequestCount: stage.totals.Requests, MeanDeadline: stage.measured.MeanDeadline, UrgentWait: stage.measured.UrgentWait,
 		}
 		if stage.workerCount > 0 {
-			samples[index].LateWork = stage.queue.LateWork
+			samples[index].LateWork, samples[index].WorkerCount = stage.queue.LateWork, stage.workerCount
 		}
 	}
 	p.replicas.Update(elapsed, samples, p.entry.budget.UrgentSlack)

@@ -45,7 +45,6 @@ func (p *Planner) ObserveSummary(now time.Duration, summary *Summary) {
 	stage.totals.addDifference(previous, &record.Totals)
 	p.newRequestCount += record.Totals.Requests - previous.Requests
 	p.limit.release(record.Totals.DelayedBatches - previous.DelayedBatches)
-	p.overloadedAt = max(p.overloadedAt, now-record.SinceOverload)
 	stage.mergeQueues()
 	if summary.costs.IsWarm() && stage.findBusiestShard() == summary || !stage.costs.IsWarm() {
 		stage.costs = summary.costs

@@ -55,6 +55,8 @@ type Request struct {
 	keptItemTime time.Duration
 	// infeasibleAt is the start time from which the request cannot be on time.
 	infeasibleAt time.Duration
+	// deferral is how much later than its key the request is ordered in an orderedQueue.
+	deferral time.Duration
 }
 
 // History is what a request carries from stage to stage. It refers to no clock.
@@ -116,7 +118,7 @@ func (s *Stage) TakeQueued(now time.Duration) []*Request {
 		request.visit = visitID{}
 		request.History.EarlierWait += now - request.enqueuedAt
 	}
-	s.queuedCount, s.queuedWork = 0, 0
+	s.queuedCount, s.queuedWork, s.surplus = 0, 0, queuedSurplus{}
 	return requests
 }
 
@@ -128,7 +130,7 @@ func (s *Stage) DeleteQueued(matches func(*Request) bool) {
 			return false
 		}
 		request.visit = visitID{}
-		s.recordDequeue(1, request.cost)
+		s.recordDequeue(request)
 		return true
 	}
 	for _, pool := range s.pools {
@@ -152,6 +154,7 @@ func (s *Stage) pushRequest(now time.Duration, request *Request) {
 	pool := s.getStreamPool(request.Stream)
 	s.queuedCount++
 	s.queuedWork += request.cost
+	s.surplus.add(1, request)
 	switch account := pool.accountOfStream[request.Stream]; {
 	case request.LostAttempts > 0:
 		pool.isolate(now, request, false)

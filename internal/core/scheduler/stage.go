@@ -40,6 +40,7 @@ type Stage struct {
 	runningCount int
 	// restrictedWork is the part of queuedWork that the last Summary left out.
 	restrictedWork time.Duration
+	surplus        queuedSurplus
 	stageMeters
 	arrivals     workRate
 	platformLoad float64
@@ -121,9 +122,12 @@ func (s *Stage) computeMaxRunTime() time.Duration { return (s.timeout + s.plan.s
 
 func (s *Stage) isAtMostOnce() bool { return s.effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE }
 
-func (s *Stage) recordDequeue(count int, work time.Duration) {
-	s.queuedCount -= count
-	s.queuedWork -= work
+func (s *Stage) recordDequeue(requests ...*Request) {
+	s.queuedCount -= len(requests)
+	for _, request := range requests {
+		s.queuedWork -= request.cost
+		s.surplus.add(-1, request)
+	}
 }
 
 // Pool is a set of interchangeable workers of one stage, with their queue.

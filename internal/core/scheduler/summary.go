@@ -34,8 +34,6 @@ type summaryRecord struct {
 	Measured Measurements
 	Queue    queueState
 	Totals   stageTotals
-	// SinceOverload is the age of stageMeters.overloadedAt, up to maxReportedAge.
-	SinceOverload time.Duration
 	// LogPrice and OutcomeDelays are from the last Plan. A new Planner starts from them.
 	LogPrice      float64
 	OutcomeDelays packedCurve
@@ -45,6 +43,7 @@ type summaryRecord struct {
 type queueState struct {
 	Workers, Count, Isolated, Running uint32
 	Work, LateWork, ShedWork          time.Duration
+	Burst, Surplus                    TierLoad
 	// The first BlockedCount elements of BlockedStreams are in use.
 	BlockedCount   uint8
 	BlockedStreams [maxBlockedStreams]uint32
@@ -58,15 +57,16 @@ func (q *queueState) add(other *queueState) {
 	q.Work += other.Work
 	q.LateWork += other.LateWork
 	q.ShedWork += other.ShedWork
+	q.Burst.add(1, other.Burst)
+	q.Surplus.add(1, other.Surplus)
 	q.BlockedCount += uint8(copy(q.BlockedStreams[q.BlockedCount:], other.BlockedStreams[:min(other.BlockedCount, maxBlockedStreams)]))
 }
-
-const maxReportedAge = time.Hour
 
 // Summarize returns the state of the stage. Call it every ExchangeInterval.
 func (s *Stage) Summarize(now time.Duration) *Summary {
 	s.updateRates(now)
 	queue := queueState{Workers: uint32(s.usableWorkers), Count: uint32(s.queuedCount), Running: uint32(s.runningCount), Work: s.queuedWork}
+	queue.Burst, queue.Surplus = s.surplus.tiers[TierBurst], s.surplus.tiers[TierSurplus]
 	for _, pool := range s.pools {
 		// Only admitted requests can show that a broken worker has recovered.
 		if s.usableWorkers == 0 && slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.failures.isBroken() }) {
@@ -81,7 +81,7 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 	s.restrictedWork = s.queuedWork - queue.Work
 	return &Summary{Stage: s.index, costs: s.model.TakeSnapshot(), record: summaryRecord{
 		Stage: uint32(s.index), InstanceID: uint64(s.firstSampledAt), Age: now - s.firstSampledAt, HasPlan: s.plan.source != nil,
-		Measured: s.takeMeasurements(), Queue: queue, Totals: s.totals, SinceOverload: min(now-s.overloadedAt, maxReportedAge),
+		Measured: s.takeMeasurements(), Queue: queue, Totals: s.totals,
 		LogPrice: s.plan.LogPrice, OutcomeDelays: s.plan.chain.OutcomeDelays,
 	}}
 }

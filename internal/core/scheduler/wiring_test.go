@@ -78,7 +78,6 @@ func (s *testScheduler) Schedule(now time.Duration) *Decisions {
 
 func (s *testScheduler) Add(now time.Duration, request *Request) {
 	request.History = History{TotalTime: request.Deadline - now}
-	s.ObserveArrival(now, request.Stream, request.History.TotalTime)
 }
 
 func (s *testScheduler) Finish(now time.Duration, request *Request) {

@@ -167,6 +167,7 @@ func (w metricWriter) writeStage(stage *pb.StageStatus) {
 	w.writeGauge("vireo_stage_shards", "Shards that answer, standbys included.", float64(len(shardWorkers)))
 	w.writeGauge("vireo_stage_workers", "Workers that accept batches.", float64(stage.Workers))
 	w.writeGauge("vireo_stage_desired_replicas", "The replicas that the offered load needs; the signal for an autoscaler.", float64(stage.DesiredReplicas))
+	w.writeGauge("vireo_stage_reservation_shortfall_ratio", "The share of each reserved rate that the workers cannot serve.", stage.ReservationShortfall)
 	w.writeGauge("vireo_stage_queued_requests", "Requests that wait for a worker.", float64(stage.Queued))
 	w.writeGauge("vireo_stage_running_requests", "Requests that have been sent to a worker.", float64(stage.Running))
 	w.writeCounter("vireo_stage_batches_total", "Completed batches.", float64(stage.Batches))

@@ -54,7 +54,8 @@ type call struct {
 
 	tag uint64
 	// isAdmitted means that the call has been charged to the admission gate.
-	isAdmitted bool
+	isAdmitted    bool
+	admissionKind wire.AdmissionKind
 	// isResent means that the call was sent to more than one leader.
 	isResent                bool
 	isSent                  bool

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -175,9 +176,14 @@ func (c *fakeCell) serveLink(link *transport.Link, member int) {
 	}
 }
 
+// newAmpleGrant has one class, which no backlog fills.
 func newAmpleGrant(sequence uint64, refusalCode string) *wire.Grant {
+	stageCount := len(newTestChain().Stages)
+	zeros, unlimited := make([]float32, stageCount), slices.Repeat([]float32{1e30}, stageCount)
+	tables := &wire.AccountGrant{Backlogs: zeros, BacklogLimits: unlimited, Workers: unlimited, Overloads: zeros}
 	return &wire.Grant{
 		Sequence: sequence, RefusalCode: refusalCode, Bytes: 1 << 40, LargePayloadBytes: 1 << 40,
+		ClassDeadlinesUs: []int64{1e6}, DefaultShare: 1, SetupWork: zeros, Accounts: []*wire.AccountGrant{tables, tables, tables},
 	}
 }
 

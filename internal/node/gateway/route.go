@@ -146,7 +146,7 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 		// judging it by the time left would answer unknown for ever.
 		remaining = maxDeadline
 	}
-	refusalCode = r.gate.Admit(now, admission.Request{
+	c.admissionKind, refusalCode = r.gate.Admit(now, admission.Request{
 		Stream: c.stream.index, SizeBytes: c.request.SizeBytes, Type: c.request.Type,
 		PayloadBytes: len(c.request.Payload), Deadline: c.deadline, Remaining: remaining, IsResend: c.isResend,
 	})
@@ -208,6 +208,7 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 		}
 		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
 	case c.isAdmitted && !c.mayHaveExpired(now):
+		submission.AdmissionKind = c.admissionKind
 		submission.DeadlineUs = c.deadline.Microseconds()
 		submission.RemainingUs = (c.startedAt + c.deadline - now).Microseconds()
 		submission.MinDueClockUs = c.getMinDueClock(r.leader).Microseconds()

@@ -114,10 +114,16 @@ func checkBaselines(s *subject) string {
 // checkIsolation lets one stream misbehave on a fleet with a quarter to spare.
 func checkIsolation(s *subject) string {
 	w := s.workload
-	if len(w.Streams) == 1 {
+	var candidates []int
+	for index := range min(len(w.Streams), 8) {
+		if w.Streams[index].ComputeMeanRate() > 0 {
+			candidates = append(candidates, index)
+		}
+	}
+	if len(candidates) < 2 {
 		return ""
 	}
-	replicas, offender := s.scaleFleet(1.25), int(w.Seed)%min(len(w.Streams), 8)
+	replicas, offender := s.scaleFleet(1.25), candidates[int(w.Seed)%len(candidates)]
 	stream := &w.Streams[offender]
 	window := workload.Window{AtSeconds: w.DurationSeconds / 3, ForSeconds: w.DurationSeconds / 2}
 	flood, giant, failing := w.Clone(), w.Clone(), w.Clone()

@@ -38,7 +38,7 @@ func TestPropertiesOnTwoWorkloads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about 30 s of CPU")
 	}
-	for _, seed := range []uint64{16, 55} {
+	for _, seed := range []uint64{16, 11} {
 		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
 			t.Parallel()
 			require.Empty(t, listViolations(t, seed, []string{"free", "on-time", "goodput", "monotonic", "isolated"}))

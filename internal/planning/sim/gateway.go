@@ -6,6 +6,7 @@ import (
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/workload"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // submissionInterval is how long a gateway collects submissions into one message.
@@ -50,26 +51,33 @@ func (g *gateway) requestCredit() {
 
 func (g *gateway) receive(arrival workload.Arrival) {
 	c := g.cell.cluster
-	if c.gatewaysDownUntil[g.id] > c.now || !g.admit(arrival) {
+	kind, isAdmitted := g.admit(arrival)
+	if !isAdmitted {
 		c.recordResult(arrival, report.Refused, c.now+c.oneWayDelay.draw())
 		return
 	}
 	r := c.requests.allocate()
 	// The client's round trip is taken to equal the gateway's.
-	r.cell, r.arrival, r.transit = g.cell, arrival, 2*g.gate.RoundTrip()
+	r.cell, r.arrival, r.transit, r.admissionKind = g.cell, arrival, 2*g.gate.RoundTrip(), kind
 	r.document = c.workload.NewDocument(arrival.ID, arrival.SizeBytes, arrival.Type)
 	if g.submissions = append(g.submissions, r); len(g.submissions) == 1 {
 		c.schedule(c.now+submissionInterval, g.sendSubmissions)
 	}
 }
 
-func (g *gateway) admit(arrival workload.Arrival) bool {
+func (g *gateway) admit(arrival workload.Arrival) (kind wire.AdmissionKind, isAdmitted bool) {
 	c := g.cell.cluster
-	refusalCode := g.gate.Admit(c.getNodeTime(), admission.Request{
+	if c.gatewaysDownUntil[g.id] > c.now {
+		return 0, false
+	}
+	kind, refusalCode := g.gate.Admit(c.getNodeTime(), admission.Request{
 		Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Type: arrival.Type,
 		PayloadBytes: c.workload.PayloadBytes, Remaining: c.workload.Streams[arrival.Stream].Deadline(),
 	})
-	return refusalCode == "" || c.config.AdmitAll
+	if c.config.AdmitAll {
+		return wire.AdmissionKind_ADMISSION_KIND_RESERVED, true
+	}
+	return kind, refusalCode == ""
 }
 
 func (g *gateway) sendSubmissions() {

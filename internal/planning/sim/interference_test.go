@@ -39,7 +39,6 @@ func TestHeavyTailedDelaysDoNotOverloadTheFleet(t *testing.T) {
 	}
 	config := Config{Workload: w, Fleet: workload.Fleet{{{22, 28, 39, 27, 27, 23}}}, Platform: NewLocalPlatform()}
 	config.Platform.Jitter = 1.1
-	// Without the price's tail penalty, 6% are refused.
 	if result := runAndCheck(t, config); result.Refused > result.Offered/100 {
 		t.Errorf("counts are %+v, expected at most 1%% refused", result.Counts)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/planning/workload"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // zeros backs every payload and output. It is never touched, so it takes no memory.
@@ -20,7 +21,8 @@ type request struct {
 	index    int
 	sequence uint64
 	// transit is the gateway's estimate of the time that the network takes.
-	transit time.Duration
+	transit       time.Duration
+	admissionKind wire.AdmissionKind
 	// logged is the committed state, from which a new leader resumes.
 	logged dispatch.LoggedState
 	isLive bool
@@ -37,7 +39,7 @@ func (c *cluster) describeRequest(r *request) {
 	dueAt := r.arrival.At + startupTime + c.oneWayDelay.median + c.workload.Streams[r.arrival.Stream].Deadline()
 	r.Request = dispatch.Request{
 		Owner: r, ID: dispatch.RequestID{Term: 1, Sequence: r.sequence}, Route: c.table.GetRoute(c.workload.Streams[r.arrival.Stream].Name), Deadline: dueAt - r.transit,
-		Stream: r.arrival.Stream, SizeBytes: r.arrival.SizeBytes, Type: r.arrival.Type, PayloadBytes: payloadBytes,
+		Stream: r.arrival.Stream, SizeBytes: r.arrival.SizeBytes, Type: r.arrival.Type, PayloadBytes: payloadBytes, AdmissionKind: r.admissionKind,
 		// Nothing is encoded. The spare capacity identifies the request, for requestPool.find.
 		Accept: zeros[: payloadBytes : payloadBytes+r.index],
 	}

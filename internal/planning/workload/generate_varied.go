@@ -1,9 +1,11 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 )
 
 const (
@@ -18,7 +20,8 @@ const (
 
 // GenerateVaried returns a workload from a much wider range than Generate: stages of
 // microseconds to seconds, 1 to 4,000 streams, fleets from a few replicas, silence, steps,
-// spikes of up to 40 times the mean rate, heavy-tailed sizes, stalls and failing documents.
+// spikes of up to 40 times the mean rate, heavy-tailed sizes, stalls, failing documents, routes,
+// fused groups, skips, costs with two modes, large payloads, an unused reservation and a lost worker.
 func GenerateVaried(seed uint64) *Workload {
 	g := generator{rand.New(rand.NewPCG(seed, 1))}
 	scaleMs := g.drawLogUniform(0.02, 100)
@@ -34,7 +37,13 @@ func GenerateVaried(seed uint64) *Workload {
 		stage.MaxBatch, stage.Cost.SetupMs = 1<<g.IntN(8), min(stage.Cost.SetupMs, maxVariedBatchMs/2)
 		w.Stages = append(w.Stages, stage)
 	}
-	longestSeconds := g.addVariedStreams(w)
+	g.addVariedStreams(w)
+	for _, addFeature := range []func(*Workload){g.addRoutes, g.addGroups, g.addSkip, g.addCostMode} {
+		if g.isDrawn(0.3) {
+			addFeature(w)
+		}
+	}
+	longestSeconds := slices.MaxFunc(w.Streams, func(a, b Stream) int { return cmp.Compare(a.DeadlineMs, b.DeadlineMs) }).DeadlineMs / 1000
 	g.scaleVariedRates(w, longestSeconds)
 	for index := range w.Streams {
 		g.varyArrivals(w, &w.Streams[index], max(1, longestSeconds/2))
@@ -42,13 +51,22 @@ func GenerateVaried(seed uint64) *Workload {
 	if g.isDrawn(0.15) {
 		g.addPoison(w)
 	}
+	if g.isDrawn(0.2) {
+		g.enlargePayloads(w, longestSeconds)
+	}
+	if g.isDrawn(0.2) {
+		g.addSilentStream(w)
+	}
+	if g.isDrawn(0.2) {
+		window := Window{AtSeconds: w.DurationSeconds * g.drawUniform(0.1, 0.7), ForSeconds: w.DurationSeconds / 4}
+		w.Faults = []Fault{{Kind: FaultKill, Target: "worker:" + AnyTarget, Window: window}}
+	}
 	return w
 }
 
 func (g generator) isDrawn(probability float64) bool { return g.Float64() < probability }
 
-// addVariedStreams returns the longest deadline in seconds.
-func (g generator) addVariedStreams(w *Workload) (longestSeconds float64) {
+func (g generator) addVariedStreams(w *Workload) {
 	streamCount := int(g.drawLogUniform(1, 30))
 	if g.isDrawn(0.2) {
 		streamCount = int(g.drawLogUniform(30, 4001))
@@ -65,10 +83,8 @@ func (g generator) addVariedStreams(w *Workload) (longestSeconds float64) {
 		stream.Rate = math.Pow(float64(index+1), -skew)
 		stream.DeadlineMs = math.Ceil(w.estimateSlowRequestMs(&stream) * g.drawUniform(1.3, 2.5) * g.drawLogUniform(1, deadlineSpread))
 		stream.DeadlineMs = min(stream.DeadlineMs, max(1000*maxVariedSeconds/12, 2*w.estimateSlowRequestMs(&stream)))
-		longestSeconds = max(longestSeconds, stream.Deadline().Seconds())
 		w.Streams = append(w.Streams, stream)
 	}
-	return longestSeconds
 }
 
 func (w *Workload) estimateLargestBatchMs(stream *Stream) (batchMs float64) {

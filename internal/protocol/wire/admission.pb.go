@@ -87,14 +87,13 @@ type Demand struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The streams that offered requests, refused ones included.
 	Streams []*StreamDemand `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
-	// The requests that were refused as overloaded.
-	OverloadedRequests uint32 `protobuf:"varint,4,opt,name=overloaded_requests,json=overloadedRequests,proto3" json:"overloaded_requests,omitempty"`
-	AdmittedRequests   uint32 `protobuf:"varint,6,opt,name=admitted_requests,json=admittedRequests,proto3" json:"admitted_requests,omitempty"`
-	// By stage: how many of those pass it, and their work without setup.
-	StageRequests []uint32  `protobuf:"varint,9,rep,packed,name=stage_requests,json=stageRequests,proto3" json:"stage_requests,omitempty"`
-	ItemWork      []float32 `protobuf:"fixed32,7,rep,packed,name=item_work,json=itemWork,proto3" json:"item_work,omitempty"`
-	// A table of their work with setup.
-	AdmittedWork  []float32 `protobuf:"fixed32,8,rep,packed,name=admitted_work,json=admittedWork,proto3" json:"admitted_work,omitempty"`
+	// Tables of how many admitted requests are expected at each stage, and of their work without setup.
+	Visits   []float32 `protobuf:"fixed32,10,rep,packed,name=visits,proto3" json:"visits,omitempty"`
+	ItemWork []float32 `protobuf:"fixed32,13,rep,packed,name=item_work,json=itemWork,proto3" json:"item_work,omitempty"`
+	// By stage: the work of the requests that were refused for a backlog at any stage.
+	RefusedWork []float32 `protobuf:"fixed32,11,rep,packed,name=refused_work,json=refusedWork,proto3" json:"refused_work,omitempty"`
+	// By tier.
+	Accounts      []*AccountDemand `protobuf:"bytes,12,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,23 +142,9 @@ func (x *Demand) GetStreams() []*StreamDemand {
 	return nil
 }
 
-func (x *Demand) GetOverloadedRequests() uint32 {
+func (x *Demand) GetVisits() []float32 {
 	if x != nil {
-		return x.OverloadedRequests
-	}
-	return 0
-}
-
-func (x *Demand) GetAdmittedRequests() uint32 {
-	if x != nil {
-		return x.AdmittedRequests
-	}
-	return 0
-}
-
-func (x *Demand) GetStageRequests() []uint32 {
-	if x != nil {
-		return x.StageRequests
+		return x.Visits
 	}
 	return nil
 }
@@ -171,9 +156,70 @@ func (x *Demand) GetItemWork() []float32 {
 	return nil
 }
 
-func (x *Demand) GetAdmittedWork() []float32 {
+func (x *Demand) GetRefusedWork() []float32 {
+	if x != nil {
+		return x.RefusedWork
+	}
+	return nil
+}
+
+func (x *Demand) GetAccounts() []*AccountDemand {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+type AccountDemand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A table of the admitted work.
+	AdmittedWork []float32 `protobuf:"fixed32,1,rep,packed,name=admitted_work,json=admittedWork,proto3" json:"admitted_work,omitempty"`
+	// A table of the work that each backlog has caused to be refused.
+	BlockedWork   []float32 `protobuf:"fixed32,2,rep,packed,name=blocked_work,json=blockedWork,proto3" json:"blocked_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountDemand) Reset() {
+	*x = AccountDemand{}
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountDemand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountDemand) ProtoMessage() {}
+
+func (x *AccountDemand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountDemand.ProtoReflect.Descriptor instead.
+func (*AccountDemand) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AccountDemand) GetAdmittedWork() []float32 {
 	if x != nil {
 		return x.AdmittedWork
+	}
+	return nil
+}
+
+func (x *AccountDemand) GetBlockedWork() []float32 {
+	if x != nil {
+		return x.BlockedWork
 	}
 	return nil
 }
@@ -182,15 +228,16 @@ type StreamDemand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Stream   uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Requests uint32                 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
-	// Summed over the stages, without setup. 0 while the cost model is cold.
-	Work          float64 `protobuf:"fixed64,3,opt,name=work,proto3" json:"work,omitempty"`
+	// Their work by stage, and in multiples of the stream's usual request. Both are 0 while the cost model is cold.
+	StageWork     []float32 `protobuf:"fixed32,5,rep,packed,name=stage_work,json=stageWork,proto3" json:"stage_work,omitempty"`
+	UsualRequests float32   `protobuf:"fixed32,6,opt,name=usual_requests,json=usualRequests,proto3" json:"usual_requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamDemand) Reset() {
 	*x = StreamDemand{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +249,7 @@ func (x *StreamDemand) String() string {
 func (*StreamDemand) ProtoMessage() {}
 
 func (x *StreamDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +262,7 @@ func (x *StreamDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDemand.ProtoReflect.Descriptor instead.
 func (*StreamDemand) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StreamDemand) GetStream() uint32 {
@@ -232,9 +279,16 @@ func (x *StreamDemand) GetRequests() uint32 {
 	return 0
 }
 
-func (x *StreamDemand) GetWork() float64 {
+func (x *StreamDemand) GetStageWork() []float32 {
 	if x != nil {
-		return x.Work
+		return x.StageWork
+	}
+	return nil
+}
+
+func (x *StreamDemand) GetUsualRequests() float32 {
+	if x != nil {
+		return x.UsualRequests
 	}
 	return 0
 }
@@ -245,42 +299,43 @@ type Grant struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// If set, every request is refused with this code.
 	RefusalCode string `protobuf:"bytes,2,opt,name=refusal_code,json=refusalCode,proto3" json:"refusal_code,omitempty"`
-	// The memory that admitted requests may take, counted from the Demand.
-	Bytes int64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// The encoded cost model; empty keeps the previous one.
-	Model []byte `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
-	// Like bytes, for large payloads only.
-	LargePayloadBytes int64 `protobuf:"varint,6,opt,name=large_payload_bytes,json=largePayloadBytes,proto3" json:"large_payload_bytes,omitempty"`
-	// The shortest deadline of each class, ascending.
-	ClassDeadlinesUs []int64 `protobuf:"varint,7,rep,packed,name=class_deadlines_us,json=classDeadlinesUs,proto3" json:"class_deadlines_us,omitempty"`
-	// A table of one request's share of a batch's setup.
-	SetupWork []float32 `protobuf:"fixed32,8,rep,packed,name=setup_work,json=setupWork,proto3" json:"setup_work,omitempty"`
-	// Tables in seconds: the wait for the work of this class and the tighter ones, and its limit.
-	Backlogs      []float32 `protobuf:"fixed32,9,rep,packed,name=backlogs,proto3" json:"backlogs,omitempty"`
-	BacklogLimits []float32 `protobuf:"fixed32,10,rep,packed,name=backlog_limits,json=backlogLimits,proto3" json:"backlog_limits,omitempty"`
-	// A table of the workers that can serve this gateway's part of that work.
-	Workers []float32 `protobuf:"fixed32,11,rep,packed,name=workers,proto3" json:"workers,omitempty"`
-	// The exponent that lowers backlog_limits for each request.
-	Throttle float32 `protobuf:"fixed32,12,opt,name=throttle,proto3" json:"throttle,omitempty"`
-	// This gateway's share of the cluster's requests of a stream: for the
-	// streams of the Demand, and for those that no Grant has listed yet.
-	StreamShares []*StreamShare `protobuf:"bytes,13,rep,name=stream_shares,json=streamShares,proto3" json:"stream_shares,omitempty"`
-	DefaultShare float32        `protobuf:"fixed32,14,opt,name=default_share,json=defaultShare,proto3" json:"default_share,omitempty"`
-	// The request bytes per second that the platform carries for this gateway, and the seconds
-	// of that rate which may be admitted at once. A rate of 0 means no limit.
-	PlatformRate  float32 `protobuf:"fixed32,15,opt,name=platform_rate,json=platformRate,proto3" json:"platform_rate,omitempty"`
-	PlatformLimit float32 `protobuf:"fixed32,16,opt,name=platform_limit,json=platformLimit,proto3" json:"platform_limit,omitempty"`
-	// The bytes that a request is expected to grow to. It is charged at least these against bytes.
-	ExpectedBytes int64 `protobuf:"varint,17,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
 	// Bit i is set if stage i has no worker. Its streams are refused as unavailable.
 	UnavailableStages uint32 `protobuf:"varint,30,opt,name=unavailable_stages,json=unavailableStages,proto3" json:"unavailable_stages,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The streams whose failing documents have used up their share of a stage. They are refused as overloaded.
+	BlockedStreams []uint32 `protobuf:"varint,25,rep,packed,name=blocked_streams,json=blockedStreams,proto3" json:"blocked_streams,omitempty"`
+	// The encoded cost model; empty keeps the previous one.
+	Model []byte `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
+	// The shortest deadline of each class, ascending.
+	ClassDeadlinesUs []int64 `protobuf:"varint,18,rep,packed,name=class_deadlines_us,json=classDeadlinesUs,proto3" json:"class_deadlines_us,omitempty"`
+	// A table of one request's share of a batch's setup.
+	SetupWork []float32 `protobuf:"fixed32,8,rep,packed,name=setup_work,json=setupWork,proto3" json:"setup_work,omitempty"`
+	// By tier. Each covers the requests of its tier and of those before it.
+	Accounts []*AccountGrant `protobuf:"bytes,19,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// For the streams of the Demand.
+	Streams []*StreamGrant `protobuf:"bytes,13,rep,name=streams,proto3" json:"streams,omitempty"`
+	// The StreamGrant.share of the streams that no Grant has listed yet.
+	DefaultShare float32 `protobuf:"fixed32,14,opt,name=default_share,json=defaultShare,proto3" json:"default_share,omitempty"`
+	// The memory that admitted requests may take, counted from the Demand, and what reserved requests may take.
+	Bytes         int64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	ReservedBytes int64 `protobuf:"varint,20,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	// The same for large payloads only.
+	LargePayloadBytes         int64 `protobuf:"varint,6,opt,name=large_payload_bytes,json=largePayloadBytes,proto3" json:"large_payload_bytes,omitempty"`
+	ReservedLargePayloadBytes int64 `protobuf:"varint,21,opt,name=reserved_large_payload_bytes,json=reservedLargePayloadBytes,proto3" json:"reserved_large_payload_bytes,omitempty"`
+	// The streams that hold more than their share of either limit, ascending. They get none of the reserved bytes.
+	StreamsOverByteShare []uint32 `protobuf:"varint,22,rep,packed,name=streams_over_byte_share,json=streamsOverByteShare,proto3" json:"streams_over_byte_share,omitempty"`
+	// The bytes that a request is expected to grow to. It is charged at least these against bytes.
+	ExpectedBytes int64 `protobuf:"varint,17,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
+	// The seconds that every request waits in the log and the links beyond the usual, and the
+	// request bytes per second of this gateway that shorten that wait. A rate of 0 means no limit.
+	PlatformDelay float32 `protobuf:"fixed32,23,opt,name=platform_delay,json=platformDelay,proto3" json:"platform_delay,omitempty"`
+	PlatformRate  float32 `protobuf:"fixed32,24,opt,name=platform_rate,json=platformRate,proto3" json:"platform_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +347,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +360,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Grant) GetSequence() uint64 {
@@ -322,11 +377,18 @@ func (x *Grant) GetRefusalCode() string {
 	return ""
 }
 
-func (x *Grant) GetBytes() int64 {
+func (x *Grant) GetUnavailableStages() uint32 {
 	if x != nil {
-		return x.Bytes
+		return x.UnavailableStages
 	}
 	return 0
+}
+
+func (x *Grant) GetBlockedStreams() []uint32 {
+	if x != nil {
+		return x.BlockedStreams
+	}
+	return nil
 }
 
 func (x *Grant) GetModel() []byte {
@@ -334,13 +396,6 @@ func (x *Grant) GetModel() []byte {
 		return x.Model
 	}
 	return nil
-}
-
-func (x *Grant) GetLargePayloadBytes() int64 {
-	if x != nil {
-		return x.LargePayloadBytes
-	}
-	return 0
 }
 
 func (x *Grant) GetClassDeadlinesUs() []int64 {
@@ -357,37 +412,16 @@ func (x *Grant) GetSetupWork() []float32 {
 	return nil
 }
 
-func (x *Grant) GetBacklogs() []float32 {
+func (x *Grant) GetAccounts() []*AccountGrant {
 	if x != nil {
-		return x.Backlogs
+		return x.Accounts
 	}
 	return nil
 }
 
-func (x *Grant) GetBacklogLimits() []float32 {
+func (x *Grant) GetStreams() []*StreamGrant {
 	if x != nil {
-		return x.BacklogLimits
-	}
-	return nil
-}
-
-func (x *Grant) GetWorkers() []float32 {
-	if x != nil {
-		return x.Workers
-	}
-	return nil
-}
-
-func (x *Grant) GetThrottle() float32 {
-	if x != nil {
-		return x.Throttle
-	}
-	return 0
-}
-
-func (x *Grant) GetStreamShares() []*StreamShare {
-	if x != nil {
-		return x.StreamShares
+		return x.Streams
 	}
 	return nil
 }
@@ -399,18 +433,39 @@ func (x *Grant) GetDefaultShare() float32 {
 	return 0
 }
 
-func (x *Grant) GetPlatformRate() float32 {
+func (x *Grant) GetBytes() int64 {
 	if x != nil {
-		return x.PlatformRate
+		return x.Bytes
 	}
 	return 0
 }
 
-func (x *Grant) GetPlatformLimit() float32 {
+func (x *Grant) GetReservedBytes() int64 {
 	if x != nil {
-		return x.PlatformLimit
+		return x.ReservedBytes
 	}
 	return 0
+}
+
+func (x *Grant) GetLargePayloadBytes() int64 {
+	if x != nil {
+		return x.LargePayloadBytes
+	}
+	return 0
+}
+
+func (x *Grant) GetReservedLargePayloadBytes() int64 {
+	if x != nil {
+		return x.ReservedLargePayloadBytes
+	}
+	return 0
+}
+
+func (x *Grant) GetStreamsOverByteShare() []uint32 {
+	if x != nil {
+		return x.StreamsOverByteShare
+	}
+	return nil
 }
 
 func (x *Grant) GetExpectedBytes() int64 {
@@ -420,36 +475,49 @@ func (x *Grant) GetExpectedBytes() int64 {
 	return 0
 }
 
-func (x *Grant) GetUnavailableStages() uint32 {
+func (x *Grant) GetPlatformDelay() float32 {
 	if x != nil {
-		return x.UnavailableStages
+		return x.PlatformDelay
 	}
 	return 0
 }
 
-type StreamShare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Share         float32                `protobuf:"fixed32,2,opt,name=share,proto3" json:"share,omitempty"`
+func (x *Grant) GetPlatformRate() float32 {
+	if x != nil {
+		return x.PlatformRate
+	}
+	return 0
+}
+
+// AccountGrant holds tables.
+type AccountGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In seconds: the wait for the work of this class and the tighter ones, and its limit.
+	Backlogs      []float32 `protobuf:"fixed32,1,rep,packed,name=backlogs,proto3" json:"backlogs,omitempty"`
+	BacklogLimits []float32 `protobuf:"fixed32,2,rep,packed,name=backlog_limits,json=backlogLimits,proto3" json:"backlog_limits,omitempty"`
+	// The workers that can serve this gateway's part of that work.
+	Workers []float32 `protobuf:"fixed32,3,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	// From 0 to 1: how much work this backlog has recently caused to be refused.
+	Overloads     []float32 `protobuf:"fixed32,4,rep,packed,name=overloads,proto3" json:"overloads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StreamShare) Reset() {
-	*x = StreamShare{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
+func (x *AccountGrant) Reset() {
+	*x = AccountGrant{}
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StreamShare) String() string {
+func (x *AccountGrant) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StreamShare) ProtoMessage() {}
+func (*AccountGrant) ProtoMessage() {}
 
-func (x *StreamShare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
+func (x *AccountGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,23 +528,117 @@ func (x *StreamShare) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StreamShare.ProtoReflect.Descriptor instead.
-func (*StreamShare) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{3}
+// Deprecated: Use AccountGrant.ProtoReflect.Descriptor instead.
+func (*AccountGrant) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *StreamShare) GetStream() uint32 {
+func (x *AccountGrant) GetBacklogs() []float32 {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
+}
+
+func (x *AccountGrant) GetBacklogLimits() []float32 {
+	if x != nil {
+		return x.BacklogLimits
+	}
+	return nil
+}
+
+func (x *AccountGrant) GetWorkers() []float32 {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *AccountGrant) GetOverloads() []float32 {
+	if x != nil {
+		return x.Overloads
+	}
+	return nil
+}
+
+type StreamGrant struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// This gateway's share of the cluster's requests of the stream.
+	Share float32 `protobuf:"fixed32,2,opt,name=share,proto3" json:"share,omitempty"`
+	// The share of the stream's reserved rate that the fleet cannot serve.
+	ReservationShortfall float32 `protobuf:"fixed32,3,opt,name=reservation_shortfall,json=reservationShortfall,proto3" json:"reservation_shortfall,omitempty"`
+	// By tier: the logarithm of the factor by which the stream's requests wait longer than the backlogs predict.
+	Corrections []float32 `protobuf:"fixed32,4,rep,packed,name=corrections,proto3" json:"corrections,omitempty"`
+	// The stream's last probe was on time.
+	IsModelPessimistic bool `protobuf:"varint,5,opt,name=is_model_pessimistic,json=isModelPessimistic,proto3" json:"is_model_pessimistic,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *StreamGrant) Reset() {
+	*x = StreamGrant{}
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamGrant) ProtoMessage() {}
+
+func (x *StreamGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamGrant.ProtoReflect.Descriptor instead.
+func (*StreamGrant) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StreamGrant) GetStream() uint32 {
 	if x != nil {
 		return x.Stream
 	}
 	return 0
 }
 
-func (x *StreamShare) GetShare() float32 {
+func (x *StreamGrant) GetShare() float32 {
 	if x != nil {
 		return x.Share
 	}
 	return 0
+}
+
+func (x *StreamGrant) GetReservationShortfall() float32 {
+	if x != nil {
+		return x.ReservationShortfall
+	}
+	return 0
+}
+
+func (x *StreamGrant) GetCorrections() []float32 {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
+func (x *StreamGrant) GetIsModelPessimistic() bool {
+	if x != nil {
+		return x.IsModelPessimistic
+	}
+	return false
 }
 
 var File_internal_protocol_wire_admission_proto protoreflect.FileDescriptor
@@ -484,42 +646,55 @@ var File_internal_protocol_wire_admission_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\n" +
 	"&internal/protocol/wire/admission.proto\x12\n" +
-	"vireo.wire\"\xab\x02\n" +
+	"vireo.wire\"\xe7\x01\n" +
 	"\x06Demand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
-	"\astreams\x18\x02 \x03(\v2\x18.vireo.wire.StreamDemandR\astreams\x12/\n" +
-	"\x13overloaded_requests\x18\x04 \x01(\rR\x12overloadedRequests\x12+\n" +
-	"\x11admitted_requests\x18\x06 \x01(\rR\x10admittedRequests\x12%\n" +
-	"\x0estage_requests\x18\t \x03(\rR\rstageRequests\x12\x1b\n" +
-	"\titem_work\x18\a \x03(\x02R\bitemWork\x12#\n" +
-	"\radmitted_work\x18\b \x03(\x02R\fadmittedWorkJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\\\n" +
+	"\astreams\x18\x02 \x03(\v2\x18.vireo.wire.StreamDemandR\astreams\x12\x16\n" +
+	"\x06visits\x18\n" +
+	" \x03(\x02R\x06visits\x12\x1b\n" +
+	"\titem_work\x18\r \x03(\x02R\bitemWork\x12!\n" +
+	"\frefused_work\x18\v \x03(\x02R\vrefusedWork\x125\n" +
+	"\baccounts\x18\f \x03(\v2\x19.vireo.wire.AccountDemandR\baccounts\"W\n" +
+	"\rAccountDemand\x12#\n" +
+	"\radmitted_work\x18\x01 \x03(\x02R\fadmittedWork\x12!\n" +
+	"\fblocked_work\x18\x02 \x03(\x02R\vblockedWork\"\x88\x01\n" +
 	"\fStreamDemand\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\rR\brequests\x12\x12\n" +
-	"\x04work\x18\x03 \x01(\x01R\x04workJ\x04\b\x04\x10\x05\"\xf3\x04\n" +
+	"\brequests\x18\x02 \x01(\rR\brequests\x12\x1d\n" +
+	"\n" +
+	"stage_work\x18\x05 \x03(\x02R\tstageWork\x12%\n" +
+	"\x0eusual_requests\x18\x06 \x01(\x02R\rusualRequests\"\xe7\x05\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
-	"\frefusal_code\x18\x02 \x01(\tR\vrefusalCode\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05model\x18\x05 \x01(\fR\x05model\x12.\n" +
-	"\x13large_payload_bytes\x18\x06 \x01(\x03R\x11largePayloadBytes\x12,\n" +
-	"\x12class_deadlines_us\x18\a \x03(\x03R\x10classDeadlinesUs\x12\x1d\n" +
+	"\frefusal_code\x18\x02 \x01(\tR\vrefusalCode\x12-\n" +
+	"\x12unavailable_stages\x18\x1e \x01(\rR\x11unavailableStages\x12'\n" +
+	"\x0fblocked_streams\x18\x19 \x03(\rR\x0eblockedStreams\x12\x14\n" +
+	"\x05model\x18\x05 \x01(\fR\x05model\x12,\n" +
+	"\x12class_deadlines_us\x18\x12 \x03(\x03R\x10classDeadlinesUs\x12\x1d\n" +
 	"\n" +
-	"setup_work\x18\b \x03(\x02R\tsetupWork\x12\x1a\n" +
-	"\bbacklogs\x18\t \x03(\x02R\bbacklogs\x12%\n" +
-	"\x0ebacklog_limits\x18\n" +
-	" \x03(\x02R\rbacklogLimits\x12\x18\n" +
-	"\aworkers\x18\v \x03(\x02R\aworkers\x12\x1a\n" +
-	"\bthrottle\x18\f \x01(\x02R\bthrottle\x12<\n" +
-	"\rstream_shares\x18\r \x03(\v2\x17.vireo.wire.StreamShareR\fstreamShares\x12#\n" +
-	"\rdefault_share\x18\x0e \x01(\x02R\fdefaultShare\x12#\n" +
-	"\rplatform_rate\x18\x0f \x01(\x02R\fplatformRate\x12%\n" +
-	"\x0eplatform_limit\x18\x10 \x01(\x02R\rplatformLimit\x12%\n" +
-	"\x0eexpected_bytes\x18\x11 \x01(\x03R\rexpectedBytes\x12-\n" +
-	"\x12unavailable_stages\x18\x1e \x01(\rR\x11unavailableStagesJ\x04\b\x03\x10\x04\";\n" +
-	"\vStreamShare\x12\x16\n" +
+	"setup_work\x18\b \x03(\x02R\tsetupWork\x124\n" +
+	"\baccounts\x18\x13 \x03(\v2\x18.vireo.wire.AccountGrantR\baccounts\x121\n" +
+	"\astreams\x18\r \x03(\v2\x17.vireo.wire.StreamGrantR\astreams\x12#\n" +
+	"\rdefault_share\x18\x0e \x01(\x02R\fdefaultShare\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12%\n" +
+	"\x0ereserved_bytes\x18\x14 \x01(\x03R\rreservedBytes\x12.\n" +
+	"\x13large_payload_bytes\x18\x06 \x01(\x03R\x11largePayloadBytes\x12?\n" +
+	"\x1creserved_large_payload_bytes\x18\x15 \x01(\x03R\x19reservedLargePayloadBytes\x125\n" +
+	"\x17streams_over_byte_share\x18\x16 \x03(\rR\x14streamsOverByteShare\x12%\n" +
+	"\x0eexpected_bytes\x18\x11 \x01(\x03R\rexpectedBytes\x12%\n" +
+	"\x0eplatform_delay\x18\x17 \x01(\x02R\rplatformDelay\x12#\n" +
+	"\rplatform_rate\x18\x18 \x01(\x02R\fplatformRate\"\x89\x01\n" +
+	"\fAccountGrant\x12\x1a\n" +
+	"\bbacklogs\x18\x01 \x03(\x02R\bbacklogs\x12%\n" +
+	"\x0ebacklog_limits\x18\x02 \x03(\x02R\rbacklogLimits\x12\x18\n" +
+	"\aworkers\x18\x03 \x03(\x02R\aworkers\x12\x1c\n" +
+	"\toverloads\x18\x04 \x03(\x02R\toverloads\"\xc4\x01\n" +
+	"\vStreamGrant\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x02R\x05share*|\n" +
+	"\x05share\x18\x02 \x01(\x02R\x05share\x123\n" +
+	"\x15reservation_shortfall\x18\x03 \x01(\x02R\x14reservationShortfall\x12 \n" +
+	"\vcorrections\x18\x04 \x03(\x02R\vcorrections\x120\n" +
+	"\x14is_model_pessimistic\x18\x05 \x01(\bR\x12isModelPessimistic*|\n" +
 	"\rAdmissionKind\x12\x1b\n" +
 	"\x17ADMISSION_KIND_RESERVED\x10\x00\x12\x18\n" +
 	"\x14ADMISSION_KIND_BURST\x10\x01\x12\x1a\n" +
@@ -539,22 +714,26 @@ func file_internal_protocol_wire_admission_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_protocol_wire_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_protocol_wire_admission_proto_goTypes = []any{
-	(AdmissionKind)(0),   // 0: vireo.wire.AdmissionKind
-	(*Demand)(nil),       // 1: vireo.wire.Demand
-	(*StreamDemand)(nil), // 2: vireo.wire.StreamDemand
-	(*Grant)(nil),        // 3: vireo.wire.Grant
-	(*StreamShare)(nil),  // 4: vireo.wire.StreamShare
+	(AdmissionKind)(0),    // 0: vireo.wire.AdmissionKind
+	(*Demand)(nil),        // 1: vireo.wire.Demand
+	(*AccountDemand)(nil), // 2: vireo.wire.AccountDemand
+	(*StreamDemand)(nil),  // 3: vireo.wire.StreamDemand
+	(*Grant)(nil),         // 4: vireo.wire.Grant
+	(*AccountGrant)(nil),  // 5: vireo.wire.AccountGrant
+	(*StreamGrant)(nil),   // 6: vireo.wire.StreamGrant
 }
 var file_internal_protocol_wire_admission_proto_depIdxs = []int32{
-	2, // 0: vireo.wire.Demand.streams:type_name -> vireo.wire.StreamDemand
-	4, // 1: vireo.wire.Grant.stream_shares:type_name -> vireo.wire.StreamShare
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: vireo.wire.Demand.streams:type_name -> vireo.wire.StreamDemand
+	2, // 1: vireo.wire.Demand.accounts:type_name -> vireo.wire.AccountDemand
+	5, // 2: vireo.wire.Grant.accounts:type_name -> vireo.wire.AccountGrant
+	6, // 3: vireo.wire.Grant.streams:type_name -> vireo.wire.StreamGrant
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_admission_proto_init() }
@@ -568,7 +747,7 @@ func file_internal_protocol_wire_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_admission_proto_rawDesc), len(file_internal_protocol_wire_admission_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

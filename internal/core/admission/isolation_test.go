@@ -1,0 +1,78 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFloodDoesNotGetReservedRequestsRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		memoryBytes  uint64
+		payloadBytes int
+	}{
+		"workers":        {0, 0},
+		"memory":         {60 << 20, 8 << 10},
+		"payload window": {0, 256 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCell(newTestChain(10, 10), testWorkers)
+			c.state.MemoryBytes = test.memoryBytes
+			var admittedCount int
+			for range 10 {
+				c.state.UnfinishedBytes = int64(test.payloadBytes * (len(c.queue) + len(c.transit)))
+				c.run(DemandInterval, nil)
+				admittedCount = c.submitBurst(5000, Request{Stream: 1, PayloadBytes: test.payloadBytes})
+			}
+			require.Less(t, admittedCount, 100, "admitted requests of the flood")
+			require.Equal(t, 5, c.submitBurst(5, Request{Stream: 0, PayloadBytes: test.payloadBytes}))
+		})
+	}
+}
+
+func TestReservationsInUseShrinkInProportion(t *testing.T) {
+	chain := newTestChain(500, 1500, 5000)
+	for _, stream := range chain.Streams {
+		stream.DeadlineUs = 500_000
+	}
+	c, rates := newTestCell(chain, testWorkers), []float64{2000, 2000}
+	c.run(5*time.Second, []float64{500, 400})
+	require.Zero(t, c.controller.GetReservationShortfall(0), "unused reservations need no workers")
+	c.run(10*time.Second, rates)
+	c.resetCounts()
+	c.run(10*time.Second, rates)
+	require.InDelta(t, 0.5, c.controller.GetReservationShortfall(0), 0.05)
+	require.InEpsilon(t, 2500, c.onTimeCounts[0], 0.1)
+	require.InEpsilon(t, 7500, c.onTimeCounts[1], 0.1)
+}
+
+func TestOnTimeProbeOverrulesAPessimisticModelUntilOneIsLate(t *testing.T) {
+	c := newTestCell(newTestChain(0), testWorkers)
+	countRefusals := func(duration time.Duration) int {
+		c.resetCounts()
+		for range duration / DemandInterval {
+			c.submit(0, Request{SizeBytes: 10e6, Deadline: 400 * time.Millisecond})
+			c.run(DemandInterval, nil)
+		}
+		return c.refusedCounts[0]
+	}
+	require.Positive(t, countRefusals(2*time.Second))
+	require.Zero(t, countRefusals(2*time.Second))
+	c.transitRate = 2
+	countRefusals(2 * time.Second)
+	require.False(t, c.controller.streams[0].isModelPessimistic)
+}
+
+func TestLatenessRaisesACorrectionOnlyBehindABacklog(t *testing.T) {
+	computeLevel := func(fill float64) float64 {
+		var c correction
+		for range 100 {
+			c.recordOutcome(c.takeSample(fill), true)
+			c.update(0.1)
+		}
+		return c.level
+	}
+	require.Less(t, computeLevel(0.02), 0.1)
+	require.Greater(t, computeLevel(0.8), 1.0)
+}
