@@ -201,9 +201,9 @@ func (w *world) breakLinks() { w.breakLinksOf(w.drawMachine()) }
 // breakLinksOf closes some links of m. The two ends notice at different times.
 func (w *world) breakLinksOf(m *machine) {
 	share := drawElement(w, []float64{0.2, 0.6, 1})
-	w.connections = slices.DeleteFunc(w.connections, func(end *endpoint) bool { return end.isClosed })
+	w.connections = slices.DeleteFunc(w.connections, func(end *endpoint) bool { return end.isClosed && end.peer.isClosed })
 	for _, end := range w.connections {
-		if (end.process.machine != m && end.peer.process.machine != m) || !w.drawChance(share) {
+		if end.isClosed || (end.process.machine != m && end.peer.process.machine != m) || !w.drawChance(share) {
 			continue
 		}
 		first, closeDelay := drawElement(w, []*endpoint{end, end.peer}), w.drawDuration(0, drawElement(w, []time.Duration{0, 300 * time.Millisecond}))

@@ -79,7 +79,7 @@ type world struct {
 	lostNode *node
 	cells    []*cell
 	workers  []*worker
-	// connections holds the dialling end of each connection that may be open.
+	// connections holds the dialling end of each connection that may be open at either end.
 	connections []*endpoint
 	requests    []*request
 
