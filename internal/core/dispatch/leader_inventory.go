@@ -95,13 +95,18 @@ func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventor
 
 func (l *Leader) finishInventory(now time.Duration) {
 	l.inventory.isOpen, l.inventory.startAt = false, now+max(inventoryInterval, time.Duration(l.requests.Len())*inventoryTimePerRequest)
-	if l.inventory.finishedAt = now; l.inventory.quickRoundCount > 0 {
+	l.inventory.finishedAt = now
+	followsHostLoss := l.inventory.quickRoundCount > 0
+	if followsHostLoss {
 		l.inventory.startAt, l.inventory.quickRoundCount = now+lossDelay, l.inventory.quickRoundCount-1
 	}
 	var lost []*Request
 	for r := range l.requests.All() {
 		if r.state != stateDispatched || r.seenRound == l.inventory.round {
 			continue
+		}
+		if followsHostLoss && r.missingAt == Never {
+			r.lossCount = 0
 		}
 		delay := lossDelay
 		if r.HasIntent {

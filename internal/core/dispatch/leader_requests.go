@@ -45,7 +45,7 @@ type Request struct {
 	// isContended means that a copy was dropped because another had the intent.
 	isContended bool
 	isCancelled bool
-	// lossCount is how often this term has found the request lost, up to maxLossCount.
+	// lossCount is how often this term has found the request lost, up to maxLossCount. A checkpoint or the loss of its host resets it.
 	lossCount uint8
 	// seenRound is the last inventory that listed the request or began before it was
 	// sent. Since missingAt, none has listed it.
@@ -222,7 +222,7 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION:
 		l.complete(r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
-		l.checkpoint(now, r, report)
+		l.logCheckpoint(r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
 		l.log(Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: mergeRetries(r.Retry, report.Retry)}})
 	case report.Kind == wire.ItemKind_ITEM_KIND_REVOCATION && r.HasIntent && report.Nonce == r.IntentNonce:
@@ -233,9 +233,9 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	}
 }
 
-func (l *Leader) checkpoint(now time.Duration, r *Request, report *wire.Item) {
+func (l *Leader) logCheckpoint(r *Request, report *wire.Item) {
 	l.unfinishedBytes += int64(len(report.Input) - len(r.Input))
-	r.state = stateCommitting
+	r.state, r.lossCount = stateCommitting, 0
 	l.log(Record{Kind: RecordCheckpoint, Request: r, Item: report})
 }
 
