@@ -36,7 +36,7 @@ var dispatchMutants = map[string]struct {
 	"intents are not revoked": {
 		edit{"dispatch/dispatcher_batches.go", "return v != verdictOmitted", "return false"}, "failure_without_cause"},
 	"a stopping host does not wait for its batches": {
-		edit{"dispatch/dispatcher.go", "now-d.receivedAt >= closingTime && !(hasLease && hasItems)", "(hasLease || hasItems)"}, "repeated_execution"},
+		edit{"dispatch/dispatcher.go", "now-d.receivedAt >= closingTime && (!hasLease || !hasItems)", "(hasLease || hasItems)"}, "repeated_execution"},
 	"a resend forgets its attempts":           {edit{"dispatch/leader_requests.go", ", Retry: r.Retry,", ","}, "attempts_forgotten"},
 	"a lost shard is not replaced":            {edit{"placement/placement.go", "resize(hosts, stage, active, count)", "_, _ = stage, count"}, "unsettled_placement"},
 	"reports count whatever their capability": {edit{"dispatch/leader_requests.go", " && report.Capability == r.Capability", ""}, "forged_outcome"},

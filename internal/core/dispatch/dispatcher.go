@@ -184,7 +184,7 @@ func (d *Dispatcher) SumReservedRates() (rate float64, isKnown bool) {
 func (d *Dispatcher) IsDrained(now time.Duration) bool {
 	hasLease := now < d.getLeaseEnd()
 	hasItems := len(d.stages) > 0 || slices.ContainsFunc(d.router.outboxes, func(box *outbox) bool { return !box.isEmpty() })
-	return now-d.receivedAt >= closingTime && !(hasLease && hasItems) &&
+	return now-d.receivedAt >= closingTime && (!hasLease || !hasItems) &&
 		!slices.ContainsFunc(d.cells, func(cell *cellSession) bool { return !cell.reports.isEmpty() && now < cell.heardAt+leaseTimeout })
 }
 

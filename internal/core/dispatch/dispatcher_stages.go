@@ -280,7 +280,6 @@ func mergeRetries(previous, next *wire.Retry) *wire.Retry {
 
 func (s *hostedStage) getSummary(now time.Duration) []byte {
 	if s.summary == nil || now-s.summarizedAt >= summaryLifetime {
-		s.scheduler.LimitExitedWorkers(s.pool.missingCount)
 		s.summary, _ = s.scheduler.Summarize(now).MarshalBinary() // without one, leaders keep the last
 		s.summarizedAt = now
 	}

@@ -22,8 +22,6 @@ type workerPool struct {
 	role      wire.ShardRole
 	workers   []*workerLink
 	directory *wire.Directory
-	// missingCount counts the closed links that no new one has replaced.
-	missingCount int
 	// stage takes the unit's items and workers. It is nil while the host has no queue for them.
 	stage *hostedStage
 }
@@ -98,12 +96,19 @@ func (d *Dispatcher) resolveWorkers() {
 		}
 		pool := d.pools[unitIndex]
 		worker.pool, pool.workers = pool, append(pool.workers, worker)
-		pool.missingCount = max(pool.missingCount-1, 0)
+		pool.recordReplacement(worker)
 		if pool.directory != nil {
 			d.sendToWorker(worker, &wire.ToWorker{Directory: pool.directory})
 		}
 	}
 	d.unresolvedWorkers = nil
+}
+
+// recordReplacement counts worker as the replacement of one that has exited, whichever shard it joins.
+func (p *workerPool) recordReplacement(worker *workerLink) {
+	if p.stage != nil {
+		p.stage.scheduler.ReplaceExitedWorker(int(worker.hello.Pool))
+	}
 }
 
 // updateDirectory tells the workers of pool of a change.
@@ -210,7 +215,10 @@ func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
 	isThis := func(other *workerLink) bool { return other == worker }
 	if worker.pool != nil {
 		worker.pool.workers = slices.DeleteFunc(worker.pool.workers, isThis)
-		worker.pool.missingCount++
+		// A worker that detects a broken link first opens its next one before this loss is recorded.
+		if slices.ContainsFunc(worker.pool.workers, func(other *workerLink) bool { return other.hello.Incarnation == worker.hello.Incarnation }) {
+			worker.pool.recordReplacement(worker)
+		}
 	}
 	d.unresolvedWorkers = slices.DeleteFunc(d.unresolvedWorkers, isThis)
 	delete(d.workerByLink, worker.link)

@@ -105,23 +105,16 @@ func (p *Pool) recordAnswer(worker *Worker) {
 	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool { return loss.worker == worker })
 }
 
-// recordJoin takes a new worker to replace the last one that has exited, first among those that are charged to a stream.
-func (p *Pool) recordJoin() {
+// ReplaceExitedWorker reports that a worker of a pool has connected, also if it joins another shard. It
+// replaces the last one that has exited, first among those that are charged to a stream.
+func (s *Stage) ReplaceExitedWorker(poolIndex int) {
+	pool := s.getWorkerPool(poolIndex)
 	for _, isCharged := range []bool{true, false} {
-		for index, loss := range slices.Backward(p.losses) {
+		for index, loss := range slices.Backward(pool.losses) {
 			if loss.exitedAt != Never && (loss.account != nil) == isCharged {
-				p.losses = slices.Delete(p.losses, index, index+1)
+				pool.losses = slices.Delete(pool.losses, index, index+1)
 				return
 			}
-		}
-	}
-}
-
-// LimitExitedWorkers reports that all but missingCount of the workers that have exited are back, at any shard.
-func (s *Stage) LimitExitedWorkers(missingCount int) {
-	for _, pool := range s.pools {
-		for range pool.countMatchingLosses(func(loss *workerLoss) bool { return loss.exitedAt != Never }) - missingCount {
-			pool.recordJoin()
 		}
 	}
 }

@@ -270,6 +270,7 @@ func (c *testCell) startBatch(worker *testWorker, at time.Duration) {
 func (c *testCell) handleEvent(worker *testWorker) {
 	switch {
 	case worker.handle == nil:
+		c.scheduler.Stage(worker.options.Stage).ReplaceExitedWorker(worker.options.Pool)
 		worker.handle, worker.endsAt = c.scheduler.Stage(worker.options.Stage).AddWorker(c.now, worker.options), Never
 	case worker.isFatal:
 		c.kill(worker)

@@ -79,7 +79,7 @@ func (w *Worker) slowdown() float64 { return w.replica.Slowdown() * w.versionFac
 // AddWorker makes a worker available for batches.
 func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 	options.Stage = s.index
-	pool := s.getPool(min(max(options.Pool, 0), maxPoolIndex))
+	pool := s.getWorkerPool(options.Pool)
 	worker := &Worker{
 		WorkerOptions: options, pool: pool, timerIndex: -1, versionFactor: 1,
 		profile: s.model.ProfileOf(options.Version),
@@ -87,13 +87,13 @@ func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 	worker.health = newWorkerHealth(now, pool, worker.profile)
 	worker.restoreHealth()
 	pool.workers = append(pool.workers, worker)
-	if options.CompletedBatches == 0 {
-		pool.recordJoin()
-	}
 	s.addReplica(worker)
 	s.updateWorker(now, worker)
 	return worker
 }
+
+// getWorkerPool accepts any index that a worker's hello names.
+func (s *Stage) getWorkerPool(index int) *Pool { return s.getPool(min(max(index, 0), maxPoolIndex)) }
 
 // DrainWorker stops dispatch to worker. Its batches complete as usual.
 func (s *Stage) DrainWorker(now time.Duration, worker *Worker) {

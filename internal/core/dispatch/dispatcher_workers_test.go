@@ -1,0 +1,57 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+func TestWorkerThatReconnectsIsNoLongerChargedToAStream(t *testing.T) {
+	for name, test := range map[string]struct {
+		isOldLinkHalfOpen bool
+		drainedCount      LinkID
+	}{
+		"after its link has closed":  {},
+		"before its link has closed": {isOldLinkHalfOpen: true},
+		"after the pool has shrunk":  {drainedCount: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+			// A stream is limited only if another needs the workers.
+			chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+			chain.Version, chain.Streams = 2, append(chain.Streams, &pb.Stream{Name: "other", DeadlineUs: 1e6, ReservedRate: 1000})
+			encoded, err := proto.Marshal(chain)
+			require.NoError(t, err)
+			d.updateChain(d.now, encoded)
+			for link := 100 - test.drainedCount; link < 100; link++ {
+				d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a", Incarnation: uint64(link)}})
+			}
+			for link := 100 - test.drainedCount; link < 100; link++ {
+				d.CloseLink(d.now, link)
+			}
+			const attemptCount = 3
+			for link := testWorkerLink; link < testWorkerLink+attemptCount; link++ {
+				if !test.isOldLinkHalfOpen {
+					d.CloseLink(d.now, link)
+				}
+				d.HandleWorkerMessage(d.now, link+1, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a"}})
+				if test.isOldLinkHalfOpen {
+					d.CloseLink(d.now, link)
+				}
+				d.HandleWorkerMessage(d.now, link+1, &wire.FromWorker{Join: &wire.Join{Epoch: uint64(link), CompletedBatches: 1}})
+				d.runFor(50 * time.Millisecond)
+			}
+			require.Len(t, d.batches, attemptCount)
+			d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{}, Transfer: &wire.Transfer{
+				Items: []*wire.Item{{Term: 1, Sequence: 2, Route: []uint32{0}}},
+			}})
+			d.runFor(100 * time.Millisecond)
+			require.Len(t, d.batches, attemptCount+1, "the stream's next request waits although the worker is idle")
+		})
+	}
+}
