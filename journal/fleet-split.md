@@ -104,3 +104,6 @@ the odd ones skip two stages for 70% of the documents.
 | 7 | 20, 20 | 20, 19 |
 
 It costs about two more trials a search.
+
+The minima were absolute at first. With 3,776 small streams a fleet of 328 failed by one stalled request, which gave an idle stage a minimum of 62 where 15
+are enough, and the search ended at 147 or more. A minimum now shrinks with the fleet, rounded up, which leaves those of small stages in force.

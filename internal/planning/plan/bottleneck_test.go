@@ -35,3 +35,9 @@ func TestSearchAddsReplicasOnlyAtTheBottleneck(t *testing.T) {
 		require.False(t, proportional.Holds(), proportional.String())
 	}
 }
+
+func TestMinimumShrinksWithTheFleetUnlessItIsSmall(t *testing.T) {
+	require.Equal(t, 30, unitMinimum{count: 60, fleetSize: 300}.getCount(150))
+	require.Equal(t, 60, unitMinimum{count: 60, fleetSize: 300}.getCount(400))
+	require.Equal(t, 3, unitMinimum{count: 3, fleetSize: 300}.getCount(250))
+}

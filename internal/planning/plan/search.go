@@ -17,8 +17,8 @@ const (
 	// startShare removes the room to spare from an estimate. It errs on the low
 	// side, because a run that fails stops early.
 	startShare = 0.74
-	// firstStep is the first relative step away from the start; each further one doubles.
-	firstStep, firstStepFromKnownSize = 0.08, 0.02
+	// firstStep is the first relative step away from the start; each further one doubles, up to maxStep.
+	firstStep, firstStepFromKnownSize, maxStep = 0.08, 0.02, 0.32
 	// maxFailedSplits is the number of other splits that are tried just below the smallest fleet that held.
 	maxFailedSplits = 2
 )
@@ -69,10 +69,10 @@ func (s Search) FindMinimum(ctx context.Context) (Trial, error) {
 		return nil, err
 	}
 	if s.screened != nil {
-		splitter.minima[0], s.Start = slices.Clone(s.screened[0].ReplicasPerStage), s.screened[0].Replicas
+		splitter.minima[0], s.Start = listFixedMinima(s.screened[0].ReplicasPerStage), s.screened[0].Replicas
 	}
 	s.Config.StopsAtFailure = true
-	s.Floor, s.trials = max(s.Floor, splitter.sumMinima()), cmp.Or(s.trials, new(trialRunner))
+	s.Floor, s.trials = max(s.Floor, splitter.sumMinima(0)), cmp.Or(s.trials, new(trialRunner))
 	state := &searchState{Search: s, splitter: splitter}
 	for _, state.Config.Policy = range s.listPolicies() {
 		if err := state.searchPolicy(ctx); err != nil {
@@ -168,7 +168,7 @@ func (s *searchState) bisect(ctx context.Context, sizes bracket) error {
 
 // trySize takes a size below the sum of the minima to fail.
 func (s *searchState) trySize(ctx context.Context, replicas int) (holds bool, _ error) {
-	if replicas < s.splitter.sumMinima() {
+	if replicas < s.splitter.sumMinima(replicas) {
 		return false, nil
 	}
 	counts := s.splitter.divide(replicas)
@@ -194,10 +194,14 @@ func (s *searchState) trySize(ctx context.Context, replicas int) (holds bool, _ 
 func describeInfeasible(trial Trial) error {
 	run := trial.FindWorst()
 	stream := run.FindWorstStream()
-	return fmt.Errorf("%w under policy %s: at %d replicas, stream %q has %s on time "+
+	err := fmt.Errorf("%w under policy %s: at %d replicas, stream %q has %s on time "+
 		"(%d late, %d refused, %d failed; deadline %g ms, p99 latency %.0f ms) and the largest documents %s",
 		ErrInfeasible, run.Policy, run.Replicas, stream.Name, report.FormatShare(stream.OnTimeShare()), stream.Late, stream.Refused, stream.Failed, stream.DeadlineMs,
 		stream.LatencyMs.P99, report.FormatShare(run.OnTimeLargestPercent))
+	if stream.Offered-stream.OnTime == 1 {
+		return fmt.Errorf("%w; one miss fails a stream with under 100 requests, so merge small streams or plan a longer period", err)
+	}
+	return err
 }
 
 // bracket is the state of a bisection that starts without bounds.
@@ -217,7 +221,7 @@ func (b *bracket) advance(holds bool, tolerance float64) bool {
 		b.failing = b.current
 	}
 	distance := max(int(b.step*float64(b.current)), 1)
-	b.step *= 2
+	b.step = min(2*b.step, maxStep)
 	switch {
 	case b.holding == 0 && b.current >= b.limit:
 		return true

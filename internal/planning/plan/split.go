@@ -22,7 +22,7 @@ func Split(w *workload.Workload, policy string, replicas, cellCount int) (worklo
 	if err != nil {
 		return nil, err
 	}
-	if minimum := s.sumMinima(); replicas < minimum {
+	if minimum := s.sumMinima(replicas); replicas < minimum {
 		return nil, fmt.Errorf("%d replicas are too few: %d stages in %d pools need at least %d", replicas, len(w.ListUnits()), len(s.pools), minimum)
 	}
 	return spreadOverCells(s.divide(replicas), cellCount), nil
@@ -33,7 +33,7 @@ type splitter struct {
 	pools []*poolModel
 	// estimates is indexed by pool, and minima by pool and unit.
 	estimates []float64
-	minima    [][]int
+	minima    [][]unitMinimum
 }
 
 func newSplitter(w *workload.Workload, policy string, cellCount int) (*splitter, error) {
@@ -49,20 +49,34 @@ func newSplitter(w *workload.Workload, policy string, cellCount int) (*splitter,
 func (s *splitter) resetMinima() {
 	s.minima = nil
 	for _, pool := range s.pools {
-		s.minima = append(s.minima, pool.listMinimumReplicas())
+		s.minima = append(s.minima, listFixedMinima(pool.listMinimumReplicas()))
 	}
 }
 
-func (s *splitter) sumMinima() int { return sumCounts(slices.Concat(s.minima...)) }
+// listMinima returns the minima in a fleet of replicas, by pool and unit.
+func (s *splitter) listMinima(replicas int) [][]int {
+	counts := make([][]int, len(s.pools))
+	for pool, minima := range s.minima {
+		for _, minimum := range minima {
+			counts[pool] = append(counts[pool], minimum.getCount(replicas))
+		}
+	}
+	return counts
+}
+
+func (s *splitter) sumMinima(replicas int) int {
+	return sumCounts(slices.Concat(s.listMinima(replicas)...))
+}
 
 // divide returns the counts by pool and unit. replicas must be at least sumMinima.
 func (s *splitter) divide(replicas int) [][]int {
+	minima := s.listMinima(replicas)
 	poolMinima, counts := make([]int, len(s.pools)), make([][]int, len(s.pools))
 	for i := range s.pools {
-		poolMinima[i] = sumCounts(s.minima[i])
+		poolMinima[i] = sumCounts(minima[i])
 	}
 	for i, poolReplicas := range apportion(replicas, poolMinima, s.estimates) {
-		counts[i] = apportion(poolReplicas, s.minima[i], s.pools[i].fitDemand(float64(poolReplicas)))
+		counts[i] = apportion(poolReplicas, minima[i], s.pools[i].fitDemand(float64(poolReplicas)))
 	}
 	return counts
 }
