@@ -17,6 +17,9 @@ const (
 	costDecay, minCostSamples = 0.95, 64
 )
 
+// DefaultTightMs and DefaultMediumMs are the longest deadlines of the first two tiers.
+const DefaultTightMs, DefaultMediumMs = 250, 750
+
 // fifoPolicy implements the baselines that batch in order of arrival, up to a
 // fixed count, as inference servers do. They differ in how they group streams:
 //
@@ -50,7 +53,8 @@ func newFIFOPolicy(name string, parameters scheduler.PolicyParameters) *fifoPoli
 		lingerShare: min(parameters.Take("linger", 0), 1),
 	}
 	if name == "tiers" {
-		p.tierLimitsMs = slices.Sorted(slices.Values([]float64{parameters.Take("tight_ms", 250), parameters.Take("medium_ms", 750)}))
+		p.tierLimitsMs = []float64{parameters.Take("tight_ms", DefaultTightMs), parameters.Take("medium_ms", DefaultMediumMs)}
+		slices.Sort(p.tierLimitsMs)
 	}
 	return p
 }

@@ -47,7 +47,7 @@ type Search struct {
 	OnTrial func(Trial)
 
 	// screened, if set, is the result of a search of one pool on fewer seeds or a part of the workload. It gives
-	// the parameter set that tuning starts with, and the minimum of each unit.
+	// the parameter set, and the minimum of each unit.
 	screened Trial
 	// trials may be shared by the searches of one workload.
 	trials *trialRunner
@@ -82,40 +82,41 @@ func (s Search) FindMinimum(ctx context.Context) (Trial, error) {
 	if !state.best.Holds() {
 		return nil, describeInfeasible(state.best)
 	}
-	return state.best, nil
+	if s.screened == nil {
+		err = state.tryOtherSplits(ctx)
+	}
+	return state.best, err
 }
 
 // listPolicies returns the parameter sets to try.
 func (s Search) listPolicies() []string {
-	if !s.TunesBaseline {
-		return []string{s.Config.Policy}
+	switch {
+	case s.screened != nil:
+		return []string{s.screened[0].Policy}
+	case s.TunesBaseline:
+		return ListParameterSets(s.Config.Policy)
 	}
-	policies := ListParameterSets(s.Config.Policy)
-	if s.screened != nil {
-		first := slices.Index(policies, s.screened[0].Policy)
-		policies[0], policies[first] = policies[first], policies[0]
-	}
-	return policies
+	return []string{s.Config.Policy}
 }
 
 // searchPolicy tries to improve on the best fleet. A further parameter set costs one trial, unless it holds with fewer replicas.
 func (s *searchState) searchPolicy(ctx context.Context) error {
 	previousSize := s.getBestSize()
-	var err error
 	if previousSize == 0 {
-		err = s.searchFromEstimate(ctx)
-	} else {
-		s.splitter.adoptCounts(s.bestCounts)
-		err = s.searchBelowBest(ctx)
+		return s.searchFromEstimate(ctx)
 	}
-	if err != nil || s.getBestSize() == previousSize {
-		return err
+	previousMinima := s.splitter.minima
+	s.splitter.adoptCounts(s.bestCounts)
+	err := s.searchBelowBest(ctx)
+	if s.getBestSize() == previousSize {
+		s.splitter.minima = previousMinima
 	}
-	return s.tryOtherSplits(ctx)
+	return err
 }
 
 // tryOtherSplits repeats the size below the best one, whose split changes with each failure.
 func (s *searchState) tryOtherSplits(ctx context.Context) error {
+	s.Config.Policy = s.best[0].Policy
 	for failedCount := 0; failedCount < maxFailedSplits; {
 		size := s.getBestSize()
 		if err := s.searchBelowBest(ctx); err != nil {

@@ -148,8 +148,12 @@ func (s sizer) sizePool(ctx context.Context, pool *workload.Workload) (Sizing, e
 	case isCut && errors.Is(err, ErrInfeasible): // the whole trace allows more misses than its peak
 		trial, err = final.FindMinimum(ctx)
 	case err == nil && (isCut || len(final.Seeds) > 1):
-		final.screened = trial
-		trial, err = final.FindMinimum(ctx)
+		confirming := final
+		confirming.screened = trial
+		trial, err = confirming.FindMinimum(ctx)
+		if errors.Is(err, ErrInfeasible) && len(final.listPolicies()) > 1 { // other parameters may hold
+			trial, err = final.FindMinimum(ctx)
+		}
 	}
 	if err != nil {
 		return Sizing{}, err

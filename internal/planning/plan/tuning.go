@@ -10,6 +10,9 @@ import (
 	"example.com/vireo/internal/planning/workload"
 )
 
+// minLimitRatio is the factor by which other limits of tiers must differ to be worth a second search.
+const minLimitRatio = 1.5
+
 // ListParameterSets returns a policy with its defaults, and with the neighbouring values
 // that were best on some workload. It keeps any parameters but the limits of tiers as they are.
 func ListParameterSets(policy string) []string {
@@ -42,7 +45,7 @@ func isBatchParameter(parameter string) bool {
 
 // listPoolings returns the variants of a policy that divide the streams differently. The
 // default limits of tiers would put all deadlines of a slower chain into one tier, so it
-// also gets limits that divide their range into three equal ratios.
+// also gets limits that divide their range into three equal ratios, unless those are near the defaults.
 func listPoolings(w *workload.Workload, policy string) ([]string, error) {
 	if policy != "tiers" {
 		return []string{policy}, nil
@@ -52,6 +55,10 @@ func listPoolings(w *workload.Workload, policy string) ([]string, error) {
 		shortestMs, longestMs = min(shortestMs, stream.DeadlineMs), max(longestMs, stream.DeadlineMs)
 	}
 	ratio := math.Cbrt(longestMs / shortestMs)
+	isNear := func(aMs, bMs float64) bool { return max(aMs/bMs, bMs/aMs) < minLimitRatio }
+	if isNear(shortestMs*ratio, baseline.DefaultTightMs) && isNear(shortestMs*ratio*ratio, baseline.DefaultMediumMs) {
+		return []string{policy}, nil
+	}
 	fitted := fmt.Sprintf("tiers:tight_ms=%.0f,medium_ms=%.0f", math.Ceil(shortestMs*ratio), math.Ceil(shortestMs*ratio*ratio))
 	defaultPools, err := baseline.AssignPools(w.Chain(policy))
 	if err != nil {
