@@ -23,8 +23,9 @@ const (
 	// initialMaxCount limits the batches of a slow stage. It is enough to tell setup from item time.
 	initialMaxCount = 4
 	// maxBatchBytes is the scheduler's limit.
-	maxBatchBytes    = 16 << 20
-	progressInterval = 5 * time.Second
+	maxBatchBytes     = 16 << 20
+	progressInterval  = 5 * time.Second
+	maxListedFailures = 5
 )
 
 // document is a sample as it reaches one stage.
@@ -92,7 +93,9 @@ func (r *stageRunner) runFirstPass(ctx context.Context, stageIndex int, router *
 		}
 		if results[0].Err != nil {
 			lastFailure = results[0].Err
-			r.logger.Warn("a sample failed and is left out", "stage", r.stage.Name, "sample", d.Name, "error", lastFailure)
+			if index-len(succeeded) < maxListedFailures {
+				r.logger.Warn("a sample failed and is left out", "stage", r.stage.Name, "sample", d.Name, "error", lastFailure)
+			}
 			continue
 		}
 		d.firstTime, succeeded = elapsed, append(succeeded, d)
@@ -103,6 +106,9 @@ func (r *stageRunner) runFirstPass(ctx context.Context, stageIndex int, router *
 	if len(succeeded) == 0 {
 		return nil, fmt.Errorf("every sample failed, the last with: %w", lastFailure)
 	}
+	if failedCount := len(documents) - len(succeeded); failedCount > maxListedFailures {
+		r.logger.Warn("more samples failed and are left out", "stage", r.stage.Name, "failed", failedCount, "total", len(documents))
+	}
 	return succeeded, nil
 }
 
@@ -111,8 +117,8 @@ func (r *stageRunner) runFirstPass(ctx context.Context, stageIndex int, router *
 func (r *stageRunner) runTimedBatches(ctx context.Context, documents []*document, duration time.Duration) ([]observation, error) {
 	var observations []observation
 	end := time.Now().Add(duration / runCount)
-	maxCount := initialMaxCount
-	for count := 0; count < minBatchCount || (count < maxBatchCount && time.Now().Before(end)); count++ {
+	maxCount, requiredCount := initialMaxCount, max(minBatchCount-len(documents), minBatchCount/2)
+	for count := 0; count < requiredCount || (count < maxBatchCount && time.Now().Before(end)); count++ {
 		r.reportProgress("timed batches", "run", 1, "runs", runCount, "done", count)
 		// Single documents show the effect of size and type, and batches that of setup.
 		batch := []*document{documents[count/2%len(documents)]}

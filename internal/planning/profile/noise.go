@@ -17,6 +17,9 @@ const (
 	stallMarginMs = 5
 )
 
+// minItemTimeShare of the costliest stage's item time lets a stage limit the noise that all share.
+const minItemTimeShare = 0.1
+
 // repeatNoise accumulates the differences between the runs of batches.
 type repeatNoise struct {
 	// The ratio of these sums is the relative variance, weighted so that jitter on
@@ -56,9 +59,9 @@ func (noise *repeatNoise) addObservations(observations []observation) []timedBat
 
 func (noise *repeatNoise) getVariance() float64 { return divide(noise.variances, noise.squaredMeans) }
 
-// residual describes a document that ran alone. Both fields are fractions of the
-// predicted time: the prediction's error, and the part that is not setup.
-type residual struct{ deviation, itemShare float64 }
+// residual describes a document that ran alone. deviation and itemShare are fractions of the
+// predicted time: the prediction's error, and the part that is not setup, which is itemMs.
+type residual struct{ deviation, itemShare, itemMs float64 }
 
 // stageResiduals holds one residual per document.
 type stageResiduals map[*Sample]residual
@@ -87,6 +90,7 @@ func fitProfile(stages []config.Stage, observations [][]observation) (*Profile, 
 	profile.Stages = make([]workload.Stage, len(stages))
 	var noise repeatNoise
 	var pairs [][2]stageResiduals
+	meanItemMs := make([]float64, len(stages))
 	residuals, totalVariances := make([]stageResiduals, len(stages)), make([]float64, len(stages))
 	for index, stage := range stages {
 		profile.Stages[index].Name = stage.Name
@@ -100,6 +104,9 @@ func fitProfile(stages []config.Stage, observations [][]observation) (*Profile, 
 		}
 		profile.Stages[index].Cost = cost
 		residuals[index], profile.Summaries[index] = compareCurve(fit, cost)
+		for _, r := range residuals[index] {
+			meanItemMs[index] += r.itemMs / float64(len(residuals[index]))
+		}
 		// The residuals are those of single documents, each the mean of its runs.
 		var singleNoise repeatNoise
 		singleNoise.addObservations(slices.DeleteFunc(slices.Clone(observations[index]), func(o observation) bool { return len(o.documents) > 1 }))
@@ -108,8 +115,13 @@ func fitProfile(stages []config.Stage, observations [][]observation) (*Profile, 
 			pairs = append(pairs, [2]stageResiduals{earlier, residuals[index]})
 		}
 	}
-	// Stages cannot share more noise than any of them has.
-	requestVariance := min(estimateVariance(pairs, 0), slices.Max(totalVariances))
+	requestVariance := estimateVariance(pairs, 0)
+	for index, itemMs := range meanItemMs {
+		// Stages cannot share more noise than any of them has. The estimate for one with little item time is too rough to count.
+		if itemMs >= minItemTimeShare*slices.Max(meanItemMs) {
+			requestVariance = min(requestVariance, totalVariances[index])
+		}
+	}
 	for index := range profile.Stages {
 		cost := &profile.Stages[index].Cost
 		cost.ItemSigma = math.Sqrt(max(0, totalVariances[index]-requestVariance))
@@ -136,7 +148,7 @@ func compareCurve(fit *curveFit, cost workload.Cost) (stageResiduals, Summary) {
 			samples[sample] = true
 		}
 		if len(batch.samples) == 1 {
-			residuals[batch.samples[0]] = residual{deviation: deviation, itemShare: 1 - cost.SetupMs/predicted}
+			residuals[batch.samples[0]] = residual{deviation: deviation, itemShare: 1 - cost.SetupMs/predicted, itemMs: predicted - cost.SetupMs}
 		}
 	}
 	slices.Sort(relativeErrors)

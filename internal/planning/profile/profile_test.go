@@ -76,6 +76,20 @@ func TestFitRecoversAKnownModel(t *testing.T) {
 	}
 }
 
+func TestPredictableStageDoesNotInheritTheNoiseOfOthers(t *testing.T) {
+	light := workload.Stage{Cost: workload.Cost{ItemMs: 5}}
+	noisy := &workload.Workload{Noise: workload.Noise{RequestSigma: 0.8}, Stages: []workload.Stage{light, light}}
+	predictable := &workload.Workload{Stages: []workload.Stage{{Cost: workload.Cost{ItemMs: 2000, ItemSigma: 0.1}}}}
+	random, samples := rand.New(rand.NewPCG(1, 2)), make([]Sample, maxSampleCount)
+	profile, err := fitProfile(make([]config.Stage, 3), [][]observation{
+		simulateObservations(noisy, 0, samples, random), simulateObservations(predictable, 0, samples, random),
+		simulateObservations(noisy, 1, samples, random),
+	})
+	require.NoError(t, err)
+	require.InDelta(t, 0.1, math.Hypot(profile.Noise.RequestSigma, profile.Stages[1].Cost.ItemSigma), 0.03)
+	require.InDelta(t, 0.8, math.Hypot(profile.Noise.RequestSigma, profile.Stages[0].Cost.ItemSigma), 0.2)
+}
+
 func TestFitIsFiniteForOneEmptySample(t *testing.T) {
 	documents := []*document{{Sample: new(Sample)}}
 	observed := observation{documents: documents, times: []time.Duration{time.Millisecond, time.Millisecond, time.Millisecond}}
