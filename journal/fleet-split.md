@@ -107,3 +107,32 @@ It costs about two more trials a search.
 
 The minima were absolute at first. With 3,776 small streams a fleet of 328 failed by one stalled request, which gave an idle stage a minimum of 62 where 15
 are enough, and the search ended at 147 or more. A minimum now shrinks with the fleet, rounded up, which leaves those of small stages in force.
+
+The table is from before that change. Afterwards, and with sharded dispatchers, three counts differ: `routes` under `slack` needs 113, and workloads 0 and 7 one fewer under `deadline`.
+The split of 106 still holds there, with 99.06%, so the search can stop at a local minimum when fleets of many sizes are all near 99%.
+
+## The time of a plan
+
+`vireo plan --workload reference` took 37 minutes of CPU, and takes 33. The simulator's profile is flat, at about 30 µs per request, so only fewer runs help.
+Stopping a run at the exact miss that decides it, running the seed that failed last before the others, and reusing the screening run saved less than the further splits cost:
+that version was stopped after 28 minutes with half of the silos sized. Tuning a baseline on the first seed only, and skipping limits for `tiers` that are within a factor of 1.5
+of the defaults, brought it back. `tiers` went from 935 to 951 and `silo` from 1,289 to 1,299, while `deadline` went from 647 to 653 with the new dispatchers.
+
+With 3,776 streams (`varied-182`) `silo` needed a search for each. It now sorts them into 48 strata and searches one of each, and the whole plan takes 9 minutes of CPU.
+
+## The reference at 800 on separate machines
+
+The published runs used 100,140,180,144,123,113, where the model gives 105,136,185,132,130,112. The simulator shows why a person would move replicas to `classify`: batch sizes are nearly
+equal along a route, not proportional to `sqrt(setup / item)`, so the stage with the largest setup has the longest queue. With the exponent 0.1 in place of 0.5, and no factor for the last stage,
+the model gives 101,137,180,141,126,115.
+
+Worst stream on time, and the mean queue at `classify`, as means of three seeds. The delays are fitted to the recorded ones: `--cells 4 --dispatchers 8 --round-trip 2.3ms --commit-delay 3.75ms --jitter 0.69`.
+
+| runs | the model | by hand | exponent 0.1 |
+| --- | --- | --- | --- |
+| 10 s | 99.36%, 20 ms | 99.26%, 4 ms | |
+| 14 s at 107% of the rate | 98.58%, 81 ms | 98.52%, 18 ms | 98.56%, 30 ms |
+| 10 s, with sharded dispatchers | 99.03%, 27 ms | 98.88%, 18 ms | 99.05%, 17 ms |
+
+The longer queue costs no deadline, so the model's split is already as good. The exponent 0.1 needed 0.6% more replicas over 16 other workloads, and 7% more on `random-3`, whose stages with
+little setup cannot absorb a burst by batching. The exponent 0.25 cost 0.3% and 4%. The model stays as it was.

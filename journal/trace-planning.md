@@ -60,3 +60,18 @@ Tuning tried every parameter set at every failing size. It now bisects with the 
 best size so far. The search uses one seed, and then adds replicas until all hold. Two faults of the tuning showed on
 [recorded costs](real-costs.md#a-recorded-workload): the limits of `tiers` put all deadlines of seconds into one tier, and no parameter set of `slack`
 suited a stage without setup time (151 replicas, where a set found by hand held at 120).
+
+## Columns and units
+
+An access log's `bytes` is the size of the response. It was read as the document's, and planned a sixth of the fleet. Removing that one name would have left `size`, a `time` that is a
+duration, and sizes in kilobytes. Requiring flags for every file would have broken the traces that follow the manual. So the header is now checked for rivals and for the marks of an
+access log, and a missing unit is assumed only where the values fit it, with a warning. The word lists are a heuristic, so each command also prints the columns that it read.
+
+## A chain that branches
+
+The profiler dropped each sample that skipped. It now takes every sample along every route, and counts skips by type. The first profile of Poppler and Tesseract showed three more things:
+
+- With a slow stage, only 8 samples were ever timed alone, although the first pass had run them all. Those times now count in the fit.
+- `plan` found no fleet, and was right: one PDF of 5.8 MB takes `pdftotext` 11 s, and streams with deadlines of 4 and 8 s sent it.
+- The noise that all stages share was capped by that of the noisiest stage, not the quietest. Two cheap stages gave Tesseract a sigma of 0.44, against 0.25 of its own. That, and a timeout of 30 s
+  which the large PDF sometimes exceeded in the model, planned 18 replicas. With both corrected the plan has 10; the two were not measured apart.

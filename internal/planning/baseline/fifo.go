@@ -17,8 +17,11 @@ const (
 	costDecay, minCostSamples = 0.95, 64
 )
 
-// DefaultTightMs and DefaultMediumMs are the longest deadlines of the first two tiers.
-const DefaultTightMs, DefaultMediumMs = 250, 750
+// The longest deadlines of the first two tiers.
+const (
+	DefaultTightMs  = 250
+	DefaultMediumMs = 750
+)
 
 // fifoPolicy implements the baselines that batch in order of arrival, up to a
 // fixed count, as inference servers do. They differ in how they group streams:
