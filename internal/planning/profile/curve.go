@@ -32,6 +32,8 @@ const (
 	priorWeight = 0.005
 	// The simplex method can collapse early, so it restarts from its own result.
 	searchCount = 3
+	// minPaddingScore is the likelihood ratio statistic that shows padding: about four standard errors.
+	minPaddingScore = 16
 )
 
 // timedBatch is an observation with one time, from which stalls are excluded.
@@ -49,6 +51,8 @@ type curveFit struct {
 	extraTypes []string
 	// The scales make the search start near the answer, whatever the units.
 	timeScaleMs, sizeScale float64
+	// maxPadding is 0 or 1.
+	maxPadding float64
 }
 
 func newCurveFit(batches []timedBatch) *curveFit {
@@ -81,7 +85,7 @@ func (fit *curveFit) convertParameters(parameters []float64) workload.Cost {
 		ItemMs:       fit.timeScaleMs / 4 * math.Exp(parameters[parameterItem]),
 		SizeMs:       fit.timeScaleMs / 4 * math.Exp(parameters[parameterSize]) / math.Pow(fit.sizeScale, exponent),
 		SizeExponent: exponent,
-		Padding:      computeLogistic(parameters[parameterPadding] + paddingOffset),
+		Padding:      fit.maxPadding * computeLogistic(parameters[parameterPadding]+paddingOffset),
 		TypeFactor:   map[string]float64{fit.baseType: 1},
 	}
 	for index, name := range fit.extraTypes {
@@ -117,18 +121,30 @@ func (fit *curveFit) computeLoss(parameters []float64) (loss float64) {
 	return loss
 }
 
-// findCurve returns the curve with the least loss. Its ItemSigma is 0.
+// findCurve returns a curve whose ItemSigma is 0. It has padding only if the batches clearly show that:
+// where sizes differ widely, even a little would dominate the batches that were too large to measure.
 func (fit *curveFit) findCurve() (workload.Cost, error) {
+	fit.maxPadding = 0
+	plain, plainLoss, plainErr := fit.minimizeLoss()
+	fit.maxPadding = 1
+	padded, paddedLoss, paddedErr := fit.minimizeLoss()
+	if float64(len(fit.batches))*(plainLoss-paddedLoss) > minPaddingScore*paddedLoss {
+		return padded, cmp.Or(plainErr, paddedErr)
+	}
+	return plain, cmp.Or(plainErr, paddedErr)
+}
+
+func (fit *curveFit) minimizeLoss() (_ workload.Cost, loss float64, _ error) {
 	parameters := make([]float64, fixedParameterCount+len(fit.extraTypes))
 	for range searchCount {
 		settings := &optimize.Settings{FuncEvaluations: 2000, Converger: &optimize.FunctionConverge{Absolute: 1e-4, Iterations: 50}}
 		result, err := optimize.Minimize(optimize.Problem{Func: fit.computeLoss}, parameters, settings, &optimize.NelderMead{SimplexSize: 1})
 		if err != nil {
-			return workload.Cost{}, fmt.Errorf("fit the cost curve: %w", err)
+			return workload.Cost{}, 0, fmt.Errorf("fit the cost curve: %w", err)
 		}
 		parameters = result.X
 	}
-	return fit.convertParameters(parameters), nil
+	return fit.convertParameters(parameters), fit.computeLoss(parameters), nil
 }
 
 func convertToMilliseconds(duration time.Duration) float64 {

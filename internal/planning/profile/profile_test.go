@@ -64,7 +64,7 @@ func TestFitRecoversAKnownModel(t *testing.T) {
 	first, second, noise := profile.Stages[0].Cost, profile.Stages[1].Cost, profile.Noise
 	for name, c := range map[string]struct{ actual, expected, tolerance float64 }{
 		"setup 0": {first.SetupMs, 2, 0.4}, "item and size 0": {first.ItemMs + first.SizeMs, 3.5, 0.4},
-		"exponent 0": {first.SizeExponent, 1.1, 0.15}, "padding 0": {first.Padding, 0, 0.05},
+		"exponent 0": {first.SizeExponent, 1.1, 0.15}, "padding 0": {first.Padding, 0, 0},
 		"type factor 0": {first.TypeFactor["scan"], 2.5, 0.4}, "item sigma 0": {first.ItemSigma, 0.3, 0.1},
 		"setup 1": {second.SetupMs, 6, 0.8}, "padding 1": {second.Padding, 0.6, 0.15},
 		"request sigma": {noise.RequestSigma, 0.2, 0.06}, "batch sigma": {noise.BatchSigma, 0.04, 0.03},
