@@ -42,7 +42,8 @@ func newPlanCommand() *cobra.Command {
 	flags.Float64Var(&search.RequestsPerRun, "requests-per-run", search.RequestsPerRun, "search on the busiest part of the workload with about this many requests")
 	flags.BoolVar(&search.TunesBaseline, "tune", search.TunesBaseline, "also search the parameters of the baselines")
 	flags.BoolVar(&search.AdmitAll, "admit-all", false, "disable admission control, to see what it costs")
-	flags.Float64Var(&search.Drift, "drift", 0, "plan for stages that are slower than their cost curves by this `share`, such as 0.1")
+	flags.Float64Var(&search.Drift, "drift", 0,
+		"plan for stages that are slower than their cost curves by this `share` (default: 0.2 with a measured profile, otherwise 0)")
 	flags.Float64Var(&search.Spare, "spare", 0, "add this `share` of replicas to each stage, such as 0.05, rounded up")
 	flags.Float64Var(&search.MachineBytesPerSecond, "machine-bytes-per-second", search.MachineBytesPerSecond, "what one machine can send, for the numbers of cells, dispatchers and gateways")
 	options.trace = addTraceFlags(command)
@@ -58,6 +59,9 @@ func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error
 	w, warnings, err := o.loadInput(output)
 	if err != nil {
 		return err
+	}
+	if !o.flags.Changed("drift") {
+		o.search.Drift = o.trace.profileDrift
 	}
 	o.search.Policies = append([]string{o.policy}, slices.DeleteFunc(o.baselines, func(name string) bool { return name == o.policy })...)
 	o.search.CellCount, o.search.MeasuresCurves = o.cellCount, o.files.htmlPath != ""

@@ -23,6 +23,8 @@ type traceFlags struct {
 	path, profilePath, configPath string
 	options                       trace.Options
 	resolution                    time.Duration
+	// profileDrift is set by loadReplay.
+	profileDrift float64
 }
 
 func addTraceFlags(command *cobra.Command) *traceFlags {
@@ -70,6 +72,7 @@ func (f *traceFlags) loadReplay(output io.Writer) (*trace.Replay, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.profileDrift = profile.Drift
 	file, err := os.Open(f.path)
 	if err != nil {
 		return nil, fmt.Errorf("read trace: %w", err)

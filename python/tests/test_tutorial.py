@@ -29,3 +29,4 @@ def test_tutorial_works_as_written(tmp_path: Path) -> None:
     for expected in expected_outputs:
         assert expected in output
     assert re.search(r"^ *deadline +\d+ +\d+ +\d+$", output, re.M)
+    assert "allow for stages that are 20% slower" in output

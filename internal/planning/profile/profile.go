@@ -24,6 +24,10 @@ import (
 // replica cannot show.
 const assumedReplicaSigma = 0.05
 
+// assumedDrift stands in for what a replica loses to its neighbours on a machine, and to
+// transfers of large documents; see journal/trace-planning.md.
+const assumedDrift = 0.2
+
 // Profile is a measured workload.Profile, and has the same JSON form.
 type Profile struct {
 	workload.Profile
@@ -87,5 +91,6 @@ func Measure(ctx context.Context, options Options) (*Profile, error) {
 	for index := range profile.Stages {
 		profile.Stages[index].Skips = router.listSkips(index)
 	}
+	profile.Drift = assumedDrift
 	return profile, profile.ApplyChain(options.Chain())
 }

@@ -16,6 +16,8 @@ type Profile struct {
 	Noise   Noise           `json:"noise"`
 	Stages  []Stage         `json:"stages"`
 	Streams []ProfileStream `json:"streams,omitempty"`
+	// Drift is the share by which a plan should take the stages to be slower than their curves.
+	Drift float64 `json:"drift,omitempty"`
 	// streamTypes lists the types of a workload file's streams, which need no factor if it is 1.
 	streamTypes []string
 }
@@ -37,7 +39,10 @@ func LoadProfile(path string) (*Profile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read profile: %w", err)
 	}
-	var content Workload
+	var content struct {
+		Workload
+		Drift float64 `json:"drift"`
+	}
 	if err := decodeStrict(data, &content); err != nil {
 		return nil, fmt.Errorf("profile %s: %w", path, err)
 	}
@@ -47,7 +52,7 @@ func LoadProfile(path string) (*Profile, error) {
 	if len(content.Documents) > 0 {
 		return nil, fmt.Errorf("profile %s: the file has recorded documents in place of cost curves, which a trace needs", path)
 	}
-	profile := &Profile{Noise: content.Noise, Stages: content.Stages}
+	profile := &Profile{Noise: content.Noise, Stages: content.Stages, Drift: content.Drift}
 	for _, stream := range content.Streams {
 		profile.streamTypes = slices.AppendSeq(profile.streamTypes, maps.Keys(stream.Types))
 		profile.Streams = append(profile.Streams, ProfileStream{Name: stream.Name, DeadlineMs: stream.DeadlineMs, Route: stream.Route})
