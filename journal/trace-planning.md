@@ -75,3 +75,9 @@ The profiler dropped each sample that skipped. It now takes every sample along e
 - `plan` found no fleet, and was right: one PDF of 5.8 MB takes `pdftotext` 11 s, and streams with deadlines of 4 and 8 s sent it.
 - The noise that all stages share was capped by that of the noisiest stage, not the quietest. Two cheap stages gave Tesseract a sigma of 0.44, against 0.25 of its own. That, and a timeout of 30 s
   which the large PDF sometimes exceeded in the model, planned 18 replicas. With both corrected the plan has 10; the two were not measured apart.
+
+Those 10 replicas held two real replays. At 20 times the rate, however, the plan had 120 replicas against 109 for a chain per team. The fit had found a padding of 0.15 in a few
+batches of four, and one 20 MB image then made a batch of 64 cost minutes. Padding now needs a likelihood ratio of 16, and the plans fell to 7 and 72.
+
+The 7 replicas did not hold: Tesseract took 2.44 s in the fleet and 2.07 s in the profile, and the plan had left its stage 8% idle. The earlier profile had 2.24 s. The profiler runs one replica,
+without neighbours on its cores and without transfers. A measured profile now carries a `drift` of 0.2, which `plan` applies by default. That figure rests on this one chain and machine.
