@@ -203,6 +203,15 @@ func (d *Dispatcher) closeSessions(now time.Duration, worker *workerLink, matche
 	}
 }
 
+// MarkLinkSilent reports, before CloseLink, that a link has timed out instead of being closed by its peer.
+func (d *Dispatcher) MarkLinkSilent(link LinkID) {
+	if worker := d.workerByLink[link]; worker != nil {
+		for _, session := range worker.sessions {
+			session.scheduled.MarkUnreachable()
+		}
+	}
+}
+
 func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
 	if worker.joined != nil {
 		d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_WORKER_LOST, "was lost")

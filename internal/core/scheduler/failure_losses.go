@@ -11,6 +11,8 @@ import (
 const (
 	// maxRestartTime is how long a worker that has exited counts as lost if none joins.
 	usualRestartTime, maxRestartTime = 2 * time.Second, time.Minute
+	// A worker that a document has hung answers or exits within maxExitDelay of the batch's timeout.
+	maxExitDelay = 2 * time.Second
 	// maxRecurrenceInterval is the longest time between two losses at an at_most_once stage that are taken to have one cause.
 	maxRecurrenceInterval = 10 * time.Second
 )
@@ -27,6 +29,14 @@ type workerLoss struct {
 	// exitedAt is Never while the worker is connected.
 	exitedAt time.Duration
 }
+
+// isMachineFault reports whether the worker was paused, cut off or powered off, which no document causes.
+func (l *workerLoss) isMachineFault(now time.Duration) bool {
+	return l.worker.isUnreachable || (l.batch != nil && min(now, l.exitedAt) > l.batch.expectedAt+l.worker.pool.stage.timeout+maxExitDelay)
+}
+
+// MarkUnreachable reports that the worker's link has timed out, so its loss is charged to no stream.
+func (w *Worker) MarkUnreachable() { w.isUnreachable = true }
 
 // failedBatch is the last batch of several possible causes that an at_most_once stage has lost.
 type failedBatch struct {
@@ -121,7 +131,11 @@ func (s *Stage) ReplaceExitedWorker(poolIndex int) {
 
 func (p *Pool) reviewLosses(now time.Duration) {
 	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool { return now-loss.exitedAt >= maxRestartTime })
-	for _, loss := range p.losses {
+	for index := range p.losses {
+		loss := &p.losses[index]
+		if loss.isMachineFault(now) {
+			loss.suspects, loss.account = nil, nil
+		}
 		if loss.batch != nil && !loss.batch.isReleased && loss.batch.isLongOverdue(now) {
 			p.attributeRecurrence(now, loss.batch)
 		}

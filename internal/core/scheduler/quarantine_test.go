@@ -72,3 +72,22 @@ func TestRetryOnASecondDeadWorkerDoesNotBlockItsStream(t *testing.T) {
 	expectOnTime(t, slices.DeleteFunc(c.requests, func(r *testRequest) bool { return r.Stream == 0 }), 1)
 	require.Empty(t, c.scheduler.Stage(0).pools[0].accounts)
 }
+
+func TestWorkersThatOutlastTheirOwnTimeoutAreChargedToNoStream(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(4))
+	c.offerWithPoison(poisonNone, 0, time.Second)
+	c.drain()
+	pool := c.scheduler.Stage(0).pools[0]
+	for _, worker := range pool.idle[:maxLiveAttempts] {
+		worker.Owner.(*testWorker).isSilent = true
+	}
+	c.enqueueOnStream(1, time.Second, c.drawSize())
+	c.advance(testTimeout)
+	account := pool.accountOfStream[1]
+	require.Equal(t, maxLiveAttempts, pool.countLosses(account))
+	c.advance(2 * maxExitDelay)
+	request := c.enqueueOnStream(1, time.Second, c.drawSize())
+	c.advance(time.Second)
+	require.Zero(t, pool.countLosses(account))
+	expectOnTime(t, []*testRequest{request}, 1)
+}

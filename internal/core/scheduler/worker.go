@@ -42,6 +42,7 @@ type Worker struct {
 	// batches holds the dispatched batches without an answer, oldest first.
 	batches               []*Batch
 	isDraining, isRemoved bool
+	isUnreachable         bool
 	// isUsable means that the worker is expected to take further batches.
 	isUsable bool
 	// isHealthy means that it is usable and that its last batch had any success.

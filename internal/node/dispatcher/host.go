@@ -4,6 +4,7 @@ package dispatcher
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -142,7 +143,11 @@ func (h *Host) serveWorker(link *transport.Link) error {
 	defer closeLink()
 	for {
 		message := &wire.FromWorker{}
-		if err := link.Receive(message); err != nil {
+		err := link.Receive(message)
+		if errors.Is(err, transport.ErrPeerSilent) {
+			h.loop.post(event{inspect: func(_ time.Duration, core *dispatch.Dispatcher) { core.MarkLinkSilent(id) }})
+		}
+		if err != nil {
 			return err
 		}
 		if message.Reports != nil && h.options.HandleReports != nil {

@@ -29,6 +29,7 @@ type endpoint struct {
 	unwrittenCount int
 	sentAt         time.Duration
 	isClosed       bool
+	hasTimedOut    bool
 
 	handleMessage func(encoded []byte)
 	handleClose   func()

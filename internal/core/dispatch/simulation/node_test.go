@@ -71,6 +71,9 @@ func (h *host) openLink(end *endpoint) (handleClose func()) {
 	h.links[end.id] = end
 	return func() {
 		delete(h.links, end.id)
+		if end.hasTimedOut {
+			h.core.MarkLinkSilent(end.id)
+		}
 		h.core.CloseLink(h.getTime(), end.id)
 	}
 }

@@ -50,7 +50,10 @@ func (w *world) closeSilentLinks() {
 	for _, dialled := range w.connections {
 		for _, end := range []*endpoint{dialled, dialled.peer} {
 			if w.now < end.peer.process.blockedUntil[end.process.machine] {
-				end.process.post(0, func() { end.close(0) })
+				end.process.post(0, func() {
+					end.hasTimedOut = true
+					end.close(0)
+				})
 			}
 		}
 	}
