@@ -56,6 +56,8 @@ Three runs of four cells on separate machines had nine transfers: seven for stea
 before the measurement began, at a ratio of 0.42 to 0.43 against 0. **Four were within 16 s in one cell** whose three members all had steal: each metric preferred another
 member, and none was good. Steal there is mostly the delay of waking an idle CPU, so a follower shows a higher ratio than it would as the leader, which errs toward staying.
 
+Later runs also had frequent transfers for steal before any load. An idle cell therefore ignores steal.
+
 ## Spreading the leaders of several cells
 
 Member `CELL mod N` campaigns first. That alone did not work at a cell's start: the members adopt the restart up to 50 ms apart, which is more than

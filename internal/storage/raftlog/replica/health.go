@@ -41,6 +41,8 @@ func (r *Replica) buildHealth() *logpb.Health {
 	}
 	if r.leadership == nil {
 		r.health.penalty.apply(r.ticks, health)
+	} else if !r.leadership.isLoaded {
+		health.StealRatio = 0 // an idle machine's is the delay of a few wake-ups, and changes by the second
 	}
 	return health
 }
@@ -71,6 +73,7 @@ func findDeficit(own, other *logpb.Health) string {
 
 // watchHealth counts how long each possible successor has been better than this leader.
 func (r *Replica) watchHealth() {
+	r.sampleLoad()
 	own, ids := r.buildHealth(), r.listPossibleSuccessors()
 	if r.ticks == r.leadership.startTick+baselineTicks {
 		r.leadership.baselineHealth = own

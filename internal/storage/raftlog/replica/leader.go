@@ -26,6 +26,9 @@ type leadership struct {
 	startTick int64
 	// baselineHealth is this node's health at baselineTicks into the term, and nil before.
 	baselineHealth *logpb.Health
+	// isLoaded describes the last full second of the term, which ended at sampledCommit.
+	isLoaded      bool
+	sampledCommit uint64
 	// isAnnounced is set once every entry of earlier terms is committed, unless the node
 	// passes the leadership on instead.
 	isAnnounced bool
@@ -65,7 +68,7 @@ type followerState struct {
 }
 
 func (r *Replica) beginLeadership() {
-	r.leadership = &leadership{term: r.term, startTick: r.ticks, followers: map[uint64]*followerState{}}
+	r.leadership = &leadership{term: r.term, startTick: r.ticks, sampledCommit: r.commit, followers: map[uint64]*followerState{}}
 	r.config.Logger.Info("elected leader", "term", r.term)
 }
 

@@ -12,6 +12,8 @@ const (
 	maxPenaltyTicks = 32 * 60 * ticksPerSecond
 	// baselineTicks into a term, every metric reflects the load of leading.
 	baselineTicks = 5 * ticksPerSecond
+	// An idle cell commits two entries a second.
+	minLoadedEntriesPerSecond = 8
 )
 
 // slownessMetric is a field of logpb.Health that rises as a node becomes slower.
@@ -66,6 +68,12 @@ func findMetric(reason string) *slownessMetric {
 		}
 	}
 	return nil
+}
+
+func (r *Replica) sampleLoad() {
+	if l := r.leadership; (r.ticks-l.startTick)%ticksPerSecond == 0 {
+		l.isLoaded, l.sampledCommit = r.commit >= l.sampledCommit+minLoadedEntriesPerSecond, r.commit
+	}
 }
 
 // computeQuorumRoundTrip returns the part of a commit's time that depends on which member

@@ -110,7 +110,6 @@ func TestLeadershipMovesToAMemberThatReachesAQuorumSooner(t *testing.T) {
 
 func TestLeadershipKeepsFollowingTheHostWithoutSteal(t *testing.T) {
 	runScenario(t, 3, func(w *world) {
-		w.history.isClientStopped = true
 		for period := range 12 {
 			fastest := w.machines[period%2]
 			getHealth := func(m *machine) (health replica.Health) {
@@ -126,9 +125,20 @@ func TestLeadershipKeepsFollowingTheHostWithoutSteal(t *testing.T) {
 	})
 }
 
+func TestStealMovesTheLeadershipOnlyUnderLoad(t *testing.T) {
+	runScenario(t, 3, func(w *world) {
+		healths := map[*machine]replica.Health{w.listLeaders()[0].machine: {StealRatio: 0.4}}
+		getHealth := func(m *machine) replica.Health { return healths[m] }
+		w.history.isClientStopped = true
+		w.runUntil(w.now + 2*time.Second)
+		require.Zero(t, w.runWithHealth(5*time.Second, getHealth))
+		w.history.isClientStopped = false
+		require.Equal(t, 1, w.runWithHealth(3*time.Second, getHealth))
+	})
+}
+
 func TestStealThatFollowsTheLeaderCausesEverFewerTransfers(t *testing.T) {
 	runScenario(t, 3, func(w *world) {
-		w.history.isClientStopped = true
 		getHealth := func(m *machine) (health replica.Health) {
 			if m.process.leadingTerm != 0 {
 				health.StealRatio = 0.25 + 0.1*w.random.Float64()
