@@ -41,6 +41,12 @@ Alternating whole runs told nothing: the same build varied by 40%. So one traced
 
 A follower's reader still hands each entry to the write lane. It parks next, so the lane runs on its thread. A gateway at this load runs on one thread, where a hand-off costs nothing.
 
+## A gateway with several cells
+
+Four cells split a client's batch into messages of one or two requests, and gateways on separate machines handled 25,000 to 70,000 TCP segments a second. With more than one cell, a gateway now
+writes to each leader and each client at most once per 0.5 ms, and a lone message does not wait. One run with such intervals, and with 3 threads per log node, had 99.39% in the worst stream
+against 99.04% without, at less steal. That is inside the noise: **a gain is not shown**.
+
 ## An idle cell
 
 Cores of three log nodes and two gateways, for `vireo up --workload demo` without load:

@@ -57,8 +57,7 @@ func (s requestsService) Exchange(stream pb.Requests_ExchangeServer) error {
 	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	// Replies arrive in batches, one per commit, so waiting for more would only delay them.
-	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[*pb.Reply](0)}
+	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[*pb.Reply](g.getWriteInterval())}
 	go func() { cancel(g.catalogs.watchToken(ctx, token)) }()
 	go func() { cancel(e.sendReplies(ctx)) }()
 	go e.serveCalls(ctx)

@@ -160,3 +160,28 @@ func TestOpenCallsReachASuccessorByUrgencyAndAWindowAtATime(t *testing.T) {
 		require.Equal(t, previous.keys, successor.keys)
 	})
 }
+
+func TestOnlySubmissionsInQuickSuccessionWaitForOneWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(Options{Cells: make([]config.Cell, 2), Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry()})
+		r, replies := g.routes[0], make(httpResponder, 16)
+		leader := connectMember(r)
+		defer leader.disconnect()
+		leader.beginTerm(1)
+		leader.grantCredit("")
+		time.Sleep(g.getWriteInterval())
+		for _, key := range []string{"a", "b", "c"} {
+			c, cause := g.newCall(&pb.Token{Streams: []string{"*"}}, &pb.Call{Request: &pb.Request{Stream: "team-a", Key: key}}, g.getTime())
+			require.Nil(t, cause)
+			c.responder = replies
+			r.startCalls(c)
+			synctest.Wait()
+			if key == "b" {
+				require.Equal(t, []string{"a"}, leader.keys)
+			}
+		}
+		time.Sleep(g.getWriteInterval())
+		synctest.Wait()
+		require.Equal(t, []string{"a", "b", "c"}, leader.keys)
+	})
+}

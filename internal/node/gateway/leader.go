@@ -29,8 +29,31 @@ type leaderSession struct {
 	// control connects on first use.
 	control                *grpc.ClientConn
 	adoptedAt, lastGrantAt time.Duration
+	// writeAt is the time of the last write of submissions, or of the one that is scheduled.
+	writeAt time.Duration
 	// minClockOffset is a lower bound of the log clock minus the gateway's clock. It is set with lastGrantAt.
 	minClockOffset time.Duration
+}
+
+// getWriteInterval returns the least time between two writes to a leader or to a client. Several
+// cells split each batch of calls, and of replies, into as many packets; see journal/log-node-cpu.md.
+func (g *Gateway) getWriteInterval() time.Duration {
+	if len(g.routes) == 1 {
+		return 0
+	}
+	return 500 * time.Microsecond
+}
+
+// scheduleWrite writes the link's queue now, or interval after the previous write if that is later.
+func (s *leaderSession) scheduleWrite(now, interval time.Duration) {
+	switch {
+	case now >= s.writeAt+interval:
+		s.writeAt = now
+		s.link.FlushLater()
+	case now >= s.writeAt:
+		s.writeAt += interval
+		time.AfterFunc(s.writeAt-now, s.link.TryFlush)
+	}
 }
 
 // run keeps a link to every member of the cell until ctx is cancelled.

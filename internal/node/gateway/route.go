@@ -227,7 +227,8 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 // resent to the next leader.
 func (r *route) flushLocked(now time.Duration) {
 	if len(r.outgoing) > 0 {
-		_ = r.leader.link.Send(&wire.FromGateway{Term: r.term, ClockUs: now.Microseconds(), Submissions: slices.Clone(r.outgoing)})
+		_ = r.leader.link.Queue(&wire.FromGateway{Term: r.term, ClockUs: now.Microseconds(), Submissions: slices.Clone(r.outgoing)})
+		r.leader.scheduleWrite(r.gateway.getTime(), r.gateway.getWriteInterval()) // a scheduled write may have happened since now
 		clear(r.outgoing)
 		r.outgoing, r.outgoingBytes = r.outgoing[:0], 0
 	}
