@@ -128,6 +128,17 @@ func (h *delayHistogram) findQuantile(share float64) time.Duration {
 	return 0
 }
 
+// computeShareBetween is exact to one step of the grid.
+func (h *delayHistogram) computeShareBetween(shortest, longest time.Duration) float64 {
+	first, _ := locateOnGrid(float64(shortest))
+	last, _ := locateOnGrid(float64(longest))
+	var sum float64
+	for index := first; index < last; index++ {
+		sum += h.weights[index]
+	}
+	return sum / max(h.total, 1)
+}
+
 // computeMissRisk returns, for each slack, the probability that the delay
 // exceeds base by more than that. No sample proves that a longer delay cannot
 // happen, so each doubling of the slack removes a further small risk.

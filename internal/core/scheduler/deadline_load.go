@@ -29,6 +29,11 @@ const (
 	// chainWeight is the part of a price that follows the whole chain. The first
 	// stage holds the backlog of a burst, and hides it from the others.
 	chainWeight = 0.5
+
+	// Under heavy-tailed delays a reserve is worth so much to the tightest class that its small batches would
+	// starve the others. So the price also rises with the tailRisk above normalTailRisk, to the power
+	// tailRiskExponent. That applies in full from a backlog of tailRiskBacklog.
+	normalTailRisk, tailRiskExponent, tailRiskBacklog = 0.02, 1.5, 0.02
 )
 
 // stageLoad compares a stage's demand with its workers, and prices their time.
@@ -46,10 +51,11 @@ func (p *Planner) updatePrices(elapsed time.Duration) {
 	for _, stage := range p.stages {
 		stage.measureLoad(meanSlack)
 	}
+	tailPenalty := tailRiskExponent * math.Log(max(p.tailRisk/normalTailRisk, 1))
 	for _, stage := range p.stages {
 		busiest, chainBacklog := p.sumRouteLoad(stage.primaryRoute)
 		pressure := chainWeight*(chainBacklog-spareWeight*(1-busiest)) + (1-chainWeight)*(stage.backlog-spareWeight*(1-stage.utilization))
-		stage.adjustPrice(elapsed, p.tuning.priceGain*pressure)
+		stage.adjustPrice(elapsed, p.tuning.priceGain*pressure+min(chainBacklog/tailRiskBacklog, 1)*tailPenalty)
 		stage.logPrice = min(stage.logPrice, p.limit.computeLogPrice())
 	}
 }

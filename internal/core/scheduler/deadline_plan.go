@@ -20,6 +20,8 @@ const (
 	efficientItemTimeShare = 6
 	// baseDelayQuantile of a delay is taken to be unavoidable.
 	baseDelayQuantile = 0.1
+	// A delay above 1/tailDivisor of the slack is in the tail.
+	tailDivisor = 4
 	// Slack beyond 1/maxReserveDivisor of the total is unused, and no reserve.
 	maxReserveDivisor = 3
 )
@@ -135,4 +137,16 @@ func (p *Planner) planUrgentBatches(primaryRoute route.Set, solutions routeSolut
 			budget.MaxBlockingTime = max(min(budget.UrgentRunTime, totalSlack-reserve), setup+itemCost+budget.MinItemTime)
 		}
 	}
+}
+
+// computeTailRisk returns the share of the tightest class that meets a delay
+// which only a large part of its slack would cover.
+func (p *Planner) computeTailRisk() (risk float64) {
+	slack, delays := p.entry.budget.UrgentSlack, p.outcomeDelays
+	for _, index := range slices.Backward(slices.Collect(p.entry.primaryRoute.All())) {
+		base := delays.findQuantile(baseDelayQuantile)
+		risk += delays.computeShareBetween(base+slack/tailDivisor, base+slack)
+		delays = unpackHistogram(&p.stages[index].measured.Delays)
+	}
+	return risk
 }

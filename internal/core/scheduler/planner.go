@@ -40,6 +40,7 @@ type Planner struct {
 	budget         chainBudget
 	outcomeDelay   movingAverage
 	outcomeDelays  delayHistogram
+	tailRisk       float64
 	urgentOutcomes outcomeCounter
 	limit          priceLimit
 	replicas       *autoscale.Estimator
@@ -184,6 +185,7 @@ func (p *Planner) solveIfDue(now time.Duration) {
 			p.planUrgentBatches(stage.primaryRoute, solutions)
 		}
 	}
+	p.tailRisk = p.computeTailRisk()
 }
 
 func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
