@@ -294,3 +294,45 @@ In `routes` at 560, a fivefold flood of team-03 got other streams refused: 857 r
 
 **Not fixed.** The second design still has fewer late requests: 398 against 1,213 on seed 1, with a lower goodput of 24,193 against 26,302 requests/s. Some are tight requests in the first 300 ms of the overload,
 before any feedback. The release is as slow as before, and refusals that the throttle itself causes still delay it. The properties were not measured again on seeds 1001 to 1060.
+
+## Fourth design: one account per tier
+
+**Problem.** A reservation was a weight in one test, under one throttle. A reserved stream had 88% on time beside a bulk flood that lost a worker, 74% after 2 s of another
+stream's giant documents, 73% beside large payloads, 77% beside a slow route of its class, and 97% beside a flood on another route. Now each has 99% or more in the simulator.
+
+**Two accounts were not enough.** With only reserved and surplus, isolation failed on 30 of 67 tuning workloads. The victims were mostly streams with spikes
+whose mean is their reservation: they shared the flood's account. Hence the burst tier.
+
+All figures are one simulator run. They were taken at different steps, so compare only within a row. "Short overload" is `overload` on 270 replicas with a flood of 5 s and 10 s of triple load.
+
+| mechanism | measure | without | with |
+| --- | --- | --- | --- |
+| the queue of long requests | reserved stream on time beside giant documents | 94.4% | 99.99% |
+| the surge term | short overload: others' misses in the flood | 820 | 2 |
+| the overload margin | short overload: late | 16,573 | 3,802 |
+| the price limit | 150 ms streams of `demo` on time in a surge of the 2 s stream | 79% to 82% | 97% |
+| a second square root of short workers | their late requests, of 28,239 | 1,105 | under 847 |
+| the correction | on time with saturated dispatchers, of 184,072 | 42,179 | 97,444 |
+| the correction | short overload: late | 1,823 | 3,802 |
+| deferral | short overload: others' misses; late | 8; 1,887 | 2; 3,802 |
+| skipped stages take no slack, and short queues overrule the model | a tight stream that skips a slow stage, on time | 29% | 100% |
+
+So deferral has no proven gain of its own on that workload, and the late count at triple load varies twofold between similar variants.
+
+### What failed
+
+None of these is on main.
+
+- **Removing the price limit**, or replacing it by a cap that follows the queued share of surplus: 93% to 98% in the row above, and a low price for ever beside an unreserved bulk stream. It stays.
+- **Late requests raising the stage's overload level**: 14 instead of 15 of 24 workloads were over 1% late on a small fleet. That was not worth a loop.
+- **A surge term without the test for excess load** refused 1,561 requests of the reference at 606 replicas.
+- **Judging a late request by the uncorrected backlog**: a risen correction made later misses count for nothing.
+- **Correcting reserved requests at all times.** On noisy separate machines it refused 16% of the reserved 150 ms requests, which were late from network delays. They are now corrected only at a saturated stage, or once their reservation has shrunk.
+- **Wrong guess:** that the tail penalty only worked around admission. Without it, tight batches starve the loose streams on noisy hosts, even with `--admit-all`.
+
+### What is left
+
+The target of 95% for `free` and `isolated` on 200 unseen workloads is missed. Only 13 feasible workloads of seeds 1001 to 1019 were run, before the last change above:
+`isolated` held on 11, `free` on 8 and `on-time` on 6. On 24 hard tuning workloads the third design failed `isolated` on 17, `free` on 5 and `on-time` on 7; a late variant of this one
+failed on 7, 12 and 9. So isolation was bought partly with `free`: the surge term cannot tell the start of a spike from that of a flood.
+Short overload has 3,802 late requests instead of 793, and 509,721 on time instead of 489,403. The count of constants did not fall.

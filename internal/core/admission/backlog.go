@@ -44,8 +44,9 @@ type claim struct {
 	rank, correction float64
 	// In multiples of this request: the stream's latest admitted traffic beyond its reservation, and its rates per second.
 	surge, reservedRate, offeredRate float64
-	// isGuaranteed means that the request is reserved, and that the fleet can serve all reservations on its route.
-	isGuaranteed bool
+	// guaranteedWait is the stream's deadline if the request is reserved and the fleet can serve all reservations on its
+	// route, and otherwise 0. Unless a stage is saturated, only a longer backlog there refuses the request.
+	guaranteedWait float64
 }
 
 // hasValidTables reports whether a grant's tables fit a chain of stageCount stages.
@@ -161,10 +162,14 @@ func (b *backlogTable) allocateTables(demand *wire.Demand) {
 // request's own work does not count, so that large documents are refused no more often than small ones.
 func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim claim) int {
 	servedAt, tables := b.servedAt[claim.tier], b.grant.Accounts[claim.tier]
-	if claim.isGuaranteed {
-		servedAt = servedAt[:(cost.class+1)*b.stageCount]
-	}
 	for stage := range cost.likelyStages.All() {
+		if claim.guaranteedWait > 0 && !route.Set(b.grant.SaturatedStages).Contains(stage) {
+			index := cost.class*b.stageCount + stage
+			if servedAt[index]-seconds > max(float64(tables.BacklogLimits[index])+cost.extraSlack, claim.guaranteedWait) {
+				return index
+			}
+			continue
+		}
 		margin, surgeWait := overloadMargin*b.computeExposure(stage, claim), b.computeSurgeWait(stage, cost.work[stage], claim)
 		if claim.tier == scheduler.TierBurst {
 			margin, surgeWait = burstMarginShare*margin, burstSurgeShare*surgeWait

@@ -102,7 +102,7 @@ func (m *capacityModel) update(model predictor.Snapshot, fixedTime time.Duration
 	}
 	for class, routes := range m.classRoutes {
 		for _, stages := range routes {
-			m.updateRoute(class, stages, fixedTime.Seconds())
+			m.updateRoute(class, m.removeSkippedStages(class, stages, queues), fixedTime.Seconds())
 		}
 		for stage, costs := range m.stages {
 			if costs.slacks[class] == 0 { // only a request with a deadline of its own has this class here
@@ -110,6 +110,20 @@ func (m *capacityModel) update(model predictor.Snapshot, fixedTime time.Duration
 			}
 		}
 	}
+}
+
+// removeSkippedStages returns stages without those that the class has recently been unlikely to reach from the first.
+func (m *capacityModel) removeSkippedStages(class int, stages route.Set, queues []stageQueue) route.Set {
+	getVisits := func(stage int) float64 {
+		return queues[stage].classVisits[min(class, len(queues[stage].classVisits)-1)]
+	}
+	first := stages.First()
+	for stage := range (stages & m.stages[first].companions).All() {
+		if getVisits(stage) < unlikelyProbability*getVisits(first) {
+			stages &^= 1 << stage
+		}
+	}
+	return stages
 }
 
 // updateRoute divides a route's spare time between batching and waiting. A stage's part of the

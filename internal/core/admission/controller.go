@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"gonum.org/v1/gonum/floats"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/route"
@@ -99,6 +101,7 @@ func (c *Controller) UpdateChain(chain *pb.Chain) {
 			if classCount := len(c.capacity.deadlinesUs); len(queue) != classCount {
 				c.queues[stage].accounts[tier] = make(accountQueue, classCount)
 				c.queues[stage].itemWork = make([]movingMean, classCount)
+				c.queues[stage].classVisits = make([]float64, classCount)
 			}
 		}
 	}
@@ -221,7 +224,9 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 			queue.observeLoad(now, state.Load.Stages[stage], cellCount)
 		}
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
+		floats.Scale(kept, queue.classVisits)
 		measured, lag := c.measureBacklogs(stage)
+		queue.measuredWork = measured[scheduler.TierSurplus] / cellCount
 		for tier, classes := range queue.accounts {
 			classes.updateRates(elapsed, queue.workers, costs, queue.accounts[scheduler.TierReserved])
 			classes.advance(elapsed, measured[tier]/cellCount, lag, costs.slacks)
@@ -287,6 +292,9 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 		}
 		for _, stream := range queue.load.BlockedStreams {
 			grant.BlockedStreams = append(grant.BlockedStreams, uint32(stream))
+		}
+		if queue.isSaturated() {
+			grant.SaturatedStages |= 1 << stage
 		}
 		stallTime := queue.getStallTime(now, slices.Max(costs.runTimes))
 		for tier, classes := range queue.accounts {

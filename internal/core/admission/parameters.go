@@ -31,6 +31,8 @@ const (
 	// rate is saved in any case, or the savings of a stream at exactly that rate would be a random walk.
 	savedDeadlines = 10.0
 	burstRefill    = 0.05
+	// Reservations shrink only at a stage whose queues hold shortfallDeadlineShare of the longest deadline in use.
+	shortfallDeadlineShare = 0.05
 	// A stream's surplus is remembered for surplusDeadlines. It is compared with surplusShare of the reserved traffic of that time.
 	surplusDeadlines = 3.0
 	surplusShare     = 0.3

@@ -30,8 +30,11 @@ type stageQueue struct {
 
 	// These sums over the admitted requests decay with rateSeconds.
 	recentWork, recentItemWork float64
+	classVisits                []float64
 
 	accounts [scheduler.TierCount]accountQueue
+	// measuredWork is the backlog of all tiers that the dispatchers report.
+	measuredWork float64
 	// shortfall is the share by which the reservations in use exceed the workers.
 	shortfall float64
 }
@@ -62,6 +65,7 @@ func (q *stageQueue) recordAdmissions(demand *wire.Demand, stage int) {
 			q.accounts[tier][class].blockedWork += float64(tables.BlockedWork[index])
 		}
 		q.itemWork[class].add(float64(demand.ItemWork[index]), float64(demand.Visits[index]))
+		q.classVisits[class] += float64(demand.Visits[index])
 		visits += float64(demand.Visits[index])
 		itemWork += float64(demand.ItemWork[index])
 		work += float64(demand.Accounts[scheduler.TierSurplus].AdmittedWork[index])
@@ -90,6 +94,12 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, ce
 			q.workers, q.workersSeenAt = workers, now
 		}
 	}
+}
+
+// isSaturated reports whether even the backlog of the loosest class in use causes many refusals.
+func (q *stageQueue) isSaturated() bool {
+	classes := q.accounts[scheduler.TierSurplus]
+	return classes[classes.findLoosestClass()].overload > 0.5
 }
 
 // getStallTime returns the seconds for which the stage has made no progress, beyond what a batch of
@@ -122,19 +132,26 @@ func (q accountQueue) updateRates(elapsed, workers float64, costs *stageCosts, r
 	}
 }
 
+// findLoosestClass returns the last class with recent traffic, or the last of all.
+func (q accountQueue) findLoosestClass() int {
+	for index := len(q) - 1; index >= 0; index-- {
+		if q[index].workRate > minimumWork {
+			return index
+		}
+	}
+	return len(q) - 1
+}
+
 // advance serves the backlogs for elapsed seconds and corrects them by the measured work. An estimate
 // above the measurement is work that the stages have not reported yet, or an error, and decays within lag.
 func (q accountQueue) advance(elapsed, measured, lag float64, slacks []float64) {
 	kept, addedWork := computeDecay(elapsed, lag), 0.0
-	longestSlack := slacks[len(q)-1]
+	longestSlack := slacks[q.findLoosestClass()]
 	for index := range q {
 		class := &q[index]
 		addedWork, class.addedWork = addedWork+class.addedWork, 0
 		predicted := max(class.backlog+addedWork-class.workers*elapsed, 0)
 		class.backlog = min(predicted, measured+(predicted-measured)*kept)
-		if class.workRate > minimumWork {
-			longestSlack = slacks[index]
-		}
 	}
 	// Work beyond the estimate has come back, or runs slower than predicted. It yields to requests
 	// that can still be on time, so it counts in proportion to a class's slack.

@@ -8,6 +8,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -39,6 +40,12 @@ type reservationUse struct{ workers, usedShare float64 }
 func (c *Controller) updateShortfalls() {
 	var uses []reservationUse
 	for stage := range c.queues {
+		queue := &c.queues[stage]
+		longestDeadline := convertToSeconds(c.capacity.deadlinesUs[queue.accounts[scheduler.TierSurplus].findLoosestClass()])
+		if queue.measuredWork <= shortfallDeadlineShare*longestDeadline*queue.workers && !queue.isSaturated() {
+			queue.shortfall = 0 // short queues overrule the model
+			continue
+		}
 		uses = uses[:0]
 		for index, settings := range c.chain.Streams {
 			stream, rate := &c.streams[index], settings.ReservedRate/float64(c.cellCount)
@@ -46,7 +53,7 @@ func (c *Controller) updateShortfalls() {
 				uses = append(uses, reservationUse{rate * stream.load.usualWork[stage].getValue(0), min(stream.load.offeredRate/rate, 1)})
 			}
 		}
-		c.queues[stage].shortfall = 1 - findReservationFactor(uses, c.queues[stage].workers)
+		queue.shortfall = 1 - findReservationFactor(uses, queue.workers)
 	}
 	for index := range c.chain.Streams {
 		load := &c.streams[index].load

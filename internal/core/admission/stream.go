@@ -122,7 +122,10 @@ func (a *streamAccount) isRateLimited(settings streamSettings) bool {
 // describeClaim ranks surplus relative to the reservation. Streams that compete for a
 // full queue therefore end up with surpluses in proportion to their reservations.
 func (a *streamAccount) describeClaim(settings streamSettings, tier scheduler.Tier, amount float64) claim {
-	described := claim{tier: tier, correction: 1, isGuaranteed: tier == scheduler.TierReserved && a.grant.GetReservationShortfall() == 0}
+	described := claim{tier: tier, correction: 1}
+	if tier == scheduler.TierReserved && a.grant.GetReservationShortfall() == 0 {
+		described.guaranteedWait = settings.deadline
+	}
 	if levels := a.grant.GetCorrections(); int(tier) < len(levels) {
 		described.correction = math.Exp(float64(levels[tier]))
 	}

@@ -303,6 +303,8 @@ type Grant struct {
 	UnavailableStages uint32 `protobuf:"varint,30,opt,name=unavailable_stages,json=unavailableStages,proto3" json:"unavailable_stages,omitempty"`
 	// The streams whose failing documents have used up their share of a stage. They are refused as overloaded.
 	BlockedStreams []uint32 `protobuf:"varint,25,rep,packed,name=blocked_streams,json=blockedStreams,proto3" json:"blocked_streams,omitempty"`
+	// Bit i is set if even the loosest class in use is being refused at stage i.
+	SaturatedStages uint32 `protobuf:"varint,26,opt,name=saturated_stages,json=saturatedStages,proto3" json:"saturated_stages,omitempty"`
 	// The encoded cost model; empty keeps the previous one.
 	Model []byte `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
 	// The shortest deadline of each class, ascending.
@@ -389,6 +391,13 @@ func (x *Grant) GetBlockedStreams() []uint32 {
 		return x.BlockedStreams
 	}
 	return nil
+}
+
+func (x *Grant) GetSaturatedStages() uint32 {
+	if x != nil {
+		return x.SaturatedStages
+	}
+	return 0
 }
 
 func (x *Grant) GetModel() []byte {
@@ -663,12 +672,13 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\brequests\x18\x02 \x01(\rR\brequests\x12\x1d\n" +
 	"\n" +
 	"stage_work\x18\x05 \x03(\x02R\tstageWork\x12%\n" +
-	"\x0eusual_requests\x18\x06 \x01(\x02R\rusualRequests\"\xe7\x05\n" +
+	"\x0eusual_requests\x18\x06 \x01(\x02R\rusualRequests\"\x92\x06\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\frefusal_code\x18\x02 \x01(\tR\vrefusalCode\x12-\n" +
 	"\x12unavailable_stages\x18\x1e \x01(\rR\x11unavailableStages\x12'\n" +
-	"\x0fblocked_streams\x18\x19 \x03(\rR\x0eblockedStreams\x12\x14\n" +
+	"\x0fblocked_streams\x18\x19 \x03(\rR\x0eblockedStreams\x12)\n" +
+	"\x10saturated_stages\x18\x1a \x01(\rR\x0fsaturatedStages\x12\x14\n" +
 	"\x05model\x18\x05 \x01(\fR\x05model\x12,\n" +
 	"\x12class_deadlines_us\x18\x12 \x03(\x03R\x10classDeadlinesUs\x12\x1d\n" +
 	"\n" +

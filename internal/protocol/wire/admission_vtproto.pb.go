@@ -262,6 +262,13 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.SaturatedStages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SaturatedStages))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.BlockedStreams) > 0 {
 		var pksize2 int
 		for _, num := range m.BlockedStreams {
@@ -731,6 +738,9 @@ func (m *Grant) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.SaturatedStages != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SaturatedStages))
 	}
 	if m.UnavailableStages != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnavailableStages))
@@ -1991,6 +2001,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlockedStreams", wireType)
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaturatedStages", wireType)
+			}
+			m.SaturatedStages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SaturatedStages |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 30:
 			if wireType != 0 {
