@@ -155,9 +155,14 @@ func (c *Client) waitForAnswer(ctx context.Context, call *call) (Answer, error) 
 	answers := make(chan Answer, 1)
 	call.handler = HandlerFunc(func(answer Answer) { answers <- answer })
 	call.isPayloadBorrowed = ctx.Done() != nil
+	startedAt := call.request.StartedAt
 	c.start(call)
 	select {
 	case answer := <-answers:
+		// This goroutine may have woken long after the session received the answer.
+		answer.Elapsed = time.Since(startedAt)
+		isOutcome := answer.Status == StatusSucceeded || answer.Status == StatusFailed
+		answer.Late = answer.Late || isOutcome && answer.Elapsed > answer.Deadline
 		if answer.Error != nil {
 			return answer, answer.Error
 		}

@@ -133,6 +133,30 @@ func TestLateUnlessThisProcessTimedTheDelivery(t *testing.T) {
 	}
 }
 
+// slowContext delays a blocking call before it sends, and again before it takes its answer.
+type slowContext struct {
+	context.Context
+	delay time.Duration
+}
+
+func (c slowContext) Done() <-chan struct{} {
+	time.Sleep(c.delay)
+	return c.Context.Done()
+}
+
+func TestBlockingCallThatWakesAfterTheDeadlineIsLate(t *testing.T) {
+	const deadline = 150 * time.Millisecond
+	c := dialGateways(t, 0, startGateway(t, func(call *pb.Call) *pb.Reply {
+		reply := newOutcomeReply(call)
+		reply.DeadlineUs = deadline.Microseconds()
+		return reply
+	}))
+	answer, err := c.Submit(slowContext{t.Context(), deadline * 2 / 3}, Request{Stream: "s"})
+	if err != nil || !answer.Late || answer.Elapsed <= deadline {
+		t.Errorf("got late = %t after %v, %v; expected late after more than %v", answer.Late, answer.Elapsed, err, deadline)
+	}
+}
+
 func TestResendThatIsNewlyAcceptedCountsFromTheFirstAttempt(t *testing.T) {
 	c := dialGateways(t, 0, startGateway(t, newOutcomeReply))
 	if answer, err := c.Submit(t.Context(), Request{Stream: "s", Key: "k", Resend: true}); err != nil || !answer.Late {
