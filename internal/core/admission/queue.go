@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"example.com/vireo/internal/core/scheduler"
@@ -134,7 +135,7 @@ func (q accountQueue) updateRates(elapsed, workers float64, costs *stageCosts, r
 
 // findLoosestClass returns the last class with recent traffic, or the last of all.
 func (q accountQueue) findLoosestClass() int {
-	for index := len(q) - 1; index >= 0; index-- {
+	for index := range slices.Backward(q) {
 		if q[index].workRate > minimumWork {
 			return index
 		}

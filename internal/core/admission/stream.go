@@ -37,7 +37,7 @@ type streamAccount struct {
 	reservedUsed, burstUsed float64
 	// surplus and surge are the recent and the latest admitted traffic that did not fit reservedUsed.
 	surplus, surge float64
-	// reserved is the admitted traffic that did, of the last recentWorkTime.
+	// reserved is the admitted reserved traffic of the last recentWorkTime.
 	reserved float64
 	// offered decays like surge, and includes refused requests.
 	offered   float64

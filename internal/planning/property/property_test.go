@@ -46,6 +46,19 @@ func TestPropertiesOnTwoWorkloads(t *testing.T) {
 	}
 }
 
+// These are the first two seeds that were not used for tuning and that some fleet holds.
+func TestIsolationOnUntunedWorkloads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes about a minute of CPU")
+	}
+	for _, seed := range []uint64{1001, 1003} {
+		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
+			t.Parallel()
+			require.Empty(t, listViolations(t, seed, []string{"isolated"}))
+		})
+	}
+}
+
 func TestPropertiesOnManyWorkloads(t *testing.T) {
 	if *seedCount == 0 {
 		t.Skip("set -property.count to run")
