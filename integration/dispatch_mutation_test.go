@@ -3,6 +3,7 @@
 package integration
 
 import (
+	"cmp"
 	"os/exec"
 	"regexp"
 	"testing"
@@ -45,13 +46,17 @@ var dispatchMutants = map[string]struct {
 	"bytes of reports stay counted":           {edit{"dispatch/outbox.go", "o.outputBytes-transfer.outputBytes", "o.outputBytes"}, "leak"},
 }
 
+// directedTests names the test for each mutant that random faults rarely reach.
+var directedTests = map[string]string{"items wait for an unreachable shard": "TestHostsWithoutPeers"}
+
 func TestDispatchMutantsAreCaught(t *testing.T) {
 	for name, mutant := range dispatchMutants {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mutant.path = "internal/core/" + mutant.path
+			testName := cmp.Or(directedTests[name], "TestRandomFaults")
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, t.TempDir(), []edit{mutant.edit}),
-				"./internal/core/dispatch/simulation", "-run", "TestRandomFaults", "-cpu", "2", "-seeds", "2000", "-stop-at-rule", mutant.rule)
+				"./internal/core/dispatch/simulation", "-run", testName, "-cpu", "2", "-seeds", "2000", "-stop-at-rule", mutant.rule)
 			command.Dir = ".."
 			output, _ := command.CombinedOutput() // it is expected to fail
 			violation := regexp.MustCompile(`seed \d+ violates ` + mutant.rule + `:.*`).Find(output)

@@ -13,6 +13,9 @@ fault lasted more than 3 s. An outage that ends with its partition therefore pas
 Since 0be834f, a fifth of the runs with all faults cut any links of some nodes, in one or both directions, for 17.5 s. The other nodes reach each
 other and every worker. Silent links time out after 5 s. All requests must end within 5 s of that, and three further waves within 2 s each, while the cut lasts.
 
+Random cuts rarely leave a host its leaders but no shard of the next stage: the mutant whose items then wait for ever survived 2,000 seeds.
+`TestHostsWithoutPeers` makes that cut directly, under the same rule.
+
 ## What failed with shards
 
 Any change of the protocol changes the runs, so a seed holds only for its commit.

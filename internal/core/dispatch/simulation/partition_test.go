@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"testing"
 	"time"
 )
 
@@ -31,6 +32,44 @@ func (w *world) checkProgressInPartition() {
 			c.depose(w.drawDuration(100*time.Millisecond, 400*time.Millisecond), w.drawDuration(0, 2*time.Second))
 		}
 	}
+	w.checkOutcomesBeforeHealing()
+	w.minority = nil
+}
+
+// checkProgressWithoutPeers cuts the dedicated hosts off from each other. They still reach the log nodes and the workers.
+func (w *world) checkProgressWithoutPeers() {
+	w.faultCount++
+	dedicated := w.nodes[len(w.logNodes):]
+	for _, source := range dedicated {
+		source.recordOutage(partitionTime + maxRedialDelay)
+		for _, target := range dedicated {
+			source.blockedUntil[target.machine] = w.now + partitionTime
+		}
+	}
+	for range 40 {
+		w.submit(behaviorSkip) // a worker returns these to its host instead of forwarding them
+	}
+	w.checkOutcomesBeforeHealing()
+}
+
+// Random partitions rarely leave a host its leaders but no shard of the next stage.
+func TestHostsWithoutPeers(t *testing.T) {
+	const minDedicatedHosts = 4
+	for seed, runCount := uint64(1), 0; runCount < 10; seed++ {
+		w := newWorld(seed)
+		if w.level != levelAll || len(w.nodes)-len(w.logNodes) < minDedicatedHosts || len(w.table.Units) < 3 {
+			continue
+		}
+		runCount++
+		err := w.runScenario(w.checkProgressWithoutPeers)
+		if err != nil {
+			t.Errorf("seed %d violates %v", seed, err)
+		}
+	}
+}
+
+// checkOutcomesBeforeHealing follows the start of a partition that lasts for partitionTime.
+func (w *world) checkOutcomesBeforeHealing() {
 	w.runUntil(w.now + linkTimeout)
 	w.closeSilentLinks()
 	w.finishRequests()
@@ -43,7 +82,6 @@ func (w *world) checkProgressInPartition() {
 			w.reportViolation("no_progress", "%s is still at step %d", w.requests[index].name, w.requests[index].logged.Step)
 		}
 	}
-	w.minority = nil
 }
 
 func (w *world) closeSilentLinks() {

@@ -195,7 +195,17 @@ func (w *world) waitUntil(end time.Duration, condition func() bool) bool {
 }
 
 // run returns the first violation, which begins with the name of its rule.
-func (w *world) run() (err error) {
+func (w *world) run() error { return w.runScenario(w.injectRandomFaults) }
+
+func (w *world) injectRandomFaults() {
+	if w.level == levelAll && w.drawChance(0.2) {
+		w.checkProgressInPartition()
+	} else {
+		w.scheduleFaults(loadTime)
+	}
+}
+
+func (w *world) runScenario(injectFaults func()) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = errors.Join(w.violation, fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
@@ -213,11 +223,7 @@ func (w *world) run() (err error) {
 	}
 	w.runUntil(startTime)
 	w.scheduleRequests(loadTime)
-	if w.level == levelAll && w.drawChance(0.2) {
-		w.checkProgressInPartition()
-	} else {
-		w.scheduleFaults(loadTime)
-	}
+	injectFaults()
 	w.runUntil(startTime + loadTime)
 	w.healedAt = max(w.healedAt, w.now)
 	w.checkConvergence()
