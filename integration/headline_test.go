@@ -17,30 +17,39 @@ import (
 // Any change of timing can move it by 1%, so compare other seeds before blaming a commit.
 const guardedReplicaCount = 601
 
-func simulateShortReference(t *testing.T, replicaCount int) (isHeld bool, output string) {
+func simulateShortReference(t *testing.T, replicaCount int, flags ...string) (result report.Report, output string) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "report.json")
-	output, err := runVireo(t, t.TempDir(), "sim", "--workload", "reference", "--warmup", "5s", "--duration", "8s",
-		"--replicas", strconv.Itoa(replicaCount), "--json", path)
+	output, err := runVireo(t, t.TempDir(), append([]string{"sim", "--workload", "reference", "--warmup", "5s", "--duration", "8s",
+		"--replicas", strconv.Itoa(replicaCount), "--json", path}, flags...)...)
 	require.NoError(t, err, output)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	var result report.Report
 	require.NoError(t, json.Unmarshal(content, &result))
-	return result.Holds, output
+	return result, output
 }
 
 func TestReferenceHoldsNearItsMinimum(t *testing.T) {
 	skipIfShort(t)
 	t.Run("the guarded fleet holds", func(t *testing.T) {
 		t.Parallel()
-		isHeld, output := simulateShortReference(t, guardedReplicaCount)
-		require.True(t, isHeld, "the reference needs more than %d replicas:\n%s", guardedReplicaCount, output)
+		result, output := simulateShortReference(t, guardedReplicaCount)
+		require.True(t, result.Holds, "the reference needs more than %d replicas:\n%s", guardedReplicaCount, output)
 	})
 	t.Run("a fleet that is 6% smaller does not", func(t *testing.T) {
 		t.Parallel()
 		replicaCount := guardedReplicaCount * 94 / 100
-		isHeld, _ := simulateShortReference(t, replicaCount)
-		require.False(t, isHeld, "%d replicas now hold the reference: lower guardedReplicaCount to keep the gain", replicaCount)
+		result, _ := simulateShortReference(t, replicaCount)
+		require.False(t, result.Holds, "%d replicas now hold the reference: lower guardedReplicaCount to keep the gain", replicaCount)
 	})
+}
+
+// These delays make a tenth of the tightest requests late, whatever their batches.
+func TestNoisyHostsDoNotStarveLooseStreams(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	result, output := simulateShortReference(t, 800, "--seed", "903", "--cells", "4", "--dispatchers", "12",
+		"--round-trip", "3.2ms", "--jitter", "0.75", "--commit-delay", "3.5ms")
+	require.Greater(t, result.OnTimeShare(), 0.95, output)
+	require.Less(t, result.Refused, result.Offered/1000, output)
 }

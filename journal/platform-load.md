@@ -1,0 +1,27 @@
+# Pricing a batch by the platform's load
+
+## Problem
+
+Spare replicas make batches smaller, and each batch costs the platform two messages. 4fdd9d6 bounded that by 4,500 tight batches/s per stage. The limit was too low for separate
+machines and for `tight80k`, and too high for a machine that is short of CPU, where the cluster collapsed.
+
+## Choice
+
+The utilization of a dispatcher's event loop and of its machine enter the price as the workers' utilization does, and widen the gap between partial batches. In the
+simulator, 80,000 tight requests/s now hold on 3,000 replicas, with 99.98%.
+
+## The collapse on 16 cores
+
+`reference` at 800 under `taskset -c 0-15`, 15 s, one run each, without steal, before the new admission control.
+
+| build | all requests on time | refused |
+| --- | --- | --- |
+| 4fdd9d6 | 48.7% | 308,000 |
+| shards and this price | 57.1% | 167,000 |
+| and workers at a lower priority | 58.1% | |
+| and two dispatchers instead of seven | 68.9% | |
+| fewer threads for dispatchers and log nodes | 55.3% | |
+
+**The target of 90% is missed.** On 32 cores the platform takes about 165 µs per request and the sleeping workers 95, which is 15.6 cores before the load generator. The profile is
+flat: most of it is the system calls and wake-ups of each batch. Stages that share a host save those between them. A tight request cannot use batches much larger than ten, so the price alone
+cannot close the gap.

@@ -1,0 +1,59 @@
+# Several shards per stage
+
+## Problem
+
+At 4fdd9d6 each stage had one dispatcher, which moved away from a slow host. [Traces](request-path.md) showed that hosts pause for less time than a move takes, that
+moves cost deadlines themselves, and that collectors added 4 ms. The versioned placement also caused three outages under lasting partitions. 4fdd9d6 is the
+last commit with moves, collectors, host ratings and the five rules that damped moves.
+
+## Design (0be834f)
+
+No node decides which host is slow. Each sender measures its own links, and chooses a shard for each batch. The coordinator only assigns roles, and replaces a
+host after 1.5 s of faults. Each leader makes its own roster, so there is no version to agree on.
+
+Workers follow the work, one shard at a time. A worker that served two shards at once would need no moves, but neither shard could predict when it is free.
+
+## Measurements
+
+`reference` at 800 replicas with sleeping workers, 20 s, one run each, in turn on one set of busy hosts.
+
+| build | dispatchers | worst stream on time | median | platform cores | steal |
+| --- | --- | --- | --- | --- | --- |
+| 4fdd9d6 | one per stage, and spares | 91.6% | 130 ms | 51 | 10.1 |
+| 0be834f | three per stage | 96.7% | 127 ms | 66 | 14.8 |
+| 0be834f | two per stage, one paused for 200 ms every 5 s | 91.2% | | | 15.9 |
+| 0be834f | two per stage | 73.8% | | | 16.3 |
+
+In the last run all three members of one cell had heavy steal, which no choice of dispatcher or leader cures. On a second set of hosts, with a steal of 5 to 7:
+
+| settings, two shards per stage | worst stream on time |
+| --- | --- |
+| all defaults | 98.70% |
+| heaps of 4 GB, and `GOMAXPROCS=2` on dispatchers | 99.04% |
+| also `GOMAXPROCS=3` on log nodes, and gateways that write once per 0.5 ms | 99.39% |
+| fused at 750 replicas | 99.54% |
+| one dispatcher paused for 200 ms every 5 s, in a noisier period | 96.91% |
+
+These single runs do not separate the settings from the hosts. [Performance](../docs/performance.md#separate-machines) has the runs with burning workers.
+
+## What a shard costs
+
+A shard sees only its part of the tight requests, so its batches fill more slowly and its pool is smaller. In the simulator, whose hosts are all alike, one shard
+per stage is 0.2 to 1 point better than two, and three are 0.8 points worse than two. On machines, three raised the six queue waits from 3.9 to 5.9 ms. By mistake
+a fused stage once got nine: its mean queue wait was 9.5 ms, against 2.9 ms with three, and the worst stream had 89.9% against 94.9%. So `plan` advises two.
+The coordinator still uses every dedicated host that it is given; adding shards only for load is left to do.
+
+## Reports without collectors
+
+| outputs go to the leader | simulator, calibrated to the traces | cost |
+| --- | --- | --- |
+| through the shard | 96.8 to 97.7%, median 128 ms | two trips |
+| also straight from the worker, if the slack is under 12 round trips | 98.4%, median 124 ms | about a quarter more packets at the leaders |
+
+On machines, a limit of 4 round trips, which sends almost nothing directly, gave 98.55% beside the 99.04% above.
+
+## Wrong guesses
+
+- A ping timeout of a few round trips seemed safe. On a machine that was short of CPU it repeated 3 to 8% of the work. A peer that answers after it was taken for silent now gets twice as long.
+- Sharper steering, with a tolerance of deadline / 150, gave 93.3% in one run. The simulator shows no effect of the tolerance, the backlog's weight or the workers' excess.
+- A host that could reach no shard of the next stage kept its items for as long as the partition lasted. It now returns them to their leaders as checkpoints.
