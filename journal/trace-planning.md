@@ -81,3 +81,5 @@ batches of four, and one 20 MB image then made a batch of 64 cost minutes. Paddi
 
 The 7 replicas did not hold: Tesseract took 2.44 s in the fleet and 2.07 s in the profile, and the plan had left its stage 8% idle. The earlier profile had 2.24 s. The profiler runs one replica,
 without neighbours on its cores and without transfers. A measured profile now carries a `drift` of 0.2, which `plan` applies by default. That figure rests on this one chain and machine.
+
+The 8 replicas of that plan missed in three replays during which other work overloaded the machine, and held the fourth, with every request on time.
