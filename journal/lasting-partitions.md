@@ -28,6 +28,7 @@ Any change of the protocol changes the runs, so a seed holds only for its commit
 | afd4175, d422db8 | 2283; 4225, 4786 of 5,000 | A host kept its items for a worker that had closed its link behind the partition. This was a defect of the simulated network: it forgot a connection once the dialling end had closed, so the other end never timed out. The transport closes either end after 5 s of silence | the model keeps a connection until both ends have closed. No rule, limit or random draw changed |
 
 The first guess was that only the seeds with a poison document were blocked streams. Printing each shard's accounts and losses at the violation showed nine of the ten.
+At 0d03aa4 the first 20,000 seeds pass. The last outcome follows the end of the last fault by 830 ms at p99, and by 2.95 s at most.
 
 ## Options
 
