@@ -149,8 +149,8 @@ func (table *listenerTable) addGateway(node *localcluster.Node) {
 	require.Contains(table.t, methods, "/vireo.v1.Admin/ApplyChain")
 	for _, method := range methods {
 		accepted := []string{"admin"}
-		if strings.HasPrefix(method, "/vireo.v1.Requests/") {
-			// Any valid token opens a session. Each call in it is checked against the token's streams.
+		if strings.HasPrefix(method, "/vireo.v1.Requests/") || strings.HasPrefix(method, "/vireo.v1.Objects/") {
+			// Any valid token opens a session or a transfer. Each call in it is checked against the token's streams.
 			accepted = append(accepted, "client")
 		}
 		table.add(node.Name+", "+method, node.Address, probeGRPC(method), accepted...)

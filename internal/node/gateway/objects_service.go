@@ -79,6 +79,9 @@ func (s objectsService) Download(request *pb.DownloadRequest, stream pb.Objects_
 	if err != nil {
 		return err
 	}
+	if request.Stream == "" {
+		return status.Error(codes.InvalidArgument, "stream is empty")
+	}
 	if token.Admin { // as for the feeds
 		token = &pb.Token{Streams: []string{config.AllStreams}}
 	}
