@@ -190,17 +190,35 @@ def test_crash_is_in_doubt_by_effect_mode(client: vireo.Client) -> None:
     wait_until(lambda: client.submit("team", b"").status == "succeeded")
 
 
+@pytest.fixture
+def admitting_gateways(config: vireo.Config) -> None:
+    """Wait until every gateway admits requests after an earlier test's stage outage.
+
+    The first success shows only that a worker is back: that request may have been accepted before
+    the stage counted as unavailable, and each gateway refuses until its next grant.
+    """
+    wait_for_success(config)
+    for url in config.urls:
+        wait_for_success(dataclasses.replace(config, urls=(url,)))
+
+
+def wait_for_success(config: vireo.Config) -> None:
+    with vireo.Client(config) as client:
+        wait_until(lambda: client.submit("team", b"").status == "succeeded")
+
+
+@pytest.mark.usefixtures("admitting_gateways")
 def test_neighbours_of_a_crashing_document_succeed(config: vireo.Config) -> None:
     async def submit_together(payloads: list[bytes]) -> list[vireo.Answer]:
         async with vireo.AsyncClient(config) as client:
             return await asyncio.gather(*(client.submit("team", payload) for payload in payloads))
 
     answers = asyncio.run(submit_together([b""] * 4 + [b"first crash"] + [b""] * 3))
-    assert [answer.status for answer in answers] == ["succeeded"] * 4 + ["failed"] + [
-        "succeeded"
-    ] * 3
+    expected = ["succeeded"] * 4 + ["failed"] + ["succeeded"] * 3
+    assert [answer.status for answer in answers] == expected, {answer.error for answer in answers}
 
 
+@pytest.mark.usefixtures("admitting_gateways")
 def test_hung_handler_is_replaced(client: vireo.Client) -> None:
     assert client.submit("team", b"first hang once").status == "succeeded"
 
