@@ -25,3 +25,12 @@ simulator, 80,000 tight requests/s now hold on 3,000 replicas, with 99.98%.
 **The target of 90% is missed.** On 32 cores the platform takes about 165 µs per request and the sleeping workers 95, which is 15.6 cores before the load generator. The profile is
 flat: most of it is the system calls and wake-ups of each batch. Stages that share a host save those between them. A tight request cannot use batches much larger than ten, so the price alone
 cannot close the gap.
+
+With the new admission control, the same runs refuse far less, and the tight streams fall to 1 to 21% on time; [performance](../docs/performance.md#one-machine) has the pairs.
+In one such run the median request spent 426 ms outside the stages, and refusals took up to 335 ms at p99, so part of the wait is before the gateway, where no leader sees it.
+Three seeds of 10 s each at 2f1aadf, as all requests on time, showed no cure:
+
+| | seven dispatchers | two |
+| --- | --- | --- |
+| as it is | 18, 37, 26% | 47, 30, 34% |
+| every stream is refused once the platform's delay threatens the tightest reserved deadline | 25, 42, 25% | 33, 33, 59% |

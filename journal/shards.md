@@ -36,6 +36,22 @@ In the last run all three members of one cell had heavy steal, which no choice o
 
 These single runs do not separate the settings from the hosts. [Performance](../docs/performance.md#separate-machines) has the runs with burning workers.
 
+A third set of hosts, with burning workers, a steal of 9 to 10 and 20 s of seed 903:
+
+| build | configuration | worst stream on time | refused |
+| --- | --- | --- | --- |
+| 4fdd9d6 | 800 | 86.9% | 0 |
+| d422db8 | 800 | 90.5% | 42,313 |
+| a draft of the new admission control | 800, tuned and with default settings | 72.9%, 58.3% | 31,621; 53,870 |
+| d422db8 | fused at 750, six dispatchers | 94.9% | 0 |
+| d422db8, twice, and the new admission control | fused at 750, twelve dispatchers | 86.7%, 89.9%, 87.2% | at most 332 |
+
+The draft refused reserved tight requests for lateness that came from the hosts; a3f06b3 ended that. On two of the first three sets, one cell had steal on all three
+members. It then had up to nine times the misses of the others. A cell cannot leave such hosts, so that is the next single point on a request's path.
+
+About a dozen burning runs gave no report, because a time slot ended before the history check or began before the cluster was ready. Six of them ran on the published hosts
+just before the published runs. By their progress lines, all requests on time were 86.1% for 4fdd9d6, 88.5% unfused, 98.4% and 97.5% fused at 750, and 97.3% and 94.8% fused at 800.
+
 ## What a shard costs
 
 A shard sees only its part of the tight requests, so its batches fill more slowly and its pool is smaller. In the simulator, whose hosts are all alike, one shard
