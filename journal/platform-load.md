@@ -34,3 +34,7 @@ Three seeds of 10 s each at 2f1aadf, as all requests on time, showed no cure:
 | --- | --- | --- |
 | as it is | 18, 37, 26% | 47, 30, 34% |
 | every stream is refused once the platform's delay threatens the tightest reserved deadline | 25, 42, 25% | 33, 33, 59% |
+
+`throughput` at 150,000/s shows the same loss. On 28 cores, one run of 7 s each, the worst stream had 83% before 77dcc30, 100% at it, 99.9% at d422db8 and 33% at 8dfd6e6, which
+accepted nearly everything. That points at the new admission control, whose platform limit lets 200 to 800 ms of delay stand. The stricter rule above did not help here
+either: on 26 cores, 48, 70 and 30% of all requests were on time, against 54, 51 and 50%.
