@@ -36,7 +36,7 @@ type sibling struct {
 }
 
 func (d *Dispatcher) pingSiblings(stage *hostedStage) {
-	for _, shard := range d.router.shards.ListShards(stage.id) {
+	for _, shard := range d.router.shards.ListShards(stage.pool.stageID) {
 		shard.RequestPing(false)
 	}
 }
@@ -46,7 +46,7 @@ func (d *Dispatcher) describeLoad(now time.Duration) *wire.HostLoad {
 	for _, pool := range d.pools {
 		if stage := pool.stage; stage != nil {
 			load.Shards = append(load.Shards, &wire.ShardLoad{
-				Stage: stage.id, Workers: uint32(stage.joinedCount), NeededWorkers: float32(stage.estimateNeed(now)),
+				Stage: stage.pool.stageID, Workers: uint32(stage.joinedCount), NeededWorkers: float32(stage.estimateNeed(now)),
 				BacklogUs: stage.scheduler.GetBacklog().Microseconds(), WorkerRoundTripUs: stage.workerRoundTrip.Microseconds(),
 			})
 		}
@@ -66,8 +66,8 @@ func (s *hostedStage) estimateNeed(now time.Duration) float64 {
 // listSiblings also returns the workers that each shard is due per worker that it needs.
 func (d *Dispatcher) listSiblings(now time.Duration, stage *hostedStage) (siblings []sibling, supply float64) {
 	totalNeed := stage.estimateNeed(now)
-	for _, shard := range d.router.shards.ListShards(stage.id) {
-		if load := shard.GetLoad(stage.id); load != nil && d.router.shards.IsReachable(shard) {
+	for _, shard := range d.router.shards.ListShards(stage.pool.stageID) {
+		if load := shard.GetLoad(stage.pool.stageID); load != nil && d.router.shards.IsReachable(shard) {
 			siblings = append(siblings, sibling{shard.Address, float64(load.Workers), float64(load.NeededWorkers)})
 			totalNeed += float64(load.NeededWorkers)
 		}

@@ -261,7 +261,7 @@ func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, visit *item
 	failed := copyWork(&wire.Item{}, stage.removeItem(visit), scheduler.History{})
 	failed.Failure = &pb.Error{Code: code, Message: fmt.Sprintf("stage %q: %s", d.getUnit(stage).Stage.Name, cause)}
 	attemptCount := max(visit.scheduled.LostAttempts, visit.scheduled.FailedAttempts)
-	failed.Timings = wire.AppendTiming(wire.PadTimings(failed.Timings, stage.id), &pb.StageTiming{Attempts: uint32(max(attemptCount, 1))})
+	failed.Timings = wire.AppendTiming(wire.PadTimings(failed.Timings, stage.pool.stageID), &pb.StageTiming{Attempts: uint32(max(attemptCount, 1))})
 	failed.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
 	d.reportProgress(now, failed)
 }

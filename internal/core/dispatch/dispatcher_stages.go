@@ -25,7 +25,6 @@ const (
 
 // hostedStage is this host's queue for a stage or a group.
 type hostedStage struct {
-	id        uint32
 	pool      *workerPool
 	scheduler *scheduler.Stage
 	// sessionCount counts the workers' sessions, and joinedCount those that take batches.
@@ -97,7 +96,7 @@ func (d *Dispatcher) openStage(now time.Duration, pool *workerPool) *hostedStage
 		return pool.stage
 	}
 	stage := &hostedStage{
-		id: pool.stageID, pool: pool, usedAt: now, claimAt: now,
+		pool: pool, usedAt: now, claimAt: now,
 		scheduler: scheduler.NewStage(d.table.Fused, pool.unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
 	for _, member := range d.table.ListMembers(pool.unitIndex) {
@@ -133,7 +132,7 @@ func (d *Dispatcher) retireStage(now time.Duration, pool *workerPool) {
 
 // enqueue drops an item whose route does not lead through stage, and a second copy.
 func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wire.Item) {
-	if message.Cell >= maxCellCount || len(message.Route) < d.getUnit(stage).Count || message.Route[0] != stage.id {
+	if message.Cell >= maxCellCount || len(message.Route) < d.getUnit(stage).Count || message.Route[0] != stage.pool.stageID {
 		return
 	}
 	key := getItemKey(message)
@@ -210,7 +209,7 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 	if stage.joinedCount > 0 && stage.pool.role != wire.ShardRole_SHARD_ROLE_ACTIVE {
 		d.pingSiblings(stage) // until they have the workers
 	}
-	if len(stage.pool.workers) == 0 && stage.scheduler.HasQueued() && d.router.shards.IsOutranked(stage.id) {
+	if stage.scheduler.HasQueued() && d.isCutOffFromWorkers(stage.pool) {
 		d.passOnQueue(now, stage)
 	}
 	return min(wakeAt, d.claimWorkers(now, stage))

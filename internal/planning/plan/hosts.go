@@ -20,7 +20,7 @@ const (
 	// maxStageRate takes 70% of a dedicated host's event loop at 3.5 µs per item, and
 	// maxCellRate 40% of a leader's at 6.6 µs per request. maxGatewayRate takes under two cores.
 	maxStageRate, maxCellRate, maxGatewayRate = 200_000, 60_000, 20_000
-	// With spareHostCount, no move puts two stages on one host.
+	// With spareHostCount, the loss of a host puts no two stages on one.
 	spareHostCount  = 1
 	minGatewayCount = 2
 )

@@ -21,7 +21,7 @@ func TestSkippedStagesGetOnlyTheRemainingWork(t *testing.T) {
 	for index, unit := range w.ListUnits() {
 		expectedReplicas := 0.0
 		for _, stream := range w.Streams {
-			expectedReplicas += stream.Rate * unit.ComputeMeanItemMs(&stream) / 1000
+			expectedReplicas += stream.Rate * unit.SumLoads(w.ComputeStageLoads(&stream)).ItemMs / 1000
 		}
 		require.InEpsilon(t, expectedReplicas, result.Stages[index].ReplicaTime.Items, 0.2, unit.Name)
 	}

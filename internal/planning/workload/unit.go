@@ -62,11 +62,6 @@ func (u *Unit) ComputeSetupMs() (setupMs float64) {
 	return setupMs
 }
 
-// ComputeMeanItemMs returns the sum of StageLoad.ItemMs over the unit's stages.
-func (u *Unit) ComputeMeanItemMs(stream *Stream) float64 {
-	return u.SumLoads(u.workload.ComputeStageLoads(stream)).ItemMs
-}
-
 // SumLoads returns the load on the unit, given that on each stage of the workload.
 func (u *Unit) SumLoads(stageLoads []StageLoad) StageLoad {
 	sum := StageLoad{VisitShare: stageLoads[u.First].VisitShare}
