@@ -11,4 +11,4 @@ inputs:
   - directory: .
     paths: [api]
     # Each type brings the types that it contains.
-    types: [vireo.v1.Requests, vireo.v1.Objects, vireo.v1.Feed.ReadFeed]
+    types: [vireo.v1.Requests, vireo.v1.Objects, vireo.v1.Feed.ReadFeed, vireo.v1.CanaryStatus]

@@ -586,7 +586,8 @@ type ShardStatus struct {
 	IsActive     bool `protobuf:"varint,2,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
 	IsResponsive bool `protobuf:"varint,3,opt,name=is_responsive,json=isResponsive,proto3" json:"is_responsive,omitempty"`
 	// The workers that have joined the shard.
-	Workers       uint32 `protobuf:"varint,4,opt,name=workers,proto3" json:"workers,omitempty"`
+	Workers       uint32        `protobuf:"varint,4,opt,name=workers,proto3" json:"workers,omitempty"`
+	Canary        *CanaryStatus `protobuf:"bytes,10,opt,name=canary,proto3" json:"canary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +650,101 @@ func (x *ShardStatus) GetWorkers() uint32 {
 	return 0
 }
 
+func (x *ShardStatus) GetCanary() *CanaryStatus {
+	if x != nil {
+		return x.Canary
+	}
+	return nil
+}
+
+// CanaryStatus describes a stage's canary at one shard. The counts start when the shard learns the version.
+type CanaryStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The workers of the version that accept batches.
+	Workers uint32 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	// The attempts that they have answered or lost; those with an error; and those that ended in a crash or a timeout.
+	Attempts       uint64 `protobuf:"varint,3,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	FailedAttempts uint64 `protobuf:"varint,4,opt,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"`
+	LostAttempts   uint64 `protobuf:"varint,5,opt,name=lost_attempts,json=lostAttempts,proto3" json:"lost_attempts,omitempty"`
+	// Selected requests whose first attempt was given to another version.
+	DivertedRequests uint64 `protobuf:"varint,6,opt,name=diverted_requests,json=divertedRequests,proto3" json:"diverted_requests,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CanaryStatus) Reset() {
+	*x = CanaryStatus{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CanaryStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CanaryStatus) ProtoMessage() {}
+
+func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
+func (*CanaryStatus) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CanaryStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *CanaryStatus) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *CanaryStatus) GetAttempts() uint64 {
+	if x != nil {
+		return x.Attempts
+	}
+	return 0
+}
+
+func (x *CanaryStatus) GetFailedAttempts() uint64 {
+	if x != nil {
+		return x.FailedAttempts
+	}
+	return 0
+}
+
+func (x *CanaryStatus) GetLostAttempts() uint64 {
+	if x != nil {
+		return x.LostAttempts
+	}
+	return 0
+}
+
+func (x *CanaryStatus) GetDivertedRequests() uint64 {
+	if x != nil {
+		return x.DivertedRequests
+	}
+	return 0
+}
+
 type StreamStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -662,7 +758,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +770,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +783,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamStatus) GetName() string {
@@ -783,12 +879,21 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\n" +
 	"dispatcher\x18\x14 \x01(\tR\n" +
 	"dispatcher\x12-\n" +
-	"\x06shards\x18\x15 \x03(\v2\x15.vireo.v1.ShardStatusR\x06shards\"}\n" +
+	"\x06shards\x18\x15 \x03(\v2\x15.vireo.v1.ShardStatusR\x06shards\"\xad\x01\n" +
 	"\vShardStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_active\x18\x02 \x01(\bR\bisActive\x12#\n" +
 	"\ris_responsive\x18\x03 \x01(\bR\fisResponsive\x12\x18\n" +
-	"\aworkers\x18\x04 \x01(\rR\aworkers\"\x83\x01\n" +
+	"\aworkers\x18\x04 \x01(\rR\aworkers\x12.\n" +
+	"\x06canary\x18\n" +
+	" \x01(\v2\x16.vireo.v1.CanaryStatusR\x06canary\"\xd9\x01\n" +
+	"\fCanaryStatus\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x18\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x1a\n" +
+	"\battempts\x18\x03 \x01(\x04R\battempts\x12'\n" +
+	"\x0ffailed_attempts\x18\x04 \x01(\x04R\x0efailedAttempts\x12#\n" +
+	"\rlost_attempts\x18\x05 \x01(\x04R\flostAttempts\x12+\n" +
+	"\x11diverted_requests\x18\x06 \x01(\x04R\x10divertedRequests\"\x83\x01\n" +
 	"\fStreamStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x04R\baccepted\x12\x17\n" +
@@ -813,7 +918,7 @@ func file_api_vireov1_admin_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_admin_proto_rawDescData
 }
 
-var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_vireov1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),  // 0: vireo.v1.GetStatusRequest
 	(*GetChainRequest)(nil),   // 1: vireo.v1.GetChainRequest
@@ -822,26 +927,28 @@ var file_api_vireov1_admin_proto_goTypes = []any{
 	(*MemberStatus)(nil),      // 4: vireo.v1.MemberStatus
 	(*StageStatus)(nil),       // 5: vireo.v1.StageStatus
 	(*ShardStatus)(nil),       // 6: vireo.v1.ShardStatus
-	(*StreamStatus)(nil),      // 7: vireo.v1.StreamStatus
-	(*Chain)(nil),             // 8: vireo.v1.Chain
+	(*CanaryStatus)(nil),      // 7: vireo.v1.CanaryStatus
+	(*StreamStatus)(nil),      // 8: vireo.v1.StreamStatus
+	(*Chain)(nil),             // 9: vireo.v1.Chain
 }
 var file_api_vireov1_admin_proto_depIdxs = []int32{
-	8, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
+	9, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
 	4, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
 	5, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
-	7, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
+	8, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
 	6, // 4: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
-	0, // 5: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
-	1, // 6: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
-	2, // 7: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
-	3, // 8: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
-	8, // 9: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
-	8, // 10: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
+	0, // 6: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
+	1, // 7: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
+	2, // 8: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
+	3, // 9: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
+	9, // 10: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
+	9, // 11: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
+	9, // [9:12] is the sub-list for method output_type
+	6, // [6:9] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_admin_proto_init() }
@@ -856,7 +963,7 @@ func file_api_vireov1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_admin_proto_rawDesc), len(file_api_vireov1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

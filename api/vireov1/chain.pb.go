@@ -260,7 +260,9 @@ type Stage struct {
 	// Adjacent stages with the same non-empty group are scheduled as one unit, which
 	// one worker runs in one hop. Only the first may have an external effect, and none
 	// may be at_most_once.
-	Group         string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	Group string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	// In a group, only the first stage may have one.
+	Canary        *Canary `protobuf:"bytes,12,opt,name=canary,proto3" json:"canary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,76 @@ func (x *Stage) GetGroup() string {
 	return ""
 }
 
+func (x *Stage) GetCanary() *Canary {
+	if x != nil {
+		return x.Canary
+	}
+	return nil
+}
+
+// Canary limits the workers of one version to a selection of a stage's requests.
+type Canary struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	// From 0 to 1, of the requests of the streams.
+	Share float64 `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	// Empty means all.
+	Streams       []string `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Canary) Reset() {
+	*x = Canary{}
+	mi := &file_api_vireov1_chain_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Canary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Canary) ProtoMessage() {}
+
+func (x *Canary) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_chain_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Canary.ProtoReflect.Descriptor instead.
+func (*Canary) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Canary) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Canary) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Canary) GetStreams() []string {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
 type Stream struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -362,7 +434,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[3]
+	mi := &file_api_vireov1_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +446,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[3]
+	mi := &file_api_vireov1_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +459,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{3}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stream) GetName() string {
@@ -473,7 +545,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[4]
+	mi := &file_api_vireov1_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +557,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[4]
+	mi := &file_api_vireov1_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +570,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Token) GetName() string {
@@ -547,7 +619,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\vObjectStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x11max_payload_bytes\x18\x02 \x01(\x03R\x0fmaxPayloadBytes\x12*\n" +
-	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xbe\x01\n" +
+	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xe8\x01\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x14.vireo.v1.EffectModeR\x06effect\x12\x1b\n" +
@@ -555,7 +627,12 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\x04 \x01(\x03R\ttimeoutUs\x12!\n" +
 	"\fmax_attempts\x18\x05 \x01(\rR\vmaxAttempts\x12\x14\n" +
-	"\x05group\x18\x06 \x01(\tR\x05group\"\xb6\x02\n" +
+	"\x05group\x18\x06 \x01(\tR\x05group\x12(\n" +
+	"\x06canary\x18\f \x01(\v2\x10.vireo.v1.CanaryR\x06canary\"R\n" +
+	"\x06Canary\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x18\n" +
+	"\astreams\x18\x03 \x03(\tR\astreams\"\xb6\x02\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\x03R\n" +
@@ -595,26 +672,28 @@ func file_api_vireov1_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_vireov1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_vireov1_chain_proto_goTypes = []any{
 	(EffectMode)(0),     // 0: vireo.v1.EffectMode
 	(*Chain)(nil),       // 1: vireo.v1.Chain
 	(*ObjectStore)(nil), // 2: vireo.v1.ObjectStore
 	(*Stage)(nil),       // 3: vireo.v1.Stage
-	(*Stream)(nil),      // 4: vireo.v1.Stream
-	(*Token)(nil),       // 5: vireo.v1.Token
+	(*Canary)(nil),      // 4: vireo.v1.Canary
+	(*Stream)(nil),      // 5: vireo.v1.Stream
+	(*Token)(nil),       // 6: vireo.v1.Token
 }
 var file_api_vireov1_chain_proto_depIdxs = []int32{
 	3, // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
-	4, // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
-	5, // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
+	5, // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
+	6, // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
 	2, // 3: vireo.v1.Chain.object_store:type_name -> vireo.v1.ObjectStore
 	0, // 4: vireo.v1.Stage.effect:type_name -> vireo.v1.EffectMode
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 5: vireo.v1.Stage.canary:type_name -> vireo.v1.Canary
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_chain_proto_init() }
@@ -628,7 +707,7 @@ func file_api_vireov1_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_chain_proto_rawDesc), len(file_api_vireov1_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,7 @@ const (
 type sibling struct {
 	address         string
 	workers, needed float64
+	canaryWorkers   float64
 }
 
 func (d *Dispatcher) pingSiblings(stage *hostedStage) {
@@ -48,6 +49,7 @@ func (d *Dispatcher) describeLoad(now time.Duration) *wire.HostLoad {
 			load.Shards = append(load.Shards, &wire.ShardLoad{
 				Stage: stage.pool.stageID, Workers: uint32(stage.joinedCount), NeededWorkers: float32(stage.estimateNeed(now)),
 				BacklogUs: stage.scheduler.GetBacklog().Microseconds(), WorkerRoundTripUs: stage.workerRoundTrip.Microseconds(),
+				CanaryWorkers: uint32(len(stage.listCanaryWorkers())),
 			})
 		}
 	}
@@ -68,7 +70,7 @@ func (d *Dispatcher) listSiblings(now time.Duration, stage *hostedStage) (siblin
 	totalNeed := stage.estimateNeed(now)
 	for _, shard := range d.router.shards.ListShards(stage.pool.stageID) {
 		if load := shard.GetLoad(stage.pool.stageID); load != nil && d.router.shards.IsReachable(shard) {
-			siblings = append(siblings, sibling{shard.Address, float64(load.Workers), float64(load.NeededWorkers)})
+			siblings = append(siblings, sibling{shard.Address, float64(load.Workers), float64(load.NeededWorkers), float64(load.CanaryWorkers)})
 			totalNeed += float64(load.NeededWorkers)
 		}
 	}
@@ -78,8 +80,11 @@ func (d *Dispatcher) listSiblings(now time.Duration, stage *hostedStage) (siblin
 // redirectExcessWorkers is called whenever a sibling's load has arrived.
 func (d *Dispatcher) redirectExcessWorkers(now time.Duration, stage *hostedStage) {
 	siblings, supply := d.listSiblings(now, stage)
+	d.redirectCanaryWorker(now, stage, siblings)
 	keptCount := supply*stage.estimateNeed(now)*(1+excessShare) + minExcessWorkers
-	isMovable := func(worker *scheduler.Worker) bool { return now >= getSession(worker).worker.redirectableAt }
+	isMovable := func(worker *scheduler.Worker) bool {
+		return now >= getSession(worker).worker.redirectableAt && !worker.IsCanary()
+	}
 	for len(siblings) > 0 && float64(stage.joinedCount) > keptCount {
 		slices.SortStableFunc(siblings, func(a, b sibling) int { return cmp.Compare(b.needed/(b.workers+1), a.needed/(a.workers+1)) })
 		neediest, spare := &siblings[0], stage.scheduler.FindSpareWorker(isMovable)

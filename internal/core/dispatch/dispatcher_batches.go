@@ -133,6 +133,9 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 		return
 	}
 	b.close()
+	if b.session.scheduled.IsCanary() {
+		stage.scheduler.RecordCanaryResult(b.sentCount, countItemErrors(result))
+	}
 	runTime := wire.FromMicroseconds(result.RunUs)
 	transitTime := min(now-b.sentAt-runTime-wire.FromMicroseconds(result.WaitUs), maxRoundTrip)
 	stage.workerRoundTrip += (transitTime - stage.workerRoundTrip) / workerRoundTripSamples
@@ -250,16 +253,17 @@ func clearWorkFields(item *wire.Item) {
 }
 
 // failItem ends a request that will not be attempted again.
-func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, visit *item, code string) {
+func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, failure scheduler.Failure) {
+	visit := getItem(failure.Request)
 	if visit.message == nil {
 		return
 	}
-	cause := "its worker crashed, timed out or became unreachable"
+	cause := wire.AppendWorkerVersion("its worker crashed, timed out or became unreachable", failure.LostVersion)
 	if visit.lastError != nil {
 		cause = visit.lastError.Message
 	}
 	failed := copyWork(&wire.Item{}, stage.removeItem(visit), scheduler.History{})
-	failed.Failure = &pb.Error{Code: code, Message: fmt.Sprintf("stage %q: %s", d.getUnit(stage).Stage.Name, cause)}
+	failed.Failure = &pb.Error{Code: failure.Code, Message: fmt.Sprintf("stage %q: %s", d.getUnit(stage).Stage.Name, cause)}
 	attemptCount := max(visit.scheduled.LostAttempts, visit.scheduled.FailedAttempts)
 	failed.Timings = wire.AppendTiming(wire.PadTimings(failed.Timings, stage.pool.stageID), &pb.StageTiming{Attempts: uint32(max(attemptCount, 1))})
 	failed.Kind = wire.ItemKind_ITEM_KIND_COMPLETION

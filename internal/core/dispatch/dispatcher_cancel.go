@@ -55,7 +55,7 @@ func (d *Dispatcher) abortVisit(now time.Duration, stage *hostedStage, visit *it
 		stage.removeItem(visit)
 	case d.mustFailLate(now, visit):
 		visit.lastError = &pb.Error{Message: "the deadline had passed, and the stream has fail_late"}
-		d.failItem(now, stage, visit, pb.CodeDeadlineExceeded)
+		d.failItem(now, stage, scheduler.Failure{Request: &visit.scheduled, Code: pb.CodeDeadlineExceeded})
 	}
 }
 

@@ -268,6 +268,7 @@ func (d *Dispatcher) reportStages(now time.Duration) []*wire.StageReport {
 		report := &wire.StageReport{Stage: pool.stageID, Role: pool.role, LinkedWorkers: uint32(len(pool.workers))}
 		if stage := pool.stage; stage != nil {
 			report.JoinedWorkers, report.Summary = uint32(stage.joinedCount), stage.getSummary(now)
+			report.Canary = stage.scheduler.DescribeCanary()
 		}
 		reports[index] = report
 	}

@@ -34,6 +34,8 @@ type hostedStage struct {
 	// The next search for workers is at claimAt, and starts after pool.workers[claimIndex].
 	claimAt    time.Duration
 	claimIndex int
+	// No worker of the canary is redirected before canaryMovableAt.
+	canaryMovableAt time.Duration
 	// usedAt is when the stage last had items or workers, or was active.
 	usedAt time.Duration
 	// isTransactional has an element for each stage of the unit.
@@ -96,7 +98,7 @@ func (d *Dispatcher) openStage(now time.Duration, pool *workerPool) *hostedStage
 		return pool.stage
 	}
 	stage := &hostedStage{
-		pool: pool, usedAt: now, claimAt: now,
+		pool: pool, usedAt: now, claimAt: now, canaryMovableAt: now,
 		scheduler: scheduler.NewStage(d.table.Fused, pool.unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
 	for _, member := range d.table.ListMembers(pool.unitIndex) {
@@ -149,6 +151,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	request := &added.scheduled
 	request.Owner, request.SizeBytes, request.Type, request.History = added, message.SizeBytes, message.Type, readHistory(message)
 	request.Bytes, request.Tier = len(message.Accept)+len(message.Input), scheduler.NewTier(message.Tier)
+	request.Hash = key.computeSampleHash()
 	// A new stream's first requests may overtake the chain that has it.
 	request.Stream = min(int(message.Stream), len(d.table.Chain.Streams)-1)
 	if cell := d.getCell(message.Cell); cell.term != 0 {
@@ -189,7 +192,7 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 		}
 	}
 	for _, failure := range decisions.Failures {
-		d.failItem(now, stage, getItem(failure.Request), failure.Code)
+		d.failItem(now, stage, failure)
 	}
 	for _, scheduled := range decisions.Revocations {
 		d.revokeBatch(now, scheduled)

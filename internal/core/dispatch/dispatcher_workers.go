@@ -107,7 +107,7 @@ func (d *Dispatcher) resolveWorkers() {
 // recordReplacement counts worker as the replacement of one that has exited, whichever shard it joins.
 func (p *workerPool) recordReplacement(worker *workerLink) {
 	if p.stage != nil {
-		p.stage.scheduler.ReplaceExitedWorker(int(worker.hello.Pool))
+		p.stage.scheduler.ReplaceExitedWorker(scheduler.WorkerOptions{Pool: int(worker.hello.Pool), Version: worker.hello.Version})
 	}
 }
 

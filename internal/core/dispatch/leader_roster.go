@@ -87,6 +87,7 @@ func (l *Leader) ListStageStatus() []*pb.StageStatus {
 				continue
 			}
 			shard := &pb.ShardStatus{Name: h.Name, IsActive: rank == rankActive, IsResponsive: h.isResponsive(), Workers: workerCount}
+			shard.Canary = findCanaryStatus(h.status.GetStages(), l.table.GetUnitID(index))
 			status.Shards = append(status.Shards, shard)
 			if key := []uint32{workerCount, rank}; shard.IsResponsive && slices.Compare(key, bestKey) > 0 {
 				status.Dispatcher, bestKey = h.Name, key

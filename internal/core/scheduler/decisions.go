@@ -28,6 +28,8 @@ type Failure struct {
 	Request *Request
 	// Code is pb.CodeAttemptsExhausted or pb.CodeEffectUnknown.
 	Code string
+	// LostVersion is the version of the worker whose loss ended the request, or empty.
+	LostVersion string
 }
 
 func (d *Decisions) reset() {
@@ -45,6 +47,9 @@ func (s *Stage) Schedule(now time.Duration) *Decisions {
 	s.allowForStall(now)
 	s.expireWorkerTimers(now)
 	wakeAt := Never
+	if s.canary != nil || s.isCanaryChanged {
+		wakeAt = s.reviewCanary(now)
+	}
 	for _, pool := range s.pools {
 		if pool.wakeAt <= now {
 			s.dispatchPool(now, pool)

@@ -117,8 +117,8 @@ func (p *Pool) recordAnswer(worker *Worker) {
 
 // ReplaceExitedWorker reports that a worker of a pool has connected, also if it joins another shard. It
 // replaces the last one that has exited, first among those that are charged to a stream.
-func (s *Stage) ReplaceExitedWorker(poolIndex int) {
-	pool := s.getWorkerPool(poolIndex)
+func (s *Stage) ReplaceExitedWorker(options WorkerOptions) {
+	pool := s.selectWorkerPool(options)
 	for _, isCharged := range []bool{true, false} {
 		for index, loss := range slices.Backward(pool.losses) {
 			if loss.exitedAt != Never && (loss.account != nil) == isCharged {

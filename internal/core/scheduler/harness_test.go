@@ -56,6 +56,8 @@ type testRequest struct {
 	isFinished bool
 	finishedAt time.Duration
 	code       string
+	// versions holds the worker's version for each run.
+	versions []string
 }
 
 func (r *testRequest) isOnTime() bool {
@@ -142,6 +144,7 @@ func (c *testCell) enqueue(deadline time.Duration, sizeBytes int64) *testRequest
 func (c *testCell) enqueueOnStream(stream int, deadline time.Duration, sizeBytes int64) *testRequest {
 	request := &testRequest{starts: make([]int, len(c.stages))}
 	request.Request = Request{Owner: request, Stream: stream, Deadline: c.now + deadline, SizeBytes: sizeBytes}
+	request.Hash = uint32(len(c.requests)) * 0x9e3779b9
 	c.requests = append(c.requests, request)
 	c.scheduler.Add(c.now, &request.Request)
 	c.scheduler.Stage(0).Enqueue(c.now, &request.Request)
@@ -247,6 +250,7 @@ func (c *testCell) startBatch(worker *testWorker, at time.Duration) {
 		request := item.Request.Owner.(*testRequest)
 		sizeSum, largest, worst = sizeSum+request.SizeBytes, max(largest, request.SizeBytes), max(worst, request.poison)
 		stage.setup += request.hiddenCost
+		request.versions = append(request.versions, worker.options.Version)
 		if request.starts[batch.Stage]++; stage.effect == effectAtMostOnce && request.starts[batch.Stage] > 1 {
 			c.tb.Fatal("a request started twice at an at_most_once stage")
 		}
@@ -270,7 +274,7 @@ func (c *testCell) startBatch(worker *testWorker, at time.Duration) {
 func (c *testCell) handleEvent(worker *testWorker) {
 	switch {
 	case worker.handle == nil:
-		c.scheduler.Stage(worker.options.Stage).ReplaceExitedWorker(worker.options.Pool)
+		c.scheduler.Stage(worker.options.Stage).ReplaceExitedWorker(worker.options)
 		worker.handle, worker.endsAt = c.scheduler.Stage(worker.options.Stage).AddWorker(c.now, worker.options), Never
 	case worker.isFatal:
 		c.kill(worker)

@@ -99,7 +99,8 @@ func (s *Stage) escalate(now time.Duration, worker *Worker) {
 		switch {
 		case pool.stage.isAtMostOnce() || batch.hedgeAt > now || couldBlockLastWorker(batch):
 			batch.escalation = escalationHedged
-		case batch.kind != batchRegular || pool.takeHedgeCredit(): // the other kinds are charged to their stream
+		case batch.kind != batchRegular || (worker.IsCanary() && s.canary.hasStableWorkers) || pool.takeHedgeCredit():
+			// The other kinds are charged to their stream, and a canary's selection bounds its hedges.
 			batch.escalation = escalationHedged
 			hedgeBatch(now, batch)
 			s.requeuePrefetched(now, worker)
@@ -129,7 +130,8 @@ func couldBlockLastWorker(batch *Batch) bool {
 func planHedge(batch *Batch) time.Duration {
 	stage := batch.Worker.pool.stage
 	delay := stage.computeMaxRunTime()
-	if !batch.Worker.profile.IsWarm() {
+	// A canary that hangs from its first batch never has a profile, so it is held to that of the stage.
+	if !batch.Worker.profile.IsWarm() && (!batch.Worker.IsCanary() || !stage.profile().IsWarm()) {
 		return batch.expectedAt + delay
 	}
 	for i := range batch.Items {
@@ -148,15 +150,16 @@ func (s *Stage) requeuePrefetched(now time.Duration, worker *Worker) {
 }
 
 func hedgeBatch(now time.Duration, batch *Batch) {
-	pool := batch.Worker.pool
+	stage := batch.Worker.pool.stage
 	for i := range batch.Items {
 		item := &batch.Items[i]
 		if !batch.isReleased && item.isCurrent() && (len(batch.Items) > 1 || item.Request.liveAttempts < maxLiveAttempts) {
 			item.Request.hedgeCount++
-			pool.isolate(now, item.Request, true)
+			target := stage.assignPool(now, item.Request)
+			target.isolate(now, item.Request, true)
+			target.requestDispatch()
 		}
 	}
-	pool.requestDispatch()
 }
 
 func (p *Pool) takeHedgeCredit() bool {

@@ -14,6 +14,8 @@ type Request struct {
 	SizeBytes int64
 	Type      string
 	Tier      Tier
+	// Hash is uniform over the requests, and the same for all copies of one. It decides whether a canary's share includes it.
+	Hash uint32
 	// Deadline is the time, on the stage's clock, by which the outcome should commit.
 	Deadline time.Duration
 	// Bytes is the size of the payload and the current input. The caller sets
@@ -149,20 +151,29 @@ func (s *Stage) beginVisit(request *Request) {
 	request.lastWorker = nil
 }
 
-// pushRequest puts request in the queue that its attempt counts call for.
 func (s *Stage) pushRequest(now time.Duration, request *Request) {
-	pool := s.getStreamPool(request.Stream)
 	s.queuedCount++
 	s.queuedWork += request.cost
 	s.surplus.add(1, request)
-	switch account := pool.accountOfStream[request.Stream]; {
+	s.assignPool(now, request).push(now, request)
+}
+
+func (p *Pool) isQuarantined(now time.Duration, stream int) bool {
+	account := p.accountOfStream[stream]
+	return account != nil && (account.isRestricted || account.isFailing(now))
+}
+
+// push puts request in the queue that its attempt counts call for.
+func (p *Pool) push(now time.Duration, request *Request) {
+	switch {
 	case request.LostAttempts > 0:
-		pool.isolate(now, request, false)
-	case account != nil && (account.isRestricted || account.isFailing(now)):
+		p.isolate(now, request, false)
+	case p.isQuarantined(now, request.Stream):
+		account := p.accountOfStream[request.Stream]
 		account.failingRequests--
 		request.stageDeadline = account.quarantine.Push(now, request)
 	default:
-		request.stageDeadline = pool.queue.Push(now, request)
+		request.stageDeadline = p.queue.Push(now, request)
 	}
-	pool.requestDispatch()
+	p.requestDispatch()
 }

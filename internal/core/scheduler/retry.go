@@ -62,8 +62,9 @@ func (s *Stage) abandonBatches(now time.Duration, worker *Worker) {
 	worker.pool.recordLoss(now, worker)
 	if len(worker.batches) > 0 && !worker.batches[0].isReleased {
 		worker.pool.attributeRecurrence(now, worker.batches[0])
+		s.recordCanaryLoss(worker.batches[0])
 	}
-	isAtMostOnce := s.isAtMostOnce()
+	isAtMostOnce, firstFailure := s.isAtMostOnce(), len(s.pending.Failures)
 	for position, batch := range worker.batches {
 		s.withdrawAttempts(batch, func(request *Request) {
 			// A prefetched batch did not cause the loss, but it may have started.
@@ -73,6 +74,9 @@ func (s *Stage) abandonBatches(now time.Duration, worker *Worker) {
 				s.requeueUnlessLive(now, request)
 			}
 		})
+	}
+	for index := firstFailure; index < len(s.pending.Failures); index++ {
+		s.pending.Failures[index].LostVersion = worker.Version
 	}
 }
 

@@ -28,6 +28,9 @@ type Stage struct {
 	pools []*Pool
 	// poolOfStream covers the streams that existed at NewStage. Later ones use pool 0.
 	poolOfStream []int
+	// canary is nil unless the chain gives the stage one. isCanaryChanged means that the pools do not reflect that yet.
+	canary          *canary
+	isCanaryChanged bool
 	// usableWorkers counts the workers for which isUsable holds.
 	usableWorkers int
 	versions      []stageVersion
@@ -80,8 +83,8 @@ func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 		index: index, policy: applyDefaultPolicy(policy), model: predictor.NewModel(), stageMeters: newStageMeters(),
 		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
 	}
-	s.UpdateChain(chain)
 	s.poolOfStream = s.policy.AssignPools(chain)
+	s.UpdateChain(chain)
 	s.plan.initialize(len(chain.GetStages()) - index)
 	s.updateBatchCost()
 	return s
@@ -91,6 +94,7 @@ func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 // policy stay as they were at NewStage.
 func (s *Stage) UpdateChain(chain *pb.Chain) {
 	s.chain, s.routes, s.stageLimits = chain, route.ListStreamRoutes(chain), newStageLimits(chain.GetStages()[s.index])
+	s.updateCanary()
 }
 
 // Chain returns the argument of the last UpdateChain.
@@ -131,7 +135,7 @@ func (s *Stage) recordDequeue(requests ...*Request) {
 }
 
 // Pool is a set of interchangeable workers of one stage, with their queue.
-// Only the baselines that split the fleet have several pools per stage.
+// A stage has several only with a canary, or under a baseline that splits the fleet.
 type Pool struct {
 	stage *Stage
 	index int

@@ -66,10 +66,13 @@ func (q *queueState) add(other *queueState) {
 func (s *Stage) Summarize(now time.Duration) *Summary {
 	s.updateRates(now)
 	queue := queueState{Workers: uint32(s.usableWorkers), Count: uint32(s.queuedCount), Running: uint32(s.runningCount), Work: s.queuedWork}
+	if s.canary != nil {
+		queue.Workers -= uint32(s.canary.countUnusedWorkers())
+	}
 	queue.Burst, queue.Surplus = s.surplus.tiers[TierBurst], s.surplus.tiers[TierSurplus]
 	for _, pool := range s.pools {
 		// Only admitted requests can show that a broken worker has recovered.
-		if s.usableWorkers == 0 && slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.failures.isBroken() }) {
+		if queue.Workers == 0 && slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.failures.isBroken() }) {
 			queue.Workers = 1
 		}
 		late, shed := pool.queue.SumLateWork(now)

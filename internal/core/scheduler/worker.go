@@ -80,7 +80,7 @@ func (w *Worker) slowdown() float64 { return w.replica.Slowdown() * w.versionFac
 // AddWorker makes a worker available for batches.
 func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 	options.Stage = s.index
-	pool := s.getWorkerPool(options.Pool)
+	pool := s.selectWorkerPool(options)
 	worker := &Worker{
 		WorkerOptions: options, pool: pool, timerIndex: -1, versionFactor: 1,
 		profile: s.model.ProfileOf(options.Version),

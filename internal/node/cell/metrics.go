@@ -150,16 +150,29 @@ func (w metricWriter) writeStream(stream *pb.StreamStatus, totals *timeline.Stre
 	w.writeHistogram("vireo_request_duration_seconds", "From a request's first attempt to the commit of its success.", count, totals.LatencySeconds, buckets)
 }
 
+func (w metricWriter) writeCanary(canary *pb.CanaryStatus) {
+	w.writeGauge("vireo_canary_workers", "Workers of the canary's version that accept batches.", float64(canary.Workers))
+	w.writeCounter("vireo_canary_diverted_requests_total", "Selected requests that were given to another version.", float64(canary.DivertedRequests))
+	succeededCount := canary.Attempts - canary.FailedAttempts - canary.LostAttempts
+	for result, count := range map[string]uint64{"succeeded": succeededCount, "failed": canary.FailedAttempts, "lost": canary.LostAttempts} {
+		w.withLabel("result", result).writeCounter("vireo_canary_attempts_total", "Attempts of the canary's workers.", float64(count))
+	}
+}
+
 func (w metricWriter) writeStage(stage *pb.StageStatus) {
 	// A restarted node can be listed twice, until its old link has closed.
-	shardWorkers := map[string]uint32{}
+	shardWorkers, canaries := map[string]uint32{}, map[string]*pb.CanaryStatus{}
 	for _, shard := range stage.Shards {
 		if shard.IsResponsive {
 			shardWorkers[shard.Name] += shard.Workers
+			canaries[shard.Name] = shard.Canary
 		}
 	}
 	for name, workerCount := range shardWorkers {
 		w.withLabel("dispatcher", name).writeGauge("vireo_stage_shard_workers", "Workers that have joined the shard.", float64(workerCount))
+		if canary := canaries[name]; canary != nil {
+			w.withLabel("dispatcher", name).withLabel("version", canary.Version).writeCanary(canary)
+		}
 	}
 	if stage.Dispatcher != "" {
 		w.withLabel("dispatcher", stage.Dispatcher).writeGauge("vireo_stage_dispatcher", "1 for the shard with the most workers.", 1)

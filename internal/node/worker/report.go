@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"fmt"
 	"time"
 
 	"example.com/vireo/internal/protocol/wire"
@@ -40,7 +39,7 @@ func newBatchReport(result *wire.BatchResult, runTime time.Duration) BatchReport
 func appendVersion(result *wire.BatchResult, version string) {
 	for index := range result.Statuses {
 		if version != "" && result.GetItemError(index) != nil {
-			result.Outputs[index] = fmt.Appendf(nil, "%s (worker version %.64q)", result.Outputs[index], version)
+			result.Outputs[index] = []byte(wire.AppendWorkerVersion(string(result.Outputs[index]), version))
 		}
 	}
 }

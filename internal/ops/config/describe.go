@@ -83,6 +83,7 @@ func listStageSettings(stage *pb.Stage) []setting {
 		{"max_batch", stage.GetMaxBatch()},
 		{"timeout", time.Duration(stage.GetTimeoutUs()) * time.Microsecond},
 		{"max_attempts", stage.GetMaxAttempts()},
+		{"canary", formatCanary(stage.GetCanary())},
 	}
 	if stage.GetGroup() != "" {
 		settings = append(settings, setting{"group", stage.GetGroup()})

@@ -48,6 +48,7 @@ type Stage struct {
 	Timeout     time.Duration `yaml:"timeout,positive"`
 	MaxAttempts uint32        `yaml:"max_attempts,positive"`
 	Group       string        `yaml:"group"`
+	Canary      *Canary       `yaml:"canary"`
 
 	// The remaining keys tell `vireo up` how to run the stage.
 	Replicas int      `yaml:"replicas,positive"`
@@ -138,6 +139,7 @@ func (file *File) Chain() *pb.Chain {
 			TimeoutUs:   stage.Timeout.Microseconds(),
 			MaxAttempts: stage.MaxAttempts,
 			Group:       stage.Group,
+			Canary:      stage.Canary.convert(),
 		})
 	}
 	for _, stream := range file.Streams {
@@ -162,6 +164,7 @@ func (file *File) validate() error {
 	for index, stage := range file.Stages {
 		path := fmt.Sprintf("stages[%d]", index)
 		v.validateHandler(path, stage)
+		v.validateCanaryKeys(path+".canary", stage.Canary)
 		v.require(index > 0 || stage.Send != SendInput, path+".send", "is input, but the first stage has none; use payload")
 		v.require(stage.Group == "" || stage.Replicas == file.findGroupReplicas(stage.Group), path+".replicas",
 			"is %d, but another stage of group %q has %d; each replica runs all of them", stage.Replicas, stage.Group, file.findGroupReplicas(stage.Group))

@@ -92,6 +92,20 @@ func writeStages(table io.Writer, stages []*pb.StageStatus) {
 			float64(stage.QueueUs)/itemCount/1000, float64(stage.RunUs)/itemCount/1000, float64(stage.BudgetUs)/itemCount/1000,
 			strings.Join(timeline.DescribeShards(stage), ", "))
 	}
+	writeCanaries(table, stages)
+}
+
+func writeCanaries(table io.Writer, stages []*pb.StageStatus) {
+	header := "\nCANARY OF\tVERSION\tSHARD\tWORKERS\tATTEMPTS\tFAILED\tLOST\tDIVERTED\n"
+	for _, stage := range stages {
+		for _, shard := range stage.Shards {
+			if canary := shard.Canary; canary != nil {
+				fmt.Fprintf(table, "%s%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\n", header, stage.Name, canary.Version, shard.Name,
+					canary.Workers, canary.Attempts, canary.FailedAttempts, canary.LostAttempts, canary.DivertedRequests)
+				header = ""
+			}
+		}
+	}
 }
 
 func writeStreams(table io.Writer, streams []*pb.StreamStatus) {

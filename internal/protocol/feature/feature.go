@@ -9,6 +9,7 @@ package feature
 
 import (
 	"fmt"
+	"slices"
 
 	pb "example.com/vireo/api/vireov1"
 )
@@ -19,11 +20,13 @@ const (
 	UniqueFeedOffsets uint32 = 1
 	// Uploads lets payloads, outputs and results be references to an object store.
 	Uploads uint32 = 2
+	// Canaries lets a stage limit a worker version to some of its requests.
+	Canaries uint32 = 3
 
 	// Base is supported by every build of this wire version, so no node has to be asked.
 	Base = UniqueFeedOffsets
 	// Supported is the highest level of this build.
-	Supported = Uploads
+	Supported = Canaries
 )
 
 // setting is a part of the chain that needs a level above Base.
@@ -37,7 +40,12 @@ type setting struct {
 func listSettings() []setting {
 	return []setting{
 		{level: Uploads, isUsed: func(chain *pb.Chain) bool { return chain.GetObjectStore() != nil }, changesFeeds: true},
+		{level: Canaries, isUsed: hasCanary},
 	}
+}
+
+func hasCanary(chain *pb.Chain) bool {
+	return slices.ContainsFunc(chain.GetStages(), func(stage *pb.Stage) bool { return stage.GetCanary() != nil })
 }
 
 // ComputeLevel returns the level of next when it replaces current, which is nil in a new cell.

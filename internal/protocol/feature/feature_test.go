@@ -19,7 +19,7 @@ func TestLevelRisesWithASettingAndOutlastsIt(t *testing.T) {
 
 // An older member stores and ignores an unknown field of the chain, and so diverges from the others.
 func TestEveryNewFieldOfTheChainIsGivenALevel(t *testing.T) {
-	expectedCounts := map[proto.Message]int{&pb.Chain{}: 8, &pb.Stage{}: 6, &pb.Stream{}: 10, &pb.Token{}: 4, &pb.ObjectStore{}: 3}
+	expectedCounts := map[proto.Message]int{&pb.Chain{}: 8, &pb.Stage{}: 7, &pb.Canary{}: 3, &pb.Stream{}: 10, &pb.Token{}: 4, &pb.ObjectStore{}: 3}
 	for message, expectedCount := range expectedCounts {
 		descriptor := message.ProtoReflect().Descriptor()
 		require.Equal(t, expectedCount, descriptor.Fields().Len(), "add the new field of %s to listSettings, and then count it here", descriptor.Name())

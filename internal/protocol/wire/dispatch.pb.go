@@ -547,8 +547,10 @@ type ShardLoad struct {
 	BacklogUs int64 `protobuf:"varint,4,opt,name=backlog_us,json=backlogUs,proto3" json:"backlog_us,omitempty"`
 	// The recent time that a batch and its result spend in transit.
 	WorkerRoundTripUs int64 `protobuf:"varint,5,opt,name=worker_round_trip_us,json=workerRoundTripUs,proto3" json:"worker_round_trip_us,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of the workers that run the version of the stage's canary.
+	CanaryWorkers uint32 `protobuf:"varint,12,opt,name=canary_workers,json=canaryWorkers,proto3" json:"canary_workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardLoad) Reset() {
@@ -612,6 +614,13 @@ func (x *ShardLoad) GetBacklogUs() int64 {
 func (x *ShardLoad) GetWorkerRoundTripUs() int64 {
 	if x != nil {
 		return x.WorkerRoundTripUs
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetCanaryWorkers() uint32 {
+	if x != nil {
+		return x.CanaryWorkers
 	}
 	return 0
 }
@@ -1307,8 +1316,9 @@ type StageReport struct {
 	LinkedWorkers uint32 `protobuf:"varint,2,opt,name=linked_workers,json=linkedWorkers,proto3" json:"linked_workers,omitempty"`
 	JoinedWorkers uint32 `protobuf:"varint,4,opt,name=joined_workers,json=joinedWorkers,proto3" json:"joined_workers,omitempty"`
 	// An encoded scheduler.Summary, if the host has a queue for the stage.
-	Summary       []byte    `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
-	Role          ShardRole `protobuf:"varint,5,opt,name=role,proto3,enum=vireo.wire.ShardRole" json:"role,omitempty"`
+	Summary       []byte                `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	Role          ShardRole             `protobuf:"varint,5,opt,name=role,proto3,enum=vireo.wire.ShardRole" json:"role,omitempty"`
+	Canary        *vireov1.CanaryStatus `protobuf:"bytes,12,opt,name=canary,proto3" json:"canary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1376,6 +1386,13 @@ func (x *StageReport) GetRole() ShardRole {
 		return x.Role
 	}
 	return ShardRole_SHARD_ROLE_NONE
+}
+
+func (x *StageReport) GetCanary() *vireov1.CanaryStatus {
+	if x != nil {
+		return x.Canary
+	}
+	return nil
 }
 
 // Inventory has one element per item in each of its repeated fields.
@@ -1506,7 +1523,7 @@ var File_internal_protocol_wire_dispatch_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"%internal/protocol/wire/dispatch.proto\x12\n" +
-	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\"\xd3\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\"\xd3\x03\n" +
 	"\x0fDispatchMessage\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -1537,14 +1554,15 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\"S\n" +
 	"\bHostLoad\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
-	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\xb2\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\xd9\x01\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12%\n" +
 	"\x0eneeded_workers\x18\x03 \x01(\x02R\rneededWorkers\x12\x1d\n" +
 	"\n" +
 	"backlog_us\x18\x04 \x01(\x03R\tbacklogUs\x12/\n" +
-	"\x14worker_round_trip_us\x18\x05 \x01(\x03R\x11workerRoundTripUs\"\x99\x01\n" +
+	"\x14worker_round_trip_us\x18\x05 \x01(\x03R\x11workerRoundTripUs\x12%\n" +
+	"\x0ecanary_workers\x18\f \x01(\rR\rcanaryWorkers\"\x99\x01\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -1619,13 +1637,14 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"held_bytes\x18\b \x01(\x03R\theldBytes\x123\n" +
 	"\tinventory\x18\t \x01(\v2\x15.vireo.wire.InventoryR\tinventory\x12-\n" +
 	"\x06events\x18\n" +
-	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\"\xb6\x01\n" +
+	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\"\xe6\x01\n" +
 	"\vStageReport\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12%\n" +
 	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12%\n" +
 	"\x0ejoined_workers\x18\x04 \x01(\rR\rjoinedWorkers\x12\x18\n" +
 	"\asummary\x18\x03 \x01(\fR\asummary\x12)\n" +
-	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\"k\n" +
+	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12.\n" +
+	"\x06canary\x18\f \x01(\v2\x16.vireo.v1.CanaryStatusR\x06canary\"k\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12\x1c\n" +
@@ -1661,28 +1680,29 @@ func file_internal_protocol_wire_dispatch_proto_rawDescGZIP() []byte {
 var file_internal_protocol_wire_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
-	(ShardRole)(0),          // 0: vireo.wire.ShardRole
-	(ItemKind)(0),           // 1: vireo.wire.ItemKind
-	(*DispatchMessage)(nil), // 2: vireo.wire.DispatchMessage
-	(*HostHello)(nil),       // 3: vireo.wire.HostHello
-	(*Assignment)(nil),      // 4: vireo.wire.Assignment
-	(*Roster)(nil),          // 5: vireo.wire.Roster
-	(*Shard)(nil),           // 6: vireo.wire.Shard
-	(*HostLoad)(nil),        // 7: vireo.wire.HostLoad
-	(*ShardLoad)(nil),       // 8: vireo.wire.ShardLoad
-	(*Transfer)(nil),        // 9: vireo.wire.Transfer
-	(*Item)(nil),            // 10: vireo.wire.Item
-	(*IntentVerdict)(nil),   // 11: vireo.wire.IntentVerdict
-	(*Probe)(nil),           // 12: vireo.wire.Probe
-	(*Cancellations)(nil),   // 13: vireo.wire.Cancellations
-	(*HostStatus)(nil),      // 14: vireo.wire.HostStatus
-	(*StageReport)(nil),     // 15: vireo.wire.StageReport
-	(*Inventory)(nil),       // 16: vireo.wire.Inventory
-	(*HostEvent)(nil),       // 17: vireo.wire.HostEvent
-	(*Leadership)(nil),      // 18: vireo.wire.Leadership
-	(*StageEffect)(nil),     // 19: vireo.wire.StageEffect
-	(*Retry)(nil),           // 20: vireo.wire.Retry
-	(*vireov1.Error)(nil),   // 21: vireo.v1.Error
+	(ShardRole)(0),               // 0: vireo.wire.ShardRole
+	(ItemKind)(0),                // 1: vireo.wire.ItemKind
+	(*DispatchMessage)(nil),      // 2: vireo.wire.DispatchMessage
+	(*HostHello)(nil),            // 3: vireo.wire.HostHello
+	(*Assignment)(nil),           // 4: vireo.wire.Assignment
+	(*Roster)(nil),               // 5: vireo.wire.Roster
+	(*Shard)(nil),                // 6: vireo.wire.Shard
+	(*HostLoad)(nil),             // 7: vireo.wire.HostLoad
+	(*ShardLoad)(nil),            // 8: vireo.wire.ShardLoad
+	(*Transfer)(nil),             // 9: vireo.wire.Transfer
+	(*Item)(nil),                 // 10: vireo.wire.Item
+	(*IntentVerdict)(nil),        // 11: vireo.wire.IntentVerdict
+	(*Probe)(nil),                // 12: vireo.wire.Probe
+	(*Cancellations)(nil),        // 13: vireo.wire.Cancellations
+	(*HostStatus)(nil),           // 14: vireo.wire.HostStatus
+	(*StageReport)(nil),          // 15: vireo.wire.StageReport
+	(*Inventory)(nil),            // 16: vireo.wire.Inventory
+	(*HostEvent)(nil),            // 17: vireo.wire.HostEvent
+	(*Leadership)(nil),           // 18: vireo.wire.Leadership
+	(*StageEffect)(nil),          // 19: vireo.wire.StageEffect
+	(*Retry)(nil),                // 20: vireo.wire.Retry
+	(*vireov1.Error)(nil),        // 21: vireo.v1.Error
+	(*vireov1.CanaryStatus)(nil), // 22: vireo.v1.CanaryStatus
 }
 var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
 	18, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
@@ -1707,11 +1727,12 @@ var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
 	16, // 19: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
 	17, // 20: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
 	0,  // 21: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	22, // 22: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_dispatch_proto_init() }

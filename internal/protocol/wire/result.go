@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -122,4 +123,12 @@ func (r *BatchResult) GetItemError(index int) *pb.Error {
 		return nil
 	}
 	return &pb.Error{Code: pb.CodeStageError, Message: string(r.Outputs[index])}
+}
+
+// AppendWorkerVersion names version, unless it is empty, at the end of an error message.
+func AppendWorkerVersion(message, version string) string {
+	if version == "" {
+		return message
+	}
+	return fmt.Sprintf("%s (worker version %.64q)", message, version)
 }

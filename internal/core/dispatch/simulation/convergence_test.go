@@ -88,7 +88,8 @@ func (w *world) findUnsettledPlacement() string {
 			if slices.ContainsFunc(status.Shards, func(shard *pb.ShardStatus) bool { return !shard.IsActive && shard.Workers > 0 }) {
 				return fmt.Sprintf("workers of %s wait at a standby: %v", status.Name, status.Shards)
 			}
-			if status.Workers != workerCounts[unitIndex] || status.Queued+status.Running > 0 {
+			// A canary's workers count only as far as its selection uses them.
+			if workerCounts[unitIndex]-status.Workers > countCanaryWorkers(status) || status.Queued+status.Running > 0 {
 				return fmt.Sprintf("cell %d sees %d workers of %d, %d queued and %d running requests at %s",
 					c.index, status.Workers, workerCounts[unitIndex], status.Queued, status.Running, status.Name)
 			}

@@ -102,6 +102,9 @@ func (w *world) changePolicy() {
 	chain := proto.CloneOf(w.latestChain)
 	chain.Version, chain.Policy = chain.Version+1, drawElement(w, []string{"", "fifo", "slack"})
 	w.drawRoutes(chain)
+	if w.hasCanaries {
+		w.drawCanaries(chain)
+	}
 	w.latestChain = chain
 	for _, c := range w.cells {
 		w.schedule(w.drawDuration(0, 50*time.Millisecond), func() {

@@ -19,6 +19,7 @@ const forgedOutput = "forged"
 type worker struct {
 	*machine
 	unitIndex int
+	version   string
 	// session is nil while the process is down.
 	session *session
 }
@@ -37,7 +38,7 @@ type session struct {
 func (k *worker) start() {
 	w := k.world
 	unit := w.table.Units[k.unitIndex]
-	hello := &wire.WorkerHello{Name: k.name, Incarnation: w.random.Uint64(), Stage: unit.Stage.Name}
+	hello := &wire.WorkerHello{Name: k.name, Incarnation: w.random.Uint64(), Stage: unit.Stage.Name, Version: k.version}
 	if unit.Count > 1 {
 		hello.Members = unit.ListMemberNames(w.table.Chain)
 	}
@@ -115,6 +116,7 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 	for index, accept := range batch.Accepts {
 		r, data := w.findRequest(accept), string(batch.Inputs[index])
 		w.trace("%s runs attempt %d of %s on %q", s.name, batch.Attempts[index], r.name, data)
+		w.checkCanaryExecution(s.worker, r)
 		for member := range unit.Count {
 			step := slices.Index(r.route, uint32(unit.First+member))
 			if step < 0 || r.isSkipped(step) {

@@ -62,10 +62,11 @@ type world struct {
 	random         *rand.Rand
 	level          faultLevel
 	cancelledShare float64
+	hasCanaries    bool
 	// networkDelay and commitDelay are the least ones.
 	networkDelay, commitDelay time.Duration
 	table                     *route.Table
-	// latestChain differs from that of table only in its version, policy and routes.
+	// latestChain differs from that of table only in its version, policy, routes and canaries.
 	latestChain *pb.Chain
 
 	now                      time.Duration

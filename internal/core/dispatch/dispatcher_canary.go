@@ -1,0 +1,69 @@
+package dispatch
+
+import (
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// A shard without a worker of the stage's canary diverts the selected requests, so those workers
+// follow the work apart from the others.
+
+// A worker of the canary moves if a sibling would have canaryMoveGain times as much traffic for it.
+const canaryMoveGain = 1.5
+
+// computeSampleHash spreads the consecutive requests of a term evenly over all 32 bits, so a
+// share of the hashes is nearly that share of any run of requests.
+func (id RequestID) computeSampleHash() uint32 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return uint32((id.Sequence + id.Term) * goldenRatio >> 32)
+}
+
+func (s *hostedStage) listCanaryWorkers() (workers []*workerLink) {
+	if !s.scheduler.HasCanary() {
+		return nil
+	}
+	for _, worker := range s.pool.workers {
+		if worker.joined != nil && worker.joined.scheduled.IsCanary() {
+			workers = append(workers, worker)
+		}
+	}
+	return workers
+}
+
+// redirectCanaryWorker moves at most one worker per moveInterval, by when the sibling's load includes it.
+func (d *Dispatcher) redirectCanaryWorker(now time.Duration, stage *hostedStage, siblings []sibling) {
+	workers := stage.listCanaryWorkers()
+	if len(workers) == 0 || now < stage.canaryMovableAt {
+		return
+	}
+	bestAddress, bestNeed := "", canaryMoveGain*stage.estimateNeed(now)/float64(len(workers))
+	for _, other := range siblings {
+		if need := other.needed / (other.canaryWorkers + 1); need > bestNeed && other.needed >= minExcessWorkers {
+			bestAddress, bestNeed = other.address, need
+		}
+	}
+	if bestAddress != "" {
+		stage.canaryMovableAt = now + moveInterval
+		d.redirectWorker(now, workers[0], bestAddress)
+	}
+}
+
+func countItemErrors(result *wire.BatchResult) (count int) {
+	for index := range result.Statuses {
+		if result.GetItemError(index) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func findCanaryStatus(reports []*wire.StageReport, stageID uint32) *pb.CanaryStatus {
+	for _, report := range reports {
+		if report.Stage == stageID {
+			return report.Canary
+		}
+	}
+	return nil
+}
