@@ -233,7 +233,7 @@ func (d *Dispatcher) receive(now time.Duration, stageID uint32, items []*wire.It
 // deliver sends an item to a shard of the first stage of its route. This host is the best one, if it is active.
 func (d *Dispatcher) deliver(now time.Duration, item *wire.Item) {
 	pool := d.findPool(item.Route[0])
-	if pool != nil && pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE && len(pool.workers) > 0 && !d.isClosing() {
+	if pool != nil && pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE && len(pool.workers) > d.countLimitedWorkers(pool) && !d.isClosing() {
 		d.enqueue(now, d.openStage(now, pool), item)
 	} else {
 		d.router.add(now, item.Route[0], item)
@@ -263,9 +263,9 @@ func (d *Dispatcher) flushOutboxes(now time.Duration) (wakeAt time.Duration) {
 	return wakeAt
 }
 
-// isCutOffFromWorkers reports whether no worker of pool has a link to this host, while another shard is better.
+// isCutOffFromWorkers reports whether no worker of pool that may run every request has a link to this host, while another shard is better.
 func (d *Dispatcher) isCutOffFromWorkers(pool *workerPool) bool {
-	return pool != nil && len(pool.workers) == 0 && d.router.shards.IsOutranked(pool.stageID)
+	return pool != nil && len(pool.workers) == d.countLimitedWorkers(pool) && d.router.shards.IsOutranked(pool.stageID)
 }
 
 // returnBlockedItems covers the items that reach no shard, and returns the time of the next call.

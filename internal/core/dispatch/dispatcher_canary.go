@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -30,6 +31,20 @@ func (s *hostedStage) listCanaryWorkers() (workers []*workerLink) {
 		}
 	}
 	return workers
+}
+
+// countLimitedWorkers returns how many linked workers may run only some requests. A host that reaches no other cannot serve the stage.
+func (d *Dispatcher) countLimitedWorkers(pool *workerPool) (count int) {
+	canary := d.table.Units[pool.unitIndex].Stage.Canary
+	if canary == nil || scheduler.SelectsEveryRequest(canary) {
+		return 0
+	}
+	for _, worker := range pool.workers {
+		if worker.hello.Version == canary.Version {
+			count++
+		}
+	}
+	return count
 }
 
 // redirectCanaryWorker moves at most one worker per moveInterval, by when the sibling's load includes it.

@@ -266,6 +266,7 @@ func (d *Dispatcher) reportStages(now time.Duration) []*wire.StageReport {
 	reports := make([]*wire.StageReport, len(d.pools))
 	for index, pool := range d.pools {
 		report := &wire.StageReport{Stage: pool.stageID, Role: pool.role, LinkedWorkers: uint32(len(pool.workers))}
+		report.LimitedWorkers = uint32(d.countLimitedWorkers(pool))
 		if stage := pool.stage; stage != nil {
 			report.JoinedWorkers, report.Summary = uint32(stage.joinedCount), stage.getSummary(now)
 			report.Canary = stage.scheduler.DescribeCanary()

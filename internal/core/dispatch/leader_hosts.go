@@ -219,6 +219,7 @@ func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.Stag
 	}
 	shard := scheduler.Shard{Name: h.Address, LinkedWorkers: int(report.LinkedWorkers), JoinedWorkers: int(report.JoinedWorkers)}
 	h.reported.Roles[index], h.reported.LinkedWorkers[index], h.joinedWorkers[index] = report.Role, shard.LinkedWorkers, shard.JoinedWorkers
+	h.reported.LinkedWorkers[index] -= int(report.LimitedWorkers)
 	if len(report.Summary) == 0 {
 		return
 	}

@@ -48,6 +48,11 @@ func (s *Stage) updateCanary() {
 	}
 }
 
+// SelectsEveryRequest reports whether config has a share of 1 and no list of streams.
+func SelectsEveryRequest(config *pb.Canary) bool {
+	return config.Share == 1 && len(config.Streams) == 0
+}
+
 func (c *canary) getShare(stream int) float64 {
 	if c.isListed != nil && !c.isListed[stream] {
 		return 0
@@ -193,7 +198,7 @@ func (s *Stage) reassignIsolated(now time.Duration, source *failureAccount) {
 // stable workers are saturated. They are no capacity. Beside 3 stable workers, a share of 0.25 uses 1.
 func (c *canary) countUnusedWorkers() int {
 	stage, share := c.pool.stage, c.config.Share
-	if c.isListed == nil && share == 1 {
+	if SelectsEveryRequest(c.config) {
 		return 0
 	}
 	if c.isListed != nil {

@@ -1316,11 +1316,13 @@ type StageReport struct {
 	LinkedWorkers uint32 `protobuf:"varint,2,opt,name=linked_workers,json=linkedWorkers,proto3" json:"linked_workers,omitempty"`
 	JoinedWorkers uint32 `protobuf:"varint,4,opt,name=joined_workers,json=joinedWorkers,proto3" json:"joined_workers,omitempty"`
 	// An encoded scheduler.Summary, if the host has a queue for the stage.
-	Summary       []byte                `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
-	Role          ShardRole             `protobuf:"varint,5,opt,name=role,proto3,enum=vireo.wire.ShardRole" json:"role,omitempty"`
-	Canary        *vireov1.CanaryStatus `protobuf:"bytes,12,opt,name=canary,proto3" json:"canary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Summary []byte                `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	Role    ShardRole             `protobuf:"varint,5,opt,name=role,proto3,enum=vireo.wire.ShardRole" json:"role,omitempty"`
+	Canary  *vireov1.CanaryStatus `protobuf:"bytes,12,opt,name=canary,proto3" json:"canary,omitempty"`
+	// Those of linked_workers that the canary keeps from some requests.
+	LimitedWorkers uint32 `protobuf:"varint,13,opt,name=limited_workers,json=limitedWorkers,proto3" json:"limited_workers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StageReport) Reset() {
@@ -1393,6 +1395,13 @@ func (x *StageReport) GetCanary() *vireov1.CanaryStatus {
 		return x.Canary
 	}
 	return nil
+}
+
+func (x *StageReport) GetLimitedWorkers() uint32 {
+	if x != nil {
+		return x.LimitedWorkers
+	}
+	return 0
 }
 
 // Inventory has one element per item in each of its repeated fields.
@@ -1637,14 +1646,15 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"held_bytes\x18\b \x01(\x03R\theldBytes\x123\n" +
 	"\tinventory\x18\t \x01(\v2\x15.vireo.wire.InventoryR\tinventory\x12-\n" +
 	"\x06events\x18\n" +
-	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\"\xe6\x01\n" +
+	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\"\x8f\x02\n" +
 	"\vStageReport\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12%\n" +
 	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12%\n" +
 	"\x0ejoined_workers\x18\x04 \x01(\rR\rjoinedWorkers\x12\x18\n" +
 	"\asummary\x18\x03 \x01(\fR\asummary\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12.\n" +
-	"\x06canary\x18\f \x01(\v2\x16.vireo.v1.CanaryStatusR\x06canary\"k\n" +
+	"\x06canary\x18\f \x01(\v2\x16.vireo.v1.CanaryStatusR\x06canary\x12'\n" +
+	"\x0flimited_workers\x18\r \x01(\rR\x0elimitedWorkers\"k\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12\x1c\n" +

@@ -1163,6 +1163,11 @@ func (m *StageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LimitedWorkers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LimitedWorkers))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Canary != nil {
 		if vtmsg, ok := interface{}(m.Canary).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1821,6 +1826,9 @@ func (m *StageReport) SizeVT() (n int) {
 			l = proto.Size(m.Canary)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LimitedWorkers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LimitedWorkers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5019,6 +5027,25 @@ func (m *StageReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitedWorkers", wireType)
+			}
+			m.LimitedWorkers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LimitedWorkers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
