@@ -63,6 +63,8 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) {
 	flags.DurationVar(&platform.RoundTrip, "round-trip", platform.RoundTrip, "median network round trip between two nodes")
 	flags.DurationVar(&platform.Commit, "commit-delay", platform.Commit, "median time to commit a log entry")
 	flags.Float64Var(&platform.Jitter, "jitter", platform.Jitter, "sigma of the log-normal factor on network and commit delays")
+	flags.Float64Var(&platform.HostSpread, "host-spread", platform.HostSpread, "sigma of a log-normal factor on delays that each machine keeps for a run")
+	flags.Float64Var(&platform.SlowShare, "slow-share", platform.SlowShare, "`share` of the time that each machine spends in slow periods of 50 to 500ms")
 	flags.DurationVar(&platform.BatchOverhead, "batch-overhead", platform.BatchOverhead, "a worker's own time per batch")
 	flags.DurationVar(&platform.MessageCost, "message-cost", platform.MessageCost, "a leader's or a dispatcher's time per message")
 	flags.DurationVar(&platform.ItemCost, "item-cost", platform.ItemCost, "a leader's or a dispatcher's time per request in a message")

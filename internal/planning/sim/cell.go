@@ -52,29 +52,48 @@ type logEntry struct {
 	records  []dispatch.Record
 }
 
-// electLeader starts a term from what the log holds, on the next member that runs.
+// selectCandidate returns the running member on the least busy host, to which a real cell soon
+// transfers its leadership. Equal members take turns. It returns nil if none runs.
+func (c *cell) selectCandidate() (best *node) {
+	for offset := range c.members {
+		member := c.members[(int(c.term)-1+offset)%len(c.members)]
+		isRunning := member.host != nil && member.stoppedUntil <= c.cluster.now
+		if isRunning && (best == nil || member.contention.baseFactor < best.contention.baseFactor) {
+			best = member
+		}
+	}
+	return best
+}
+
+// newLog returns the link through which the entries of elected commit.
+func (c *cell) newLog(elected *node) link {
+	log := link{delay: c.cluster.commitDelay, sender: elected.contention, blockedUntil: c.cluster.now, sentAt: c.cluster.now}
+	for _, member := range c.members {
+		if member != elected {
+			log.receivers = append(log.receivers, member.contention)
+		}
+	}
+	return log
+}
+
+// electLeader starts a term from what the log holds.
 func (c *cell) electLeader() {
 	cluster := c.cluster
 	c.term++
-	var elected *node
-	for offset := range c.members {
-		if member := c.members[(int(c.term)-1+offset)%len(c.members)]; elected == nil && member.host != nil && member.stoppedUntil <= cluster.now {
-			elected = member
-		}
-	}
+	elected := c.selectCandidate()
 	if elected == nil {
 		cluster.schedule(cluster.now+max(cluster.config.Platform.Failover, time.Millisecond), c.electLeader)
 		return
 	}
 	now := cluster.getNodeTime()
-	l := &leader{cell: c, node: elected, connections: map[dispatch.LinkID]*connection{}, log: link{delay: cluster.commitDelay, blockedUntil: cluster.now, sentAt: cluster.now}}
+	l := &leader{cell: c, node: elected, connections: map[dispatch.LinkID]*connection{}, log: c.newLog(elected)}
 	l.eventLoop, c.leader = cluster.newEventLoop(&elected.machine, l.carryOut), l
 	l.core = dispatch.NewLeader(now, dispatch.LeaderConfig{
 		Name: elected.name, Cell: c.index, CellCount: len(cluster.cells), Term: c.term, Chain: cluster.table.Chain, Model: c.model,
 		ParsePolicy: baseline.ParsePolicy,
 	})
 	for r := range cluster.requests.listLive {
-		if r.cell == c {
+		if r.gateway.cell == c {
 			cluster.describeRequest(r)
 			r.LoggedState = r.logged
 			l.core.Recover(now, &r.Request)
@@ -176,12 +195,17 @@ func (l *leader) commitEntry() {
 	l.uncommitted = l.uncommitted[1:]
 	l.charge(len(entry.records))
 	l.core.CommitRecords(c.getNodeTime(), entry.records)
-	deliveredAt := c.now + c.oneWayDelay.draw() + c.oneWayDelay.draw()
+	var deliveredAt [gatewayCount]time.Duration
+	toGateway, toClient := c.oneWayDelay.draw(), c.oneWayDelay.draw()
+	for id, g := range l.cell.gateways {
+		deliveredAt[id] = c.now + g.sumDeliveryDelays(toGateway, toClient)
+	}
 	for _, record := range entry.records {
 		switch record.Kind {
 		case dispatch.RecordAccept, dispatch.RecordBarrier:
 		case dispatch.RecordCompletion:
-			c.deliverOutcome(getRequest(record.Request), record.Item.Failure != nil, deliveredAt)
+			r := getRequest(record.Request)
+			c.deliverOutcome(r, record.Item.Failure != nil, deliveredAt[r.gateway.id])
 		default:
 			getRequest(record.Request).logged.Apply(record)
 		}

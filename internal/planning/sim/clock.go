@@ -94,12 +94,23 @@ func (d delay) draw() time.Duration {
 // waiting for its slowest recent one, and be far slower than its median.
 type link struct {
 	delay
+	// Half of the delay is the sender's, and half is that of the fastest receiver. Only a log has several.
+	sender    *contention
+	receivers []*contention
 	// blockedUntil is the earliest time of the next delivery.
 	blockedUntil      time.Duration
 	current, redrawAt time.Duration
 	// bytesPerSecond is 0 without a limit. The bytes so far have all left by sentAt.
 	bytesPerSecond float64
 	sentAt         time.Duration
+}
+
+func (l *link) addContention(nominal time.Duration) time.Duration {
+	now, receiveDelay := l.clock.now, workload.Never
+	for _, receiver := range l.receivers {
+		receiveDelay = min(receiveDelay, receiver.scaleDelay(now, nominal/2))
+	}
+	return l.sender.scaleDelay(now, nominal-nominal/2) + receiveDelay
 }
 
 func (l *link) send(deliver func()) { l.sendBytes(0, deliver) }
@@ -111,6 +122,6 @@ func (l *link) sendBytes(sizeBytes int, deliver func()) {
 	if l.clock.now >= l.redrawAt || l.current == 0 {
 		l.current, l.redrawAt = l.draw(), l.clock.now+2*l.median
 	}
-	l.blockedUntil = max(l.blockedUntil, l.sentAt+l.current)
+	l.blockedUntil = max(l.blockedUntil, l.sentAt+l.addContention(l.current))
 	l.clock.schedule(l.blockedUntil, deliver)
 }

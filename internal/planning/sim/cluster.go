@@ -38,6 +38,7 @@ type cluster struct {
 	cells                    []*cell
 	nodes                    []*node
 	workers                  []*worker
+	contentions              map[uint64]*contention
 	gatewaysDownUntil        [gatewayCount]time.Duration
 	requests                 requestPool
 	lastLinkID               dispatch.LinkID
@@ -53,6 +54,7 @@ func newCluster(config *Config) *cluster {
 	c := &cluster{
 		clock:  clock{now: -startupTime, congestion: congestion{until: -startupTime}},
 		config: config, workload: w, table: route.NewTable(route.FuseChain(w.Chain(config.Policy))), collector: report.NewCollector(w),
+		contentions: map[uint64]*contention{},
 	}
 	for _, unit := range w.ListUnits() {
 		c.outputBytes = append(c.outputBytes, w.GetOutputBytes(unit.First+len(unit.Stages)-1))
@@ -70,7 +72,7 @@ func newCluster(config *Config) *cluster {
 		c.addCell(index)
 	}
 	for index := range platform.DispatcherCount {
-		c.addNode(fmt.Sprintf("dispatcher-%d", index+1), nil)
+		c.addNode(fmt.Sprintf("dispatcher-%d", index+1), nil, c.getContention(roleDispatcher, index))
 	}
 	for _, placement := range config.Fleet.ListPlacements() {
 		c.addWorker(placement)
@@ -82,23 +84,28 @@ func (c *cluster) addCell(index int) {
 	added := &cell{cluster: c, index: index}
 	c.cells = append(c.cells, added)
 	for member := range membersPerCell {
-		added.members = append(added.members, c.addNode(fmt.Sprintf("log-%d-%d", index, member+1), added))
+		contention := c.getContention(roleLog, index*membersPerCell+member)
+		added.members = append(added.members, c.addNode(fmt.Sprintf("log-%d-%d", index, member+1), added, contention))
 	}
 	for id := range gatewayCount {
 		added.gateways = append(added.gateways, newGateway(added, id))
 	}
 }
 
-func (c *cluster) addNode(name string, owner *cell) *node {
-	added := &node{name: name, cell: owner, machine: machine{stoppedUntil: c.now, throttledUntil: c.now}}
+func (c *cluster) addNode(name string, owner *cell, contention *contention) *node {
+	added := &node{name: name, cell: owner, machine: machine{stoppedUntil: c.now, throttledUntil: c.now, contention: contention}}
 	c.nodes = append(c.nodes, added)
 	c.startHost(added)
 	return added
 }
 
-// newLink returns one direction of a network connection.
-func (c *cluster) newLink() link {
-	return link{delay: c.oneWayDelay, blockedUntil: c.now, bytesPerSecond: c.config.Platform.LinkBytesPerSecond, sentAt: c.now}
+// newLinks returns both directions of a network connection between the machines a and b.
+func (c *cluster) newLinks(a, b *contention) (toB, toA link) {
+	toB = link{delay: c.oneWayDelay, blockedUntil: c.now, bytesPerSecond: c.config.Platform.LinkBytesPerSecond, sentAt: c.now}
+	toA = toB
+	toB.sender, toB.receivers = a, []*contention{b}
+	toA.sender, toA.receivers = b, []*contention{a}
+	return toB, toA
 }
 
 func (c *cluster) drawLinkID() dispatch.LinkID {

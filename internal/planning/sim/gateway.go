@@ -17,6 +17,7 @@ type gateway struct {
 	cell                 *cell
 	id                   int
 	gate                 *admission.Gate
+	contention           *contention
 	toLeader, fromLeader link
 	// submissions is the message that is being collected.
 	submissions []*request
@@ -24,7 +25,7 @@ type gateway struct {
 
 func newGateway(owner *cell, id int) *gateway {
 	c := owner.cluster
-	g := &gateway{cell: owner, id: id, gate: admission.NewGate(), toLeader: c.newLink(), fromLeader: c.newLink()}
+	g := &gateway{cell: owner, id: id, gate: admission.NewGate(), contention: c.getContention(roleGateway, id)}
 	c.repeat(admission.DemandInterval, g.requestCredit)
 	return g
 }
@@ -33,6 +34,7 @@ func newGateway(owner *cell, id int) *gateway {
 // request, which stands for the resends of the unanswered ones.
 func (g *gateway) followLeader() {
 	g.submissions = nil
+	g.toLeader, g.fromLeader = g.cell.cluster.newLinks(g.contention, g.cell.leader.node.contention)
 	g.gate.Reset(g.cell.cluster.table.Fused)
 	g.requestCredit()
 }
@@ -58,7 +60,7 @@ func (g *gateway) receive(arrival workload.Arrival) {
 	}
 	r := c.requests.allocate()
 	// The client's round trip is taken to equal the gateway's.
-	r.cell, r.arrival, r.transit, r.admissionKind = g.cell, arrival, 2*g.gate.RoundTrip(), kind
+	r.gateway, r.arrival, r.transit, r.admissionKind = g, arrival, 2*g.gate.RoundTrip(), kind
 	r.document = c.workload.NewDocument(arrival.ID, arrival.SizeBytes, arrival.Type)
 	if g.submissions = append(g.submissions, r); len(g.submissions) == 1 {
 		c.schedule(c.now+submissionInterval, g.sendSubmissions)
@@ -93,6 +95,11 @@ func (g *gateway) sendSubmissions() {
 			l.core.Accept(l.cluster.getNodeTime(), &r.Request)
 		}
 	})
+}
+
+// sumDeliveryDelays returns the time that an outcome takes from the leader to the client, given both nominal delays.
+func (g *gateway) sumDeliveryDelays(toGateway, toClient time.Duration) time.Duration {
+	return g.fromLeader.addContention(toGateway) + g.contention.scaleDelay(g.cell.cluster.now, toClient/2) + toClient/2
 }
 
 // sendToLeader handles a message on the leader's loop, unless the term ends first.

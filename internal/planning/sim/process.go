@@ -4,25 +4,8 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/dispatch"
-	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/protocol/wire"
 )
-
-// machine is what the processes of one node share: it can be stopped.
-type machine struct {
-	stoppedUntil time.Duration
-	// Until throttledUntil, it is stopped for throttleFactor of each workload.ThrottlePeriod.
-	throttledUntil time.Duration
-	throttleFactor float64
-}
-
-// findRunTime returns the first instant from at on at which the machine runs.
-func (m *machine) findRunTime(at time.Duration) time.Duration {
-	if at = max(at, m.stoppedUntil); at < m.throttledUntil {
-		at = max(at, at-at%workload.ThrottlePeriod+time.Duration(m.throttleFactor*float64(workload.ThrottlePeriod)))
-	}
-	return at
-}
 
 // eventLoop is one thread of a machine. Events that arrive while it is busy or stopped
 // are handled together, before its next pass, as in the nodes.
@@ -109,7 +92,8 @@ type connection struct {
 // connect returns the ends at a and at b.
 func (c *cluster) connect(a, b endpoint) (*connection, *connection) {
 	id := c.drawLinkID()
-	return &connection{id, a, b, c.newLink()}, &connection{id, b, a, c.newLink()}
+	toB, toA := c.newLinks(a.getLoop().machine.contention, b.getLoop().machine.contention)
+	return &connection{id, a, b, toB}, &connection{id, b, a, toA}
 }
 
 func (c *connection) send(message *wire.DispatchMessage) {

@@ -16,7 +16,7 @@ type request struct {
 	dispatch.Request
 	document workload.Document
 	arrival  workload.Arrival
-	cell     *cell
+	gateway  *gateway
 	// index is the position in requestPool.all, and sequence that of the request's ID.
 	index    int
 	sequence uint64

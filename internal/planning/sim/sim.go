@@ -26,6 +26,10 @@ type Platform struct {
 	// Jitter is the sigma of the log-normal factor on each of those delays. The
 	// 99th percentile is exp(2.33 * Jitter) times the median.
 	Jitter float64
+	// HostSpread is the sigma of a log-normal factor that each machine keeps for the whole run.
+	HostSpread float64
+	// SlowShare is the share of the time that each machine spends in slow periods of 50 to 500 ms.
+	SlowShare float64
 	// BatchOverhead is the time that a worker spends on a batch beyond its modelled cost.
 	BatchOverhead time.Duration
 	// MessageCost and ItemCost are the time that the event loop of a leader or a dispatcher
@@ -70,6 +74,9 @@ func (p Platform) validate() error {
 	}
 	if p.DispatcherCount < 0 || p.DispatcherCount > maxDispatcherCount {
 		return fmt.Errorf("the dispatcher count must be between 0 and %d, got %d", maxDispatcherCount, p.DispatcherCount)
+	}
+	if !(p.HostSpread >= 0 && p.HostSpread <= 2) || !(p.SlowShare >= 0 && p.SlowShare <= 1) {
+		return fmt.Errorf("host spread %g must be between 0 and 2, and slow share %g between 0 and 1", p.HostSpread, p.SlowShare)
 	}
 	if !(p.Jitter >= 0 && p.Jitter <= 2) {
 		return fmt.Errorf("jitter must be between 0 and 2, got %g", p.Jitter)

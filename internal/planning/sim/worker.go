@@ -41,6 +41,7 @@ type workerLink struct {
 
 func (c *cluster) addWorker(placement workload.Placement) {
 	added := &worker{cluster: c, placement: placement, replica: c.workload.NewReplica(placement.Stage, placement.Index)}
+	added.contention = c.getContention(roleWorker, len(c.workers)/workersPerMachine)
 	added.stoppedUntil, c.workers = c.now, append(c.workers, added)
 	added.start()
 }
@@ -59,7 +60,8 @@ func (w *worker) start() {
 
 func (w *worker) connect(h *host) {
 	if c := w.cluster; w.session != nil {
-		added := &workerLink{id: c.drawLinkID(), worker: w, session: w.session, host: h, toWorker: c.newLink(), toHost: c.newLink()}
+		added := &workerLink{id: c.drawLinkID(), worker: w, session: w.session, host: h}
+		added.toWorker, added.toHost = c.newLinks(h.node.contention, w.contention)
 		w.links, h.workerLinks[added.id] = append(w.links, added), added
 		w.session.AddLink(added, h.node.name)
 		w.carryOut()
