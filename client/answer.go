@@ -78,9 +78,11 @@ type Answer struct {
 	CompletedLate bool
 	// Duplicate is set if the key was accepted before the attempt that was answered.
 	Duplicate bool
-	// Stages has one entry per stage of the chain, up to the last one reached. IsSkipped
+	// Stages has one entry per name of Client.ListStageNames, up to the last one reached. IsSkipped
 	// holds for those that the request did not enter.
 	Stages []*pb.StageTiming
+	// StageOrder holds the request's route as indexes of those names, unless they ascend. See pb.ListEnteredStages.
+	StageOrder []uint32
 	// Elapsed is the time from Request.StartedAt to this answer.
 	Elapsed time.Duration
 	// Attempts counts the times that the call was sent to a gateway.
@@ -130,6 +132,7 @@ func convertOutcome(outcome *pb.Outcome) Answer {
 		Error:         convertError(outcome.GetError()),
 		CompletedLate: outcome.GetCompletedLate(),
 		Stages:        outcome.GetStages(),
+		StageOrder:    outcome.GetStageOrder(),
 	}
 	if answer.Error != nil {
 		answer.Status = StatusFailed

@@ -236,7 +236,20 @@ func (c *Client) describeOutage() *Error {
 	return cause
 }
 
-// ListStageNames returns the chain's stages in order, as Answer.Stages has them.
+// updateLayout ignores the layout of a gateway that has not heard of the newest stage yet.
+func (c *Client) updateLayout(layout *pb.ClusterLayout) {
+	for {
+		current := c.layout.Load()
+		names := current.GetStageNames()
+		isOlder := len(layout.StageNames) < len(names) && slices.Equal(layout.StageNames, names[:len(layout.StageNames)])
+		if isOlder || c.layout.CompareAndSwap(current, layout) {
+			return
+		}
+	}
+}
+
+// ListStageNames returns the name for each index of Answer.Stages: the stages that the cluster was
+// created with, and then those that were added. It includes the removed ones.
 func (c *Client) ListStageNames() []string { return slices.Clone(c.layout.Load().GetStageNames()) }
 
 // CountCells returns the number of cells, which control-plane requests name by index.

@@ -241,7 +241,7 @@ func (s *session) observeBatch(batch *pb.ReplyBatch) {
 	s.silentTicks.Store(0)
 	s.state.Store(int32(batch.State))
 	if batch.Layout != nil {
-		s.client.layout.Store(batch.Layout)
+		s.client.updateLayout(batch.Layout)
 	}
 	if batch.Pong == 0 {
 		return

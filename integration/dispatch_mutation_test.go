@@ -44,10 +44,22 @@ var dispatchMutants = map[string]struct {
 	"a shard without workers claims none":     {edit{"dispatch/dispatcher_balance.go", "stage.scheduler.IsStarved()", "false"}, "no_outcome"},
 	"items wait for an unreachable shard":     {edit{"dispatch/dispatcher.go", "if len(box.queue) == 0 ||", "if true ||"}, "no_outcome"},
 	"bytes of reports stay counted":           {edit{"dispatch/outbox.go", "o.outputBytes-transfer.outputBytes", "o.outputBytes"}, "leak"},
+	"a host runs a route with a stage that it does not know": {
+		edit{"dispatch/dispatcher_stages.go", "d.table.GetStage(slices.Max(message.Route)) == nil", "false"}, "uncommitted_input"},
+	"a resend follows the stream's new route": {
+		edit{"dispatch/leader_requests.go", "	r.state, r.missingAt = stateDispatched, Never\n",
+			"r.state, r.missingAt = stateDispatched, Never\nif r.Step == 0 {\nr.Route = l.table.GetRoute(l.table.Chain.Streams[r.Stream].Name)\n}\n"},
+		"wrong_stage"},
+	"a skip follows the new order": {edit{"route/table.go", "if count >= 0 {", "if false {"}, "mixed_executions"},
 }
 
 // directedTests names the test for each mutant that random faults rarely reach.
-var directedTests = map[string]string{"items wait for an unreachable shard": "TestHostsWithoutPeers"}
+var directedTests = map[string]string{
+	"items wait for an unreachable shard":                    "TestHostsWithoutPeers",
+	"a host runs a route with a stage that it does not know": "TestHostsWithAnOldChain",
+	"a resend follows the stream's new route":                "TestStageChanges",
+	"a skip follows the new order":                           "TestStageChanges",
+}
 
 func TestDispatchMutantsAreCaught(t *testing.T) {
 	for name, mutant := range dispatchMutants {

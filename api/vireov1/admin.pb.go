@@ -437,10 +437,15 @@ type StageStatus struct {
 	// The share by which the reservations have shrunk, because those in use exceed the workers.
 	ReservationShortfall float64 `protobuf:"fixed64,13,opt,name=reservation_shortfall,json=reservationShortfall,proto3" json:"reservation_shortfall,omitempty"`
 	// The name of the shard that has the most workers, or empty if none answers.
-	Dispatcher    string         `protobuf:"bytes,20,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
-	Shards        []*ShardStatus `protobuf:"bytes,21,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Dispatcher string         `protobuf:"bytes,20,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
+	Shards     []*ShardStatus `protobuf:"bytes,21,rep,name=shards,proto3" json:"shards,omitempty"`
+	// As in Stage.
+	Position uint32 `protobuf:"varint,30,opt,name=position,proto3" json:"position,omitempty"`
+	Inactive bool   `protobuf:"varint,31,opt,name=inactive,proto3" json:"inactive,omitempty"`
+	// The cell's unfinished requests whose route has the stage.
+	UnfinishedRequests uint64 `protobuf:"varint,32,opt,name=unfinished_requests,json=unfinishedRequests,proto3" json:"unfinished_requests,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StageStatus) Reset() {
@@ -576,6 +581,27 @@ func (x *StageStatus) GetShards() []*ShardStatus {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *StageStatus) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *StageStatus) GetInactive() bool {
+	if x != nil {
+		return x.Inactive
+	}
+	return false
+}
+
+func (x *StageStatus) GetUnfinishedRequests() uint64 {
+	if x != nil {
+		return x.UnfinishedRequests
+	}
+	return 0
 }
 
 // ShardStatus describes one node that can dispatch a stage.
@@ -860,7 +886,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
-	"lagEntries\"\xec\x03\n" +
+	"lagEntries\"\xd5\x04\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x16\n" +
@@ -879,7 +905,10 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\n" +
 	"dispatcher\x18\x14 \x01(\tR\n" +
 	"dispatcher\x12-\n" +
-	"\x06shards\x18\x15 \x03(\v2\x15.vireo.v1.ShardStatusR\x06shards\"\xad\x01\n" +
+	"\x06shards\x18\x15 \x03(\v2\x15.vireo.v1.ShardStatusR\x06shards\x12\x1a\n" +
+	"\bposition\x18\x1e \x01(\rR\bposition\x12\x1a\n" +
+	"\binactive\x18\x1f \x01(\bR\binactive\x12/\n" +
+	"\x13unfinished_requests\x18  \x01(\x04R\x12unfinishedRequests\"\xad\x01\n" +
 	"\vShardStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_active\x18\x02 \x01(\bR\bisActive\x12#\n" +

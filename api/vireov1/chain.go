@@ -10,3 +10,8 @@ const LocalObjectStoreURL = "local"
 func (mode EffectMode) IsExternal() bool {
 	return mode == EffectMode_EFFECT_MODE_IDEMPOTENT || mode == EffectMode_EFFECT_MODE_AT_MOST_ONCE
 }
+
+// IsUnused reports whether the stage is inactive, and has neither workers nor requests.
+func (s *StageStatus) IsUnused() bool {
+	return s.GetInactive() && s.GetWorkers() == 0 && s.GetQueued() == 0 && s.GetUnfinishedRequests() == 0
+}

@@ -78,8 +78,8 @@ func (EffectMode) EnumDescriptor() ([]byte, []int) {
 	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{0}
 }
 
-// Chain is versioned in each cell's log. The stage names, effects and groups are fixed
-// at bootstrap. Streams are only appended, so a stream's index is stable.
+// Chain is versioned in each cell's log. Stages and streams are only appended, so the index of
+// each is its ID. A stage keeps its name, effect and group. Stage.position gives the chain order.
 type Chain struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -262,7 +262,14 @@ type Stage struct {
 	// may be at_most_once.
 	Group string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
 	// In a group, only the first stage may have one.
-	Canary        *Canary `protobuf:"bytes,12,opt,name=canary,proto3" json:"canary,omitempty"`
+	Canary *Canary `protobuf:"bytes,12,opt,name=canary,proto3" json:"canary,omitempty"`
+	// The chain order is that of the positions, and of the IDs among equal ones. A group has one position.
+	Position uint32 `protobuf:"varint,20,opt,name=position,proto3" json:"position,omitempty"`
+	// The stage is on no stream's route: it has been removed, or it waits for its first workers.
+	// Requests that were accepted with it still pass it.
+	Inactive bool `protobuf:"varint,21,opt,name=inactive,proto3" json:"inactive,omitempty"`
+	// The cluster was created without the stage.
+	Added         bool `protobuf:"varint,22,opt,name=added,proto3" json:"added,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +353,27 @@ func (x *Stage) GetCanary() *Canary {
 	return nil
 }
 
+func (x *Stage) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Stage) GetInactive() bool {
+	if x != nil {
+		return x.Inactive
+	}
+	return false
+}
+
+func (x *Stage) GetAdded() bool {
+	if x != nil {
+		return x.Added
+	}
+	return false
+}
+
 // Canary limits the workers of one version to a selection of a stage's requests.
 type Canary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -424,7 +452,7 @@ type Stream struct {
 	Paused      bool  `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
 	// Each cell appends the outcomes of this stream to a feed of their own.
 	OutcomeFeed bool `protobuf:"varint,8,opt,name=outcome_feed,json=outcomeFeed,proto3" json:"outcome_feed,omitempty"`
-	// The names of the stages that new requests pass, in chain order. Empty means all.
+	// The names of the stages that new requests pass, in chain order. Empty means all that are not inactive.
 	Route []string `protobuf:"bytes,9,rep,name=route,proto3" json:"route,omitempty"`
 	// A request whose deadline has passed fails with "deadline_exceeded" before its next stage.
 	FailLate      bool `protobuf:"varint,10,opt,name=fail_late,json=failLate,proto3" json:"fail_late,omitempty"`
@@ -619,7 +647,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\vObjectStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x11max_payload_bytes\x18\x02 \x01(\x03R\x0fmaxPayloadBytes\x12*\n" +
-	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xe8\x01\n" +
+	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xb6\x02\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x14.vireo.v1.EffectModeR\x06effect\x12\x1b\n" +
@@ -628,7 +656,10 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"timeout_us\x18\x04 \x01(\x03R\ttimeoutUs\x12!\n" +
 	"\fmax_attempts\x18\x05 \x01(\rR\vmaxAttempts\x12\x14\n" +
 	"\x05group\x18\x06 \x01(\tR\x05group\x12(\n" +
-	"\x06canary\x18\f \x01(\v2\x10.vireo.v1.CanaryR\x06canary\"R\n" +
+	"\x06canary\x18\f \x01(\v2\x10.vireo.v1.CanaryR\x06canary\x12\x1a\n" +
+	"\bposition\x18\x14 \x01(\rR\bposition\x12\x1a\n" +
+	"\binactive\x18\x15 \x01(\bR\binactive\x12\x14\n" +
+	"\x05added\x18\x16 \x01(\bR\x05added\"R\n" +
 	"\x06Canary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x18\n" +

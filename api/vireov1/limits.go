@@ -12,7 +12,8 @@ const (
 	MaxObjectBytes  = 1 << 30   // limits each payload and stage output in it
 	MaxKeyBytes     = 256
 	MaxTypeBytes    = 64
-	MaxStageCount   = 12
+	MaxStageCount   = 12 // limits the stages of a cluster file
+	MaxStageIDCount = 32 // limits those that a cluster has ever had
 )
 
 // CheckRequestLimits returns the first limit that a request's fields exceed, or nil.

@@ -1,6 +1,9 @@
 package vireov1
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // MaxClockDrift bounds the rate difference of two machines' monotonic clocks.
 const MaxClockDrift = 2e-4
@@ -16,6 +19,19 @@ func (id *RequestID) Format() string {
 // IsSame reports whether id and other name one request.
 func (id *RequestID) IsSame(other *RequestID) bool {
 	return id.GetSequence() == other.GetSequence() && id.GetTerm() == other.GetTerm() && id.GetCell() == other.GetCell()
+}
+
+// ListEnteredStages returns the indexes in timings of the stages that a request entered, in
+// that order. The arguments are the Stages and StageOrder of its outcome.
+func ListEnteredStages(timings []*StageTiming, stageOrder []uint32) []int {
+	indexes := make([]int, 0, len(timings))
+	for index, timing := range timings {
+		if !timing.IsSkipped() {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return slices.Index(stageOrder, uint32(a)) - slices.Index(stageOrder, uint32(b)) })
+	return indexes
 }
 
 // IsSkipped reports whether the request did not enter the stage.

@@ -555,7 +555,7 @@ type ReplyBatch struct {
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	Pong    uint64                 `protobuf:"varint,2,opt,name=pong,proto3" json:"pong,omitempty"`
 	State   GatewayState           `protobuf:"varint,3,opt,name=state,proto3,enum=vireo.v1.GatewayState" json:"state,omitempty"`
-	// Set in the first message of an Exchange only.
+	// Set in the first message of an Exchange, and in the next one after a stage is added.
 	Layout *ClusterLayout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
 	// The gateway's monotonic clock, set with pong.
 	ClockUs       int64 `protobuf:"varint,14,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
@@ -628,10 +628,10 @@ func (x *ReplyBatch) GetClockUs() int64 {
 	return 0
 }
 
-// ClusterLayout is fixed when a cluster is created.
+// ClusterLayout changes only by further stage names.
 type ClusterLayout struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The names of Outcome.stages.
+	// The names of Outcome.stages, which include the removed ones.
 	StageNames    []string `protobuf:"bytes,1,rep,name=stage_names,json=stageNames,proto3" json:"stage_names,omitempty"`
 	CellCount     uint32   `protobuf:"varint,2,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -923,9 +923,11 @@ type Outcome struct {
 	Result        []byte                 `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	CompletedLate bool                   `protobuf:"varint,3,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
-	// One entry per stage of the chain, up to the last one reached. Every field is 0 for a
+	// Entry i is that of the stage with ID i, up to the highest one reached. Every field is 0 for a
 	// stage that the request did not enter.
 	Stages []*StageTiming `protobuf:"bytes,4,rep,name=stages,proto3" json:"stages,omitempty"`
+	// The IDs of the request's route, if they do not ascend.
+	StageOrder []uint32 `protobuf:"varint,14,rep,packed,name=stage_order,json=stageOrder,proto3" json:"stage_order,omitempty"`
 	// Replaces a result of more than 256 KiB. Objects.Download returns its content.
 	ResultObject  *Object `protobuf:"bytes,15,opt,name=result_object,json=resultObject,proto3" json:"result_object,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -986,6 +988,13 @@ func (x *Outcome) GetCompletedLate() bool {
 func (x *Outcome) GetStages() []*StageTiming {
 	if x != nil {
 		return x.Stages
+	}
+	return nil
+}
+
+func (x *Outcome) GetStageOrder() []uint32 {
+	if x != nil {
+		return x.StageOrder
 	}
 	return nil
 }
@@ -1149,12 +1158,14 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd5\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xf6\x01\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
 	"\x0ecompleted_late\x18\x03 \x01(\bR\rcompletedLate\x12-\n" +
-	"\x06stages\x18\x04 \x03(\v2\x15.vireo.v1.StageTimingR\x06stages\x125\n" +
+	"\x06stages\x18\x04 \x03(\v2\x15.vireo.v1.StageTimingR\x06stages\x12\x1f\n" +
+	"\vstage_order\x18\x0e \x03(\rR\n" +
+	"stageOrder\x125\n" +
 	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\"\x97\x01\n" +
 	"\vStageTiming\x12\x1b\n" +
 	"\tbudget_us\x18\x01 \x01(\rR\bbudgetUs\x12\x19\n" +

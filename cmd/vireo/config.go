@@ -21,12 +21,16 @@ const adminTimeout = 15 * time.Second
 
 // callAdmin calls run with the cluster's control plane.
 func callAdmin(ctx context.Context, connection *clientFlags, run func(context.Context, pb.AdminClient) error) error {
+	return callAdminWithin(ctx, adminTimeout, connection, run)
+}
+
+func callAdminWithin(ctx context.Context, timeout time.Duration, connection *clientFlags, run func(context.Context, pb.AdminClient) error) error {
 	cluster, err := connection.dial(ctx)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := run(ctx, cluster.Admin()); err != nil {
 		return errors.New(status.Convert(err).Message())
@@ -70,20 +74,25 @@ func newConfigCheckCommand() *cobra.Command {
 
 func newConfigApplyCommand() *cobra.Command {
 	var path string
-	var isDryRun bool
+	var change fileChange
 	command := &cobra.Command{
 		Use:   "apply FILE",
-		Short: "Add, change, cap or pause streams on a running cluster",
-		Long: `Gives every cell the streams, stage limits and policy of a cluster file, and
-prints what changed. Tokens are preserved. The cluster refuses reserved rates
-that its workers cannot serve.`,
+		Short: "Change the stages and streams of a running cluster",
+		Long: `Gives every cell the stages, streams and policy of a cluster file, and prints
+what changed. Tokens are preserved. The cluster refuses reserved rates that its
+workers cannot serve, and a route through a stage without workers.
+
+A new stage is first added to no route, so that its workers can join. Start
+them and run the command again, or use --wait. Accepted requests finish on
+their old route, so a removed stage needs its workers until it has drained.`,
 		Example: `  vireo config apply vireo.yaml --dry-run --cluster ./data
   vireo config apply vireo.yaml --url https://vireo.example.com:7443 --ca-file ca.pem`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	connection := addClientFlags(command, true)
 	command.Flags().StringVar(&path, "config", "", "cluster `file`, instead of the argument")
-	command.Flags().BoolVar(&isDryRun, "dry-run", false, "have the cluster check the change, without making it")
+	command.Flags().BoolVar(&change.isDryRun, "dry-run", false, "have the cluster check the change, without making it")
+	command.Flags().DurationVar(&change.waitTime, "wait", 0, "how long to wait for a worker of each new stage, and for removed stages to drain")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if (len(arguments) == 1) == (path != "") {
 			return errors.New("expected one cluster file, as the argument or as --config")
@@ -94,15 +103,61 @@ that its workers cannot serve.`,
 		if err != nil {
 			return err
 		}
-		return callAdmin(command.Context(), connection, func(ctx context.Context, admin pb.AdminClient) error {
-			result, err := control.UpdateChain(ctx, admin, isDryRun, control.ApplyFile(chain))
-			if err == nil {
-				printLines(command.OutOrStdout(), append(config.ListChainChanges(result.Before, result.After), summarizeUpdate(result, isDryRun)))
-			}
-			return err
-		})
+		if change.waitTime < 0 {
+			return fmt.Errorf("--wait is %v, expected 0 or more", change.waitTime)
+		}
+		change.chain, change.output = chain, command.OutOrStdout()
+		return callAdminWithin(command.Context(), adminTimeout+change.waitTime, connection, change.apply)
 	}
 	return command
+}
+
+// fileChange is one run of `vireo config apply`.
+type fileChange struct {
+	chain    *pb.Chain
+	isDryRun bool
+	waitTime time.Duration
+	output   io.Writer
+}
+
+func (c *fileChange) apply(ctx context.Context, admin pb.AdminClient) error {
+	registration, err := control.UpdateChain(ctx, admin, c.isDryRun, control.RegisterStages(c.chain))
+	if err != nil {
+		return err
+	}
+	if registration.After.Version != registration.Before.Version {
+		c.printUpdate(registration)
+		if c.isDryRun {
+			return c.printRemainingChanges(registration.After)
+		}
+	}
+	shouldWait, deadline := c.waitTime > 0 && !c.isDryRun, time.Now().Add(c.waitTime)
+	if shouldWait {
+		if err := control.WaitForWorkers(ctx, admin, c.chain, deadline); err != nil {
+			return err
+		}
+	}
+	result, err := control.UpdateChain(ctx, admin, c.isDryRun, control.ApplyFile(c.chain))
+	if err != nil {
+		return err
+	}
+	c.printUpdate(result)
+	if shouldWait {
+		return control.WaitUntilDrained(ctx, admin, deadline)
+	}
+	return nil
+}
+
+func (c *fileChange) printUpdate(result control.ChainUpdate) {
+	printLines(c.output, append(config.ListChainChanges(result.Before, result.After), summarizeUpdate(result, c.isDryRun)))
+}
+
+func (c *fileChange) printRemainingChanges(registered *pb.Chain) error {
+	applied, err := control.PreviewFile(registered, c.chain)
+	if err == nil {
+		printLines(c.output, append(config.ListChainChanges(registered, applied), "Dry run: this would follow once the new stages have workers."))
+	}
+	return err
 }
 
 func summarizeUpdate(result control.ChainUpdate, isDryRun bool) string {

@@ -137,7 +137,9 @@ func convertAnswer(stream string, answer client.Answer, stageNames []string) *an
 	switch answer.Status {
 	case client.StatusSucceeded, client.StatusFailed:
 		reply.Status = pb.Status_STATUS_FINISHED
-		reply.Outcome = &pb.Outcome{Result: answer.Result, Error: reply.Error, CompletedLate: answer.CompletedLate, Stages: answer.Stages}
+		reply.Outcome = &pb.Outcome{
+			Result: answer.Result, Error: reply.Error, CompletedLate: answer.CompletedLate, Stages: answer.Stages, StageOrder: answer.StageOrder,
+		}
 	case client.StatusAccepted:
 		reply.Status = pb.Status_STATUS_ACCEPTED
 	case client.StatusRefused:

@@ -124,7 +124,7 @@ func (s *stageService) ServeHTTP(response http.ResponseWriter, request *http.Req
 		result := map[string]any{"output": []byte(output)}
 		if item.Key == poisonKey {
 			result = map[string]any{"error": map[string]any{"message": "cannot read the document"}}
-		} else if stageEffects[slices.Index(stageNames, stage)] == "transactional" {
+		} else if slices.Contains(stageNames, stage) && stageEffects[slices.Index(stageNames, stage)] == "transactional" {
 			result["effect"] = []byte(output)
 		}
 		results = append(results, result)

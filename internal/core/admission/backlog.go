@@ -22,14 +22,14 @@ type backlogTable struct {
 	// servedAt holds a table for each tier, of the times, in seconds, at which each backlog will have been served.
 	servedAt [scheduler.TierCount][]float64
 	// By tier and stage: the recent admitted work, and the same weighted by rank.
-	recentWork, rankedWork [scheduler.TierCount][pb.MaxStageCount]float64
+	recentWork, rankedWork [scheduler.TierCount][pb.MaxStageIDCount]float64
 }
 
 // prediction is the expected cost of one request, in seconds.
 type prediction struct {
 	route, likelyStages route.Set
 	// visits holds the probability of each stage. work includes setup.
-	visits, itemWork, work [pb.MaxStageCount]float64
+	visits, itemWork, work [pb.MaxStageIDCount]float64
 	totalWork              float64
 	isWarm                 bool
 	class                  int

@@ -26,12 +26,15 @@ type capacityModel struct {
 	// classRoutes holds the distinct routes of each class's streams.
 	classRoutes [][]route.Set
 	stages      []stageCosts
+	order       route.Order
+	// activeStages is the route of a stream that lists none.
+	activeStages route.Set
 }
 
 type stageCosts struct {
 	maxBatch float64
-	// companions holds the stages that every route through this one has.
-	companions route.Set
+	// successors holds the later stages that every route through this one has.
+	successors route.Set
 	// setup and overhead are those of a batch, and extraWork the padding and retries of a mean request.
 	setup, overhead, extraWork float64
 	// By class, for a mean request: its item cost, its share of setup and extraWork, the length of its batch, and the time that it can wait.
@@ -47,7 +50,7 @@ func newCapacityModel(chain *pb.Chain) capacityModel {
 		}
 	}
 	slices.Sort(deadlinesUs)
-	var m capacityModel
+	m := capacityModel{order: route.NewOrder(chain), activeStages: route.NewSet(chain, nil)}
 	for _, deadlineUs := range deadlinesUs {
 		if count := len(m.deadlinesUs); count == 0 || float64(deadlineUs) >= classRatio*float64(m.deadlinesUs[count-1]) {
 			m.deadlinesUs = append(m.deadlinesUs, deadlineUs)
@@ -58,9 +61,13 @@ func newCapacityModel(chain *pb.Chain) capacityModel {
 	}
 	classCount := len(m.deadlinesUs)
 	m.classRoutes = make([][]route.Set, classCount)
-	for _, stage := range chain.Stages {
+	for index, stage := range chain.Stages {
+		var successors route.Set
+		if !stage.Inactive {
+			successors = m.order.After(m.activeStages, index)
+		}
 		m.stages = append(m.stages, stageCosts{
-			maxBatch: float64(max(stage.MaxBatch, 1)), companions: math.MaxUint32, itemWork: make([]float64, classCount),
+			maxBatch: float64(max(stage.MaxBatch, 1)), successors: successors, itemWork: make([]float64, classCount),
 			setupWork: make([]float64, classCount), runTimes: make([]float64, classCount), slacks: make([]float64, classCount),
 		})
 	}
@@ -73,7 +80,7 @@ func newCapacityModel(chain *pb.Chain) capacityModel {
 			}
 		}
 		for stage := range stages.All() {
-			m.stages[stage].companions &= stages
+			m.stages[stage].successors &= stages
 		}
 	}
 	return m
@@ -117,8 +124,8 @@ func (m *capacityModel) removeSkippedStages(class int, stages route.Set, queues 
 	getVisits := func(stage int) float64 {
 		return queues[stage].classVisits[min(class, len(queues[stage].classVisits)-1)]
 	}
-	first := stages.First()
-	for stage := range (stages & m.stages[first].companions).All() {
+	first := m.order.First(stages)
+	for stage := range (stages & m.stages[first].successors).All() {
 		if getVisits(stage) < unlikelyProbability*getVisits(first) {
 			stages &^= 1 << stage
 		}
@@ -135,12 +142,12 @@ func (m *capacityModel) updateRoute(class int, stages route.Set, fixedTime float
 		costs := &m.stages[stage]
 		setupSum, itemSum, weightSum = setupSum+costs.setup, itemSum+costs.itemWork[class], weightSum+math.Sqrt(costs.setup*costs.itemWork[class])
 	}
-	if stages.Len() == len(m.stages) {
+	if stages == m.activeStages {
 		setupSum = max(setupSum, fixedTime)
 	}
 	spareTime := max(deadline-setupSum-itemSum, 0)
 	slack := spareTime
-	var batchingTimes [pb.MaxStageCount]float64
+	var batchingTimes [pb.MaxStageIDCount]float64
 	for stage := range stages.All() {
 		costs := &m.stages[stage]
 		batchingTimes[stage] = min(batchingShare*spareTime*math.Sqrt(costs.setup*costs.itemWork[class])/weightSum, (costs.maxBatch-1)*costs.itemWork[class])

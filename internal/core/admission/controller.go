@@ -93,9 +93,7 @@ func NewController(chain *pb.Chain, cellCount int) *Controller {
 func (c *Controller) UpdateChain(chain *pb.Chain) {
 	c.chain, c.routes, c.capacity = chain, route.ListDistinctRoutes(chain), newCapacityModel(chain)
 	c.hasReservations = slices.ContainsFunc(chain.Streams, func(stream *pb.Stream) bool { return stream.ReservedRate > 0 })
-	if len(c.queues) != len(chain.Stages) {
-		c.queues = make([]stageQueue, len(chain.Stages))
-	}
+	c.queues = append(c.queues, make([]stageQueue, len(chain.Stages)-len(c.queues))...)
 	for stage := range c.queues {
 		for tier, queue := range c.queues[stage].accounts {
 			if classCount := len(c.capacity.deadlinesUs); len(queue) != classCount {
@@ -245,8 +243,8 @@ func (c *Controller) measureBacklogs(stage int) (measured [scheduler.TierCount]f
 	}
 	typicalWork := costs.itemWork[0] + costs.setupWork[0]
 	lag = loadLag.Seconds()
-	for index, upstreamCosts := range c.capacity.stages[:stage] {
-		if upstream := &c.queues[index]; upstreamCosts.companions.Contains(stage) {
+	for index, upstreamCosts := range c.capacity.stages {
+		if upstream := &c.queues[index]; upstreamCosts.successors.Contains(stage) {
 			// This is the work here per second of item work there.
 			ratio := (queue.recentWork + typicalWork) / (upstream.recentItemWork + upstreamCosts.itemWork[0])
 			for tier, queued := range upstream.load.SumTiers() {

@@ -158,6 +158,11 @@ func (g *Gate) predictCost(cost *prediction, request *Request) (aloneTime time.D
 	return aloneTime
 }
 
+// HasUnavailableRoute reports whether grant refuses some stream for lack of workers.
+func (g *Gate) HasUnavailableRoute(grant *wire.Grant) bool {
+	return slices.ContainsFunc(g.routes, func(stages route.Set) bool { return stages&route.Set(grant.UnavailableStages) != 0 })
+}
+
 // RoundTrip returns the 75th percentile of recent times from Demand to Grant.
 func (g *Gate) RoundTrip() time.Duration { return g.roundTrip }
 
@@ -198,7 +203,7 @@ func (g *Gate) checkAvailability(now time.Duration, stream int) (refusalCode str
 		return pb.CodeUnavailable
 	case g.grant.RefusalCode != "":
 		return g.grant.RefusalCode
-	case stream >= len(g.routes) || g.backlogs.stageCount != len(g.chain.Stages), g.routes[stream]&route.Set(g.grant.UnavailableStages) != 0:
+	case stream >= len(g.routes) || g.routes[stream].From(g.backlogs.stageCount) != 0, g.routes[stream]&route.Set(g.grant.UnavailableStages) != 0:
 		return pb.CodeUnavailable
 	case g.chain.Streams[stream].Paused:
 		return pb.CodeStreamPaused

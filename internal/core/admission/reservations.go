@@ -17,7 +17,7 @@ type streamLoad struct {
 	// offeredRate is per second. offeredCount is the traffic since its last update.
 	offeredRate, offeredCount float64
 	// usualWork is that of a usual request, by stage.
-	usualWork [pb.MaxStageCount]movingMean
+	usualWork [pb.MaxStageIDCount]movingMean
 	// shortfall is the share of the reserved rate that the fleet cannot serve.
 	shortfall float64
 }
@@ -106,7 +106,7 @@ func (c *Controller) CheckReservations(next *pb.Chain) error {
 func (c *Controller) computeReservedShare(chain *pb.Chain) (share float64) {
 	capacity := newCapacityModel(chain)
 	capacity.update(c.model, c.fixedTime, c.queues)
-	var stageWork [pb.MaxStageCount]float64
+	var stageWork [pb.MaxStageIDCount]float64
 	for index, stages := range route.ListStreamRoutes(chain) {
 		stream := chain.Streams[index]
 		for stage := range stages.All() {

@@ -88,6 +88,11 @@ func NewEstimator(stageCount int) *Estimator {
 	return &Estimator{meters: make([]demandMeter, stageCount)}
 }
 
+// Grow adds stages without demand, until there are at least stageCount.
+func (e *Estimator) Grow(stageCount int) {
+	e.meters = append(e.meters, make([]demandMeter, max(stageCount-len(e.meters), 0))...)
+}
+
 // Update takes one sample per stage, elapsed after the previous ones. urgentSlack
 // is the slack of a new request with the tightest deadline.
 func (e *Estimator) Update(elapsed time.Duration, samples []Sample, urgentSlack time.Duration) {

@@ -47,7 +47,7 @@ func (c *coordinator) assignRoles(now time.Duration, table *route.Table, hosts [
 			clear(state.Roles)
 		}
 	}
-	placement.Assign(candidates, c.minShardWorkers)
+	placement.AssignStages(candidates, listPlacedUnits(table, candidates), c.minShardWorkers)
 	for index, shards := range c.listActiveShards(table) {
 		var names []string
 		for _, h := range shards {

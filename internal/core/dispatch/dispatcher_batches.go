@@ -207,14 +207,12 @@ func (d *Dispatcher) advance(now time.Duration, stage *hostedStage, visit *item,
 		next.Failure = cmp.Or(next.Failure, &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
 			"stage %q returned an effect, but its effect mode is not transactional", d.table.GetStage(next.Route[member]).GetName())})
 	}
-	var skipTarget uint32
+	var skippedCount int
 	if result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SKIPPING && next.Failure == nil {
-		skipTarget, next.Failure = d.resolveSkip(stage, result, index)
+		skippedCount, next.Failure = d.resolveSkip(stage, next, result, index)
 	}
 	next.Advance(result, index, timing, stage.isTransactional)
-	for len(next.Route) > 0 && next.Route[0] < skipTarget {
-		next.Route, next.Step = next.Route[1:], next.Step+1
-	}
+	next.Route, next.Step = next.Route[skippedCount:], next.Step+uint32(skippedCount)
 	next.Kind = d.findDestination(stage.pool.unitIndex, next.Route).kind
 	if next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL {
 		next.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
@@ -226,15 +224,15 @@ func (d *Dispatcher) advance(now time.Duration, stage *hostedStage, visit *item,
 	}
 }
 
-// resolveSkip returns the ID of the stage that the item of result at index skips to. If there is
-// none, the stage has failed, so its effect is removed from result.
-func (d *Dispatcher) resolveSkip(stage *hostedStage, result *wire.BatchResult, index int) (uint32, *pb.Error) {
-	id, err := d.table.FindSkipTarget(stage.pool.unitIndex, result.GetSkipTarget(index))
+// resolveSkip returns the number of stages that source, the item of result at index, skips. If its target
+// is invalid, the stage has failed, so its effect is removed from result.
+func (d *Dispatcher) resolveSkip(stage *hostedStage, source *wire.Item, result *wire.BatchResult, index int) (int, *pb.Error) {
+	count, err := d.table.CountSkippedStages(stage.pool.unitIndex, source.Route[result.GetEnteredCount(index):], result.GetSkipTarget(index))
 	if err != nil {
 		result.Effects[index*result.GetMemberCount()+result.GetEnteredCount(index)-1] = nil
 		return 0, &pb.Error{Code: pb.CodeStageError, Message: err.Error()}
 	}
-	return id, nil
+	return count, nil
 }
 
 // reportProgress queues a checkpoint or a completion, to which nothing else refers.
@@ -265,7 +263,7 @@ func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, failure sch
 	failed := copyWork(&wire.Item{}, stage.removeItem(visit), scheduler.History{})
 	failed.Failure = &pb.Error{Code: failure.Code, Message: fmt.Sprintf("stage %q: %s", d.getUnit(stage).Stage.Name, cause)}
 	attemptCount := max(visit.scheduled.LostAttempts, visit.scheduled.FailedAttempts)
-	failed.Timings = wire.AppendTiming(wire.PadTimings(failed.Timings, stage.pool.stageID), &pb.StageTiming{Attempts: uint32(max(attemptCount, 1))})
+	failed.Timings = wire.SetTiming(failed.Timings, stage.pool.stageID, &pb.StageTiming{Attempts: uint32(max(attemptCount, 1))})
 	failed.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
 	d.reportProgress(now, failed)
 }

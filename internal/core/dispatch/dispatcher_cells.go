@@ -110,7 +110,10 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 	if probe.Cell >= maxCellCount {
 		return false
 	}
-	d.updateChain(now, probe.Chain)
+	if !d.updateChain(now, probe.Chain) {
+		d.pending.FaultyLinks = append(d.pending.FaultyLinks, link)
+		return false
+	}
 	cell := d.getCell(probe.Cell)
 	if term < cell.term && cell.isHeard(now) {
 		return false
@@ -178,16 +181,21 @@ func (d *Dispatcher) updateView(now time.Duration) {
 	d.pending.PeerAddresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == d.config.Address })
 }
 
-// updateChain ignores a chain that is empty, invalid or not newer.
-func (d *Dispatcher) updateChain(now time.Duration, encoded []byte) {
+// updateChain ignores a chain that is empty, invalid or not newer. It returns false for one that gives
+// a known ID to another stage, which a cell can do after it has lost the end of its log.
+func (d *Dispatcher) updateChain(now time.Duration, encoded []byte) (isCompatible bool) {
 	if len(encoded) == 0 {
-		return
+		return true
 	}
-	chain := &pb.Chain{}
-	if proto.Unmarshal(encoded, chain) != nil || (d.table != nil && chain.Version <= d.table.Chain.Version) {
-		return
+	previous, chain := d.table, &pb.Chain{}
+	switch {
+	case proto.Unmarshal(encoded, chain) != nil:
+		return true
+	case previous != nil && route.FindConflict(chain, previous.Chain) >= 0:
+		return false
+	case previous != nil && !route.IsNewer(chain, previous.Chain):
+		return true
 	}
-	previous := d.table
 	d.table, d.isViewStale = route.NewTable(chain), true
 	d.pending.FeatureLevel = chain.FeatureLevel
 	for index := len(d.pools); index < len(d.table.Units); index++ {
@@ -200,6 +208,7 @@ func (d *Dispatcher) updateChain(now time.Duration, encoded []byte) {
 		}
 	}
 	d.resolveWorkers()
+	return true
 }
 
 // applyPlan leaves the stages with their previous plan if this one is invalid.

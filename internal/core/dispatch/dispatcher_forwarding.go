@@ -50,8 +50,8 @@ func (d *Dispatcher) listForwardingAddresses(unitIndex int) (addresses []string)
 			continue
 		}
 		var ahead []uint32
-		if later := units.From(unitIndex + 1); later != 0 {
-			ahead = []uint32{d.table.GetUnitID(later.First())}
+		if later := d.table.UnitOrder.After(units, unitIndex); later != 0 {
+			ahead = []uint32{d.table.GetUnitID(d.table.UnitOrder.First(later))}
 		}
 		if next := d.findDestination(unitIndex, ahead); next.kind == wire.ItemKind_ITEM_KIND_WORK {
 			addresses = append(addresses, d.listShardAddresses(next.stage)...)
@@ -137,7 +137,7 @@ func (d *Dispatcher) createForwarding(next destination, items []scheduler.Item) 
 func (d *Dispatcher) receiveForwarded(now time.Duration, worker *workerLink, transfer *wire.Transfer) {
 	source := worker.pool.unitIndex
 	target, found := d.table.FindUnit(transfer.Stage)
-	if found && target > source && d.findDestination(source, []uint32{transfer.Stage}).kind == wire.ItemKind_ITEM_KIND_WORK {
+	if found && target != source && d.findDestination(source, []uint32{transfer.Stage}).kind == wire.ItemKind_ITEM_KIND_WORK {
 		d.receive(now, transfer.Stage, transfer.Items)
 	}
 }

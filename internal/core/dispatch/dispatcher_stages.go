@@ -137,6 +137,9 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	if message.Cell >= maxCellCount || len(message.Route) < d.getUnit(stage).Count || message.Route[0] != stage.pool.stageID {
 		return
 	}
+	if d.table.GetStage(slices.Max(message.Route)) == nil {
+		return // this host's chain is too old to tell whether that stage needs a checkpoint
+	}
 	key := getItemKey(message)
 	if stage.items.Find(key.computeHash(), key) != nil {
 		return

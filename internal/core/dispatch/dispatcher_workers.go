@@ -30,8 +30,9 @@ type workerPool struct {
 type workerLink struct {
 	link  LinkID
 	hello *wire.WorkerHello
-	// pool is nil until the hello has been checked against the chain.
-	pool *workerPool
+	// pool is nil until the hello has matched the chain.
+	pool       *workerPool
+	isRejected bool
 	// sessions holds the epochs that may have batches, and joined the one that takes more, or nil.
 	sessions  []*workerSession
 	joined    *workerSession
@@ -83,7 +84,8 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 	}
 }
 
-// resolveWorkers checks the workers' hellos once the chain is known.
+// resolveWorkers checks the workers' hellos once the chain is known. It keeps the rejected
+// workers, whose stage may be in the next version.
 func (d *Dispatcher) resolveWorkers() {
 	if d.table == nil {
 		return
@@ -91,7 +93,10 @@ func (d *Dispatcher) resolveWorkers() {
 	for _, worker := range d.unresolvedWorkers {
 		unitIndex, err := route.FindWorkerUnit(d.table.Chain, worker.hello.GetStage(), worker.hello.GetMembers())
 		if err != nil {
-			d.sendToWorker(worker, &wire.ToWorker{Rejection: err.Error()})
+			if !worker.isRejected {
+				d.sendToWorker(worker, &wire.ToWorker{Rejection: err.Error()})
+			}
+			worker.isRejected = true
 			continue
 		}
 		pool := d.pools[unitIndex]
@@ -101,7 +106,7 @@ func (d *Dispatcher) resolveWorkers() {
 			d.sendToWorker(worker, &wire.ToWorker{Directory: pool.directory})
 		}
 	}
-	d.unresolvedWorkers = nil
+	d.unresolvedWorkers = slices.DeleteFunc(d.unresolvedWorkers, func(worker *workerLink) bool { return worker.pool != nil })
 }
 
 // recordReplacement counts worker as the replacement of one that has exited, whichever shard it joins.

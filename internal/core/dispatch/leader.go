@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -67,6 +66,8 @@ type Leader struct {
 	router          router
 	inventory       inventory
 	resentCount     uint64
+	// routedCounts holds, by stage ID, the number of requests whose route has the stage.
+	routedCounts [pb.MaxStageIDCount]int
 	// cancelled holds the cancelled requests without an outcome, oldest first, and cancellations what probes list of them.
 	cancelled     []*Request
 	cancellations *wire.Cancellations
@@ -104,7 +105,6 @@ func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 		pending:     &LeaderOutput{}, returned: &LeaderOutput{},
 	}
 	l.setChain(config.Chain)
-	l.servedAt = slices.Repeat([]time.Duration{now}, len(l.table.Units))
 	l.admission = admission.NewController(l.table.Fused, config.CellCount)
 	l.startPlanner(config.Model)
 	return l
@@ -122,6 +122,7 @@ func (l *Leader) startPlanner(model []byte) {
 
 func (l *Leader) setChain(chain *pb.Chain) {
 	l.table = route.NewTable(chain)
+	l.addUnits()
 	l.encodedChain, _ = proto.Marshal(&pb.Chain{ // a chain that was logged can be encoded
 		Version: chain.Version, Stages: chain.Stages, Streams: chain.Streams, Policy: chain.Policy, FeatureLevel: chain.FeatureLevel,
 	})
@@ -131,6 +132,7 @@ func (l *Leader) setChain(chain *pb.Chain) {
 func (l *Leader) UpdateChain(chain *pb.Chain) {
 	previousPolicy := l.table.Chain.Policy
 	l.setChain(chain)
+	l.tickAt = l.tickedAt // the hosts need the chain before its first requests
 	l.admission.UpdateChain(l.table.Fused)
 	if chain.Policy == previousPolicy {
 		l.planner.UpdateChain(l.table.Fused)

@@ -152,7 +152,8 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	assignment := l.coordinator.getAssignment(l.table, h)
 	// Until joinedAt the roster may be incomplete, and the hosts keep that of the last term.
 	hasNewRoster := h.roster != l.roster && now >= l.joinedAt
-	isBusy := h.hasQueue || h.unansweredProbes > 0 || h.committedSequence != 0 || h.inventoryState == inventoryDue
+	isBusy := h.hasQueue || h.unansweredProbes > 0 || h.committedSequence != 0 || h.inventoryState == inventoryDue ||
+		h.chainVersion != l.table.Chain.Version
 	// The first assignment needs current answers, since the first ones may precede another cell's probe.
 	if !isBusy && !hasNewRoster && assignment == nil && l.roster != nil && now < h.probedAt+idleProbeInterval {
 		return

@@ -153,6 +153,7 @@ func (l *Leader) Recover(now time.Duration, r *Request) {
 func (l *Leader) track(now time.Duration, r *Request) {
 	l.requests.Insert(r.ID.computeHash(), r.ID, r, &r.entry)
 	l.unfinishedBytes += int64(r.PayloadBytes + len(r.Input))
+	l.countRoute(r, 1)
 	l.requestedAt, l.tickAt = now, min(l.tickAt, l.tickedAt+scheduler.ExchangeInterval)
 	r.totalTime, r.ticket = r.Deadline-now, l.admission.Track(now, r.Stream, r.Deadline, r.PayloadBytes, r.AdmissionKind)
 }
@@ -186,7 +187,7 @@ func (l *Leader) resend(now time.Duration, r *Request) {
 		l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
 		return
 	}
-	timings := wire.AppendTiming(wire.PadTimings(slices.Clip(r.Timings), r.Route[r.Step]), &pb.StageTiming{Attempts: 1})
+	timings := wire.SetTiming(slices.Clip(r.Timings), r.Route[r.Step], &pb.StageTiming{Attempts: 1})
 	l.complete(r, &wire.Item{Timings: timings, Failure: &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
 		"the dispatcher of at_most_once stage %q was lost while the stage may have been running", l.table.GetStage(r.Route[r.Step]).GetName())}})
 }
@@ -300,6 +301,7 @@ func (l *Leader) observeVisits(now time.Duration, r *Request, outcome *wire.Item
 func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 	l.requests.Remove(&r.entry)
 	l.unfinishedBytes -= int64(r.PayloadBytes + len(r.Input))
+	l.countRoute(r, -1)
 	r.LoggedState = LoggedState{} // its input keeps a whole message in memory
 	if history := readHistory(outcome); history != (scheduler.History{}) {
 		l.planner.ObserveOutcome(now, r.Stream, r.Deadline, history)

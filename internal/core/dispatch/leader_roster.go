@@ -80,6 +80,8 @@ func (l *Leader) ListStageStatus() []*pb.StageStatus {
 	statuses := l.planner.Stats()
 	for index, status := range statuses {
 		status.ReservationShortfall = l.admission.GetReservationShortfall(index)
+		unit := l.table.Units[index]
+		status.Position, status.Inactive, status.UnfinishedRequests = unit.Stage.Position, unit.Stage.Inactive, uint64(l.routedCounts[unit.First])
 		var bestKey []uint32
 		for _, h := range l.hosts {
 			workerCount, rank := uint32(h.joinedWorkers[index]), h.getRoleRank(index)

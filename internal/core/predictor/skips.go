@@ -20,6 +20,8 @@ const (
 	// A probability of 1 is encoded as skipScale. A stage is off a class's usual route from minUsualSkip.
 	skipScale    = math.MaxUint8
 	minUsualSkip = skipScale - minSkipDifference + 1
+	// Builds below feature.StageChanges read only the encoding with narrowShareCount stages.
+	narrowShareCount, wideSharesMarker = 12, math.MaxUint8
 )
 
 // SkipTable learns, for each stream and type, how often a request skips each stage of its route.
@@ -35,13 +37,13 @@ type SkipTable struct {
 type skipClass struct {
 	stages       route.Set
 	requestCount float32
-	shares       [pb.MaxStageCount]float32
+	shares       [pb.MaxStageIDCount]float32
 	// isRestored means that the class comes from a snapshot, which lists only those that are unlike their type.
 	isRestored bool
 }
 
 // skipShares is indexed by stage, in units of 1/skipScale.
-type skipShares [pb.MaxStageCount]uint8
+type skipShares [pb.MaxStageIDCount]uint8
 
 // NewSkipTable continues from saved, without its streams from streamCount on.
 func NewSkipTable(saved *SkipSnapshot, streamCount int) *SkipTable {
@@ -53,7 +55,7 @@ func NewSkipTable(saved *SkipSnapshot, streamCount int) *SkipTable {
 	for _, record := range saved.records {
 		if record.Key.getStream() < streamCount {
 			class := table.getClass(record.Key)
-			class.stages, class.requestCount = record.Stages&route.NewFullSet(pb.MaxStageCount), minSkipRequests
+			class.stages, class.requestCount = record.Stages, minSkipRequests
 			class.isRestored = true
 			for stage, share := range record.Shares {
 				class.shares[stage] = float32(share) / skipScale
@@ -101,7 +103,7 @@ func (t *SkipTable) TakeSnapshot() *SkipSnapshot {
 		return nil
 	}
 	var records []skipRecord
-	var samples [typeSlotCount][pb.MaxStageCount][]uint8
+	var samples [typeSlotCount][pb.MaxStageIDCount][]uint8
 	for key, class := range t.classes {
 		if class == nil || class.requestCount < minSkipRequests {
 			continue
@@ -152,7 +154,6 @@ type SkipSnapshot struct {
 	records []skipRecord
 }
 
-// skipRecord has exported fields for encoding/binary.
 type skipRecord struct {
 	Key    classKey
 	Stages route.Set
@@ -193,19 +194,46 @@ func (t *SkipTable) ListTypes(stream int) (documentTypes []string) {
 }
 
 // AppendBinary appends 0 for a nil snapshot. Otherwise it appends 1 plus the record count, the type names, their shares and the records.
-func (s *SkipSnapshot) AppendBinary(data []byte) ([]byte, error) {
+// Shares cover narrowShareCount stages, unless wideSharesMarker precedes all that.
+func (s *SkipSnapshot) AppendBinary(data []byte) (_ []byte, err error) {
 	if s == nil {
 		return append(data, 0), nil
 	}
-	data = s.typeNames.appendBinary(append(data, byte(1+len(s.records))))
-	for slot := range s.typeShares {
-		data = append(data, s.typeShares[slot][:]...)
+	shareCount := narrowShareCount
+	if slices.ContainsFunc(s.typeShares[:], skipShares.isWide) || slices.ContainsFunc(s.records, func(r skipRecord) bool { return r.Shares.isWide() }) {
+		data, shareCount = append(data, wideSharesMarker), pb.MaxStageIDCount
 	}
-	return binary.Append(data, binary.LittleEndian, s.records)
+	data = s.typeNames.appendBinary(append(data, byte(1+len(s.records))))
+	for _, field := range s.listFields(shareCount) {
+		data, err = binary.Append(data, binary.LittleEndian, field)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+func (s skipShares) isWide() bool { return slices.Max(s[narrowShareCount:]) > 0 }
+
+// listFields returns what follows the type names in the encoding.
+func (s *SkipSnapshot) listFields(shareCount int) []any {
+	fields := make([]any, 0, len(s.typeShares)+3*len(s.records))
+	for slot := range s.typeShares {
+		fields = append(fields, s.typeShares[slot][:shareCount])
+	}
+	for index := range s.records {
+		record := &s.records[index]
+		fields = append(fields, &record.Key, &record.Stages, record.Shares[:shareCount])
+	}
+	return fields
 }
 
 // DecodeSkipSnapshot reads what AppendBinary wrote, and returns the bytes after it.
 func DecodeSkipSnapshot(data []byte) (snapshot *SkipSnapshot, rest []byte, err error) {
+	shareCount := narrowShareCount
+	if len(data) > 0 && data[0] == wideSharesMarker {
+		data, shareCount = data[1:], pb.MaxStageIDCount
+	}
 	if len(data) == 0 {
 		return nil, nil, errors.New("cost model is truncated before its skip probabilities")
 	}
@@ -217,6 +245,6 @@ func DecodeSkipSnapshot(data []byte) (snapshot *SkipSnapshot, rest []byte, err e
 	if err != nil {
 		return nil, nil, err
 	}
-	rest, err = decodeFields(data, &snapshot.typeShares, snapshot.records)
+	rest, err = decodeFields(data, snapshot.listFields(shareCount)...)
 	return snapshot, rest, err
 }

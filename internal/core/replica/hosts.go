@@ -3,11 +3,15 @@ package replica
 import (
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"example.com/vireo/internal/protocol/wire"
 )
 
 // This file decides which hosts a worker has links to, and which of them it serves.
+
+// RejectionDelay is the time that the hosts get to learn of a new stage.
+const RejectionDelay = time.Second
 
 // host is an open link to a log node or a dispatcher.
 type host[Link comparable] struct {
@@ -17,7 +21,8 @@ type host[Link comparable] struct {
 	// that would put the host's batches in doubt.
 	epoch uint64
 	// directory is nil until the host has sent one.
-	directory *wire.Directory
+	directory   *wire.Directory
+	hasRejected bool
 }
 
 // ListKnownAddresses returns the hosts of the last directories.
@@ -49,6 +54,13 @@ func (s *Session[Link]) needsSeeds() bool {
 	})
 }
 
+// IsRejected reports whether some host has rejected the worker, and none accepts it. A host that has not heard of a new stage
+// yet rejects its workers, so the caller exits only if this holds RejectionDelay after a rejection.
+func (s *Session[Link]) IsRejected() bool {
+	return slices.ContainsFunc(s.hosts, func(h *host[Link]) bool { return h.hasRejected }) &&
+		!slices.ContainsFunc(s.hosts, func(h *host[Link]) bool { return h.directory != nil })
+}
+
 // AddLink reports a new link to the host at address.
 func (s *Session[Link]) AddLink(link Link, address string) {
 	added := &host[Link]{link: link, address: address}
@@ -77,6 +89,8 @@ func (s *Session[Link]) findHost(address string) *host[Link] {
 
 func (s *Session[Link]) handleMembership(h *host[Link], message *wire.ToWorker) {
 	switch {
+	case message.Rejection != "":
+		h.hasRejected = true
 	case message.Directory != nil:
 		h.directory = message.Directory
 		s.followDirectories()

@@ -12,20 +12,26 @@ import (
 // MaxRouteCount limits the different routes of a chain. The planner solves the budgets of each one.
 const MaxRouteCount = 64
 
-// Set is a route, or a part of one: bit i is set if it has the chain's stage at index i.
+// Set is a route, or a part of one: bit i is set if it has the chain's stage at index i. Its methods
+// compare indexes, which are in chain order only in a file. Order does that for the chain of a cluster.
 type Set uint32
 
 // NewFullSet returns the route through all of stageCount stages.
 func NewFullSet(stageCount int) Set { return 1<<stageCount - 1 }
 
-// NewSet returns the stages of chain that names lists, or all of them if it is empty.
+// NewSet returns the stages of chain that names lists, or all active ones if it is empty.
 func NewSet(chain *pb.Chain, names []string) (set Set) {
 	for index, stage := range chain.GetStages() {
-		if len(names) == 0 || slices.Contains(names, stage.GetName()) {
+		if !stage.GetInactive() && (len(names) == 0 || slices.Contains(names, stage.GetName())) {
 			set |= 1 << index
 		}
 	}
 	return set
+}
+
+// ListRouteStages returns the indexes of NewSet(chain, names) in chain order.
+func ListRouteStages(chain *pb.Chain, names []string) []int {
+	return NewOrder(chain).List(NewSet(chain, names))
 }
 
 // ListStreamRoutes returns the route of each stream of chain.
@@ -40,6 +46,22 @@ func ListStreamRoutes(chain *pb.Chain) []Set {
 // ListDistinctRoutes returns each route of chain once.
 func ListDistinctRoutes(chain *pb.Chain) []Set {
 	return slices.Compact(slices.Sorted(slices.Values(ListStreamRoutes(chain))))
+}
+
+// FindNewlyRoutedStages returns the stages that next adds to the route of a stream of current, and
+// those of its new streams that no stream of current uses.
+func FindNewlyRoutedStages(current, next *pb.Chain) (added Set) {
+	previousRoutes := ListStreamRoutes(current)
+	var used Set
+	for index, stages := range ListStreamRoutes(next) {
+		previous := used
+		if index < len(previousRoutes) {
+			previous = previousRoutes[index]
+		}
+		used |= previous
+		added |= stages &^ previous
+	}
+	return added
 }
 
 // Contains reports whether s has the stage at index.
@@ -71,15 +93,15 @@ func (s Set) All() iter.Seq[int] {
 
 // CheckRoute returns the reason why names is not a route through chain, or nil.
 func CheckRoute(chain *pb.Chain, names []string) error {
-	previous := -1
+	order, previous := NewOrder(chain), -1
 	for _, name := range names {
 		index := slices.IndexFunc(chain.GetStages(), func(stage *pb.Stage) bool { return stage.GetName() == name })
 		switch {
-		case index < 0:
+		case index < 0 || chain.Stages[index].GetInactive():
 			return fmt.Errorf("%q is not a stage", name)
 		case index == previous:
 			return fmt.Errorf("stage %q is listed twice", name)
-		case index < previous:
+		case previous >= 0 && order.Precedes(index, previous):
 			return fmt.Errorf("stage %q follows %q, expected the order of stages", name, chain.Stages[previous].Name)
 		}
 		previous = index

@@ -43,3 +43,22 @@ func TestSetSplitsAtAnIndex(t *testing.T) {
 	require.Equal(t, []int{3, 5}, slices.Collect(stages.From(3).All()))
 	require.Equal(t, []int{0, 5, 4, -1}, []int{stages.First(), stages.Last(), stages.Len(), Set(0).Last()})
 }
+
+func TestSkipFollowsTheOrderOfTheRequestsRoute(t *testing.T) {
+	table := NewTable(&pb.Chain{Stages: []*pb.Stage{
+		{Name: "a", Position: 1}, {Name: "b", Position: 4}, {Name: "c", Position: 0}, {Name: "d", Position: 2}, {Name: "removed", Position: 3, Inactive: true},
+	}})
+	for _, test := range []struct {
+		ahead    []uint32
+		target   string
+		expected int
+	}{{[]uint32{1, 2, 3}, "c", 1}, {[]uint32{1, 2, 3}, "d", 2}, {[]uint32{3, 1}, "removed", 1}, {[]uint32{3}, "b", 1}} {
+		count, err := table.CountSkippedStages(0, test.ahead, test.target)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, count, test)
+	}
+	for _, target := range []string{"a", "c", "absent"} {
+		_, err := table.CountSkippedStages(0, []uint32{3, 1}, target)
+		require.ErrorContains(t, err, `expected a stage or group after "a"`)
+	}
+}

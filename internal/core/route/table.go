@@ -1,25 +1,28 @@
 package route
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	pb "example.com/vireo/api/vireov1"
 )
 
 // Table resolves the stage IDs of records and messages for one version of a chain.
-// A stage's ID is its index in the chain that the cluster was created with, and a
-// unit's ID is that of its first stage. A Table is immutable.
+// A stage's ID is its index in Chain.Stages, and a unit's ID is that of its first stage.
+// A Table is immutable.
 type Table struct {
 	// Chain has every stage, and Fused a stage for each of Units.
 	Chain, Fused *pb.Chain
 	Units        []Unit
 	// UnitRoutes has each route through Fused once.
 	UnitRoutes []Set
+	UnitOrder  Order
 	// HasFailLate means that some stream has that setting.
 	HasFailLate bool
 
-	unitIndexes []int
-	fullRoute   []uint32
+	unitIndexes  []int
+	defaultRoute []uint32
 	// routes has the streams that list their stages, by name.
 	routes map[string][]uint32
 }
@@ -28,15 +31,18 @@ type Table struct {
 func NewTable(chain *pb.Chain) *Table {
 	table := &Table{Chain: chain, Fused: FuseChain(chain), Units: ListUnits(chain), routes: map[string][]uint32{}}
 	table.unitIndexes, table.UnitRoutes = IndexUnits(table.Units), ListDistinctRoutes(table.Fused)
-	for id := range chain.GetStages() {
-		table.fullRoute = append(table.fullRoute, uint32(id))
+	order := NewOrder(chain)
+	listIDs := func(names []string) (ids []uint32) {
+		for _, id := range order.List(NewSet(chain, names)) {
+			ids = append(ids, uint32(id))
+		}
+		return ids
 	}
+	table.UnitOrder, table.defaultRoute = NewOrder(table.Fused), listIDs(nil)
 	for _, stream := range chain.GetStreams() {
 		table.HasFailLate = table.HasFailLate || stream.GetFailLate()
 		if len(stream.GetRoute()) > 0 {
-			for id := range NewSet(chain, stream.Route).All() {
-				table.routes[stream.Name] = append(table.routes[stream.Name], uint32(id))
-			}
+			table.routes[stream.Name] = listIDs(stream.Route)
 		}
 	}
 	return table
@@ -74,18 +80,63 @@ func (t *Table) GetRoute(stream string) []uint32 {
 			return ids
 		}
 	}
-	return t.fullRoute
+	return t.defaultRoute
+}
+
+// findEntry returns the index of the unit that is called name, or whose first stage is, or -1.
+func (t *Table) findEntry(name string) int {
+	return slices.IndexFunc(t.Units, func(unit Unit) bool { return unit.Stage.Name == name || t.Chain.Stages[unit.First].Name == name })
 }
 
 // FindSkipTarget returns the ID of the unit after Units[index] that is called name, or whose first stage is.
 func (t *Table) FindSkipTarget(index int, name string) (id uint32, err error) {
-	for _, unit := range t.Units[index+1:] {
-		if unit.Stage.Name == name || t.Chain.Stages[unit.First].Name == name {
-			return uint32(unit.First), nil
-		}
+	if target := t.findEntry(name); target >= 0 && t.UnitOrder.Precedes(index, target) {
+		return t.GetUnitID(target), nil
 	}
 	return 0, fmt.Errorf("skip_to is %q, expected a stage or group after %q; a group is entered at its first stage", name, t.Units[index].Stage.Name)
 }
 
-// GetFullRoute returns the IDs of all stages. The caller must not modify them.
-func (t *Table) GetFullRoute() []uint32 { return t.fullRoute }
+// CountSkippedStages returns how many stages of ahead, the rest of a request's route, precede the skip target name
+// of Units[index]. The route has the order that the request was accepted with, so t orders only a target outside it.
+func (t *Table) CountSkippedStages(index int, ahead []uint32, name string) (count int, err error) {
+	target := t.findEntry(name)
+	count = slices.IndexFunc(ahead, func(id uint32) bool { return t.unitIndexes[id] == target })
+	if count >= 0 {
+		return count, nil
+	}
+	if _, err := t.FindSkipTarget(index, name); err != nil {
+		return 0, err
+	}
+	count = slices.IndexFunc(ahead, func(id uint32) bool { return t.UnitOrder.Precedes(target, t.unitIndexes[id]) })
+	if count < 0 {
+		return len(ahead), nil
+	}
+	return count, nil
+}
+
+// ListOriginalStages returns the IDs of the stages that the cluster of chain was created with. That is the route of an accept that lists none.
+func ListOriginalStages(chain *pb.Chain) (ids []uint32) {
+	for id, stage := range chain.GetStages() {
+		if !stage.GetAdded() {
+			ids = append(ids, uint32(id))
+		}
+	}
+	return ids
+}
+
+// IsNewer compares chains from any cells of one cluster. A cell that has missed a change gives
+// later ones a lower version than the others do, so the number of stages comes first.
+func IsNewer(chain, other *pb.Chain) bool {
+	return cmp.Or(len(chain.GetStages())-len(other.GetStages()), cmp.Compare(chain.GetVersion(), other.GetVersion())) > 0
+}
+
+// FindConflict returns the lowest ID that names different stages in two chains, or -1.
+func FindConflict(chain, other *pb.Chain) int {
+	for id := range min(len(chain.GetStages()), len(other.GetStages())) {
+		a, b := chain.Stages[id], other.Stages[id]
+		if a.GetName() != b.GetName() || a.GetEffect() != b.GetEffect() || a.GetGroup() != b.GetGroup() {
+			return id
+		}
+	}
+	return -1
+}

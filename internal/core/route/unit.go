@@ -3,7 +3,8 @@
 // subsequence of the stages that a stream uses.
 //
 // Timings, effects and log records are per stage. Queues, workers, cost models and
-// admission are per unit.
+// admission are per unit. A cluster's stages are only appended, so the index of a stage
+// or a unit means the same in every version of its chain.
 package route
 
 import (
@@ -30,7 +31,7 @@ type Unit struct {
 	First, Count int
 }
 
-// ListUnits returns the units of chain, in order. It does not modify chain.
+// ListUnits returns the units of chain, in the order of their IDs. It does not modify chain.
 func ListUnits(chain *pb.Chain) []Unit {
 	var units []Unit
 	for index, stage := range chain.GetStages() {
@@ -46,7 +47,7 @@ func ListUnits(chain *pb.Chain) []Unit {
 		default:
 			units = append(units, Unit{First: index, Count: 1, Stage: &pb.Stage{
 				Name: group, Effect: stage.Effect, MaxBatch: stage.MaxBatch, TimeoutUs: stage.TimeoutUs, MaxAttempts: stage.MaxAttempts,
-				Canary: stage.Canary,
+				Canary: stage.Canary, Position: stage.Position, Inactive: stage.Inactive,
 			}})
 		}
 	}

@@ -50,11 +50,12 @@ func (p *Planner) planItemTimes() routeSolutions {
 	}
 	p.routeRecords = nil // earlier plans refer to the old array
 	for index, stage := range p.stages {
-		stage.budget.Primary = createRecord(stage.primaryRoute.From(index))
-		stage.budget.FixedTime = p.solveRoute(stage.primaryRoute, requestWork, solutions).fixedTime + p.stages[stage.primaryRoute.First()].measured.MedianLatency
+		stage.budget.Primary = createRecord(p.order.From(stage.primaryRoute, index))
+		first := p.stages[p.order.First(stage.primaryRoute)]
+		stage.budget.FixedTime = p.solveRoute(stage.primaryRoute, requestWork, solutions).fixedTime + first.measured.MedianLatency
 		planned := []route.Set{stage.budget.Primary.Stages}
 		for _, stages := range p.routes {
-			if ahead := stages.From(index); stages.Contains(index) && !slices.Contains(planned, ahead) {
+			if ahead := p.order.From(stages, index); stages.Contains(index) && !slices.Contains(planned, ahead) {
 				planned, p.routeRecords = append(planned, ahead), append(p.routeRecords, createRecord(ahead))
 			}
 		}
@@ -76,13 +77,14 @@ func (p *Planner) solveRoute(ahead route.Set, requestWork time.Duration, solutio
 	if solution := solutions[ahead]; solution != nil {
 		return solution
 	}
-	stage, solution := p.stages[ahead.First()], new(routeSolution)
+	first := p.order.First(ahead)
+	stage, solution := p.stages[first], new(routeSolution)
 	var laterCosts gridCurve
-	if later := ahead.From(ahead.First() + 1); later == 0 {
+	if later := p.order.After(ahead, first); later == 0 {
 		solution.laterFixedTime = p.outcomeDelays.findQuantile(baseDelayQuantile)
 		p.outcomeDelays.computeMissRisk(solution.laterFixedTime, &laterCosts)
 	} else {
-		next, delays := p.solveRoute(later, requestWork, solutions), unpackHistogram(&p.stages[later.First()].measured.Delays)
+		next, delays := p.solveRoute(later, requestWork, solutions), unpackHistogram(&p.stages[p.order.First(later)].measured.Delays)
 		baseDelay := delays.findQuantile(baseDelayQuantile)
 		delays.applyDelay(baseDelay, &next.costs, &laterCosts)
 		solution.laterFixedTime = next.fixedTime + baseDelay
@@ -111,7 +113,7 @@ func (p *Planner) findUrgentClass(primaryRoute route.Set) (class uint8, deadline
 // planUrgentBatches follows a typical request of the tightest class along primaryRoute, for the stages that have it.
 func (p *Planner) planUrgentBatches(primaryRoute route.Set, solutions routeSolutions) {
 	class, slack := p.findUrgentClass(primaryRoute)
-	indexes := slices.Collect(primaryRoute.All())
+	indexes := p.order.List(primaryRoute)
 	if class != noClass {
 		slack -= solutions[primaryRoute].fixedTime + p.stages[indexes[0]].measured.MedianLatency
 	}
@@ -120,7 +122,7 @@ func (p *Planner) planUrgentBatches(primaryRoute route.Set, solutions routeSolut
 	}
 	totalSlack := slack
 	for _, index := range indexes {
-		stage, itemTime := p.stages[index], time.Duration(solutions[primaryRoute.From(index)].itemTimes.evaluate(float64(slack)))
+		stage, itemTime := p.stages[index], time.Duration(solutions[p.order.From(primaryRoute, index)].itemTimes.evaluate(float64(slack)))
 		if budget := &stage.budget; stage.primaryRoute == primaryRoute {
 			budget.UrgentClass, budget.UrgentSlack, budget.UrgentRunTime = class, slack, stage.costs.SetupCost()+stage.measured.MeanItemCost+itemTime
 		}
@@ -143,7 +145,7 @@ func (p *Planner) planUrgentBatches(primaryRoute route.Set, solutions routeSolut
 // which only a large part of its slack would cover.
 func (p *Planner) computeTailRisk() (risk float64) {
 	slack, delays := p.entry.budget.UrgentSlack, p.outcomeDelays
-	for _, index := range slices.Backward(slices.Collect(p.entry.primaryRoute.All())) {
+	for _, index := range slices.Backward(p.order.List(p.entry.primaryRoute)) {
 		base := delays.findQuantile(baseDelayQuantile)
 		risk += delays.computeShareBetween(base+slack/tailDivisor, base+slack)
 		delays = unpackHistogram(&p.stages[index].measured.Delays)

@@ -153,8 +153,11 @@ func (s *Stage) updateBatchCost() {
 // Plan returns the last one that SetPlan accepted, or nil.
 func (s *Stage) Plan() *Plan { return s.plan.source }
 
-// GetStage returns the setup cost and the measurements of the stage at index.
+// GetStage returns the setup cost and the measurements of the stage at index. They are 0 if it is newer than p.
 func (p *Plan) GetStage(index int) (setup time.Duration, measured *Measurements) {
+	if index >= len(p.stages) {
+		return 0, &Measurements{}
+	}
 	return p.costs[index].SetupCost(), &p.stages[index].Measured
 }
 

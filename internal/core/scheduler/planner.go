@@ -22,6 +22,7 @@ const (
 // and the outcomes and refusals one cell.
 type Planner struct {
 	chain     *pb.Chain
+	order     route.Order
 	tuning    Tuning
 	cellCount int
 	// reservedRate is the sum of the streams' reservations, in requests per second.
@@ -74,31 +75,38 @@ type plannedStage struct {
 // policy. saved is optional and comes from EncodeModel.
 func NewPlanner(chain *pb.Chain, policy Policy, saved []byte) (*Planner, error) {
 	stageCount := len(chain.GetStages())
-	model := predictor.NewSnapshot(slices.Repeat([]*predictor.StageSnapshot{predictor.NewModel().TakeSnapshot()}, stageCount)...)
+	var model predictor.Snapshot
 	if len(saved) > 0 {
 		if err := model.UnmarshalBinary(saved); err != nil {
 			return nil, err
 		}
 	}
-	if model.StageCount() != stageCount {
-		return nil, fmt.Errorf("cost model has %d stages, expected %d", model.StageCount(), stageCount)
+	if model.StageCount() > stageCount {
+		return nil, fmt.Errorf("cost model has %d stages, expected at most %d", model.StageCount(), stageCount)
 	}
 	p := &Planner{
 		tuning: applyDefaultPolicy(policy).GetTuning(), cellCount: 1, replicas: autoscale.NewEstimator(stageCount),
 		updatedAt: -Never, solvedAt: -Never,
 	}
-	for index := range stageCount {
-		p.stages = append(p.stages, &plannedStage{costs: model.Stage(index), measured: Measurements{UrgentClass: noClass}})
+	for index := range model.StageCount() {
+		p.addStage(model.Stage(index))
 	}
 	p.skips, p.skipTable = model.Skips, predictor.NewSkipTable(model.Skips, len(chain.GetStreams()))
 	p.UpdateChain(chain)
 	return p, nil
 }
 
-// UpdateChain applies new streams and stage limits. The stage list and the
-// policy stay as they were at NewPlanner.
+func (p *Planner) addStage(costs *predictor.StageSnapshot) {
+	p.stages = append(p.stages, &plannedStage{costs: costs, measured: Measurements{UrgentClass: noClass}})
+	p.replicas.Grow(len(p.stages))
+}
+
+// UpdateChain applies a later version of the chain. The policy stays as it was at NewPlanner.
 func (p *Planner) UpdateChain(chain *pb.Chain) {
-	p.chain, p.reservedRate = chain, 0
+	p.chain, p.order, p.reservedRate, p.solvedAt = chain, route.NewOrder(chain), 0, -Never
+	for len(p.stages) < len(chain.GetStages()) {
+		p.addStage(predictor.NewModel().TakeSnapshot())
+	}
 	for _, stream := range chain.GetStreams() {
 		p.reservedRate += stream.GetReservedRate()
 	}
@@ -152,7 +160,7 @@ func (p *Planner) Update(now time.Duration) *Plan {
 	if p.updatedAt == -Never {
 		elapsed = ExchangeInterval
 	}
-	p.budget.IsComplete = !slices.ContainsFunc(p.stages, func(stage *plannedStage) bool { return len(stage.shards) == 0 })
+	p.budget.IsComplete = !slices.ContainsFunc(p.stages, func(stage *plannedStage) bool { return len(stage.shards) == 0 && !stage.isInactive })
 	for _, stage := range p.stages {
 		stage.mergeMeasurements()
 	}

@@ -34,9 +34,9 @@ func (b *routeBudget) allotItemTime(slack time.Duration) time.Duration {
 }
 
 // selectPrimaryRoute returns the route of the tightest stream that uses any of stages, and the
-// longest one among equals. Without such a stream it is the whole chain.
+// longest one among equals. Without such a stream it is the active stages, and stages.
 func selectPrimaryRoute(chain *pb.Chain, routes []route.Set, stages route.Set) route.Set {
-	primary, tightestUs := route.NewFullSet(len(chain.GetStages())), int64(-1)
+	primary, tightestUs := route.NewSet(chain, nil)|stages, int64(-1)
 	for index, stream := range chain.GetStreams() {
 		deadlineUs := cmp.Or(stream.GetMinDeadlineUs(), stream.GetDeadlineUs())
 		if routes[index]&stages != 0 && (tightestUs < 0 || cmp.Or(cmp.Compare(deadlineUs, tightestUs), primary.Len()-routes[index].Len()) < 0) {
@@ -55,6 +55,11 @@ func (s *Stage) GetRoute(stream int) route.Set {
 	return s.routes[stream] | 1<<s.index
 }
 
+// GetRemainingRoute returns GetRoute(stream) without the stages before this one.
+func (s *Stage) GetRemainingRoute(stream int) route.Set {
+	return s.order.From(s.GetRoute(stream), s.index)
+}
+
 // IsUsedBy reports whether new requests of stream pass this stage.
 func (s *Stage) IsUsedBy(stream int) bool { return s.routes[stream].Contains(s.index) }
 
@@ -64,7 +69,7 @@ func (s *Stage) selectBudget(request *Request) *routeBudget {
 	if len(plan.otherRoutes) == 0 {
 		return &plan.routeBudget
 	}
-	ahead := s.GetRoute(request.Stream).From(s.index)
+	ahead := s.GetRemainingRoute(request.Stream)
 	usual := ahead &^ plan.skips.FindUsualSkips(request.Stream, request.Type)
 	if usual == plan.Primary.Stages {
 		return &plan.routeBudget
@@ -78,7 +83,7 @@ func (s *Stage) setRouteBudgets(plan *Plan) {
 	s.plan.skips = plan.skips
 	clear(s.plan.otherRoutes)
 	for index := range plan.routes {
-		if record := &plan.routes[index]; record.Stages.First() == s.index {
+		if record := &plan.routes[index]; record.Stages.Contains(s.index) && s.order.First(record.Stages) == s.index {
 			s.plan.otherRoutes[record.Stages] = new(routeBudget)
 			s.unpackBudget(plan, record, s.plan.otherRoutes[record.Stages])
 		}
@@ -87,7 +92,7 @@ func (s *Stage) setRouteBudgets(plan *Plan) {
 
 func (s *Stage) unpackBudget(plan *Plan, record *routeRecord, budget *routeBudget) {
 	laterCosts := make([]*predictor.StageSnapshot, 0, pb.MaxStageCount)
-	for index := range record.Stages.From(s.index + 1).Before(len(plan.costs)).All() {
+	for index := range s.order.After(record.Stages, s.index).All() {
 		laterCosts = append(laterCosts, plan.costs[index])
 	}
 	budget.itemTimes, budget.laterFixedTime, budget.laterCosts = record.ItemTimes.unpack(), record.LaterFixedTime, s.model.SumRouteCosts(laterCosts)

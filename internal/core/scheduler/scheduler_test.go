@@ -23,7 +23,9 @@ func TestParsePolicyNamesTheCauseOfAnError(t *testing.T) {
 func TestNewPlannerRefusesAModelOfAnotherChain(t *testing.T) {
 	oneStage, twoStages := newTestChain("", make([]testStage, 1)), newTestChain("", make([]testStage, 2))
 	_, err := NewPlanner(twoStages, nil, newTestScheduler(t, oneStage, nil).EncodeModel())
-	require.ErrorContains(t, err, "has 1 stages, expected 2")
+	require.NoError(t, err, "a model may precede an added stage")
+	_, err = NewPlanner(oneStage, nil, newTestScheduler(t, twoStages, nil).EncodeModel())
+	require.ErrorContains(t, err, "has 2 stages, expected at most 1")
 	_, err = NewPlanner(oneStage, nil, []byte{99})
 	require.ErrorContains(t, err, "encoding version")
 }

@@ -44,5 +44,5 @@ func (p *Planner) updateRoutes() {
 	for index, stage := range p.stages {
 		stage.primaryRoute = selectPrimaryRoute(p.chain, usedRoutes, 1<<index)
 	}
-	p.entry = p.stages[selectPrimaryRoute(p.chain, usedRoutes, route.NewFullSet(len(p.stages))).First()]
+	p.entry = p.stages[p.order.First(selectPrimaryRoute(p.chain, usedRoutes, route.NewSet(p.chain, nil)))]
 }

@@ -20,6 +20,7 @@ type Stage struct {
 	index int
 	// routes is indexed by stream.
 	routes []route.Set
+	order  route.Order
 	stageLimits
 	policy Policy
 	model  *predictor.Model
@@ -63,10 +64,11 @@ type stageLimits struct {
 	maxBatch    int
 	maxAttempts int
 	timeout     time.Duration
+	isInactive  bool
 }
 
 func newStageLimits(config *pb.Stage) stageLimits {
-	limits := stageLimits{config.GetEffect(), max(int(config.GetMaxBatch()), 1), defaultMaxAttempts, defaultBatchTimeout}
+	limits := stageLimits{config.GetEffect(), max(int(config.GetMaxBatch()), 1), defaultMaxAttempts, defaultBatchTimeout, config.GetInactive()}
 	if attempts := config.GetMaxAttempts(); attempts > 0 {
 		limits.maxAttempts = int(attempts)
 	}
@@ -85,22 +87,23 @@ func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 	}
 	s.poolOfStream = s.policy.AssignPools(chain)
 	s.UpdateChain(chain)
-	s.plan.initialize(len(chain.GetStages()) - index)
+	s.plan.initialize(1 + s.order.After(route.NewSet(chain, nil), index).Len())
 	s.updateBatchCost()
 	return s
 }
 
-// UpdateChain applies new streams and stage limits. The stage's index and the
+// UpdateChain applies a later version of the chain. The stage's index and the
 // policy stay as they were at NewStage.
 func (s *Stage) UpdateChain(chain *pb.Chain) {
 	s.chain, s.routes, s.stageLimits = chain, route.ListStreamRoutes(chain), newStageLimits(chain.GetStages()[s.index])
+	s.order = route.NewOrder(chain)
 	s.updateCanary()
 }
 
 // Chain returns the argument of the last UpdateChain.
 func (s *Stage) Chain() *pb.Chain { return s.chain }
 
-// Index returns the position of the stage in the chain.
+// Index returns the index of the stage in the chain.
 func (s *Stage) Index() int { return s.index }
 
 // SelectPool returns the index of the worker pool that serves stream.

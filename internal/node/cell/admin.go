@@ -103,6 +103,10 @@ func (l *leader) checkChainChange(current, next *pb.Chain) error {
 	if err := l.core.CheckReservations(next); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
+	// The other cells copy what cell 0 has accepted, which a worker that exits in between must not prevent.
+	if err := l.core.CheckWorkers(next); err != nil && l.node.identity.Cell == 0 {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
 	return nil
 }
 

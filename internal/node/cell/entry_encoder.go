@@ -61,6 +61,9 @@ func (e *entryEncoder) addRecord(entry *wire.LogEntry, r *request, record dispat
 		completion, outcome := e.completions.add(), e.outcomes.add()
 		outcome.Error, outcome.CompletedLate, outcome.Timings = item.Failure, r.isLate, item.Timings
 		outcome.Result, outcome.ResultObject = wire.DecodeOutput(item.Input)
+		if !slices.IsSorted(r.Route) {
+			outcome.StageOrder = r.Route
+		}
 		completion.Id, completion.Outcome, completion.Effects = &r.id, outcome, item.Effects
 		r.outcome = outcome.Encode()
 	case dispatch.RecordRetry:

@@ -64,7 +64,7 @@ type leader struct {
 	timeline  timeline.Recorder
 	moveCount uint64
 	// timings is the buffer of recordCompletion.
-	timings []pb.StageTiming
+	timings [pb.MaxStageIDCount]pb.StageTiming
 
 	modelLoggedAt time.Duration
 	// minUploadIndex is the highest that the log holds or that this term has proposed.
@@ -86,7 +86,6 @@ func newLeader(node *Node, term uint64) *leader {
 	l.minUploadIndex = node.ledger.MinUploadIndex()
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
-	l.timings = make([]pb.StageTiming, len(l.chain.Stages))
 	l.ctx, l.cancel = context.WithCancel(node.running)
 	var isClockKnown bool
 	if l.clockOffset, isClockKnown = node.estimateClockOffset(); !isClockKnown {

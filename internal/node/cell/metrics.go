@@ -76,7 +76,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		cell.withLabel("stream", stream.Name).writeStream(stream, &sample.totals[index], sample.stages)
 	}
 	for _, stage := range status.Stages {
-		cell.withLabel("stage", stage.Name).writeStage(stage)
+		if !stage.IsUnused() {
+			cell.withLabel("stage", stage.Name).writeStage(stage)
+		}
 	}
 	for stream, feed := range n.ledger.ListFeeds() {
 		if pb.IsParkedFeed(stream) {

@@ -29,7 +29,7 @@ type recovery struct {
 	term uint64
 	// chain is nil until the requests have been listed.
 	chain         *pb.Chain
-	fullRoute     []uint32
+	originalRoute []uint32
 	streamIndexes map[string]int
 
 	// requests includes those that have since left index, which are in stateFinished.
@@ -67,7 +67,7 @@ func (c *recovery) rebuildAll(store *ledger.Ledger) error {
 	}
 	chain := store.Chain()
 	*c = recovery{
-		term: c.term, chain: chain, fullRoute: route.NewTable(chain).GetFullRoute(), streamIndexes: indexStreams(chain),
+		term: c.term, chain: chain, originalRoute: route.ListOriginalStages(chain), streamIndexes: indexStreams(chain),
 		index: requestIndex{seed: maphash.MakeSeed()}, appliedIndex: store.StoredIndex(),
 	}
 	return c.addRequests(saved)
@@ -115,7 +115,7 @@ func (c *recovery) rebuildRequests(saved []*wire.UnfinishedRequest, requests []*
 		if err != nil {
 			return err
 		}
-		stageIDs := c.fullRoute
+		stageIDs := c.originalRoute
 		if len(logged.Accept.Route) > 0 && !slices.Equal(stageIDs, logged.Accept.Route) {
 			stageIDs = slices.Clone(logged.Accept.Route)
 		}

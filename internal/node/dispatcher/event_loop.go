@@ -131,7 +131,8 @@ func (e *eventLoop) runPass(events []event, written []*transport.Link, send func
 	}
 	for _, id := range output.FaultyLinks {
 		if link := e.links[id]; link != nil {
-			e.logger.Error("closing the link of a worker whose result does not match its batch", "address", link.RemoteAddr().String())
+			e.logger.Error("closing the link of a worker whose result does not match its batch, or of a leader with other stage IDs",
+				"address", link.RemoteAddr().String())
 			_ = link.Close()
 		}
 	}

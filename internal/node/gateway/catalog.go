@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	units "example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/config"
 )
 
@@ -35,7 +36,7 @@ type streamEntry struct {
 	metrics *streamMetrics
 }
 
-// catalogStore holds the highest chain version that any cell has announced.
+// catalogStore holds the newest chain that any cell has announced.
 type catalogStore struct {
 	metrics      *gatewayMetrics
 	installMutex sync.Mutex
@@ -46,7 +47,7 @@ func (s *catalogStore) install(chain *pb.Chain) {
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
 	previous := s.current.Load()
-	if previous != nil && previous.chain.Version >= chain.Version {
+	if previous != nil && !units.IsNewer(chain, previous.chain) {
 		return
 	}
 	next := &catalog{chain: chain, streams: map[string]*streamEntry{}, tokens: map[string]*pb.Token{}, replaced: make(chan struct{})}

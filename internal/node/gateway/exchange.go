@@ -163,18 +163,22 @@ func (e *exchange) releaseReplies(replies []*pb.Reply) {
 
 // sendReplies returns io.EOF after the last reply of an exchange that is ending.
 func (e *exchange) sendReplies(ctx context.Context) error {
-	layout := &pb.ClusterLayout{StageNames: e.gateway.catalogs.current.Load().stageNames, CellCount: uint32(len(e.gateway.routes))}
+	sentNameCount := -1
 	for {
 		replies, err := e.replies.Take(ctx, maxReplyBatchBytes)
 		if err != nil {
 			return err
 		}
-		batch := &pb.ReplyBatch{Replies: replies, Pong: e.ping.Swap(0), State: e.gateway.getState(), Layout: layout}
+		batch := &pb.ReplyBatch{Replies: replies, Pong: e.ping.Swap(0), State: e.gateway.getState()}
+		stageNames := e.gateway.catalogs.current.Load().stageNames
+		if len(stageNames) != sentNameCount {
+			batch.Layout = &pb.ClusterLayout{StageNames: stageNames, CellCount: uint32(len(e.gateway.routes))}
+		}
 		if batch.Pong != 0 {
 			batch.ClockUs = e.gateway.getTime().Microseconds()
 		}
 		if len(replies) > 0 || batch.Pong != 0 {
-			err, layout = e.stream.Send(batch), nil
+			err, sentNameCount = e.stream.Send(batch), len(stageNames)
 		}
 		e.releaseReplies(replies)
 		if err != nil {

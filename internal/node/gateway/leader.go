@@ -180,8 +180,8 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 
 func (r *route) installGrantLocked(grant *wire.Grant, now time.Duration) {
 	// A successor takes a stage to be unavailable until its dispatchers have answered, moments later.
-	isIncomplete := grant.RefusalCode == pb.CodeUnavailable || grant.UnavailableStages != 0
-	if !r.isTransferringLeadership || !isIncomplete || now-r.leader.adoptedAt >= successorJoinTimeout {
+	isIncomplete := r.isTransferringLeadership && (grant.RefusalCode == pb.CodeUnavailable || r.gate.HasUnavailableRoute(grant))
+	if !isIncomplete || now-r.leader.adoptedAt >= successorJoinTimeout {
 		r.isTransferringLeadership = false
 		r.gate.Install(now, grant)
 	}

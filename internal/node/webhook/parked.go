@@ -19,7 +19,7 @@ const parkedRetryInterval = 20 * time.Millisecond
 
 // Replay makes one attempt for each parked message of the sink, however old. It can run beside the sink.
 func Replay(ctx context.Context, cluster *client.Client, options Options) (deliveredCount, parkedCount uint64, _ error) {
-	receiver, err := newReceiver(options, cluster.ListStageNames())
+	receiver, err := newReceiver(options, cluster.ListStageNames)
 	if err != nil {
 		return 0, 0, err
 	}

@@ -42,10 +42,10 @@ var (
 
 // receiver is the HTTP endpoint that all cells share.
 type receiver struct {
-	options    Options
-	stageNames []string
-	signers    []*standardwebhooks.Webhook
-	client     *http.Client
+	options        Options
+	listStageNames func() []string
+	signers        []*standardwebhooks.Webhook
+	client         *http.Client
 	// destination identifies the URL in the cluster.
 	destination string
 	throttle    *throttle
@@ -56,7 +56,7 @@ type receiver struct {
 	retryWarnings, parkingWarnings rate.Sometimes
 }
 
-func newReceiver(options Options, stageNames []string) (*receiver, error) {
+func newReceiver(options Options, listStageNames func() []string) (*receiver, error) {
 	// The errors omit the URL, which may hold a credential.
 	parsed, err := url.Parse(options.URL)
 	switch {
@@ -74,7 +74,7 @@ func newReceiver(options Options, stageNames []string) (*receiver, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = options.Concurrency, options.Concurrency
 	r := &receiver{
-		options: options, stageNames: stageNames, destination: formatDestination(*parsed),
+		options: options, listStageNames: listStageNames, destination: formatDestination(*parsed),
 		throttle: newThrottle(options.Concurrency), retrySlots: semaphore.NewWeighted(int64(options.Concurrency+1) / 2),
 		retryWarnings: rate.Sometimes{Interval: warningInterval}, parkingWarnings: rate.Sometimes{Interval: warningInterval},
 		// A redirect would let the receiver choose a URL, which only the operator may.
@@ -130,7 +130,7 @@ func (r *receiver) newMessage(record *pb.Effect, page *pb.ReadFeedResponse, requ
 		return requestedAt.Add(time.Duration(clockUs-page.ClockUs) * time.Microsecond)
 	}
 	reply := &pb.Reply{Status: pb.Status_STATUS_FINISHED, RequestId: record.RequestId, Outcome: completion.GetOutcome(), DeadlineUs: completion.GetDeadlineUs()}
-	document := answerjson.NewDocument(r.options.Stream, strings.Clone(record.Key), reply, r.stageNames)
+	document := answerjson.NewDocument(r.options.Stream, strings.Clone(record.Key), reply, r.listStageNames())
 	m := &message{Type: "request." + document.Status, Timestamp: convertClock(completion.GetCompletedClockUs()).UTC().Truncate(time.Millisecond), Data: document}
 	m.offset = record.Offset
 	if parked := record.Rejection; parked != nil {

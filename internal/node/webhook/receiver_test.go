@@ -97,7 +97,7 @@ func TestMessageIsLateUnlessProvenOnTimeWhenItIsSent(t *testing.T) {
 		server := startServer(t, func([]attempt) int { return http.StatusNoContent })
 		options := newOptions(server.url)
 		options.LateMargin = time.Second
-		r, err := newReceiver(options, nil)
+		r, err := newReceiver(options, func() []string { return nil })
 		require.NoError(t, err)
 		r.client.Transport = &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			time.Sleep(test.connectDelay)
@@ -125,7 +125,7 @@ func TestStatusCodeDecidesWhetherAMessageIsRepeated(t *testing.T) {
 		server := startServer(t, func(attempts []attempt) int { return test.statusCodes[min(len(attempts), len(test.statusCodes))-1] })
 		options := newOptions(server.url)
 		options.RetryTimeout = test.retryTimeout
-		r, err := newReceiver(options, nil)
+		r, err := newReceiver(options, func() []string { return nil })
 		require.NoError(t, err)
 		rejection, err := r.deliver(t.Context(), newTestMessage(r, 0, 1))
 		require.Equal(t, test.expected, err, name)
@@ -147,7 +147,7 @@ func TestBadOptionsNameTheirCauseAndNoSecret(t *testing.T) {
 	} {
 		options := newOptions("http://127.0.0.1/")
 		edit(&options)
-		_, err := newReceiver(options, nil)
+		_, err := newReceiver(options, func() []string { return nil })
 		require.ErrorContains(t, err, expected)
 		require.NotContains(t, err.Error(), "hidden")
 	}

@@ -58,7 +58,7 @@ type Options struct {
 // Run delivers the outcomes of every cell until ctx ends, and then returns nil. It waits
 // through outages of the receiver and the cluster, and fails if the receiver answers 410.
 func Run(ctx context.Context, cluster *client.Client, options Options) error {
-	receiver, err := newReceiver(options, cluster.ListStageNames())
+	receiver, err := newReceiver(options, cluster.ListStageNames)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func (respond responder) RoundTrip(*http.Request) (*http.Response, error) {
 func newFakeReceiver(t *testing.T, respond responder) *receiver {
 	options := newOptions("http://127.0.0.1/")
 	options.Concurrency = 16
-	r, err := newReceiver(options, nil)
+	r, err := newReceiver(options, func() []string { return nil })
 	require.NoError(t, err)
 	var mutex sync.Mutex
 	r.client.Transport = responder(func() (int, string) {

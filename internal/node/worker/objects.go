@@ -61,9 +61,8 @@ func (c *ObjectClient) GetStore(ctx context.Context) (*objectstore.Store, error)
 
 // CanRunTwice reports whether the worker's stage is known not to be at_most_once.
 func (c *ObjectClient) CanRunTwice() bool {
-	chain := c.chain.Load()
-	return chain != nil && !slices.ContainsFunc(chain.Stages, func(stage *pb.Stage) bool {
-		return stage.Name == c.Stage && stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
+	return slices.ContainsFunc(c.chain.Load().GetStages(), func(stage *pb.Stage) bool {
+		return (stage.Name == c.Stage || stage.Group == c.Stage) && stage.Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
 	})
 }
 

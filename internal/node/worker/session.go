@@ -78,9 +78,18 @@ func (s *session) serveLink(_ context.Context, address string, link *transport.L
 			return err
 		}
 		if message.Rejection != "" {
-			s.stop(fmt.Errorf("%w: %s", ErrRejected, message.Rejection))
+			rejection := fmt.Errorf("%w: %s", ErrRejected, message.Rejection)
+			time.AfterFunc(replica.RejectionDelay, func() { s.stopIfRejected(rejection) })
 		}
 		s.update(func() { s.core.HandleMessage(time.Since(s.startTime), link, &message) })
+	}
+}
+
+func (s *session) stopIfRejected(rejection error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.core.IsRejected() {
+		s.stop(rejection)
 	}
 }
 

@@ -55,24 +55,31 @@ func (b *Backup) PlanRestore(cellCount int, settings *pb.Chain, parameters Param
 	if cellCount != len(b.Cells) {
 		return nil, fmt.Errorf("the cluster file has %d cells and the backup has %d; that number decides which cell holds a key", cellCount, len(b.Cells))
 	}
-	var plans []*CellPlan
+	plans, states := make([]*CellPlan, cellCount), make([]*wire.LedgerState, cellCount)
+	// A stage may have been added between the copies of two cells, and must have one ID in all.
+	var stages []*pb.Stage
 	for index, copied := range b.Cells {
-		plan := &CellPlan{CellCopy: copied, directory: getCellDirectory(b.directory, index)}
-		if err := plan.buildLog(settings, parameters); err != nil {
+		plans[index] = &CellPlan{CellCopy: copied, directory: getCellDirectory(b.directory, index)}
+		state, err := ledger.ReadSnapshotState(plans[index].directory)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", plans[index].directory, err)
+		}
+		states[index] = state
+		if len(state.Chain.GetStages()) > len(stages) {
+			stages = state.Chain.Stages
+		}
+	}
+	for index, plan := range plans {
+		if err := plan.buildLog(states[index], stages, settings, parameters); err != nil {
 			return nil, fmt.Errorf("%s: %w", plan.directory, err)
 		}
-		plans = append(plans, plan)
 	}
 	return plans, nil
 }
 
-func (p *CellPlan) buildLog(settings *pb.Chain, parameters Parameters) error {
-	state, err := ledger.ReadSnapshotState(p.directory)
-	if err != nil {
-		return err
-	}
+func (p *CellPlan) buildLog(state *wire.LedgerState, stages []*pb.Stage, settings *pb.Chain, parameters Parameters) (err error) {
 	first := ledger.NewDataLossEntry(parameters.Time)
-	first.Chain, err = applySettings(state.Chain, settings, parameters.Time)
+	first.Chain, err = applySettings(state.Chain, stages, settings, parameters.Time)
 	if err != nil {
 		return fmt.Errorf("the cluster file does not fit the backup: %w", err)
 	}
@@ -99,8 +106,9 @@ func (p *CellPlan) buildLog(settings *pb.Chain, parameters Parameters) error {
 }
 
 // applySettings follows the rules of `vireo config apply`, so that no key of the cluster file is ignored.
-func applySettings(stored, settings *pb.Chain, restoredAt time.Time) (*pb.Chain, error) {
+func applySettings(stored *pb.Chain, stages []*pb.Stage, settings *pb.Chain, restoredAt time.Time) (*pb.Chain, error) {
 	chain := proto.CloneOf(stored)
+	chain.Stages = stages
 	if err := control.ApplyFile(settings)(chain); err != nil {
 		return nil, err
 	}
@@ -120,7 +128,7 @@ func applySettings(stored, settings *pb.Chain, restoredAt time.Time) (*pb.Chain,
 
 // listRequestsInDoubt selects by the stages from the checkpoint on. The effects of earlier ones are in the backup.
 func listRequestsInDoubt(state *wire.LedgerState) (requests []unfinishedRequest, err error) {
-	fullRoute := route.NewTable(state.Chain).GetFullRoute()
+	originalRoute := route.ListOriginalStages(state.Chain)
 	hasEffect := func(stageID uint32) bool { return state.Chain.Stages[stageID].Effect != pb.EffectMode_EFFECT_MODE_NONE }
 	var decoder ledger.UnfinishedDecoder
 	for _, encoded := range state.Unfinished {
@@ -130,7 +138,7 @@ func listRequestsInDoubt(state *wire.LedgerState) (requests []unfinishedRequest,
 		}
 		accept, stageIDs := request.Accept, request.Accept.Route
 		if len(stageIDs) == 0 {
-			stageIDs = fullRoute
+			stageIDs = originalRoute
 		}
 		if slices.ContainsFunc(stageIDs[request.Checkpoint.GetStep():], hasEffect) {
 			requests = append(requests, unfinishedRequest{proto.CloneOf(accept.Id), accept.Request.GetStream(), accept.Request.GetKey()})

@@ -88,8 +88,10 @@ func ValidateChain(chain *pb.Chain) error {
 	var v validator
 	v.requireKnownFields("chain", chain)
 	v.require(proto.Size(chain) <= maxChainBytes, "chain", "has %d bytes, limit is %d; revoke unused tokens", proto.Size(chain), maxChainBytes)
-	stageCount := len(chain.GetStages())
-	v.require(stageCount >= 1 && stageCount <= pb.MaxStageCount, "stages", "has %d entries, expected 1 to %d", stageCount, pb.MaxStageCount)
+	v.validateStageCount(chain)
+	if v.err != nil {
+		return v.err
+	}
 	stageNames, streamNames, tokenNames := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for index, stage := range chain.GetStages() {
 		v.validateStage(fmt.Sprintf("stages[%d]", index), stage, stageNames)
@@ -147,23 +149,14 @@ func (v *validator) validateStream(path string, stream *pb.Stream, names map[str
 
 // ValidateChainChange checks that next is valid and may replace current.
 // Logged requests refer to stages and streams by index, and were accepted under
-// their stages' effect modes, so none of those may change.
+// their stages' effect modes, so both lists can only be extended.
 func ValidateChainChange(current, next *pb.Chain) error {
 	v := validator{err: ValidateChain(next)}
-	v.require(len(next.GetStages()) == len(current.GetStages()), "stages",
-		"has %d entries but the cluster has %d; stages are fixed when a cluster is created", len(next.GetStages()), len(current.GetStages()))
+	v.validateStageChange(current, next)
 	v.require(len(next.GetStreams()) >= len(current.GetStreams()), "streams", "cannot be removed; pause the stream instead")
 	v.validateObjectStoreChange(current, next)
 	if v.err != nil {
 		return v.err
-	}
-	for index, stage := range current.GetStages() {
-		nextStage := next.GetStages()[index]
-		v.require(nextStage.GetName() == stage.GetName() && nextStage.GetEffect() == stage.GetEffect(), fmt.Sprintf("stages[%d]", index),
-			"is %q (%s) but the cluster has %q (%s); stage names and effects are fixed when a cluster is created",
-			nextStage.GetName(), FormatEffect(nextStage.GetEffect()), stage.GetName(), FormatEffect(stage.GetEffect()))
-		v.require(nextStage.GetGroup() == stage.GetGroup(), fmt.Sprintf("stages[%d].group", index),
-			"is %q but the cluster has %q; groups are fixed when a cluster is created", nextStage.GetGroup(), stage.GetGroup())
 	}
 	for index, stream := range current.GetStreams() {
 		nextName := next.GetStreams()[index].GetName()

@@ -26,19 +26,36 @@ func ListChainChanges(before, after *pb.Chain) []string {
 	} else if after.GetObjectStore() != nil {
 		changes = append(changes, "+ "+formatSettings(objectStoreKey, listObjectStoreSettings(after)))
 	}
-	for index, stage := range after.GetStages() {
-		subject := fmt.Sprintf("stage %q", stage.GetName())
-		changes = append(changes, compareSettings(subject, listStageSettings(before.GetStages()[index]), listStageSettings(stage))...)
-	}
+	changes = append(changes, listStageChanges(before, after)...)
 	for index, stream := range after.GetStreams() {
 		subject, settings := fmt.Sprintf("stream %q", stream.GetName()), listStreamSettings(after, stream)
 		if index < len(before.GetStreams()) {
-			changes = append(changes, compareSettings(subject, listStreamSettings(before, before.GetStreams()[index]), settings)...)
+			previous := listStreamSettings(before, before.Streams[index])
+			if len(stream.Route)+len(before.Streams[index].Route) == 0 { // the line about the chain's stages covers its route
+				previous = listStreamSettings(after, before.Streams[index])
+			}
+			changes = append(changes, compareSettings(subject, previous, settings)...)
 			continue
 		}
 		changes = append(changes, "+ "+formatSettings(subject, settings))
 	}
 	return changes
+}
+
+func listStageChanges(before, after *pb.Chain) (changes []string) {
+	for id, stage := range after.GetStages() {
+		subject, settings := fmt.Sprintf("stage %q", stage.GetName()), listStageSettings(stage)
+		switch {
+		case id >= len(before.GetStages()):
+			changes = append(changes, "+ "+formatSettings(subject, settings))
+		case stage.Inactive && !before.Stages[id].Inactive:
+			changes = append(changes, "- "+subject)
+		default:
+			changes = append(changes, compareSettings(subject, listStageSettings(before.Stages[id]), settings)...)
+		}
+	}
+	listOrder := func(chain *pb.Chain) []setting { return []setting{{"stages", formatRoute(chain, nil)}} }
+	return append(changes, compareSettings("chain", listOrder(before), listOrder(after))...)
 }
 
 // DescribeChain returns one line for the policy, and one for each stage and stream.
@@ -112,7 +129,7 @@ func listStreamSettings(chain *pb.Chain, stream *pb.Stream) []setting {
 // formatRoute lists every stage for a stream without a route.
 func formatRoute(chain *pb.Chain, stream *pb.Stream) string {
 	var names []string
-	for index := range route.NewSet(chain, stream.GetRoute()).All() {
+	for _, index := range route.ListRouteStages(chain, stream.GetRoute()) {
 		names = append(names, strconv.Quote(chain.Stages[index].Name))
 	}
 	return "[" + strings.Join(names, ", ") + "]"

@@ -120,8 +120,9 @@ func TestValidateChainChange(t *testing.T) {
 		{func(chain *pb.Chain) { chain.Streams = append(chain.Streams, added) }, ""},
 		{func(chain *pb.Chain) { chain.Streams[0].Paused, chain.Stages[0].MaxBatch = true, 2 }, ""},
 		{func(chain *pb.Chain) { chain.Streams = []*pb.Stream{added, chain.Streams[0]} }, "only be appended"},
-		{func(chain *pb.Chain) { chain.Stages = chain.Stages[:1] }, "stages are fixed"},
-		{func(chain *pb.Chain) { chain.Stages[1].Effect = pb.EffectMode_EFFECT_MODE_NONE }, "effects are fixed"},
+		{func(chain *pb.Chain) { chain.Stages = chain.Stages[:1] }, "a removed stage keeps its entry"},
+		{func(chain *pb.Chain) { chain.Stages[1].Effect = pb.EffectMode_EFFECT_MODE_NONE }, "effect and group are fixed"},
+		{func(chain *pb.Chain) { chain.Stages[1].Added = true }, "added: is true, expected false"},
 		{func(chain *pb.Chain) { chain.Tokens = nil }, "last admin token"},
 		{func(chain *pb.Chain) {
 			chain.Tokens = append(chain.Tokens, &pb.Token{Name: "copy", Sha256: admin.Sha256})

@@ -30,6 +30,8 @@ func (v *validator) validateGroups(chain *pb.Chain) {
 			index := unit.First + member
 			err := route.CheckMember(chain.Stages[index], member)
 			v.require(err == nil, fmt.Sprintf("stages[%d].group", index), "%v", err)
+			v.require(chain.Stages[index].Position == unit.Stage.Position && chain.Stages[index].Inactive == unit.Stage.Inactive,
+				path, "the stages of group %q differ in position or inactive", group)
 		}
 	}
 	for _, unit := range route.ListUnits(chain) {

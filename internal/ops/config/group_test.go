@@ -24,7 +24,7 @@ func TestGroupSharesItsReplicasAndServicesGetThePreviousOutput(t *testing.T) {
 
 	unfused := file.Chain()
 	unfused.Stages[0].Group, unfused.Stages[1].Group = "", ""
-	require.ErrorContains(t, ValidateChainChange(file.Chain(), unfused), "groups are fixed when a cluster is created")
+	require.ErrorContains(t, ValidateChainChange(file.Chain(), unfused), "effect and group are fixed")
 }
 
 func TestInvalidGroupsAndServicesNameTheLineAndTheCause(t *testing.T) {

@@ -8,10 +8,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
 )
 
 // ApplyFile returns the edit that gives a chain the policy, object store, stages and streams
-// of a cluster file. Streams are matched by name, and tokens are preserved.
+// of a cluster file. Stages and streams are matched by name, and tokens are preserved.
 func ApplyFile(file *pb.Chain) Edit {
 	return func(chain *pb.Chain) error {
 		for _, stream := range chain.GetStreams() {
@@ -26,10 +27,36 @@ func ApplyFile(file *pb.Chain) Edit {
 				chain.Streams = append(chain.Streams, stream)
 			}
 		}
-		chain.Stages, chain.ObjectStore = file.GetStages(), file.GetObjectStore()
+		stages, err := config.MergeStages(chain, file)
+		if err != nil {
+			return err
+		}
+		chain.Stages, chain.ObjectStore = stages, file.GetObjectStore()
 		if cmp.Or(chain.GetPolicy(), pb.DefaultPolicy) != cmp.Or(file.GetPolicy(), pb.DefaultPolicy) {
 			chain.Policy = file.GetPolicy()
 		}
+		return nil
+	}
+}
+
+// PreviewFile returns what ApplyFile would make of chain, or the reason why that is not a valid change.
+func PreviewFile(chain, file *pb.Chain) (*pb.Chain, error) {
+	applied := proto.CloneOf(chain)
+	if err := ApplyFile(file)(applied); err != nil {
+		return nil, err
+	}
+	return applied, config.ValidateChainChange(chain, applied)
+}
+
+// RegisterStages returns the edit that adds the new stages of a cluster file to no route, so that their
+// workers can join before ApplyFile. It adds none if the rest of the file is not a valid change.
+func RegisterStages(file *pb.Chain) Edit {
+	return func(chain *pb.Chain) error {
+		applied, err := PreviewFile(chain, file)
+		if err != nil {
+			return err
+		}
+		chain.Stages = append(chain.Stages, config.ListNewStages(chain, applied.Stages)...)
 		return nil
 	}
 }

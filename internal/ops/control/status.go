@@ -64,7 +64,7 @@ func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 		fmt.Fprintln(table)
 	}
 	if len(cells) > 0 {
-		writeStages(table, cells[0].Stages) // the lowest cell with a leader is the coordinator
+		writeStages(table, cells)
 	}
 	return table.Flush()
 }
@@ -82,12 +82,17 @@ func writeMembers(table io.Writer, cell *pb.CellStatus) {
 	}
 }
 
-func writeStages(table io.Writer, stages []*pb.StageStatus) {
+func writeStages(table io.Writer, cells []*pb.CellStatus) {
+	stages := cells[0].Stages // the lowest cell with a leader is the coordinator
 	fmt.Fprintln(table, "STAGE\tDISPATCHER\tWORKERS\tDESIRED\tQUEUED\tRUNNING\tMEAN BATCH\tQUEUE MS\tRUN MS\tBUDGET MS\tSHARDS (WORKERS)")
-	for _, stage := range stages {
+	for _, stage := range slices.SortedStableFunc(slices.Values(stages), func(a, b *pb.StageStatus) int { return cmp.Compare(a.Position, b.Position) }) {
+		description := describeStage(cells, slices.Index(stages, stage))
+		if description == "" {
+			continue
+		}
 		itemCount := float64(max(stage.Items, 1))
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%s\n",
-			stage.Name, cmp.Or(stage.Dispatcher, "-"), stage.Workers, stage.DesiredReplicas, stage.Queued, stage.Running,
+			description, cmp.Or(stage.Dispatcher, "-"), stage.Workers, stage.DesiredReplicas, stage.Queued, stage.Running,
 			float64(stage.Items)/float64(max(stage.Batches, 1)),
 			float64(stage.QueueUs)/itemCount/1000, float64(stage.RunUs)/itemCount/1000, float64(stage.BudgetUs)/itemCount/1000,
 			strings.Join(timeline.DescribeShards(stage), ", "))

@@ -94,6 +94,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		cluster.openData,
 		cluster.startPlatform,
 		cluster.connectAdmin,
+		cluster.registerNewStages,
 		cluster.startWorkers,
 		cluster.waitForStart,
 		cluster.applyChangedChain,

@@ -141,11 +141,7 @@ func (cluster *Cluster) reopenData() error {
 	if err := json.Unmarshal(content, &cluster.state); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	next := proto.CloneOf(cluster.state.Chain)
-	if err = control.ApplyFile(cluster.options.Chain)(next); err == nil {
-		err = config.ValidateChainChange(cluster.state.Chain, next)
-	}
-	if err != nil {
+	if _, err := control.PreviewFile(cluster.state.Chain, cluster.options.Chain); err != nil {
 		return fmt.Errorf("%s holds a cluster with another chain: %w", cluster.options.DataDirectory, err)
 	}
 	return nil
@@ -171,6 +167,17 @@ func (cluster *Cluster) ReserveStableAddress(name string) (address string, err e
 	}
 	cluster.state.Addresses[name] = address
 	return address, err
+}
+
+// registerNewStages lets the workers of the stages that a changed chain adds join.
+func (cluster *Cluster) registerNewStages(ctx context.Context) error {
+	if proto.Equal(cluster.state.Chain, cluster.options.Chain) {
+		return nil
+	}
+	if _, err := control.UpdateChain(ctx, cluster.Admin, false, control.RegisterStages(cluster.options.Chain)); err != nil {
+		return fmt.Errorf("apply the changed chain: %w", err)
+	}
+	return nil
 }
 
 func (cluster *Cluster) applyChangedChain(ctx context.Context) error {

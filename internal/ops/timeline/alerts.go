@@ -122,6 +122,8 @@ func listAlerts(cells []CellReading, stageAlerts []Alert, toSecond int64) (alert
 func findStageAlert(stage *pb.StageStatus, stalledSeconds int) *Alert {
 	silentIndex := slices.IndexFunc(stage.Shards, func(shard *pb.ShardStatus) bool { return !shard.IsResponsive })
 	switch {
+	case stage.IsUnused():
+		return nil
 	case stage.Dispatcher == "":
 		return &Alert{"outage", fmt.Sprintf("Stage %s has no dispatcher", stage.Name),
 			"None of its shards answers. Its requests wait until the coordinator has replaced them."}

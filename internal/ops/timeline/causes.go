@@ -161,7 +161,7 @@ func compareStages(late, onTime *pb.RequestSums, affected, normal []StageSummary
 
 // listRoute returns the indexes of the stages that a new request of a stream passes.
 func listRoute(chain *pb.Chain, stream int) []int {
-	return slices.Collect(route.NewSet(chain, chain.Streams[stream].Route).All())
+	return route.ListRouteStages(chain, chain.Streams[stream].Route)
 }
 
 // listRouteUnits returns the indexes in windowStages of the stream's route.

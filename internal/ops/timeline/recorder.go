@@ -30,9 +30,20 @@ type Completion struct {
 	SizeBytes         int64
 	Type              string
 	Latency, Deadline time.Duration
-	Timings           []pb.StageTiming
-	// Failure is nil for a success. It arose at the last stage in Timings.
+	// Timings is indexed by the stage IDs in Route.
+	Timings []pb.StageTiming
+	Route   []uint32
+	// Failure is nil for a success. It arose at the last stage that the request entered.
 	Failure *pb.Error
+}
+
+func (c *Completion) findLastStage() uint32 {
+	for _, id := range slices.Backward(c.Route) {
+		if int(id) < len(c.Timings) && !c.Timings[id].IsSkipped() {
+			return id
+		}
+	}
+	return uint32(max(len(c.Timings)-1, 0))
 }
 
 // Recorder collects one interval at a time. Its zero value is ready for use. It
@@ -69,7 +80,7 @@ func (r *Recorder) RecordCompletion(completion Completion) {
 	r.recordWork(&completion)
 	if completion.Failure != nil {
 		stream.Failed++
-		addFailures(stream, uint32(max(len(timings)-1, 0)), completion.Failure.Code, 1)
+		addFailures(stream, completion.findLastStage(), completion.Failure.Code, 1)
 		return
 	}
 	latency := max(completion.Latency, 0)

@@ -64,19 +64,18 @@ func newStageSums(unitCount int) []*pb.StageInterval {
 }
 
 // readStages returns the stages in the intervals of one second, or nil if none has them.
-// While the coordinator changes, two cells can describe the same pool.
+// While the coordinator changes, two cells can describe the same pool. A record lacks the stages that were added later.
 func readStages(second []*pb.Interval, unitCount int) (sums []*pb.StageInterval) {
 	for _, interval := range second {
-		if len(interval.Stages) != unitCount {
+		stages := interval.Stages[:min(len(interval.Stages), unitCount)]
+		if len(stages) == 0 {
 			continue
 		}
 		if interval.Closed {
-			return interval.Stages
+			return stages
 		}
-		if sums == nil {
-			sums = newStageSums(unitCount)
-		}
-		for index, stage := range interval.Stages {
+		sums = append(sums, newStageSums(max(len(stages)-len(sums), 0))...)
+		for index, stage := range stages {
 			addStage(sums[index], stage)
 		}
 	}
@@ -106,6 +105,23 @@ func sumByUnit(units []route.Unit, stageTimes []uint64) []uint64 {
 		}
 	}
 	return sums
+}
+
+// listShownUnits returns the units of chain that are active or still in use, in chain order.
+func listShownUnits(chain *pb.Chain, isInUse func(unit int) bool) []int {
+	fused := route.FuseChain(chain)
+	return slices.DeleteFunc(route.NewOrder(fused).ListAll(), func(unit int) bool { return fused.Stages[unit].Inactive && !isInUse(unit) })
+}
+
+// selectUnits returns the element of each of units, with zeros for those that are newer than values, or nil if values is empty.
+func selectUnits[T any](values []T, units []int) (selected []T) {
+	if len(values) == 0 {
+		return nil
+	}
+	for _, unit := range units {
+		selected = append(selected, grow(values, unit+1)[unit])
+	}
+	return selected
 }
 
 // groupBySecond splits intervals, which are in order of time.

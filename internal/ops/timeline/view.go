@@ -137,6 +137,11 @@ func NewView(chain *pb.Chain, token *pb.Token, cells []CellReading, toSecond int
 	for _, unit := range outageUnits {
 		view.Stages[unit].HasOutage = true
 	}
+	units := listShownUnits(chain, func(unit int) bool { return unit < len(stages) && !stages[unit].IsUnused() })
+	view.Stages = selectUnits(view.Stages, units)
+	for index := range view.Series {
+		view.Series[index].Queued = selectUnits(view.Series[index].Queued, units)
+	}
 
 	events := h.listEvents(intervals)
 	view.Moves = selectNewestEvents(events, func(event Event) bool { return event.Kind == "move" })

@@ -50,10 +50,8 @@ func (s *Submission) recordSpans(tracer trace.Tracer) {
 		return
 	}
 	var offset time.Duration
-	for index, timing := range outcome.Stages[:min(len(outcome.Stages), len(s.StageNames))] {
-		if timing.IsSkipped() {
-			continue // the request's route omits the stage
-		}
+	for _, index := range pb.ListEnteredStages(outcome.Stages[:min(len(outcome.Stages), len(s.StageNames))], outcome.StageOrder) {
+		timing := outcome.Stages[index]
 		offset = recordChild("queue "+s.StageNames[index], offset, time.Duration(timing.QueueUs)*time.Microsecond,
 			attribute.Float64("vireo.budget_ms", float64(timing.BudgetUs)/1000))
 		offset = recordChild("run "+s.StageNames[index], offset, time.Duration(timing.RunUs)*time.Microsecond,

@@ -156,7 +156,7 @@ func (q *fifoQueue) Push(now time.Duration, request *scheduler.Request) time.Dur
 	q.levels[index].requests = append(q.levels[index].requests, request)
 	q.costSum, q.requestCount = q.costSum+float64(request.Cost()), q.requestCount+1
 	q.count++
-	return now + (request.Deadline-now)/time.Duration(q.pool.Stage().GetRoute(request.Stream).From(q.pool.Stage().Index()).Len())
+	return now + (request.Deadline-now)/time.Duration(q.pool.Stage().GetRemainingRoute(request.Stream).Len())
 }
 
 func (q *fifoQueue) FillBatch(now time.Duration, builder *scheduler.BatchBuilder) time.Duration {

@@ -50,7 +50,7 @@ func (p *slackPolicy) NewQueue(pool *scheduler.Pool) scheduler.Queue {
 func (p *slackPolicy) computeStageDeadline(now time.Duration, request *scheduler.Request, stage *scheduler.Stage) time.Duration {
 	stages, plan := stage.Chain().GetStages(), stage.Plan()
 	remaining := float64(request.Deadline-now) - p.marginShare*float64(request.History.TotalTime)
-	ahead := stage.GetRoute(request.Stream).From(stage.Index())
+	ahead := stage.GetRemainingRoute(request.Stream)
 	if plan == nil {
 		return now + time.Duration(remaining/float64(ahead.Len()))
 	}
@@ -58,9 +58,10 @@ func (p *slackPolicy) computeStageDeadline(now time.Duration, request *scheduler
 	var ownTime, totalTime float64
 	for index := range ahead.All() {
 		setup, measured := plan.GetStage(index)
-		totalTime += float64(setup+scheduler.BatchOverhead) + min(p.referenceBatch, float64(max(stages[index].GetMaxBatch(), 1)))*float64(measured.MeanItemCost)
+		stageTime := float64(setup+scheduler.BatchOverhead) + min(p.referenceBatch, float64(max(stages[index].GetMaxBatch(), 1)))*float64(measured.MeanItemCost)
+		totalTime += stageTime
 		if index == stage.Index() {
-			ownTime = totalTime
+			ownTime = stageTime
 		} else {
 			remaining -= float64(measured.EntryDelay + measured.MeanLatency)
 		}

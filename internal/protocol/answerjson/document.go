@@ -80,10 +80,8 @@ func newOutcome(outcome *pb.Outcome, stageNames []string) *Outcome {
 	if converted.Result == nil && outcome.GetError() == nil {
 		converted.Result = []byte{} // an empty result is "", and only a failure has null
 	}
-	for index, timing := range outcome.GetStages() {
-		if timing.IsSkipped() {
-			continue
-		}
+	for _, index := range pb.ListEnteredStages(outcome.GetStages(), outcome.GetStageOrder()) {
+		timing := outcome.Stages[index]
 		stage := Stage{
 			BudgetMs: float64(timing.BudgetUs) / 1000, QueueMs: float64(timing.QueueUs) / 1000, RunMs: float64(timing.RunUs) / 1000,
 			BatchSize: timing.BatchSize, Attempts: timing.Attempts,

@@ -22,11 +22,13 @@ const (
 	Uploads uint32 = 2
 	// Canaries lets a stage limit a worker version to some of its requests.
 	Canaries uint32 = 3
+	// StageChanges lets stages be added, removed and reordered, so that their IDs differ from their positions.
+	StageChanges uint32 = 4
 
 	// Base is supported by every build of this wire version, so no node has to be asked.
 	Base = UniqueFeedOffsets
 	// Supported is the highest level of this build.
-	Supported = Canaries
+	Supported = StageChanges
 )
 
 // setting is a part of the chain that needs a level above Base.
@@ -41,11 +43,16 @@ func listSettings() []setting {
 	return []setting{
 		{level: Uploads, isUsed: func(chain *pb.Chain) bool { return chain.GetObjectStore() != nil }, changesFeeds: true},
 		{level: Canaries, isUsed: hasCanary},
+		{level: StageChanges, isUsed: hasChangedStages, changesFeeds: true},
 	}
 }
 
 func hasCanary(chain *pb.Chain) bool {
 	return slices.ContainsFunc(chain.GetStages(), func(stage *pb.Stage) bool { return stage.GetCanary() != nil })
+}
+
+func hasChangedStages(chain *pb.Chain) bool {
+	return slices.ContainsFunc(chain.GetStages(), func(stage *pb.Stage) bool { return stage.GetAdded() || stage.GetInactive() || stage.GetPosition() != 0 })
 }
 
 // ComputeLevel returns the level of next when it replaces current, which is nil in a new cell.

@@ -714,7 +714,7 @@ type Item struct {
 	// The last stage's output.
 	Input   []byte         `protobuf:"bytes,7,opt,name=input,proto3" json:"input,omitempty"`
 	Effects []*StageEffect `protobuf:"bytes,8,rep,name=effects,proto3" json:"effects,omitempty"`
-	// The timings of all earlier stages, from AppendTiming.
+	// The timings of all earlier stages, by ID, from SetTiming.
 	Timings []uint32 `protobuf:"varint,9,rep,packed,name=timings,proto3" json:"timings,omitempty"`
 	// The fields of scheduler.History.
 	TotalTimeUs    int64 `protobuf:"zigzag64,10,opt,name=total_time_us,json=totalTimeUs,proto3" json:"total_time_us,omitempty"`

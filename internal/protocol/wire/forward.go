@@ -30,7 +30,8 @@ func (i *Item) Advance(result *BatchResult, index int, timing *pb.StageTiming, i
 			i.Effects = append(i.Effects, &StageEffect{Stage: id, Data: effect})
 		}
 	}
-	i.Timings = result.AppendItemTimings(slices.Grow(PadTimings(i.Timings, i.Route[0]), len(i.Route)*timingFieldCount), index, timing)
+	lowerTimings := slices.Grow(resizeTimings(i.Timings, i.Route[0]), len(i.Route)*timingFieldCount)
+	i.Timings = appendHigherTimings(result.AppendItemTimings(lowerTimings, index, timing), i.Timings)
 	i.Input, i.Route, i.Step = result.Outputs[index], i.Route[enteredCount:], i.Step+uint32(enteredCount)
 }
 

@@ -739,6 +739,7 @@ type PackedOutcome struct {
 	Error         *vireov1.Error         `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	CompletedLate bool                   `protobuf:"varint,3,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
 	Timings       []uint32               `protobuf:"varint,4,rep,packed,name=timings,proto3" json:"timings,omitempty"`
+	StageOrder    []uint32               `protobuf:"varint,14,rep,packed,name=stage_order,json=stageOrder,proto3" json:"stage_order,omitempty"`
 	ResultObject  *vireov1.Object        `protobuf:"bytes,15,opt,name=result_object,json=resultObject,proto3" json:"result_object,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -798,6 +799,13 @@ func (x *PackedOutcome) GetCompletedLate() bool {
 func (x *PackedOutcome) GetTimings() []uint32 {
 	if x != nil {
 		return x.Timings
+	}
+	return nil
+}
+
+func (x *PackedOutcome) GetStageOrder() []uint32 {
+	if x != nil {
+		return x.StageOrder
 	}
 	return nil
 }
@@ -958,12 +966,14 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"Completion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.vireo.wire.PackedOutcomeR\aoutcome\x121\n" +
-	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\"\xc6\x01\n" +
+	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\"\xe7\x01\n" +
 	"\rPackedOutcome\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
 	"\x0ecompleted_late\x18\x03 \x01(\bR\rcompletedLate\x12\x18\n" +
-	"\atimings\x18\x04 \x03(\rR\atimings\x125\n" +
+	"\atimings\x18\x04 \x03(\rR\atimings\x12\x1f\n" +
+	"\vstage_order\x18\x0e \x03(\rR\n" +
+	"stageOrder\x125\n" +
 	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\"\xb6\x02\n" +
 	"\n" +
 	"SinkChange\x12/\n" +

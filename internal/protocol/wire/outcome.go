@@ -1,6 +1,10 @@
 package wire
 
-import pb "example.com/vireo/api/vireov1"
+import (
+	"slices"
+
+	pb "example.com/vireo/api/vireov1"
+)
 
 // timingFieldCount is the number of fields of pb.StageTiming.
 const timingFieldCount = 5
@@ -12,13 +16,24 @@ func AppendTiming(packed []uint32, timing *pb.StageTiming) []uint32 {
 	return append(packed, timing.BudgetUs, timing.QueueUs, timing.RunUs, timing.BatchSize, timing.Attempts)
 }
 
-// PadTimings returns packed with a timing of zeros for each stage before the one with id
-// that has none. So the timing at index i is always that of stage i.
-func PadTimings(packed []uint32, id uint32) []uint32 {
-	if missingCount := int(min(id, pb.MaxStageCount))*timingFieldCount - len(packed); missingCount > 0 {
-		return append(packed, make([]uint32, missingCount)...)
+// SetTiming returns packed with timing at index id, and zeros for each lower ID that has none.
+// Like append, it leaves the elements of packed as they are.
+func SetTiming(packed []uint32, id uint32, timing *pb.StageTiming) []uint32 {
+	return appendHigherTimings(AppendTiming(resizeTimings(packed, id), timing), packed)
+}
+
+// resizeTimings returns count timings, to which the caller may append.
+func resizeTimings(packed []uint32, count uint32) []uint32 {
+	length := int(min(count, pb.MaxStageIDCount)) * timingFieldCount
+	if length < len(packed) {
+		return slices.Clip(packed[:length])
 	}
-	return packed
+	return append(packed, make([]uint32, length-len(packed))...)
+}
+
+// appendHigherTimings appends the timings of previous whose IDs are beyond packed.
+func appendHigherTimings(packed, previous []uint32) []uint32 {
+	return append(packed, previous[min(len(packed), len(previous)):]...)
 }
 
 // NewTimings returns an empty packed list with room for stageCount timings.
@@ -48,7 +63,7 @@ func UnpackTimings(timings []pb.StageTiming, packed []uint32) int {
 func PackOutcome(outcome *pb.Outcome) *PackedOutcome {
 	return &PackedOutcome{
 		Result: outcome.Result, ResultObject: outcome.ResultObject, Error: outcome.Error,
-		CompletedLate: outcome.CompletedLate, Timings: PackTimings(outcome.Stages),
+		CompletedLate: outcome.CompletedLate, Timings: PackTimings(outcome.Stages), StageOrder: outcome.StageOrder,
 	}
 }
 
@@ -60,7 +75,7 @@ func (p *PackedOutcome) Unpack() *pb.Outcome {
 	timings := make([]pb.StageTiming, len(p.GetTimings())/timingFieldCount)
 	outcome := &pb.Outcome{
 		Result: p.GetResult(), ResultObject: p.GetResultObject(), Error: p.GetError(),
-		CompletedLate: p.GetCompletedLate(), Stages: make([]*pb.StageTiming, len(timings)),
+		CompletedLate: p.GetCompletedLate(), Stages: make([]*pb.StageTiming, len(timings)), StageOrder: p.GetStageOrder(),
 	}
 	for index := range UnpackTimings(timings, p.GetTimings()) {
 		outcome.Stages[index] = &timings[index]

@@ -3,6 +3,7 @@ package wire
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
@@ -11,7 +12,7 @@ import (
 func TestPackingKeepsEveryFieldOfAnOutcome(t *testing.T) {
 	timing := &pb.StageTiming{BudgetUs: 1, QueueUs: 2, RunUs: 3, BatchSize: 4, Attempts: 5}
 	outcome := &pb.Outcome{Result: []byte("result"), Error: &pb.Error{Code: "code"}, CompletedLate: true, Stages: []*pb.StageTiming{{}, timing}}
-	outcome.ResultObject = &pb.Object{Name: "name"}
+	outcome.ResultObject, outcome.StageOrder = &pb.Object{Name: "name"}, []uint32{1, 0}
 	for _, message := range []proto.Message{timing, outcome} {
 		fields := message.ProtoReflect().Descriptor().Fields()
 		for index := range fields.Len() {
@@ -23,4 +24,11 @@ func TestPackingKeepsEveryFieldOfAnOutcome(t *testing.T) {
 	if actual := PackOutcome(outcome).Unpack(); !proto.Equal(actual, outcome) {
 		t.Fatalf("Unpack = %v, expected %v", actual, outcome)
 	}
+}
+
+func TestTimingOfALowerIDLeavesOtherCopiesUnchanged(t *testing.T) {
+	shared := SetTiming(nil, 2, &pb.StageTiming{Attempts: 3})
+	extended := SetTiming(shared, 1, &pb.StageTiming{Attempts: 1})
+	require.Equal(t, PackTimings([]*pb.StageTiming{{}, {Attempts: 1}, {Attempts: 3}}), extended)
+	require.Equal(t, PackTimings([]*pb.StageTiming{{}, {}, {Attempts: 3}}), shared)
 }

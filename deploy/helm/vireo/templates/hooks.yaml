@@ -63,7 +63,7 @@ containers:
   - name: apply
     resources: {{ toJson (.Values.hooks).resources }}
     {{- omit (include "vireo.container" $ | fromYaml) "env" | toYaml | nindent 4 }}
-    args: [config, apply, /etc/vireo/config/vireo.yaml, "--url=https://{{ .Release.Name }}-gateway:8443", --ca-file=/etc/vireo/admin/ca.pem]
+    args: [config, apply, /etc/vireo/config/vireo.yaml, "--url=https://{{ .Release.Name }}-gateway:8443", --ca-file=/etc/vireo/admin/ca.pem, --wait=4m]
     env:
       - name: VIREO_ADMIN_TOKEN
         valueFrom: {secretKeyRef: {name: {{ .Release.Name }}-admin, key: admin.token}}

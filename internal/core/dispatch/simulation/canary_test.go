@@ -35,8 +35,8 @@ func (w *world) addCanaries() {
 		}
 	}
 	w.hasCanaries = true
-	w.drawCanaries(w.latestChain)
-	w.table = route.NewTable(w.latestChain)
+	w.drawCanaries(w.table.Chain)
+	w.table = route.NewTable(w.table.Chain)
 }
 
 func (w *world) drawCanaries(chain *pb.Chain) {

@@ -22,6 +22,8 @@ type cell struct {
 	index int
 	term  uint64
 	chain *pb.Chain
+	// sourceVersion is the version that the world's table had with the content of chain.
+	sourceVersion uint64
 	// leader is nil during an election.
 	leader     *leader
 	unfinished map[dispatch.RequestID]*request
@@ -45,6 +47,8 @@ type leader struct {
 	*member
 	term uint64
 	core *dispatch.Leader
+	// chain is that of core.
+	chain *pb.Chain
 	// records holds all that the term has proposed. The first committedCount have committed,
 	// and core knows that of the first appliedCount.
 	records                      []proposedRecord
@@ -95,6 +99,7 @@ func (c *cell) elect(n *node) {
 		ClockOffset: time.Duration(c.index)*time.Hour - h.clockOffset, MinShardWorkers: 1,
 	})}
 	c.leader, l.leader, l.dispatched = l, l, map[*request]*dispatch.Request{}
+	l.chain = c.chain
 	for _, r := range w.requests {
 		if c.unfinished[r.id] == r {
 			recovered := l.newRequest(r)
@@ -124,6 +129,11 @@ func (c *cell) depose(electionTime, noticeDelay time.Duration) {
 		}
 	})
 	w.schedule(electionTime, func() { c.elect(drawElement(w, w.logNodes)) })
+}
+
+func (l *leader) adoptChain() {
+	l.chain = l.cell.chain
+	l.core.UpdateChain(l.chain)
 }
 
 func (l *leader) newRequest(r *request) *dispatch.Request {

@@ -17,6 +17,9 @@ const minIntentOutage = 1500 * time.Millisecond
 func (w *world) checkExecution(r *request, step int, input string) {
 	stage := w.getStage(r, step)
 	w.checkRunAfterAbort(r, stage)
+	if stage.Inactive {
+		w.counters["executions at a removed stage"]++
+	}
 	if step > 0 && (!r.outputs[input] || strings.Count(input, "/") != step) {
 		w.reportViolation("wrong_input", "%s runs %s on %q", stage.Name, r.name, input)
 	}
@@ -121,10 +124,8 @@ func (w *world) checkOutcome(r *request, outcome *wire.Item) {
 // checkTimings checks that the stages which an outcome lists as entered are the start of the route.
 func (w *world) checkTimings(r *request, outcome *wire.Item) {
 	var entered []uint32
-	for id, timing := range (&wire.PackedOutcome{Timings: outcome.Timings}).Unpack().Stages {
-		if !timing.IsSkipped() {
-			entered = append(entered, uint32(id))
-		}
+	for _, id := range pb.ListEnteredStages((&wire.PackedOutcome{Timings: outcome.Timings}).Unpack().Stages, r.route) {
+		entered = append(entered, uint32(id))
 	}
 	expected := r.listEnteredStages(len(r.route))
 	if len(entered) < len(r.listEnteredStages(int(outcome.Step))) || !slices.Equal(entered, expected[:min(len(entered), len(expected))]) {
@@ -184,7 +185,7 @@ func (w *world) observeMove(description string) {
 	w.trace("%s", description)
 	w.counters["changes of the active shards"]++
 	w.movedAt = w.now
-	if w.level == levelNone && w.now > startTime+time.Second {
+	if w.level == levelNone && w.now > max(startTime, w.stagesChangedAt)+time.Second {
 		w.reportViolation("move_without_cause", "%s", description)
 	}
 }

@@ -8,5 +8,5 @@
 // A run has no faults, only planned changes, or faults of every kind. The fewer it has,
 // the more its checks demand. While a minority of the nodes is cut off, the others must go on
 // finishing requests. Every run then heals, and must finish every request, settle its
-// placement and release every item.
+// placement and release every item. TestStageChanges also adds, removes and reorders stages in each run.
 package simulation

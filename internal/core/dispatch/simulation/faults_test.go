@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 )
 
 // lostOutage is recorded for a machine whose process has lost its state.
@@ -97,21 +100,33 @@ func (w *world) startElection() {
 	}
 }
 
-// changePolicy also changes the routes. It updates the cells one after another.
+// changePolicy also changes the routes.
 func (w *world) changePolicy() {
-	chain := proto.CloneOf(w.latestChain)
-	chain.Version, chain.Policy = chain.Version+1, drawElement(w, []string{"", "fifo", "slack"})
+	chain := proto.CloneOf(w.table.Chain)
+	chain.Policy = drawElement(w, []string{"", "fifo", "slack"})
 	w.drawRoutes(chain)
 	if w.hasCanaries {
 		w.drawCanaries(chain)
 	}
-	w.latestChain = chain
+	w.applyChain(chain, 50*time.Millisecond)
+}
+
+// applyChain updates each cell within maxDelay. A cell that misses a change gives the later ones lower versions.
+func (w *world) applyChain(chain *pb.Chain, maxDelay time.Duration) {
+	chain.Version++
+	w.table = route.NewTable(chain)
 	for _, c := range w.cells {
-		w.schedule(w.drawDuration(0, 50*time.Millisecond), func() {
-			if l := c.leader; chain.Version > c.chain.Version {
-				if c.chain = chain; l != nil {
-					l.host.post(0, func() { l.core.UpdateChain(c.chain) })
-				}
+		w.schedule(w.drawDuration(0, maxDelay), func() {
+			if chain.Version < c.sourceVersion {
+				return
+			}
+			copied := proto.CloneOf(chain)
+			if c.index > 0 {
+				copied.Version = c.chain.Version + 1
+			}
+			c.chain, c.sourceVersion = copied, chain.Version
+			if l := c.leader; l != nil {
+				l.host.post(0, l.adoptChain)
 			}
 		})
 	}

@@ -54,6 +54,12 @@ func (w *world) checkProgressWithoutPeers() {
 
 // Random partitions rarely leave a host its leaders but no shard of the next stage.
 func TestHostsWithoutPeers(t *testing.T) {
+	runOnDedicatedHosts(t, func(w *world) error { return w.runScenario(w.checkProgressWithoutPeers) })
+}
+
+// runOnDedicatedHosts runs the first ten seeds whose stages are spread over several dedicated hosts.
+func runOnDedicatedHosts(t *testing.T, run func(*world) error) {
+	t.Helper()
 	const minDedicatedHosts = 4
 	for seed, runCount := uint64(1), 0; runCount < 10; seed++ {
 		w := newWorld(seed)
@@ -61,7 +67,7 @@ func TestHostsWithoutPeers(t *testing.T) {
 			continue
 		}
 		runCount++
-		err := w.runScenario(w.checkProgressWithoutPeers)
+		err := run(w)
 		if err != nil {
 			t.Errorf("seed %d violates %v", seed, err)
 		}

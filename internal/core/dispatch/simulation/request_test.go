@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -42,10 +43,12 @@ type request struct {
 	route    []uint32
 	deadline time.Duration
 
-	behavior   behavior
-	oddStep    int
-	oddStatus  wire.ItemStatus
-	skipTarget uint32
+	behavior  behavior
+	oddStep   int
+	oddStatus wire.ItemStatus
+	// skipTarget is empty, or the name that leads to resumeStep.
+	skipTarget string
+	resumeStep int
 
 	// runCounts is indexed by step, and failedCounts, which counts retryable and in-doubt attempts, by unit.
 	runCounts, failedCounts []int
@@ -73,7 +76,7 @@ func (w *world) findUnitIndex(r *request, step int) int {
 
 func (w *world) getStage(r *request, step int) *pb.Stage { return w.table.GetStage(r.route[step]) }
 
-func (r *request) isSkipped(step int) bool { return step > r.oddStep && r.route[step] < r.skipTarget }
+func (r *request) isSkipped(step int) bool { return step > r.oddStep && step < r.resumeStep }
 
 // listEnteredStages returns the stages of the first stepCount steps that are not skipped.
 func (r *request) listEnteredStages(stepCount int) (stages []uint32) {
@@ -138,8 +141,11 @@ func (w *world) submit(b behavior) {
 		return
 	}
 	l, stream := drawElement(w, leaders), w.random.IntN(2)
-	stages := route.NewTable(c.chain).GetRoute(c.chain.Streams[stream].Name)
+	stages := route.NewTable(l.chain).GetRoute(c.chain.Streams[stream].Name)
 	stageCount := len(stages)
+	if !slices.IsSorted(stages) {
+		w.counters["requests on a reordered route"]++
+	}
 	if stageCount < len(c.chain.Stages) {
 		w.counters["requests on a partial route"]++
 	}
@@ -149,8 +155,8 @@ func (w *world) submit(b behavior) {
 		runCounts: make([]int, stageCount), failedCounts: make([]int, len(w.table.Units)), outputs: map[string]bool{}, checkpoints: map[uint32]string{},
 		intentSenders: map[uint64]*machine{}, capability: w.random.Uint64(),
 	}
-	if laterUnits := w.table.Units[w.findUnitIndex(r, r.oddStep)+1:]; b == behaviorSkip && len(laterUnits) > 0 {
-		r.skipTarget = uint32(drawElement(w, laterUnits).First)
+	if b == behaviorSkip {
+		w.drawSkip(r)
 	}
 	r.deadline, r.lineage = w.now+time.Duration(c.chain.Streams[r.stream].DeadlineUs)*time.Microsecond, r.name
 	r.accept = wire.EncodeAccept(&wire.Accept{Request: &pb.Request{SizeBytes: int64(len(w.requests))}})
@@ -160,5 +166,24 @@ func (w *world) submit(b behavior) {
 	l.host.requestWake(w.now)
 	if w.drawChance(w.cancelledShare) {
 		w.schedule(w.drawDuration(0, drawElement(w, []time.Duration{10 * time.Millisecond, 200 * time.Millisecond})), func() { w.cancel(r) })
+	}
+}
+
+// drawSkip selects a target outside the route of r only if its position cannot change.
+func (w *world) drawSkip(r *request) {
+	var laterIDs []uint32
+	for _, unit := range w.table.Units {
+		id := uint32(unit.First)
+		if slices.Index(r.route, id) > r.oddStep || !w.reordersStages && id > r.route[r.oddStep] {
+			laterIDs = append(laterIDs, id)
+		}
+	}
+	if len(laterIDs) == 0 {
+		return
+	}
+	target := drawElement(w, laterIDs)
+	r.skipTarget, r.resumeStep = w.table.GetStage(target).Name, slices.Index(r.route, target)
+	if r.resumeStep < 0 {
+		r.resumeStep, _ = slices.BinarySearch(r.route, target)
 	}
 }

@@ -33,8 +33,10 @@ var rarePaths = map[string]uint64{
 	"repeated executions": 300, "reports with an old base": 300, "requests on a partial route": 300, "resent requests": 300, "revocations": 300,
 }
 
-func TestRandomFaults(t *testing.T) {
-	runCount := *seedCount
+func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, (*world).run, rarePaths) }
+
+func runSeeds(t *testing.T, runCount uint64, run func(*world) error, requiredPaths map[string]uint64) {
+	t.Helper()
 	if testing.Short() {
 		runCount = 10
 	}
@@ -49,7 +51,7 @@ func TestRandomFaults(t *testing.T) {
 			if *traceEvents {
 				w.traceOutput = t.Output()
 			}
-			err := w.run()
+			err := run(w)
 			if err != nil {
 				t.Errorf("seed %d violates %v", seed, err)
 			}
@@ -72,7 +74,7 @@ func TestRandomFaults(t *testing.T) {
 	}
 	slices.Sort(recoveryTimes)
 	t.Logf("from the last fault's end to the last outcome: p99 %v, at most %v", recoveryTimes[len(recoveryTimes)*99/100], slices.Max(recoveryTimes))
-	for path, minRunCount := range rarePaths {
+	for path, minRunCount := range requiredPaths {
 		if totals[path] == 0 && runCount >= minRunCount {
 			t.Errorf("no run reached %q", path)
 		}

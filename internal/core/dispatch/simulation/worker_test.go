@@ -48,7 +48,7 @@ func (k *worker) start() {
 		target.host.serveWorker(remote)
 		listen(local, func(received *wire.ToWorker) {
 			if received.Rejection != "" {
-				w.reportViolation("rejected_worker", "%s: %s", k.name, received.Rejection)
+				s.handleRejection(received.Rejection)
 			}
 			w.countMoves(received)
 			s.core.HandleMessage(s.getTime(), local, received)
@@ -56,6 +56,24 @@ func (k *worker) start() {
 		s.core.AddLink(local, target.name)
 	}}
 	s.requestWake(w.now)
+}
+
+func (s *session) handleRejection(reason string) {
+	w := s.world
+	w.counters["rejections by a host with an old chain"]++
+	if !w.table.ListMembers(s.worker.unitIndex)[0].Added {
+		w.reportViolation("rejected_worker", "%s: %s", s.name, reason)
+	}
+	s.post(replica.RejectionDelay, func() {
+		switch {
+		case !s.core.IsRejected():
+		case w.level != levelAll:
+			w.reportViolation("rejected_worker", "%s exits: %s", s.name, reason)
+		default:
+			s.recordOutage(100 * time.Millisecond)
+			s.stop(0, 10*time.Millisecond)
+		}
+	})
 }
 
 func (s *session) stop(closeDelay, downtime time.Duration) {
@@ -130,9 +148,9 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 				result.GetItemError(index) == nil {
 				result.Effects[index*unit.Count+member] = []byte(data)
 			}
-			if step == r.oddStep && r.skipTarget != 0 {
+			if step == r.oddStep && r.skipTarget != "" {
 				w.counters["skips"]++
-				result.SetSkipTarget(index, w.table.GetStage(r.skipTarget).Name)
+				result.SetSkipTarget(index, r.skipTarget)
 			}
 			if step == r.oddStep && r.behavior == behaviorSlow {
 				runTime += w.drawDuration(0, 200*time.Millisecond)

@@ -65,9 +65,11 @@ type world struct {
 	hasCanaries    bool
 	// networkDelay and commitDelay are the least ones.
 	networkDelay, commitDelay time.Duration
-	table                     *route.Table
-	// latestChain differs from that of table only in its version, policy, routes and canaries.
-	latestChain *pb.Chain
+	// table is that of the latest chain, which the cells may not have yet.
+	table *route.Table
+	// reordersStages means that the run may change the chain order. Every cell has the last change of the stages by stagesChangedAt.
+	reordersStages  bool
+	stagesChangedAt time.Duration
 
 	now                      time.Duration
 	events                   eventHeap
@@ -101,9 +103,9 @@ func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), counters: map[string]int{}}
 	w.level = drawElement(w, []faultLevel{levelNone, levelPlanned, levelPlanned, levelAll, levelAll, levelAll, levelAll, levelAll})
 	w.networkDelay, w.commitDelay = w.drawDuration(50*time.Microsecond, 1500*time.Microsecond), w.drawDuration(time.Millisecond, 8*time.Millisecond)
-	w.latestChain = w.drawChain()
-	w.cancelledShare, w.latestChain.Streams[0].FailLate = drawElement(w, []float64{0, 0, 0.2}), w.drawChance(0.25)
-	w.table = route.NewTable(w.latestChain)
+	chain := w.drawChain()
+	w.cancelledShare, chain.Streams[0].FailLate = drawElement(w, []float64{0, 0, 0.2}), w.drawChance(0.25)
+	w.table = route.NewTable(chain)
 	for index := range 2 + w.random.IntN(drawElement(w, []int{4, 8})) {
 		w.nodes = append(w.nodes, &node{machine: w.newMachine(fmt.Sprint("node-", index))})
 	}
@@ -111,12 +113,25 @@ func newWorld(seed uint64) *world {
 	for index := range 1 + w.random.IntN(3) {
 		w.cells = append(w.cells, &cell{world: w, index: index, chain: w.table.Chain, unfinished: map[dispatch.RequestID]*request{}})
 	}
-	for unitIndex, unit := range w.table.Units {
-		for index := range 1 + w.random.IntN(4) {
-			w.workers = append(w.workers, &worker{machine: w.newMachine(fmt.Sprint(unit.Stage.Name, "-worker-", index)), unitIndex: unitIndex})
-		}
+	for unitIndex := range w.table.Units {
+		w.workers = append(w.workers, w.drawWorkers(unitIndex)...)
 	}
 	return w
+}
+
+func (w *world) drawWorkers(unitIndex int) (workers []*worker) {
+	for index := range 1 + w.random.IntN(4) {
+		name := fmt.Sprint(w.table.Units[unitIndex].Stage.Name, "-worker-", index)
+		workers = append(workers, &worker{machine: w.newMachine(name), unitIndex: unitIndex})
+	}
+	return workers
+}
+
+func (w *world) drawStage(id int) *pb.Stage {
+	return &pb.Stage{
+		Name: fmt.Sprint("stage", id), Effect: pb.EffectMode(1 + w.random.IntN(4)), MaxBatch: drawElement(w, []uint32{1, 4, 16}),
+		TimeoutUs: stageTimeout.Microseconds(), MaxAttempts: 2 + w.random.Uint32N(3),
+	}
 }
 
 // drawChain returns a valid chain: in a group, only the first stage has an external
@@ -124,10 +139,7 @@ func newWorld(seed uint64) *world {
 func (w *world) drawChain() *pb.Chain {
 	chain := &pb.Chain{Version: 1, Streams: []*pb.Stream{{Name: "urgent", DeadlineUs: 150_000}, {Name: "bulk", DeadlineUs: 1_000_000}}}
 	for index := range 1 + w.random.IntN(5) {
-		stage := &pb.Stage{
-			Name: fmt.Sprint("stage", index), Effect: pb.EffectMode(1 + w.random.IntN(4)), MaxBatch: drawElement(w, []uint32{1, 4, 16}),
-			TimeoutUs: stageTimeout.Microseconds(), MaxAttempts: 2 + w.random.Uint32N(3),
-		}
+		stage := w.drawStage(index)
 		if index > 0 && !stage.Effect.IsExternal() && !isAtMostOnce(chain.Stages[index-1]) && w.drawChance(0.4) {
 			previous := chain.Stages[index-1]
 			if previous.Group == "" {
@@ -147,7 +159,7 @@ func (w *world) drawRoutes(chain *pb.Chain) {
 		stream.Route = nil
 		omittedShare := drawElement(w, []float64{0, 0.4})
 		for _, unit := range route.ListUnits(chain) {
-			if !w.drawChance(omittedShare) {
+			if !w.drawChance(omittedShare) && !unit.Stage.Inactive {
 				stream.Route = append(stream.Route, unit.ListMemberNames(chain)...)
 			}
 		}
