@@ -51,6 +51,8 @@ var dispatchMutants = map[string]struct {
 			"r.state, r.missingAt = stateDispatched, Never\nif r.Step == 0 {\nr.Route = l.table.GetRoute(l.table.Chain.Streams[r.Stream].Name)\n}\n"},
 		"wrong_stage"},
 	"a skip follows the new order": {edit{"route/table.go", "if count >= 0 {", "if false {"}, "mixed_executions"},
+	"every lost copy uses up an attempt": {
+		edit{"scheduler/failure_evidence.go", "if b.evidence.hasTimedOut {", "if true {"}, "attempts_without_runs"},
 }
 
 // directedTests names the test for each mutant that random faults rarely reach.

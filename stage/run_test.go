@@ -303,8 +303,12 @@ func TestBatchTimeoutEndsRunWhileTheHandlerHangs(t *testing.T) {
 	defer close(h.released)
 	f := startReplica(t, h)
 	message := newBatch(1, 1, "hangs")
-	message.Batch.TimeoutUs = 20_000
+	message.Batch.TimeoutUs, message.Batch.NeedsStartReport = 20_000, true
+	f.send(0, &wire.ToWorker{IsPing: true})
 	f.send(0, message)
+	require.True(t, f.receive(0).IsPingAnswer)
+	require.EqualValues(t, 1, f.receive(0).StartedBatch)
+	require.EqualValues(t, 1, f.receive(0).TimedOutBatch)
 	if err := <-f.exit; !errors.Is(err, stage.ErrBatchTimeout) {
 		t.Fatalf("Run returned %v, expected ErrBatchTimeout", err)
 	}

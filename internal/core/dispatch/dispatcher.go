@@ -82,6 +82,8 @@ type Dispatcher struct {
 	events []*wire.HostEvent
 	// receivedAt is when items last arrived, or the host began to close, which senders learn later.
 	receivedAt time.Duration
+	// inventoryAt is when a leader last asked for an inventory.
+	inventoryAt time.Duration
 
 	lastBatchID, lastNonce uint64
 	// leaveAt is Never unless the host is stopping.
@@ -93,7 +95,7 @@ type Dispatcher struct {
 func NewDispatcher(config DispatcherConfig) *Dispatcher {
 	return &Dispatcher{
 		config: config, router: router{shards: steering.NewTable(config.Address)}, workerByLink: map[LinkID]*workerLink{}, leaveAt: Never,
-		lastNonce: config.FirstNonce, pending: &DispatcherOutput{}, returned: &DispatcherOutput{},
+		inventoryAt: -Never, lastNonce: config.FirstNonce, pending: &DispatcherOutput{}, returned: &DispatcherOutput{},
 	}
 }
 
@@ -233,7 +235,7 @@ func (d *Dispatcher) receive(now time.Duration, stageID uint32, items []*wire.It
 // deliver sends an item to a shard of the first stage of its route. This host is the best one, if it is active.
 func (d *Dispatcher) deliver(now time.Duration, item *wire.Item) {
 	pool := d.findPool(item.Route[0])
-	if pool != nil && pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE && len(pool.workers) > d.countLimitedWorkers(pool) && !d.isClosing() {
+	if pool != nil && pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE && d.reachesWorkers(pool) && !d.isClosing() {
 		d.enqueue(now, d.openStage(now, pool), item)
 	} else {
 		d.router.add(now, item.Route[0], item)
@@ -261,11 +263,6 @@ func (d *Dispatcher) flushOutboxes(now time.Duration) (wakeAt time.Duration) {
 		}))
 	}
 	return wakeAt
-}
-
-// isCutOffFromWorkers reports whether no worker of pool that may run every request has a link to this host, while another shard is better.
-func (d *Dispatcher) isCutOffFromWorkers(pool *workerPool) bool {
-	return pool != nil && len(pool.workers) == d.countLimitedWorkers(pool) && d.router.shards.IsOutranked(pool.stageID)
 }
 
 // returnBlockedItems covers the items that reach no shard, and returns the time of the next call.

@@ -45,7 +45,7 @@ func (d *Dispatcher) pingSiblings(stage *hostedStage) {
 func (d *Dispatcher) describeLoad(now time.Duration) *wire.HostLoad {
 	load := &wire.HostLoad{Address: d.config.Address}
 	for _, pool := range d.pools {
-		if stage := pool.stage; stage != nil {
+		if stage := pool.stage; stage != nil && !pool.isMostlySilent() { // the siblings claim the workers of a shard without a load
 			load.Shards = append(load.Shards, &wire.ShardLoad{
 				Stage: stage.pool.stageID, Workers: uint32(stage.joinedCount), NeededWorkers: float32(stage.estimateNeed(now)),
 				BacklogUs: stage.scheduler.GetBacklog().Microseconds(), WorkerRoundTripUs: stage.workerRoundTrip.Microseconds(),

@@ -64,6 +64,8 @@ type item struct {
 	entry       hashindex.Entry[itemKey, item]
 	// lastError is the most recent retryable error.
 	lastError *pb.Error
+	// isCopied means that another shard was sent a copy.
+	isCopied bool
 }
 
 // itemKey is the same for all copies that started from one checkpoint of a request.
@@ -141,7 +143,8 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 		return // this host's chain is too old to tell whether that stage needs a checkpoint
 	}
 	key := getItemKey(message)
-	if stage.items.Find(key.computeHash(), key) != nil {
+	if first := stage.items.Find(key.computeHash(), key); first != nil {
+		first.mergeAttempts(message)
 		return
 	}
 	if !d.config.OwnsMessages {
@@ -162,10 +165,16 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	} else {
 		request.Deadline = now + request.History.TotalTime
 	}
-	if retry := message.Retry; retry != nil && retry.Step == message.Step {
-		request.LostAttempts, request.FailedAttempts = int(retry.LostAttempts), int(retry.FailedAttempts)
-	}
+	added.mergeAttempts(message)
 	stage.scheduler.Enqueue(now, request)
+}
+
+// mergeAttempts raises the visit's attempt counts to those that a copy has at the same stage.
+func (i *item) mergeAttempts(copied *wire.Item) {
+	if retry := copied.Retry; retry != nil && retry.Step == copied.Step {
+		i.scheduled.LostAttempts = max(i.scheduled.LostAttempts, int(retry.LostAttempts))
+		i.scheduled.FailedAttempts = max(i.scheduled.FailedAttempts, int(retry.FailedAttempts))
+	}
 }
 
 // removeItem ends a visit, and returns its message, or nil if it had ended.
@@ -215,10 +224,10 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 	if stage.joinedCount > 0 && stage.pool.role != wire.ShardRole_SHARD_ROLE_ACTIVE {
 		d.pingSiblings(stage) // until they have the workers
 	}
-	if stage.scheduler.HasQueued() && d.isCutOffFromWorkers(stage.pool) {
-		d.passOnQueue(now, stage)
+	if d.isCutOffFromWorkers(stage.pool) {
+		d.evacuateStage(now, stage)
 	}
-	return min(wakeAt, d.claimWorkers(now, stage))
+	return min(wakeAt, d.claimWorkers(now, stage), d.pingWorkers(now, stage))
 }
 
 // drainStage passes on the waiting items of a retired stage, and returns the time of the next call.
@@ -255,12 +264,18 @@ func (d *Dispatcher) passOn(now time.Duration, stage *hostedStage, visit *item) 
 	if visit.message == nil {
 		return
 	}
+	message := copyVisit(visit)
+	stage.removeItem(visit)
+	d.deliver(now, message)
+}
+
+// copyVisit returns the item of visit, with its attempt counts, for another queue.
+func copyVisit(visit *item) *wire.Item {
 	message := copyWork(&wire.Item{}, visit.message, visit.scheduled.History)
 	if visit.scheduled.LostAttempts+visit.scheduled.FailedAttempts > 0 {
 		message.Retry = mergeRetries(message.Retry, countAttempts(visit))
 	}
-	stage.removeItem(visit)
-	d.deliver(now, message)
+	return message
 }
 
 func countAttempts(counted *item) *wire.Retry {

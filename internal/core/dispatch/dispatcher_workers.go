@@ -24,6 +24,9 @@ type workerPool struct {
 	directory *wire.Directory
 	// stage takes the unit's items and workers. It is nil while the host has no queue for them.
 	stage *hostedStage
+	// pingAt is when the workers are next pinged, unless one sends a result. silentCount counts those with isSilent.
+	pingAt      time.Duration
+	silentCount int
 }
 
 // workerLink is a worker's connection.
@@ -39,6 +42,8 @@ type workerLink struct {
 	lastEpoch uint64
 	// The worker is not redirected before redirectableAt, nor claimed before claimableAt.
 	redirectableAt, claimableAt time.Duration
+	// isPinged means that a ping has no answer, and isSilent that it has had none for workerPingInterval.
+	isPinged, isSilent bool
 }
 
 // workerSession is one epoch of a worker.
@@ -64,6 +69,7 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 		d.resolveWorkers()
 	case worker.pool == nil:
 	case message.Result != nil:
+		worker.pool.pingAt = now + workerPingInterval
 		d.handleResult(now, worker, message.Result)
 		d.closeEndedSessions(now, worker)
 	case message.Transfer != nil:
@@ -81,6 +87,8 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 		d.endSession(now, worker)
 	case message.Join != nil:
 		d.joinWorker(now, worker, message.Join)
+	default:
+		worker.handleProgress(message)
 	}
 }
 
@@ -228,6 +236,7 @@ func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
 	d.closeSessions(now, worker, func(*workerSession) bool { return true })
 	isThis := func(other *workerLink) bool { return other == worker }
 	if worker.pool != nil {
+		worker.clearPing()
 		worker.pool.workers = slices.DeleteFunc(worker.pool.workers, isThis)
 		// A worker that detects a broken link first opens its next one before this loss is recorded.
 		if slices.ContainsFunc(worker.pool.workers, func(other *workerLink) bool { return other.hello.Incarnation == worker.hello.Incarnation }) {

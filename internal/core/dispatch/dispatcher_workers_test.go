@@ -11,8 +11,8 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// attemptCount is the default of Stage.max_attempts.
-const attemptCount = 3
+// attemptCount is the default of Stage.max_attempts, and the first loss, which does not count.
+const attemptCount = 3 + 1
 
 // startSharedDispatcher adds a second stream, since a stream is limited only if another needs the workers.
 func startSharedDispatcher(t *testing.T) *testDispatcher {

@@ -15,6 +15,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -46,6 +48,9 @@ type Batch[Link comparable] struct {
 	host      *host[Link]
 }
 
+// GetLink returns the link on which the batch arrived.
+func (b Batch[Link]) GetLink() Link { return b.host.link }
+
 // Session is one period in which a worker is connected to the cluster. Link is the
 // caller's handle of a connection. It is not safe for concurrent use.
 type Session[Link comparable] struct {
@@ -74,6 +79,8 @@ type Session[Link comparable] struct {
 // NewSession returns a session without links. knownAddresses come from an earlier
 // session's ListKnownAddresses, in case the seeds have been replaced.
 func NewSession[Link comparable](hello *wire.WorkerHello, seeds, knownAddresses []string) *Session[Link] {
+	hello = proto.CloneOf(hello)
+	hello.ReportsProgress = true
 	return &Session[Link]{hello: hello, seeds: seeds, knownAddresses: knownAddresses, hasNewAddresses: true}
 }
 
@@ -116,6 +123,8 @@ func (s *Session[Link]) HandleMessage(now time.Duration, link Link, message *wir
 		}
 	case message.RevokeBatch != 0:
 		s.revokeBatches(func(batch Batch[Link]) bool { return batch.host == h && batch.Id == message.RevokeBatch })
+	case message.IsPing:
+		s.send(h, &wire.FromWorker{IsPingAnswer: true})
 	default:
 		s.handleMembership(h, message)
 	}
@@ -136,12 +145,15 @@ func (s *Session[Link]) revokeBatches(matches func(Batch[Link]) bool) {
 }
 
 // StartBatch is called while the worker runs nothing. It returns the batch to run, if
-// there is one, and otherwise joins its shard.
+// there is one, and otherwise joins its shard. Before a batch with NeedsStartReport, the caller flushes its sends.
 func (s *Session[Link]) StartBatch() (batch Batch[Link], found bool) {
 	switch {
 	case len(s.queue) > 0:
 		batch = s.queue[0]
 		s.queue = slices.Delete(s.queue, 0, 1)
+		if batch.NeedsStartReport {
+			s.send(batch.host, &wire.FromWorker{StartedBatch: batch.Id})
+		}
 		return batch, true
 	case s.shard != nil && !s.hasJoined && !s.isLeaving:
 		s.lastEpoch++
@@ -175,6 +187,11 @@ func (s *Session[Link]) FinishBatch(now, startedAt time.Duration, batch Batch[Li
 		}
 	}
 	s.send(batch.host, &wire.FromWorker{Result: result})
+}
+
+// ReportTimeout is called instead of FinishBatch if the handler does not return, before the worker exits.
+func (s *Session[Link]) ReportTimeout(batch Batch[Link]) {
+	s.send(batch.host, &wire.FromWorker{TimedOutBatch: batch.Id})
 }
 
 // Leave asks for no more batches. Those already dispatched still run.

@@ -89,3 +89,26 @@ func TestStageWithALongSetupStillBatches(t *testing.T) {
 	c.drain()
 	expectOnTime(t, c.requests, 1)
 }
+
+// A partition or a power loss takes the hedges of a request too, and its links end together.
+func TestLossOfAllCopiesUsesAtMostOneAttempt(t *testing.T) {
+	for hasStarted, expectedCounts := range map[bool][]int{false: {0, 0, 0}, true: {0, 1, 2}} {
+		c := newWarmCell(t, "", newTestStage(16))
+		request := c.submitAll(1, 150*ms)[0]
+		request.poison = poisonHang
+		for _, expectedCount := range expectedCounts {
+			c.advance(testTimeout / 2)
+			require.Equal(t, maxLiveAttempts, request.CountLiveAttempts())
+			for _, worker := range c.workers {
+				if len(worker.batches) > 0 && hasStarted {
+					worker.batches[0].MarkStarted()
+				}
+				c.kill(worker)
+			}
+			require.Equal(t, expectedCount, request.FailedAttempts)
+		}
+		request.poison = poisonNone
+		c.drain()
+		require.Empty(t, request.code)
+	}
+}

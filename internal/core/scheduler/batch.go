@@ -39,7 +39,8 @@ type Batch struct {
 	// isWorkerTest means that nothing suggests that the documents fail their batch.
 	isWorkerTest bool
 	// account counts the batch in its runningBatches, or is nil.
-	account *failureAccount
+	account  *failureAccount
+	evidence attemptEvidence
 }
 
 // batchKind names the queue that a batch came from.

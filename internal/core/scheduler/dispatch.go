@@ -114,6 +114,7 @@ func (p *Pool) fillQuarantinedBatch(now time.Duration, builder *BatchBuilder) (f
 func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAccount) {
 	batch := s.createBatch(now, &s.builder)
 	batch.kind, batch.account = kind, account
+	batch.evidence = newAttemptEvidence(batch.Items[0].Request)
 	batch.isWorkerTest = kind == batchRegular || (kind == batchQuarantined && now >= account.failingUntil)
 	if kind == batchIsolated && !account.isRestricted {
 		s.totals.ExtraWork += batch.Predicted

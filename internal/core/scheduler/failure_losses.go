@@ -11,8 +11,6 @@ import (
 const (
 	// maxRestartTime is how long a worker that has exited counts as lost if none joins.
 	usualRestartTime, maxRestartTime = 2 * time.Second, time.Minute
-	// A worker that a document has hung answers or exits within maxExitDelay of the batch's timeout.
-	maxExitDelay = 2 * time.Second
 	// maxRecurrenceInterval is the longest time between two losses at an at_most_once stage that are taken to have one cause.
 	maxRecurrenceInterval = 10 * time.Second
 )
@@ -31,8 +29,8 @@ type workerLoss struct {
 }
 
 // isMachineFault reports whether the worker was paused, cut off or powered off, which no document causes.
-func (l *workerLoss) isMachineFault(now time.Duration) bool {
-	return l.worker.isUnreachable || (l.batch != nil && min(now, l.exitedAt) > l.batch.expectedAt+l.worker.pool.stage.timeout+maxExitDelay)
+func (l *workerLoss) isMachineFault() bool {
+	return l.worker.isUnreachable || (l.batch != nil && l.batch.escalation == escalationAbandoned && !l.batch.evidence.hasTimedOut)
 }
 
 // MarkUnreachable reports that the worker's link has timed out, so its loss is charged to no stream.
@@ -133,7 +131,7 @@ func (p *Pool) reviewLosses(now time.Duration) {
 	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool { return now-loss.exitedAt >= maxRestartTime })
 	for index := range p.losses {
 		loss := &p.losses[index]
-		if loss.isMachineFault(now) {
+		if loss.isMachineFault() {
 			loss.suspects, loss.account = nil, nil
 		}
 		if loss.batch != nil && !loss.batch.isReleased && loss.batch.isLongOverdue(now) {

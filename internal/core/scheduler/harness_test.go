@@ -277,6 +277,10 @@ func (c *testCell) handleEvent(worker *testWorker) {
 		c.scheduler.Stage(worker.options.Stage).ReplaceExitedWorker(worker.options)
 		worker.handle, worker.endsAt = c.scheduler.Stage(worker.options.Stage).AddWorker(c.now, worker.options), Never
 	case worker.isFatal:
+		worker.batches[0].MarkStarted()
+		if worker.endsAt-worker.startedAt == testTimeout {
+			worker.batches[0].MarkTimedOut()
+		}
 		c.kill(worker)
 	default:
 		c.completeBatch(worker)

@@ -35,8 +35,8 @@ const (
 	// A batch that is overdue by minSilentDelay and by silentRunTimes of its predicted
 	// time makes its worker unusable, also if no hedge credit is left.
 	minSilentDelay, silentRunTimes = 500 * time.Millisecond, 10
-	// timeoutGrace lets a worker's own timeout come first.
-	timeoutGrace = 500 * time.Millisecond
+	// A worker that a document has hung answers or exits within timeoutGrace of the batch's timeout.
+	timeoutGrace = 1500 * time.Millisecond
 
 	// A completed batch earns hedgeCreditPerBatch hedges, up to hedgeCreditPerWorker
 	// for each worker, so a slowdown of a whole stage cannot double its load.

@@ -85,7 +85,7 @@ func TestWorkersThatOutlastTheirOwnTimeoutAreChargedToNoStream(t *testing.T) {
 	c.advance(testTimeout)
 	account := pool.accountOfStream[1]
 	require.Equal(t, maxLiveAttempts, pool.countLosses(account))
-	c.advance(2 * maxExitDelay)
+	c.advance(2 * timeoutGrace)
 	request := c.enqueueOnStream(1, time.Second, c.drawSize())
 	c.advance(time.Second)
 	require.Zero(t, pool.countLosses(account))

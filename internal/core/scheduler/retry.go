@@ -69,7 +69,7 @@ func (s *Stage) abandonBatches(now time.Duration, worker *Worker) {
 		s.withdrawAttempts(batch, func(request *Request) {
 			// A prefetched batch did not cause the loss, but it may have started.
 			if position == 0 || isAtMostOnce {
-				s.loseAttempt(now, request, batch.kind, len(batch.Items) == 1)
+				s.loseAttempt(now, request, batch.kind, batch.isLossAttributable())
 			} else {
 				s.requeueUnlessLive(now, request)
 			}

@@ -182,6 +182,10 @@ func (w *worker) startNextBatch() {
 	}
 	c.schedule(c.now+runTime, func() {
 		if isFatal && w.session == session {
+			if worstPoison != workload.PoisonCrash {
+				session.ReportTimeout(batch)
+				w.carryOut()
+			}
 			w.exit()
 			c.schedule(c.now+workload.RestartDelay, w.restart)
 		}

@@ -117,7 +117,12 @@ type FromWorker struct {
 	// To a shard of a later stage, before the result that names its items as forwarded.
 	Transfer *Transfer `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	// To a leader: a copy of outputs that the result has too. Neither is acknowledged.
-	Reports       *Transfer `protobuf:"bytes,10,opt,name=reports,proto3" json:"reports,omitempty"`
+	Reports *Transfer `protobuf:"bytes,10,opt,name=reports,proto3" json:"reports,omitempty"`
+	// The ID of a batch with needs_start_report. It is written to the socket before the handler starts.
+	StartedBatch uint64 `protobuf:"varint,20,opt,name=started_batch,json=startedBatch,proto3" json:"started_batch,omitempty"`
+	// The ID of a batch whose handler has not returned after its timeout. The worker exits.
+	TimedOutBatch uint64 `protobuf:"varint,21,opt,name=timed_out_batch,json=timedOutBatch,proto3" json:"timed_out_batch,omitempty"`
+	IsPingAnswer  bool   `protobuf:"varint,22,opt,name=is_ping_answer,json=isPingAnswer,proto3" json:"is_ping_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +204,27 @@ func (x *FromWorker) GetReports() *Transfer {
 		return x.Reports
 	}
 	return nil
+}
+
+func (x *FromWorker) GetStartedBatch() uint64 {
+	if x != nil {
+		return x.StartedBatch
+	}
+	return 0
+}
+
+func (x *FromWorker) GetTimedOutBatch() uint64 {
+	if x != nil {
+		return x.TimedOutBatch
+	}
+	return 0
+}
+
+func (x *FromWorker) GetIsPingAnswer() bool {
+	if x != nil {
+		return x.IsPingAnswer
+	}
+	return false
 }
 
 // Join asks for batches. The worker has none.
@@ -324,9 +350,11 @@ type WorkerHello struct {
 	// The scheduling partition, for the baselines that split the fleet.
 	Pool uint32 `protobuf:"varint,6,opt,name=pool,proto3" json:"pool,omitempty"`
 	// The stages of the group that the worker runs, in order; empty for a single stage.
-	Members       []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	// The worker sends started_batch, timed_out_batch and is_ping_answer. The first builds of wire version 3 do not.
+	ReportsProgress bool `protobuf:"varint,20,opt,name=reports_progress,json=reportsProgress,proto3" json:"reports_progress,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WorkerHello) Reset() {
@@ -408,6 +436,13 @@ func (x *WorkerHello) GetMembers() []string {
 	return nil
 }
 
+func (x *WorkerHello) GetReportsProgress() bool {
+	if x != nil {
+		return x.ReportsProgress
+	}
+	return false
+}
+
 // ToWorker has exactly one field set.
 type ToWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -422,6 +457,8 @@ type ToWorker struct {
 	Claim     *Claim     `protobuf:"bytes,9,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The host has an answer for every batch up to this epoch, and sends no more. Until then the worker keeps the link open.
 	ReleasedEpoch uint64 `protobuf:"varint,10,opt,name=released_epoch,json=releasedEpoch,proto3" json:"released_epoch,omitempty"`
+	// The worker answers at once, also during a batch.
+	IsPing        bool `protobuf:"varint,20,opt,name=is_ping,json=isPing,proto3" json:"is_ping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +540,13 @@ func (x *ToWorker) GetReleasedEpoch() uint64 {
 		return x.ReleasedEpoch
 	}
 	return 0
+}
+
+func (x *ToWorker) GetIsPing() bool {
+	if x != nil {
+		return x.IsPing
+	}
+	return false
 }
 
 // Redirect ends an epoch. After its batches, the worker joins the host at address, or else the sender again.
@@ -694,8 +738,10 @@ type Batch struct {
 	Forwardings []*Forwarding `protobuf:"bytes,9,rep,name=forwardings,proto3" json:"forwardings,omitempty"`
 	// With forwardings: for each stage that the worker runs, whether it may return an effect.
 	IsTransactional []bool `protobuf:"varint,10,rep,packed,name=is_transactional,json=isTransactional,proto3" json:"is_transactional,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Asks for FromWorker.started_batch.
+	NeedsStartReport bool `protobuf:"varint,20,opt,name=needs_start_report,json=needsStartReport,proto3" json:"needs_start_report,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -789,6 +835,13 @@ func (x *Batch) GetIsTransactional() []bool {
 		return x.IsTransactional
 	}
 	return nil
+}
+
+func (x *Batch) GetNeedsStartReport() bool {
+	if x != nil {
+		return x.NeedsStartReport
+	}
+	return false
 }
 
 // Forwarding has what a worker needs to build one transfer.
@@ -1011,7 +1064,7 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\xc2\x02\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\xb5\x03\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12$\n" +
@@ -1021,13 +1074,16 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\rrevoked_batch\x18\x04 \x01(\x04R\frevokedBatch\x120\n" +
 	"\btransfer\x18\a \x01(\v2\x14.vireo.wire.TransferR\btransfer\x12.\n" +
 	"\areports\x18\n" +
-	" \x01(\v2\x14.vireo.wire.TransferR\areports\"p\n" +
+	" \x01(\v2\x14.vireo.wire.TransferR\areports\x12#\n" +
+	"\rstarted_batch\x18\x14 \x01(\x04R\fstartedBatch\x12&\n" +
+	"\x0ftimed_out_batch\x18\x15 \x01(\x04R\rtimedOutBatch\x12$\n" +
+	"\x0eis_ping_answer\x18\x16 \x01(\bR\fisPingAnswer\"p\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x11completed_batches\x18\x02 \x01(\rR\x10completedBatches\x12%\n" +
 	"\x0efailed_batches\x18\x03 \x01(\rR\rfailedBatches\"\"\n" +
 	"\x05Leave\x12\x19\n" +
-	"\bis_final\x18\x01 \x01(\bR\aisFinal\"\xb5\x01\n" +
+	"\bis_final\x18\x01 \x01(\bR\aisFinal\"\xe0\x01\n" +
 	"\vWorkerHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -1035,7 +1091,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x12\n" +
 	"\x04cell\x18\x05 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\rR\x04pool\x12\x18\n" +
-	"\amembers\x18\a \x03(\tR\amembers\"\xab\x02\n" +
+	"\amembers\x18\a \x03(\tR\amembers\x12)\n" +
+	"\x10reports_progress\x18\x14 \x01(\bR\x0freportsProgress\"\xc4\x02\n" +
 	"\bToWorker\x12'\n" +
 	"\x05batch\x18\x02 \x01(\v2\x11.vireo.wire.BatchR\x05batch\x12!\n" +
 	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x1c\n" +
@@ -1044,7 +1101,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\bredirect\x18\b \x01(\v2\x14.vireo.wire.RedirectR\bredirect\x12'\n" +
 	"\x05claim\x18\t \x01(\v2\x11.vireo.wire.ClaimR\x05claim\x12%\n" +
 	"\x0ereleased_epoch\x18\n" +
-	" \x01(\x04R\rreleasedEpoch\":\n" +
+	" \x01(\x04R\rreleasedEpoch\x12\x17\n" +
+	"\ais_ping\x18\x14 \x01(\bR\x06isPing\":\n" +
 	"\bRedirect\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"2\n" +
@@ -1055,7 +1113,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"is_closing\x18\x06 \x01(\bR\tisClosing\"\x9e\x02\n" +
+	"is_closing\x18\x06 \x01(\bR\tisClosing\"\xcc\x02\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1068,7 +1126,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\battempts\x18\a \x03(\rR\battempts\x128\n" +
 	"\vforwardings\x18\t \x03(\v2\x16.vireo.wire.ForwardingR\vforwardings\x12)\n" +
 	"\x10is_transactional\x18\n" +
-	" \x03(\bR\x0fisTransactional\"\xbb\x01\n" +
+	" \x03(\bR\x0fisTransactional\x12,\n" +
+	"\x12needs_start_report\x18\x14 \x01(\bR\x10needsStartReport\"\xbb\x01\n" +
 	"\n" +
 	"Forwarding\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +

@@ -116,8 +116,8 @@ func (w *world) checkOutcome(r *request, outcome *wire.Item) {
 		if r.intentSenders[r.logged.IntentNonce].sumOutages(r.submittedAt)+halfOpenTime < minIntentOutage {
 			w.reportViolation("failure_without_cause", "%s fails although its dispatcher was not lost: %v", r.name, outcome.Failure)
 		}
-	case !w.hasCauseOfFailure(r, w.findUnitIndex(r, step)):
-		w.reportViolation("failure_without_cause", "%s fails although no worker was lost: %v", r.name, outcome.Failure)
+	default:
+		w.checkExhaustedAttempts(r, w.findUnitIndex(r, step), outcome.Failure)
 	}
 }
 
@@ -131,18 +131,6 @@ func (w *world) checkTimings(r *request, outcome *wire.Item) {
 	if len(entered) < len(r.listEnteredStages(int(outcome.Step))) || !slices.Equal(entered, expected[:min(len(entered), len(expected))]) {
 		w.reportViolation("wrong_timings", "%s ends at step %d with timings of the stages %v, but its route is %v", r.name, outcome.Step, entered, r.route)
 	}
-}
-
-// hasCauseOfFailure reports whether the handler has used up the attempts of r at a unit,
-// or a worker or a host has had an outage since r arrived.
-func (w *world) hasCauseOfFailure(r *request, unitIndex int) bool {
-	stage := w.table.Units[unitIndex].Stage
-	if r.failedCounts[unitIndex] >= int(stage.MaxAttempts) || (isAtMostOnce(stage) && r.failedCounts[unitIndex] > 0) {
-		return true
-	}
-	w.counters["failures by a lost worker"]++
-	return slices.ContainsFunc(w.workers, func(k *worker) bool { return k.unitIndex == unitIndex && k.sumOutages(r.submittedAt) > 0 }) ||
-		slices.ContainsFunc(w.nodes, func(n *node) bool { return n.sumOutages(r.submittedAt) >= stageTimeout })
 }
 
 // isBehind reports whether next lacks attempts that previous has. Either may be nil.

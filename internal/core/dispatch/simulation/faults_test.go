@@ -191,17 +191,9 @@ func (w *world) pauseMachine() {
 func (w *world) partitionNetwork(m *machine, duration time.Duration) {
 	direction, nodeShare, workerShare := w.random.IntN(3), drawElement(w, []float64{0, 0.4, 1}), drawElement(w, []float64{0, 0.5, 1})
 	block := func(other *machine, share float64) {
-		if other == m || !w.drawChance(share) {
-			return
+		if other != m && w.drawChance(share) {
+			w.blockLinks(m, other, direction, duration)
 		}
-		w.trace("%s is cut off from %s for %v, in direction %d", m.name, other.name, duration, direction)
-		if direction != 0 {
-			m.blockedUntil[other] = max(m.blockedUntil[other], w.now+duration)
-		}
-		if direction != 1 {
-			other.blockedUntil[m] = max(other.blockedUntil[m], w.now+duration)
-		}
-		other.recordOutage(duration + maxRedialDelay)
 	}
 	for _, n := range w.nodes {
 		block(n.machine, nodeShare)
@@ -212,6 +204,18 @@ func (w *world) partitionNetwork(m *machine, duration time.Duration) {
 	if m.recordOutage(duration + maxRedialDelay); w.drawChance(0.5) {
 		w.schedule(w.drawDuration(0, duration), func() { w.breakLinksOf(m) })
 	}
+}
+
+// blockLinks holds up what m receives if direction is 0, what it sends if that is 1, and otherwise both.
+func (w *world) blockLinks(m, other *machine, direction int, duration time.Duration) {
+	w.trace("%s is cut off from %s for %v, in direction %d", m.name, other.name, duration, direction)
+	if direction != 0 {
+		m.blockedUntil[other] = max(m.blockedUntil[other], w.now+duration)
+	}
+	if direction != 1 {
+		other.blockedUntil[m] = max(other.blockedUntil[m], w.now+duration)
+	}
+	other.recordOutage(duration + maxRedialDelay)
 }
 
 func (w *world) breakLinks() { w.breakLinksOf(w.drawMachine()) }

@@ -92,6 +92,7 @@ func (h *host) serveLink(end *endpoint) {
 
 func (h *host) serveWorker(end *endpoint) {
 	listen(end, func(received *wire.FromWorker) {
+		h.world.observeResult(end, received.Result)
 		h.core.HandleWorkerMessage(h.getTime(), end.id, received)
 		for _, m := range h.members {
 			if m.leader != nil {
@@ -104,6 +105,7 @@ func (h *host) serveWorker(end *endpoint) {
 func (h *host) takeOutput() (wakeAt time.Duration) {
 	output := h.core.TakeOutput(h.getTime())
 	for _, send := range output.WorkerSends {
+		h.world.observeBatch(h.links[send.Link], send.Message.Batch)
 		h.links[send.Link].send(send.Message)
 	}
 	for _, send := range output.Sends {

@@ -74,6 +74,39 @@ func runOnDedicatedHosts(t *testing.T, run func(*world) error) {
 	}
 }
 
+// checkProgressWithoutWorkers cuts one host off from all workers, in one or both directions. Its
+// requests must not wait for the timeout of those links.
+func (w *world) checkProgressWithoutWorkers() {
+	w.runUntil(w.now + w.drawDuration(loadTime/2, loadTime))
+	w.faultCount++
+	isolated, direction := drawElement(w, w.nodes), w.random.IntN(3)
+	isolated.recordOutage(partitionTime + maxRedialDelay)
+	for _, k := range w.workers {
+		w.blockLinks(isolated.machine, k.machine, direction, partitionTime)
+	}
+	w.runUntil(w.now + maxPartitionLatency)
+	// A request with an intent or a cancellation waits for a batch that may be running.
+	isOverdue := func(r *request) bool { return isUnfinished(r) && !r.logged.HasIntent && !r.isCancelRequested }
+	if index := slices.IndexFunc(w.requests, isOverdue); index >= 0 {
+		w.reportViolation("no_progress", "%s is still at step %d", w.requests[index].name, w.requests[index].logged.Step)
+	}
+	w.checkOutcomesBeforeHealing()
+}
+
+func TestHostWithoutWorkers(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/10; seed++ {
+		w := newWorld(seed)
+		w.level = levelAll
+		if *traceEvents {
+			w.traceOutput = t.Output()
+		}
+		err := w.runScenario(w.checkProgressWithoutWorkers)
+		if err != nil {
+			t.Errorf("seed %d violates %v", seed, err)
+		}
+	}
+}
+
 // checkOutcomesBeforeHealing follows the start of a partition that lasts for partitionTime.
 func (w *world) checkOutcomesBeforeHealing() {
 	w.runUntil(w.now + linkTimeout)

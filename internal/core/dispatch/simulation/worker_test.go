@@ -131,6 +131,7 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 	result := wire.NewGroupResult(len(batch.Accepts), unit.Count)
 	runTime := w.drawDuration(2000*time.Microsecond, 2200*time.Microsecond) + time.Duration(len(batch.Accepts))*500*time.Microsecond
 	crashes := false
+	w.observeStart(s, batch.Batch)
 	for index, accept := range batch.Accepts {
 		r, data := w.findRequest(accept), string(batch.Inputs[index])
 		w.trace("%s runs attempt %d of %s on %q", s.name, batch.Attempts[index], r.name, data)

@@ -83,8 +83,9 @@ type world struct {
 	cells    []*cell
 	workers  []*worker
 	// connections holds the dialling end of each connection that may be open at either end.
-	connections []*endpoint
-	requests    []*request
+	connections       []*endpoint
+	requests          []*request
+	singleItemBatches map[batchKey]*singleItemBatch
 
 	// healedAt is the end of the last fault, and movedAt the time of the last move of a stage.
 	healedAt, movedAt time.Duration
@@ -100,7 +101,7 @@ type world struct {
 }
 
 func newWorld(seed uint64) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), counters: map[string]int{}}
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), counters: map[string]int{}, singleItemBatches: map[batchKey]*singleItemBatch{}}
 	w.level = drawElement(w, []faultLevel{levelNone, levelPlanned, levelPlanned, levelAll, levelAll, levelAll, levelAll, levelAll})
 	w.networkDelay, w.commitDelay = w.drawDuration(50*time.Microsecond, 1500*time.Microsecond), w.drawDuration(time.Millisecond, 8*time.Millisecond)
 	chain := w.drawChain()

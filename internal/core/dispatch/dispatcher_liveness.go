@@ -1,0 +1,87 @@
+package dispatch
+
+import (
+	"time"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// A link whose packets are dropped stays open for seconds, and its batches look like long ones. So a shard that
+// gets no result pings its workers. Those that do not answer no longer count as linked, which makes the
+// leaders rank another shard higher. A running batch is never given up for that, so a wrong suspicion costs only work.
+
+// workerPingInterval is the time without a result before a ping, and then the time for its answer.
+const workerPingInterval = 200 * time.Millisecond
+
+// pingWorkers returns the time of the next call.
+func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
+	pool := stage.pool
+	// The items of a host that is cut off may never reach it. An inventory shows that some cell has requests.
+	if stage.items.Len() == 0 && now-d.inventoryAt > 2*inventoryInterval {
+		pool.pingAt = now + workerPingInterval
+		return Never
+	}
+	if now < pool.pingAt {
+		return pool.pingAt
+	}
+	pool.pingAt = now + workerPingInterval
+	for _, worker := range pool.workers {
+		switch {
+		case worker.isSilent || !worker.hello.ReportsProgress:
+		case worker.isPinged:
+			worker.isSilent = true
+			pool.silentCount++
+		default:
+			worker.isPinged = true
+			d.sendToWorker(worker, &wire.ToWorker{IsPing: true})
+		}
+	}
+	return pool.pingAt
+}
+
+func (w *workerLink) handleProgress(message *wire.FromWorker) {
+	if message.IsPingAnswer {
+		w.clearPing()
+	}
+	if started := w.findBatch(message.StartedBatch); started != nil {
+		started.scheduled.MarkStarted()
+	}
+	if timedOut := w.findBatch(message.TimedOutBatch); timedOut != nil {
+		timedOut.scheduled.MarkTimedOut()
+	}
+}
+
+func (w *workerLink) clearPing() {
+	if w.isSilent {
+		w.pool.silentCount--
+	}
+	w.isPinged, w.isSilent = false, false
+}
+
+func (p *workerPool) isMostlySilent() bool { return 2*p.silentCount > len(p.workers) }
+
+// reachesWorkers reports whether this host has a link to a worker of pool that may run every request, and most workers answer.
+func (d *Dispatcher) reachesWorkers(pool *workerPool) bool {
+	return len(pool.workers) > d.countLimitedWorkers(pool) && !pool.isMostlySilent()
+}
+
+// isCutOffFromWorkers reports whether this host does not reach the workers of pool, while another shard is better.
+func (d *Dispatcher) isCutOffFromWorkers(pool *workerPool) bool {
+	return pool != nil && !d.reachesWorkers(pool) && d.router.shards.IsOutranked(pool.stageID)
+}
+
+// evacuateStage passes on the queued items, and copies of those in a batch if they may run twice.
+func (d *Dispatcher) evacuateStage(now time.Duration, stage *hostedStage) {
+	if stage.scheduler.HasQueued() {
+		d.passOnQueue(now, stage)
+	}
+	if d.isAtMostOnce(stage) {
+		return
+	}
+	for visit := range stage.items.All() {
+		if !visit.isCopied {
+			visit.isCopied = true
+			d.router.add(now, stage.pool.stageID, copyVisit(visit))
+		}
+	}
+}

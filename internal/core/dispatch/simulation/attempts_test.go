@@ -1,0 +1,76 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file checks that a fault of the platform does not use up a request's attempts.
+
+type batchKey struct {
+	worker    *process
+	epoch, id uint64
+}
+
+// singleItemBatch is kept until its result reaches its shard within the stage's timeout.
+type singleItemBatch struct {
+	sentAt time.Duration
+	// request is nil until the handler has started.
+	request   *request
+	unitIndex int
+}
+
+// observeBatch accepts a nil link and a nil batch.
+func (w *world) observeBatch(link *endpoint, sent *wire.Batch) {
+	if link != nil && len(sent.GetAccepts()) == 1 {
+		w.singleItemBatches[batchKey{link.peer.process, sent.Epoch, sent.Id}] = &singleItemBatch{sentAt: w.now}
+	}
+}
+
+func (w *world) observeStart(s *session, started *wire.Batch) {
+	if batch := w.singleItemBatches[batchKey{s.process, started.Epoch, started.Id}]; batch != nil {
+		batch.request, batch.unitIndex = w.findRequest(started.Accepts[0]), s.worker.unitIndex
+	}
+}
+
+// observeResult accepts a nil result.
+func (w *world) observeResult(link *endpoint, result *wire.BatchResult) {
+	key := batchKey{link.peer.process, result.GetEpoch(), result.GetId()}
+	if batch := w.singleItemBatches[key]; batch != nil && w.now-batch.sentAt < stageTimeout {
+		delete(w.singleItemBatches, key)
+	}
+}
+
+// checkExhaustedAttempts takes a request that a shard will not attempt again. Each attempt that its handler
+// did not fail must have been lost while the handler ran the request alone, and each to another fault.
+func (w *world) checkExhaustedAttempts(r *request, unitIndex int, failure *pb.Error) {
+	stage := w.table.Units[unitIndex].Stage
+	missingCount := int(stage.MaxAttempts) - r.failedCounts[unitIndex]
+	if missingCount <= 0 || (isAtMostOnce(stage) && r.failedCounts[unitIndex] > 0) {
+		return
+	}
+	w.counters["failures by a lost worker"]++
+	var lostRunCount int
+	for _, batch := range w.singleItemBatches {
+		if batch.request == r && batch.unitIndex == unitIndex {
+			lostRunCount++
+		}
+	}
+	faultCount := w.faultCount + w.counters["crashes by a poison document"]
+	switch {
+	case !w.hasOutageSince(r.submittedAt, unitIndex):
+		w.reportViolation("failure_without_cause", "%s fails although no worker was lost: %v", r.name, failure)
+	case !isAtMostOnce(stage) && min(lostRunCount, faultCount) < missingCount:
+		w.reportViolation("attempts_without_runs", "%s has used %d attempts, with %d failed runs, %d lost runs and %d faults: %v",
+			r.name, stage.MaxAttempts, r.failedCounts[unitIndex], lostRunCount, faultCount, failure)
+	}
+}
+
+// hasOutageSince covers the hosts and the workers of one unit.
+func (w *world) hasOutageSince(start time.Duration, unitIndex int) bool {
+	return slices.ContainsFunc(w.workers, func(k *worker) bool { return k.unitIndex == unitIndex && k.sumOutages(start) > 0 }) ||
+		slices.ContainsFunc(w.nodes, func(n *node) bool { return n.sumOutages(start) >= stageTimeout })
+}

@@ -1,0 +1,36 @@
+package scheduler
+
+// A document that crashes its worker looks like a fault of the machine or the network, except that it does so
+// whenever it runs. So the loss of a batch uses up an attempt only if its one request was running, and
+//   - the worker has reported that the handler did not return, or
+//   - the batch was sent after an earlier loss, and no other loss has been counted since.
+//
+// One fault of the platform thus uses no attempt, however many copies of a request it takes, and each further one at most one.
+
+// attemptEvidence is what is known of the first request of a batch.
+type attemptEvidence struct {
+	// lostAttempts and failedAttempts are the request's counts when the batch was sent.
+	lostAttempts, failedAttempts int
+	hasStarted, hasTimedOut      bool
+}
+
+func newAttemptEvidence(request *Request) attemptEvidence {
+	return attemptEvidence{lostAttempts: request.LostAttempts, failedAttempts: request.FailedAttempts}
+}
+
+// NeedsStartReport reports whether the worker must confirm the start of the batch, for MarkStarted.
+func (b *Batch) NeedsStartReport() bool { return len(b.Items) == 1 && b.evidence.lostAttempts > 0 }
+
+// MarkStarted reports that the worker has given the batch to its handler.
+func (b *Batch) MarkStarted() { b.evidence.hasStarted = true }
+
+// MarkTimedOut reports that the worker exits because the batch's handler has not returned.
+func (b *Batch) MarkTimedOut() { b.evidence.hasTimedOut = true }
+
+// isLossAttributable reports whether the loss of the batch counts against Stage.max_attempts.
+func (b *Batch) isLossAttributable() bool {
+	if b.evidence.hasTimedOut {
+		return len(b.Items) == 1
+	}
+	return b.NeedsStartReport() && b.evidence.hasStarted && b.Items[0].Request.FailedAttempts == b.evidence.failedAttempts
+}
