@@ -105,10 +105,10 @@ func TestCanaryWithoutStableWorkersRunsOnlyItsSelection(t *testing.T) {
 	for _, stopped := range c.workers {
 		c.kill(stopped)
 	}
-	worker.endsAt = c.now + restartDelay/10
+	worker.endsAt = c.now + c.restartDelay/10
 	unselected, selected, retried := c.enqueueOnStream(0, 50*ms, 1), c.enqueueOnStream(1, 50*ms, 1), c.enqueueOnStream(1, 50*ms, 1)
 	retried.poison = poisonPanic
-	c.advance(restartDelay * 9 / 10)
+	c.advance(c.restartDelay * 9 / 10)
 	require.True(t, selected.isFinished && retried.isFinished)
 	require.Empty(t, unselected.versions)
 	require.Zero(t, c.scheduler.Load(c.now).Stages[0].Workers)

@@ -148,21 +148,35 @@ func (a *failureAccount) canStartBatch(now time.Duration, kind batchKind) bool {
 		return unrestrictedBatches < quarter || (kind == batchQuarantined && pool.queue.Len() == 0)
 	}
 	runningCount, lostCount := a.countRunningBatches(), pool.countLosses(a)
-	// One worker each would let many streams take the pool.
-	isPoolExhausted := restrictedWorkers >= max(pool.countNominalWorkers()/2, toleratedLosses+1)
+	isPoolExhausted := restrictedWorkers >= pool.computeRestrictedLimit()
 	switch {
-	case runningCount == 0 && a.mayBeMischarged(now) && lostCount <= toleratedLosses+pool.countWorkerFaults() && !isPoolExhausted:
+	case runningCount == 0 && !a.isConfirmed && lostCount <= toleratedLosses+pool.countWorkerFaults() && !isPoolExhausted:
 		return true // only a further batch can show that the losses were a coincidence
+	case runningCount == 0 && a.isTrialDue(now, kind):
+		return true
 	case kind == batchIsolated && a.runningBatches[kind] >= quarter, a.workerLimit == 1 && isPoolExhausted:
 		return false
 	}
 	return runningCount+lostCount < a.workerLimit
 }
 
-// mayBeMischarged also holds for old exits, whose workers may have been removed for good or have lost only their link.
-func (a *failureAccount) mayBeMischarged(now time.Duration) bool {
-	isRecent := func(loss *workerLoss) bool { return loss.account == a && now-loss.exitedAt < usualRestartTime }
-	return !a.isConfirmed || a.pool.countMatchingLosses(isRecent) == 0
+// computeRestrictedLimit bounds the workers of all restricted streams. One worker each would let many streams take the pool.
+func (p *Pool) computeRestrictedLimit() int { return max(p.countNominalWorkers()/2, toleratedLosses+1) }
+
+// isTrialDue reports whether a stream that only old exits keep from running may start one batch of kind, since
+// those workers may have been removed for good. Each exit beyond the limits doubles the delay, from usualRestartTime.
+func (a *failureAccount) isTrialDue(now time.Duration, kind batchKind) bool {
+	pool := a.pool
+	lostCount, chargedCount := pool.countLosses(a), len(pool.losses)-pool.countLosses(nil)
+	isSuspect := kind == batchIsolated && a.isolation.findFirstRank() == rankFailedAlone
+	if isSuspect && lostCount > toleratedLosses && (len(pool.workers) <= 1 || a.quarantine.Len() > 0) {
+		return false // it may crash another worker, so the stream's other requests go first
+	}
+	excess := max(lostCount-max(a.workerLimit, toleratedLosses+1), chargedCount-pool.computeRestrictedLimit(), 0)
+	return !slices.ContainsFunc(pool.losses, func(loss workerLoss) bool {
+		isBlocking := loss.account == a || (lostCount == 0 && loss.account != nil)
+		return isBlocking && (now-loss.exitedAt)>>excess < usualRestartTime
+	})
 }
 
 func (a *failureAccount) countRunningBatches() int {

@@ -12,8 +12,7 @@ import (
 const (
 	ms = time.Millisecond
 
-	testTimeout  = 4 * time.Second
-	restartDelay = time.Second
+	testTimeout = 4 * time.Second
 
 	effectNone       = pb.EffectMode_EFFECT_MODE_NONE
 	effectIdempotent = pb.EffectMode_EFFECT_MODE_IDEMPOTENT
@@ -88,9 +87,10 @@ type testCell struct {
 	workers   []*testWorker
 	random    *rand.Rand
 	// latency delays the start of a batch that is sent to an idle worker.
-	latency     time.Duration
-	now, wakeAt time.Duration
-	requests    []*testRequest
+	latency      time.Duration
+	restartDelay time.Duration
+	now, wakeAt  time.Duration
+	requests     []*testRequest
 }
 
 func newTestChain(policy string, stages []testStage) *pb.Chain {
@@ -105,6 +105,7 @@ func newTestChain(policy string, stages []testStage) *pb.Chain {
 
 func newColdCell(tb testing.TB, chain *pb.Chain, model []byte, stages ...testStage) *testCell {
 	c := &testCell{tb: tb, scheduler: newTestScheduler(tb, chain, model), stages: stages, random: rand.New(rand.NewPCG(1, 2)), latency: ms / 4}
+	c.restartDelay = time.Second
 	for index, stage := range stages {
 		for range stage.workers {
 			c.addWorker(WorkerOptions{Stage: index})
@@ -291,7 +292,7 @@ func (c *testCell) handleEvent(worker *testWorker) {
 func (c *testCell) kill(worker *testWorker) {
 	if worker.handle != nil {
 		c.scheduler.Stage(worker.options.Stage).RemoveWorker(c.now, worker.handle)
-		worker.handle, worker.batches, worker.isSilent, worker.endsAt = nil, nil, false, c.now+restartDelay
+		worker.handle, worker.batches, worker.isSilent, worker.endsAt = nil, nil, false, c.now+c.restartDelay
 	}
 }
 

@@ -91,3 +91,35 @@ func TestWorkersThatOutlastTheirOwnTimeoutAreChargedToNoStream(t *testing.T) {
 	require.Zero(t, pool.countLosses(account))
 	expectOnTime(t, []*testRequest{request}, 1)
 }
+
+func TestWorkersThatAreNeverReplacedBlockAStreamOnlyBriefly(t *testing.T) {
+	for _, workerCount := range []int{4, 8} {
+		for _, kind := range []poison{poisonNone, poisonCrash} {
+			c := newWarmCell(t, "", newTestStage(workerCount))
+			c.offer(200, time.Second, time.Second)
+			c.drain()
+			c.restartDelay = time.Hour
+			suspect := c.enqueueOnStream(1, time.Second, c.drawSize())
+			for range toleratedLosses + 1 {
+				worker := c.findBusyWorker(1)
+				worker.batches[0].MarkStarted()
+				c.kill(worker)
+			}
+			suspect.poison = kind
+			next := c.enqueueOnStream(1, usualRestartTime+time.Second, c.drawSize())
+			others := c.offer(200, 10*time.Second, time.Second)
+			c.advance(time.Second)
+			expectOnTime(t, others, 1)
+			require.True(t, next.isOnTime(), "%d workers, poison %d", workerCount, kind)
+			require.Equal(t, workerCount > 4, suspect.isFinished, "the suspect may run again, but not on the last worker")
+		}
+	}
+}
+
+func TestStreamThatCrashesWorkersWhichRestartSlowlyLosesThemEverMoreSlowly(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(16))
+	c.restartDelay = time.Hour
+	c.offerWithPoison(poisonNone, 0, time.Second)
+	expectOnTime(t, c.offerWithPoison(poisonCrash, 0.1, maxRestartTime/2), 0.99)
+	require.GreaterOrEqual(t, c.scheduler.Load(c.now).Stages[0].Workers, 7)
+}
