@@ -161,7 +161,7 @@ func (a *analysis) recordStatus(sample *history.StatusSample) {
 	}
 	a.lastSamples[cell], a.policy = sample, cmp.Or(status.GetPolicy(), pb.DefaultPolicy)
 	if cell == 0 { // every cell describes the same stages
-		a.collector.RecordStatus(at, status.GetStages())
+		a.collector.RecordStatus(at, a.matchStages(status.GetStages()))
 	}
 }
 

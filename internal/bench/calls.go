@@ -38,15 +38,10 @@ func (c *call) recordAnswer(answer client.Answer) time.Duration {
 		reply.Code = answer.Error.Code
 	}
 	if reply.Status == pb.Status_STATUS_FINISHED {
-		headerBytes := wordBytes * (1 + len(answer.Stages))
+		c.generator.recordTimings(reply, answer.Stages)
+		headerBytes := wordBytes * (1 + int(reply.StagesReached))
 		reply.ResultHeader = answer.Result[:min(len(answer.Result), headerBytes)]
 		reply.ResultDigest = xxhash.Sum64(answer.Result)
-		reply.StagesReached = uint32(len(answer.Stages))
-		reply.BatchSizes = make([]uint32, len(answer.Stages))
-		for index, timing := range answer.Stages {
-			reply.BatchSizes[index] = timing.BatchSize
-			reply.StageTimeUs += int64(timing.QueueUs) + int64(timing.RunUs)
-		}
 		reply.CompletedLate, reply.Late = answer.CompletedLate, answer.Late
 		if c.kind != history.CallKind_CALL_KIND_DUPLICATE {
 			reply.HandoverUs = reply.ReceivedUs - c.arrival.At.Microseconds() - answer.Elapsed.Microseconds()

@@ -54,7 +54,9 @@ type generator struct {
 	workload *workload.Workload
 	// routes is indexed by stream.
 	routes []route.Set
-	shard  Shard
+	// stageIndexes is the last result of getStageIndexes.
+	stageIndexes atomic.Pointer[[]int]
+	shard        Shard
 	// keyPrefix is unique to the run and the shard.
 	keyPrefix string
 	history   *history.Writer

@@ -86,6 +86,7 @@ type loadRun struct {
 	file            *os.File
 	sources         []history.Source
 	measurements    measurements
+	stageLists      []*history.StageList
 }
 
 // RunTarget sends the workload to a running cluster and reports on this shard.
@@ -316,7 +317,7 @@ func (r *loadRun) closeHistory() error {
 	writer := r.history
 	r.history, r.measurements.IDRanges = nil, r.idRanges
 	encoded, err := json.Marshal(&r.measurements)
-	return errors.Join(err, writer.Close(&history.Trailer{CompleteSources: r.sources, Measurements: encoded}))
+	return errors.Join(err, writer.Close(&history.Trailer{CompleteSources: r.sources, Measurements: encoded, StageLists: r.stageLists}))
 }
 
 // release frees the run's resources. It leaves no history of an unfinished run,

@@ -38,10 +38,12 @@ type Local struct {
 	Profile bool
 	// Binary is the vireo executable; empty selects this process's own.
 	Binary string
-	// Chain, if set, replaces the workload's chain at bootstrap.
+	// Chain, if set, replaces the workload's chain at bootstrap. The stages that it lacks get no workers.
 	Chain *pb.Chain
 	// Operate, if set, runs beside the load, until its context ends at the latest.
 	Operate func(ctx context.Context, cluster *localcluster.Cluster, measurementStart time.Time)
+	// ListStageChanges must be set if Operate changes the stages. It is called after that has returned.
+	ListStageChanges func() []StageChange
 	// LastStreamStart, if set, keeps the workload's last stream silent until its release.
 	LastStreamStart *Latch
 	// MaxOvertime is how long the load and its measurement may continue beyond the
@@ -105,7 +107,7 @@ func startCluster(ctx context.Context, w *workload.Workload, local Local) (*loca
 	if err != nil {
 		return nil, err
 	}
-	options.Binary, options.DataDirectory, options.Chain = local.Binary, local.DataDirectory, cmp.Or(local.Chain, options.Chain)
+	options.Binary, options.DataDirectory, options.InitialChain = local.Binary, local.DataDirectory, local.Chain
 	options.DispatcherCount = local.DispatcherCount
 	cluster := &localCluster{simulation: simulation}
 	if hasFault(w, workload.FaultPartition) {
@@ -162,6 +164,9 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localCluster, l
 	}
 	r.measurements.Fleet, r.measurements.Overtime = local.Fleet, max(0, r.endOfOvertime.end-r.workload.End())
 	r.measurements.Exits = listExits(cluster.Cluster, r.getMeasurementStart())
+	if local.ListStageChanges != nil {
+		r.stageLists = r.convertStageChanges(cmp.Or(local.Chain, r.workload.Chain("")), local.ListStageChanges())
+	}
 	return nil
 }
 

@@ -45,6 +45,8 @@ type run struct {
 	header *history.Header
 	// complete[s] reports whether the history holds every effect of stage s.
 	complete []bool
+	// stageLists has one element unless the run changed the stages.
+	stageLists []*history.StageList
 }
 
 // Check verifies the files of one run. It passes the verdict on each request
@@ -116,7 +118,11 @@ func newRun(files []*history.Reader) (*run, error) {
 	if slices.ContainsFunc(header.Routes, func(route uint32) bool { return route == 0 || route>>len(header.Stages) != 0 }) {
 		return nil, fmt.Errorf("invalid header: %d stages, routes %b", len(header.Stages), header.Routes)
 	}
-	r := &run{header: header}
+	stageLists, err := readStageLists(files, header)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{header: header, stageLists: stageLists}
 	for _, stage := range header.Stages {
 		r.complete = append(r.complete, isSourceComplete(files, getSource(stage.Effect)))
 	}
@@ -207,11 +213,9 @@ func (r *run) checkDocuments(documents []document) (*findings, []Request) {
 			found.add(ruleNotSubmittedOnce, d.id, "%d submissions, %d replies and %d effects", len(d.submissions), len(d.replies), len(d.effects))
 			continue
 		}
-		hashes.selectRoute(r.getRoute(d.submissions[0].Stream) &^ d.submissions[0].SkippedStages)
 		check := requestCheck{run: r, document: d, submission: d.submissions[0], found: found, hashes: hashes}
 		check.checkAnswers()
-		check.checkOutcome()
-		check.checkEffects()
+		check.checkRoute(check.selectStageList())
 		requests = append(requests, check.getVerdict())
 	}
 	found.evidence.Requests = len(requests)

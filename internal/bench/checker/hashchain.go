@@ -3,11 +3,13 @@ package checker
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench/history"
 )
 
@@ -24,27 +26,32 @@ type hashChain struct {
 	outputBytes  []uint32 // by stage
 
 	documentID uint64
-	// route has bit i set if the document passes stage i.
+	// route has bit i set if the document passes stage i. order lists those stages, and may list others.
 	route   uint32
+	order   []uint32
 	nonces  []byte
-	digests []uint64 // one for each nonce
-	input   []byte   // the payload, followed by the last stage's output
-	output  []byte   // the suffix of input
+	digests [pb.MaxStageCount]uint64 // by stage
+	input   []byte                   // the payload, followed by the last stage's output
+	output  []byte                   // the suffix of input
 }
 
 func newHashChain(header *history.Header) *hashChain {
 	h := &hashChain{payloadBytes: int(header.PayloadBytes), outputBytes: header.OutputBytes}
-	h.route = 1<<len(header.Stages) - 1
+	h.selectRoute(math.MaxUint32, listAllStages(header))
 	if len(h.outputBytes) == 0 {
 		h.outputBytes = slices.Repeat([]uint32{header.PayloadBytes}, len(header.Stages))
 	}
 	return h
 }
 
-// selectRoute applies to the later calls.
-func (h *hashChain) selectRoute(route uint32) {
-	if route != h.route {
-		h.route, h.nonces = route, nil
+// selectRoute makes the later calls use those stages of route that order lists.
+func (h *hashChain) selectRoute(route uint32, order []uint32) {
+	var listed uint32
+	for _, stage := range order {
+		listed |= 1 << stage
+	}
+	if route&listed != h.route || !slices.Equal(order, h.order) {
+		h.route, h.order, h.nonces = route&listed, order, nil
 	}
 }
 
@@ -53,16 +60,26 @@ func (h *hashChain) isOnRoute(stage int) bool { return h.route&(1<<stage) != 0 }
 // isRightResult reports whether the result with this header and XXH64 digest is
 // the output of some execution of the whole route on the document.
 func (h *hashChain) isRightResult(documentID uint64, header []byte, digest uint64) bool {
-	return h.isRightHeader(documentID, bits.Len32(h.route)-1, header) && xxhash.Sum64(h.output) == digest
+	for _, stage := range slices.Backward(h.order) {
+		if h.isOnRoute(int(stage)) {
+			return h.isRightHeader(documentID, int(stage), header) && xxhash.Sum64(h.output) == digest
+		}
+	}
+	return false
 }
 
 // isRightHeader reports whether header starts the stage's output in some execution.
 func (h *hashChain) isRightHeader(documentID uint64, stage int, header []byte) bool {
-	if len(header) != wordBytes*(stage+2) || !h.isOnRoute(stage) {
+	var executed uint32
+	for _, earlier := range h.order[:slices.Index(h.order, uint32(stage))+1] {
+		executed |= h.route & (1 << earlier)
+	}
+	nonceCount := bits.Len32(executed)
+	if len(header) != wordBytes*(nonceCount+1) || !h.isOnRoute(stage) {
 		return false
 	}
-	for earlier := range stage {
-		if !h.isOnRoute(earlier) && binary.LittleEndian.Uint64(header[wordBytes*(earlier+1):]) != 0 {
+	for other := range nonceCount {
+		if executed&(1<<other) == 0 && binary.LittleEndian.Uint64(header[wordBytes*(other+1):]) != 0 {
 			return false
 		}
 	}
@@ -72,19 +89,27 @@ func (h *hashChain) isRightHeader(documentID uint64, stage int, header []byte) b
 	return h.digests[stage] == binary.LittleEndian.Uint64(header)
 }
 
+// execute follows the route up to the first stage that has no nonce.
 func (h *hashChain) execute(documentID uint64, nonces []byte) {
-	h.documentID, h.nonces, h.digests = documentID, nonces, h.digests[:0]
+	h.documentID, h.nonces = documentID, nonces
 	h.input = binary.LittleEndian.AppendUint64(h.input[:0], documentID)
 	h.input = appendPadding(h.input, h.payloadBytes, documentID)
-	payloadEnd := len(h.input)
-	for end := wordBytes; end <= len(nonces); end += wordBytes {
-		digest := xxhash.Sum64(h.input)
-		if h.digests = append(h.digests, digest); !h.isOnRoute(len(h.digests) - 1) {
+	payloadEnd, end := len(h.input), 0
+	var executedNonces [wordBytes * pb.MaxStageCount]byte
+	for _, stage := range h.order {
+		start := wordBytes * int(stage)
+		if !h.isOnRoute(int(stage)) {
 			continue
+		} else if start >= len(nonces) {
+			break
 		}
+		copy(executedNonces[start:][:wordBytes], nonces[start:])
+		end = max(end, start+wordBytes)
+		digest := xxhash.Sum64(h.input)
+		h.digests[stage] = digest
 		h.input = binary.LittleEndian.AppendUint64(h.input[:payloadEnd], digest)
-		h.input = append(h.input, nonces[:end]...)
-		h.input = appendPadding(h.input, payloadEnd+int(h.outputBytes[len(h.digests)-1]), digest^binary.LittleEndian.Uint64(nonces[end-wordBytes:]))
+		h.input = append(h.input, executedNonces[:end]...)
+		h.input = appendPadding(h.input, payloadEnd+int(h.outputBytes[stage]), digest^binary.LittleEndian.Uint64(nonces[end-wordBytes:]))
 	}
 	h.output = h.input[payloadEnd:]
 }

@@ -258,7 +258,9 @@ type Trailer struct {
 	// requests, or of all requests if the file has no shard.
 	CompleteSources []Source `protobuf:"varint,1,rep,packed,name=complete_sources,json=completeSources,proto3,enum=vireo.history.Source" json:"complete_sources,omitempty"`
 	// What the load generator measured beside the requests, as JSON.
-	Measurements  []byte `protobuf:"bytes,2,opt,name=measurements,proto3" json:"measurements,omitempty"`
+	Measurements []byte `protobuf:"bytes,2,opt,name=measurements,proto3" json:"measurements,omitempty"`
+	// If the run changed the stages: those that it began with, and then each change.
+	StageLists    []*StageList `protobuf:"bytes,3,rep,name=stage_lists,json=stageLists,proto3" json:"stage_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,75 @@ func (x *Trailer) GetMeasurements() []byte {
 	return nil
 }
 
+func (x *Trailer) GetStageLists() []*StageList {
+	if x != nil {
+		return x.StageLists
+	}
+	return nil
+}
+
+// StageList is the chain that each cell took at some time from started_us to finished_us.
+type StageList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indexes of Header.stages, in chain order.
+	Stages        []uint32 `protobuf:"varint,1,rep,packed,name=stages,proto3" json:"stages,omitempty"`
+	StartedUs     int64    `protobuf:"varint,2,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"`
+	FinishedUs    int64    `protobuf:"varint,3,opt,name=finished_us,json=finishedUs,proto3" json:"finished_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageList) Reset() {
+	*x = StageList{}
+	mi := &file_internal_bench_history_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageList) ProtoMessage() {}
+
+func (x *StageList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_bench_history_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageList.ProtoReflect.Descriptor instead.
+func (*StageList) Descriptor() ([]byte, []int) {
+	return file_internal_bench_history_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StageList) GetStages() []uint32 {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *StageList) GetStartedUs() int64 {
+	if x != nil {
+		return x.StartedUs
+	}
+	return 0
+}
+
+func (x *StageList) GetFinishedUs() int64 {
+	if x != nil {
+		return x.FinishedUs
+	}
+	return 0
+}
+
 // StatusSample is what a cell's leader reported at one instant.
 type StatusSample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -318,7 +389,7 @@ type StatusSample struct {
 
 func (x *StatusSample) Reset() {
 	*x = StatusSample{}
-	mi := &file_internal_bench_history_history_proto_msgTypes[2]
+	mi := &file_internal_bench_history_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +401,7 @@ func (x *StatusSample) String() string {
 func (*StatusSample) ProtoMessage() {}
 
 func (x *StatusSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_bench_history_history_proto_msgTypes[2]
+	mi := &file_internal_bench_history_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +414,7 @@ func (x *StatusSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSample.ProtoReflect.Descriptor instead.
 func (*StatusSample) Descriptor() ([]byte, []int) {
-	return file_internal_bench_history_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_bench_history_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StatusSample) GetReceivedUs() int64 {
@@ -372,7 +443,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_internal_bench_history_history_proto_msgTypes[3]
+	mi := &file_internal_bench_history_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +455,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_bench_history_history_proto_msgTypes[3]
+	mi := &file_internal_bench_history_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +468,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_internal_bench_history_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_bench_history_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Block) GetSubmissions() []*Submission {
@@ -441,7 +512,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_internal_bench_history_history_proto_msgTypes[4]
+	mi := &file_internal_bench_history_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +524,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_bench_history_history_proto_msgTypes[4]
+	mi := &file_internal_bench_history_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +537,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_internal_bench_history_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_bench_history_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Submission) GetDocumentId() uint64 {
@@ -541,7 +612,7 @@ type Reply struct {
 	// They are enough to verify a result of any size.
 	ResultHeader []byte `protobuf:"bytes,8,opt,name=result_header,json=resultHeader,proto3" json:"result_header,omitempty"`
 	ResultDigest uint64 `protobuf:"fixed64,9,opt,name=result_digest,json=resultDigest,proto3" json:"result_digest,omitempty"`
-	// The length of Outcome.stages.
+	// 1 plus the highest index in Header.stages that the outcome lists as entered.
 	StagesReached uint32 `protobuf:"varint,10,opt,name=stages_reached,json=stagesReached,proto3" json:"stages_reached,omitempty"`
 	CompletedLate bool   `protobuf:"varint,11,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
 	Late          bool   `protobuf:"varint,12,opt,name=late,proto3" json:"late,omitempty"`
@@ -549,7 +620,7 @@ type Reply struct {
 	HandoverUs int64 `protobuf:"varint,13,opt,name=handover_us,json=handoverUs,proto3" json:"handover_us,omitempty"`
 	// The sum of the queue and run times in Outcome.stages.
 	StageTimeUs int64 `protobuf:"varint,14,opt,name=stage_time_us,json=stageTimeUs,proto3" json:"stage_time_us,omitempty"`
-	// The batch size of each of Outcome.stages.
+	// The batch size at each of those stages.
 	BatchSizes    []uint32 `protobuf:"varint,15,rep,packed,name=batch_sizes,json=batchSizes,proto3" json:"batch_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -557,7 +628,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_bench_history_history_proto_msgTypes[5]
+	mi := &file_internal_bench_history_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +640,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_bench_history_history_proto_msgTypes[5]
+	mi := &file_internal_bench_history_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +653,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_bench_history_history_proto_rawDescGZIP(), []int{5}
+	return file_internal_bench_history_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetDocumentId() uint64 {
@@ -707,7 +778,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_bench_history_history_proto_msgTypes[6]
+	mi := &file_internal_bench_history_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +790,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_bench_history_history_proto_msgTypes[6]
+	mi := &file_internal_bench_history_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +803,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_bench_history_history_proto_rawDescGZIP(), []int{6}
+	return file_internal_bench_history_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Effect) GetDocumentId() uint64 {
@@ -792,10 +863,18 @@ const file_internal_bench_history_history_proto_rawDesc = "" +
 	"\bworkload\x18\x06 \x01(\fR\bworkload\x12!\n" +
 	"\fpoison_known\x18\a \x01(\bR\vpoisonKnown\x12!\n" +
 	"\foutput_bytes\x18\b \x03(\rR\voutputBytes\x12\x16\n" +
-	"\x06routes\x18\t \x03(\rR\x06routes\"o\n" +
+	"\x06routes\x18\t \x03(\rR\x06routes\"\xaa\x01\n" +
 	"\aTrailer\x12@\n" +
 	"\x10complete_sources\x18\x01 \x03(\x0e2\x15.vireo.history.SourceR\x0fcompleteSources\x12\"\n" +
-	"\fmeasurements\x18\x02 \x01(\fR\fmeasurements\"]\n" +
+	"\fmeasurements\x18\x02 \x01(\fR\fmeasurements\x129\n" +
+	"\vstage_lists\x18\x03 \x03(\v2\x18.vireo.history.StageListR\n" +
+	"stageLists\"c\n" +
+	"\tStageList\x12\x16\n" +
+	"\x06stages\x18\x01 \x03(\rR\x06stages\x12\x1d\n" +
+	"\n" +
+	"started_us\x18\x02 \x01(\x03R\tstartedUs\x12\x1f\n" +
+	"\vfinished_us\x18\x03 \x01(\x03R\n" +
+	"finishedUs\"]\n" +
 	"\fStatusSample\x12\x1f\n" +
 	"\vreceived_us\x18\x01 \x01(\x03R\n" +
 	"receivedUs\x12,\n" +
@@ -874,39 +953,41 @@ func file_internal_bench_history_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_bench_history_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_bench_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_bench_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_bench_history_history_proto_goTypes = []any{
 	(CallKind)(0),              // 0: vireo.history.CallKind
 	(Source)(0),                // 1: vireo.history.Source
 	(*Header)(nil),             // 2: vireo.history.Header
 	(*Trailer)(nil),            // 3: vireo.history.Trailer
-	(*StatusSample)(nil),       // 4: vireo.history.StatusSample
-	(*Block)(nil),              // 5: vireo.history.Block
-	(*Submission)(nil),         // 6: vireo.history.Submission
-	(*Reply)(nil),              // 7: vireo.history.Reply
-	(*Effect)(nil),             // 8: vireo.history.Effect
-	(*vireov1.Stage)(nil),      // 9: vireo.v1.Stage
-	(*vireov1.CellStatus)(nil), // 10: vireo.v1.CellStatus
-	(vireov1.Status)(0),        // 11: vireo.v1.Status
-	(*vireov1.RequestID)(nil),  // 12: vireo.v1.RequestID
+	(*StageList)(nil),          // 4: vireo.history.StageList
+	(*StatusSample)(nil),       // 5: vireo.history.StatusSample
+	(*Block)(nil),              // 6: vireo.history.Block
+	(*Submission)(nil),         // 7: vireo.history.Submission
+	(*Reply)(nil),              // 8: vireo.history.Reply
+	(*Effect)(nil),             // 9: vireo.history.Effect
+	(*vireov1.Stage)(nil),      // 10: vireo.v1.Stage
+	(*vireov1.CellStatus)(nil), // 11: vireo.v1.CellStatus
+	(vireov1.Status)(0),        // 12: vireo.v1.Status
+	(*vireov1.RequestID)(nil),  // 13: vireo.v1.RequestID
 }
 var file_internal_bench_history_history_proto_depIdxs = []int32{
-	9,  // 0: vireo.history.Header.stages:type_name -> vireo.v1.Stage
+	10, // 0: vireo.history.Header.stages:type_name -> vireo.v1.Stage
 	1,  // 1: vireo.history.Trailer.complete_sources:type_name -> vireo.history.Source
-	10, // 2: vireo.history.StatusSample.status:type_name -> vireo.v1.CellStatus
-	6,  // 3: vireo.history.Block.submissions:type_name -> vireo.history.Submission
-	7,  // 4: vireo.history.Block.replies:type_name -> vireo.history.Reply
-	8,  // 5: vireo.history.Block.effects:type_name -> vireo.history.Effect
-	0,  // 6: vireo.history.Reply.kind:type_name -> vireo.history.CallKind
-	11, // 7: vireo.history.Reply.status:type_name -> vireo.v1.Status
-	12, // 8: vireo.history.Reply.request_id:type_name -> vireo.v1.RequestID
-	1,  // 9: vireo.history.Effect.source:type_name -> vireo.history.Source
-	12, // 10: vireo.history.Effect.request_id:type_name -> vireo.v1.RequestID
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 2: vireo.history.Trailer.stage_lists:type_name -> vireo.history.StageList
+	11, // 3: vireo.history.StatusSample.status:type_name -> vireo.v1.CellStatus
+	7,  // 4: vireo.history.Block.submissions:type_name -> vireo.history.Submission
+	8,  // 5: vireo.history.Block.replies:type_name -> vireo.history.Reply
+	9,  // 6: vireo.history.Block.effects:type_name -> vireo.history.Effect
+	0,  // 7: vireo.history.Reply.kind:type_name -> vireo.history.CallKind
+	12, // 8: vireo.history.Reply.status:type_name -> vireo.v1.Status
+	13, // 9: vireo.history.Reply.request_id:type_name -> vireo.v1.RequestID
+	1,  // 10: vireo.history.Effect.source:type_name -> vireo.history.Source
+	13, // 11: vireo.history.Effect.request_id:type_name -> vireo.v1.RequestID
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_bench_history_history_proto_init() }
@@ -914,14 +995,14 @@ func file_internal_bench_history_history_proto_init() {
 	if File_internal_bench_history_history_proto != nil {
 		return
 	}
-	file_internal_bench_history_history_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_bench_history_history_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_bench_history_history_proto_rawDesc), len(file_internal_bench_history_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,6 +43,9 @@ func List() []Scenario {
 		{Name: "restart-nodes", Summary: "restart every log node and gateway in turn", operate: restartNodes},
 		{Name: "replace-member", Summary: "replace the leader of cell 0 by an empty log node", operate: replaceMember},
 		{Name: "add-stream", Summary: "add the workload's last stream, which then starts to send", prepare: omitLastStream, operate: addLastStream},
+		{Name: "add-stage", Summary: "add the workload's middle stage, and start its workers", prepare: omitMiddleStage, operate: addMiddleStage},
+		{Name: "remove-stage", Summary: "remove the middle stage, and then its workers", prepare: checkStagesCanChange, operate: removeMiddleStage},
+		{Name: "reorder-stages", Summary: "swap the first two adjacent stages that have no effect", prepare: checkStagesCanSwap, operate: swapStages},
 		{Name: "ramp", Summary: "raise the load from 20% to 100%, with the fleet following desired_replicas", prepare: rampLoad, operate: followDesiredReplicas},
 	}
 }
@@ -86,6 +89,7 @@ func (scenario Scenario) Run(ctx context.Context, options bench.Options, local b
 	}
 	operator := &operator{workload: options.Workload, policy: local.Policy, fleet: local.Fleet, lastStreamStart: local.LastStreamStart}
 	local.MaxOvertime = maxOvertime
+	local.ListStageChanges = func() []bench.StageChange { return operator.stageChanges }
 	var operateErr error
 	local.Operate = func(ctx context.Context, cluster *localcluster.Cluster, measurementStart time.Time) {
 		operator.cluster, operator.measurementStart = cluster, measurementStart
@@ -155,6 +159,7 @@ type operator struct {
 	cluster          *localcluster.Cluster
 	measurementStart time.Time
 	steps            []Step
+	stageChanges     []bench.StageChange
 }
 
 // perform runs action once offset has passed since the end of warm-up.

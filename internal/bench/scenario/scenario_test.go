@@ -37,20 +37,29 @@ const testWorkload = `{
   ]
 }`
 
+const stagesWithoutEffects = `
+    {"name": "decode", "effect": "none", "max_batch": 16, "cost": {"setup_ms": 5, "item_ms": 1, "size_exponent": 1}},
+    {"name": "extract", "effect": "none", "max_batch": 16, "cost": {"setup_ms": 5, "item_ms": 1, "size_exponent": 1}},`
+
 func TestPlannedChangesCostNoRequest(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a cluster for several seconds")
 	}
 	simulated, err := workload.Parse([]byte(testWorkload))
 	require.NoError(t, err)
+	longerChain, err := workload.Parse([]byte(strings.Replace(testWorkload, `"stages": [`, `"stages": [`+stagesWithoutEffects, 1)))
+	require.NoError(t, err)
 	for _, scenario := range List() {
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
-			run := simulated.Clone()
+			run, fleet := simulated.Clone(), workload.Fleet{{{2, 3}}}
+			if strings.Contains(scenario.Name, "stage") {
+				run, fleet = longerChain.Clone(), workload.Fleet{{{1, 1, 2, 3}}}
+			}
 			if scenario.Name == "restart-nodes" {
 				run.DurationSeconds = 15 // five restarts in sequence
 			}
-			result, err := scenario.Run(t.Context(), bench.Options{Workload: run}, bench.Local{Fleet: workload.Fleet{{{2, 3}}}, Binary: clustertest.BuildBinary(t)})
+			result, err := scenario.Run(t.Context(), bench.Options{Workload: run}, bench.Local{Fleet: fleet, Binary: clustertest.BuildBinary(t)})
 			require.NoError(t, err)
 			require.NoError(t, result.WriteText(t.Output()))
 

@@ -33,7 +33,9 @@
 // its nonces are a prefix of theirs. Its length, 24+8s bytes, gives its stage.
 //
 // If a route or a skip omits stages, output[s-1] is that of the last stage that
-// ran, and the nonce of each omitted stage is 0.
+// ran, and the nonce of each omitted stage is 0. A stage without an effect may
+// run after one with a higher number: its header then keeps all nonces of its
+// input, and the last of them seeds the padding.
 //
 // A transactional stage returns effect[s] as its effect. An idempotent stage
 // writes it to the index service, which keeps the first write for each key; on

@@ -34,16 +34,30 @@ func readDocumentID(payload []byte) uint64 {
 	return binary.LittleEndian.Uint64(word[:])
 }
 
-// fillEffect executes a stage: it fills effect, whose length gives the stage,
-// with a new nonce. input holds nonceCount nonces, and those of the stages after them stay 0.
-func fillEffect(effect, payload, input []byte, nonceCount int) {
+// countNonces returns the number of nonces in an output, up to maxCount. They end where the padding that the last one seeds begins.
+func countNonces(output []byte, maxCount int) int {
+	readWord := func(index int) uint64 { return binary.LittleEndian.Uint64(output[index*wordBytes:]) }
+	maxCount = min(maxCount, max(len(output)/wordBytes-1, 0))
+	for count := 1; count < maxCount; count++ {
+		var padding [wordBytes]byte
+		fillPadding(padding[:], readWord(0)^readWord(count))
+		if binary.LittleEndian.Uint64(padding[:]) == readWord(count+1) {
+			return count
+		}
+	}
+	return maxCount
+}
+
+// fillEffect executes the stage at stageIndex: it fills effect with the nonceCount nonces
+// of input and a new one. Those of the other stages stay 0.
+func fillEffect(effect, payload, input []byte, nonceCount, stageIndex int) {
 	var digest xxhash.Digest
 	digest.Reset()
 	_, _ = digest.Write(payload) // never fails
 	_, _ = digest.Write(input)
 	binary.LittleEndian.PutUint64(effect, readDocumentID(payload))
 	binary.LittleEndian.PutUint64(effect[wordBytes:], digest.Sum64())
-	nonceOffset := len(effect) - wordBytes
+	nonceOffset := countEffectBytes(stageIndex) - wordBytes
 	if len(input) > wordBytes {
 		copy(effect[2*wordBytes:][:nonceCount*wordBytes], input[wordBytes:])
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/sys/rawio"
 	"example.com/vireo/stage"
@@ -26,9 +25,6 @@ type handler struct {
 	subscription       *subscription
 	index              *indexClient
 	crash              func()
-
-	// routes has the streams that list their stages, by name.
-	routes map[string]route.Set
 
 	documents []workload.Document // reused between batches
 }
@@ -89,8 +85,9 @@ func (h *handler) drawBatchTime(now time.Time, items []stage.Item) time.Duration
 // executeItems computes the results and queues the external writes. It returns
 // the mode of the first document that makes the whole batch crash or hang.
 func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.PoisonMode) {
-	effectBytes, outputBytes := countEffectBytes(h.stageIndex), countOutputBytes(h.stageIndex, h.workload.GetOutputBytes(h.stageIndex))
-	results, storage := make([]stage.Result, len(items)), make([]byte, len(items)*(effectBytes+outputBytes))
+	stageCount, paddedBytes := len(h.workload.Stages), h.workload.GetOutputBytes(h.stageIndex)
+	maxItemBytes := countEffectBytes(stageCount-1) + countOutputBytes(stageCount-1, paddedBytes)
+	results, storage := make([]stage.Result, len(items)), make([]byte, len(items)*maxItemBytes)
 	batchPoison := workload.PoisonNone
 	h.index.beginWrites()
 	for index := range items {
@@ -102,9 +99,12 @@ func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.Poi
 			}
 			continue
 		}
+		nonceCount := countNonces(item.Input, stageCount)
+		lastStage := max(h.stageIndex, nonceCount-1)
+		effectBytes, outputBytes := countEffectBytes(lastStage), countOutputBytes(lastStage, paddedBytes)
 		effect := storage[:effectBytes]
 		result.Output, storage = storage[effectBytes:][:outputBytes], storage[effectBytes+outputBytes:]
-		fillEffect(effect, item.Payload, item.Input, h.countInputNonces(item))
+		fillEffect(effect, item.Payload, item.Input, nonceCount, h.stageIndex)
 		fillOutput(result.Output, effect)
 		if skip := h.workload.FindSkip(h.stageIndex, readDocumentID(item.Payload), item.Type); skip != nil {
 			result.SkipTo, result.Final = skip.SkipTo, skip.IsFinal
@@ -119,15 +119,6 @@ func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.Poi
 		}
 	}
 	return results, batchPoison
-}
-
-// countInputNonces counts the stages of the chain up to the last one that item visited before this one.
-func (h *handler) countInputNonces(item *stage.Item) int {
-	stages, isListed := h.routes[item.Stream]
-	if !isListed {
-		stages = route.NewFullSet(len(h.workload.Stages))
-	}
-	return h.workload.ApplySkips(stages, readDocumentID(item.Payload), item.Type).Before(h.stageIndex).Last() + 1
 }
 
 func (h *handler) spendTime(startTime time.Time, modelledTime time.Duration) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/sys/rawio"
 	"example.com/vireo/stage"
@@ -63,12 +62,6 @@ func newHandlers(unitName, workerName string, options WorkerOptions) (handlers [
 	}
 	if !options.BurnsCPU {
 		shared.timer, err = rawio.NewTimer()
-	}
-	shared.routes = map[string]route.Set{}
-	for index, stages := range route.ListStreamRoutes(w.Chain("")) {
-		if len(w.Streams[index].Route) > 0 {
-			shared.routes[w.Streams[index].Name] = stages
-		}
 	}
 	unit := w.ListUnits()[unitIndex]
 	for member := range unit.Stages {

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -113,12 +114,16 @@ func (cluster *Cluster) waitForPreviousRun(ctx context.Context) {
 	}
 }
 
+func (cluster *Cluster) getInitialChain() *pb.Chain {
+	return cmp.Or(cluster.options.InitialChain, cluster.options.Chain)
+}
+
 func (cluster *Cluster) createData() error {
 	cells, err := cluster.ports.ReserveCells(len(cluster.options.Replicas))
 	if err != nil {
 		return err
 	}
-	options := provision.Options{Chain: cluster.options.Chain, Cells: cells, GatewayHosts: slices.Clone(cluster.options.GatewayHosts)}
+	options := provision.Options{Chain: cluster.getInitialChain(), Cells: cells, GatewayHosts: slices.Clone(cluster.options.GatewayHosts)}
 	if host, _, _ := net.SplitHostPort(cluster.options.ListenAddress); host != "" {
 		options.GatewayHosts = append(options.GatewayHosts, host)
 	}

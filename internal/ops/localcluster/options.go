@@ -18,6 +18,8 @@ type Options struct {
 	Binary        string
 	DataDirectory string
 	Chain         *pb.Chain
+	// InitialChain, if set, replaces Chain in a new cluster. Start adds no workers for the stages that it lacks.
+	InitialChain *pb.Chain
 	// Replicas is the number of workers by cell, pool and unit of route.ListUnits.
 	Replicas [][][]int
 	Stages   Stages

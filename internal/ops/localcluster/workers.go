@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"example.com/vireo/internal/core/route"
@@ -29,9 +30,13 @@ type Replica struct {
 }
 
 func (cluster *Cluster) startWorkers(ctx context.Context) error {
+	units, initialUnits := route.ListUnits(cluster.options.Chain), route.ListUnits(cluster.getInitialChain())
 	for cell, pools := range cluster.options.Replicas {
 		for pool, counts := range pools {
 			for unit, count := range counts {
+				if !slices.ContainsFunc(initialUnits, func(initial route.Unit) bool { return initial.Stage.Name == units[unit].Stage.Name }) {
+					continue
+				}
 				for range count {
 					if _, err := cluster.AddWorker(cell, pool, unit, ""); err != nil || ctx.Err() != nil {
 						return cmp.Or(err, ctx.Err())

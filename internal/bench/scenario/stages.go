@@ -1,0 +1,151 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/bench"
+	"example.com/vireo/internal/ops/control"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/planning/workload"
+)
+
+// workerStartInterval keeps the starting workers from taking the CPUs that they share with the cluster on one machine.
+const workerStartInterval = 20 * time.Millisecond
+
+// checkStagesCanChange refuses the workloads whose expected outcomes depend on the stages that a document passes.
+func checkStagesCanChange(simulated *workload.Workload, _ *bench.Local) error {
+	if slices.ContainsFunc(simulated.Stages, func(stage workload.Stage) bool { return len(stage.Skips) > 0 }) ||
+		slices.ContainsFunc(simulated.Streams, func(stream workload.Stream) bool { return stream.Poison != nil }) {
+		return errors.New("the workload has skips or poison documents, expected neither")
+	}
+	_, remaining := splitMiddleUnit(simulated)
+	for _, stream := range simulated.Streams {
+		if !slices.ContainsFunc(remaining, func(unit workload.Unit) bool { return stream.UsesStage(unit.Stages[0].Name) }) {
+			return fmt.Errorf("stream %q uses only the middle stage or group, expected another one too", stream.Name)
+		}
+	}
+	return nil
+}
+
+func splitMiddleUnit(simulated *workload.Workload) (middle workload.Unit, remaining []workload.Unit) {
+	units := simulated.ListUnits()
+	middle = units[len(units)/2]
+	return middle, slices.Delete(units, len(units)/2, len(units)/2+1)
+}
+
+// buildChain returns the workload's chain with only units, in their order.
+func buildChain(simulated *workload.Workload, policy string, units []workload.Unit) *pb.Chain {
+	chain := simulated.Chain(policy)
+	var stages []*pb.Stage
+	for _, unit := range units {
+		stages = append(stages, chain.Stages[unit.First:][:len(unit.Stages)]...)
+	}
+	chain.Stages = stages
+	for _, stream := range chain.Streams {
+		var names []string
+		for _, stage := range stages {
+			if slices.Contains(stream.Route, stage.Name) {
+				names = append(names, stage.Name)
+			}
+		}
+		stream.Route = names
+	}
+	return chain
+}
+
+func (operator *operator) changeStages(ctx context.Context, description string, units []workload.Unit) error {
+	return operator.perform(ctx, scheduleStep(operator.workload, 0, 1), description, func() error {
+		change := bench.StageChange{Chain: buildChain(operator.workload, operator.policy, units), StartedAt: time.Now()}
+		_, err := control.UpdateChain(ctx, operator.cluster.Admin, false, control.ApplyFile(change.Chain))
+		change.FinishedAt = time.Now()
+		operator.stageChanges = append(operator.stageChanges, change)
+		return err
+	})
+}
+
+func omitMiddleStage(simulated *workload.Workload, local *bench.Local) error {
+	_, remaining := splitMiddleUnit(simulated)
+	local.Chain = buildChain(simulated, local.Policy, remaining)
+	return checkStagesCanChange(simulated, local)
+}
+
+func addMiddleStage(ctx context.Context, operator *operator) error {
+	middle, _ := splitMiddleUnit(operator.workload)
+	description := fmt.Sprintf("register stage %s and start its workers", middle.Name)
+	err := operator.perform(ctx, scheduleStep(operator.workload, 0, 1), description, func() error {
+		_, err := control.UpdateChain(ctx, operator.cluster.Admin, false, control.RegisterStages(operator.workload.Chain(operator.policy)))
+		if err != nil {
+			return err
+		}
+		return operator.startWorkers(ctx, operator.workload.FindUnit(middle.Name))
+	})
+	if err != nil {
+		return err
+	}
+	return operator.changeStages(ctx, fmt.Sprintf("put stage %s on its routes", middle.Name), operator.workload.ListUnits())
+}
+
+func (operator *operator) startWorkers(ctx context.Context, unitIndex int) error {
+	for cell, pools := range operator.fleet {
+		for pool, counts := range pools {
+			for range counts[unitIndex] {
+				if _, err := operator.cluster.AddWorker(cell, pool, unitIndex, ""); err != nil {
+					return err
+				}
+				time.Sleep(workerStartInterval)
+			}
+		}
+	}
+	return operator.cluster.WaitUntilServing(ctx)
+}
+
+func removeMiddleStage(ctx context.Context, operator *operator) error {
+	middle, remaining := splitMiddleUnit(operator.workload)
+	if err := operator.changeStages(ctx, "remove stage "+middle.Name, remaining); err != nil {
+		return err
+	}
+	err := operator.perform(ctx, 0, "wait until it has drained", func() error {
+		return control.WaitUntilDrained(ctx, operator.cluster.Admin, time.Now().Add(maxOvertime))
+	})
+	if err != nil {
+		return err
+	}
+	return operator.perform(ctx, 0, "stop its workers", func() error {
+		for _, worker := range operator.listWorkers(func(node *localcluster.Node) bool { return node.Stage == middle.Name }) {
+			if err := operator.cluster.RemoveNode(ctx, worker); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// findSwappableUnits returns the index of the first of two adjacent units without effects, or -1. Only such simulated stages run in any order.
+func findSwappableUnits(units []workload.Unit) int {
+	hasEffect := func(stage workload.Stage) bool { return stage.EffectMode() != pb.EffectMode_EFFECT_MODE_NONE }
+	for index := range len(units) - 1 {
+		if !slices.ContainsFunc(slices.Concat(units[index].Stages, units[index+1].Stages), hasEffect) {
+			return index
+		}
+	}
+	return -1
+}
+
+func checkStagesCanSwap(simulated *workload.Workload, local *bench.Local) error {
+	if findSwappableUnits(simulated.ListUnits()) < 0 {
+		return errors.New(`the workload has no two adjacent stages or groups with the effect "none"`)
+	}
+	return checkStagesCanChange(simulated, local)
+}
+
+func swapStages(ctx context.Context, operator *operator) error {
+	units := operator.workload.ListUnits()
+	pair := units[findSwappableUnits(units):][:2]
+	slices.Reverse(pair)
+	return operator.changeStages(ctx, fmt.Sprintf("move stage %s before %s", pair[0].Name, pair[1].Name), units)
+}
