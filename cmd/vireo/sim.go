@@ -70,6 +70,7 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) {
 	flags.DurationVar(&platform.ItemCost, "item-cost", platform.ItemCost, "a leader's or a dispatcher's time per request in a message")
 	flags.Float64Var(&platform.LinkBytesPerSecond, "link-bytes-per-second", platform.LinkBytesPerSecond, "limit of each connection of a dispatcher; 0 for none")
 	flags.IntVar(&platform.DispatcherCount, "dispatchers", 0, dispatchersUsage)
+	flags.IntVar(&platform.GatewayCount, "gateways", platform.GatewayCount, "`number` of gateways")
 	flags.DurationVar(&platform.Failover, "failover", platform.Failover, "time without a leader after one is lost")
 	flags.DurationVar(&platform.MaxPause, "max-pause", platform.MaxPause, "longest random pause of a log node or a dispatcher; 0 for none")
 	flags.Float64Var(&platform.Congestion, "congestion", platform.Congestion, "share by which delays rise for 3s at a time, such as 1 for twice as long")

@@ -68,6 +68,9 @@ func (c *cell) selectCandidate() (best *node) {
 // newLog returns the link through which the entries of elected commit.
 func (c *cell) newLog(elected *node) link {
 	log := link{delay: c.cluster.commitDelay, sender: elected.contention, blockedUntil: c.cluster.now, sentAt: c.cluster.now}
+	if platform := &c.cluster.config.Platform; platform.Commit > platform.RoundTrip {
+		log.diskShare = 1 - float64(platform.RoundTrip)/float64(platform.Commit)
+	}
 	for _, member := range c.members {
 		if member != elected {
 			log.receivers = append(log.receivers, member.contention)
@@ -195,17 +198,13 @@ func (l *leader) commitEntry() {
 	l.uncommitted = l.uncommitted[1:]
 	l.charge(len(entry.records))
 	l.core.CommitRecords(c.getNodeTime(), entry.records)
-	var deliveredAt [gatewayCount]time.Duration
 	toGateway, toClient := c.oneWayDelay.draw(), c.oneWayDelay.draw()
-	for id, g := range l.cell.gateways {
-		deliveredAt[id] = c.now + g.sumDeliveryDelays(toGateway, toClient)
-	}
 	for _, record := range entry.records {
 		switch record.Kind {
 		case dispatch.RecordAccept, dispatch.RecordBarrier:
 		case dispatch.RecordCompletion:
 			r := getRequest(record.Request)
-			c.deliverOutcome(r, record.Item.Failure != nil, deliveredAt[r.gateway.id])
+			c.deliverOutcome(r, record.Item.Failure != nil, c.now+r.gateway.sumDeliveryDelays(toGateway, toClient))
 		default:
 			getRequest(record.Request).logged.Apply(record)
 		}

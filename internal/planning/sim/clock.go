@@ -94,9 +94,11 @@ func (d delay) draw() time.Duration {
 // waiting for its slowest recent one, and be far slower than its median.
 type link struct {
 	delay
-	// Half of the delay is the sender's, and half is that of the fastest receiver. Only a log has several.
+	// Half of the network's delay is the sender's, and half is that of the fastest receiver. Only
+	// a log has several receivers, and a diskShare of its delay that does not depend on them.
 	sender    *contention
 	receivers []*contention
+	diskShare float64
 	// blockedUntil is the earliest time of the next delivery.
 	blockedUntil      time.Duration
 	current, redrawAt time.Duration
@@ -107,10 +109,11 @@ type link struct {
 
 func (l *link) addContention(nominal time.Duration) time.Duration {
 	now, receiveDelay := l.clock.now, workload.Never
+	half := time.Duration((1 - l.diskShare) * float64(nominal) / 2)
 	for _, receiver := range l.receivers {
-		receiveDelay = min(receiveDelay, receiver.scaleDelay(now, nominal/2))
+		receiveDelay = min(receiveDelay, receiver.scaleDelay(now, half))
 	}
-	return l.sender.scaleDelay(now, nominal-nominal/2) + receiveDelay
+	return nominal - 2*half + l.sender.scaleDelay(now, half) + receiveDelay
 }
 
 func (l *link) send(deliver func()) { l.sendBytes(0, deliver) }

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	gatewayCount = 2
 	// startupTime lets the stages be placed, workers join and gateways get credit before traffic starts.
 	startupTime = 300 * time.Millisecond
 	// drainTimeout is how long a run waits for outcomes after the last deadline
@@ -39,7 +38,7 @@ type cluster struct {
 	nodes                    []*node
 	workers                  []*worker
 	contentions              map[uint64]*contention
-	gatewaysDownUntil        [gatewayCount]time.Duration
+	gatewaysDownUntil        []time.Duration
 	requests                 requestPool
 	lastLinkID               dispatch.LinkID
 
@@ -54,7 +53,7 @@ func newCluster(config *Config) *cluster {
 	c := &cluster{
 		clock:  clock{now: -startupTime, congestion: congestion{until: -startupTime}},
 		config: config, workload: w, table: route.NewTable(route.FuseChain(w.Chain(config.Policy))), collector: report.NewCollector(w),
-		contentions: map[uint64]*contention{},
+		contentions: map[uint64]*contention{}, gatewaysDownUntil: make([]time.Duration, platform.GatewayCount),
 	}
 	for _, unit := range w.ListUnits() {
 		c.outputBytes = append(c.outputBytes, w.GetOutputBytes(unit.First+len(unit.Stages)-1))
@@ -87,7 +86,7 @@ func (c *cluster) addCell(index int) {
 		contention := c.getContention(roleLog, index*membersPerCell+member)
 		added.members = append(added.members, c.addNode(fmt.Sprintf("log-%d-%d", index, member+1), added, contention))
 	}
-	for id := range gatewayCount {
+	for id := range c.config.Platform.GatewayCount {
 		added.gateways = append(added.gateways, newGateway(added, id))
 	}
 }
@@ -173,8 +172,9 @@ func (c *cluster) drain() {
 
 // selectGateway spreads requests over the gateways that are up, if any is.
 func (c *cluster) selectGateway(documentID uint64) *gateway {
+	gatewayCount := c.config.Platform.GatewayCount
 	// A key's cell has nothing to do with the order of arrivals.
-	owner, first := c.cells[documentID*goldenRatio>>32%uint64(len(c.cells))], int(documentID%gatewayCount)
+	owner, first := c.cells[documentID*goldenRatio>>32%uint64(len(c.cells))], int(documentID%uint64(gatewayCount))
 	for offset := range gatewayCount {
 		if id := (first + offset) % gatewayCount; c.gatewaysDownUntil[id] <= c.now {
 			return owner.gateways[id]

@@ -23,7 +23,7 @@ func (c *cluster) scheduleFaults() {
 				}
 			case workload.TargetGateway:
 				// Clients move to another gateway at once, and resend what was in flight.
-				for _, id := range c.workload.DrawFaultTargets(index, gatewayCount) {
+				for _, id := range c.workload.DrawFaultTargets(index, c.config.Platform.GatewayCount) {
 					c.gatewaysDownUntil[id] = max(c.gatewaysDownUntil[id], end)
 				}
 			default:

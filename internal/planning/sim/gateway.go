@@ -58,10 +58,9 @@ func (g *gateway) receive(arrival workload.Arrival) {
 		c.recordResult(arrival, report.Refused, c.now+c.oneWayDelay.draw())
 		return
 	}
-	r := c.requests.allocate()
+	r := c.requests.allocate(c.workload.NewDocument(arrival.ID, arrival.SizeBytes, arrival.Type))
 	// The client's round trip is taken to equal the gateway's.
 	r.gateway, r.arrival, r.transit, r.admissionKind = g, arrival, 2*g.gate.RoundTrip(), kind
-	r.document = c.workload.NewDocument(arrival.ID, arrival.SizeBytes, arrival.Type)
 	if g.submissions = append(g.submissions, r); len(g.submissions) == 1 {
 		c.schedule(c.now+submissionInterval, g.sendSubmissions)
 	}

@@ -14,9 +14,8 @@ var zeros [1 << 26]byte
 // request is an admitted request without an outcome.
 type request struct {
 	dispatch.Request
-	document workload.Document
-	arrival  workload.Arrival
-	gateway  *gateway
+	arrival workload.Arrival
+	gateway *gateway
 	// index is the position in requestPool.all, and sequence that of the request's ID.
 	index    int
 	sequence uint64
@@ -40,32 +39,38 @@ func (c *cluster) describeRequest(r *request) {
 	r.Request = dispatch.Request{
 		Owner: r, ID: dispatch.RequestID{Term: 1, Sequence: r.sequence}, Route: c.table.GetRoute(c.workload.Streams[r.arrival.Stream].Name), Deadline: dueAt - r.transit,
 		Stream: r.arrival.Stream, SizeBytes: r.arrival.SizeBytes, Type: r.arrival.Type, PayloadBytes: payloadBytes, AdmissionKind: r.admissionKind,
-		// Nothing is encoded. The spare capacity identifies the request, for requestPool.find.
+		// Nothing is encoded. The spare capacity identifies the request, for requestPool.findDocument.
 		Accept: zeros[: payloadBytes : payloadBytes+r.index],
 	}
 }
 
 // requestPool reuses requests, and lists the live ones for a new leader.
 type requestPool struct {
-	all, free    []*request
+	all, free []*request
+	// documents is indexed like all. It is apart from the requests to stay in the CPU cache.
+	documents    []workload.Document
 	lastSequence uint64
 }
 
-func (p *requestPool) allocate() *request {
+func (p *requestPool) allocate(document workload.Document) *request {
 	if len(p.free) == 0 {
 		p.all = append(p.all, &request{index: len(p.all)})
+		p.documents = append(p.documents, document)
 		p.free = append(p.free, p.all[len(p.all)-1])
 	}
 	r := p.free[len(p.free)-1]
 	p.free = p.free[:len(p.free)-1]
 	p.lastSequence++
+	p.documents[r.index] = document
 	*r = request{index: r.index, sequence: p.lastSequence, isLive: true}
 	return r
 }
 
-// find returns the request of accept. A copy that outlives its request runs as
+// findDocument returns the document of accept. A copy that outlives its request runs as
 // whichever document has taken its place, and its report is dropped.
-func (p *requestPool) find(accept []byte) *request { return p.all[cap(accept)-len(accept)] }
+func (p *requestPool) findDocument(accept []byte) workload.Document {
+	return p.documents[cap(accept)-len(accept)]
+}
 
 func (p *requestPool) release(r *request) {
 	r.isLive = false

@@ -15,7 +15,8 @@ import (
 	"example.com/vireo/internal/planning/workload"
 )
 
-const maxDispatcherCount = 64
+// maxNodeCount limits the dispatchers, and the gateways.
+const maxNodeCount = 256
 
 // Platform holds the delays that the cluster adds to the work of the stages.
 type Platform struct {
@@ -39,6 +40,7 @@ type Platform struct {
 	LinkBytesPerSecond float64
 	// DispatcherCount is the number of dedicated dispatchers. Without any, the log nodes dispatch.
 	DispatcherCount int
+	GatewayCount    int
 	// Failover is the time from the loss of a leader to the start of its successor.
 	Failover time.Duration
 	// MaxPause, if positive, is the longest pause of a log node or a dispatcher. Pauses
@@ -54,7 +56,7 @@ type Platform struct {
 func NewLocalPlatform() Platform {
 	return Platform{
 		RoundTrip: 550 * time.Microsecond, Commit: 2200 * time.Microsecond, Jitter: 0.7,
-		BatchOverhead: 300 * time.Microsecond, Failover: 400 * time.Millisecond, InterferenceInterval: 15 * time.Second,
+		BatchOverhead: 300 * time.Microsecond, Failover: 400 * time.Millisecond, InterferenceInterval: 15 * time.Second, GatewayCount: 2,
 	}
 }
 
@@ -72,8 +74,8 @@ func (p Platform) validate() error {
 	if min(p.MessageCost, p.ItemCost) < 0 || max(p.MessageCost, p.ItemCost) > time.Second || !(p.LinkBytesPerSecond >= 0) {
 		return fmt.Errorf("message cost %v and item cost %v must each be between 0 and 1s, and the link rate %g at least 0", p.MessageCost, p.ItemCost, p.LinkBytesPerSecond)
 	}
-	if p.DispatcherCount < 0 || p.DispatcherCount > maxDispatcherCount {
-		return fmt.Errorf("the dispatcher count must be between 0 and %d, got %d", maxDispatcherCount, p.DispatcherCount)
+	if p.DispatcherCount < 0 || p.GatewayCount < 1 || max(p.DispatcherCount, p.GatewayCount) > maxNodeCount {
+		return fmt.Errorf("got %d dispatchers and %d gateways, expected at most %d of each and at least 1 gateway", p.DispatcherCount, p.GatewayCount, maxNodeCount)
 	}
 	if !(p.HostSpread >= 0 && p.HostSpread <= 2) || !(p.SlowShare >= 0 && p.SlowShare <= 1) {
 		return fmt.Errorf("host spread %g must be between 0 and 2, and slow share %g between 0 and 1", p.HostSpread, p.SlowShare)

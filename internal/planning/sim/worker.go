@@ -200,10 +200,13 @@ func (w *worker) startNextBatch() {
 func (w *worker) prepareResult(batch *wire.Batch) (result *wire.BatchResult, worstPoison workload.PoisonMode) {
 	c, stage := w.cluster, w.placement.Stage
 	result, worstPoison, w.documents = wire.NewBatchResult(len(batch.Accepts)), workload.PoisonNone, w.documents[:0]
-	for index, accept := range batch.Accepts {
-		r := c.requests.find(accept)
-		w.documents, result.Outputs[index] = append(w.documents, r.document), zeros[:c.outputBytes[stage]]
-		switch item := w.replica.FindItemResult(r.document); {
+	// In a loop of their own, the cache misses of these loads overlap.
+	for _, accept := range batch.Accepts {
+		w.documents = append(w.documents, c.requests.findDocument(accept))
+	}
+	for index, document := range w.documents {
+		result.Outputs[index] = zeros[:c.outputBytes[stage]]
+		switch item := w.replica.FindItemResult(document); {
 		case item.IsFinal:
 			result.Statuses[index] = wire.ItemStatus_ITEM_STATUS_FINAL
 		case item.SkipTo != "":
