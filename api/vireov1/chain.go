@@ -15,3 +15,11 @@ func (mode EffectMode) IsExternal() bool {
 func (s *StageStatus) IsUnused() bool {
 	return s.GetInactive() && s.GetWorkers() == 0 && s.GetQueued() == 0 && s.GetUnfinishedRequests() == 0
 }
+
+// SumReservedRates returns the requests/s that all streams reserve.
+func (x *Chain) SumReservedRates() (rate float64) {
+	for _, stream := range x.GetStreams() {
+		rate += stream.GetReservedRate()
+	}
+	return rate
+}

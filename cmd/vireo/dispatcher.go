@@ -15,12 +15,6 @@ import (
 	"example.com/vireo/internal/sys/goruntime"
 )
 
-// A dispatcher has one busy thread for its core, and others for its links.
-const (
-	dispatcherThreads   = 4
-	dispatcherHeapBytes = 512 << 20
-)
-
 func newDispatcherCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dispatcher --cluster-dir DIR --name NAME --advertise HOST:PORT",
@@ -33,7 +27,7 @@ away before it stops.`,
 		Example: "  vireo dispatcher --cluster-dir /etc/vireo/dispatcher --name dispatcher-1 --advertise 10.0.0.7:7400",
 		Args:    cobra.NoArgs,
 	}
-	node, heap := addNodeFlags(command), addHeapFlag(command, "8 per 1,000 reserved requests/s, up to 2,048")
+	node, heap := addNodeFlags(command), addHeapFlag(command)
 	address := command.Flags().String("advertise", "", "`address` at which workers and other nodes reach this one")
 	listenAddress := command.Flags().String("listen", "", "`address` to listen on (default: --advertise)")
 	requireFlags(command, "advertise")
@@ -43,8 +37,7 @@ away before it stops.`,
 		}
 		ctx := command.Context()
 		return node.runNode(ctx, pki.RoleDispatcher, func(environment nodeEnvironment) error {
-			goruntime.Tune(dispatcherThreads, dispatcherHeapBytes)
-			heap.reserve(ctx)
+			tuner := goruntime.NewDispatcherProfile().Apply(ctx, heap.getBytes())
 			mux, err := transport.Listen(cmp.Or(*listenAddress, transport.ChooseListenAddress(*address)), environment.Credentials, environment.Logger)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
@@ -55,12 +48,7 @@ away before it stops.`,
 				Name: environment.Name, Address: *address, IsDedicated: true, Cells: environment.Cells,
 				Mux: mux, Dialer: environment.Dialer, ParsePolicy: baseline.ParsePolicy, Logger: environment.Logger,
 			})
-			memoryLimitBytes, err := readMemoryLimit()
-			if err != nil {
-				return err
-			}
-			go heap.reserveByRate(ctx, host.WaitForReservedRate, dispatcherHeapBytesPerRate, memoryLimitBytes)
-			go goruntime.FollowLoad(ctx, func() bool { return false })
+			go tuner.Run(ctx, host.WaitForReservedRate, nil)
 			environment.Readiness.SetCheck(host.CheckReadiness)
 			environment.Logger.Info("the dispatcher is listening", "address", mux.Addr().String())
 			return runDispatcher(ctx, host)

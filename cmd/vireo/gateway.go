@@ -19,14 +19,8 @@ import (
 	"example.com/vireo/internal/sys/rawio"
 )
 
-const (
-	gatewayThreads = 6
-	// A gateway's heap grows when a flood begins, and the first touch of a huge page
-	// can take 30 ms, which is longer than a refusal may.
-	gatewayHugePageBytes = 0
-	// floodRefusalCount between two samples of the load keeps every thread running.
-	floodRefusalCount = 5
-)
+// floodRefusalCount between two samples of the load keeps every thread running.
+const floodRefusalCount = 5
 
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -39,7 +33,7 @@ func newGatewayCommand() *cobra.Command {
 		Example: "  vireo gateway --cluster-dir /etc/vireo/gateway --name gateway-1 --listen :8443",
 		Args:    cobra.NoArgs,
 	}
-	node, heap := addNodeFlags(command), addHeapFlag(command, "none")
+	node, heap := addNodeFlags(command), addHeapFlag(command)
 	var options gateway.Options
 	flags := command.Flags()
 	address := flags.String("listen", "127.0.0.1:8080", "`address` to serve clients on")
@@ -65,8 +59,7 @@ func newGatewayCommand() *cobra.Command {
 		signal.Ignore(syscall.SIGHUP) // undoes main's use of it
 		signal.Notify(reloadSignals, syscall.SIGHUP)
 		return node.runNode(ctx, pki.RoleGateway, func(environment nodeEnvironment) error {
-			goruntime.Tune(gatewayThreads, gatewayHugePageBytes)
-			heap.reserve(ctx)
+			tuner := goruntime.NewGatewayProfile().Apply(ctx, heap.getBytes())
 			listener, err := rawio.ListenWithTimestamps(ctx, *address)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
@@ -91,7 +84,7 @@ func newGatewayCommand() *cobra.Command {
 			options.Objects = objectstore.NewOpener(environment.ClusterID, environment.Directory)
 			server := gateway.New(options)
 			environment.Readiness.SetCheck(server.CheckReadiness)
-			go goruntime.FollowLoad(ctx, func() bool { return server.TakeRefusalCount() >= floodRefusalCount })
+			go tuner.Run(ctx, server.WaitForReservedRate, func() bool { return server.TakeRefusalCount() >= floodRefusalCount })
 			return server.Serve(ctx, listener)
 		})
 	}

@@ -6,7 +6,6 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/internal/node/cell"
@@ -15,12 +14,6 @@ import (
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/raftlog"
 	"example.com/vireo/internal/sys/goruntime"
-)
-
-// A leader at full load keeps about 6 cores busy, with a heap of up to 3 GiB.
-const (
-	logNodeThreads   = 10
-	logNodeHeapBytes = 3 << 30
 )
 
 func newLogCommand() *cobra.Command {
@@ -35,7 +28,7 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 		Example: "  vireo log --cluster-dir /etc/vireo/log --name log-0-1 --data-dir /var/lib/vireo",
 		Args:    cobra.NoArgs,
 	}
-	node, heap := addNodeFlags(command), addHeapFlag(command, "24 per 1,000 reserved requests/s, up to 2,048")
+	node, heap := addNodeFlags(command), addHeapFlag(command)
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "`directory` for the log and the retained outcomes")
 	command.Flags().StringVar(&options.ListenAddress, "listen", "", "`address` to listen on (default: this node's address in the cluster directory)")
 	command.Flags().StringVar(&options.WitnessDirectory, "witness-dir", raftlog.DefaultWitnessDirectory,
@@ -43,12 +36,11 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 	requireFlags(command, "data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return node.runNode(command.Context(), pki.RoleLog, func(environment nodeEnvironment) error {
-			goruntime.Tune(logNodeThreads, logNodeHeapBytes)
-			heap.reserve(command.Context())
+			tuner := goruntime.NewLogProfile().Apply(command.Context(), heap.getBytes())
 			options.Cluster, options.Name = environment.Node, environment.Name
 			options.Dialer, options.Logger = environment.Dialer, environment.Logger
 			var err error
-			if options.MemoryLimitBytes, err = readMemoryLimit(); err != nil {
+			if options.MemoryLimitBytes, err = goruntime.ReadMemoryLimit(); err != nil {
 				return fmt.Errorf("read the memory limit: %w", err)
 			}
 			if err := datadir.FinishDiscard(options.DataDirectory); err != nil {
@@ -60,7 +52,7 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 			}
 			environment.Registry.MustRegister(logNode.NewCollector())
 			environment.Readiness.SetCheck(logNode.CheckReadiness)
-			go heap.reserveByRate(command.Context(), logNode.WaitForReservedRate, logNodeHeapBytesPerRate, options.MemoryLimitBytes)
+			go tuner.Run(command.Context(), logNode.WaitForReservedRate, nil)
 			if err = logNode.Run(command.Context()); errors.Is(err, raftlog.ErrDataInTheWay) && command.Context().Err() == nil {
 				environment.Logger.Warn("emptying the data directory and restarting; a quorum of other members holds all of it", "reason", err)
 				return restartWithoutData(options.DataDirectory)
@@ -81,13 +73,4 @@ func restartWithoutData(dataDirectory string) error {
 		return fmt.Errorf("empty %s: %w", dataDirectory, err)
 	}
 	return syscall.Exec(executable, os.Args, os.Environ())
-}
-
-// readMemoryLimit returns the machine's memory, or a container's limit if that is lower.
-func readMemoryLimit() (limitBytes uint64, err error) {
-	limitBytes, err = memlimit.FromSystem()
-	if containerBytes, containerErr := memlimit.FromCgroup(); containerErr == nil {
-		limitBytes = min(limitBytes, containerBytes)
-	}
-	return limitBytes, err
 }

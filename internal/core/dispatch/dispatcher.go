@@ -174,10 +174,7 @@ func (d *Dispatcher) SumReservedRates() (rate float64, isKnown bool) {
 	if d.table == nil {
 		return 0, false
 	}
-	for _, stream := range d.table.Chain.Streams {
-		rate += stream.ReservedRate
-	}
-	return rate, true
+	return d.table.Chain.SumReservedRates(), true
 }
 
 // IsDrained reports whether stopping the host now would lose no work that another node

@@ -194,8 +194,5 @@ func (n *Node) WaitForReservedRate(ctx context.Context) (rate float64) {
 	for n.ledger.Chain() == nil && ctx.Err() == nil {
 		time.Sleep(chainPollInterval)
 	}
-	for _, stream := range n.ledger.Chain().GetStreams() {
-		rate += stream.ReservedRate
-	}
-	return rate / float64(n.identity.CellCount)
+	return n.ledger.Chain().SumReservedRates() / float64(n.identity.CellCount)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -64,6 +65,17 @@ func (s *catalogStore) install(chain *pb.Chain) {
 	if previous != nil {
 		close(previous.replaced)
 	}
+}
+
+// WaitForReservedRate returns the requests/s that all streams reserve, or 0 if ctx ends before a leader has sent the chain.
+func (g *Gateway) WaitForReservedRate(ctx context.Context) float64 {
+	const pollInterval = 50 * time.Millisecond
+	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		if current := g.catalogs.current.Load(); current != nil {
+			return current.chain.SumReservedRates()
+		}
+	}
+	return 0
 }
 
 // authenticate returns the token in the value of an Authorization header.

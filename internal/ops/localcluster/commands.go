@@ -12,6 +12,7 @@ import (
 
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/sys/goruntime"
 )
 
 // startPlatform starts every process that is not a worker or its handler.
@@ -53,7 +54,7 @@ func (cluster *Cluster) addNode(node *Node) error {
 		proxyURL = format(node.Name)
 	}
 	// The URL holds a password, and other users can read a process's arguments.
-	node.Environment = append(node.Environment, "VIREO_DIAL_PROXY="+proxyURL)
+	node.Environment = append(node.Environment, "VIREO_DIAL_PROXY="+proxyURL, goruntime.SharedMachineVariable+"=1")
 	if err := node.Start(); err != nil {
 		return err
 	}

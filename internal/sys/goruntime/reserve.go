@@ -17,15 +17,16 @@ const (
 	touchChunkBytes = 4 << 20
 )
 
-// ReserveHeap makes reservedBytes of heap resident, and until ctx ends collects
+// reserveHeap makes reservedBytes of heap resident, and until ctx ends collects
 // only when they are used up. A live heap for which GOGC allows more gets more.
+// The reservation is smaller if canGrow, which is called for each 4 MiB, returns false.
 //
 // A growing heap stalls its process, by about 8 ms per huge page on a virtual
 // machine whose memory is backed on first use, and so does each collection. The
 // measurements are in journal/separate-machines.md.
-func ReserveHeap(ctx context.Context, reservedBytes int) {
+func reserveHeap(ctx context.Context, reservedBytes int, canGrow func() bool) {
 	minPercent := debug.SetGCPercent(-1)
-	touchHeap(reservedBytes)
+	reservedBytes = touchHeap(reservedBytes, canGrow)
 	if minPercent >= 0 {
 		debug.SetGCPercent(computeGCPercent(reservedBytes, minPercent))
 		go adjustGCPercent(ctx, reservedBytes, minPercent)
@@ -35,10 +36,13 @@ func ReserveHeap(ctx context.Context, reservedBytes int) {
 // touchHeap fills the heap with garbage up to sizeBytes, which counts what other
 // goroutines allocate meanwhile. The collector must be off. The runtime keeps the pages
 // for as long as the heap's goal does not fall and collections are due to allocation.
-func touchHeap(sizeBytes int) {
+func touchHeap(sizeBytes int, canGrow func() bool) (reachedBytes int) {
 	used := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	var chunks [][]byte
 	for metrics.Read(used); used[0].Value.Uint64() < uint64(sizeBytes); metrics.Read(used) {
+		if !canGrow() {
+			return int(used[0].Value.Uint64())
+		}
 		chunk := make([]byte, touchChunkBytes)
 		for offset := 0; offset < len(chunk); offset += os.Getpagesize() {
 			chunk[offset] = 1
@@ -46,6 +50,7 @@ func touchHeap(sizeBytes int) {
 		chunks = append(chunks, chunk)
 	}
 	runtime.KeepAlive(chunks)
+	return sizeBytes
 }
 
 // adjustGCPercent follows the live heap. A memory limit would need no adjustment,

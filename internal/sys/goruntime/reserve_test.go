@@ -22,9 +22,14 @@ func readMetric(name string) float64 {
 // reserveTestHeap makes a reservation that ends with the test.
 func reserveTestHeap(t *testing.T) {
 	t.Helper()
+	reserveTestHeapWhile(t, func() bool { return true })
+}
+
+func reserveTestHeapWhile(t *testing.T, canGrow func() bool) {
+	t.Helper()
 	initialPercent := readMetric("/gc/gogc:percent")
 	ctx, cancel := context.WithCancel(t.Context())
-	ReserveHeap(ctx, testReservedBytes)
+	reserveHeap(ctx, testReservedBytes, canGrow)
 	t.Cleanup(func() {
 		cancel()
 		testwait.Until(t, "the percentage is restored", func() bool { return readMetric("/gc/gogc:percent") == initialPercent })
@@ -63,6 +68,12 @@ func TestHeapGoalStaysAtTheReservationWhileTheLiveHeapChanges(t *testing.T) {
 	for _, liveBytes := range []int{0, testReservedBytes / 4, testReservedBytes / 16} {
 		waitForHeapGoal(t, liveBytes, testReservedBytes)
 	}
+}
+
+func TestReservationEndsWhereMemoryRunsShort(t *testing.T) {
+	runtime.GC()
+	reserveTestHeapWhile(t, func() bool { return readMetric("/memory/classes/heap/objects:bytes") < testReservedBytes*3/4 })
+	waitForHeapGoal(t, 0, testReservedBytes*3/4+touchChunkBytes/2)
 }
 
 func TestLiveHeapBeyondTheReservationGetsTheUsualRoom(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 const (
 	sampleInterval = 20 * time.Millisecond
+	// The cores here are per thread of governor.minThreads.
 	// One thread is saturated above saturatedCores for saturationTime, which outlasts
 	// a collection, which takes all idle time, and the backlog after a short stall.
 	saturatedCores = 0.78
@@ -26,21 +27,21 @@ const (
 	maxTrialDelay   = time.Minute
 )
 
-// FollowLoad runs the process on one thread while that is enough, and otherwise
-// on as many as it has now, until ctx ends. With a second thread, each hand-off
+// followLoad runs the process on minThreads while those are enough, and otherwise
+// on as many as it has now, until ctx ends. With an idle thread, each hand-off
 // between goroutines wakes it, which costs as much as the work that is handed off;
-// journal/guards-and-generated-code.md has the measurements. The process must make no blocking
+// journal/guards-and-generated-code.md has the measurements. On one thread, the process must make no blocking
 // system calls on its critical path. GOMAXPROCS in the environment turns this off.
 //
 // On one thread a collection delays other work by several milliseconds. isUrgent
 // is called every 20 ms, and reports whether the present work cannot afford that.
-func FollowLoad(ctx context.Context, isUrgent func() bool) {
-	if os.Getenv("GOMAXPROCS") != "" {
+func followLoad(ctx context.Context, minThreads int, isUrgent func() bool) {
+	if os.Getenv("GOMAXPROCS") != "" || minThreads >= runtime.GOMAXPROCS(0) {
 		return
 	}
 	maxThreads, startedAt := runtime.GOMAXPROCS(0), time.Now()
 	defer runtime.GOMAXPROCS(maxThreads)
-	governor := newGovernor(ReadCPUTime())
+	governor := newGovernor(minThreads, ReadCPUTime())
 	queue := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
@@ -54,8 +55,8 @@ func FollowLoad(ctx context.Context, isUrgent func() bool) {
 		if !governor.observe(sample{time.Since(startedAt), ReadCPUTime(), queue[0].Value.Uint64(), isUrgent()}) {
 			continue
 		}
-		if governor.isSerial {
-			runtime.GOMAXPROCS(1)
+		if governor.isReduced {
+			runtime.GOMAXPROCS(minThreads)
 		} else {
 			runtime.GOMAXPROCS(maxThreads)
 		}
@@ -76,32 +77,33 @@ type sample struct {
 	isUrgent      bool
 }
 
-// governor decides between one thread and many. It judges by CPU time, not by
+// governor decides between minThreads and many. It judges by CPU time, not by
 // delays, since more threads do not help a process that the machine starves.
 type governor struct {
-	isSerial   bool
+	minThreads int
+	isReduced  bool
 	switchedAt time.Duration
 	trialDelay time.Duration
 	// windowStart and windowCPUTime begin the period that is being judged.
 	windowStart, windowCPUTime time.Duration
 }
 
-func newGovernor(cpuTime time.Duration) *governor {
-	return &governor{trialDelay: minTrialDelay, windowCPUTime: cpuTime}
+func newGovernor(minThreads int, cpuTime time.Duration) *governor {
+	return &governor{minThreads: minThreads, trialDelay: minTrialDelay, windowCPUTime: cpuTime}
 }
 
-// observe reports whether isSerial changed.
+// observe reports whether isReduced changed.
 func (g *governor) observe(current sample) (hasSwitched bool) {
 	now, cpuTime := current.now, current.cpuTime
 	elapsed := now - g.windowStart
-	cores := float64(cpuTime-g.windowCPUTime) / float64(elapsed)
+	cores := float64(cpuTime-g.windowCPUTime) / float64(elapsed) / float64(g.minThreads)
 	switch {
 	case current.isUrgent:
-		hasSwitched = g.isSerial
-	case g.isSerial && cores < saturatedCores:
+		hasSwitched = g.isReduced
+	case g.isReduced && cores < saturatedCores:
 	case elapsed < g.getWindowLength(current.runnableCount):
 		return false
-	case g.isSerial:
+	case g.isReduced:
 		if g.trialDelay = min(2*g.trialDelay, maxTrialDelay); now-g.switchedAt > g.trialDelay {
 			g.trialDelay = minTrialDelay
 		}
@@ -110,7 +112,7 @@ func (g *governor) observe(current sample) (hasSwitched bool) {
 		hasSwitched = cores < lightCores
 	}
 	if hasSwitched {
-		g.isSerial, g.switchedAt = !g.isSerial, now
+		g.isReduced, g.switchedAt = !g.isReduced, now
 	}
 	g.windowStart, g.windowCPUTime = now, cpuTime
 	return hasSwitched
@@ -119,7 +121,7 @@ func (g *governor) observe(current sample) (hasSwitched bool) {
 // getWindowLength returns how long the present state must seem wrong before it changes.
 func (g *governor) getWindowLength(runnableCount uint64) time.Duration {
 	switch {
-	case !g.isSerial:
+	case !g.isReduced:
 		return g.trialDelay
 	case runnableCount >= saturatedQueueLength:
 		return 0

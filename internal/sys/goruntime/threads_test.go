@@ -23,7 +23,7 @@ type simulatedProcess struct {
 func (p *simulatedProcess) run(duration time.Duration, serialCores, parallelCores float64) (serialTime time.Duration) {
 	for end := p.now + duration; p.now < end; p.observe(p.sample) {
 		cores := parallelCores
-		if p.isSerial {
+		if p.isReduced {
 			cores, serialTime = serialCores, serialTime+sampleInterval
 		}
 		p.now, p.cpuTime = p.now+sampleInterval, p.cpuTime+time.Duration(cores*float64(sampleInterval))
@@ -32,7 +32,7 @@ func (p *simulatedProcess) run(duration time.Duration, serialCores, parallelCore
 }
 
 func startSerialProcess(t *testing.T) *simulatedProcess {
-	p := &simulatedProcess{governor: newGovernor(0)}
+	p := &simulatedProcess{governor: newGovernor(1, 0)}
 	require.Equal(t, time.Minute-minTrialDelay, p.run(time.Minute, 0.5, 1.4))
 	return p
 }
@@ -71,6 +71,12 @@ func TestLongRunQueueGetsEveryThreadAtOnce(t *testing.T) {
 	require.Equal(t, sampleInterval, p.run(time.Minute, 1, 4))
 }
 
+func TestThresholdsScaleWithTheFewestThreads(t *testing.T) {
+	p := &simulatedProcess{governor: newGovernor(3, 0)}
+	require.Equal(t, time.Minute-minTrialDelay, p.run(time.Minute, 2, 3))
+	require.Equal(t, saturationTime, p.run(time.Minute, 2.9, 6))
+}
+
 func TestFollowLoadSetsTheThreadCount(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
@@ -79,7 +85,7 @@ func TestFollowLoadSetsTheThreadCount(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var isUrgent atomic.Bool
-	goroutines.Go(func() { FollowLoad(ctx, isUrgent.Load) })
+	goroutines.Go(func() { followLoad(ctx, 1, isUrgent.Load) })
 	testwait.Until(t, "the idle process has one thread", func() bool { return runtime.GOMAXPROCS(0) == 1 })
 	isUrgent.Store(true)
 	testwait.Until(t, "it has both again", func() bool { return runtime.GOMAXPROCS(0) == 2 })
