@@ -25,10 +25,11 @@ const (
 // Fusion is the fleet with the groups of fused stages that promise the fewest replicas.
 type Fusion struct {
 	// Groups is the value for --fuse.
-	Groups           string   `json:"fuse"`
-	StageNames       []string `json:"stage_names"`
-	Replicas         int      `json:"replicas"`
-	ReplicasPerStage []int    `json:"replicas_per_stage"`
+	Groups           string    `json:"fuse"`
+	StageNames       []string  `json:"stage_names"`
+	Replicas         int       `json:"replicas"`
+	ReplicasPerStage []int     `json:"replicas_per_stage"`
+	Resources        Resources `json:"platform"`
 	// IsAdvised is set if it saves enough over the plan's own fleet.
 	IsAdvised bool `json:"advised"`
 }
@@ -36,24 +37,30 @@ type Fusion struct {
 // buildWithFusion searches with and without more groups at the same time.
 func buildWithFusion(ctx context.Context, w *workload.Workload, options Options) (*Plan, error) {
 	options.AdvisesFusion = false
-	var fusion *Fusion
+	var fused *Plan
 	var search errgroup.Group
-	search.Go(func() (err error) { fusion, err = planFusion(ctx, w, options); return err })
+	search.Go(func() (err error) {
+		fused, err = planFusion(ctx, w, options)
+		return err
+	})
 	plan, err := Build(ctx, w, options)
 	switch err = cmp.Or(err, search.Wait()); {
-	case errors.Is(err, ErrInfeasible) && fusion != nil:
-		return nil, fmt.Errorf("%w; with fused stages, %s", err, fusion.formatUsage())
+	case errors.Is(err, ErrInfeasible) && fused != nil:
+		return nil, fmt.Errorf("%w; %d replicas hold with --fuse %s.\n%s", err, fused.Replicas, fused.Groups, fused.formatDeployment())
 	case err != nil:
 		return nil, err
-	case fusion != nil:
-		plan.Fusion, fusion.IsAdvised = fusion, float64(fusion.Replicas) <= (1-minFusionSaving)*float64(plan.Replicas)
+	case fused != nil:
+		plan.Fusion = &Fusion{
+			Groups: fused.Groups, StageNames: fused.StageNames, Replicas: fused.Replicas, ReplicasPerStage: fused.ReplicasPerStage,
+			Resources: fused.Resources, IsAdvised: float64(fused.Replicas) <= (1-minFusionSaving)*float64(plan.Replicas),
+		}
 	}
 	return plan, nil
 }
 
 // planFusion sizes the first policy's fleet with the groups that chooseGroups selects. It
 // returns nil if no stages can be fused, or if no fleet holds the workload with those groups.
-func planFusion(ctx context.Context, w *workload.Workload, options Options) (*Fusion, error) {
+func planFusion(ctx context.Context, w *workload.Workload, options Options) (*Plan, error) {
 	groups, err := chooseGroups(w, &options)
 	if err != nil || groups == "" {
 		return nil, err
@@ -66,10 +73,8 @@ func planFusion(ctx context.Context, w *workload.Workload, options Options) (*Fu
 	plan, err := Build(ctx, fused, options)
 	if errors.Is(err, ErrInfeasible) {
 		return nil, nil
-	} else if err != nil {
-		return nil, err
 	}
-	return &Fusion{Groups: groups, StageNames: plan.StageNames, Replicas: plan.Replicas, ReplicasPerStage: plan.ReplicasPerStage}, nil
+	return plan, err
 }
 
 // chooseGroups returns the argument of Workload.Fuse with the lowest estimate, or "". It joins
@@ -125,5 +130,6 @@ func (p *Plan) listFusionAdvice() []string {
 
 // formatUsage omits --replicas, so that a script finds only the plan's own fleet after it.
 func (f *Fusion) formatUsage() string {
-	return fmt.Sprintf("%d replicas hold with --fuse %s, split as %s", f.Replicas, f.Groups, strings.Join(formatCounts(f.ReplicasPerStage), ","))
+	return fmt.Sprintf("%d replicas hold with --fuse %s, split as %s, on %s.",
+		f.Replicas, f.Groups, strings.Join(formatCounts(f.ReplicasPerStage), ","), f.Resources.formatCounts())
 }

@@ -30,10 +30,14 @@ func describePolicy(policy string) string {
 
 // WriteText writes the plan for a terminal.
 func (p *Plan) WriteText(output io.Writer) error {
-	lines := slices.Concat(p.listSavings(), p.listFusionAdvice(), p.listConditions(), p.Resources.listLines(), report.FormatWarnings(p.Warnings), []string{p.formatUsage()})
+	lines := slices.Concat(p.listSavings(), p.listFusionAdvice(), p.listConditions(), report.FormatWarnings(p.Warnings), []string{p.formatDeployment()})
 	_, err := fmt.Fprintf(output, "Fewest replicas that hold workload %s, by simulation (lower bound %d)\n\n%s\n%s\n",
 		p.Workload, p.LowerBound, report.FormatTable(p.listPolicyRows()), strings.Join(lines, "\n"))
 	return err
+}
+
+func (p *Plan) formatDeployment() string {
+	return fmt.Sprintf("%s\n\n%s\n%s", strings.Join(p.Resources.listLines(), "\n"), report.FormatTable(p.Resources.listMachineRows()), p.formatUsage())
 }
 
 func (p *Plan) listPolicyRows() [][]string {
@@ -98,6 +102,12 @@ func (p *Plan) listConditions() (lines []string) {
 
 func (p *Plan) formatUsage() string {
 	usage := "Use this fleet with --replicas " + strings.Join(formatCounts(p.ReplicasPerStage), ",")
+	if p.Groups != "" {
+		usage += " --fuse " + p.Groups
+	}
+	if p.Cells > 1 {
+		usage += " --cells " + strconv.Itoa(p.Cells)
+	}
 	if tuned := slices.Compact(slices.Clone(p.PoolPolicies)); len(tuned) > 1 {
 		usage += fmt.Sprintf(", for chains with the policies %q", p.PoolPolicies)
 	} else if tuned[0] != p.Policy {

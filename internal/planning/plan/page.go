@@ -18,7 +18,10 @@ func (p *Plan) BuildPage() report.Page {
 		Paragraphs: slices.Concat([]string{fmt.Sprintf(
 			"A replica is one worker process of one stage. With this fleet and %s, at least %.0f%% of each stream's requests met their deadline in simulation.",
 			describePolicy(p.Policy), 100*report.RequiredOnTime)}, p.listConditions(), p.Resources.listLines(), []string{p.formatUsage()}, p.listFusionAdvice()),
-		Tables: []report.Table{{Caption: "Replicas to run, by stage.", Rows: p.listStageRows()}},
+		Tables: []report.Table{
+			{Caption: "Replicas to run, by stage.", Rows: p.listStageRows()},
+			{Caption: "The platform's machines.", Rows: p.Resources.listMachineRows()},
+		},
 	}
 	comparison := report.Section{
 		Heading:    "Other fleets",

@@ -21,10 +21,11 @@ const samplingErrors, minSamplingDrift = 2, 0.01
 // Options configures Build.
 type Options struct {
 	// Policies lists the policy to plan for, and then those to compare it with.
-	Policies  []string
+	Policies []string
+	// CellCount, and the dispatchers and gateways of Platform, are minima.
 	CellCount int
 	Platform  sim.Platform
-	// MachineBytesPerSecond is what one machine of the platform can send. It affects only Plan.Resources and Plan.Warnings.
+	// MachineBytesPerSecond is what one machine of the platform can send.
 	MachineBytesPerSecond float64
 	// AdmitAll is as in sim.Config.
 	AdmitAll bool
@@ -63,10 +64,12 @@ func NewOptions() Options {
 type Plan struct {
 	Workload   string   `json:"workload"`
 	StageNames []string `json:"stage_names"`
-	Cells      int      `json:"cells"`
-	LowerBound int      `json:"lower_bound"`
-	Drift      float64  `json:"drift"`
-	Spare      float64  `json:"spare"`
+	// Groups is the value for --fuse, or empty.
+	Groups     string  `json:"fuse,omitempty"`
+	Cells      int     `json:"cells"`
+	LowerBound int     `json:"lower_bound"`
+	Drift      float64 `json:"drift"`
+	Spare      float64 `json:"spare"`
 	Sizing
 	Baselines []Sizing  `json:"baselines"`
 	Resources Resources `json:"platform"`
@@ -74,7 +77,7 @@ type Plan struct {
 	Fusion    *Fusion   `json:"fusion,omitempty"`
 	// SearchedTraceSeconds is the part of a trace that the fleets were sized for, or 0 for all of it.
 	SearchedTraceSeconds float64 `json:"searched_trace_s,omitempty"`
-	// Warnings names the platform's limits that the workload exceeds. The caller may add to it.
+	// Warnings is for the caller to fill.
 	Warnings []string `json:"warnings,omitempty"`
 }
 
@@ -105,13 +108,15 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	planned := w.ScaleCosts(1 + options.Drift + samplingDrift)
 	planned.Events, planned.Faults = nil, nil
 	runSeconds := chooseRunSeconds(planned, options.RequestsPerRun)
-	seeds, err := selectSeeds(selectPeak(planned, runSeconds), options.RunCount)
+	resources := estimateResources(w, &options)
+	platform, cellCount := resources.buildSimulatedPlatform(&options)
+	seeds, err := selectSeeds(sim.Config{Workload: selectPeak(planned, runSeconds), Platform: platform}, cellCount, options.RunCount)
 	if err != nil {
 		return nil, err
 	}
 	search := Search{
-		Config:    sim.Config{Workload: planned, Platform: options.Platform, AdmitAll: options.AdmitAll},
-		CellCount: options.CellCount, Seeds: seeds, Tolerance: options.Tolerance, TunesBaseline: options.TunesBaseline,
+		Config:    sim.Config{Workload: planned, AdmitAll: options.AdmitAll},
+		CellCount: cellCount, Seeds: seeds, Tolerance: options.Tolerance, TunesBaseline: options.TunesBaseline,
 	}
 	sizings := make([]Sizing, len(options.Policies))
 	group, ctx := errgroup.WithContext(ctx)
@@ -131,10 +136,9 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		return nil, err
 	}
 	plan := &Plan{
-		Workload: w.Name, Cells: options.CellCount, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
-		Sizing: sizings[0], Baselines: sizings[1:], IsTuned: options.TunesBaseline,
+		Workload: w.Name, Cells: resources.Cells, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
+		Sizing: sizings[0], Baselines: sizings[1:], IsTuned: options.TunesBaseline, Resources: resources, Groups: w.FormatGroups(),
 	}
-	plan.Resources, plan.Warnings = estimateResources(w, options.CellCount, options.MachineBytesPerSecond)
 	if w.IsRecorded() && runSeconds < w.DurationSeconds {
 		plan.SearchedTraceSeconds = runSeconds
 	}

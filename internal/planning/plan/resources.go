@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"example.com/vireo/internal/planning/sim"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -37,6 +38,8 @@ type Resources struct {
 	// Dispatchers counts the `vireo dispatcher` machines. It is 0 if the followers are enough.
 	Dispatchers int `json:"dispatchers"`
 	Gateways    int `json:"gateways"`
+	// Machines has an element for each role that needs any.
+	Machines []Machines `json:"machines"`
 
 	// The cores are those in use. DispatcherCores are the followers' if Dispatchers is 0.
 	LogCores        float64 `json:"log_cores"`
@@ -55,27 +58,29 @@ type Resources struct {
 	RetentionHours float64 `json:"retention_hours"`
 }
 
-func estimateResources(w *workload.Workload, minCellCount int, machineBytes float64) (r Resources, warnings []string) {
+func estimateResources(w *workload.Workload, options *Options) Resources {
+	minCellCount, machineBytes := options.CellCount, options.MachineBytesPerSecond
 	peak := computeTraffic(selectPeak(w, sizingSeconds))
-	r = Resources{
+	r := Resources{
 		Cells: max(peak.countCells(3, machineBytes), minCellCount), CellsOfFive: max(peak.countCells(5, machineBytes), minCellCount),
-		Gateways: peak.countGateways(machineBytes), GatewayCores: peak.requests * gatewayMicrosPerRequest / 1e6,
+		Gateways: max(peak.countGateways(machineBytes), options.Platform.GatewayCount), GatewayCores: peak.requests * gatewayMicrosPerRequest / 1e6,
 		MachineBytesPerSecond: machineBytes, RetentionHours: workload.Retention.Hours(),
 		LogDiskBytes: w.ComputeTotalRate() * workload.Retention.Seconds() *
 			float64(retainedOverheadBytes+retainedBytesPerStage*len(w.Stages)+w.GetOutputBytes(len(w.Stages)-1)),
 	}
 	r.LeaderBytesPerSecond = peak.sumLeaderBytes(3) / float64(r.Cells)
 	r.LogCores = float64(r.Cells) * estimateCores(peak.requests/float64(r.Cells), leaderBaseCores+followersPerCell*followerCores, leaderMicrosPerRequest)
-	shardCount := 1
+	r.Dispatchers = options.Platform.DispatcherCount
 	if peak.needsDedicatedHosts(r.Cells, machineBytes) {
-		shardCount = peak.countShards(machineBytes)
-		r.Dispatchers = len(peak.units) * shardCount
+		r.Dispatchers = max(r.Dispatchers, len(peak.units)*peak.countShards(machineBytes))
 	}
+	shardCount := max(r.Dispatchers/len(peak.units), 1)
 	for _, unit := range peak.units {
 		r.DispatcherBytesPerSecond = max(r.DispatcherBytesPerSecond, unit.dispatchedBytes/float64(shardCount))
 		r.DispatcherCores += float64(shardCount) * estimateCores(unit.items/float64(shardCount), hostBaseCores, dispatcherMicrosPerItem)
 	}
-	return r, peak.listWarnings(minCellCount, machineBytes)
+	r.Machines = r.sizeMachines(&peak, w.ComputeTotalRate(), shardCount)
+	return r
 }
 
 // countShards returns the shards per stage with which the busiest stage can lose one.
@@ -90,30 +95,35 @@ func estimateCores(rate, baseCores, microsPerRequest float64) float64 {
 	return min(rate/busyRate, 1)*baseCores + rate*microsPerRequest/1e6
 }
 
-// listWarnings names the limits that a simulated fleet of cellCount cells exceeds on separate machines.
-func (t *traffic) listWarnings(cellCount int, machineBytes float64) (warnings []string) {
-	if neededCount := t.countCells(3, machineBytes); neededCount > cellCount {
-		warnings = append(warnings, fmt.Sprintf(
-			"With --cells %d, a leader would log %.0f requests/s and send %.0f MB/s; the limits are %d and %.4g. On separate machines, create the cluster with %d cells.",
-			cellCount, t.requests/float64(cellCount), t.sumLeaderBytes(3)/float64(cellCount)/1e6, maxCellRate, machineBytes/1e6, neededCount))
-	}
-	return warnings
+// buildSimulatedPlatform returns the delays of options with the nodes of r. Beyond the
+// limits, which options can raise, further nodes would mostly slow the simulator.
+func (r *Resources) buildSimulatedPlatform(options *Options) (platform sim.Platform, cellCount int) {
+	const maxCells, maxDispatchers, maxGateways = 16, 48, 16
+	platform = options.Platform
+	platform.DispatcherCount = max(min(r.Dispatchers, maxDispatchers), platform.DispatcherCount)
+	platform.GatewayCount = max(min(r.Gateways, maxGateways), platform.GatewayCount)
+	return platform, max(min(r.Cells, maxCells), options.CellCount)
 }
 
-// listLines describes r for the text and the page.
-func (r *Resources) listLines() []string {
+func (r *Resources) formatCounts() string {
 	cells, dispatchers := fmt.Sprintf("%d cells", r.Cells), "no dedicated dispatcher"
 	if r.Cells == 1 {
 		cells = "1 cell"
 	}
-	if cells += " of three log nodes"; r.CellsOfFive > r.Cells {
+	cells += " of three log nodes"
+	if r.CellsOfFive > r.Cells {
 		cells += fmt.Sprintf(" (or %d of five)", r.CellsOfFive)
 	}
 	if r.Dispatchers > 0 {
 		dispatchers = fmt.Sprintf("%d dispatchers", r.Dispatchers)
 	}
+	return fmt.Sprintf("%s, %s and %d gateways", cells, dispatchers, r.Gateways)
+}
+
+// listLines describes r for the text and the page.
+func (r *Resources) listLines() []string {
 	return []string{
-		fmt.Sprintf("Platform, on separate machines that can send %.4g MB/s each: %s, %s and %d gateways.", r.MachineBytesPerSecond/1e6, cells, dispatchers, r.Gateways),
+		fmt.Sprintf("Platform, on separate machines that can send %.4g MB/s each: %s.", r.MachineBytesPerSecond/1e6, r.formatCounts()),
 		fmt.Sprintf("It uses about %.1f cores for the log, %.1f for dispatching and %.1f for gateways, and %.1f GB of disk per log node for %g h of outcomes.",
 			r.LogCores, r.DispatcherCores, r.GatewayCores, r.LogDiskBytes/float64(r.Cells)/1e9, r.RetentionHours),
 	}

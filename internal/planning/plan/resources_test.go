@@ -26,47 +26,42 @@ func TestPlatformFollowsRatesPayloadsAndEffects(t *testing.T) {
 		cellCount          int
 		machineBytes       float64
 		// expectedCounts is cells, cells of five, dispatchers and gateways.
-		expectedCounts   [4]int
-		expectedWarnings []string
+		expectedCounts [4]int
 	}{
-		{"followers dispatch a small load", "demo", keep, 1, 60e6, [4]int{1, 1, 0, 2}, nil},
-		{"too few cells", "reference", keep, 1, 60e6, [4]int{4, 6, 12, 3}, []string{"create the cluster with 4 cells"}},
-		{"further cells are kept", "reference", keep, 8, 60e6, [4]int{8, 8, 12, 3}, nil},
-		{"a fast network leaves the event loops", "reference", keep, 1, 1e9, [4]int{1, 1, 12, 3}, nil},
+		{"followers dispatch a small load", "demo", keep, 1, 60e6, [4]int{1, 1, 0, 2}},
+		{"too few cells", "reference", keep, 1, 60e6, [4]int{4, 6, 12, 3}},
+		{"further cells are kept", "reference", keep, 8, 60e6, [4]int{8, 8, 12, 3}},
+		{"a fast network leaves the event loops", "reference", keep, 1, 1e9, [4]int{1, 1, 12, 3}},
 		{
 			"fused stages share a host", "reference", func(w *workload.Workload) { require.NoError(t, w.Fuse("max")) },
-			4, 60e6, [4]int{4, 6, 4, 3}, nil,
+			4, 60e6, [4]int{4, 6, 4, 3},
 		},
 		{
 			"no checkpoint without an external effect", "reference", func(w *workload.Workload) { w.Stages[5].Effect = "none" },
-			4, 60e6, [4]int{4, 4, 12, 3}, nil,
+			4, 60e6, [4]int{4, 4, 12, 3},
 		},
 		{
 			"an at_most_once stage has a checkpoint too", "reference", func(w *workload.Workload) { w.Stages[5].Effect = "at_most_once" },
-			4, 60e6, [4]int{4, 6, 12, 3}, nil,
+			4, 60e6, [4]int{4, 6, 12, 3},
 		},
 		{
 			"a large output needs more shards", "reference", func(w *workload.Workload) { w.Stages[2].OutputBytes = new(8192) },
-			4, 60e6, [4]int{4, 6, 60, 3}, nil,
+			4, 60e6, [4]int{4, 6, 60, 3},
 		},
 		{
 			"large payloads need cells at a low rate", "demo", func(w *workload.Workload) { w.PayloadBytes = 16 << 10 },
-			1, 60e6, [4]int{5, 7, 12, 2}, []string{"create the cluster with 5 cells"},
+			1, 60e6, [4]int{5, 7, 12, 2},
 		},
 		{
 			"a high rate needs more shards", "reference", func(w *workload.Workload) { w.Streams[0].Rate += 200_000 },
-			5, 1e9, [4]int{5, 5, 18, 13}, nil,
+			5, 1e9, [4]int{5, 5, 18, 13},
 		},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			w := loadWorkload(t, test.workloadName)
 			test.change(w)
-			r, warnings := estimateResources(w, test.cellCount, test.machineBytes)
+			r := estimateResources(w, &Options{CellCount: test.cellCount, MachineBytesPerSecond: test.machineBytes})
 			require.Equal(t, test.expectedCounts, [4]int{r.Cells, r.CellsOfFive, r.Dispatchers, r.Gateways})
-			require.Len(t, warnings, len(test.expectedWarnings))
-			for index, expected := range test.expectedWarnings {
-				require.Contains(t, warnings[index], expected)
-			}
 		})
 	}
 }
@@ -77,8 +72,8 @@ func TestPlatformIsSizedForThePeakAndTheDiskForTheMean(t *testing.T) {
 	for index := range peaked.Streams {
 		peaked.Streams[index].RateSeries = &workload.RateSeries{StepSeconds: 100, Factors: []float64{0.5, 0.5, 2.5, 0.5}}
 	}
-	expected, _ := estimateResources(steady, 1, defaultMachineBytesPerSecond)
-	actual, _ := estimateResources(peaked, 1, defaultMachineBytesPerSecond)
+	expected := estimateResources(steady, new(NewOptions()))
+	actual := estimateResources(peaked, new(NewOptions()))
 	require.InEpsilon(t, 2.5*expected.DispatcherBytesPerSecond*float64(expected.Dispatchers),
 		actual.DispatcherBytesPerSecond*float64(actual.Dispatchers), 0.01)
 	require.InEpsilon(t, expected.LogDiskBytes, actual.LogDiskBytes, 0.01)

@@ -226,6 +226,8 @@ func (b *bracket) advance(holds bool, tolerance float64) bool {
 	switch {
 	case b.holding == 0 && b.current >= b.limit:
 		return true
+	case b.holding == 0 && b.current >= b.limit/4: // replicas are probably not what is missing
+		b.current = b.limit
 	case b.holding == 0:
 		b.current = min(b.current+distance, b.limit)
 	case b.holding-b.failing <= computeResolution(b.holding, tolerance):

@@ -2,8 +2,10 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
+	"example.com/vireo/internal/planning/sim"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -13,6 +15,8 @@ const (
 	firstPlanningSeed = 1 << 32
 	// candidatesPerSeed seeds are compared for each one that is simulated.
 	candidatesPerSeed = 20
+	// Each of those is the most typical of hostCandidatesPerSeed.
+	hostCandidatesPerSeed = 10
 	// A candidate's traffic is thinned to sampledRequests, which keeps its bursts.
 	sampledRequests = 50_000
 	// Work above sustainableLoad times the mean accumulates as a backlog.
@@ -21,10 +25,13 @@ const (
 
 // selectSeeds returns the count planning seeds whose bursts coincide most, worst
 // first. Those coincidences decide a fleet, and a few short runs would miss them.
-func selectSeeds(w *workload.Workload, count int) ([]uint64, error) {
-	seeds, err := ListSeeds(firstPlanningSeed, count)
-	if err != nil || !slices.ContainsFunc(w.Streams, func(stream workload.Stream) bool { return stream.Burst != nil }) {
-		return seeds, err
+func selectSeeds(config sim.Config, cellCount, count int) ([]uint64, error) {
+	if err := validateRunCount(count); err != nil {
+		return nil, err
+	}
+	w, seeds := config.Workload, listTypicalSeeds(config, cellCount, count*candidatesPerSeed)
+	if !slices.ContainsFunc(w.Streams, func(stream workload.Stream) bool { return stream.Burst != nil }) {
+		return seeds[:count], nil
 	}
 	sample := w.Clone()
 	share := min(sampledRequests/(w.ComputeTotalRate()*w.End().Seconds()), 1)
@@ -32,13 +39,28 @@ func selectSeeds(w *workload.Workload, count int) ([]uint64, error) {
 		sample.Streams[i].Rate *= share
 	}
 	backlogs := map[uint64]float64{}
-	seeds = nil
-	for offset := range uint64(count * candidatesPerSeed) {
-		sample.Seed = firstPlanningSeed + offset
-		seeds, backlogs[sample.Seed] = append(seeds, sample.Seed), computePeakBacklog(sample)
+	for _, sample.Seed = range seeds {
+		backlogs[sample.Seed] = computePeakBacklog(sample)
 	}
 	slices.SortStableFunc(seeds, func(a, b uint64) int { return cmp.Compare(backlogs[b], backlogs[a]) })
 	return seeds[:count], nil
+}
+
+// listTypicalSeeds returns the count planning seeds whose hosts are nearest to the mean. No number of
+// replicas makes up for a leader's long slow period, which would weigh far more in a short run than in a day.
+func listTypicalSeeds(config sim.Config, cellCount, count int) (seeds []uint64) {
+	config.Workload = config.Workload.Clone()
+	contentions, mean := map[uint64]float64{}, 0.0
+	for offset := range uint64(count * hostCandidatesPerSeed) {
+		seed := firstPlanningSeed + offset
+		config.Workload.Seed = seed
+		seeds, contentions[seed] = append(seeds, seed), config.ComputeContention(cellCount)
+		mean += contentions[seed] / float64(count*hostCandidatesPerSeed)
+	}
+	slices.SortStableFunc(seeds, func(a, b uint64) int {
+		return cmp.Compare(math.Abs(contentions[a]-mean), math.Abs(contentions[b]-mean))
+	})
+	return seeds[:count]
 }
 
 // computePeakBacklog returns the most item work, in milliseconds, that waits

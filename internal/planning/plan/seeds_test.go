@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/planning/sim"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -13,7 +14,7 @@ func TestPlanningSeedsHaveHigherPeaksThanMostOthers(t *testing.T) {
 	w, err := workload.LoadBuiltin("noisy")
 	require.NoError(t, err)
 	w = selectPeak(w, chooseRunSeconds(w, 1))
-	seeds, err := selectSeeds(w, 3)
+	seeds, err := selectSeeds(sim.Config{Workload: w}, 1, 3)
 	require.NoError(t, err)
 	require.Len(t, seeds, 3)
 
@@ -25,4 +26,20 @@ func TestPlanningSeedsHaveHigherPeaksThanMostOthers(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, higherCount, 2, "of 20 other seeds have a higher peak")
+}
+
+func TestPlanningSeedsHaveTheContentionOfALongRun(t *testing.T) {
+	config := sim.Config{Workload: loadWorkload(t, "demo"), Platform: sim.NewSharedPlatform()}
+	seeds, err := selectSeeds(config, 4, 3)
+	require.NoError(t, err)
+
+	const otherCount = 500
+	long, mean := sim.Config{Workload: config.Workload.Clone(), Platform: config.Platform}, 0.0
+	long.Workload.DurationSeconds = 600
+	for long.Workload.Seed = range uint64(otherCount) {
+		mean += long.ComputeContention(4) / otherCount
+	}
+	for _, config.Workload.Seed = range seeds {
+		require.InEpsilon(t, mean, config.ComputeContention(4), 0.1)
+	}
 }

@@ -129,7 +129,8 @@ func (s sizer) newProgress(poolCount int) *progress {
 // sizePool searches with the first seed on the pool's peak, and then adds
 // replicas until the fleet holds on every seed and, if required, the whole trace.
 func (s sizer) sizePool(ctx context.Context, pool *workload.Workload) (Sizing, error) {
-	screening := s.search
+	screening, resources := s.search, estimateResources(pool, s.options)
+	screening.Config.Platform, screening.CellCount = resources.buildSimulatedPlatform(s.options)
 	screening.Config.Workload, screening.Seeds = selectPeak(pool, s.runSeconds), s.search.Seeds[:1]
 	// A run that is short beside its deadlines can hold with less than the mean load needs.
 	screening.Floor = max(pool.ComputeLowerBound(), screening.Config.Workload.ComputeLowerBound())

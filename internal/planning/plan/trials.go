@@ -115,11 +115,18 @@ func (t Trial) String() string {
 		t[0].ReplicasPerStage, verdict, strings.Join(worstStreams, " "), strings.Join(largest, " "))
 }
 
-// ListSeeds returns count consecutive seeds.
-func ListSeeds(first uint64, count int) ([]uint64, error) {
+func validateRunCount(count int) error {
 	const maxRuns = 1000
 	if count < 1 || count > maxRuns {
-		return nil, fmt.Errorf("the number of runs must be between 1 and %d, got %d", maxRuns, count)
+		return fmt.Errorf("the number of runs must be between 1 and %d, got %d", maxRuns, count)
+	}
+	return nil
+}
+
+// ListSeeds returns count consecutive seeds.
+func ListSeeds(first uint64, count int) ([]uint64, error) {
+	if err := validateRunCount(count); err != nil {
+		return nil, err
 	}
 	seeds := make([]uint64, count)
 	for i := range seeds {

@@ -58,7 +58,7 @@ func (c *cell) selectCandidate() (best *node) {
 	for offset := range c.members {
 		member := c.members[(int(c.term)-1+offset)%len(c.members)]
 		isRunning := member.host != nil && member.stoppedUntil <= c.cluster.now
-		if isRunning && (best == nil || member.contention.baseFactor < best.contention.baseFactor) {
+		if isRunning && (best == nil || compareBaseFactors(member.contention, best.contention) < 0) {
 			best = member
 		}
 	}

@@ -37,7 +37,6 @@ type cluster struct {
 	cells                    []*cell
 	nodes                    []*node
 	workers                  []*worker
-	contentions              map[uint64]*contention
 	gatewaysDownUntil        []time.Duration
 	requests                 requestPool
 	lastLinkID               dispatch.LinkID
@@ -53,7 +52,7 @@ func newCluster(config *Config) *cluster {
 	c := &cluster{
 		clock:  clock{now: -startupTime, congestion: congestion{until: -startupTime}},
 		config: config, workload: w, table: route.NewTable(route.FuseChain(w.Chain(config.Policy))), collector: report.NewCollector(w),
-		contentions: map[uint64]*contention{}, gatewaysDownUntil: make([]time.Duration, platform.GatewayCount),
+		gatewaysDownUntil: make([]time.Duration, platform.GatewayCount),
 	}
 	for _, unit := range w.ListUnits() {
 		c.outputBytes = append(c.outputBytes, w.GetOutputBytes(unit.First+len(unit.Stages)-1))
@@ -71,7 +70,7 @@ func newCluster(config *Config) *cluster {
 		c.addCell(index)
 	}
 	for index := range platform.DispatcherCount {
-		c.addNode(fmt.Sprintf("dispatcher-%d", index+1), nil, c.getContention(roleDispatcher, index))
+		c.addNode(fmt.Sprintf("dispatcher-%d", index+1), nil, c.config.newContention(roleDispatcher, index))
 	}
 	for _, placement := range config.Fleet.ListPlacements() {
 		c.addWorker(placement)
@@ -82,8 +81,7 @@ func newCluster(config *Config) *cluster {
 func (c *cluster) addCell(index int) {
 	added := &cell{cluster: c, index: index}
 	c.cells = append(c.cells, added)
-	for member := range membersPerCell {
-		contention := c.getContention(roleLog, index*membersPerCell+member)
+	for member, contention := range c.config.listMemberContentions(index) {
 		added.members = append(added.members, c.addNode(fmt.Sprintf("log-%d-%d", index, member+1), added, contention))
 	}
 	for id := range c.config.Platform.GatewayCount {

@@ -25,7 +25,7 @@ type gateway struct {
 
 func newGateway(owner *cell, id int) *gateway {
 	c := owner.cluster
-	g := &gateway{cell: owner, id: id, gate: admission.NewGate(), contention: c.getContention(roleGateway, id)}
+	g := &gateway{cell: owner, id: id, gate: admission.NewGate(), contention: c.config.newContention(roleGateway, id)}
 	c.repeat(admission.DemandInterval, g.requestCredit)
 	return g
 }

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/vireo/internal/planning/workload"
@@ -55,22 +57,50 @@ const (
 	roleWorker
 )
 
-// getContention returns that of a role's machine with the given index. It depends on the
+// newContention returns that of a role's machine with the given index. It depends on the
 // seed alone, so two deployments meet the same hosts as far as both have them.
-func (c *cluster) getContention(role machineRole, index int) *contention {
-	key, platform := uint64(role)<<32|uint64(index), &c.config.Platform
-	if known := c.contentions[key]; known != nil {
-		return known
-	}
-	random := rand.New(rand.NewPCG(c.workload.Seed, key*goldenRatio))
+func (c *Config) newContention(role machineRole, index int) *contention {
+	key, platform := uint64(role)<<32|uint64(index), &c.Platform
+	random := rand.New(rand.NewPCG(c.Workload.Seed, key*goldenRatio))
 	added := &contention{baseFactor: math.Exp(platform.HostSpread * random.NormFloat64()), slowFrom: workload.Never, slowUntil: workload.Never, random: random}
 	if share := platform.SlowShare; share > 0 {
 		meanPeriod := float64(minSlowPeriod) * 9 / math.Ln10
 		added.slowUntil, added.meanGap = -startupTime, meanPeriod*(1-share)/share
 	}
-	c.contentions[key] = added
 	return added
 }
+
+// ComputeContention measures, without simulating, how slow the seed makes the machines that a request cannot
+// avoid: the leaders and the gateways. It is the sum of the mean squares of their factors on delays.
+func (c *Config) ComputeContention(cellCount int) (sum float64) {
+	var machines []*contention
+	for index := range c.Platform.GatewayCount {
+		machines = append(machines, c.newContention(roleGateway, index))
+	}
+	for index := range cellCount {
+		machines = append(machines, slices.MinFunc(c.listMemberContentions(index), compareBaseFactors))
+	}
+	start, end := c.Workload.Warmup(), c.Workload.End()
+	for _, m := range machines {
+		meanSquare := 1.0
+		for m.slowUntil < end {
+			m.drawNextPeriod()
+			overlap := max(min(m.slowUntil, end)-max(m.slowFrom, start), 0)
+			meanSquare += (m.slowdown*m.slowdown - 1) * float64(overlap) / float64(end-start)
+		}
+		sum += m.baseFactor * m.baseFactor * meanSquare
+	}
+	return sum
+}
+
+func (c *Config) listMemberContentions(cellIndex int) (members []*contention) {
+	for member := range membersPerCell {
+		members = append(members, c.newContention(roleLog, cellIndex*membersPerCell+member))
+	}
+	return members
+}
+
+func compareBaseFactors(a, b *contention) int { return cmp.Compare(a.baseFactor, b.baseFactor) }
 
 func (c *contention) drawNextPeriod() {
 	const maxGap = 1000 * time.Hour

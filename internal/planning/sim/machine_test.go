@@ -10,17 +10,16 @@ import (
 
 func newContendedCluster(t *testing.T) *cluster {
 	config := newDemoConfig(t)
-	config.Platform.RoundTrip, config.Platform.Jitter = 2100*time.Microsecond, 0.25
-	config.Platform.HostSpread, config.Platform.SlowShare = 0.3, 0.12
+	config.Platform = NewSharedPlatform()
 	return newCluster(&config)
 }
 
 func TestContentionReproducesTheRecordedTrips(t *testing.T) {
 	c := newContendedCluster(t)
 	var tripsMs []float64
-	for ; c.now < 20*time.Second; c.now += 50 * time.Millisecond {
-		for index := range 300 {
-			toWorker, _ := c.newLinks(c.getContention(roleDispatcher, index), c.getContention(roleWorker, index))
+	for index := range 300 {
+		toWorker, _ := c.newLinks(c.config.newContention(roleDispatcher, index), c.config.newContention(roleWorker, index))
+		for c.now = 0; c.now < 20*time.Second; c.now += 50 * time.Millisecond {
 			tripsMs = append(tripsMs, 1000*toWorker.addContention(toWorker.draw()).Seconds())
 		}
 	}
@@ -33,7 +32,7 @@ func TestContentionReproducesTheRecordedTrips(t *testing.T) {
 func TestSlowPeriodsAreCorrelatedInTimeButNotBetweenMachines(t *testing.T) {
 	c := newContendedCluster(t)
 	isSlow := func(index int) bool {
-		machine := c.getContention(roleDispatcher, index)
+		machine := c.nodes[index].contention
 		return machine.scaleDelay(c.now, time.Millisecond) > time.Duration(machine.baseFactor*float64(time.Millisecond))
 	}
 	var sampleCount, slowCount, stillSlowCount, bothSlowCount float64

@@ -41,7 +41,7 @@ type workerLink struct {
 
 func (c *cluster) addWorker(placement workload.Placement) {
 	added := &worker{cluster: c, placement: placement, replica: c.workload.NewReplica(placement.Stage, placement.Index)}
-	added.contention = c.getContention(roleWorker, len(c.workers)/workersPerMachine)
+	added.contention = c.config.newContention(roleWorker, len(c.workers)/workersPerMachine)
 	added.stoppedUntil, c.workers = c.now, append(c.workers, added)
 	added.start()
 }

@@ -134,17 +134,28 @@ func (w *Workload) listStageNames() (names []string) {
 // ListMerges returns, for each two adjacent units that can be one group, the argument of
 // Fuse that joins them and keeps the other units.
 func (w *Workload) ListMerges() (merges []string) {
-	var starts stageSet
-	units, mandatory := w.ListUnits(), w.listMandatoryStarts()
-	for _, unit := range units {
-		starts |= 1 << unit.First
-	}
-	for _, unit := range units {
+	starts, mandatory := w.listUnitStarts(), w.listMandatoryStarts()
+	for _, unit := range w.ListUnits() {
 		if start := stageSet(1) << unit.First; mandatory&start == 0 {
 			merges = append(merges, w.formatGroups(starts&^start))
 		}
 	}
 	return merges
+}
+
+// FormatGroups returns the argument of Fuse for the present groups, or "" if there are none.
+func (w *Workload) FormatGroups() string {
+	if len(w.ListUnits()) == len(w.Stages) {
+		return ""
+	}
+	return w.formatGroups(w.listUnitStarts())
+}
+
+func (w *Workload) listUnitStarts() (starts stageSet) {
+	for _, unit := range w.ListUnits() {
+		starts |= 1 << unit.First
+	}
+	return starts
 }
 
 // stageSet has bit i set if it contains the stage with index i.
