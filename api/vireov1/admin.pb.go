@@ -194,8 +194,12 @@ type CellStatus struct {
 	Dispatchers        uint32 `protobuf:"varint,40,opt,name=dispatchers,proto3" json:"dispatchers,omitempty"`
 	MissingDispatchers uint32 `protobuf:"varint,41,opt,name=missing_dispatchers,json=missingDispatchers,proto3" json:"missing_dispatchers,omitempty"`
 	FeatureLevel       uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From a proposal to its commit.
+	CommitDelay *DelayQuantiles `protobuf:"bytes,50,opt,name=commit_delay,json=commitDelay,proto3" json:"commit_delay,omitempty"`
+	// From the leader to each other process that holds a stage's queue, and back.
+	RoundTrips    []*DelayQuantiles `protobuf:"bytes,51,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -340,6 +344,106 @@ func (x *CellStatus) GetFeatureLevel() uint32 {
 	return 0
 }
 
+func (x *CellStatus) GetCommitDelay() *DelayQuantiles {
+	if x != nil {
+		return x.CommitDelay
+	}
+	return nil
+}
+
+func (x *CellStatus) GetRoundTrips() []*DelayQuantiles {
+	if x != nil {
+		return x.RoundTrips
+	}
+	return nil
+}
+
+// DelayQuantiles describes a delay in about the last minute in which the cell had requests.
+type DelayQuantiles struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The other end of a round trip.
+	Peer          string `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Samples       uint32 `protobuf:"varint,2,opt,name=samples,proto3" json:"samples,omitempty"`
+	P10Us         uint32 `protobuf:"varint,3,opt,name=p10_us,json=p10Us,proto3" json:"p10_us,omitempty"`
+	P50Us         uint32 `protobuf:"varint,4,opt,name=p50_us,json=p50Us,proto3" json:"p50_us,omitempty"`
+	P90Us         uint32 `protobuf:"varint,5,opt,name=p90_us,json=p90Us,proto3" json:"p90_us,omitempty"`
+	P99Us         uint32 `protobuf:"varint,6,opt,name=p99_us,json=p99Us,proto3" json:"p99_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelayQuantiles) Reset() {
+	*x = DelayQuantiles{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelayQuantiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelayQuantiles) ProtoMessage() {}
+
+func (x *DelayQuantiles) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelayQuantiles.ProtoReflect.Descriptor instead.
+func (*DelayQuantiles) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DelayQuantiles) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *DelayQuantiles) GetSamples() uint32 {
+	if x != nil {
+		return x.Samples
+	}
+	return 0
+}
+
+func (x *DelayQuantiles) GetP10Us() uint32 {
+	if x != nil {
+		return x.P10Us
+	}
+	return 0
+}
+
+func (x *DelayQuantiles) GetP50Us() uint32 {
+	if x != nil {
+		return x.P50Us
+	}
+	return 0
+}
+
+func (x *DelayQuantiles) GetP90Us() uint32 {
+	if x != nil {
+		return x.P90Us
+	}
+	return 0
+}
+
+func (x *DelayQuantiles) GetP99Us() uint32 {
+	if x != nil {
+		return x.P99Us
+	}
+	return 0
+}
+
 type MemberStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -353,7 +457,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[4]
+	mi := &file_api_vireov1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +469,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[4]
+	mi := &file_api_vireov1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +482,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -450,7 +554,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[5]
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +566,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[5]
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +579,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageStatus) GetName() string {
@@ -620,7 +724,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +736,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +749,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardStatus) GetName() string {
@@ -701,7 +805,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +817,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +830,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CanaryStatus) GetVersion() string {
@@ -784,7 +888,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +900,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +913,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamStatus) GetName() string {
@@ -859,7 +963,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x11ApplyChainRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xc8\x04\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xc0\x05\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -879,7 +983,17 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\bgateways\x18\r \x03(\tR\bgateways\x12 \n" +
 	"\vdispatchers\x18( \x01(\rR\vdispatchers\x12/\n" +
 	"\x13missing_dispatchers\x18) \x01(\rR\x12missingDispatchers\x12#\n" +
-	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\"\x8b\x01\n" +
+	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\x12;\n" +
+	"\fcommit_delay\x182 \x01(\v2\x18.vireo.v1.DelayQuantilesR\vcommitDelay\x129\n" +
+	"\vround_trips\x183 \x03(\v2\x18.vireo.v1.DelayQuantilesR\n" +
+	"roundTrips\"\x9a\x01\n" +
+	"\x0eDelayQuantiles\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
+	"\asamples\x18\x02 \x01(\rR\asamples\x12\x15\n" +
+	"\x06p10_us\x18\x03 \x01(\rR\x05p10Us\x12\x15\n" +
+	"\x06p50_us\x18\x04 \x01(\rR\x05p50Us\x12\x15\n" +
+	"\x06p90_us\x18\x05 \x01(\rR\x05p90Us\x12\x15\n" +
+	"\x06p99_us\x18\x06 \x01(\rR\x05p99Us\"\x8b\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -947,37 +1061,40 @@ func file_api_vireov1_admin_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_admin_proto_rawDescData
 }
 
-var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_vireov1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),  // 0: vireo.v1.GetStatusRequest
 	(*GetChainRequest)(nil),   // 1: vireo.v1.GetChainRequest
 	(*ApplyChainRequest)(nil), // 2: vireo.v1.ApplyChainRequest
 	(*CellStatus)(nil),        // 3: vireo.v1.CellStatus
-	(*MemberStatus)(nil),      // 4: vireo.v1.MemberStatus
-	(*StageStatus)(nil),       // 5: vireo.v1.StageStatus
-	(*ShardStatus)(nil),       // 6: vireo.v1.ShardStatus
-	(*CanaryStatus)(nil),      // 7: vireo.v1.CanaryStatus
-	(*StreamStatus)(nil),      // 8: vireo.v1.StreamStatus
-	(*Chain)(nil),             // 9: vireo.v1.Chain
+	(*DelayQuantiles)(nil),    // 4: vireo.v1.DelayQuantiles
+	(*MemberStatus)(nil),      // 5: vireo.v1.MemberStatus
+	(*StageStatus)(nil),       // 6: vireo.v1.StageStatus
+	(*ShardStatus)(nil),       // 7: vireo.v1.ShardStatus
+	(*CanaryStatus)(nil),      // 8: vireo.v1.CanaryStatus
+	(*StreamStatus)(nil),      // 9: vireo.v1.StreamStatus
+	(*Chain)(nil),             // 10: vireo.v1.Chain
 }
 var file_api_vireov1_admin_proto_depIdxs = []int32{
-	9, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
-	4, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
-	5, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
-	8, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
-	6, // 4: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
-	7, // 5: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
-	0, // 6: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
-	1, // 7: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
-	2, // 8: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
-	3, // 9: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
-	9, // 10: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
-	9, // 11: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	10, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
+	5,  // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
+	6,  // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
+	9,  // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
+	4,  // 4: vireo.v1.CellStatus.commit_delay:type_name -> vireo.v1.DelayQuantiles
+	4,  // 5: vireo.v1.CellStatus.round_trips:type_name -> vireo.v1.DelayQuantiles
+	7,  // 6: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
+	8,  // 7: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
+	0,  // 8: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
+	1,  // 9: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
+	2,  // 10: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
+	3,  // 11: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
+	10, // 12: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
+	10, // 13: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_admin_proto_init() }
@@ -992,7 +1109,7 @@ func file_api_vireov1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_admin_proto_rawDesc), len(file_api_vireov1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

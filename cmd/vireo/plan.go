@@ -17,6 +17,7 @@ import (
 type planOptions struct {
 	*workloadFlags
 	search    plan.Options
+	delays    *platformFlags
 	baselines []string
 	files     *reportFiles
 }
@@ -26,16 +27,16 @@ func newPlanCommand() *cobra.Command {
 		Use:   "plan (--workload FILE | --trace FILE --profile FILE)",
 		Short: "Find the fewest replicas per stage that hold a workload",
 		Long: "Searches by simulation for the smallest fleet that holds the workload, beside the fleets that the baselines need.\n" +
-			"It also estimates the cells, dispatchers and gateways for separate machines.\n" +
+			"It also sizes the cells, dispatchers and gateways for separate machines; their flags are minima.\n" +
 			"The planner uses seeds of its own, and ignores the workload's events and faults.",
 		Example: "  vireo plan --workload demo\n" +
 			"  vireo plan --trace arrivals.csv --profile profile.json --deadline 500ms\n" +
-			"  vireo plan --workload reference --drift 0.1 --spare 0.05 --round-trip 3ms --commit-delay 6ms --jitter 0.35 --html plan.html",
+			"  vireo plan --workload reference --drift 0.1 --spare 0.05 --delays shared --html plan.html",
 		Args: cobra.NoArgs,
 	}
 	options := &planOptions{workloadFlags: addWorkloadFlags(command), search: plan.NewOptions(), files: addReportFileFlags(command)}
 	flags, search := command.Flags(), &options.search
-	addPlatformFlags(flags, &search.Platform)
+	options.delays = addPlatformFlags(flags, &search.Platform)
 	flags.Lookup("seed").Hidden = true
 	flags.StringSliceVar(&options.baselines, "compare", search.Policies[1:], "policies to compare with; empty for none")
 	flags.IntVar(&search.RunCount, "runs", search.RunCount, "number of seeds that a fleet must hold")
@@ -56,6 +57,9 @@ func newPlanCommand() *cobra.Command {
 
 func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error {
 	goruntime.Tune(runtime.GOMAXPROCS(0), simulatorHeapBytes)
+	if err := o.delays.applyDelays(output); err != nil {
+		return err
+	}
 	w, warnings, err := o.loadInput(output)
 	if err != nil {
 		return err

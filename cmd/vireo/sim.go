@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"example.com/vireo/internal/planning/plan"
 	"example.com/vireo/internal/planning/report"
@@ -25,7 +24,7 @@ const simulatorHeapBytes = 512 << 20
 
 type simOptions struct {
 	*workloadFlags
-	platform      *sim.Platform
+	delays        *platformFlags
 	runCount      int
 	findMinimum   bool
 	admitAll      bool
@@ -45,9 +44,8 @@ func newSimCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
-	platform := sim.NewLocalPlatform()
-	addPlatformFlags(flags, &platform)
-	options := &simOptions{workloadFlags: addWorkloadFlags(command).addReplicasFlag(), platform: &platform, files: addReportFileFlags(command)}
+	delays := addPlatformFlags(flags, new(sim.NewLocalPlatform()))
+	options := &simOptions{workloadFlags: addWorkloadFlags(command).addReplicasFlag(), delays: delays, files: addReportFileFlags(command)}
 	options.trace = addTraceFlags(command)
 	flags.IntVar(&options.runCount, "runs", 1, "number of consecutive seeds to run in parallel; the worst run is reported")
 	flags.BoolVar(&options.findMinimum, "find-minimum", false, "search for the fewest replicas that hold in every run, starting at --replicas")
@@ -59,26 +57,11 @@ func newSimCommand() *cobra.Command {
 	return command
 }
 
-func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) {
-	flags.DurationVar(&platform.RoundTrip, "round-trip", platform.RoundTrip, "median network round trip between two nodes")
-	flags.DurationVar(&platform.Commit, "commit-delay", platform.Commit, "median time to commit a log entry")
-	flags.Float64Var(&platform.Jitter, "jitter", platform.Jitter, "sigma of the log-normal factor on network and commit delays")
-	flags.Float64Var(&platform.HostSpread, "host-spread", platform.HostSpread, "sigma of a log-normal factor on delays that each machine keeps for a run")
-	flags.Float64Var(&platform.SlowShare, "slow-share", platform.SlowShare, "`share` of the time that each machine spends in slow periods of 50 to 500ms")
-	flags.DurationVar(&platform.BatchOverhead, "batch-overhead", platform.BatchOverhead, "a worker's own time per batch")
-	flags.DurationVar(&platform.MessageCost, "message-cost", platform.MessageCost, "a leader's or a dispatcher's time per message")
-	flags.DurationVar(&platform.ItemCost, "item-cost", platform.ItemCost, "a leader's or a dispatcher's time per request in a message")
-	flags.Float64Var(&platform.LinkBytesPerSecond, "link-bytes-per-second", platform.LinkBytesPerSecond, "limit of each connection of a dispatcher; 0 for none")
-	flags.IntVar(&platform.DispatcherCount, "dispatchers", 0, dispatchersUsage)
-	flags.IntVar(&platform.GatewayCount, "gateways", platform.GatewayCount, "`number` of gateways")
-	flags.DurationVar(&platform.Failover, "failover", platform.Failover, "time without a leader after one is lost")
-	flags.DurationVar(&platform.MaxPause, "max-pause", platform.MaxPause, "longest random pause of a log node or a dispatcher; 0 for none")
-	flags.Float64Var(&platform.Congestion, "congestion", platform.Congestion, "share by which delays rise for 3s at a time, such as 1 for twice as long")
-	flags.DurationVar(&platform.InterferenceInterval, "interference-interval", platform.InterferenceInterval, "mean time between pauses, and between periods of congestion")
-}
-
 func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error {
 	goruntime.Tune(runtime.GOMAXPROCS(0), simulatorHeapBytes)
+	if err := o.delays.applyDelays(output); err != nil {
+		return err
+	}
 	w, warnings, err := o.loadInput(output)
 	if err != nil {
 		return err
@@ -118,7 +101,7 @@ func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error 
 
 func (o *simOptions) buildSearch(w *workload.Workload, progress io.Writer) (search plan.Search, err error) {
 	search = plan.Search{
-		Config:    sim.Config{Workload: w, Policy: o.policy, Platform: *o.platform, AdmitAll: o.admitAll},
+		Config:    sim.Config{Workload: w, Policy: o.policy, Platform: *o.delays.platform, AdmitAll: o.admitAll},
 		CellCount: o.cellCount, Tolerance: defaultTolerance, TunesBaseline: o.tunesBaseline,
 		OnTrial: func(trial plan.Trial) { fmt.Fprintln(progress, trial) },
 	}

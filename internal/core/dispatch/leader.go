@@ -88,6 +88,8 @@ type Leader struct {
 	// Until joinedAt a host may be missing only because it has not greeted this leader yet.
 	joinedAt time.Duration
 
+	commitDelays delayRecord
+
 	planner   *scheduler.Planner
 	admission *admission.Controller
 

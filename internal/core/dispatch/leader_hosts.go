@@ -49,6 +49,7 @@ type host struct {
 	joinedWorkers []int
 	hasQueue      bool
 	minRoundTrip  time.Duration
+	roundTrips    delayRecord
 
 	probedAt         time.Duration
 	unansweredProbes int
@@ -196,6 +197,7 @@ func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatu
 	h.minRoundTrip = min(h.minRoundTrip, max(roundTrip, 0))
 	if h.Address != l.ownAddress {
 		l.minRoundTrip = min(l.minRoundTrip, h.minRoundTrip)
+		l.recordDelay(now, &h.roundTrips, roundTrip)
 	}
 	isFirst := h.status == nil
 	h.status, h.hasQueue = status, false

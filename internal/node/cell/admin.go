@@ -52,6 +52,7 @@ func (l *leader) buildStatus() *pb.CellStatus {
 		UnfinishedRequests: uint64(l.core.CountUnfinishedRequests()), UnfinishedBytes: uint64(l.core.CountUnfinishedBytes()),
 		Stages: l.core.ListStageStatus(), FeatureLevel: l.chain.FeatureLevel,
 	}
+	cellStatus.CommitDelay, cellStatus.RoundTrips = l.core.DescribeDelays()
 	cellStatus.Dispatchers, cellStatus.MissingDispatchers = l.core.CountDedicatedHosts(l.now)
 	for _, stream := range l.streamStatus {
 		cellStatus.Streams = append(cellStatus.Streams, &pb.StreamStatus{

@@ -26,9 +26,9 @@ const (
 // proposal is a log entry with the work that waits for its commit.
 type proposal struct {
 	// entry holds what is not in records.
-	entry    *wire.LogEntry
-	openedAt time.Duration
-	bytes    int
+	entry                *wire.LogEntry
+	openedAt, proposedAt time.Duration
+	bytes                int
 
 	records  []dispatch.Record
 	onCommit []func()
@@ -108,6 +108,7 @@ func (l *leader) propose() (wakeAt time.Duration) {
 		if next.bytes < maxEntryBytes && len(p.encodeQueue) > 0 {
 			return l.now + proposalInterval // closing it would only add an entry to the encoder's backlog
 		}
+		next.proposedAt = l.now
 		next.entry.ClockUs = (l.now + l.clockOffset).Microseconds()
 		select {
 		case p.encodeQueue <- next:

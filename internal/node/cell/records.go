@@ -26,6 +26,7 @@ func (l *leader) logRecord(record dispatch.Record) {
 // handleCommit does the work that waited for the oldest proposal.
 func (l *leader) handleCommit(index uint64) {
 	committed := l.proposals.takeOldest(index)
+	l.core.RecordCommitDelay(l.now, l.now-committed.proposedAt)
 	prefetchRecords(committed.records)
 	l.core.CommitRecords(l.now, committed.records)
 	for _, record := range committed.records {

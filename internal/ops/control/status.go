@@ -51,6 +51,24 @@ func WriteStatusJSON(output io.Writer, cells []*pb.CellStatus) error {
 	return encoder.Encode(map[string]any{"cells": documents})
 }
 
+// ParseStatusJSON reads the output of WriteStatusJSON.
+func ParseStatusJSON(encoded []byte) ([]*pb.CellStatus, error) {
+	var document struct {
+		Cells []json.RawMessage `json:"cells"`
+	}
+	if err := json.Unmarshal(encoded, &document); err != nil {
+		return nil, err
+	}
+	cells := make([]*pb.CellStatus, len(document.Cells))
+	for index, cell := range document.Cells {
+		cells[index] = new(pb.CellStatus)
+		if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(cell, cells[index]); err != nil {
+			return nil, fmt.Errorf("cells[%d]: %w", index, err)
+		}
+	}
+	return cells, nil
+}
+
 // WriteStatusText writes the members and streams of each cell, and then the stages, which all cells share.
 func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)

@@ -3,6 +3,7 @@ package report
 import (
 	"time"
 
+	"example.com/vireo/internal/core/histogram"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -47,7 +48,7 @@ type streamTotals struct {
 	counts                          Counts
 	sizes                           sizeRanks
 	latencies                       Latencies
-	offeredBySecond, onTimeBySecond histogram
+	offeredBySecond, onTimeBySecond histogram.Counts
 }
 
 // NewCollector returns an empty collector for one run of w.
@@ -77,14 +78,14 @@ func (c *Collector) Record(result Result) {
 	stream := &c.streams[result.Stream]
 	stream.counts.Record(result.Verdict)
 	c.timeline[(result.At-c.warmup)/TimelineStep].Record(result.Verdict)
-	sizeBucket := findBucket(result.SizeBytes)
-	stream.sizes.offered.add(sizeBucket, 1)
+	sizeBucket := histogram.FindBucket(result.SizeBytes)
+	stream.sizes.offered.Add(sizeBucket, 1)
 	second := int((result.At - c.warmup) / time.Second)
-	stream.offeredBySecond.add(second, 1)
+	stream.offeredBySecond.Add(second, 1)
 	switch result.Verdict {
 	case OnTime:
-		stream.sizes.onTime.add(sizeBucket, 1)
-		stream.onTimeBySecond.add(second, 1)
+		stream.sizes.onTime.Add(sizeBucket, 1)
+		stream.onTimeBySecond.Add(second, 1)
 		stream.latencies.Add(result.Latency)
 	case Late:
 		stream.latencies.Add(result.Latency)
@@ -157,7 +158,7 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 }
 
 // listSeconds pads counts to the duration of the run.
-func (c *Collector) listSeconds(counts histogram) []int64 {
+func (c *Collector) listSeconds(counts histogram.Counts) []int64 {
 	seconds := make([]int64, (c.duration+time.Second-1)/time.Second)
 	copy(seconds, counts)
 	return seconds

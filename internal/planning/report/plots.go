@@ -3,6 +3,8 @@ package report
 import (
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/core/histogram"
 )
 
 // maxTimelinePoints bounds the points of a line; a longer run is plotted in wider steps.
@@ -60,9 +62,9 @@ func (r *Report) plotQueues() Chart {
 	return chart
 }
 
-func plotCumulative(name string, counts histogram, firstX float64) Series {
+func plotCumulative(name string, counts histogram.Counts, firstX float64) Series {
 	series := Series{Name: name, HasLine: true}
-	total, sum := float64(counts.sum()), 0.0
+	total, sum := float64(counts.Sum()), 0.0
 	for bucket, count := range counts {
 		sum += float64(count)
 		series.Points = append(series.Points, Point{firstX + float64(bucket), 100 * computeMean(sum, total)})

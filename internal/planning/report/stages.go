@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/histogram"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -25,7 +26,7 @@ type queueSample struct {
 type stageTotals struct {
 	batchCount, itemCount              uint64
 	busyMicros, queueMicros, runMicros int64
-	errorPercents, batchSizes          histogram
+	errorPercents, batchSizes          histogram.Counts
 
 	trueCost       workload.BatchCost
 	trueBatchCount int
@@ -62,7 +63,7 @@ func (c *Collector) RecordStatus(at time.Duration, stages []*pb.StageStatus) {
 // RecordBatchSize counts requestCount requests that ran at a stage in a batch of batchSize.
 func (c *Collector) RecordBatchSize(at time.Duration, stage, batchSize, requestCount int) {
 	if c.IsMeasured(at) {
-		c.stages[stage].batchSizes.add(batchSize, int64(requestCount))
+		c.stages[stage].batchSizes.Add(batchSize, int64(requestCount))
 	}
 }
 
@@ -104,10 +105,10 @@ func (s *stageTotals) addProgress(previous, current *pb.StageStatus) {
 	s.queueMicros += current.GetQueueUs() - previous.GetQueueUs()
 	s.runMicros += current.GetRunUs() - previous.GetRunUs()
 	for percent, count := range current.GetPredictionErrorCounts() {
-		s.errorPercents.add(percent, int64(count))
+		s.errorPercents.Add(percent, int64(count))
 	}
 	for percent, count := range previous.GetPredictionErrorCounts() {
-		s.errorPercents.add(percent, -int64(count))
+		s.errorPercents.Add(percent, -int64(count))
 	}
 }
 
@@ -126,8 +127,8 @@ func (s *stageTotals) summarize(name string, replicas int, duration time.Duratio
 		MeanQueueMs: computeMean(float64(s.queueMicros)/1000, float64(s.itemCount)),
 		MeanRunMs:   computeMean(float64(s.runMicros)/1000, float64(s.itemCount)),
 		PredictionError: PredictionError{
-			P50:              float64(s.errorPercents.findQuantile(0.5)+1) / 100,
-			P99:              float64(s.errorPercents.findQuantile(0.99)+1) / 100,
+			P50:              float64(s.errorPercents.FindQuantile(0.5)+1) / 100,
+			P99:              float64(s.errorPercents.FindQuantile(0.99)+1) / 100,
 			BatchesByPercent: s.errorPercents,
 		},
 		RequestsByBatchSize: s.batchSizes,

@@ -48,8 +48,8 @@ type leader struct {
 }
 
 type logEntry struct {
-	openedAt time.Duration
-	records  []dispatch.Record
+	openedAt, proposedAt time.Duration
+	records              []dispatch.Record
 }
 
 // selectCandidate returns the running member on the least busy host, to which a real cell soon
@@ -186,6 +186,7 @@ func (l *leader) getOpenEntry() *logEntry {
 		l.openEntry = &logEntry{openedAt: c.now}
 		l.uncommitted = append(l.uncommitted, l.openEntry)
 		c.schedule(proposeAt, func() {
+			l.openEntry.proposedAt = c.now
 			l.openEntry = nil
 			l.log.send(func() { l.post(l.commitEntry) })
 		})
@@ -197,6 +198,7 @@ func (l *leader) commitEntry() {
 	c, entry := l.cluster, l.uncommitted[0]
 	l.uncommitted = l.uncommitted[1:]
 	l.charge(len(entry.records))
+	l.core.RecordCommitDelay(c.getNodeTime(), c.now-entry.proposedAt)
 	l.core.CommitRecords(c.getNodeTime(), entry.records)
 	toGateway, toClient := c.oneWayDelay.draw(), c.oneWayDelay.draw()
 	for _, record := range entry.records {
