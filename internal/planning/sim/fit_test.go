@@ -38,7 +38,6 @@ func TestFitRecoversThePlatformFromTheLeadersMeasurements(t *testing.T) {
 
 			fitted, err := FitPlatform(cells)
 			require.NoError(t, err)
-			t.Logf("fitted %+v", fitted)
 			require.InEpsilon(t, expected.RoundTrip, fitted.RoundTrip, 0.2)
 			require.InEpsilon(t, expected.Commit, fitted.Commit, 0.2)
 			require.InDelta(t, expected.Jitter, fitted.Jitter, 0.11)
