@@ -10,7 +10,7 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 )
 
-// SharedMachineVariable, if not empty in the environment, tells a node that other nodes run on its machine.
+// SharedMachineVariable tells a node that other nodes run on its machine, if it is not empty in the environment.
 const SharedMachineVariable = "VIREO_SHARED_MACHINE"
 
 // A default heap is at most 1/memoryLimitDivisor of a container's memory limit.
