@@ -111,13 +111,19 @@ func (s *Session[Link]) handleMembership(h *host[Link], message *wire.ToWorker) 
 // followDirectories leaves a shard that is closing, or that has a lower role than another. Among
 // equals the worker chooses by a hash, so a fleet that starts spreads evenly.
 func (s *Session[Link]) followDirectories() {
-	var addresses []string
+	var addresses, previous []string
 	var best *host[Link]
 	var bestKey []uint64
 	for _, h := range s.hosts {
-		addresses = append(addresses, h.directory.GetAddresses()...)
+		// Most hosts list the same addresses.
+		if listed := h.directory.GetAddresses(); len(listed) > 0 && !slices.Equal(listed, previous) {
+			addresses, previous = append(addresses, listed...), listed
+		}
+		if h.directory.GetRole() == wire.ShardRole_SHARD_ROLE_NONE {
+			continue
+		}
 		key := []uint64{uint64(h.directory.GetRole()), uint64(crc32.ChecksumIEEE([]byte(h.address))) * s.hello.Incarnation}
-		if h.directory.GetRole() != wire.ShardRole_SHARD_ROLE_NONE && slices.Compare(key, bestKey) > 0 {
+		if slices.Compare(key, bestKey) > 0 {
 			best, bestKey = h, key
 		}
 	}
