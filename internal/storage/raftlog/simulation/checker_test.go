@@ -31,6 +31,8 @@ type history struct {
 	// was proposed.
 	proposalTimes []time.Duration
 	leaderNames   map[uint64]string
+	// beginIndexes holds the applied index at which each term's leader began.
+	beginIndexes map[uint64]uint64
 	// sequences holds the last committed proposal of each term.
 	sequences map[uint64]uint64
 	// memberships holds the (index, term) of each membership entry that was sent.
@@ -40,7 +42,9 @@ type history struct {
 }
 
 func newHistory() history {
-	return history{leaderNames: map[uint64]string{}, sequences: map[uint64]uint64{}, memberships: map[[2]uint64]bool{}}
+	return history{
+		leaderNames: map[uint64]string{}, beginIndexes: map[uint64]uint64{}, sequences: map[uint64]uint64{}, memberships: map[[2]uint64]bool{},
+	}
 }
 
 func (h *history) recordMessage(sender *machine, message *logpb.RaftMessage) {
@@ -165,6 +169,11 @@ func (p *process) Apply(entries []replica.Entry) error {
 
 func (w *world) recordCommit(entry replica.Entry) {
 	h := &w.history
+	for term, beginIndex := range h.beginIndexes {
+		if entry.Term < term && entry.Index > beginIndex {
+			w.fail("missed entry: index %d of term %d committed after a later term began without it", entry.Index, entry.Term)
+		}
+	}
 	decoded := &wire.LogEntry{}
 	w.check(decoded.UnmarshalVTUnsafe(entry.Data))
 	for _, accept := range decoded.Accepts {
@@ -199,7 +208,7 @@ func (p *process) BeginLeading(term uint64) {
 	if other, isTaken := h.leaderNames[term]; isTaken || p.leadingTerm != 0 {
 		w.fail("leadership: %s began term %d, which %q led, while leading term %d", p.machine.Name, term, other, p.leadingTerm)
 	}
-	// A planned successor may begin just before its first entry. Apply checks that no other comes between.
+	// A planned successor may begin just before its first entry. recordCommit checks that none of an earlier term follows.
 	hasAppliedEarlierTerms := p.preparedTerm == term && (p.appliedIndex == h.getCommitIndex() || h.entries[p.appliedIndex].Term >= term)
 	if appliedTerm := h.entries[p.appliedIndex-1].Term; appliedTerm < term && hasAppliedEarlierTerms {
 		w.counters["began a term before its first entry"]++
@@ -207,6 +216,7 @@ func (p *process) BeginLeading(term uint64) {
 		w.fail("leadership: %s began term %d after applying only term %d", p.machine.Name, term, appliedTerm)
 	}
 	h.leaderNames[term], p.leadingTerm, p.proposalCount = p.machine.Name, term, 0
+	h.beginIndexes[term] = p.appliedIndex
 }
 
 func (p *process) EndLeading(term uint64) {

@@ -108,6 +108,20 @@ func TestCheckersCatchVotingForAnyLog(t *testing.T) {
 	}), "disagreement")
 }
 
+func TestCheckersCatchATermThatBeginsBeforeTheEndOfThePreviousOne(t *testing.T) {
+	require.ErrorContains(t, newRealisticWorld(1, 3).run(func(w *world) {
+		w.converge()
+		leader := w.listLeaders()[0]
+		follower := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m != leader.machine })].process
+		term := leader.leadingTerm + 1
+		follower.PrepareLeading(term)
+		follower.BeginLeading(term)
+		follower.EndLeading(term)
+		leader.proposeRequest()
+		w.runUntil(w.now + time.Second)
+	}), "missed entry")
+}
+
 func hideReportedLog(envelope *logpb.Envelope) bool {
 	if envelope.Report != nil {
 		envelope.Report.HasVote = envelope.Report.Name == "log-0"
