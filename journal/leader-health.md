@@ -58,6 +58,24 @@ member, and none was good. Steal there is mostly the delay of waking an idle CPU
 
 Later runs also had frequent transfers for steal before any load. An idle cell therefore ignores steal.
 
+## Oscillation
+
+The claim above, that ordered criteria cannot form a cycle, was wrong for the three metrics: "not measurably worse" is not transitive. Members with stalls and steal of
+(0, 0.6), (0.09, 0.3) and (0.4, 0.1) each prefer the next. The penalty did not help, since it holds one metric. A second cause is noise: among equally starved members,
+one is often better for 0.3 s.
+
+Transfers in the Raft simulation. The starved members draw all three metrics anew about once a second, from the same distributions:
+
+| | those three members, 16 s | equally starved, 80 s, five seeds |
+| --- | --- | --- |
+| before | 15 | 30, 29, 26, 24, 32 |
+| a successor needs the lower weighted sum | 1 | 22, 18, 15, 20, 19 |
+| a follower reports its peak for 10 s after a rise | 15 | 2, 6, 8, 5, 6 |
+| both (chosen) | 1 | 2, 7, 6, 3, 4 |
+
+A plain maximum over 10 s was not built, because it would also hold back a host whose long spell of steal has just ended. The cost that remains: a slow leader
+stays for up to 10 s if both followers have just had a peak. The weights only keep the metrics' order; neither they nor the gain were measured on real machines.
+
 ## Spreading the leaders of several cells
 
 Member `CELL mod N` campaigns first. That alone did not work at a cell's start: the members adopt the restart up to 50 ms apart, which is more than

@@ -26,20 +26,34 @@ type Health struct {
 
 type healthState struct {
 	measured Health
+	peaks    [len(slownessMetrics)]peak
 	penalty  penalty
 }
 
 // SetHealth replaces the node's measurements.
-func (r *Replica) SetHealth(measured Health) { r.health.measured = measured }
+func (r *Replica) SetHealth(measured Health) {
+	r.health.measured = measured
+	health := r.encodeMeasurements()
+	for index, metric := range slownessMetrics {
+		r.health.peaks[index].observeValue(r.ticks, metric, *metric.getField(health))
+	}
+}
 
-func (r *Replica) buildHealth() *logpb.Health {
+func (r *Replica) encodeMeasurements() *logpb.Health {
 	measured := &r.health.measured
-	health := &logpb.Health{
+	return &logpb.Health{
 		UptimeTicks: r.ticks, ClientCount: uint32(measured.ClientCount), IsStorageFull: measured.IsStorageFull,
 		StallRatio: float32(measured.StallRatio), StealRatio: float32(measured.StealRatio),
 		QuorumRoundTripMs: float32(r.computeQuorumRoundTrip()) / float32(time.Millisecond),
 	}
+}
+
+func (r *Replica) buildHealth() *logpb.Health {
+	health := r.encodeMeasurements()
 	if r.leadership == nil {
+		for index, metric := range slownessMetrics {
+			*metric.getField(health) = r.health.peaks[index].value
+		}
 		r.health.penalty.apply(r.ticks, health)
 	} else if !r.leadership.isLoaded {
 		health.StealRatio = 0 // an idle machine's is the delay of a few wake-ups, and changes by the second

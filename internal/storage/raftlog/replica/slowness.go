@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	maxPenaltyTicks = 32 * 60 * ticksPerSecond
 	// baselineTicks into a term, every metric reflects the load of leading.
 	baselineTicks = 5 * ticksPerSecond
+	// peakTicks is how long a follower reports a value that it has risen to.
+	peakTicks = 10 * ticksPerSecond
 	// An idle cell commits two entries a second.
 	minLoadedEntriesPerSecond = 8
 )
@@ -24,30 +27,35 @@ type slownessMetric struct {
 	isWorse func(own, other float32) bool
 	// minPenaltyTicks is long for a metric that the load of leading is likely to raise.
 	minPenaltyTicks int64
+	// weight is the metric's factor in sumSlowness. The least measurable differences count 10, 5 and 2.4.
+	weight float32
 }
 
 // slownessMetrics are ordered by the delay that a measurable difference causes, largest first.
-var slownessMetrics = []*slownessMetric{
+var slownessMetrics = [...]*slownessMetric{
 	{
-		name: "stall_ratio", reason: "this node's machine is slow", minPenaltyTicks: 60 * ticksPerSecond,
+		name: "stall_ratio", weight: 100, reason: "this node's machine is slow", minPenaltyTicks: 60 * ticksPerSecond,
 		getField: func(health *logpb.Health) *float32 { return &health.StallRatio },
 		isWorse:  func(own, other float32) bool { return own >= 4*other+0.1 },
 	},
 	{
-		name: "quorum_round_trip_ms", reason: "another member would commit faster", minPenaltyTicks: 60 * ticksPerSecond,
+		name: "quorum_round_trip_ms", weight: 1, reason: "another member would commit faster", minPenaltyTicks: 60 * ticksPerSecond,
 		getField: func(health *logpb.Health) *float32 { return &health.QuorumRoundTripMs },
 		isWorse:  func(own, other float32) bool { return other > 0 && own >= 2*other+5 },
 	},
 	{
-		name: "steal_ratio", reason: "this node's hypervisor withholds CPU time", minPenaltyTicks: 10 * ticksPerSecond,
+		name: "steal_ratio", weight: 40, reason: "this node's hypervisor withholds CPU time", minPenaltyTicks: 10 * ticksPerSecond,
 		getField: func(health *logpb.Health) *float32 { return &health.StealRatio },
 		isWorse:  func(own, other float32) bool { return own >= 1.5*other+0.06 },
 	},
 }
 
 // findSlowness returns the reason why own is slower than other, or "". The first metric in
-// which they differ measurably decides.
+// which they differ measurably decides. That order is not transitive, so other must also have the lower sum.
 func findSlowness(own, other *logpb.Health) string {
+	if sumSlowness(other) >= sumSlowness(own) {
+		return ""
+	}
 	for _, metric := range slownessMetrics {
 		ownValue, otherValue := *metric.getField(own), *metric.getField(other)
 		if metric.isWorse(ownValue, otherValue) {
@@ -58,6 +66,13 @@ func findSlowness(own, other *logpb.Health) string {
 		}
 	}
 	return ""
+}
+
+func sumSlowness(health *logpb.Health) (sum float32) {
+	for _, metric := range slownessMetrics {
+		sum += metric.weight * *metric.getField(health)
+	}
+	return sum
 }
 
 // findMetric returns nil if reason is not a result of findSlowness.
@@ -95,6 +110,27 @@ func (r *Replica) computeQuorumRoundTrip() time.Duration {
 	}
 	slices.Sort(roundTrips)
 	return roundTrips[voterCount/2]
+}
+
+// peak makes a follower report the top of a metric that fluctuates. Otherwise each of
+// several equally starved members would look better than the leader now and then.
+type peak struct {
+	// trough is the least value since the last measurable rise.
+	value, trough float32
+	endTick       int64
+}
+
+func (p *peak) observeValue(tick int64, metric *slownessMetric, value float32) {
+	if tick >= p.endTick {
+		p.value = value
+	}
+	switch {
+	case tick < warmUpTicks:
+		p.trough = value
+	case metric.isWorse(value, max(p.trough, math.SmallestNonzeroFloat32)): // a round trip of 0 would count as unknown
+		*p = peak{value: p.value / 2, trough: value, endTick: tick + peakTicks}
+	}
+	p.value, p.trough = max(p.value, value), min(p.trough, value)
 }
 
 // penalty makes a follower keep reporting the value that ended its leadership. The load of

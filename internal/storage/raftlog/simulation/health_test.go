@@ -150,6 +150,38 @@ func TestStealThatFollowsTheLeaderCausesEverFewerTransfers(t *testing.T) {
 	})
 }
 
+func TestMetricsThatEachPreferAnotherMemberCauseNoCycle(t *testing.T) {
+	runWithEachFollower(t, func(w *world, leader *process, first, second *machine) {
+		healths := map[*machine]replica.Health{
+			leader.machine: {StealRatio: 0.6}, first: {StallRatio: 0.09, StealRatio: 0.3}, second: {StallRatio: 0.4, StealRatio: 0.1},
+		}
+		require.Equal(t, 1, w.runWithHealth(16*time.Second, func(m *machine) replica.Health { return healths[m] }))
+		require.NotZero(t, first.process.leadingTerm)
+	})
+}
+
+func TestEquallyStarvedMembersCauseFewTransfers(t *testing.T) {
+	for seed := range uint64(5) {
+		require.NoError(t, newRealisticWorld(seed, 3).run(func(w *world) {
+			w.runUntil(time.Second)
+			healths, redrawTimes := map[*machine]replica.Health{}, map[*machine]time.Duration{}
+			getHealth := func(m *machine) replica.Health {
+				if w.now >= redrawTimes[m] {
+					redrawTimes[m] = w.now + 500*time.Millisecond + w.drawDelay(time.Second)
+					roundTrips := map[string]time.Duration{}
+					for _, other := range w.machines {
+						roundTrips[other.Name] = time.Duration(w.random.ExpFloat64() * float64(15*time.Millisecond))
+					}
+					delete(roundTrips, m.Name)
+					healths[m] = replica.Health{StallRatio: 0.3 * w.random.Float64(), StealRatio: 0.4 * w.random.Float64(), RoundTrips: roundTrips}
+				}
+				return healths[m]
+			}
+			require.LessOrEqual(t, w.runWithHealth(80*time.Second, getHealth), 8, "seed %d", seed)
+		}))
+	}
+}
+
 func TestCellIsFullOnlyWithoutAQuorumThatHasRoom(t *testing.T) {
 	runWithEachFollower(t, func(w *world, leader *process, first, second *machine) {
 		expectFull := func(expected bool) {
