@@ -111,12 +111,14 @@ func (h *harness) readEveryKey() {
 			names[sent.keyName] = true
 		}
 	}
+	// One timeout ends the reads. An earlier failure must not, or the record would lack outcomes.
+	hadFailed := h.t.Failed()
 	var readers errgroup.Group
 	readers.SetLimit(32)
 	for name := range names {
 		readers.Go(func() error {
 			h.waitUntil(name.key+" expires", func() bool {
-				return h.t.Failed() || h.readOutcome(name).httpCode == http.StatusNotFound || name.stream != streamExpiring
+				return h.t.Failed() != hadFailed || h.readOutcome(name).httpCode == http.StatusNotFound || name.stream != streamExpiring
 			})
 			return nil
 		})

@@ -61,17 +61,8 @@ func startGatedCluster(t *testing.T, modes []string, stream, payload string, blo
 // leader has seen that dispatcher run execution number blockedNumber, after its earlier reports.
 func (h *harness) blockExecution(g *gate, payload string, blockedNumber int64) bool {
 	const roundTimeout = 10 * time.Second
-	var before *pb.CellStatus
-	h.waitUntil("a follower dispatches the idle stage", func() bool {
-		before, _ = h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{}) // nil after an error
-		for _, node := range h.cluster.ListNodes(localcluster.RoleLog) {
-			if before != nil && node.Name == before.Stages[gatedStage].Dispatcher && node.Name != before.Leader && before.Stages[gatedStage].Running == 0 {
-				g.dispatcher = node
-			}
-		}
-		return g.dispatcher != nil
-	})
-	require.NotNil(h.t, g.dispatcher)
+	dispatcher, before := h.findDispatchingFollower(gatedStage, 0)
+	g.dispatcher = dispatcher
 	h.submitUntilAccepted(g.name, payload, "wait=accept")
 	for deadline := time.Now().Add(roundTimeout); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		isBlocked := g.executionCount.Load() >= blockedNumber
@@ -85,4 +76,19 @@ func (h *harness) blockExecution(g *gate, payload string, blockedNumber int64) b
 	}
 	require.FailNow(h.t, "the gated execution did not start", "after %s, with the same term and dispatcher", roundTimeout)
 	return false
+}
+
+// findDispatchingFollower waits until a log node that does not lead cell 0 dispatches stage, with at most maxRunningCount running requests.
+func (h *harness) findDispatchingFollower(stage int, maxRunningCount uint32) (found *localcluster.Node, status *pb.CellStatus) {
+	h.waitUntil("a follower dispatches the stage", func() bool {
+		status, _ = h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{}) // nil after an error
+		for _, node := range h.cluster.ListNodes(localcluster.RoleLog) {
+			if status != nil && node.Name == status.Stages[stage].Dispatcher && node.Name != status.Leader && status.Stages[stage].Running <= maxRunningCount {
+				found = node
+			}
+		}
+		return found != nil
+	})
+	require.NotNil(h.t, found)
+	return found, status
 }

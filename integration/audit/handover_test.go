@@ -2,6 +2,7 @@ package audit
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"os"
 	"regexp"
@@ -74,6 +75,11 @@ func (h *harness) listFollowers(leader *localcluster.Node) []*localcluster.Node 
 
 // interruptHandovers drains a leader once for each interruption, in a random order.
 func (h *harness) interruptHandovers(random *rand.Rand) {
+	// With several cells no leader dispatches a stage, and only a gateway's crash is certain to leave calls in doubt.
+	dispatcher, _ := h.findDispatchingFollower(0, math.MaxUint32)
+	require.NoError(h.t, drainNode(h, dispatcher, func() {}))
+	require.NoError(h.t, killNodes(h, h.cluster.ListNodes(localcluster.RoleGateway), func() {}))
+	require.NoError(h.t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
 	interruptions := h.listInterruptions(random)
 	for _, index := range random.Perm(len(interruptions)) {
 		current, leader := interruptions[index], h.findLeader(random.IntN(*cellCount))
