@@ -174,7 +174,7 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 				d.report(now, wire.ItemKind_ITEM_KIND_REVOCATION, visit.message).Nonce = b.nonce
 			}
 			if status == wire.ItemStatus_ITEM_STATUS_POSTPONED {
-				stage.removeItem(visit)
+				d.report(now, wire.ItemKind_ITEM_KIND_POSTPONEMENT, stage.removeItem(visit))
 			} else {
 				stage.scheduler.Requeue(now, scheduled.Request)
 			}

@@ -234,3 +234,11 @@ func TestDirectoryReportsAMissingCellUntilItIsHeard(t *testing.T) {
 	receiveProbe(0)
 	require.False(t, d.directory.IsCellMissing)
 }
+
+func TestPostponedItemGoesBackToItsLeader(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_POSTPONED)
+	require.Len(t, d.reports, 1)
+	require.Equal(t, wire.ItemKind_ITEM_KIND_POSTPONEMENT, d.reports[0].Kind)
+	require.Zero(t, d.stages[0].items.Len())
+}

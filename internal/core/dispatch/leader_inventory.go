@@ -22,9 +22,8 @@ const (
 	// be sent again, so a paused host gets intentLossDelay to deliver its result.
 	lossDelay       = 40 * time.Millisecond
 	intentLossDelay = 2 * time.Second
-	// From backoffLossCount on, each loss doubles that delay, up to 10 s. Otherwise requests
-	// that are postponed for a whole outage of the object store would keep the workers busy.
-	backoffLossCount, maxLossCount = 3, 10
+	// Each postponement doubles lossDelay, up to 10 s, so that an outage of the object store does not keep the workers busy.
+	maxPostponedCount = 8
 	// The first inventory after a loss still lists what workers are about to forward to the lost host.
 	quickRoundsAfterLoss = 2
 
@@ -96,8 +95,7 @@ func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventor
 func (l *Leader) finishInventory(now time.Duration) {
 	l.inventory.isOpen, l.inventory.startAt = false, now+max(inventoryInterval, time.Duration(l.requests.Len())*inventoryTimePerRequest)
 	l.inventory.finishedAt = now
-	followsHostLoss := l.inventory.quickRoundCount > 0
-	if followsHostLoss {
+	if l.inventory.quickRoundCount > 0 {
 		l.inventory.startAt, l.inventory.quickRoundCount = now+lossDelay, l.inventory.quickRoundCount-1
 	}
 	var lost []*Request
@@ -105,14 +103,11 @@ func (l *Leader) finishInventory(now time.Duration) {
 		if r.state != stateDispatched || r.seenRound == l.inventory.round {
 			continue
 		}
-		if followsHostLoss && r.missingAt == Never {
-			r.lossCount = 0
-		}
 		delay := lossDelay
 		if r.HasIntent {
 			delay = intentLossDelay
-		} else if r.lossCount >= backoffLossCount && !r.isCancelled {
-			delay <<= r.lossCount - backoffLossCount + 1
+		} else if r.isPostponed && !r.isCancelled {
+			delay <<= r.postponedCount
 		}
 		if r.missingAt = min(r.missingAt, now); now >= r.missingAt+delay {
 			lost = append(lost, r)
@@ -125,7 +120,6 @@ func (l *Leader) finishInventory(now time.Duration) {
 		if !r.isCancelled || r.HasIntent {
 			l.resentCount++
 		}
-		r.lossCount = min(r.lossCount+1, maxLossCount)
 		l.resend(now, r)
 	}
 }

@@ -5,34 +5,31 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/protocol/wire"
 )
 
-func TestResendsOfARequestThatKeepsVanishingBackOff(t *testing.T) {
+func TestOnlyPostponementsDelayAResend(t *testing.T) {
 	l := startLeader("x", "y")
 	l.Accept(l.now, &Request{ID: RequestID{1, 1}, Route: []uint32{0, 1}, Deadline: l.now + time.Second})
-	countResends := func(duration time.Duration) uint64 {
-		before := l.CountResentRequests()
+	// reports follow each resend.
+	countResends := func(duration time.Duration, reports ...*wire.Item) (count int) {
 		for end := l.now + duration; l.now < end; l.now += inventoryInterval {
+			previousCount := l.CountResentRequests()
 			l.inventory.round++
 			l.finishInventory(l.now)
+			if l.CountResentRequests() > previousCount {
+				count++
+				l.HandleMessage(l.now, l.scripted["x"].link, &wire.DispatchMessage{Transfer: &wire.Transfer{Items: reports}})
+			}
 		}
-		return l.CountResentRequests() - before
+		return count
 	}
-	require.EqualValues(t, 3, countResends(3*time.Second))
-	countResends(time.Minute)
-	require.InDelta(t, 10, countResends(110*time.Second), 1)
-}
-
-func TestLossesWithAHostDoNotBackOff(t *testing.T) {
-	l := startLeader("x", "y")
-	l.Accept(l.now, &Request{ID: RequestID{1, 1}, Route: []uint32{0, 1}, Deadline: l.now + time.Second})
-	for lossIndex := range 2 * maxLossCount {
-		l.restartInventory(l.now)
-		for range 2 {
-			l.now += lossDelay
-			l.inventory.round++
-			l.finishInventory(l.now)
-		}
-		require.EqualValues(t, lossIndex+1, l.CountResentRequests())
-	}
+	postponement := &wire.Item{Kind: wire.ItemKind_ITEM_KIND_POSTPONEMENT, Term: 1, Sequence: 1}
+	require.Equal(t, 20, countResends(20*time.Second))
+	require.Equal(t, 3, countResends(3*time.Second, postponement))
+	countResends(time.Minute, postponement)
+	require.InDelta(t, 10, countResends(110*time.Second, postponement), 1)
+	countResends(11 * time.Second)
+	require.Equal(t, 20, countResends(20*time.Second), "a loss after the outage")
 }

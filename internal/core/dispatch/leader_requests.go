@@ -45,8 +45,9 @@ type Request struct {
 	// isContended means that a copy was dropped because another had the intent.
 	isContended bool
 	isCancelled bool
-	// lossCount is how often this term has found the request lost, up to maxLossCount. A checkpoint or the loss of its host resets it.
-	lossCount uint8
+	// isPostponed means that a shard has dropped the last copy that was sent, for the postponedCount-th time in this term.
+	isPostponed    bool
+	postponedCount uint8
 	// seenRound is the last inventory that listed the request or began before it was
 	// sent. Since missingAt, none has listed it.
 	seenRound uint64
@@ -168,6 +169,7 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 		return
 	}
 	r.state, r.seenRound, r.missingAt, r.isContended = stateDispatched, l.inventory.round, Never, false
+	r.isPostponed = false
 	work := &wire.Item{
 		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: r.Step, Input: r.Input, Timings: r.Timings,
 		Route: r.Route[r.Step:], Accept: r.Accept, Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
@@ -226,6 +228,8 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 		l.logCheckpoint(r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
 		l.log(Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: mergeRetries(r.Retry, report.Retry)}})
+	case report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT:
+		r.isPostponed, r.postponedCount = true, min(r.postponedCount+1, maxPostponedCount)
 	case report.Kind == wire.ItemKind_ITEM_KIND_REVOCATION && r.HasIntent && report.Nonce == r.IntentNonce:
 		l.log(Record{Kind: RecordRevocation, Request: r, Item: report})
 		if r.isContended {
@@ -236,7 +240,7 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 
 func (l *Leader) logCheckpoint(r *Request, report *wire.Item) {
 	l.unfinishedBytes += int64(len(report.Input) - len(r.Input))
-	r.state, r.lossCount = stateCommitting, 0
+	r.state = stateCommitting
 	l.log(Record{Kind: RecordCheckpoint, Request: r, Item: report})
 }
 

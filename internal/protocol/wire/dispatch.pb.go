@@ -90,6 +90,8 @@ const (
 	ItemKind_ITEM_KIND_INTENT ItemKind = 4
 	// The run under nonce has not started and never will.
 	ItemKind_ITEM_KIND_REVOCATION ItemKind = 5
+	// The host has dropped the item, which needs the unavailable object store.
+	ItemKind_ITEM_KIND_POSTPONEMENT ItemKind = 6
 )
 
 // Enum value maps for ItemKind.
@@ -101,14 +103,16 @@ var (
 		3: "ITEM_KIND_RETRY",
 		4: "ITEM_KIND_INTENT",
 		5: "ITEM_KIND_REVOCATION",
+		6: "ITEM_KIND_POSTPONEMENT",
 	}
 	ItemKind_value = map[string]int32{
-		"ITEM_KIND_WORK":       0,
-		"ITEM_KIND_CHECKPOINT": 1,
-		"ITEM_KIND_COMPLETION": 2,
-		"ITEM_KIND_RETRY":      3,
-		"ITEM_KIND_INTENT":     4,
-		"ITEM_KIND_REVOCATION": 5,
+		"ITEM_KIND_WORK":         0,
+		"ITEM_KIND_CHECKPOINT":   1,
+		"ITEM_KIND_COMPLETION":   2,
+		"ITEM_KIND_RETRY":        3,
+		"ITEM_KIND_INTENT":       4,
+		"ITEM_KIND_REVOCATION":   5,
+		"ITEM_KIND_POSTPONEMENT": 6,
 	}
 )
 
@@ -1666,14 +1670,15 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\tShardRole\x12\x13\n" +
 	"\x0fSHARD_ROLE_NONE\x10\x00\x12\x16\n" +
 	"\x12SHARD_ROLE_STANDBY\x10\x01\x12\x15\n" +
-	"\x11SHARD_ROLE_ACTIVE\x10\x02*\x97\x01\n" +
+	"\x11SHARD_ROLE_ACTIVE\x10\x02*\xb3\x01\n" +
 	"\bItemKind\x12\x12\n" +
 	"\x0eITEM_KIND_WORK\x10\x00\x12\x18\n" +
 	"\x14ITEM_KIND_CHECKPOINT\x10\x01\x12\x18\n" +
 	"\x14ITEM_KIND_COMPLETION\x10\x02\x12\x13\n" +
 	"\x0fITEM_KIND_RETRY\x10\x03\x12\x14\n" +
 	"\x10ITEM_KIND_INTENT\x10\x04\x12\x18\n" +
-	"\x14ITEM_KIND_REVOCATION\x10\x05B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x14ITEM_KIND_REVOCATION\x10\x05\x12\x1a\n" +
+	"\x16ITEM_KIND_POSTPONEMENT\x10\x06B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_dispatch_proto_rawDescOnce sync.Once
