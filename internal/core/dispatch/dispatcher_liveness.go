@@ -29,8 +29,9 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 		switch {
 		case worker.isSilent || !worker.hello.ReportsProgress:
 		case worker.isPinged:
-			worker.isSilent = true
+			worker.isSilent, worker.wasJoined = true, worker.joined != nil
 			pool.silentCount++
+			d.endSession(now, worker) // it joins again once it is released
 		default:
 			worker.isPinged = true
 			d.sendToWorker(worker, &wire.ToWorker{IsPing: true})

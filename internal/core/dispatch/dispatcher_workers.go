@@ -44,6 +44,8 @@ type workerLink struct {
 	redirectableAt, claimableAt time.Duration
 	// isPinged means that a ping has no answer, and isSilent that it has had none for workerPingInterval.
 	isPinged, isSilent bool
+	// wasJoined means that the worker served this shard when it last fell silent.
+	wasJoined bool
 }
 
 // workerSession is one epoch of a worker.
@@ -226,11 +228,11 @@ func (d *Dispatcher) MarkLinkSilent(link LinkID) {
 }
 
 func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
-	if worker.joined != nil {
+	if worker.joined != nil || worker.isSilent && worker.wasJoined {
 		d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_WORKER_LOST, "was lost")
-		if session := worker.joined; len(session.batches) == 0 {
-			session.stage.scheduler.RemoveWorker(now, session.scheduled) // after a drain it would not count as lost
-		}
+	}
+	if session := worker.joined; session != nil && len(session.batches) == 0 {
+		session.stage.scheduler.RemoveWorker(now, session.scheduled) // after a drain it would not count as lost
 	}
 	d.endSession(now, worker)
 	d.closeSessions(now, worker, func(*workerSession) bool { return true })
