@@ -238,3 +238,14 @@ func TestDrainOfADispatcherFailsNoAtMostOnceBatch(t *testing.T) {
 	}
 	require.NoError(t, <-drained)
 }
+
+func TestDrainWaitsForALongAtMostOnceBatch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("outlasts a dispatcher's drain timeout of 15 s")
+	}
+	t.Parallel()
+	h, g := startGatedCluster(t, []string{modeNone, modeAtMostOnce}, streamBulk, document{}.encode(), 1)
+	defer time.AfterFunc(17*time.Second, g.release).Stop()
+	require.NoError(t, drainNode(h, g.dispatcher, func() {}))
+	require.Equal(t, "succeeded", h.readOutcome(g.name).Status)
+}

@@ -187,6 +187,11 @@ func (d *Dispatcher) IsDrained(now time.Duration) bool {
 		!slices.ContainsFunc(d.cells, func(cell *cellSession) bool { return !cell.reports.isEmpty() && now < cell.heardAt+leaseTimeout })
 }
 
+// HasAtMostOnceBatch reports whether a stopping host awaits a result that cannot be recomputed. The batch's timeout ends that.
+func (d *Dispatcher) HasAtMostOnceBatch() bool {
+	return slices.ContainsFunc(d.stages, func(stage *hostedStage) bool { return d.isAtMostOnce(stage) && stage.items.Len() > 0 })
+}
+
 // TakeOutput returns what follows from the events so far. Call it after each group of
 // events and at DispatcherOutput.WakeAt.
 func (d *Dispatcher) TakeOutput(now time.Duration) *DispatcherOutput {

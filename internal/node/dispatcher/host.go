@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// drainTimeout bounds the wait for running batches. Only an at_most_once batch is awaited for long.
+	// drainTimeout bounds the wait for other nodes, from the end of the last at_most_once batch.
 	drainTimeout = 15 * time.Second
 	pollInterval = 5 * time.Millisecond
 )
@@ -85,6 +85,9 @@ func (h *Host) Leave() {
 // Drain returns once the running batches have finished, and other
 // nodes have the results. Call it after Leave.
 func (h *Host) Drain(ctx context.Context) {
+	h.waitUntil(ctx, dispatch.Never, func(now time.Duration, core *dispatch.Dispatcher) bool {
+		return core.IsDrained(now) || !core.HasAtMostOnceBatch()
+	})
 	h.waitUntil(ctx, drainTimeout, func(now time.Duration, core *dispatch.Dispatcher) bool { return core.IsDrained(now) })
 }
 
