@@ -31,7 +31,7 @@ type mutant struct {
 
 var mutants = map[string]mutant{
 	"new leader forgets requests": {[]edit{
-		{"internal/node/cell/recovery.go", "close(l.storeIsCurrent)", "recovered = &recovery{index: l.index}\nclose(l.storeIsCurrent)"},
+		{"internal/node/cell/recovery.go", "chain := store.Chain()", "saved = saved[:len(saved)/2]\nchain := store.Chain()"},
 	}, []string{"no_outcome", "read_as_absent"}},
 	"lost requests are sent again despite their intents": {[]edit{
 		{"internal/core/dispatch/leader_requests.go", "if !r.HasIntent {", "if r.HasIntent = false; true {"},
