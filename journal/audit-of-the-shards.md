@@ -63,6 +63,7 @@ Some had two symptoms.
 In the last run with two shards, 3 of 72,345 requests ended as `attempts_exhausted` after about 4.6 s, at a stage whose handler never saw them. Three earlier
 runs had 3 or 4 such outcomes, which were not traced. P1 allows a failure, so no rule reports it. The suspected cause: a shard that is cut from its workers
 hedges a lone request on three of them, the links time out together, and each loss counts as an attempt. Whether 4fdd9d6 does the same was not checked.
+It was [confirmed and fixed later](platform-faults-and-attempts.md).
 
 ## Observations
 

@@ -47,6 +47,8 @@ but in a unit test the fourth lost host already delayed the resend. The count no
 
 ## What remains
 
+Both were [fixed later](platform-faults-and-attempts.md).
+
 - Three workers whose processes are killed while they run one stream's retries, and that are never replaced, look like the work of a poison document.
   They can block that stream at their shard for up to a minute.
 - A host that answers the leaders but is cut off from the workers keeps its requests until those links time out.

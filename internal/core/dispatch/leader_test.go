@@ -186,3 +186,15 @@ func TestOutcomeNeedsTheCapabilityAndAPassedDeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedPausesMakeAHostSilentOnlyOnce(t *testing.T) {
+	l := startLeader("x", "y")
+	l.Accept(l.now, &Request{ID: RequestID{1, 1}, Route: []uint32{0, 1}, Deadline: l.now + time.Minute})
+	for pauseIndex := range 4 {
+		l.scripted["y"].isSilent = true
+		l.runFor(280 * time.Millisecond)
+		require.Equal(t, pauseIndex == 0, l.findHost("y").isSilent, "pause %d", pauseIndex)
+		l.scripted["y"].isSilent = false
+		l.runFor(time.Second)
+	}
+}
