@@ -36,6 +36,9 @@ It now pings them after 0.2 s without a result. Seeds of the directed test that 
 The shard sends copies of its running items and keeps the originals. Giving them up would let a starved worker with long batches lose every one.
 Copies that meet at a shard now merge their attempt counts, or the copy with fewer would survive for ever.
 
+Two of 500 fresh seeds still failed. In one the copy was lost, and the original hid that from the inventories, which now leave it out. In the other a single
+worker had a backlog of over 2 s, so the test now waits until the workers are idle, with the links still open.
+
 ## Workers that are never replaced
 
 Three exits that were charged to a stream blocked it for a minute. That also happened with one poison document and a slow restart. The stream now gets one batch

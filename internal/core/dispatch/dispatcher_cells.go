@@ -297,6 +297,9 @@ func (d *Dispatcher) takeInventory(cell *cellSession, round uint64) *wire.Invent
 	}
 	for _, stage := range d.stages {
 		for visit := range stage.items.All() {
+			if visit.isCopied && !d.cancellations.contains(visit.message) {
+				continue // its batch may never return, and the copy may be lost
+			}
 			add(visit.message)
 		}
 	}

@@ -31,6 +31,7 @@ func (w *world) observeBatch(link *endpoint, sent *wire.Batch) {
 }
 
 func (w *world) observeStart(s *session, started *wire.Batch) {
+	s.worker.batchStartedAt = w.now
 	if batch := w.singleItemBatches[batchKey{s.process, started.Epoch, started.Id}]; batch != nil {
 		batch.request, batch.unitIndex = w.findRequest(started.Accepts[0]), s.worker.unitIndex
 	}

@@ -11,7 +11,9 @@ const (
 	linkTimeout = 5 * time.Second
 	// maxPartitionLatency bounds the time that a request takes once the cluster has adapted to a partition.
 	maxPartitionLatency = 2 * time.Second
-	partitionTime       = loadTime + linkTimeout + maxRecoveryTime + 3*maxPartitionLatency
+	// maxBacklogGap is the longest time between two batches of a worker whose stage has a backlog.
+	maxBacklogGap = 250 * time.Millisecond
+	partitionTime = loadTime + linkTimeout + maxRecoveryTime + 3*maxPartitionLatency
 )
 
 // checkProgressInPartition cuts any of the links of some nodes, in either direction, and requires
@@ -85,6 +87,10 @@ func (w *world) checkProgressWithoutWorkers() {
 		w.blockLinks(isolated.machine, k.machine, direction, partitionTime)
 	}
 	w.runUntil(w.now + maxPartitionLatency)
+	// A backlog may take longer. The links stay open meanwhile.
+	w.waitUntil(w.now+maxRecoveryTime, func() bool {
+		return !slices.ContainsFunc(w.workers, func(k *worker) bool { return w.now-k.batchStartedAt < maxBacklogGap })
+	})
 	// A request with an intent or a cancellation waits for a batch that may be running.
 	isOverdue := func(r *request) bool { return isUnfinished(r) && !r.logged.HasIntent && !r.isCancelRequested }
 	if index := slices.IndexFunc(w.requests, isOverdue); index >= 0 {

@@ -18,8 +18,9 @@ const forgedOutput = "forged"
 // worker is a machine that runs one unit of the chain.
 type worker struct {
 	*machine
-	unitIndex int
-	version   string
+	unitIndex      int
+	batchStartedAt time.Duration
+	version        string
 	// session is nil while the process is down.
 	session *session
 }
