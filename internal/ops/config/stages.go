@@ -106,6 +106,10 @@ func (v *validator) validateStageChange(current, next *pb.Chain) {
 		v.require(false, fmt.Sprintf("stages[%d]", id), "is %s but the cluster has %s; a stage's name, effect and group are fixed, so use a new name",
 			describeIdentity(next.Stages[id]), describeIdentity(current.Stages[id]))
 	}
+	for _, unit := range route.ListUnits(next) {
+		v.require(unit.First >= knownCount || unit.First+unit.Count <= knownCount, fmt.Sprintf("stages[%d].group", knownCount),
+			"group %q exists, and groups are fixed", unit.Stage.GetName())
+	}
 	for id, stage := range next.GetStages() {
 		expected := id >= knownCount || current.Stages[id].GetAdded()
 		v.require(stage.GetAdded() == expected, fmt.Sprintf("stages[%d].added", id), "is %t, expected %t", stage.GetAdded(), expected)

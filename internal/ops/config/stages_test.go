@@ -71,6 +71,9 @@ func TestGroupsChangeOnlyAsAWhole(t *testing.T) {
 		_, err := applyStages(newFileChain("a pair/b pair/c"), stages)
 		require.ErrorContains(t, err, "groups are fixed", stages)
 	}
+	extended := newFileChain("a pair/b pair/c pair/d")
+	extended.Stages[3].Added = true
+	require.ErrorContains(t, ValidateChainChange(newFileChain("a pair/b pair/c"), extended), "groups are fixed")
 }
 
 func TestStageIDsAreLimited(t *testing.T) {
