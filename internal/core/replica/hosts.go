@@ -41,12 +41,19 @@ func (s *Session[Link]) TakeAddresses() []string {
 		addresses = append(addresses, s.seeds...)
 	}
 	for _, h := range s.hosts {
-		if h.epoch != 0 || h == s.shard {
+		if s.isServing(h) {
 			addresses = append(addresses, h.address)
 		}
 	}
 	return addresses
 }
+
+// needsLink is false for a host that TakeAddresses omits. Its link is about to close, which loses what has not been written.
+func (s *Session[Link]) needsLink(h *host[Link]) bool {
+	return slices.Contains(s.knownAddresses, h.address) || s.isServing(h) || slices.Contains(s.seeds, h.address) && s.needsSeeds()
+}
+
+func (s *Session[Link]) isServing(h *host[Link]) bool { return h.epoch != 0 || h == s.shard }
 
 func (s *Session[Link]) needsSeeds() bool {
 	return !slices.ContainsFunc(s.hosts, func(h *host[Link]) bool {

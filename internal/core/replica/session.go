@@ -175,7 +175,7 @@ func (s *Session[Link]) FinishBatch(now, startedAt time.Duration, batch Batch[Li
 	}
 	for _, forwarding := range batch.TakeForwardings(result) {
 		target := s.findHost(forwarding.Address)
-		if target == nil || target.directory.GetIsClosing() && !forwarding.IsToLeader {
+		if target == nil || !s.needsLink(target) || target.directory.GetIsClosing() && !forwarding.IsToLeader {
 			continue
 		}
 		switch transfer := batch.Forward(forwarding, result); {
