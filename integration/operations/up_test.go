@@ -45,6 +45,21 @@ func TestUpLeavesNoChildAndReopensItsData(t *testing.T) {
 	requirePrivate(t, filepath.Join(d.directory, "data"))
 }
 
+func TestUpAppliesChangedStages(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t).start()
+	d.requireResult(d.submit(d.Token, "alpha", "old", "hello"), "HELLO")
+	d.stop(syscall.SIGTERM)
+	content, err := os.ReadFile(filepath.Join(d.directory, "vireo.yaml"))
+	require.NoError(t, err)
+	d.writeFile("vireo.yaml", strings.Replace(string(content), "name: upper", "name: capitals", 1))
+
+	d.start()
+	require.Contains(t, d.submit(d.Token, "alpha", "new", "hello").body, `"capitals"`)
+	require.Contains(t, d.get(d.Token, "alpha", "old").body, `"upper"`)
+	require.NotContains(t, d.run(0, "capitals", "status"), "upper")
+}
+
 func requirePrivate(t *testing.T, directory string) {
 	t.Helper()
 	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {

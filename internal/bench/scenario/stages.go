@@ -58,10 +58,22 @@ func buildChain(simulated *workload.Workload, policy string, units []workload.Un
 	return chain
 }
 
+// updateChain repeats a change that the workload's faults may have prevented: a higher feature level needs an answer from every node.
+func (operator *operator) updateChain(ctx context.Context, edit control.Edit) error {
+	const retryDelay = 100 * time.Millisecond
+	for {
+		_, err := control.UpdateChain(ctx, operator.cluster.Admin, false, edit)
+		if err == nil || len(operator.workload.Faults) == 0 || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(retryDelay)
+	}
+}
+
 func (operator *operator) changeStages(ctx context.Context, description string, units []workload.Unit) error {
 	return operator.perform(ctx, scheduleStep(operator.workload, 0, 1), description, func() error {
 		change := bench.StageChange{Chain: buildChain(operator.workload, operator.policy, units), StartedAt: time.Now()}
-		_, err := control.UpdateChain(ctx, operator.cluster.Admin, false, control.ApplyFile(change.Chain))
+		err := operator.updateChain(ctx, control.ApplyFile(change.Chain))
 		change.FinishedAt = time.Now()
 		operator.stageChanges = append(operator.stageChanges, change)
 		return err
@@ -78,7 +90,7 @@ func addMiddleStage(ctx context.Context, operator *operator) error {
 	middle, _ := splitMiddleUnit(operator.workload)
 	description := fmt.Sprintf("register stage %s and start its workers", middle.Name)
 	err := operator.perform(ctx, scheduleStep(operator.workload, 0, 1), description, func() error {
-		_, err := control.UpdateChain(ctx, operator.cluster.Admin, false, control.RegisterStages(operator.workload.Chain(operator.policy)))
+		err := operator.updateChain(ctx, control.RegisterStages(operator.workload.Chain(operator.policy)))
 		if err != nil {
 			return err
 		}

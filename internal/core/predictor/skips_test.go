@@ -35,3 +35,19 @@ func TestSkipsAreLearnedByStreamAndTypeInASmallSnapshot(t *testing.T) {
 		require.InDelta(t, 0.25, snapshot.VisitProbability(1, mixedStream, "pdf"), 0.08)
 	}
 }
+
+func TestSkipsOfHighStageIDsAreEncodedOnlyIfThereAreAny(t *testing.T) {
+	for stage, isWide := range map[int]bool{narrowShareCount - 1: false, narrowShareCount: true, 31: true} {
+		table := NewSkipTable(nil, 1)
+		for range skipWindow {
+			table.Observe(0, "pdf", 1|1<<stage, 1)
+		}
+		encoded, err := table.TakeSnapshot().AppendBinary(nil)
+		require.NoError(t, err)
+		require.Equal(t, isWide, encoded[0] == wideSharesMarker)
+		decoded, rest, err := DecodeSkipSnapshot(encoded)
+		require.NoError(t, err)
+		require.Empty(t, rest)
+		require.Equal(t, route.Set(1)<<stage, decoded.FindUsualSkips(0, "pdf"))
+	}
+}

@@ -46,7 +46,8 @@ func TestSetSplitsAtAnIndex(t *testing.T) {
 
 func TestSkipFollowsTheOrderOfTheRequestsRoute(t *testing.T) {
 	table := NewTable(&pb.Chain{Stages: []*pb.Stage{
-		{Name: "a", Position: 1}, {Name: "b", Position: 4}, {Name: "c", Position: 0}, {Name: "d", Position: 2}, {Name: "removed", Position: 3, Inactive: true},
+		{Name: "a", Position: 1}, {Name: "b", Position: 4}, {Name: "c", Position: 0}, {Name: "d", Position: 2},
+		{Name: "removed", Position: 3, Inactive: true},
 	}})
 	for _, test := range []struct {
 		ahead    []uint32

@@ -103,7 +103,8 @@ func writeMembers(table io.Writer, cell *pb.CellStatus) {
 func writeStages(table io.Writer, cells []*pb.CellStatus) {
 	stages := cells[0].Stages // the lowest cell with a leader is the coordinator
 	fmt.Fprintln(table, "STAGE\tDISPATCHER\tWORKERS\tDESIRED\tQUEUED\tRUNNING\tMEAN BATCH\tQUEUE MS\tRUN MS\tBUDGET MS\tSHARDS (WORKERS)")
-	for _, stage := range slices.SortedStableFunc(slices.Values(stages), func(a, b *pb.StageStatus) int { return cmp.Compare(a.Position, b.Position) }) {
+	comparePositions := func(a, b *pb.StageStatus) int { return cmp.Compare(a.Position, b.Position) }
+	for _, stage := range slices.SortedStableFunc(slices.Values(stages), comparePositions) {
 		description := describeStage(cells, slices.Index(stages, stage))
 		if description == "" {
 			continue

@@ -203,6 +203,22 @@ func TestViewAddsStreamsOverCellsAndCountsStagesOnce(t *testing.T) {
 	}
 }
 
+func TestViewHasThePresentOrderAndTheRecordsOfEarlierChains(t *testing.T) {
+	chain, cells := newTestChain(), readCells(1, func(*cellState) {})
+	expected := NewView(chain, &pb.Token{Admin: true}, cells, 1080)
+	for _, stage := range chain.Stages {
+		stage.Position = 1
+	}
+	chain.Stages = append(chain.Stages, &pb.Stage{Name: "removed", Inactive: true}, &pb.Stage{Name: "first"})
+	cells[0].Status.Stages = append(cells[0].Status.Stages, &pb.StageStatus{Name: "removed", Inactive: true})
+
+	view := NewView(chain, &pb.Token{Admin: true}, cells, 1080)
+	require.Equal(t, "first", view.Stages[0].Name)
+	require.Equal(t, expected.Stages, view.Stages[1:])
+	require.Equal(t, expected.Series[0].Queued, view.Series[0].Queued[1:])
+	require.Equal(t, expected.Alerts, view.Alerts)
+}
+
 func TestFullPageEndsOnAWholeSecond(t *testing.T) {
 	encodeSeconds := func(seconds ...int64) (records [][]byte) {
 		for _, second := range seconds {

@@ -58,7 +58,8 @@ func (p *slackPolicy) computeStageDeadline(now time.Duration, request *scheduler
 	var ownTime, totalTime float64
 	for index := range ahead.All() {
 		setup, measured := plan.GetStage(index)
-		stageTime := float64(setup+scheduler.BatchOverhead) + min(p.referenceBatch, float64(max(stages[index].GetMaxBatch(), 1)))*float64(measured.MeanItemCost)
+		batchSize := min(p.referenceBatch, float64(max(stages[index].GetMaxBatch(), 1)))
+		stageTime := float64(setup+scheduler.BatchOverhead) + batchSize*float64(measured.MeanItemCost)
 		totalTime += stageTime
 		if index == stage.Index() {
 			ownTime = stageTime

@@ -52,7 +52,9 @@ func hasCanary(chain *pb.Chain) bool {
 }
 
 func hasChangedStages(chain *pb.Chain) bool {
-	return slices.ContainsFunc(chain.GetStages(), func(stage *pb.Stage) bool { return stage.GetAdded() || stage.GetInactive() || stage.GetPosition() != 0 })
+	return slices.ContainsFunc(chain.GetStages(), func(stage *pb.Stage) bool {
+		return stage.GetAdded() || stage.GetInactive() || stage.GetPosition() != 0
+	})
 }
 
 // ComputeLevel returns the level of next when it replaces current, which is nil in a new cell.
