@@ -72,3 +72,4 @@ Not done: the budgets and admission do not learn how often a stage is skipped, a
 
 A changed route is live, so a stage that exists can be put on routes and taken off them. Adding one needs IDs that differ from chain order.
 Routes as bit sets, padded timings, the saved cost model, the timeline's intervals and the SDK's list of names all index by position.
+[Live changes](stage-changes.md) came later, and kept all of those.
