@@ -5,10 +5,11 @@
 // Only the shards of the highest rank get traffic, and among them those that answer. Each gets
 // the share
 //
-//	weight = exp(-delay / (deadline / toleranceDivisor))
+//	weight = exp(-(delay + penalty) / (deadline / toleranceDivisor))
 //
 // A shard that is 4 ms slower than its sibling thus gets a quarter of the batches with a
-// deadline of 150 ms, and nearly half of those with 2 s.
+// deadline of 150 ms, and nearly half of those with 2 s. The penalty integrates the difference in delay, so
+// tight batches gather at a shard that stays slightly faster, slowly enough for the workers to follow.
 package steering
 
 import (
@@ -26,7 +27,9 @@ const (
 
 	toleranceDivisor = 40
 	// Tight requests overtake a backlog, and workers follow it, so 1/backlogDivisor of it counts as delay.
-	backlogDivisor = 8
+	backlogDivisor = 32
+	// In each penaltyTime, a shard's penalty grows by the amount by which its delay exceeds the preferred shard's, up to maxPenalty.
+	penaltyTime, maxPenalty = 250 * time.Millisecond, 8 * time.Millisecond
 	// A shard with under fullWorkerRatio of a sibling's workers, as after a pause, regains its traffic as they return.
 	fullWorkerRatio = 0.5
 )
@@ -36,6 +39,8 @@ type Shard struct {
 	*Peer
 	// Rank is the sum of wire.Shard.rank over the cells that list the shard.
 	Rank uint32
+	// penalty is 0 for the preferred shard of a stage.
+	penalty time.Duration
 }
 
 type stageShards struct {
@@ -55,6 +60,8 @@ type Table struct {
 	peers   []*Peer
 	stages  []*stageShards
 	weights []float64
+	// penalizedAt is when the penalties were last updated.
+	penalizedAt time.Duration
 }
 
 // NewTable returns a table without shards. ownAddress is empty for a leader.
@@ -90,6 +97,7 @@ func (t *Table) FindPeerByLink(link uint64) *Peer {
 
 // SetRosters replaces the shards by those that the leaders of the cells list.
 func (t *Table) SetRosters(rosters ...*wire.Roster) {
+	previous := Table{stages: t.stages}
 	t.stages = nil
 	isListed := map[*Peer]bool{}
 	for _, roster := range rosters {
@@ -103,6 +111,7 @@ func (t *Table) SetRosters(rosters ...*wire.Roster) {
 	for _, stage := range t.stages {
 		shards := stage.shards
 		slices.SortStableFunc(shards, func(a, b Shard) int { return int(b.Rank) - int(a.Rank) })
+		stage.copyPenalties(previous.ListShards(stage.id))
 		for index := 1; index < len(shards) && shards[index].Rank == shards[0].Rank; index++ {
 			shards[0].pingInterval, shards[index].pingInterval = fastPingInterval, fastPingInterval
 		}
@@ -116,7 +125,30 @@ func (s *stageShards) addRank(peer *Peer, rank uint32) {
 			return
 		}
 	}
-	s.shards = append(s.shards, Shard{peer, rank})
+	s.shards = append(s.shards, Shard{Peer: peer, Rank: rank})
+}
+
+func (s *stageShards) copyPenalties(previous []Shard) {
+	for index := range s.shards {
+		for _, known := range previous {
+			if known.Peer == s.shards[index].Peer {
+				s.shards[index].penalty = known.penalty
+			}
+		}
+	}
+}
+
+// updatePenalties covers the shards of the highest rank.
+func (s *stageShards) updatePenalties(elapsed time.Duration) {
+	least, count := never, 0
+	for ; count < len(s.shards) && s.shards[count].Rank == s.shards[0].Rank; count++ {
+		shard := &s.shards[count]
+		shard.penalty += time.Duration(float64(shard.estimateDelay(s.id)) * float64(elapsed) / float64(penaltyTime))
+		least = min(least, shard.penalty)
+	}
+	for index := range count {
+		s.shards[index].penalty = min(s.shards[index].penalty-least, maxPenalty)
+	}
 }
 
 func (t *Table) getStage(id uint32) *stageShards {
@@ -141,7 +173,8 @@ func (t *Table) IsReachable(shard Shard) bool {
 // IsOutranked reports whether stage has a shard of a higher rank than the table's own host.
 func (t *Table) IsOutranked(stage uint32) bool {
 	shards := t.ListShards(stage)
-	return len(shards) > 0 && shards[0].Rank > 0 && !slices.Contains(shards, Shard{t.self, shards[0].Rank})
+	isFirstSelf := func(shard Shard) bool { return shard.Peer == t.self && shard.Rank == shards[0].Rank }
+	return len(shards) > 0 && shards[0].Rank > 0 && !slices.ContainsFunc(shards, isFirstSelf)
 }
 
 // Select returns the reachable shard for a batch whose tightest request has the whole
@@ -180,7 +213,7 @@ func (t *Table) computeWeights(stage uint32, candidates []Shard, tolerance time.
 	for _, shard := range candidates {
 		delay := math.Inf(1)
 		if t.IsReachable(shard) {
-			delay = float64(shard.estimateDelay(stage))
+			delay = float64(shard.estimateDelay(stage) + shard.penalty)
 			mostWorkers = max(mostWorkers, float64(shard.GetLoad(stage).GetWorkers()))
 		}
 		t.weights = append(t.weights, delay)
@@ -205,6 +238,12 @@ func (p *Peer) estimateDelay(stage uint32) time.Duration {
 // Poll calls ping for each peer that is due for one, and divert for each that has just become
 // silent. It returns the time of the next call.
 func (t *Table) Poll(now time.Duration, ping, divert func(*Peer)) (wakeAt time.Duration) {
+	if elapsed := now - t.penalizedAt; elapsed >= fastPingInterval {
+		t.penalizedAt = now
+		for _, stage := range t.stages {
+			stage.updatePenalties(min(elapsed, slowPingInterval))
+		}
+	}
 	wakeAt = never
 	for _, peer := range t.peers {
 		isPingDue, hasFallenSilent := peer.poll(now)

@@ -50,10 +50,11 @@ func TestShareFollowsTheDelayAndTheDeadline(t *testing.T) {
 		roundTrip, deadline time.Duration
 		expected            float64
 	}{
-		"equal shards":             {time.Millisecond, tight, 0.5},
-		"tight batches avoid it":   {17 * time.Millisecond, tight, 0.1},
-		"loose batches still come": {17 * time.Millisecond, loose, 0.46},
-		"a silent shard":           {0, loose, 0},
+		"equal shards":               {time.Millisecond, tight, 0.5},
+		"tight batches avoid it":     {17 * time.Millisecond, tight, 0.014},
+		"a small lasting difference": {5 * time.Millisecond, tight, 0.08},
+		"loose batches still come":   {17 * time.Millisecond, loose, 0.42},
+		"a silent shard":             {0, loose, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestSender()
