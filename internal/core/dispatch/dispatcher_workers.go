@@ -40,6 +40,8 @@ type workerLink struct {
 	sessions  []*workerSession
 	joined    *workerSession
 	lastEpoch uint64
+	// lastScheduled has what the scheduler has learned in the latest epoch, or is nil.
+	lastScheduled *scheduler.Worker
 	// The worker is not redirected before redirectableAt, nor claimed before claimableAt.
 	redirectableAt, claimableAt time.Duration
 	// isPinged means that a ping has no answer, and isSilent that it has had none for workerPingInterval.
@@ -159,10 +161,11 @@ func (d *Dispatcher) joinWorker(now time.Duration, worker *workerLink, join *wir
 	}
 	session := &workerSession{worker: worker, stage: stage, epoch: join.Epoch}
 	session.scheduled = stage.scheduler.AddWorker(now, scheduler.WorkerOptions{
-		Pool: int(worker.hello.Pool), Version: worker.hello.Version, Owner: session,
+		Pool: int(worker.hello.Pool), Version: worker.hello.Version, Owner: session, Previous: worker.lastScheduled,
 		CompletedBatches: int(join.CompletedBatches), FailedBatches: int(join.FailedBatches),
 	})
 	worker.joined, worker.sessions, worker.claimableAt = session, append(worker.sessions, session), now
+	worker.lastScheduled = session.scheduled
 	stage.joinedCount++
 	stage.sessionCount++
 	d.pingSiblings(stage)

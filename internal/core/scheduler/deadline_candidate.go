@@ -198,11 +198,11 @@ func (c *candidate) mustDispatchNow() bool {
 	return c.queue.waiting.window[c.anchor].key-c.queue.plan.getReserve(c.getRequest(c.anchor))-c.builder.resultBase < minPassOverGaps*c.workerGap
 }
 
-// toleratesStart reports whether the candidate may be queued behind the
-// worker's running batch. Otherwise it is better off on the next idle worker.
-func (c *candidate) toleratesStart() bool {
+// computeMaxStartDeviation returns how uncertain the end of a running batch may be for the candidate
+// to be queued behind it. Otherwise it is better off on the next idle worker.
+func (c *candidate) computeMaxStartDeviation() time.Duration {
 	saving := c.queue.pool.stage.medianLatency.value() / 2
-	return c.builder.startDeviation <= max(scaleDuration(c.allotItemTime(c.anchor), startDeviationShare), saving)
+	return max(scaleDuration(c.allotItemTime(c.anchor), startDeviationShare), saving)
 }
 
 // regroupBySize rebuilds a batch with much padding from its anchor and the

@@ -92,6 +92,10 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 	request.budget, request.infeasibleAt = budget, request.Deadline-aloneTime+aloneTime/infeasibilityTolerance
 	request.keptItemTime = scaleDuration(undelayedItemTime, q.tuning.keptItemTime)
 	request.deferral = q.computeDeferral(request, latestStart-now)
+	if resultBase := now + stage.medianLatency.value(); request.class == plan.UrgentClass && request.infeasibleAt < resultBase {
+		// It gets no planned batch. Without its delay, looser classes would keep no reserve for one as long.
+		stage.delays.addSincePlan(request.Deadline-resultBase, request.History)
+	}
 	stageDeadline = now + plan.setup + request.cost + itemTime
 	if q.isLong(request) {
 		q.long.requests.Push(latestStart+request.deferral, request)
@@ -130,7 +134,8 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 	}
 	switch isIdle := len(builder.worker.batches) == 0; {
 	case bestScore >= q.tuning.readyScore:
-		if q.candidate.toleratesStart() {
+		if builder.startDeviation <= q.candidate.computeMaxStartDeviation() {
+			q.candidate.selectWorker()
 			q.commitCandidate(now)
 		}
 	case isLateReady || (isIdle && len(q.waiting.window) == 0):

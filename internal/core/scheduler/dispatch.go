@@ -208,7 +208,9 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 		if batch.isPredicted {
 			s.overrun.add(now, runTime-batch.Predicted)
 		}
-		s.observeLatency(now, now-batch.sentAt-waitTime-runTime)
+		latency := now - batch.sentAt - waitTime - runTime
+		s.observeLatency(now, latency)
+		worker.recordLatency(latency)
 		s.updateBatchCost()
 	}
 	worker.health.observeResult(now, batch)

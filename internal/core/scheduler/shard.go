@@ -12,7 +12,7 @@ const (
 	// needHorizon is the time over which EstimateNeededWorkers averages arrivals, and in which it clears the queue.
 	needHorizon = 100 * time.Millisecond
 	// A request is at risk if its last batch leaves it less slack than riskRoundTrips to a worker.
-	riskRoundTrips = 12
+	riskRoundTrips = 20
 	// maxPlatformLoad bounds the price on a machine that other work keeps busy, where larger batches cure nothing.
 	maxPlatformLoad = 1.05
 )
@@ -79,8 +79,12 @@ func (s *Stage) IsAtRisk(request *Request) bool {
 	return -riskRoundTrips*roundTrip/4 < slack && slack < riskRoundTrips*roundTrip
 }
 
-// restoreHealth continues from what another shard has seen of worker.
+// restoreHealth continues from what other shards, and this one earlier, have seen of w.
 func (w *Worker) restoreHealth() {
+	if w.Previous != nil {
+		w.replica, w.excessLatency = w.Previous.replica, w.Previous.excessLatency
+		w.Previous = nil // or each epoch would keep all earlier ones in memory
+	}
 	if w.profile.IsWarm() {
 		w.health.rampStep = min(max(w.health.rampStep, w.CompletedBatches), fullRamp)
 	}

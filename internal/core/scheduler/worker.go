@@ -26,6 +26,8 @@ type WorkerOptions struct {
 	Owner       any
 	// CompletedBatches counts the results that the worker gave other shards, and FailedBatches the last ones without a success.
 	CompletedBatches, FailedBatches int
+	// Previous is the same process as it last served this host, or nil. Its measured speed is kept.
+	Previous *Worker
 }
 
 // Worker is one replica. It runs its batches one at a time, in order.
@@ -37,6 +39,8 @@ type Worker struct {
 	replica predictor.Replica
 	// versionFactor is the run time under profile over that under the stage's primary profile.
 	versionFactor float64
+	// excessLatency is the recent dispatch latency above the stage's median.
+	excessLatency time.Duration
 	health        workerHealth
 	failures      workerFailures
 	// batches holds the dispatched batches without an answer, oldest first.
@@ -52,6 +56,8 @@ type Worker struct {
 
 	// set is the workerSet that contains the worker, or nil.
 	set *workerSet
+	// excessTime is the result of estimateExcessTime as it entered that set, and rank its sort key there.
+	excessTime, rank time.Duration
 	// timerIndex is the position in Stage.timers, or -1.
 	timerIndex int
 	timerAt    time.Duration
@@ -126,7 +132,7 @@ func (s *Stage) updateWorker(now time.Duration, worker *Worker) {
 	}
 	worker.updateAvailability(now)
 	if set != worker.set || set == &worker.pool.prefetchable {
-		worker.moveTo(set)
+		worker.moveTo(now, set)
 		if set != nil {
 			worker.pool.requestDispatch()
 		}
@@ -191,9 +197,13 @@ func (w *Worker) canPrefetch() bool {
 	if stage.isAtMostOnce() {
 		depth = 2 // every batch in flight is in doubt if the worker is lost
 	}
-	return len(w.batches) < depth && running.escalation == escalationNone && running.kind == batchRegular && w.isHealthy &&
-		w.startDeviation() <= maxPrefetchDeviation*stage.medianLatency.value() &&
-		!w.health.isStraggler && w.health.limitBatchSize(stage.maxBatch) == stage.maxBatch
+	return len(w.batches) < depth && running.escalation == escalationNone && running.kind == batchRegular &&
+		w.startDeviation() <= maxPrefetchDeviation*stage.medianLatency.value() && w.takesFullBatches()
+}
+
+func (w *Worker) takesFullBatches() bool {
+	maxBatch := w.pool.stage.maxBatch
+	return w.isHealthy && !w.health.isStraggler && w.health.limitBatchSize(maxBatch) == maxBatch
 }
 
 func (w *Worker) lastBatch() *Batch { return w.batches[len(w.batches)-1] }
@@ -216,17 +226,20 @@ func (w *Worker) startDeviation() (sum time.Duration) {
 	return sum
 }
 
-// workerSet holds workers by ascending startDeviation, then in the order of their insertion.
+// workerSet holds workers by ascending rank, then in the order of their insertion.
 type workerSet []*Worker
 
-func (w *Worker) moveTo(set *workerSet) {
+func (w *Worker) moveTo(now time.Duration, set *workerSet) {
 	if w.set != nil {
 		index := slices.Index(*w.set, w)
 		*w.set = slices.Delete(*w.set, index, index+1)
 	}
-	if w.set = set; set != nil {
+	w.set = set
+	if set != nil {
+		w.excessTime = w.estimateExcessTime()
+		w.rank = now/overtakeFactor + w.startDeviation() + w.excessTime
 		index := len(*set)
-		for index > 0 && (*set)[index-1].startDeviation() > w.startDeviation() {
+		for index > 0 && (*set)[index-1].rank > w.rank {
 			index--
 		}
 		*set = slices.Insert(*set, index, w)
