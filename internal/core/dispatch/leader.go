@@ -66,7 +66,6 @@ type Leader struct {
 	router          router
 	inventory       inventory
 	resentCount     uint64
-	commitTimes     commitTimes
 	// routedCounts holds, by stage ID, the number of requests whose route has the stage.
 	routedCounts [pb.MaxStageIDCount]int
 	// cancelled holds the cancelled requests without an outcome, oldest first, and cancellations what probes list of them.

@@ -170,16 +170,15 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	}
 	r.state, r.seenRound, r.missingAt, r.isContended = stateDispatched, l.inventory.round, Never, false
 	r.isPostponed = false
-	margin := l.computeCommitMargin(r)
 	work := &wire.Item{
 		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: r.Step, Input: r.Input, Timings: r.Timings,
 		Route: r.Route[r.Step:], Accept: r.Accept, Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
-		DueClockUs: (r.Deadline - margin + l.config.ClockOffset).Microseconds(), Retry: r.Retry, Capability: r.Capability,
+		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry, Capability: r.Capability,
 		Tier: uint32(admission.SelectTier(r.AdmissionKind)),
 	}
 	writeHistory(work, history)
 	if l.table.Chain.Streams[r.Stream].FailLate {
-		work.TransitUs = (r.Transit + margin).Microseconds()
+		work.TransitUs = r.Transit.Microseconds()
 	}
 	l.router.add(now, work.Route[0], work)
 }
@@ -262,10 +261,6 @@ func (l *Leader) handleIntent(h *host, r *Request, report *wire.Item, isCurrent 
 // CommitRecords does the work that waited for the oldest records to commit. After a
 // RecordCompletion the Leader no longer refers to its request.
 func (l *Leader) CommitRecords(now time.Duration, records []Record) {
-	if first := slices.IndexFunc(records, func(record Record) bool { return record.Kind == RecordAccept }); first >= 0 {
-		accepted := records[first].Request
-		l.commitTimes.add(now - (accepted.Deadline - accepted.totalTime))
-	}
 	for index := range records {
 		switch record, r := &records[index], records[index].Request; record.Kind {
 		case RecordAccept:

@@ -198,24 +198,3 @@ func TestRepeatedPausesMakeAHostSilentOnlyOnce(t *testing.T) {
 		l.runFor(time.Second)
 	}
 }
-
-func TestSlowCommitsAdvanceTheDueTimeOfTheCellsRequests(t *testing.T) {
-	const deadline = 150 * time.Millisecond
-	l, sequence := startLeader("x"), uint64(0)
-	measureMargin := func(commitTime time.Duration, count int) time.Duration {
-		var r *Request
-		for range count {
-			sequence++
-			r = &Request{ID: RequestID{1, sequence}, Route: []uint32{0, 1}, Deadline: l.now + deadline}
-			l.Accept(l.now, r)
-			l.runFor(commitTime)
-			l.CommitRecords(l.now, []Record{{Kind: RecordAccept, Request: r}, {Kind: RecordCompletion, Request: r, Item: &wire.Item{}}})
-		}
-		items := l.scripted["x"].items
-		return r.Deadline - wire.FromMicroseconds(items[len(items)-1].DueClockUs)
-	}
-	require.Less(t, measureMargin(2*time.Millisecond, 10_000), time.Millisecond/4)
-	require.Less(t, measureMargin(100*time.Millisecond, 2), time.Millisecond/2, "one pause")
-	require.InDelta(t, 10*time.Millisecond, measureMargin(12*time.Millisecond, 200), float64(time.Millisecond))
-	require.Less(t, measureMargin(2*time.Millisecond, 200), time.Millisecond/4)
-}
