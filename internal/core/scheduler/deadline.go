@@ -17,6 +17,7 @@ import (
 //   - deadline_limit.go bounds that price while a surge makes the tightest class late.
 //   - deadline_budget.go and deadline_plan.go divide slack at the least expected cost.
 //   - deadline_queue.go and deadline_candidate.go group requests with similar slack.
+//   - deadline_spare.go leaves the fastest workers, and some ready ones, to the tightest class.
 //   - deadline_late.go moves requests that would only delay others out of the way.
 //   - deadline_surplus.go lets reserved requests overtake those beyond a reservation.
 //   - deadline_long.go keeps workers free of requests that alone outlast a tight deadline.

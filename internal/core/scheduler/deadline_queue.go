@@ -134,10 +134,13 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 	}
 	switch isIdle := len(builder.worker.batches) == 0; {
 	case bestScore >= q.tuning.readyScore:
-		if builder.startDeviation <= q.candidate.computeMaxStartDeviation() {
-			q.candidate.selectWorker()
-			q.commitCandidate(now)
+		if builder.startDeviation > q.candidate.computeMaxStartDeviation() {
+			return Never
 		}
+		if builder.worker.takesFullBatches() && q.candidate.hasSpareTime() {
+			return q.fillSpareBatch(now, isLateReady)
+		}
+		q.commitCandidate(now)
 	case isLateReady || (isIdle && len(q.waiting.window) == 0):
 		q.late.fillBatch(builder, q.limitBlocking(builder))
 	case isIdle && !builder.isStraggler:

@@ -12,8 +12,6 @@ const (
 	// A worker overtakes one that is slower by some time, unless that has been ready for
 	// overtakeFactor times as long. Every worker of an idle pool thus keeps being measured.
 	overtakeFactor = 32
-	// A batch has time to spare from spareSlackRatio times the slack of an urgent one.
-	spareSlackRatio = 1.5
 )
 
 // recordLatency takes the time that one batch and its result spent in transit.
@@ -40,19 +38,4 @@ func (p *Pool) findSlowestWorker(now time.Duration, selected *Worker, maxStartDe
 		}
 	}
 	return selected
-}
-
-// selectWorker moves a candidate with time to spare to the slowest ready worker.
-func (c *candidate) selectWorker() {
-	q := c.queue
-	slack := q.waiting.window[c.anchor].key - c.builder.resultBase
-	if c.builder.isStraggler || !c.builder.worker.takesFullBatches() || c.getRequest(c.anchor).class <= q.plan.UrgentClass ||
-		slack <= scaleDuration(q.plan.UrgentSlack, spareSlackRatio) {
-		return
-	}
-	slowest := q.pool.findSlowestWorker(c.now, c.builder.worker, c.computeMaxStartDeviation())
-	if slowest != c.builder.worker {
-		c.builder.Begin(c.now, slowest)
-		c.build(c.anchor)
-	}
 }
