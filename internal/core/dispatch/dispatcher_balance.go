@@ -24,7 +24,7 @@ const (
 	// claimInterval spaces a shard's searches for workers.
 	claimInterval = 2 * time.Millisecond
 	// A shard claims claimFactor times its need, which lags behind the traffic of a silent sibling.
-	claimFactor = 1.25
+	claimFactor = 4
 	// Up to 1/transitDivisor of the workers may be missing from the loads only because they are moving.
 	transitDivisor = 8
 )
@@ -48,7 +48,7 @@ func (d *Dispatcher) describeLoad(now time.Duration) *wire.HostLoad {
 		if stage := pool.stage; stage != nil && !pool.isMostlySilent() { // the siblings claim the workers of a shard without a load
 			load.Shards = append(load.Shards, &wire.ShardLoad{
 				Stage: stage.pool.stageID, Workers: uint32(stage.joinedCount), NeededWorkers: float32(stage.estimateNeed(now)),
-				BacklogUs: stage.scheduler.GetBacklog().Microseconds(), WorkerRoundTripUs: stage.workerRoundTrip.Microseconds(),
+				CongestionUs: stage.scheduler.EstimateCongestion().Microseconds(), WorkerRoundTripUs: stage.workerRoundTrip.Microseconds(),
 				CanaryWorkers: uint32(len(stage.listCanaryWorkers())),
 			})
 		}

@@ -15,6 +15,10 @@ const (
 	riskRoundTrips = 20
 	// maxPlatformLoad bounds the price on a machine that other work keeps busy, where larger batches cure nothing.
 	maxPlatformLoad = 1.05
+	// Tight requests overtake a backlog, and workers follow it, so 1/backlogDivisor of it counts as delay.
+	backlogDivisor = 32
+	// A platform load of 0.5 counts as 0.25 ms and one of 1 as 4 ms, so the fastest host shares its traffic before it is saturated.
+	fullLoadDelay, loadDelayExponent = 4 * time.Millisecond, 4
 )
 
 // workRate is the rate of arriving work, in workers, as of sampledAt.
@@ -38,9 +42,10 @@ func (s *Stage) SetPlatformLoad(load float64) { s.platformLoad = min(load, maxPl
 // getSharedWork leaves out the queued work of restricted streams, which further workers must not run.
 func (s *Stage) getSharedWork() time.Duration { return max(s.queuedWork-s.restrictedWork, 0) }
 
-// GetBacklog returns the queued work per worker.
-func (s *Stage) GetBacklog() time.Duration {
-	return s.getSharedWork() / time.Duration(max(s.usableWorkers, 1))
+// EstimateCongestion expresses the shard's backlog and the load of its host as a delay, which senders add to that of its links.
+func (s *Stage) EstimateCongestion() time.Duration {
+	backlog := s.getSharedWork() / time.Duration(max(s.usableWorkers, 1))
+	return backlog/backlogDivisor + scaleDuration(fullLoadDelay, math.Pow(s.platformLoad, loadDelayExponent))
 }
 
 // HasQueued reports whether any request or hedge waits for a batch.

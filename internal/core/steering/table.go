@@ -5,7 +5,7 @@
 // Only the shards of the highest rank get traffic, and among them those that answer. Each gets
 // the share
 //
-//	weight = exp(-(delay + penalty) / (deadline / toleranceDivisor))
+//	weight = (workers + 1) * exp(-(delay + penalty) / (deadline / toleranceDivisor))
 //
 // A shard that is 4 ms slower than its sibling thus gets a quarter of the batches with a
 // deadline of 150 ms, and nearly half of those with 2 s. The penalty integrates the difference in delay, so
@@ -26,12 +26,8 @@ const (
 	never = scheduler.Never
 
 	toleranceDivisor = 40
-	// Tight requests overtake a backlog, and workers follow it, so 1/backlogDivisor of it counts as delay.
-	backlogDivisor = 32
 	// In each penaltyTime, a shard's penalty grows by the amount by which its delay exceeds the preferred shard's, up to maxPenalty.
-	penaltyTime, maxPenalty = 250 * time.Millisecond, 8 * time.Millisecond
-	// A shard with under fullWorkerRatio of a sibling's workers, as after a pause, regains its traffic as they return.
-	fullWorkerRatio = 0.5
+	penaltyTime, maxPenalty = 250 * time.Millisecond, 14 * time.Millisecond
 )
 
 // Shard is one host's part in a stage.
@@ -209,19 +205,16 @@ func (t *Table) Select(stageID uint32, deadline time.Duration) *Peer {
 // computeWeights sets t.weights, and returns their sum.
 func (t *Table) computeWeights(stage uint32, candidates []Shard, tolerance time.Duration) (sum float64) {
 	t.weights = t.weights[:0]
-	var mostWorkers float64
 	for _, shard := range candidates {
 		delay := math.Inf(1)
 		if t.IsReachable(shard) {
 			delay = float64(shard.estimateDelay(stage) + shard.penalty)
-			mostWorkers = max(mostWorkers, float64(shard.GetLoad(stage).GetWorkers()))
 		}
 		t.weights = append(t.weights, delay)
 	}
 	least := slices.Min(t.weights)
 	for index, delay := range t.weights {
-		workerRatio := (float64(candidates[index].GetLoad(stage).GetWorkers()) + 1) / (mostWorkers + 1)
-		t.weights[index] = min(workerRatio/fullWorkerRatio, 1) * math.Exp((least-delay)/float64(tolerance))
+		t.weights[index] = float64(candidates[index].GetLoad(stage).GetWorkers()+1) * math.Exp((least-delay)/float64(tolerance))
 		sum += t.weights[index]
 	}
 	return sum
@@ -232,7 +225,7 @@ func (t *Table) computeWeights(stage uint32, candidates []Shard, tolerance time.
 func (p *Peer) estimateDelay(stage uint32) time.Duration {
 	load := p.GetLoad(stage)
 	trips := (p.roundTrip + wire.FromMicroseconds(load.GetWorkerRoundTripUs())) / 2
-	return trips + max(p.waitTime-p.roundTrip, 0) + wire.FromMicroseconds(load.GetBacklogUs())/backlogDivisor
+	return trips + max(p.waitTime-p.roundTrip, 0) + wire.FromMicroseconds(load.GetCongestionUs())
 }
 
 // Poll calls ping for each peer that is due for one, and divert for each that has just become

@@ -51,9 +51,9 @@ func TestShareFollowsTheDelayAndTheDeadline(t *testing.T) {
 		expected            float64
 	}{
 		"equal shards":               {time.Millisecond, tight, 0.5},
-		"tight batches avoid it":     {17 * time.Millisecond, tight, 0.014},
-		"a small lasting difference": {5 * time.Millisecond, tight, 0.08},
-		"loose batches still come":   {17 * time.Millisecond, loose, 0.42},
+		"tight batches avoid it":     {17 * time.Millisecond, tight, 0.003},
+		"a small lasting difference": {5 * time.Millisecond, tight, 0.07},
+		"loose batches still come":   {17 * time.Millisecond, loose, 0.39},
 		"a silent shard":             {0, loose, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -547,8 +547,8 @@ type ShardLoad struct {
 	// The workers that have joined the shard, and how many its traffic and its queue would occupy.
 	Workers       uint32  `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
 	NeededWorkers float32 `protobuf:"fixed32,3,opt,name=needed_workers,json=neededWorkers,proto3" json:"needed_workers,omitempty"`
-	// The queued work per worker.
-	BacklogUs int64 `protobuf:"varint,4,opt,name=backlog_us,json=backlogUs,proto3" json:"backlog_us,omitempty"`
+	// The delay that senders should count for the backlog and the load of the host.
+	CongestionUs int64 `protobuf:"varint,4,opt,name=congestion_us,json=congestionUs,proto3" json:"congestion_us,omitempty"`
 	// The recent time that a batch and its result spend in transit.
 	WorkerRoundTripUs int64 `protobuf:"varint,5,opt,name=worker_round_trip_us,json=workerRoundTripUs,proto3" json:"worker_round_trip_us,omitempty"`
 	// Those of the workers that run the version of the stage's canary.
@@ -608,9 +608,9 @@ func (x *ShardLoad) GetNeededWorkers() float32 {
 	return 0
 }
 
-func (x *ShardLoad) GetBacklogUs() int64 {
+func (x *ShardLoad) GetCongestionUs() int64 {
 	if x != nil {
-		return x.BacklogUs
+		return x.CongestionUs
 	}
 	return 0
 }
@@ -1567,13 +1567,12 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\"S\n" +
 	"\bHostLoad\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
-	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\xd9\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\xdf\x01\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12%\n" +
-	"\x0eneeded_workers\x18\x03 \x01(\x02R\rneededWorkers\x12\x1d\n" +
-	"\n" +
-	"backlog_us\x18\x04 \x01(\x03R\tbacklogUs\x12/\n" +
+	"\x0eneeded_workers\x18\x03 \x01(\x02R\rneededWorkers\x12#\n" +
+	"\rcongestion_us\x18\x04 \x01(\x03R\fcongestionUs\x12/\n" +
 	"\x14worker_round_trip_us\x18\x05 \x01(\x03R\x11workerRoundTripUs\x12%\n" +
 	"\x0ecanary_workers\x18\f \x01(\rR\rcanaryWorkers\"\x99\x01\n" +
 	"\bTransfer\x12\x14\n" +

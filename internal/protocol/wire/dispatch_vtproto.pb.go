@@ -465,8 +465,8 @@ func (m *ShardLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.BacklogUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogUs))
+	if m.CongestionUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CongestionUs))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -1518,8 +1518,8 @@ func (m *ShardLoad) SizeVT() (n int) {
 	if m.NeededWorkers != 0 {
 		n += 5
 	}
-	if m.BacklogUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogUs))
+	if m.CongestionUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CongestionUs))
 	}
 	if m.WorkerRoundTripUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WorkerRoundTripUs))
@@ -3013,9 +3013,9 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.NeededWorkers = float32(math.Float32frombits(v))
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BacklogUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CongestionUs", wireType)
 			}
-			m.BacklogUs = 0
+			m.CongestionUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3025,7 +3025,7 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BacklogUs |= int64(b&0x7F) << shift
+				m.CongestionUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
