@@ -136,3 +136,10 @@ Worst stream on time, and the mean queue at `classify`, as means of three seeds.
 
 The longer queue costs no deadline, so the model's split is already as good. The exponent 0.1 needed 0.6% more replicas over 16 other workloads, and 7% more on `random-3`, whose stages with
 little setup cannot absorb a burst by batching. The exponent 0.25 cost 0.3% and 4%. The model stays as it was.
+
+## Is a better split left?
+
+`routes` at its full rate, on 20 s of seed 921 without admission: the search gives 522 replicas for `deadline` and 601 for `slack`, where the [earlier figures](routes.md) were 530, and 660 with a split by hand. The scheduler
+has changed since, so a descent also started from the search's result, on six random variants of `routes` with 41 to 80 replicas, under both policies. It removed a replica from each stage in turn, and then tried to move one.
+
+The descent saved 3% on average, and 7 to 10% in three cases. But it had fitted the seed. On eight other seeds each, those three splits held in 5 of 24 runs, and the model's splits of the same totals in 8. So the search got no such step.

@@ -40,3 +40,17 @@ accepted count was not recorded, and the second run accepted everything.
 - The cores at any other load, with large payloads, or with five members. Below 1,500 requests/s per process they are scaled down in proportion.
 - The limits of 60,000 requests/s per leader and 200,000 per stage come from the event loops' cost on one machine, not from saturating a VM.
 - That a follower can give half of its bandwidth to stages is a judgement. With all of it, the reference's eight followers would count as enough.
+
+## Simulating the platform that is printed
+
+`plan` used to print four cells and twelve dispatchers for the reference, and simulate one cell without any. With slow hosts that is a different system, so each pool is now simulated on the platform that
+its traffic needs. With the default delays the reference went from 653 to 662 replicas, and its search from 4 to 8 minutes of CPU. `tiers` went from 822 to 825 on one seed, in the same time.
+
+**A wrong first plan.** With slow periods and round trips of 2.6 ms, the fused reference failed alike at every size from 599 to 2,271 replicas. On the first seed a leader was 18 times slower for 0.5 s. That costs a run of
+17 s about 0.9 points, and no replica cures it. The planner's seeds now come from the tenth of its candidates whose leaders and gateways are nearest to the mean, by the mean square of their slowdown. So a plan
+is for a rare peak on average hosts. Longer runs would avoid that measure, at many times the cost. A search that fails at twice its estimate now tries its limit at once.
+
+The [plans for shared hosts](../docs/performance.md#planned-deployments) then held on twelve of twelve further runs. They also have the shorter round trip of 2.1 ms, and commits whose disk time does not slow, so the gain of
+the choice of seeds by itself is not known.
+
+A machine's cores are 2.5 times those in use, which gives the sizes of the published runs. [Four cores were too few](separate-machines.md#7-the-leaders-cores) for a leader that used 2.8.

@@ -67,3 +67,40 @@ A simulated second now takes about 1.5 s of CPU at a load average over 100; the 
 - Not measured again, and removed from the documents: `large`, the planner's default recommendation (653), the sweep of delays and cells, pauses and
   congestion, fixed batch sizes, and the 20 generated workloads, which are all in `git show 16da6b6:docs/performance.md`; and `fifo` and `silo` on
   `recorded` (172 and 180 at 1477adf, without admission).
+
+## Slow periods per host
+
+**Problem.** With independent jitter all hosts are alike, so the simulator preferred one shard per stage where machines preferred two, and `plan` gave fleets that machines did not hold.
+
+The [traces](request-path.md) survive as quantiles of single trips, and as the replay of 36 hosts' delays. A separate Monte Carlo program repeated that replay on modelled hosts, and a random
+search fitted six parameters to 14 figures, for slow shares of 5 to 25%. The periods' length of 50 to 500 ms was taken from the traced episodes, not fitted.
+
+| ms | recorded | independent jitter of 0.69 | slow for 10% of the time | 15% |
+| --- | --- | --- | --- | --- |
+| one trip: p1, p50, p99, p99.9 | 0.56, 1.16, 5.7, 12.8 | 0.23, 1.16, 5.8, 9.9 | 0.54, 1.16, 6.2, 13.1 | 0.56, 1.17, 6.0, 11.8 |
+| twelve trips: p50, p99, share above 40 | 19.6, 38.7, 0.78% | 18.6, 26.0, 0 | 19.6, 38.9, 0.84% | 19.5, 38.6, 0.83% |
+| the same by the better of two shards | 17.1, 27.5, 0.08% | 18.6, 26.2, 0 | 17.5, 25.8, 0.02% | 17.6, 26.2, 0.04% |
+| above 40, if the choice lags by 500 ms | 0.24% | 0 | 0.40% | 0.75% |
+
+Shares of 10 to 25% fit about equally, so 12% is a choice. The replayed runs needed a round trip 1.3 times as long as the single trips did. The reference's worst stream, on three or four seeds of 8 s:
+
+| round trip, commit | 800 | fused at 750 | machines that it resembles |
+| --- | --- | --- | --- |
+| 2.1, 3.5 ms (`--delays shared`) | 97.8 to 99.9% | 98.4 to 99.9% | steal of 5 to 7: 98.7 to 99.4%, and 99.5% fused |
+| 2.6, 3.8 ms | 95.7 to 99.2% | 98.2 to 99.8% | |
+| 3.6, 6 ms | 84 to 89% | 95 to 98% | steal of 9 to 10: 90.5% and 94.9% |
+| 4.4, 9 ms | 39 to 54% | 88 to 91% | steal of 10 to 18: 55 to 64%, and 65 to 87% |
+
+The last two rows' delays were chosen to resemble those runs, so they validate nothing. In this table a slow host still lengthened the whole commit. That made a leader's tail longer than the recorded one,
+so it now lengthens only the commit's round trip.
+
+**Measured delays.** Each leader keeps histograms of its commits and of its probes' round trips, which needs no new message. `--delays FILE` fits the model to their quantiles. With equal weights for p10 to p99,
+a simulated jitter of 0.25 and share of 0.12 came back as 0.4 and 0.04, because 20 s hold few slow periods. With more weight on the lower quantiles both came back exactly, the round trip within 3%, and the commit within 11%.
+
+The only check on a real cluster was a tenth of the reference on 90 replicas, on eight overloaded cores. Its worst stream had 87.0%. The default delays predict 99.96%, and the measured ones 74.6%.
+
+**Speed.** The reference's profile is still flat. At ten times its rate, with 54 hosts, 39% of a short run went into merging each worker's directories. Merging equal ones once cut the start from 70 s to 44 s.
+The rest of it comes from linking every worker to every host, which real workers do not do.
+
+**Scale.** [Ten times the reference](../docs/performance.md#planned-deployments) holds. So do 80,000 requests/s with a deadline of 150 ms, on 3,000 replicas that are 70% idle: 99.96% or more on four seeds of 2 s.
+With `--delays shared`, six cells and twelve dispatchers, three seeds of 4 s had 98.97%, 99.89% and 99.97%.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/planning/sim"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -97,4 +98,20 @@ func TestPlanRefusesAnInvalidBandwidth(t *testing.T) {
 		_, err := Build(t.Context(), loadSmallWorkload(t), options)
 		require.ErrorContains(t, err, "machine bytes per second")
 	}
+}
+
+func TestMachinesOfTheReferenceHaveTheMeasuredSizes(t *testing.T) {
+	expected := []Machines{{"log", 12, 8, 22}, {"dispatcher", 12, 6, 16}, {"gateway", 3, 6, 8}}
+	require.Equal(t, expected, estimateResources(loadWorkload(t, "reference"), new(NewOptions())).Machines)
+}
+
+func TestPlanSimulatesThePlatformThatItPrints(t *testing.T) {
+	t.Parallel()
+	w, options := loadSparseWorkload(t), newFusionOptions()
+	require.NoError(t, w.Fuse("max"))
+	w.PayloadBytes, options.MachineBytesPerSecond, options.Platform = 48<<10, 1e6, sim.NewSharedPlatform()
+	plan, err := Build(t.Context(), w, options)
+	require.NoError(t, err)
+	require.Equal(t, "Use this fleet with --replicas 1,1 --fuse decode..redact --cells 2", plan.formatUsage())
+	require.Equal(t, plan.Resources.Cells, plan.worstRun.Cells)
 }
