@@ -164,7 +164,8 @@ func TestPageOfAPlanStartsWithTheFleetAndTheSaving(t *testing.T) {
 	require.Contains(t, page.FirstScreen, fmt.Sprintf("Run %d replicas: %d needed and %d spare.", result.Replicas, result.Replicas-spareCount, spareCount))
 	require.Contains(t, page.FirstScreen, fmt.Sprintf("fewer than the %d for a separate chain for each stream", silo))
 
-	fleet, simulated := page.Tables[0], page.Tables[2]
+	fleet, machines, simulated := page.Tables[0], page.Tables[1], page.Tables[3]
+	require.Equal(t, []string{"log", "3"}, machines.Rows[1][:2])
 	require.Equal(t, []string{"stage", "replicas", "needed", "spare"}, fleet.Rows[0])
 	require.Contains(t, simulated.Caption, "Spare replicas were not simulated")
 	for stage, count := range result.ReplicasPerStage {

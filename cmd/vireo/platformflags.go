@@ -28,8 +28,10 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) *platformFla
 	flags.DurationVar(&platform.RoundTrip, "round-trip", platform.RoundTrip, "median network round trip between two nodes")
 	flags.DurationVar(&platform.Commit, "commit-delay", platform.Commit, "median time to commit a log entry")
 	flags.Float64Var(&platform.Jitter, "jitter", platform.Jitter, "sigma of the log-normal factor on network and commit delays")
-	flags.Float64Var(&platform.HostSpread, "host-spread", platform.HostSpread, "sigma of a log-normal factor on delays that each machine keeps for a run")
-	flags.Float64Var(&platform.SlowShare, "slow-share", platform.SlowShare, "`share` of the time that each machine spends in slow periods of 50 to 500ms")
+	flags.Float64Var(&platform.HostSpread, "host-spread", platform.HostSpread,
+		"sigma of a log-normal factor on delays that each machine keeps for a run")
+	flags.Float64Var(&platform.SlowShare, "slow-share", platform.SlowShare,
+		"`share` of the time that each machine spends in slow periods of 50 to 500ms")
 	flags.DurationVar(&platform.BatchOverhead, "batch-overhead", platform.BatchOverhead, "a worker's own time per batch")
 	flags.DurationVar(&platform.MessageCost, "message-cost", platform.MessageCost, "a leader's or a dispatcher's time per message")
 	flags.DurationVar(&platform.ItemCost, "item-cost", platform.ItemCost, "a leader's or a dispatcher's time per request in a message")
@@ -39,7 +41,8 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) *platformFla
 	flags.IntVar(&platform.GatewayCount, "gateways", platform.GatewayCount, "`number` of gateways")
 	flags.DurationVar(&platform.Failover, "failover", platform.Failover, "time without a leader after one is lost")
 	flags.DurationVar(&platform.MaxPause, "max-pause", platform.MaxPause, "longest random pause of a log node or a dispatcher; 0 for none")
-	flags.Float64Var(&platform.Congestion, "congestion", platform.Congestion, "share by which delays rise for 3s at a time, such as 1 for twice as long")
+	flags.Float64Var(&platform.Congestion, "congestion", platform.Congestion,
+		"share by which delays rise for 3s at a time, such as 1 for twice as long")
 	flags.DurationVar(&platform.InterferenceInterval, "interference-interval", platform.InterferenceInterval,
 		"mean time between pauses, and between periods of congestion")
 	return f

@@ -44,7 +44,8 @@ func (r *Resources) sizeMachines(peak *traffic, meanRate float64, shardCount int
 			shardRate = max(shardRate, unit.items/float64(max(shardCount-1, 1)))
 		}
 		shardCores := estimateCores(shardRate, hostBaseCores, dispatcherMicrosPerItem)
-		machines = append(machines, newMachines("dispatcher", r.Dispatchers, shardCores, goruntime.NewDispatcherProfile().ComputeNeededMemory(meanRate)))
+		shardBytes := goruntime.NewDispatcherProfile().ComputeNeededMemory(meanRate)
+		machines = append(machines, newMachines("dispatcher", r.Dispatchers, shardCores, shardBytes))
 	}
 	gatewayBytes := goruntime.NewGatewayProfile().ComputeNeededMemory(meanRate)
 	return append(machines, newMachines("gateway", r.Gateways, r.GatewayCores/float64(r.Gateways), gatewayBytes))

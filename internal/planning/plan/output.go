@@ -30,7 +30,8 @@ func describePolicy(policy string) string {
 
 // WriteText writes the plan for a terminal.
 func (p *Plan) WriteText(output io.Writer) error {
-	lines := slices.Concat(p.listSavings(), p.listFusionAdvice(), p.listConditions(), report.FormatWarnings(p.Warnings), []string{p.formatDeployment()})
+	lines := slices.Concat(p.listSavings(), p.listFusionAdvice(), p.listConditions(), report.FormatWarnings(p.Warnings))
+	lines = append(lines, p.formatDeployment())
 	_, err := fmt.Fprintf(output, "Fewest replicas that hold workload %s, by simulation (lower bound %d)\n\n%s\n%s\n",
 		p.Workload, p.LowerBound, report.FormatTable(p.listPolicyRows()), strings.Join(lines, "\n"))
 	return err

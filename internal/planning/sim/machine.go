@@ -62,7 +62,8 @@ const (
 func (c *Config) newContention(role machineRole, index int) *contention {
 	key, platform := uint64(role)<<32|uint64(index), &c.Platform
 	random := rand.New(rand.NewPCG(c.Workload.Seed, key*goldenRatio))
-	added := &contention{baseFactor: math.Exp(platform.HostSpread * random.NormFloat64()), slowFrom: workload.Never, slowUntil: workload.Never, random: random}
+	added := &contention{baseFactor: math.Exp(platform.HostSpread * random.NormFloat64()), random: random}
+	added.slowFrom, added.slowUntil = workload.Never, workload.Never
 	if share := platform.SlowShare; share > 0 {
 		meanPeriod := float64(minSlowPeriod) * 9 / math.Ln10
 		added.slowUntil, added.meanGap = -startupTime, meanPeriod*(1-share)/share

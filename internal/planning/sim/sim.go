@@ -83,7 +83,8 @@ func (p Platform) validate() error {
 		return fmt.Errorf("message cost %v and item cost %v must each be between 0 and 1s, and the link rate %g at least 0", p.MessageCost, p.ItemCost, p.LinkBytesPerSecond)
 	}
 	if p.DispatcherCount < 0 || p.GatewayCount < 1 || max(p.DispatcherCount, p.GatewayCount) > maxNodeCount {
-		return fmt.Errorf("got %d dispatchers and %d gateways, expected at most %d of each and at least 1 gateway", p.DispatcherCount, p.GatewayCount, maxNodeCount)
+		return fmt.Errorf("got %d dispatchers and %d gateways, expected at most %d of each and at least 1 gateway",
+			p.DispatcherCount, p.GatewayCount, maxNodeCount)
 	}
 	if !(p.HostSpread >= 0 && p.HostSpread <= 2) || !(p.SlowShare >= 0 && p.SlowShare <= 1) {
 		return fmt.Errorf("host spread %g must be between 0 and 2, and slow share %g between 0 and 1", p.HostSpread, p.SlowShare)

@@ -100,7 +100,8 @@ func TestWaitingTimeMatchesQueueingTheory(t *testing.T) {
 			Name: "s", Rate: 120, DeadlineMs: 1e4, SizeKiB: workload.SizeDistribution{Median: 1, Max: 1}, Types: map[string]float64{"pdf": 1},
 		}},
 	}
-	stage := runAndCheck(t, Config{Workload: w, Policy: "fifo", Fleet: workload.Fleet{{{1}}}, Platform: Platform{GatewayCount: 2}, AdmitAll: true}).Stages[0]
+	config := Config{Workload: w, Policy: "fifo", Fleet: workload.Fleet{{{1}}}, Platform: Platform{GatewayCount: 2}, AdmitAll: true}
+	stage := runAndCheck(t, config).Stages[0]
 	if stage.MeanQueueMs < 3.4 || stage.MeanQueueMs > 4.1 || stage.Utilization < 0.59 || stage.Utilization > 0.61 {
 		t.Errorf("mean wait %.2f ms at utilization %.3f, expected 3.75 ms at 0.6", stage.MeanQueueMs, stage.Utilization)
 	}
