@@ -54,3 +54,5 @@ The [plans for shared hosts](../docs/performance.md#planned-deployments) then he
 the choice of seeds by itself is not known.
 
 A machine's cores are 2.5 times those in use, which gives the sizes of the published runs. [Four cores were too few](separate-machines.md#7-the-leaders-cores) for a leader that used 2.8.
+
+With `--delays shared` at c0285a4, two shards per stage and three differed by at most 0.13 points on six seeds, fused or not. So `plan` advises two.

@@ -97,7 +97,17 @@ so it now lengthens only the commit's round trip.
 **Measured delays.** Each leader keeps histograms of its commits and of its probes' round trips, which needs no new message. `--delays FILE` fits the model to their quantiles. With equal weights for p10 to p99,
 a simulated jitter of 0.25 and share of 0.12 came back as 0.4 and 0.04, because 20 s hold few slow periods. With more weight on the lower quantiles both came back exactly, the round trip within 3%, and the commit within 11%.
 
-The only check on a real cluster was a tenth of the reference on 90 replicas, on eight overloaded cores. Its worst stream had 87.0%. The default delays predict 99.96%, and the measured ones 74.6%.
+One check on a real cluster was a tenth of the reference on 90 replicas, on eight overloaded cores. Its worst stream had 87.0%. The default delays predict 99.96%, and the measured ones 74.6%.
+
+Two runs of the reference on separate machines, with burning workers and 29 cores of steal, err the other way. The simulator ran four seeds with each run's status, 2% higher costs and 0.6 ms per batch.
+
+| run | fitted round trip, commit, jitter, spread, share | measured: worst stream, median | simulated |
+| --- | --- | --- | --- |
+| 800 replicas, six cells, 18 dispatchers | 3.7 ms, 2.9 ms, 0.45, 0.35, 0.04 | 83.6%, 137 ms | 95.9 to 98.7%, 128 to 130 ms |
+| fused at 750, eight cells, six dispatchers | 3.3 ms, 3.2 ms, 0.55, 0.29, 0.22 | 83.9%, 130 ms | 92.8 to 95.7%, 118 to 123 ms |
+
+The verdict is right in all three, and the spread is that of the traces, but the missing 10 ms are not explained. Seven of those 14 leaders had led for under 8 s. The simulator has no transfers, and a status lacks the delays
+that ended the previous term. The trips to workers and gateways are not measured either. No constant was adjusted to these two runs.
 
 **Speed.** The reference's profile is still flat. At ten times its rate, with 54 hosts, 39% of a short run went into merging each worker's directories. Merging equal ones once cut the start from 70 s to 44 s.
 The rest of it comes from linking every worker to every host, which real workers do not do.
