@@ -82,6 +82,9 @@ func (p *Plan) listConditions() (lines []string) {
 	if p.Drift > 0 {
 		lines = append(lines, fmt.Sprintf("The counts allow for stages that are %.4g%% slower.", 100*p.Drift))
 	}
+	if p.MinGroupRequests > 0 {
+		lines = append(lines, fmt.Sprintf("Streams with under %d requests in a run were evaluated in groups of one deadline and route.", p.MinGroupRequests))
+	}
 	if p.Spare > 0 {
 		lines = append(lines, fmt.Sprintf("The counts include %.4g%% spare replicas.", 100*p.Spare))
 	}

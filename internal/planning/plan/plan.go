@@ -18,6 +18,10 @@ import (
 // samplingErrors standard errors of their replicas' mean speed, or by minSamplingDrift.
 const samplingErrors, minSamplingDrift = 2, 0.01
 
+// One miss fails a stream of under 100 requests, and among thousands of such streams some always has one. So in
+// a workload of more than maxUngroupedStreams, the small ones are evaluated in groups of minGroupRequests.
+const maxUngroupedStreams, minGroupRequests = 100, 1000
+
 // Options configures Build.
 type Options struct {
 	// Policies lists the policy to plan for, and then those to compare it with.
@@ -77,6 +81,8 @@ type Plan struct {
 	Fusion    *Fusion   `json:"fusion,omitempty"`
 	// SearchedTraceSeconds is the part of a trace that the fleets were sized for, or 0 for all of it.
 	SearchedTraceSeconds float64 `json:"searched_trace_s,omitempty"`
+	// MinGroupRequests is as in sim.Config.
+	MinGroupRequests int `json:"min_group_requests,omitempty"`
 	// Warnings is for the caller to fill.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -118,6 +124,9 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		Config:    sim.Config{Workload: planned, AdmitAll: options.AdmitAll},
 		CellCount: cellCount, Seeds: seeds, Tolerance: options.Tolerance, TunesBaseline: options.TunesBaseline,
 	}
+	if len(w.Streams) > maxUngroupedStreams {
+		search.Config.MinGroupRequests = minGroupRequests
+	}
 	sizings := make([]Sizing, len(options.Policies))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, policy := range options.Policies {
@@ -138,6 +147,7 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	plan := &Plan{
 		Workload: w.Name, Cells: resources.Cells, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
 		Sizing: sizings[0], Baselines: sizings[1:], IsTuned: options.TunesBaseline, Resources: resources, Groups: w.FormatGroups(),
+		MinGroupRequests: search.Config.MinGroupRequests,
 	}
 	if w.IsRecorded() && runSeconds < w.DurationSeconds {
 		plan.SearchedTraceSeconds = runSeconds

@@ -41,10 +41,10 @@ type cluster struct {
 	requests                 requestPool
 	lastLinkID               dispatch.LinkID
 
-	// missesUntilStop counts down, per stream, if Config.StopsAtFailure is set.
-	missesUntilStop []int
-	isStopped       bool
-	err             error
+	// groups is nil unless Config.StopsAtFailure or Config.MinGroupRequests is set.
+	groups    *streamGroups
+	isStopped bool
+	err       error
 }
 
 func newCluster(config *Config) *cluster {
@@ -63,8 +63,8 @@ func newCluster(config *Config) *cluster {
 	c.oneWayDelay = delay{platform.RoundTrip / 2, platform.Jitter, newGenerator(), &c.clock}
 	c.commitDelay = delay{platform.Commit, platform.Jitter, newGenerator(), &c.clock}
 	c.scheduleInterference(newGenerator())
-	if config.StopsAtFailure {
-		c.missesUntilStop = w.CountAllowedMisses()
+	if config.StopsAtFailure || config.MinGroupRequests > 0 {
+		c.groups = newStreamGroups(w.Streams, w.CountMeasuredRequests(), config.MinGroupRequests)
 	}
 	for index := range config.Fleet {
 		c.addCell(index)
@@ -183,9 +183,12 @@ func (c *cluster) selectGateway(documentID uint64) *gateway {
 
 // recordResult counts a request whose answer reaches its client at the given instant.
 func (c *cluster) recordResult(arrival workload.Arrival, verdict report.Verdict, at time.Duration) {
+	if c.groups != nil {
+		arrival.Stream = c.groups.firstStreams[arrival.Stream]
+	}
 	c.collector.Record(report.Result{At: arrival.At, Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Verdict: verdict, Latency: at - arrival.At})
 	if verdict != report.OnTime && c.config.StopsAtFailure && c.collector.IsMeasured(arrival.At) {
-		c.missesUntilStop[arrival.Stream]--
-		c.isStopped = c.isStopped || c.missesUntilStop[arrival.Stream] < 0
+		c.groups.allowedMisses[arrival.Stream]--
+		c.isStopped = c.isStopped || c.groups.allowedMisses[arrival.Stream] < 0
 	}
 }

@@ -109,6 +109,9 @@ type Config struct {
 	// StopsAtFailure ends the run once a stream has more misses than the whole run
 	// allows it. The report then covers only the requests that had ended.
 	StopsAtFailure bool
+	// Streams with fewer than MinGroupRequests requests are evaluated and reported in groups of about
+	// that many, which have one deadline and route, and the name of their first stream.
+	MinGroupRequests int
 }
 
 // Run simulates the workload and returns its report.
@@ -126,5 +129,8 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	result := simulated.collector.BuildReport(config.Policy, config.Fleet)
 	result.Holds = result.Holds && !simulated.isStopped
 	addFaults(result, config.Workload)
+	if simulated.groups != nil {
+		result.Streams = simulated.groups.listFirstStreams(result.Streams)
+	}
 	return result, nil
 }

@@ -67,16 +67,13 @@ func (a *Arrivals) Next() (Arrival, bool) {
 	}
 }
 
-// CountAllowedMisses returns, by stream, how many of the measured requests for w.Seed may miss in a run that holds.
-func (w *Workload) CountAllowedMisses() []int {
+// CountMeasuredRequests returns, by stream, the number of requests after warm-up for w.Seed.
+func (w *Workload) CountMeasuredRequests() []int {
 	counts, arrivals := make([]int, len(w.Streams)), w.NewArrivals(0, 1)
 	for arrival, ok := arrivals.Next(); ok; arrival, ok = arrivals.Next() {
 		if arrival.At >= w.Warmup() {
 			counts[arrival.Stream]++
 		}
-	}
-	for stream, offered := range counts {
-		counts[stream] = int((1 - RequiredOnTime) * float64(offered))
 	}
 	return counts
 }
