@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,7 +60,7 @@ func (f *workloadFlags) selectDispatcherCount(w *workload.Workload) int {
 	if f.flags.Changed("dispatchers") {
 		return f.dispatcherCount
 	}
-	return plan.ChooseLocalDispatcherCount(w, f.cellCount)
+	return plan.ChooseLocalDispatcherCount(w, f.cellCount, runtime.GOMAXPROCS(0))
 }
 
 // loadWorkload reads the workload and applies the flags that override it.

@@ -23,18 +23,20 @@ const (
 	// With spareHostCount, the loss of a host puts no two stages on one.
 	spareHostCount  = 1
 	minGatewayCount = 2
+	// Stages that share a host need no message between them, which saves CPU where the workers take most of it.
+	coresPerLocalDispatcher = 8
 )
 
 // ChooseLocalDispatcherCount returns how many `vireo dispatcher` processes w needs on one
 // machine: none if the followers of cellCount cells are enough, and otherwise one for each
-// stage or group and a spare.
-func ChooseLocalDispatcherCount(w *workload.Workload, cellCount int) int {
+// stage or group and a spare, as far as coreCount allows.
+func ChooseLocalDispatcherCount(w *workload.Workload, cellCount, coreCount int) int {
 	units := computeTraffic(w).units
 	total, _ := computeFollowerLoad(units, func(unit unitTraffic) float64 { return unit.outputBytes / maxLocalBytesPerSecond })
 	if total <= float64(followersPerCell*cellCount) {
 		return 0
 	}
-	return len(units) + spareHostCount
+	return min(len(units)+spareHostCount, max(coreCount/coresPerLocalDispatcher, 1+spareHostCount))
 }
 
 // computeFollowerLoad returns how many followers all units would fill, and the largest of

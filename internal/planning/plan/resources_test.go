@@ -15,7 +15,10 @@ func TestDispatchersStartOnlyIfFollowersAreTooFew(t *testing.T) {
 		name                     string
 		cellCount, expectedCount int
 	}{{"demo", 1, 0}, {"reference", 1, 7}, {"reference", 2, 0}, {"wide", 2, 7}} {
-		require.Equal(t, test.expectedCount, ChooseLocalDispatcherCount(loadWorkload(t, test.name), test.cellCount), "%+v", test)
+		require.Equal(t, test.expectedCount, ChooseLocalDispatcherCount(loadWorkload(t, test.name), test.cellCount, 64), "%+v", test)
+	}
+	for coreCount, expectedCount := range map[int]int{2: 2, 16: 2, 32: 4} {
+		require.Equal(t, expectedCount, ChooseLocalDispatcherCount(loadWorkload(t, "reference"), 1, coreCount))
 	}
 }
 
