@@ -236,13 +236,14 @@ func (c *Client) describeOutage() *Error {
 	return cause
 }
 
-// updateLayout ignores the layout of a gateway that has not heard of the newest stage yet.
+// updateLayout ignores the layout of a gateway that has not heard of the newest stage or cell yet.
 func (c *Client) updateLayout(layout *pb.ClusterLayout) {
 	for {
 		current := c.layout.Load()
 		names := current.GetStageNames()
-		isOlder := len(layout.StageNames) < len(names) && slices.Equal(layout.StageNames, names[:len(layout.StageNames)])
-		if isOlder || c.layout.CompareAndSwap(current, layout) {
+		lacksStage := len(layout.StageNames) < len(names) && slices.Equal(layout.StageNames, names[:len(layout.StageNames)])
+		lacksCell := layout.CellCount < current.GetCellCount() && slices.Equal(layout.StageNames, names)
+		if lacksStage || lacksCell || c.layout.CompareAndSwap(current, layout) {
 			return
 		}
 	}
@@ -252,7 +253,7 @@ func (c *Client) updateLayout(layout *pb.ClusterLayout) {
 // created with, and then those that were added. It includes the removed ones.
 func (c *Client) ListStageNames() []string { return slices.Clone(c.layout.Load().GetStageNames()) }
 
-// CountCells returns the number of cells, which control-plane requests name by index.
+// CountCells returns the number of cells, which control-plane requests name by index. It grows when a cell is added.
 func (c *Client) CountCells() int { return int(c.layout.Load().GetCellCount()) }
 
 // Admin returns the control-plane service, which needs an admin token.

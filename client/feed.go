@@ -67,14 +67,14 @@ func (f Feed) ParkedFeed(name string) Feed {
 // GetStatus returns the offsets that the feed holds and its sinks. The end
 // offset covers the effects of every outcome received before the call.
 func (f Feed) GetStatus(ctx context.Context) (*pb.FeedStatus, error) {
-	return callLeader(ctx, 0, f.service.GetFeedStatus, &pb.GetFeedStatusRequest{Cell: f.cell, Stream: f.stream})
+	return callLeader(ctx, f, 0, f.service.GetFeedStatus, &pb.GetFeedStatusRequest{Cell: f.cell, Stream: f.stream})
 }
 
 // RegisterSink makes the cell keep every effect that the sink called name has
 // not acknowledged. It changes nothing if the sink exists.
 func (f Feed) RegisterSink(ctx context.Context, name string) (*pb.FeedStatus, error) {
 	request := &pb.RegisterSinkRequest{Cell: f.cell, Stream: f.stream, Name: name, Destination: f.destination}
-	return callLeader(ctx, 0, f.service.RegisterSink, request)
+	return callLeader(ctx, f, 0, f.service.RegisterSink, request)
 }
 
 // AcknowledgeSink records that the sink has durably stored every effect before
@@ -91,7 +91,7 @@ func (f Feed) AcknowledgeSink(ctx context.Context, clusterID, name string, offse
 		if len(rejections) > 0 {
 			request.Offset = min(offset, rejections[0].Offset)
 		}
-		feed, err := callLeader(ctx, 0, f.service.AcknowledgeSink, request)
+		feed, err := callLeader(ctx, f, 0, f.service.AcknowledgeSink, request)
 		if err != nil || len(rejections) == 0 {
 			return feed, err
 		}
@@ -100,12 +100,12 @@ func (f Feed) AcknowledgeSink(ctx context.Context, clusterID, name string, offse
 
 // UnbindSink lets the next RegisterSink bind the sink called name to another destination.
 func (f Feed) UnbindSink(ctx context.Context, name string) (*pb.FeedStatus, error) {
-	return callLeader(ctx, 0, f.service.UnbindSink, &pb.UnbindSinkRequest{Cell: f.cell, Stream: f.stream, Name: name})
+	return callLeader(ctx, f, 0, f.service.UnbindSink, &pb.UnbindSinkRequest{Cell: f.cell, Stream: f.stream, Name: name})
 }
 
 // RemoveSink lets the cell delete the effects that only this sink was keeping.
 func (f Feed) RemoveSink(ctx context.Context, name string) (*pb.FeedStatus, error) {
-	return callLeader(ctx, 0, f.service.RemoveSink, &pb.RemoveSinkRequest{Cell: f.cell, Stream: f.stream, Name: name})
+	return callLeader(ctx, f, 0, f.service.RemoveSink, &pb.RemoveSinkRequest{Cell: f.cell, Stream: f.stream, Name: name})
 }
 
 // ReadPage returns consecutive effects from offset. At the end of the feed it
@@ -124,7 +124,7 @@ func (f Feed) ReadPage(ctx context.Context, offset uint64, wait time.Duration) (
 // readRawPage leaves large results in the object store.
 func (f Feed) readRawPage(ctx context.Context, offset uint64, wait time.Duration) (*pb.ReadFeedResponse, error) {
 	request := &pb.ReadFeedRequest{Cell: f.cell, Stream: f.stream, Offset: offset, WaitUs: wait.Microseconds(), FeatureLevel: feature.Supported}
-	return callLeader(ctx, wait, f.service.ReadFeed, request)
+	return callLeader(ctx, f, wait, f.service.ReadFeed, request)
 }
 
 // FindGap returns the gap that made a read at offset fail with readError, or nil. A restore
@@ -220,13 +220,14 @@ func (r *pageReader) readEffects(ctx context.Context, offset uint64) ([]*pb.Effe
 
 // callLeader repeats an idempotent call that the server may hold for wait.
 func callLeader[Request, Reply any](
-	ctx context.Context, wait time.Duration, method func(context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
+	ctx context.Context, feed Feed, wait time.Duration, method func(context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
 ) (Reply, error) {
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, wait+feedAttemptTimeout)
 		reply, err := method(attemptContext, request)
 		cancel()
-		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded {
+		isGatewayStale := pb.IsUnknownCellError(err) && int(feed.cell) < feed.client.CountCells()
+		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded && !isGatewayStale {
 			return reply, err
 		}
 		if err := waitForRetry(ctx, err); err != nil {

@@ -197,9 +197,11 @@ type CellStatus struct {
 	// From a proposal to its commit.
 	CommitDelay *DelayQuantiles `protobuf:"bytes,50,opt,name=commit_delay,json=commitDelay,proto3" json:"commit_delay,omitempty"`
 	// From the leader to each other process that holds a stage's queue, and back.
-	RoundTrips    []*DelayQuantiles `protobuf:"bytes,51,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoundTrips []*DelayQuantiles `protobuf:"bytes,51,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	// The cell may hold requests in slots that an added cell has taken, so calls for those slots visit it first.
+	HoldsMovedKeys bool `protobuf:"varint,60,opt,name=holds_moved_keys,json=holdsMovedKeys,proto3" json:"holds_moved_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -356,6 +358,13 @@ func (x *CellStatus) GetRoundTrips() []*DelayQuantiles {
 		return x.RoundTrips
 	}
 	return nil
+}
+
+func (x *CellStatus) GetHoldsMovedKeys() bool {
+	if x != nil {
+		return x.HoldsMovedKeys
+	}
+	return false
 }
 
 // DelayQuantiles describes a delay in about the last minute in which the cell had requests.
@@ -963,7 +972,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x11ApplyChainRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xc0\x05\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xea\x05\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -986,7 +995,8 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\x12;\n" +
 	"\fcommit_delay\x182 \x01(\v2\x18.vireo.v1.DelayQuantilesR\vcommitDelay\x129\n" +
 	"\vround_trips\x183 \x03(\v2\x18.vireo.v1.DelayQuantilesR\n" +
-	"roundTrips\"\x9a\x01\n" +
+	"roundTrips\x12(\n" +
+	"\x10holds_moved_keys\x18< \x01(\bR\x0eholdsMovedKeys\"\x9a\x01\n" +
 	"\x0eDelayQuantiles\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asamples\x18\x02 \x01(\rR\asamples\x12\x15\n" +

@@ -151,11 +151,14 @@ type BackupHeader struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The log node that sends the copy.
-	Member        string        `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
-	Index         uint64        `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Files         []*BackupFile `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Member string        `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	Index  uint64        `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Files  []*BackupFile `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	// The active cells that the sender knows of, at index or later, and those that the cluster was created with.
+	CellCount         uint32 `protobuf:"varint,5,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	OriginalCellCount uint32 `protobuf:"varint,6,opt,name=original_cell_count,json=originalCellCount,proto3" json:"original_cell_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BackupHeader) Reset() {
@@ -214,6 +217,20 @@ func (x *BackupHeader) GetFiles() []*BackupFile {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *BackupHeader) GetCellCount() uint32 {
+	if x != nil {
+		return x.CellCount
+	}
+	return 0
+}
+
+func (x *BackupHeader) GetOriginalCellCount() uint32 {
+	if x != nil {
+		return x.OriginalCellCount
+	}
+	return 0
 }
 
 type BackupFile struct {
@@ -281,13 +298,16 @@ const file_api_vireov1_backup_proto_rawDesc = "" +
 	"BackupPart\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.vireo.v1.BackupHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x87\x01\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xd6\x01\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12*\n" +
-	"\x05files\x18\x04 \x03(\v2\x14.vireo.v1.BackupFileR\x05files\"?\n" +
+	"\x05files\x18\x04 \x03(\v2\x14.vireo.v1.BackupFileR\x05files\x12\x1d\n" +
+	"\n" +
+	"cell_count\x18\x05 \x01(\rR\tcellCount\x12.\n" +
+	"\x13original_cell_count\x18\x06 \x01(\rR\x11originalCellCount\"?\n" +
 	"\n" +
 	"BackupFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +

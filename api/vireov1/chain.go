@@ -23,3 +23,13 @@ func (x *Chain) SumReservedRates() (rate float64) {
 	}
 	return rate
 }
+
+// CountActiveAddedCells returns the number of added cells that own keys.
+func (x *Chain) CountActiveAddedCells() (count int) {
+	for _, cell := range x.GetAddedCells() {
+		if cell.GetActive() {
+			count++
+		}
+	}
+	return count
+}

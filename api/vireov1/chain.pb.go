@@ -95,7 +95,9 @@ type Chain struct {
 	ObjectStore *ObjectStore `protobuf:"bytes,14,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
 	// 0 until the cluster is restored from a backup, and different after each restore. A
 	// cluster removes only the objects that were written under its own value.
-	RestoreId     uint64 `protobuf:"varint,15,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	RestoreId uint64 `protobuf:"varint,15,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// The cells after those that the cluster was created with, in the order of their indexes.
+	AddedCells    []*AddedCell `protobuf:"bytes,40,rep,name=added_cells,json=addedCells,proto3" json:"added_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,68 @@ func (x *Chain) GetRestoreId() uint64 {
 	return 0
 }
 
+func (x *Chain) GetAddedCells() []*AddedCell {
+	if x != nil {
+		return x.AddedCells
+	}
+	return nil
+}
+
+// AddedCell is never removed, and changes only by becoming active. Only the last can be inactive.
+type AddedCell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The addresses of its first log nodes, for a node whose topology.json lacks the cell.
+	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// A cell that has logged this accepts no new key in the slots that the added cell takes from it.
+	Active        bool `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddedCell) Reset() {
+	*x = AddedCell{}
+	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddedCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddedCell) ProtoMessage() {}
+
+func (x *AddedCell) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddedCell.ProtoReflect.Descriptor instead.
+func (*AddedCell) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AddedCell) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *AddedCell) GetActive() bool {
+	if x != nil {
+		return x.Active
+	}
+	return false
+}
+
 // ObjectStore holds the payloads and outputs that are too large for the log.
 type ObjectStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -200,7 +264,7 @@ type ObjectStore struct {
 
 func (x *ObjectStore) Reset() {
 	*x = ObjectStore{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	mi := &file_api_vireov1_chain_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +276,7 @@ func (x *ObjectStore) String() string {
 func (*ObjectStore) ProtoMessage() {}
 
 func (x *ObjectStore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	mi := &file_api_vireov1_chain_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +289,7 @@ func (x *ObjectStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectStore.ProtoReflect.Descriptor instead.
 func (*ObjectStore) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{1}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ObjectStore) GetUrl() string {
@@ -276,7 +340,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[2]
+	mi := &file_api_vireov1_chain_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +352,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[2]
+	mi := &file_api_vireov1_chain_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +365,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{2}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stage) GetName() string {
@@ -388,7 +452,7 @@ type Canary struct {
 
 func (x *Canary) Reset() {
 	*x = Canary{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[3]
+	mi := &file_api_vireov1_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +464,7 @@ func (x *Canary) String() string {
 func (*Canary) ProtoMessage() {}
 
 func (x *Canary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[3]
+	mi := &file_api_vireov1_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +477,7 @@ func (x *Canary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canary.ProtoReflect.Descriptor instead.
 func (*Canary) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{3}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Canary) GetVersion() string {
@@ -462,7 +526,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[4]
+	mi := &file_api_vireov1_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +538,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[4]
+	mi := &file_api_vireov1_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +551,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Stream) GetName() string {
@@ -573,7 +637,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[5]
+	mi := &file_api_vireov1_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +649,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[5]
+	mi := &file_api_vireov1_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +662,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Token) GetName() string {
@@ -633,7 +697,7 @@ var File_api_vireov1_chain_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/vireov1/chain.proto\x12\bvireo.v1\"\xb5\x02\n" +
+	"\x17api/vireov1/chain.proto\x12\bvireo.v1\"\xeb\x02\n" +
 	"\x05Chain\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x06stages\x18\x02 \x03(\v2\x0f.vireo.v1.StageR\x06stages\x12*\n" +
@@ -643,7 +707,12 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\x128\n" +
 	"\fobject_store\x18\x0e \x01(\v2\x15.vireo.v1.ObjectStoreR\vobjectStore\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x0f \x01(\x04R\trestoreId\"w\n" +
+	"restore_id\x18\x0f \x01(\x04R\trestoreId\x124\n" +
+	"\vadded_cells\x18( \x03(\v2\x13.vireo.v1.AddedCellR\n" +
+	"addedCells\"A\n" +
+	"\tAddedCell\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
+	"\x06active\x18\x02 \x01(\bR\x06active\"w\n" +
 	"\vObjectStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x11max_payload_bytes\x18\x02 \x01(\x03R\x0fmaxPayloadBytes\x12*\n" +
@@ -703,28 +772,30 @@ func file_api_vireov1_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_vireov1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_vireov1_chain_proto_goTypes = []any{
 	(EffectMode)(0),     // 0: vireo.v1.EffectMode
 	(*Chain)(nil),       // 1: vireo.v1.Chain
-	(*ObjectStore)(nil), // 2: vireo.v1.ObjectStore
-	(*Stage)(nil),       // 3: vireo.v1.Stage
-	(*Canary)(nil),      // 4: vireo.v1.Canary
-	(*Stream)(nil),      // 5: vireo.v1.Stream
-	(*Token)(nil),       // 6: vireo.v1.Token
+	(*AddedCell)(nil),   // 2: vireo.v1.AddedCell
+	(*ObjectStore)(nil), // 3: vireo.v1.ObjectStore
+	(*Stage)(nil),       // 4: vireo.v1.Stage
+	(*Canary)(nil),      // 5: vireo.v1.Canary
+	(*Stream)(nil),      // 6: vireo.v1.Stream
+	(*Token)(nil),       // 7: vireo.v1.Token
 }
 var file_api_vireov1_chain_proto_depIdxs = []int32{
-	3, // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
-	5, // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
-	6, // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
-	2, // 3: vireo.v1.Chain.object_store:type_name -> vireo.v1.ObjectStore
-	0, // 4: vireo.v1.Stage.effect:type_name -> vireo.v1.EffectMode
-	4, // 5: vireo.v1.Stage.canary:type_name -> vireo.v1.Canary
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
+	6, // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
+	7, // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
+	3, // 3: vireo.v1.Chain.object_store:type_name -> vireo.v1.ObjectStore
+	2, // 4: vireo.v1.Chain.added_cells:type_name -> vireo.v1.AddedCell
+	0, // 5: vireo.v1.Stage.effect:type_name -> vireo.v1.EffectMode
+	5, // 6: vireo.v1.Stage.canary:type_name -> vireo.v1.Canary
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_chain_proto_init() }
@@ -738,7 +809,7 @@ func file_api_vireov1_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_chain_proto_rawDesc), len(file_api_vireov1_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

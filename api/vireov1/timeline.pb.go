@@ -221,7 +221,9 @@ type Interval struct {
 	// in the second release's intervals, whose stages describe one cell's own pool.
 	Closed bool `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Not stored; set by the reader.
-	Cell          uint32 `protobuf:"varint,6,opt,name=cell,proto3" json:"cell,omitempty"`
+	Cell uint32 `protobuf:"varint,6,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The number of active cells in that second, or 0 if it was not recorded.
+	CellCount     uint32 `protobuf:"varint,40,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *Interval) GetClosed() bool {
 func (x *Interval) GetCell() uint32 {
 	if x != nil {
 		return x.Cell
+	}
+	return 0
+}
+
+func (x *Interval) GetCellCount() uint32 {
+	if x != nil {
+		return x.CellCount
 	}
 	return 0
 }
@@ -758,14 +767,16 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"\tto_unix_s\x18\x03 \x01(\x03R\atoUnixS\"`\n" +
 	"\fTimelinePage\x120\n" +
 	"\tintervals\x18\x01 \x03(\v2\x12.vireo.v1.IntervalR\tintervals\x12\x1e\n" +
-	"\vnext_unix_s\x18\x02 \x01(\x03R\tnextUnixS\"\xdb\x01\n" +
+	"\vnext_unix_s\x18\x02 \x01(\x03R\tnextUnixS\"\xfa\x01\n" +
 	"\bInterval\x12\x15\n" +
 	"\x06unix_s\x18\x01 \x01(\x03R\x05unixS\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\x12/\n" +
 	"\x06stages\x18\x03 \x03(\v2\x17.vireo.v1.StageIntervalR\x06stages\x12'\n" +
 	"\x06events\x18\x04 \x03(\v2\x0f.vireo.v1.EventR\x06events\x12\x16\n" +
 	"\x06closed\x18\x05 \x01(\bR\x06closed\x12\x12\n" +
-	"\x04cell\x18\x06 \x01(\rR\x04cell\"\xb1\x03\n" +
+	"\x04cell\x18\x06 \x01(\rR\x04cell\x12\x1d\n" +
+	"\n" +
+	"cell_count\x18( \x01(\rR\tcellCount\"\xb1\x03\n" +
 	"\x0eStreamInterval\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x04R\baccepted\x12.\n" +

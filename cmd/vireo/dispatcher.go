@@ -45,7 +45,7 @@ away before it stops.`,
 			defer mux.Close()
 			environment.Dialer.Address = *address
 			host := dispatcher.New(dispatcher.Options{
-				Name: environment.Name, Address: *address, IsDedicated: true, Cells: environment.Cells,
+				Name: environment.Name, Address: *address, IsDedicated: true, Cells: environment.Cells, AddedCellCount: environment.AddedCellCount,
 				Mux: mux, Dialer: environment.Dialer, ParsePolicy: baseline.ParsePolicy, Logger: environment.Logger,
 			})
 			go tuner.Run(ctx, host.WaitForReservedRate, nil)

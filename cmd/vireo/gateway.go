@@ -80,6 +80,7 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			options.Name, options.Cells, options.Dialer = environment.Name, environment.Cells, environment.Dialer
+			options.AddedCellCount = environment.AddedCellCount
 			options.Logger, options.Registerer = environment.Logger, environment.Registry
 			options.Objects = objectstore.NewOpener(environment.ClusterID, environment.Directory)
 			server := gateway.New(options)

@@ -50,14 +50,14 @@ func newKubernetesInitCommand() *cobra.Command {
 				return err
 			}
 			restore = &kubernetes.Restore{BackupID: source.GetID(), Parameters: *parameters}
-			options.ClusterID = source.ClusterID
+			options.ClusterID, options.AddedCellCount = source.ClusterID, source.AddedCellCount
 		}
 		if err := api.CheckCluster(command.Context(), *release, file.Cells, restore); *mustExist || !errors.Is(err, kubernetes.ErrNoCluster) {
 			return err
 		}
 		if source != nil {
 			// Values that do not fit the backup are refused before any Secret exists.
-			if _, err := source.PlanRestore(len(options.Cells), options.Chain, *parameters); err != nil {
+			if _, err := source.PlanRestore(options.Cells, options.Chain, *parameters); err != nil {
 				return err
 			}
 		}

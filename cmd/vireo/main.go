@@ -84,6 +84,7 @@ func newRootCommand() *cobra.Command {
 		newCertificatesCommand(),
 		newSinkCommand(),
 		newMemberCommand(),
+		newCellCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newRecoverCommand(),

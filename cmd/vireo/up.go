@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -134,6 +136,9 @@ func overrideReplicas(file *config.File, value string) error {
 }
 
 func runCluster(ctx context.Context, options localcluster.Options, output io.Writer) error {
+	cellRequests := make(chan os.Signal, 1)
+	signal.Notify(cellRequests, addCellSignal)
+	defer signal.Stop(cellRequests)
 	cluster, err := localcluster.Start(ctx, options)
 	if ctx.Err() != nil && err != nil {
 		return nil // a signal during startup is a request to stop, not a failure
@@ -148,8 +153,16 @@ The tokens are in %s. In another terminal:
   vireo status
 `, cluster.URL, len(cluster.ListNodes(localcluster.RoleLog)), len(cluster.ListNodes(localcluster.RoleWorker)),
 		filepath.Join(options.DataDirectory, localcluster.ManifestFileName), quoteForShell(cluster.GetPath()))
-	<-ctx.Done()
-	return nil
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-cellRequests:
+			if err := cluster.StartNewCell(ctx); err != nil {
+				fmt.Fprintf(output, "Cannot start the log nodes of a new cell: %v\n", err)
+			}
+		}
+	}
 }
 
 func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }

@@ -89,6 +89,9 @@ func NewController(chain *pb.Chain, cellCount int) *Controller {
 	return controller
 }
 
+// SetCellCount adopts a new number of cells.
+func (c *Controller) SetCellCount(cellCount int) { c.cellCount = max(cellCount, 1) }
+
 // UpdateChain adopts a new version of the chain. If the classes change, the next Load restores the backlogs.
 func (c *Controller) UpdateChain(chain *pb.Chain) {
 	c.chain, c.routes, c.capacity = chain, route.ListDistinctRoutes(chain), newCapacityModel(chain)

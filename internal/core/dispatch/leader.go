@@ -143,6 +143,13 @@ func (l *Leader) UpdateChain(chain *pb.Chain) {
 	}
 }
 
+// SetCellCount changes the number of cells that share the traffic and the stages.
+func (l *Leader) SetCellCount(cellCount int) {
+	l.config.CellCount = cellCount
+	l.admission.SetCellCount(cellCount)
+	l.planner.SetCellCount(cellCount)
+}
+
 // CheckReservations returns an error if the fleet cannot honour the reservations of chain.
 func (l *Leader) CheckReservations(chain *pb.Chain) error {
 	return l.admission.CheckReservations(route.FuseChain(chain))

@@ -47,10 +47,10 @@ func (s *adminService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*
 
 func (l *leader) buildStatus() *pb.CellStatus {
 	cellStatus := &pb.CellStatus{
-		Cell: uint32(l.node.identity.Cell), CellCount: uint32(l.node.identity.CellCount), Term: l.term, Leader: l.node.name,
+		Cell: uint32(l.node.identity.Cell), CellCount: uint32(l.node.identity.countCells(l.chain)), Term: l.term, Leader: l.node.name,
 		ChainVersion: l.chain.Version, Policy: l.chain.Policy, UptimeUs: (l.now - l.startedAt).Microseconds(),
 		UnfinishedRequests: uint64(l.core.CountUnfinishedRequests()), UnfinishedBytes: uint64(l.core.CountUnfinishedBytes()),
-		Stages: l.core.ListStageStatus(), FeatureLevel: l.chain.FeatureLevel,
+		Stages: l.core.ListStageStatus(), FeatureLevel: l.chain.FeatureLevel, HoldsMovedKeys: l.holdsMovedKeys(),
 	}
 	cellStatus.CommitDelay, cellStatus.RoundTrips = l.core.DescribeDelays()
 	cellStatus.Dispatchers, cellStatus.MissingDispatchers = l.core.CountDedicatedHosts(l.now)
@@ -81,6 +81,9 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 	next.FeatureLevel = feature.ComputeLevel(current, next)
 	if err := s.node.checkFeatureLevel(ctx, next.FeatureLevel); err != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "cell %d cannot apply the new settings: %v", s.node.identity.Cell, err)
+	}
+	if err := s.node.checkNewCell(ctx, current, next); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	if err := s.node.checkNewObjectStore(ctx, next); err != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "object_store.url: log node %q cannot use it: %v", s.node.name, err)
@@ -117,6 +120,7 @@ func (l *leader) proposeChain(next *pb.Chain, onCommit func()) {
 		l.isChainChanging = false
 		l.setChain(next)
 		l.core.UpdateChain(next)
+		l.core.SetCellCount(l.node.identity.countSharingCells(next))
 		l.node.peers.announceChain(l.term, next)
 		l.node.logger.Info("the chain changed", "version", next.Version)
 		onCommit()

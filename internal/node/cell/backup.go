@@ -45,7 +45,10 @@ func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.Se
 		if err != nil {
 			return err
 		}
-		header := &pb.BackupHeader{ClusterId: s.node.identity.ClusterID, Member: s.node.name, Index: index}
+		header := &pb.BackupHeader{
+			ClusterId: s.node.identity.ClusterID, Member: s.node.name, Index: index,
+			CellCount: uint32(s.node.identity.countCells(s.node.ledger.Chain())), OriginalCellCount: uint32(s.node.identity.OriginalCellCount),
+		}
 		for _, file := range files {
 			header.Files = append(header.Files, &pb.BackupFile{Name: file.Path, SizeBytes: file.SizeBytes})
 		}

@@ -13,4 +13,5 @@
 //   - A client hears of an accept or an outcome only after its record commits.
 //   - A key is accepted only if it is in neither the leader's index nor the
 //     store, and it leaves the index only after the store holds it.
+//   - Once a leader knows that an added cell has taken a slot, it accepts no new key in it.
 package cell

@@ -96,7 +96,7 @@ func (s *feedService) commitChanges(ctx context.Context, stream string, changes 
 		outcomeStreams = slices.DeleteFunc(slices.Sorted(maps.Keys(s.node.ledger.ListFeeds()))[1:], pb.IsParkedFeed)
 	}
 	return &pb.FeedStatus{
-		OutcomeStreams: outcomeStreams, ClusterId: id.ClusterID, Cell: uint32(id.Cell), CellCount: uint32(id.CellCount),
+		OutcomeStreams: outcomeStreams, ClusterId: id.ClusterID, Cell: uint32(id.Cell), CellCount: uint32(id.countCells(s.node.ledger.Chain())),
 		StartOffset: feed.StartOffset, EndOffset: feed.EndOffset, Sinks: s.node.listSinks(stream, feed), Gaps: feed.Gaps,
 	}, nil
 }

@@ -34,9 +34,9 @@ func (n *Node) serveGateway(link *transport.Link) error {
 		return err
 	}
 	hello := first.GetHello()
-	if int(hello.GetCell()) != n.identity.Cell || int(hello.GetCellCount()) != n.identity.CellCount {
+	if int(hello.GetCell()) != n.identity.Cell || int(hello.GetCellCount()) != n.identity.OriginalCellCount {
 		reason := fmt.Sprintf("gateway %q expects cell %d of %d, but log node %q holds cell %d of %d",
-			hello.GetName(), hello.GetCell(), hello.GetCellCount(), n.name, n.identity.Cell, n.identity.CellCount)
+			hello.GetName(), hello.GetCell(), hello.GetCellCount(), n.name, n.identity.Cell, n.identity.OriginalCellCount)
 		return n.reject(link, &wire.ToGateway{Rejection: reason}, reason)
 	}
 	gateway := n.peers.add(link, hello.Name, true)
@@ -106,6 +106,6 @@ func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
 	state := admission.State{CommitDelay: l.proposals.getCommitDelay(l.now), StorageFull: l.node.log.IsStorageFull(), MemoryBytes: l.node.memoryLimitBytes}
 	l.send(gateway, &wire.ToGateway{
 		Grant: l.core.GrantCredit(l.now, gateway.id, demand, state), LogClockUs: (l.now + l.clockOffset).Microseconds(),
-		CommittedIndex: l.node.ledger.StoredIndex(),
+		CommittedIndex: l.node.ledger.StoredIndex(), ExpiredCellCount: l.movedKeys.Load().GetExpiredCellCount(),
 	})
 }

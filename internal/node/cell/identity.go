@@ -12,9 +12,11 @@ import (
 
 // identity says which cell a log node belongs to.
 type identity struct {
-	ClusterID       string
-	Cell, CellCount int
-	Members         []config.Member
+	ClusterID string
+	Cell      int
+	// OriginalCellCount is the number of cells that the cluster was created with.
+	OriginalCellCount int
+	Members           []config.Member
 }
 
 // findIdentity locates the log node called name in the cluster.
@@ -23,14 +25,23 @@ func findIdentity(cluster *config.Node, name string) (identity, config.Member, e
 	if !found {
 		return identity{}, member, fmt.Errorf("the cluster directory lists no log node named %q", name)
 	}
-	return identity{ClusterID: cluster.ClusterID, Cell: cell, CellCount: len(cluster.Cells), Members: cluster.Cells[cell].Members}, member, nil
+	id := identity{ClusterID: cluster.ClusterID, Cell: cell, OriginalCellCount: cluster.CountOriginalCells(), Members: cluster.Cells[cell].Members}
+	return id, member, nil
 }
 
-// getGroupID names the Raft group. It includes the cell count, which decides
+// getGroupID names the Raft group. It includes the original cell count, which decides
 // where a key lives, so data written under another count does not open.
 func (i identity) getGroupID() string {
-	return fmt.Sprintf("%s/cell-%d-of-%d", i.ClusterID, i.Cell, i.CellCount)
+	return fmt.Sprintf("%s/cell-%d-of-%d", i.ClusterID, i.Cell, i.OriginalCellCount)
 }
+
+// countCells returns the number of cells that own keys under chain.
+func (i identity) countCells(chain *pb.Chain) int {
+	return i.OriginalCellCount + chain.CountActiveAddedCells()
+}
+
+// countSharingCells includes this cell before it is active, because its traffic can begin before it hears of that.
+func (i identity) countSharingCells(chain *pb.Chain) int { return max(i.countCells(chain), i.Cell+1) }
 
 func (i identity) listRaftMembers() []raftlog.Member {
 	members := make([]raftlog.Member, len(i.Members))
@@ -42,7 +53,8 @@ func (i identity) listRaftMembers() []raftlog.Member {
 
 // BootstrapOptions describes one founding member of a cell.
 type BootstrapOptions struct {
-	ClusterID       string
+	ClusterID string
+	// CellCount is the number of cells that the cluster was created with.
 	Cell, CellCount int
 	Name            string
 	Members         []config.Member
@@ -56,7 +68,7 @@ func Bootstrap(dataDirectory string, options BootstrapOptions) error {
 	if err != nil {
 		return fmt.Errorf("encode the chain: %w", err)
 	}
-	id := identity{ClusterID: options.ClusterID, Cell: options.Cell, CellCount: options.CellCount, Members: options.Members}
+	id := identity{ClusterID: options.ClusterID, Cell: options.Cell, OriginalCellCount: options.CellCount, Members: options.Members}
 	return raftlog.Bootstrap(datadir.GetLogDirectory(dataDirectory), id.getGroupID(), options.Name, id.listRaftMembers(), firstEntry)
 }
 

@@ -11,6 +11,7 @@ import (
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/timeline"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
 )
 
@@ -42,6 +43,8 @@ type leader struct {
 	isTransferring atomic.Bool
 	// lastSequence numbers the candidates for acceptance, so request IDs have gaps.
 	lastSequence atomic.Uint64
+	// movedKeys is nil or the last one that the store has applied.
+	movedKeys atomic.Pointer[wire.MovedKeys]
 	// clockOffset converts the node's clock to the log clock. It does not change.
 	clockOffset time.Duration
 	// clockLostTerm is the last term that began after an outage of unknown length, or 0.
@@ -84,6 +87,7 @@ func newLeader(node *Node, term uint64) *leader {
 	}
 	l.lastSequence.Store(ledger.DrawFirstSequence())
 	l.minUploadIndex = node.ledger.MinUploadIndex()
+	l.movedKeys.Store(node.ledger.GetMovedKeys())
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
 	l.ctx, l.cancel = context.WithCancel(node.running)
@@ -92,8 +96,8 @@ func newLeader(node *Node, term uint64) *leader {
 		l.proposals.open(l.now, 0).entry.ClockLost, l.clockLostTerm = true, term
 	}
 	l.core = dispatch.NewLeader(l.now, dispatch.LeaderConfig{
-		Name: node.name, Cell: node.identity.Cell, CellCount: node.identity.CellCount, Term: term, Chain: l.chain, Model: node.ledger.Model(),
-		ParsePolicy: node.parsePolicy, ClockOffset: l.clockOffset,
+		Name: node.name, Cell: node.identity.Cell, CellCount: node.identity.countSharingCells(l.chain), Term: term, Chain: l.chain,
+		Model: node.ledger.Model(), ParsePolicy: node.parsePolicy, ClockOffset: l.clockOffset,
 	})
 	return l
 }
@@ -104,6 +108,7 @@ func (l *leader) start() {
 	tasks.Go(func() { l.run(l.ctx, l) })
 	tasks.Go(l.encodeProposals)
 	tasks.Go(l.sweepObjects)
+	tasks.Go(l.trackMovedKeys)
 	tasks.Go(l.watchMembers)
 	tasks.Go(l.recordTimeline)
 }

@@ -118,7 +118,7 @@ func Open(options Options) (*Node, error) {
 		return nil, errors.Join(err, n.ledger.Close(), n.mux.Close())
 	}
 	n.host = dispatcher.New(dispatcher.Options{
-		Name: n.name, Address: member.Address, Cells: options.Cluster.Cells,
+		Name: n.name, Address: member.Address, OwnCell: id.Cell, Cells: options.Cluster.Cells, AddedCellCount: options.Cluster.AddedCellCount,
 		Mux: n.mux, Dialer: options.Dialer, ParsePolicy: n.parsePolicy, Logger: n.logger, HandleReports: n.handleWorkerReports,
 	})
 	return n, nil
@@ -194,5 +194,6 @@ func (n *Node) WaitForReservedRate(ctx context.Context) (rate float64) {
 	for n.ledger.Chain() == nil && ctx.Err() == nil {
 		time.Sleep(chainPollInterval)
 	}
-	return n.ledger.Chain().SumReservedRates() / float64(n.identity.CellCount)
+	chain := n.ledger.Chain()
+	return chain.SumReservedRates() / float64(n.identity.countSharingCells(chain))
 }

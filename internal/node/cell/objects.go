@@ -40,10 +40,18 @@ func (l *leader) checkPayloadObject(payload *pb.Object) (refusalMessage string) 
 	case payload == nil:
 	case l.chain.ObjectStore == nil:
 		return "object_store has not reached this cell yet"
+	case l.isOwnedByAnotherCell(payload):
+		return "the key moved to an added cell while its payload was being stored; send it again"
 	case payload.LogIndex < l.minUploadIndex:
 		return "the stored payload took longer than object_store.sweep_interval to reach the leader; send it again"
 	}
 	return ""
+}
+
+// isOwnedByAnotherCell reports whether another cell's sweep would remove payload.
+func (l *leader) isOwnedByAnotherCell(payload *pb.Object) bool {
+	name, isValid := objectname.Parse(payload.Name)
+	return isValid && int(name.Cell) != l.node.identity.Cell
 }
 
 // sweepObjects runs beside the event loop until the term ends.

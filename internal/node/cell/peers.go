@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
@@ -76,10 +78,13 @@ func (r *peerRegistry) announceChain(term uint64, chain *pb.Chain) {
 	if !r.isLeadingLocked(term) {
 		return
 	}
+	hasNewCell := len(chain.AddedCells) > len(r.chain.AddedCells)
 	r.chain = chain
 	for _, p := range r.peers {
 		if p.isGateway {
 			p.send(&wire.ToGateway{Chain: chain})
+		} else if hasNewCell {
+			r.informLocked(p)
 		}
 	}
 }
@@ -98,7 +103,9 @@ func (r *peerRegistry) informLocked(p *peer) {
 	if p.isGateway {
 		p.send(&wire.ToGateway{Leadership: r.leadership, Chain: r.chain})
 	} else {
-		p.send(&wire.DispatchMessage{Leadership: r.leadership})
+		leadership := proto.CloneOf(r.leadership)
+		leadership.AddedCells = r.chain.GetAddedCells()
+		p.send(&wire.DispatchMessage{Leadership: leadership})
 	}
 }
 

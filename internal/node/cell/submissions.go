@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
@@ -128,19 +129,23 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		l.node.tasks.Go(func() { l.receiveSubmissions(batch) })
 		return
 	}
-	var absentTags []uint64
+	var absentTags, movedTags []uint64
+	fence := l.node.identity.getFence(l.chain)
 	for index, submission := range batch.submissions {
 		candidate := batch.candidates[index]
 		caller := waiter{gateway: batch.gateway, tag: submission.Tag, waitForOutcome: submission.WaitForOutcome}
 		stream, isKnown := l.streamIndexes[submission.Request.Stream]
 		objectRefusal := l.checkPayloadObject(submission.Request.PayloadObject)
-		switch original := l.index.find(batch.getDigest(index)); {
+		digest := batch.getDigest(index)
+		switch original := l.index.find(digest); {
 		case !isKnown:
 			l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", submission.Request.Stream))
 		case original != nil:
 			l.attachDuplicate(caller, submission, original)
 		case batch.records[index] != nil:
 			l.replyStored(caller, submission, batch.records[index])
+		case fence.Excludes(digest):
+			movedTags = append(movedTags, submission.Tag)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT && objectRefusal != "":
 			l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeUnavailable, objectRefusal)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
@@ -154,6 +159,9 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		default:
 			l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeOverloaded, "the key is not accepted yet and there is no room; resend it")
 		}
+	}
+	if len(movedTags) > 0 {
+		l.send(batch.gateway.peer, &wire.ToGateway{MovedTags: movedTags})
 	}
 	if len(absentTags) > 0 {
 		l.node.tasks.Go(func() { l.confirmAbsence(batch.gateway, absentTags) })
@@ -186,6 +194,9 @@ func hasContent(submission *wire.Submission) bool {
 }
 
 func hasConflict(submission *wire.Submission, original ledger.ContentHash) bool {
+	if len(submission.ContentHash) > 0 {
+		return !bytes.Equal(submission.ContentHash, original[:])
+	}
 	return hasContent(submission) && ledger.HashContent(submission.Request) != original
 }
 

@@ -45,6 +45,7 @@ func (l *leader) recordTimeline() {
 			}
 			chain, members, gateways = l.chain, nextMembers, nextGateways
 			interval := l.timeline.CloseInterval(second.Unix(), l.core.ListStageStatus())
+			interval.CellCount = uint32(l.node.identity.countCells(l.chain))
 			l.timeline.SetCostModel(l.chain, l.core.GetCostModel())
 			if !l.core.IsCoordinator() {
 				interval.Stages = nil // all cells share the stages

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/ops/config"
@@ -31,11 +32,15 @@ type Options struct {
 	Name, Address string
 	// IsDedicated means that the process is not a log node.
 	IsDedicated bool
-	Cells       []config.Cell
-	Mux         *transport.Mux
-	Dialer      transport.Dialer
-	ParsePolicy scheduler.PolicyParser
-	Logger      *slog.Logger
+	// OwnCell is the cell of the log node, and 0 in a dedicated host.
+	OwnCell int
+	// Cells and AddedCellCount are those of config.Topology.
+	Cells          []config.Cell
+	AddedCellCount int
+	Mux            *transport.Mux
+	Dialer         transport.Dialer
+	ParsePolicy    scheduler.PolicyParser
+	Logger         *slog.Logger
 	// HandleReports takes what workers send to a leader in this process. It is nil in a dedicated host.
 	HandleReports func([]*wire.Item)
 }
@@ -46,11 +51,13 @@ type Host struct {
 	loop       *eventLoop
 	peers      *transport.PeerSet
 	lastLinkID atomic.Uint64
+	// announcedCells passes the leaders' lists of added cells to connectCells.
+	announcedCells chan []*pb.AddedCell
 }
 
 // New returns a host that connects once Run is called.
 func New(options Options) *Host {
-	h := &Host{options: options}
+	h := &Host{options: options, announcedCells: make(chan []*pb.AddedCell)}
 	h.peers = transport.NewPeerSet(options.Dialer, transport.ChannelTransfer, nil, h.servePeer, options.Logger)
 	h.loop = newEventLoop(options.Mux, h.peers, options.Logger, dispatch.NewDispatcher(dispatch.DispatcherConfig{
 		Name: options.Name, Address: options.Address, ParsePolicy: options.ParsePolicy, FirstNonce: rand.Uint64()>>1 + 1, OwnsMessages: true,
@@ -68,12 +75,7 @@ func (h *Host) Run(ctx context.Context) error {
 	tasks.Go(func() error {
 		return h.options.Mux.ServeLinks(ctx, transport.ChannelTransfer, func(link *transport.Link) error { return h.servePeer(ctx, "", link) })
 	})
-	for _, cell := range h.options.Cells {
-		var members *transport.PeerSet
-		members = transport.NewPeerSet(h.options.Dialer, transport.ChannelDispatch, cell.ListAddresses(),
-			func(_ context.Context, _ string, link *transport.Link) error { return h.serveLogNode(members, link) }, h.options.Logger)
-		tasks.Go(func() error { members.Run(ctx); return nil })
-	}
+	tasks.Go(func() error { h.connectCells(ctx); return nil })
 	return tasks.Wait()
 }
 
@@ -170,25 +172,5 @@ func (h *Host) servePeer(_ context.Context, address string, link *transport.Link
 			return err
 		}
 		h.loop.post(event{link: id, message: message})
-	}
-}
-
-// serveLogNode greets the node whenever it begins to lead.
-func (h *Host) serveLogNode(members *transport.PeerSet, link *transport.Link) error {
-	id, closeLink := h.openLink(link, "")
-	defer closeLink()
-	hello := &wire.HostHello{Name: h.options.Name, Address: h.options.Address, IsDedicated: h.options.IsDedicated}
-	for {
-		message := &wire.DispatchMessage{}
-		if err := link.Receive(message); err != nil {
-			return err
-		}
-		switch leadership := message.Leadership; {
-		case leadership == nil:
-			h.loop.post(event{link: id, message: message})
-		case leadership.Leading:
-			members.SetAddresses(leadership.MemberAddresses)
-			_ = link.Send(&wire.DispatchMessage{Term: leadership.Term, Hello: hello}) // an error closes the link
-		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/tracing"
-	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -30,7 +29,12 @@ type responder interface {
 type call struct {
 	responder responder
 	clientTag uint64
-	route     *route
+	// route is the cell that the call is at, and owner the one that accepts new keys in its slot.
+	route, owner *route
+	// previousOwner is the first cell that must be asked before owner. It is nil if there is none, and once the call has left for it.
+	previousOwner *route
+	// successor continues the call at a later cell, under that route's mutex.
+	successor *call
 	stream    *streamEntry
 	key       string
 	// request is nil for a read, and once the call is accepted.
@@ -85,14 +89,12 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 		message.Get, message.WaitForOutcome = true, true
 	}
 	c := &call{
-		clientTag: message.Tag, route: g.routes[0], stream: stream, key: request.Key,
+		clientTag: message.Tag, stream: stream, key: request.Key,
 		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend, isCancel: message.Cancel,
 		deadline:  wire.FromMicroseconds(stream.DeadlineUs),
 		startedAt: receivedAt - wire.FromMicroseconds(message.ElapsedUs), receivedAt: receivedAt,
 	}
-	if len(g.routes) > 1 {
-		c.route = g.routes[slot.Hash(request.Stream, request.Key).FindCell(len(g.routes))]
-	}
+	g.cells.current.Load().assignRoutes(c)
 	if message.DeadlineUs != 0 {
 		c.deadline = wire.FromMicroseconds(message.DeadlineUs)
 	}

@@ -85,8 +85,8 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 }
 
 func (g *Gateway) checkCell(cell uint64) error {
-	if cell >= uint64(len(g.routes)) {
-		return status.Errorf(codes.InvalidArgument, "cell is %d; expected 0 to %d", cell, len(g.routes)-1)
+	if cellCount := len(g.listRoutes()); cell >= uint64(cellCount) {
+		return pb.NewUnknownCellError(cell, cellCount)
 	}
 	return nil
 }
@@ -95,7 +95,7 @@ func (g *Gateway) findControlConn(cell uint64) (*grpc.ClientConn, error) {
 	if err := g.checkCell(cell); err != nil {
 		return nil, err
 	}
-	if conn := g.routes[cell].getControlConn(); conn != nil {
+	if conn := g.listRoutes()[cell].getControlConn(); conn != nil {
 		return conn, nil
 	}
 	return nil, status.Errorf(codes.Unavailable, "the gateway has no link to a leader of cell %d", cell)

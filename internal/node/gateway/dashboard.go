@@ -102,7 +102,7 @@ func (g *Gateway) takeSnapshot(ctx context.Context) (cells []timeline.CellReadin
 	}
 	// Other viewers share the result, so this one's departure must not cancel it.
 	ctx = context.WithoutCancel(ctx)
-	cells, toSecond = make([]timeline.CellReading, len(g.routes)), time.Now().Add(-timelineDelay).Unix()
+	cells, toSecond = make([]timeline.CellReading, len(g.listActiveRoutes())), time.Now().Add(-timelineDelay).Unix()
 	copy(cells, cache.cells)
 	var reads sync.WaitGroup
 	for cell := range cells {
@@ -112,7 +112,7 @@ func (g *Gateway) takeSnapshot(ctx context.Context) (cells []timeline.CellReadin
 				states := control.AskMembers(ctx, g.options.Dialer, g.listMembers(uint32(cell)), &pb.GetMemberStatesRequest{Cell: uint32(cell)})
 				reading = timeline.CellReading{Members: states.Members, Intervals: cells[cell].Intervals}
 			}
-			reading.IsServing = g.routes[cell].isLive.Load()
+			reading.IsServing = g.listRoutes()[cell].isLive.Load()
 			cells[cell] = reading
 		})
 	}

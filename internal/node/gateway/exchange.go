@@ -96,15 +96,16 @@ func (e *exchange) serveCalls(ctx context.Context) {
 	}
 	<-ctx.Done()
 	if e.openCount.Load() > 0 {
-		for _, route := range e.gateway.routes {
-			route.abandonCalls(e)
+		// Calls move only to higher cells, so this order misses none.
+		for cell := 0; cell < len(e.gateway.listRoutes()); cell++ { //nolint:intrange // a cell may be added during the loop
+			e.gateway.listRoutes()[cell].abandonCalls(e)
 		}
 	}
 	e.releaseReplies(e.replies.TakeAll())
 }
 
 func (e *exchange) receiveCalls() error {
-	callsByCell := make([][]*call, len(e.gateway.routes))
+	var pending callsByCell
 	for {
 		batch, err := e.stream.Recv()
 		if err != nil {
@@ -120,15 +121,9 @@ func (e *exchange) receiveCalls() error {
 			}
 			c.responder = e
 			c.applySendTime(batch.SentAt)
-			callsByCell[c.route.cell] = append(callsByCell[c.route.cell], c)
+			pending.addCall(c)
 		}
-		for cell, calls := range callsByCell {
-			if len(calls) > 0 {
-				e.gateway.routes[cell].startCalls(calls...)
-				clear(calls)
-				callsByCell[cell] = calls[:0]
-			}
-		}
+		pending.startCalls()
 		if batch.Ping != 0 {
 			e.ping.CompareAndSwap(0, batch.Ping) // the oldest one shows how long the gateway was slow
 			e.replies.Wake()
@@ -163,22 +158,22 @@ func (e *exchange) releaseReplies(replies []*pb.Reply) {
 
 // sendReplies returns io.EOF after the last reply of an exchange that is ending.
 func (e *exchange) sendReplies(ctx context.Context) error {
-	sentNameCount := -1
+	sentNameCount, sentCellCount := -1, 0
 	for {
 		replies, err := e.replies.Take(ctx, maxReplyBatchBytes)
 		if err != nil {
 			return err
 		}
 		batch := &pb.ReplyBatch{Replies: replies, Pong: e.ping.Swap(0), State: e.gateway.getState()}
-		stageNames := e.gateway.catalogs.current.Load().stageNames
-		if len(stageNames) != sentNameCount {
-			batch.Layout = &pb.ClusterLayout{StageNames: stageNames, CellCount: uint32(len(e.gateway.routes))}
+		stageNames, cellCount := e.gateway.catalogs.current.Load().stageNames, len(e.gateway.listActiveRoutes())
+		if len(stageNames) != sentNameCount || cellCount != sentCellCount {
+			batch.Layout = &pb.ClusterLayout{StageNames: stageNames, CellCount: uint32(cellCount)}
 		}
 		if batch.Pong != 0 {
 			batch.ClockUs = e.gateway.getTime().Microseconds()
 		}
 		if len(replies) > 0 || batch.Pong != 0 {
-			err, sentNameCount = e.stream.Send(batch), len(stageNames)
+			err, sentNameCount, sentCellCount = e.stream.Send(batch), len(stageNames), cellCount
 		}
 		e.releaseReplies(replies)
 		if err != nil {

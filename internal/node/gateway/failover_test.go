@@ -134,7 +134,7 @@ func TestDrainFinishesOpenCallsAndMovesNewOnes(t *testing.T) {
 	testwait.Until(t, "both gateways have SDK calls", func() bool {
 		sdk.SubmitAsync(client.Request{Stream: "team-a"}, calls)
 		callCount++
-		return draining.routes[0].countOpenCalls() > 0 && other.routes[0].countOpenCalls() > 0
+		return draining.listRoutes()[0].countOpenCalls() > 0 && other.listRoutes()[0].countOpenCalls() > 0
 	})
 	waitForHTTP := draining.postAsync("", "http", "x")
 	testwait.Until(t, "all are accepted", func() bool { return cell.countRequests() == callCount+1 })

@@ -19,8 +19,10 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
 )
 
 const (
@@ -69,6 +71,10 @@ type fakeCell struct {
 	// dropsReplies commits requests without answering; dropsSubmissions ignores them.
 	dropsReplies, dropsSubmissions bool
 	incident                       incident
+	// fence is announced only with the first key that it excludes.
+	fence slot.Fence
+	// payloadBytes counts those of all submissions.
+	payloadBytes int
 }
 
 type fakeRequest struct {
@@ -193,7 +199,11 @@ func (c *fakeCell) handleMessageLocked(link *transport.Link, message *wire.FromG
 	}
 	for _, submission := range message.Submissions {
 		c.submissionCount++
-		if !c.dropsSubmissions {
+		c.payloadBytes += len(submission.Request.Payload)
+		stream, key := submission.Request.Stream, submission.Request.Key
+		if !c.dropsSubmissions && c.requests[[2]string{stream, key}] == nil && c.fence.Excludes(slot.Hash(stream, key)) {
+			_ = link.Send(&wire.ToGateway{Chain: c.chain, MovedTags: []uint64{submission.Tag}})
+		} else if !c.dropsSubmissions {
 			c.handleSubmissionLocked(submission, func(reply *pb.Reply) {
 				if reply.Tag = submission.Tag; !c.dropsReplies {
 					_ = link.Send(&wire.ToGateway{Replies: []*wire.Reply{wire.PackReply(reply)}})
@@ -208,7 +218,7 @@ func (c *fakeCell) handleSubmissionLocked(submission *wire.Submission, send func
 	request, isDuplicate := c.requests[name]
 	isGet := submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET
 	switch {
-	case isDuplicate && !isGet && !bytes.Equal(request.submission.Request.Payload, submission.Request.Payload):
+	case isDuplicate && !isGet && !request.hasContentOf(submission):
 		send(&pb.Reply{Status: pb.Status_STATUS_ERROR, Error: &pb.Error{Code: pb.CodeConflict, Message: "the key has other content"}})
 		return
 	case isDuplicate:
@@ -236,6 +246,11 @@ func (c *fakeCell) handleSubmissionLocked(submission *wire.Submission, send func
 	if request.outcome == nil && submission.WaitForOutcome {
 		request.waiters = append(request.waiters, sendState)
 	}
+}
+
+func (r *fakeRequest) hasContentOf(submission *wire.Submission) bool {
+	hash := ledger.HashContent(r.submission.Request)
+	return bytes.Equal(hash[:], submission.ContentHash) || bytes.Equal(r.submission.Request.Payload, submission.Request.Payload)
 }
 
 func (r *fakeRequest) finish() {

@@ -4,7 +4,9 @@
 // A gateway stores nothing that must survive it. It maintains these invariants:
 //
 //   - It refuses a call only before sending it to any leader, and never refuses
-//     a marked resend. Once a call is sent, doubt is answered as unknown.
+//     a marked resend. Once a call is sent, doubt is answered as unknown. A call
+//     whose only leader has answered that its key has moved counts as not sent.
+//   - It passes a cell on the way to a key's owner only on that cell's own word.
 //   - It sends to the leader with the highest term, and to no other node.
 //   - Every call gets one last reply, unless its client has gone.
 //   - Open calls, waiting lookups and bytes buffered for clients are bounded.
@@ -60,9 +62,11 @@ const (
 
 // Options configures a Gateway. A duration of 0 selects its default.
 type Options struct {
-	Name   string
-	Cells  []config.Cell
-	Dialer transport.Dialer
+	Name string
+	// Cells and AddedCellCount are those of config.Topology.
+	Cells          []config.Cell
+	AddedCellCount int
+	Dialer         transport.Dialer
 	// GetCertificate turns TLS on, and is called for each handshake. Without it,
 	// Serve accepts only a loopback listener, unless AllowPlaintext is set.
 	GetCertificate func() *tls.Certificate
@@ -93,7 +97,7 @@ type Gateway struct {
 	options Options
 	// getTime returns the gateway's monotonic clock.
 	getTime   func() time.Duration
-	routes    []*route
+	cells     cellStore
 	metrics   *gatewayMetrics
 	catalogs  *catalogStore
 	snapshots snapshotCache
@@ -121,9 +125,7 @@ func New(options Options) *Gateway {
 	g.metrics = newMetrics()
 	g.objects = newObjectAccess(cmp.Or(options.UploadBufferBytes, DefaultUploadBufferBytes))
 	g.catalogs = &catalogStore{metrics: g.metrics}
-	for cell := range options.Cells {
-		g.routes = append(g.routes, newRoute(g, cell))
-	}
+	g.initCells()
 	g.metrics.register(options.Registerer, g)
 	return g
 }
@@ -145,9 +147,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer closeLinks()
-	for _, route := range g.routes {
-		tasks.Go(func() { route.run(linkContext) })
-	}
+	tasks.Go(func() { g.runRoutes(linkContext) })
 	if tracer := g.options.Tracer; tracer != nil {
 		tasks.Go(func() { tracer.Run(linkContext) })
 	}
@@ -214,7 +214,7 @@ func (g *Gateway) getState() pb.GatewayState {
 	if g.isDraining.Load() {
 		return pb.GatewayState_GATEWAY_STATE_DRAINING
 	}
-	for _, route := range g.routes {
+	for _, route := range g.listActiveRoutes() {
 		if !route.isLive.Load() {
 			return pb.GatewayState_GATEWAY_STATE_NO_LEADER
 		}

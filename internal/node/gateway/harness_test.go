@@ -139,13 +139,13 @@ func (g *testGateway) waitForState(state pb.GatewayState) {
 
 func (g *testGateway) waitForOpenCalls(count int) {
 	g.t.Helper()
-	testwait.Until(g.t, "the expected calls are open", func() bool { return g.routes[0].countOpenCalls() == count })
+	testwait.Until(g.t, "the expected calls are open", func() bool { return g.listRoutes()[0].countOpenCalls() == count })
 }
 
 // setRefusal returns once the gateway has a grant that refuses with code, or admits for "".
 func (g *testGateway) setRefusal(cell *fakeCell, code string) {
 	cell.update(func() { cell.refusalCode = code })
-	route := g.routes[cell.index]
+	route := g.listRoutes()[cell.index]
 	testwait.Until(g.t, "the grant is installed", func() bool {
 		route.mutex.Lock()
 		defer route.mutex.Unlock()

@@ -76,7 +76,7 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 // leader, removing every gateway from service would stop the others too.
 func (g *Gateway) CheckReadiness() (stateName string, isReady bool) {
 	state := g.getState()
-	for _, route := range g.routes {
+	for _, route := range g.listActiveRoutes() {
 		isReady = isReady || route.isLive.Load()
 	}
 	return strings.ToLower(strings.TrimPrefix(state.String(), "GATEWAY_STATE_")), isReady && state != pb.GatewayState_GATEWAY_STATE_DRAINING

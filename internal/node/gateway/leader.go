@@ -38,7 +38,7 @@ type leaderSession struct {
 // getWriteInterval returns the least time between two writes to a leader or to a client. Several
 // cells split each batch of calls, and of replies, into as many packets; see journal/log-node-cpu.md.
 func (g *Gateway) getWriteInterval() time.Duration {
-	if len(g.routes) == 1 {
+	if len(g.listActiveRoutes()) == 1 {
 		return 0
 	}
 	return 500 * time.Microsecond
@@ -60,7 +60,7 @@ func (s *leaderSession) scheduleWrite(now, interval time.Duration) {
 func (r *route) run(ctx context.Context) {
 	options := r.gateway.options
 	var members *transport.PeerSet
-	members = transport.NewPeerSet(options.Dialer, transport.ChannelGateway, options.Cells[r.cell].ListAddresses(),
+	members = transport.NewPeerSet(options.Dialer, transport.ChannelGateway, r.seeds.ListAddresses(),
 		func(_ context.Context, address string, link *transport.Link) error {
 			return r.serveLink(address, link, members)
 		},
@@ -112,7 +112,7 @@ func (r *route) serveLink(address string, link *transport.Link, members *transpo
 			r.dropLeaderLocked()
 		}
 	}()
-	hello := &wire.GatewayHello{Name: r.gateway.options.Name, Cell: uint32(r.cell), CellCount: uint32(len(r.gateway.routes))}
+	hello := &wire.GatewayHello{Name: r.gateway.options.Name, Cell: uint32(r.cell), CellCount: uint32(r.gateway.countOriginalCells())}
 	if err := link.Send(&wire.FromGateway{Hello: hello}); err != nil {
 		return err
 	}
@@ -135,6 +135,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	if err != nil {
 		return err
 	}
+	r.gateway.updateCells(r.cell, message)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.gateway.getTime()
@@ -159,7 +160,9 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	}
 	if message.Chain != nil {
 		r.gate.UpdateChain(units.FuseChain(message.Chain))
-		r.gateway.catalogs.install(message.Chain)
+		if r.cell < len(r.gateway.listActiveRoutes()) { // an inactive cell misses changes, such as revocations
+			r.gateway.catalogs.install(message.Chain)
+		}
 	}
 	if message.Grant != nil {
 		r.committedIndex.Store(message.CommittedIndex)
@@ -167,6 +170,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 		r.leader.minClockOffset = wire.FromMicroseconds(message.LogClockUs) - now
 	}
 	r.handleRepliesLocked(replies, now)
+	r.forwardCallsLocked(message.MovedTags)
 	if isCurrent && !leadership.Leading {
 		r.isTransferringLeadership = leadership.HandedOver
 		if !r.isTransferringLeadership {

@@ -27,7 +27,8 @@ func (g *Gateway) serveMemberStates(encoded encodedMessage, downstream grpc.Serv
 
 // listMembers has no name for a member that joined after the gateway started.
 func (g *Gateway) listMembers(cell uint32) []config.Member {
-	seeds, announced := g.options.Cells[cell].Members, g.routes[cell].memberAddresses.Load()
+	route := g.listRoutes()[cell]
+	seeds, announced := route.seeds.Members, route.memberAddresses.Load()
 	if announced == nil {
 		return seeds
 	}

@@ -41,19 +41,20 @@ func (m *gatewayMetrics) register(registerer prometheus.Registerer, g *Gateway) 
 	registerer.MustRegister(m.answers, m.refusals, m.acceptTimes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vireo_gateway_buffered_bytes", Help: "Bytes held for clients that are sending or reading.",
 	}, func() float64 { return float64(g.bufferedBytes.Load()) }))
-	for _, route := range g.routes {
-		labels := prometheus.Labels{"cell": strconv.Itoa(route.cell)}
-		registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "vireo_gateway_open_calls", Help: "Calls that wait for a reply.", ConstLabels: labels,
-		}, func() float64 { return float64(route.countOpenCalls()) }), prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "vireo_gateway_leader_live", Help: "1 if the cell's leader is granting credit to this gateway.", ConstLabels: labels,
-		}, func() float64 {
-			if route.isLive.Load() {
-				return 1
-			}
-			return 0
-		}))
-	}
+}
+
+func registerRouteMetrics(registerer prometheus.Registerer, route *route) {
+	labels := prometheus.Labels{"cell": strconv.Itoa(route.cell)}
+	registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "vireo_gateway_open_calls", Help: "Calls that wait for a reply.", ConstLabels: labels,
+	}, func() float64 { return float64(route.countOpenCalls()) }), prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "vireo_gateway_leader_live", Help: "1 if the cell's leader is granting credit to this gateway.", ConstLabels: labels,
+	}, func() float64 {
+		if route.isLive.Load() {
+			return 1
+		}
+		return 0
+	}))
 }
 
 func (m *gatewayMetrics) newStreamMetrics(stream string) *streamMetrics {

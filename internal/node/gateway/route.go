@@ -14,7 +14,9 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
 )
 
 const (
@@ -29,8 +31,10 @@ const (
 
 // route holds the open calls of one cell, and sends them to its leader.
 type route struct {
-	gateway     *Gateway
-	cell        int
+	gateway *Gateway
+	cell    int
+	// seeds has no names if the gateway has the cell from a chain.
+	seeds       config.Cell
 	acceptTimes prometheus.Observer
 	// isLive means that the leader has recently granted credit.
 	isLive atomic.Bool
@@ -39,6 +43,7 @@ type route struct {
 	// memberAddresses is nil until a leader has announced them.
 	memberAddresses atomic.Pointer[[]string]
 
+	// The holder of mutex may lock that of a higher cell.
 	mutex  sync.Mutex
 	gate   *admission.Gate
 	term   uint64         // the highest that any member has led
@@ -81,16 +86,21 @@ type waitingLookup struct {
 	needsAdmission bool
 }
 
-func newRoute(gateway *Gateway, cell int) *route {
+func newRoute(gateway *Gateway, cell int, seeds config.Cell) *route {
 	return &route{
-		gateway: gateway, cell: cell, gate: admission.NewGate(), open: make(map[uint64]*call),
+		gateway: gateway, cell: cell, seeds: seeds, gate: admission.NewGate(), open: make(map[uint64]*call),
 		acceptTimes: gateway.metrics.acceptTimes.WithLabelValues(strconv.Itoa(cell)),
 	}
 }
 
 // startCalls refuses, sends or queues each call.
 func (r *route) startCalls(calls ...*call) {
-	isClosing := r.gateway.isClosing()
+	redirected := r.enterCalls(calls, r.gateway.isClosing())
+	redirected.startCalls()
+}
+
+// enterCalls returns the calls that were not refused, but must visit a previous owner first.
+func (r *route) enterCalls(calls []*call, isClosing bool) (redirected callsByCell) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.gateway.getTime()
@@ -101,20 +111,30 @@ func (r *route) startCalls(calls ...*call) {
 		case len(r.open) >= maxOpenCalls:
 			r.declineLocked(c, pb.CodeOverloaded, now)
 		default:
-			r.startLocked(c, now)
+			r.startLocked(c, now, &redirected)
 		}
 	}
 	r.sendLookupsLocked(now)
 	r.flushLocked(now)
+	return redirected
 }
 
-func (r *route) startLocked(c *call, now time.Duration) {
+func (r *route) startLocked(c *call, now time.Duration, redirected *callsByCell) {
 	refusalCode := ""
-	if c.isSubmission {
+	switch {
+	case !c.isSubmission:
+	case r == c.owner && !c.isAdmitted:
 		refusalCode = r.admitLocked(c, now)
+	case r.leader == nil || r != c.owner && r.isLeaderSilentLocked(now):
+		refusalCode, c.isAdmitted = pb.CodeUnavailable, false
 	}
-	if !c.isAdmitted && c.canBeRefused() {
+	if refusalCode != "" && c.canBeRefused() {
 		r.declineLocked(c, refusalCode, now)
+		return
+	}
+	if c.previousOwner != nil {
+		c.route, c.previousOwner = c.previousOwner, nil
+		redirected.addCall(c)
 		return
 	}
 	if !c.isAdmitted && r.waitingLookupBytes >= maxWaitingLookupBytes {
@@ -128,7 +148,7 @@ func (r *route) startLocked(c *call, now time.Duration) {
 	if c.isAdmitted {
 		r.sendLocked(c, now)
 	} else {
-		r.queueLookupLocked(c, refusalCode == pb.CodeUnavailable)
+		r.queueLookupLocked(c, r == c.owner && refusalCode == pb.CodeUnavailable)
 	}
 }
 
@@ -206,6 +226,10 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 		if submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_GET; c.isCancel {
 			submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_CANCEL
 		}
+		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
+	case r != c.owner:
+		contentHash := ledger.HashContent(c.request)
+		submission.Mode, submission.ContentHash = wire.SubmissionMode_SUBMISSION_MODE_RESEND_LOOKUP, contentHash[:]
 		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
 	case c.isAdmitted && !c.mayHaveExpired(now):
 		submission.AdmissionKind = c.admissionKind
@@ -345,6 +369,9 @@ func (r *route) abandonCall(c *call) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.removeLocked(c)
+	if c.successor != nil {
+		c.successor.route.abandonCall(c.successor)
+	}
 }
 
 // abandonCalls is abandonCall for every call of one client.

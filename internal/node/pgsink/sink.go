@@ -19,12 +19,12 @@ import (
 	"log/slog"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/ops/config"
 )
 
 const (
@@ -51,20 +51,18 @@ type Options struct {
 // once if the database is unusable at the start, and waits through later outages
 // of the database or the cluster.
 func Run(ctx context.Context, cluster *client.Client, options Options) error {
-	table, err := openTable(ctx, options.DatabaseURL, options.Table, cluster.CountCells())
+	// A connection is opened only when a cell needs it.
+	table, err := openTable(ctx, options.DatabaseURL, options.Table, cluster.CountCells()+config.MaxAddedCellCount)
 	if err != nil {
 		return err
 	}
 	defer table.close()
-	group, groupContext := errgroup.WithContext(ctx)
-	for cell := range cluster.CountCells() {
-		group.Go(func() error {
-			feed := cluster.Feed(cell).WithDestination(table.destination)
-			copier := cellCopier{feed: feed, table: table, name: options.Name, logger: options.Logger.With("cell", cell)}
-			return fmt.Errorf("copy the feed of cell %d: %w", cell, copier.run(groupContext))
-		})
-	}
-	if err := group.Wait(); ctx.Err() == nil {
+	err = cluster.FollowCells(ctx, func(ctx context.Context, cell int) error {
+		feed := cluster.Feed(cell).WithDestination(table.destination)
+		copier := cellCopier{feed: feed, table: table, name: options.Name, logger: options.Logger.With("cell", cell)}
+		return fmt.Errorf("copy the feed of cell %d: %w", cell, copier.run(ctx))
+	})
+	if ctx.Err() == nil {
 		return err
 	}
 	return nil

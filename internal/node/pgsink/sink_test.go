@@ -220,3 +220,19 @@ func TestFeedWaitsForASinkAndReportsAGapAfterItsRemoval(t *testing.T) {
 	}
 	s.database.expectOffsets(effectsPerRequest)
 }
+
+func TestRunningSinkCopiesTheFeedOfAnAddedCell(t *testing.T) {
+	t.Parallel()
+	const requestCount = 20
+	s := startSystem(t, time.Hour)
+	s.startSinkProcess()
+	s.submitRequest()
+	testwait.Until(t, "the sink has started", func() bool { return s.database.countRows("audit") > 0 })
+	require.NoError(t, s.cluster.StartNewCell(t.Context()))
+	require.NoError(t, s.cluster.ActivateNewCell(t.Context()))
+	for range requestCount - 1 {
+		s.submitRequest()
+	}
+	testwait.Until(t, "every effect is stored", func() bool { return s.database.countRows("audit") == effectsPerRequest*requestCount })
+	require.Positive(t, s.database.countRows("vireo_effects WHERE cell = 1"))
+}

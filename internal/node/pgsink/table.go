@@ -70,7 +70,7 @@ type table struct {
 	destination string
 }
 
-func openTable(ctx context.Context, databaseURL, name string, cellCount int) (*table, error) {
+func openTable(ctx context.Context, databaseURL, name string, maxConnectionCount int) (*table, error) {
 	if !tableNamePattern.MatchString(name) {
 		return nil, fmt.Errorf("table name %q must be TABLE or SCHEMA.TABLE, where TABLE has at most 55 lower-case letters, digits or '_'", name)
 	}
@@ -78,7 +78,7 @@ func openTable(ctx context.Context, databaseURL, name string, cellCount int) (*t
 	if err != nil {
 		return nil, err
 	}
-	config.MaxConns = int32(cellCount)
+	config.MaxConns = int32(maxConnectionCount)
 	pool, err := pgxpool.NewWithConfig(ctx, config)
 	if err != nil {
 		return nil, err

@@ -64,19 +64,16 @@ func Run(ctx context.Context, cluster *client.Client, options Options) error {
 	}
 	defer receiver.client.CloseIdleConnections()
 	pendingBytes := semaphore.NewWeighted(maxPendingBytes)
-	group, groupContext := errgroup.WithContext(ctx)
-	for cell := range cluster.CountCells() {
-		group.Go(func() error {
-			for {
-				reader := &cellReader{feed: receiver.selectFeed(cluster, cell), receiver: receiver, pendingBytes: pendingBytes}
-				// Another process of this sink has moved on.
-				if err := reader.run(groupContext); status.Code(err) != codes.OutOfRange {
-					return fmt.Errorf("deliver the outcomes of cell %d: %w", cell, err)
-				}
+	err = cluster.FollowCells(ctx, func(ctx context.Context, cell int) error {
+		for {
+			reader := &cellReader{feed: receiver.selectFeed(cluster, cell), receiver: receiver, pendingBytes: pendingBytes}
+			// Another process of this sink has moved on.
+			if err := reader.run(ctx); status.Code(err) != codes.OutOfRange {
+				return fmt.Errorf("deliver the outcomes of cell %d: %w", cell, err)
 			}
-		})
-	}
-	if err := group.Wait(); ctx.Err() == nil {
+		}
+	})
+	if ctx.Err() == nil {
 		return err
 	}
 	return nil

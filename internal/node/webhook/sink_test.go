@@ -214,3 +214,22 @@ func TestTokenReadsOnlyTheOutcomeFeedsOfItsStreams(t *testing.T) {
 	_, err = s.client.OutcomeFeed(0, "team").RegisterSink(t.Context(), "own")
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 }
+
+func TestRunningSinkDeliversTheOutcomesOfAnAddedCell(t *testing.T) {
+	s := startSystem(t)
+	server := startServer(t, func([]attempt) int { return http.StatusOK })
+	s.startSink(newOptions(server.url))
+	s.finishRequests(1)
+	s.waitForOffset(1)
+	require.NoError(t, s.cluster.StartNewCell(t.Context()))
+	require.NoError(t, s.cluster.ActivateNewCell(t.Context()))
+	s.finishRequests(19)
+	testwait.Until(t, "the outcomes of both cells are delivered", func() bool {
+		keys, cells := map[string]bool{}, map[uint32]bool{}
+		for _, received := range server.listAttempts() {
+			key := received.message.Data.Key
+			keys[key], cells[s.answers[key].RequestID.Cell] = true, true
+		}
+		return len(keys) == 20 && len(cells) == 2
+	})
+}

@@ -25,6 +25,8 @@ type Manifest struct {
 	Version   int        `json:"version"`
 	ClusterID string     `json:"cluster_id"`
 	Cells     []CellCopy `json:"cells"`
+	// AddedCellCount is that of config.Topology.
+	AddedCellCount int `json:"added_cell_count,omitempty"`
 }
 
 // CellCopy describes the copy of one cell.
@@ -90,6 +92,9 @@ func (m Manifest) validate() error {
 	}
 	if m.ClusterID == "" || len(m.Cells) == 0 {
 		return errors.New("cluster_id and cells are required")
+	}
+	if m.AddedCellCount < 0 || m.AddedCellCount >= len(m.Cells) {
+		return fmt.Errorf("added_cell_count is %d, expected 0 to %d", m.AddedCellCount, len(m.Cells)-1)
 	}
 	for _, cell := range m.Cells {
 		for _, file := range cell.Files {

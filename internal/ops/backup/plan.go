@@ -51,13 +51,17 @@ type unfinishedRequest struct {
 
 // PlanRestore returns a plan for each cell. settings holds the cluster file's chain and the new
 // tokens. The result depends only on the backup and the arguments, so each member can plan by itself.
-func (b *Backup) PlanRestore(cellCount int, settings *pb.Chain, parameters Parameters) ([]*CellPlan, error) {
+func (b *Backup) PlanRestore(cells []config.Cell, settings *pb.Chain, parameters Parameters) ([]*CellPlan, error) {
+	cellCount := len(cells)
 	if cellCount != len(b.Cells) {
 		return nil, fmt.Errorf("the cluster file has %d cells and the backup has %d; that number decides which cell holds a key", cellCount, len(b.Cells))
 	}
 	plans, states := make([]*CellPlan, cellCount), make([]*wire.LedgerState, cellCount)
-	// A stage may have been added between the copies of two cells, and must have one ID in all.
-	var stages []*pb.Stage
+	// A stage or a cell may have been added between the copies of two cells. All need the stage's ID, and the cell's fence.
+	shared := &pb.Chain{}
+	for _, added := range cells[cellCount-b.AddedCellCount:] {
+		shared.AddedCells = append(shared.AddedCells, &pb.AddedCell{Addresses: added.ListAddresses(), Active: true})
+	}
 	for index, copied := range b.Cells {
 		plans[index] = &CellPlan{CellCopy: copied, directory: getCellDirectory(b.directory, index)}
 		state, err := ledger.ReadSnapshotState(plans[index].directory)
@@ -65,21 +69,21 @@ func (b *Backup) PlanRestore(cellCount int, settings *pb.Chain, parameters Param
 			return nil, fmt.Errorf("%s: %w", plans[index].directory, err)
 		}
 		states[index] = state
-		if len(state.Chain.GetStages()) > len(stages) {
-			stages = state.Chain.Stages
+		if len(state.Chain.GetStages()) > len(shared.Stages) {
+			shared.Stages = state.Chain.Stages
 		}
 	}
 	for index, plan := range plans {
-		if err := plan.buildLog(states[index], stages, settings, parameters); err != nil {
+		if err := plan.buildLog(states[index], shared, settings, parameters); err != nil {
 			return nil, fmt.Errorf("%s: %w", plan.directory, err)
 		}
 	}
 	return plans, nil
 }
 
-func (p *CellPlan) buildLog(state *wire.LedgerState, stages []*pb.Stage, settings *pb.Chain, parameters Parameters) (err error) {
+func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain, parameters Parameters) (err error) {
 	first := ledger.NewDataLossEntry(parameters.Time)
-	first.Chain, err = applySettings(state.Chain, stages, settings, parameters.Time)
+	first.Chain, err = applySettings(state.Chain, shared, settings, parameters.Time)
 	if err != nil {
 		return fmt.Errorf("the cluster file does not fit the backup: %w", err)
 	}
@@ -106,9 +110,9 @@ func (p *CellPlan) buildLog(state *wire.LedgerState, stages []*pb.Stage, setting
 }
 
 // applySettings follows the rules of `vireo config apply`, so that no key of the cluster file is ignored.
-func applySettings(stored *pb.Chain, stages []*pb.Stage, settings *pb.Chain, restoredAt time.Time) (*pb.Chain, error) {
+func applySettings(stored, shared, settings *pb.Chain, restoredAt time.Time) (*pb.Chain, error) {
 	chain := proto.CloneOf(stored)
-	chain.Stages = stages
+	chain.Stages, chain.AddedCells = shared.Stages, shared.AddedCells
 	if err := control.ApplyFile(settings)(chain); err != nil {
 		return nil, err
 	}
@@ -119,6 +123,7 @@ func applySettings(stored *pb.Chain, stages []*pb.Stage, settings *pb.Chain, res
 	chain.Version++
 	chain.FeatureLevel = feature.ComputeLevel(stored, chain)
 	previous := proto.CloneOf(stored)
+	previous.AddedCells = nil // they have new addresses
 	previous.RestoreId, chain.RestoreId = uint64(restoredAt.UnixMicro()), uint64(restoredAt.UnixMicro())
 	if chain.ObjectStore != nil {
 		previous.ObjectStore = nil // the file may name a copy of the store

@@ -34,19 +34,22 @@ type TakeOptions struct {
 }
 
 // Take copies one cell after another. Cells share no keys, so their copies need not be of one moment.
+// It includes a cell that is added meanwhile, if the copy of another one can refer to it.
 func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) error {
 	return provision.CreateDirectory(options.Directory, func(staging string) error {
 		manifest := Manifest{Version: formatVersion}
-		for cell := range options.CellCount {
+		for cell := 0; cell < options.CellCount; cell++ {
 			request := &pb.ReadBackupRequest{Cell: uint32(cell), MaxBytesPerSecond: options.MaxBytesPerSecond}
-			copied, clusterID, err := copyCell(ctx, client, request, getCellDirectory(staging, cell))
+			copied, header, err := copyCell(ctx, client, request, getCellDirectory(staging, cell))
 			if err != nil {
 				return fmt.Errorf("copy cell %d: %s", cell, status.Convert(err).Message())
 			}
-			if cell > 0 && clusterID != manifest.ClusterID {
-				return fmt.Errorf("cell %d belongs to cluster %q, and cell 0 to %q", cell, clusterID, manifest.ClusterID)
+			if cell > 0 && header.GetClusterId() != manifest.ClusterID {
+				return fmt.Errorf("cell %d belongs to cluster %q, and cell 0 to %q", cell, header.GetClusterId(), manifest.ClusterID)
 			}
-			manifest.ClusterID, manifest.Cells = clusterID, append(manifest.Cells, copied)
+			manifest.ClusterID, manifest.Cells = header.GetClusterId(), append(manifest.Cells, copied)
+			options.CellCount = max(options.CellCount, int(header.GetCellCount()))
+			manifest.AddedCellCount = max(manifest.AddedCellCount, countAddedCells(header, options.CellCount))
 			options.OnCell(cell, copied)
 		}
 		content, err := json.MarshalIndent(manifest, "", "  ")
@@ -55,6 +58,14 @@ func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) err
 		}
 		return os.WriteFile(filepath.Join(staging, manifestFileName), append(content, '\n'), 0o600)
 	})
+}
+
+// countAddedCells returns how many of cellCount cells were added, also if the sender of header knows fewer.
+func countAddedCells(header *pb.BackupHeader, cellCount int) int {
+	if header.GetOriginalCellCount() == 0 { // a release without added cells
+		return 0
+	}
+	return cellCount - int(header.OriginalCellCount)
 }
 
 // openStream waits for an election to end.
@@ -75,13 +86,15 @@ func openStream(
 	return stream, header, err
 }
 
-func copyCell(ctx context.Context, client pb.BackupsClient, request *pb.ReadBackupRequest, directory string) (copied CellCopy, clusterID string, err error) {
+func copyCell(
+	ctx context.Context, client pb.BackupsClient, request *pb.ReadBackupRequest, directory string,
+) (copied CellCopy, _ *pb.BackupHeader, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	copied.StartedAt = time.Now().UTC()
 	stream, header, err := openStream(ctx, client, request)
 	if err != nil {
-		return copied, "", err
+		return copied, nil, err
 	}
 	copied.Member, copied.Index = header.GetMember(), header.GetIndex()
 	var files []*logpb.SnapshotFile
@@ -103,11 +116,11 @@ func copyCell(ctx context.Context, client pb.BackupsClient, request *pb.ReadBack
 		return &logpb.SnapshotChunk{Data: part.Data, Checksum: part.Checksum}, nil
 	})
 	if err != nil {
-		return copied, "", err
+		return copied, nil, err
 	}
 	// The stream ends once the log node has removed its snapshot.
 	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
-		return copied, "", errors.Join(errors.New("the stream did not end after the last file"), err)
+		return copied, nil, errors.Join(errors.New("the stream did not end after the last file"), err)
 	}
-	return copied, header.GetClusterId(), nil
+	return copied, header, nil
 }

@@ -20,9 +20,12 @@ type electingCell struct {
 	grpc.ClientStream
 	electedAt     time.Time
 	hasSentHeader bool
+	// cellCount is that of each header. The cluster was created with one cell.
+	cellCount uint32
 }
 
 func (c *electingCell) ReadBackup(context.Context, *pb.ReadBackupRequest, ...grpc.CallOption) (pb.Backups_ReadBackupClient, error) {
+	c.hasSentHeader = false
 	return c, nil
 }
 
@@ -34,7 +37,7 @@ func (c *electingCell) Recv() (*pb.BackupPart, error) {
 		return nil, io.EOF
 	}
 	c.hasSentHeader = true
-	return &pb.BackupPart{Header: &pb.BackupHeader{ClusterId: "cluster"}}, nil
+	return &pb.BackupPart{Header: &pb.BackupHeader{ClusterId: "cluster", CellCount: c.cellCount, OriginalCellCount: 1}}, nil
 }
 
 func TestBackupOutlastsAnElectionButNotAnOutage(t *testing.T) {
@@ -43,4 +46,13 @@ func TestBackupOutlastsAnElectionButNotAnOutage(t *testing.T) {
 		require.ErrorContains(t, Take(t.Context(), &electingCell{electedAt: time.Now().Add(time.Hour)}, options), "no leader")
 		require.NoError(t, Take(t.Context(), &electingCell{electedAt: time.Now().Add(time.Second)}, options))
 	})
+}
+
+func TestBackupIncludesACellThatWasAddedAfterItsStart(t *testing.T) {
+	options := TakeOptions{Directory: t.TempDir(), CellCount: 1, OnCell: func(int, CellCopy) {}}
+	require.NoError(t, Take(t.Context(), &electingCell{cellCount: 2}, options))
+	taken, err := Open(options.Directory)
+	require.NoError(t, err)
+	require.Len(t, taken.Cells, 2)
+	require.Equal(t, 1, taken.AddedCellCount)
 }

@@ -97,6 +97,7 @@ func ValidateChain(chain *pb.Chain) error {
 		v.validateStage(fmt.Sprintf("stages[%d]", index), stage, stageNames)
 	}
 	v.validateGroups(chain)
+	v.validateAddedCells(chain.GetAddedCells())
 	v.validateObjectStore(chain.GetObjectStore())
 	v.require(len(chain.GetStreams()) > 0, "streams", "needs at least one entry")
 	v.require(len(chain.GetStreams()) <= maxStreamCount, "streams", "has %d entries, limit is %d", len(chain.GetStreams()), maxStreamCount)
@@ -155,6 +156,7 @@ func ValidateChainChange(current, next *pb.Chain) error {
 	v.validateStageChange(current, next)
 	v.require(len(next.GetStreams()) >= len(current.GetStreams()), "streams", "cannot be removed; pause the stream instead")
 	v.validateObjectStoreChange(current, next)
+	v.validateAddedCellsChange(current.GetAddedCells(), next.GetAddedCells())
 	if v.err != nil {
 		return v.err
 	}

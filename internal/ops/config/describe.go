@@ -27,6 +27,7 @@ func ListChainChanges(before, after *pb.Chain) []string {
 		changes = append(changes, "+ "+formatSettings(objectStoreKey, listObjectStoreSettings(after)))
 	}
 	changes = append(changes, listStageChanges(before, after)...)
+	changes = append(changes, listCellChanges(before, after)...)
 	for index, stream := range after.GetStreams() {
 		subject, settings := fmt.Sprintf("stream %q", stream.GetName()), listStreamSettings(after, stream)
 		if index < len(before.GetStreams()) {

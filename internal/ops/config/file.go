@@ -11,7 +11,6 @@ import (
 	"reflect"
 	"regexp"
 	"strconv"
-	"strings"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -227,11 +226,7 @@ func (v *validator) validateCells(cells []Cell) {
 			path := fmt.Sprintf("%s[%d]", path, index)
 			v.requireName(path+".name", member.Name, names)
 			v.require(memberNamePattern.MatchString(member.Name), path+".name", "%q may hold only letters, digits, '.', '_' and '-'", member.Name)
-			host, port, _ := net.SplitHostPort(member.Address)
-			number, err := strconv.ParseUint(port, 10, 16)
-			v.require(host != "" && err == nil && number != 0, path+".address", "%q is not HOST:PORT", member.Address)
-			v.require(!addresses[strings.ToLower(member.Address)], path+".address", "%q is used twice", member.Address)
-			addresses[strings.ToLower(member.Address)] = true
+			v.requireAddress(path+".address", member.Address, addresses)
 		}
 	}
 }

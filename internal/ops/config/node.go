@@ -47,6 +47,13 @@ func (cell Cell) ListAddresses() []string {
 type Topology struct {
 	ClusterID string `json:"cluster_id"`
 	Cells     []Cell `json:"cells"`
+	// AddedCellCount is the number of Cells, at their end, that the cluster was not created with.
+	AddedCellCount int `json:"added_cell_count,omitempty"`
+}
+
+// CountOriginalCells returns the number of cells that the cluster was created with.
+func (topology Topology) CountOriginalCells() int {
+	return len(topology.Cells) - topology.AddedCellCount
 }
 
 // FindMember returns the log node called name and the index of its cell.
@@ -82,6 +89,9 @@ func LoadNode(directory string) (*Node, error) {
 	}
 	if len(node.Cells) == 0 {
 		return nil, fmt.Errorf("%s: cells is empty", path)
+	}
+	if node.AddedCellCount < 0 || node.AddedCellCount >= len(node.Cells) {
+		return nil, fmt.Errorf("%s: added_cell_count is %d, expected 0 to %d", path, node.AddedCellCount, len(node.Cells)-1)
 	}
 	if node.Credentials, err = pki.Load(filepath.Join(directory, CredentialsFileName)); err != nil {
 		return nil, err

@@ -77,6 +77,9 @@ func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 			cell.Cell, cell.CellCount, cell.Leader, (time.Duration(cell.UptimeUs) * time.Microsecond).Round(time.Second),
 			cell.Term, cmp.Or(cell.Policy, pb.DefaultPolicy), cell.ChainVersion, cell.FeatureLevel, cell.UnfinishedRequests)
 		fmt.Fprintf(table, "Gateways: %s\n", strings.Join(cell.Gateways, ", "))
+		if cell.HoldsMovedKeys {
+			fmt.Fprintln(table, "It holds keys that have moved to an added cell, whose calls visit it first until those expire.")
+		}
 		writeMembers(table, cell)
 		writeStreams(table, cell.Streams)
 		fmt.Fprintln(table)

@@ -28,12 +28,7 @@ type ChainUpdate struct {
 // UpdateChain applies edit to every cell, once all of them have accepted it in a dry
 // run. It retries through leader changes until ctx ends.
 func UpdateChain(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit Edit) (ChainUpdate, error) {
-	var cellCount uint32
-	err := RetryCall(ctx, func() error {
-		cellStatus, err := admin.GetStatus(ctx, &pb.GetStatusRequest{})
-		cellCount = cellStatus.GetCellCount()
-		return err
-	})
+	cellCount, err := FetchCellCount(ctx, admin, 0)
 	if err != nil {
 		return ChainUpdate{}, err
 	}
@@ -46,10 +41,30 @@ func UpdateChain(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit 
 	if err != nil || isDryRun {
 		return result, err
 	}
-	if err := propagateChain(ctx, admin, cellCount); err != nil {
+	if len(result.After.AddedCells) > 0 { // one may have become active meanwhile
+		cellCount, err = FetchCellCount(ctx, admin, 0)
+	}
+	if err == nil {
+		err = propagateChain(ctx, admin, cellCount)
+	}
+	if err != nil {
 		return result, fmt.Errorf("the change has reached only some cells; repeat the command to complete it: %w", err)
 	}
 	return result, nil
+}
+
+// FetchCellCount returns the number of active cells in cell's chain.
+func FetchCellCount(ctx context.Context, admin pb.AdminClient, cell uint32) (uint32, error) {
+	cellStatus, err := fetchStatus(ctx, admin, cell)
+	return cellStatus.GetCellCount(), err
+}
+
+func fetchStatus(ctx context.Context, admin pb.AdminClient, cell uint32) (cellStatus *pb.CellStatus, err error) {
+	err = RetryCall(ctx, func() error {
+		cellStatus, err = admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: cell})
+		return err
+	})
+	return cellStatus, err
 }
 
 // FetchChain returns cell 0's chain.

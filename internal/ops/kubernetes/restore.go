@@ -41,7 +41,7 @@ func (v Volume) writeRestoredData(ctx context.Context, directory string, topolog
 	if source.GetID() != restore.BackupID {
 		return fmt.Errorf("%s holds backup %s, but the cluster is restored from %s", v.BackupDirectory, source.GetID(), restore.BackupID)
 	}
-	plans, err := source.PlanRestore(len(topology.Cells), settings, restore.Parameters)
+	plans, err := source.PlanRestore(topology.Cells, settings, restore.Parameters)
 	if err != nil {
 		return err
 	}

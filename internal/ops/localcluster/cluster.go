@@ -96,6 +96,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		cluster.connectAdmin,
 		cluster.registerNewStages,
 		cluster.startWorkers,
+		cluster.completeCellAddition,
 		cluster.waitForStart,
 		cluster.applyChangedChain,
 		cluster.publishManifest,

@@ -74,9 +74,9 @@ func (cluster *Cluster) openData(ctx context.Context) error {
 		return err
 	}
 	cluster.topology, cluster.roots = node.Topology, node.Credentials.Roots
-	if existing, requested := len(node.Cells), len(cluster.options.Replicas); existing != requested {
-		return fmt.Errorf("%s holds a cluster with a cell count of %d, not %d; the count decides which cell stores each key and cannot change",
-			cluster.options.DataDirectory, existing, requested)
+	if requested := len(cluster.options.Replicas); requested < node.CountOriginalCells() || requested > len(node.Cells) {
+		return fmt.Errorf("%s holds a cluster with a cell count of %d, not %d; only \"vireo cell add\" changes it, while the cluster runs",
+			cluster.options.DataDirectory, len(node.Cells), requested)
 	}
 	if err := checkLocal(node.Cells); err != nil {
 		return fmt.Errorf("%s holds a cluster for separate machines: %w", cluster.Layout, err)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/secret"
 )
 
@@ -18,6 +19,8 @@ const manifestDelay = 20 * time.Millisecond
 
 // Manifest is the content of cluster.json.
 type Manifest struct {
+	// PID is that of the process that supervises the nodes.
+	PID           int            `json:"pid"`
 	URL           string         `json:"url"`
 	GatewayURLs   []string       `json:"gateway_urls"`
 	Token         string         `json:"token"`
@@ -42,10 +45,24 @@ type ManifestNode struct {
 	LogFile        string   `json:"log_file"`
 }
 
+// ListCells returns the cells of which every log node has been started.
+func (manifest Manifest) ListCells() (cells []config.Cell) {
+	membersByCell := map[int][]config.Member{}
+	for _, node := range manifest.Nodes {
+		if node.Role == RoleLog {
+			membersByCell[node.Cell] = append(membersByCell[node.Cell], config.Member{Name: node.Name, Address: node.Address})
+		}
+	}
+	for len(membersByCell[len(cells)]) >= membersPerCell {
+		cells = append(cells, config.Cell{Members: membersByCell[len(cells)]})
+	}
+	return cells
+}
+
 func (cluster *Cluster) buildManifest() Manifest {
 	manifest := Manifest{
 		URL: cluster.URL, GatewayURLs: cluster.ListGatewayURLs(), Token: cluster.Token, AdminToken: cluster.AdminToken,
-		ServiceToken: cluster.ServiceToken, AuthorityFile: cluster.Layout.GetAuthorityPath(), Services: []ManifestNode{},
+		ServiceToken: cluster.ServiceToken, AuthorityFile: cluster.Layout.GetAuthorityPath(), Services: []ManifestNode{}, PID: os.Getpid(),
 	}
 	for _, node := range cluster.ListNodes() {
 		list := &manifest.Nodes

@@ -40,16 +40,24 @@ func (ports *PortSet) ReserveAny() (string, error) {
 func (ports *PortSet) ReserveCells(cellCount int) ([]config.Cell, error) {
 	cells := make([]config.Cell, cellCount)
 	for cellIndex := range cells {
-		for index := range membersPerCell {
-			address, err := ports.ReserveAny()
-			if err != nil {
-				return nil, err
-			}
-			member := config.Member{Name: fmt.Sprintf("log-%d-%d", cellIndex, index+1), Address: address}
-			cells[cellIndex].Members = append(cells[cellIndex].Members, member)
+		cell, err := ports.reserveCell(cellIndex)
+		if err != nil {
+			return nil, err
 		}
+		cells[cellIndex] = cell
 	}
 	return cells, nil
+}
+
+func (ports *PortSet) reserveCell(cellIndex int) (cell config.Cell, _ error) {
+	for index := range membersPerCell {
+		address, err := ports.ReserveAny()
+		if err != nil {
+			return cell, err
+		}
+		cell.Members = append(cell.Members, config.Member{Name: fmt.Sprintf("log-%d-%d", cellIndex, index+1), Address: address})
+	}
+	return cell, nil
 }
 
 // hold is reserve for an address that this set may have reserved already.

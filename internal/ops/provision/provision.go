@@ -68,15 +68,22 @@ func (layout Layout) ReadToken(name string) (string, error) {
 }
 
 // WriteTopology replaces the list of log nodes in each role's directory.
-func (layout Layout) WriteTopology(topology config.Topology) error {
-	content, err := json.MarshalIndent(topology, "", "  ")
+func (layout Layout) WriteTopology(topology config.Topology) (err error) {
 	for _, role := range pki.ListRoles() {
 		// A layout of disk format 1 has no directory for dispatchers.
 		if _, statErr := os.Stat(layout.GetRoleDirectory(role)); err == nil && statErr == nil {
-			err = renameio.WriteFile(filepath.Join(layout.GetRoleDirectory(role), config.TopologyFileName), append(content, '\n'), 0o600)
+			err = writeTopologyFile(layout.GetRoleDirectory(role), topology)
 		}
 	}
 	return err
+}
+
+func writeTopologyFile(directory string, topology config.Topology) error {
+	content, err := json.MarshalIndent(topology, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(directory, config.TopologyFileName), append(content, '\n'), 0o600)
 }
 
 // Options describes a new cluster.
@@ -87,6 +94,8 @@ type Options struct {
 	GatewayHosts []string
 	// ClusterID is set only by a restore. A new cluster draws its own.
 	ClusterID string
+	// AddedCellCount is that of config.Topology, and is set only by a restore.
+	AddedCellCount int
 }
 
 // Create writes a new cluster to layout, which must be absent or empty.
@@ -103,6 +112,7 @@ func CreateWithData(layout Layout, options Options, writeData DataWriter) error 
 		return err
 	}
 	topology := config.Topology{ClusterID: cmp.Or(options.ClusterID, strings.ToLower(rand.Text()[:16])), Cells: options.Cells}
+	topology.AddedCellCount = options.AddedCellCount
 	return CreateDirectory(string(layout), func(staging string) error {
 		chain, err := writeCredentials(Layout(staging), topology, options)
 		if err != nil {
@@ -120,13 +130,34 @@ func CreateCertificates(layout Layout, gatewayHosts []string) error {
 
 func bootstrapMembers(layout Layout, topology config.Topology, chain *pb.Chain) error {
 	for _, group := range topology.Cells {
-		for _, member := range group.Members {
-			if err := BootstrapMember(layout.GetDataDirectory(member.Name), topology, member.Name, chain); err != nil {
-				return fmt.Errorf("bootstrap %s: %w", member.Name, err)
-			}
+		if err := bootstrapCell(layout, topology, group, chain); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func bootstrapCell(layout Layout, topology config.Topology, group config.Cell, chain *pb.Chain) error {
+	for _, member := range group.Members {
+		if err := BootstrapMember(layout.GetDataDirectory(member.Name), topology, member.Name, chain); err != nil {
+			return fmt.Errorf("bootstrap %s: %w", member.Name, err)
+		}
+	}
+	return nil
+}
+
+// BootstrapLastCell writes the data directories of a cell that is about to be added to a cluster with chain.
+func BootstrapLastCell(layout Layout, topology config.Topology, chain *pb.Chain) error {
+	first := proto.CloneOf(chain)
+	first.Version = 1
+	return bootstrapCell(layout, topology, topology.Cells[len(topology.Cells)-1], first)
+}
+
+// CreateCell writes topology, and the data directories of its last cell, to layout, which must be absent or empty.
+func CreateCell(layout Layout, topology config.Topology, chain *pb.Chain) error {
+	return CreateDirectory(string(layout), func(staging string) error {
+		return errors.Join(writeTopologyFile(staging, topology), BootstrapLastCell(Layout(staging), topology, chain))
+	})
 }
 
 // writeCredentials returns the cluster's first chain, which holds the tokens' hashes.
@@ -190,6 +221,7 @@ func BootstrapMember(dataDirectory string, topology config.Topology, name string
 		return fmt.Errorf("the cluster has no log node named %q", name)
 	}
 	return cell.Bootstrap(dataDirectory, cell.BootstrapOptions{
-		ClusterID: topology.ClusterID, Cell: index, CellCount: len(topology.Cells), Name: name, Members: topology.Cells[index].Members, Chain: chain,
+		ClusterID: topology.ClusterID, Cell: index, CellCount: topology.CountOriginalCells(), Name: name,
+		Members: topology.Cells[index].Members, Chain: chain,
 	})
 }

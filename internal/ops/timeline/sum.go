@@ -87,9 +87,14 @@ func isLeaderRecord(interval *pb.Interval) bool { return interval.Closed || len(
 
 // isComplete reports whether the intervals of one second hold a record of every cell's leader.
 func isComplete(second []*pb.Interval, cellCount int) bool {
+	for _, interval := range second {
+		if interval.CellCount > 0 { // a cell may have been added since
+			cellCount = min(cellCount, int(interval.CellCount))
+		}
+	}
 	cells := map[uint32]bool{}
 	for _, interval := range second {
-		if isLeaderRecord(interval) {
+		if isLeaderRecord(interval) && int(interval.Cell) < cellCount {
 			cells[interval.Cell] = true
 		}
 	}

@@ -24,11 +24,13 @@ const (
 	Canaries uint32 = 3
 	// StageChanges lets stages be added, removed and reordered, so that their IDs differ from their positions.
 	StageChanges uint32 = 4
+	// AddedCells lets a new cell take slots from the others.
+	AddedCells uint32 = 5
 
 	// Base is supported by every build of this wire version, so no node has to be asked.
 	Base = UniqueFeedOffsets
 	// Supported is the highest level of this build.
-	Supported = StageChanges
+	Supported = AddedCells
 )
 
 // setting is a part of the chain that needs a level above Base.
@@ -44,6 +46,7 @@ func listSettings() []setting {
 		{level: Uploads, isUsed: func(chain *pb.Chain) bool { return chain.GetObjectStore() != nil }, changesFeeds: true},
 		{level: Canaries, isUsed: hasCanary},
 		{level: StageChanges, isUsed: hasChangedStages, changesFeeds: true},
+		{level: AddedCells, isUsed: func(chain *pb.Chain) bool { return len(chain.GetAddedCells()) > 0 }, changesFeeds: true},
 	}
 }
 

@@ -18,11 +18,14 @@ func TestLevelRisesWithASettingAndOutlastsIt(t *testing.T) {
 	for _, stage := range []*pb.Stage{{Added: true}, {Inactive: true}, {Position: 1}} {
 		require.Equal(t, StageChanges, ComputeLevel(plain, &pb.Chain{Stages: []*pb.Stage{stage}}))
 	}
+	require.Equal(t, AddedCells, ComputeLevel(plain, &pb.Chain{AddedCells: []*pb.AddedCell{{}}}))
 }
 
 // An older member stores and ignores an unknown field of the chain, and so diverges from the others.
 func TestEveryNewFieldOfTheChainIsGivenALevel(t *testing.T) {
-	expectedCounts := map[proto.Message]int{&pb.Chain{}: 8, &pb.Stage{}: 10, &pb.Canary{}: 3, &pb.Stream{}: 10, &pb.Token{}: 4, &pb.ObjectStore{}: 3}
+	expectedCounts := map[proto.Message]int{
+		&pb.Chain{}: 9, &pb.AddedCell{}: 2, &pb.Stage{}: 10, &pb.Canary{}: 3, &pb.Stream{}: 10, &pb.Token{}: 4, &pb.ObjectStore{}: 3,
+	}
 	for message, expectedCount := range expectedCounts {
 		descriptor := message.ProtoReflect().Descriptor()
 		require.Equal(t, expectedCount, descriptor.Fields().Len(), "add the new field of %s to listSettings, and then count it here", descriptor.Name())

@@ -2,8 +2,9 @@
 //
 // The mapping is part of the disk and wire formats: every gateway must route a
 // duplicate to the cell that holds its original, so it can never change. A slot
-// is the first two bytes of the digest, which every stored outcome carries, and a
-// cell owns a contiguous range of slots.
+// is the first two bytes of the digest, which every stored outcome carries. The cells
+// that a cluster is created with get contiguous ranges of slots, and each added
+// cell takes an equal share of the slots of every earlier one.
 package slot
 
 import (
@@ -33,7 +34,8 @@ func (d Digest) Slot() uint16 {
 	return binary.BigEndian.Uint16(d[:])
 }
 
-// FindCell returns the index, in [0, cellCount), of the cell that owns the digest's slot.
+// FindCell returns the index, in [0, cellCount), of the first owner of the digest's slot in a cluster
+// that was created with cellCount cells.
 func (d Digest) FindCell(cellCount int) int {
 	return int(d.Slot()) * cellCount / Count
 }

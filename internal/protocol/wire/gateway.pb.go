@@ -228,10 +228,11 @@ func (x *RefusalReport) GetStreams() []*vireov1.StreamInterval {
 }
 
 type GatewayHello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Cell          uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
-	CellCount     uint32                 `protobuf:"varint,3,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cell  uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The number of cells that the cluster was created with.
+	CellCount     uint32 `protobuf:"varint,3,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +307,8 @@ type Submission struct {
 	// no outcome feed, or if the gateway cannot prove one.
 	MinDueClockUs int64         `protobuf:"zigzag64,14,opt,name=min_due_clock_us,json=minDueClockUs,proto3" json:"min_due_clock_us,omitempty"`
 	AdmissionKind AdmissionKind `protobuf:"varint,12,opt,name=admission_kind,json=admissionKind,proto3,enum=vireo.wire.AdmissionKind" json:"admission_kind,omitempty"`
+	// Replaces the content of request in a SUBMISSION_MODE_RESEND_LOOKUP to a previous owner of the key.
+	ContentHash   []byte `protobuf:"bytes,15,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +406,13 @@ func (x *Submission) GetAdmissionKind() AdmissionKind {
 	return AdmissionKind_ADMISSION_KIND_RESERVED
 }
 
+func (x *Submission) GetContentHash() []byte {
+	if x != nil {
+		return x.ContentHash
+	}
+	return nil
+}
+
 // ToGateway may set several fields.
 type ToGateway struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -417,8 +427,13 @@ type ToGateway struct {
 	Rejection string `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// With each grant: an index that the log has committed, for Object.log_index.
 	CommittedIndex uint64 `protobuf:"varint,15,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The submissions whose key this cell does not hold and will never accept, because an added
+	// cell has taken its slot. They get no Reply. The chain that says so has been sent before.
+	MovedTags []uint64 `protobuf:"varint,16,rep,packed,name=moved_tags,json=movedTags,proto3" json:"moved_tags,omitempty"`
+	// With each grant: the committed MovedKeys.expired_cell_count.
+	ExpiredCellCount uint32 `protobuf:"varint,17,opt,name=expired_cell_count,json=expiredCellCount,proto3" json:"expired_cell_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ToGateway) Reset() {
@@ -496,6 +511,20 @@ func (x *ToGateway) GetRejection() string {
 func (x *ToGateway) GetCommittedIndex() uint64 {
 	if x != nil {
 		return x.CommittedIndex
+	}
+	return 0
+}
+
+func (x *ToGateway) GetMovedTags() []uint64 {
+	if x != nil {
+		return x.MovedTags
+	}
+	return nil
+}
+
+func (x *ToGateway) GetExpiredCellCount() uint32 {
+	if x != nil {
+		return x.ExpiredCellCount
 	}
 	return 0
 }
@@ -623,7 +652,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x03 \x01(\rR\tcellCount\"\xf3\x02\n" +
+	"cell_count\x18\x03 \x01(\rR\tcellCount\"\x96\x03\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
@@ -636,7 +665,8 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\n" +
 	"transit_us\x18\a \x01(\x03R\ttransitUs\x12'\n" +
 	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\x12@\n" +
-	"\x0eadmission_kind\x18\f \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\"\xa9\x02\n" +
+	"\x0eadmission_kind\x18\f \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\x12!\n" +
+	"\fcontent_hash\x18\x0f \x01(\fR\vcontentHash\"\xf6\x02\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -647,7 +677,10 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\flog_clock_us\x18\x0e \x01(\x03R\n" +
 	"logClockUs\x12\x1c\n" +
 	"\trejection\x18\x05 \x01(\tR\trejection\x12'\n" +
-	"\x0fcommitted_index\x18\x0f \x01(\x04R\x0ecommittedIndex\"\xf3\x01\n" +
+	"\x0fcommitted_index\x18\x0f \x01(\x04R\x0ecommittedIndex\x12\x1d\n" +
+	"\n" +
+	"moved_tags\x18\x10 \x03(\x04R\tmovedTags\x12,\n" +
+	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCount\"\xf3\x01\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x12\x12\n" +

@@ -7,6 +7,7 @@
 package wire
 
 import (
+	vireov1 "example.com/vireo/api/vireov1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -31,7 +32,9 @@ type Leadership struct {
 	// The addresses of the cell's log nodes; set if leading.
 	MemberAddresses []string `protobuf:"bytes,3,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty"`
 	// The term began, or if leading is false ended, by a planned transfer. Either message may arrive first.
-	HandedOver    bool `protobuf:"varint,4,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
+	HandedOver bool `protobuf:"varint,4,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
+	// Chain.added_cells, from a leader to a dispatcher. The message is repeated when a cell is added.
+	AddedCells    []*vireov1.AddedCell `protobuf:"bytes,5,rep,name=added_cells,json=addedCells,proto3" json:"added_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,19 +97,28 @@ func (x *Leadership) GetHandedOver() bool {
 	return false
 }
 
+func (x *Leadership) GetAddedCells() []*vireov1.AddedCell {
+	if x != nil {
+		return x.AddedCells
+	}
+	return nil
+}
+
 var File_internal_protocol_wire_leadership_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_leadership_proto_rawDesc = "" +
 	"\n" +
 	"'internal/protocol/wire/leadership.proto\x12\n" +
-	"vireo.wire\"\x86\x01\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\"\xbc\x01\n" +
 	"\n" +
 	"Leadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12)\n" +
 	"\x10member_addresses\x18\x03 \x03(\tR\x0fmemberAddresses\x12\x1f\n" +
 	"\vhanded_over\x18\x04 \x01(\bR\n" +
-	"handedOverB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"handedOver\x124\n" +
+	"\vadded_cells\x18\x05 \x03(\v2\x13.vireo.v1.AddedCellR\n" +
+	"addedCellsB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_leadership_proto_rawDescOnce sync.Once
@@ -122,14 +134,16 @@ func file_internal_protocol_wire_leadership_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_wire_leadership_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_internal_protocol_wire_leadership_proto_goTypes = []any{
-	(*Leadership)(nil), // 0: vireo.wire.Leadership
+	(*Leadership)(nil),        // 0: vireo.wire.Leadership
+	(*vireov1.AddedCell)(nil), // 1: vireo.v1.AddedCell
 }
 var file_internal_protocol_wire_leadership_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: vireo.wire.Leadership.added_cells:type_name -> vireo.v1.AddedCell
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_leadership_proto_init() }

@@ -80,7 +80,7 @@ func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkChange_Kind.Descriptor instead.
 func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // LogEntry is applied field by field, in the order of the field numbers.
@@ -107,8 +107,10 @@ type LogEntry struct {
 	MinFeedOffset uint64 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
 	// No later entry accepts a request whose payload_object has a lower log_index.
 	MinUploadIndex uint64 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Replaces the previous one.
+	MovedKeys     *MovedKeys `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
@@ -232,6 +234,76 @@ func (x *LogEntry) GetMinUploadIndex() uint64 {
 	return 0
 }
 
+func (x *LogEntry) GetMovedKeys() *MovedKeys {
+	if x != nil {
+		return x.MovedKeys
+	}
+	return nil
+}
+
+// MovedKeys describes the requests that a cell still holds in the slots that added cells have taken from it.
+type MovedKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The slots that went to cells below this index have no unfinished request here, and no outcome after expiry_clock_us.
+	FinishedCellCount uint32 `protobuf:"varint,1,opt,name=finished_cell_count,json=finishedCellCount,proto3" json:"finished_cell_count,omitempty"`
+	ExpiryClockUs     int64  `protobuf:"varint,2,opt,name=expiry_clock_us,json=expiryClockUs,proto3" json:"expiry_clock_us,omitempty"`
+	// The slots that went to cells below this index have no request here.
+	ExpiredCellCount uint32 `protobuf:"varint,3,opt,name=expired_cell_count,json=expiredCellCount,proto3" json:"expired_cell_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *MovedKeys) Reset() {
+	*x = MovedKeys{}
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovedKeys) ProtoMessage() {}
+
+func (x *MovedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovedKeys.ProtoReflect.Descriptor instead.
+func (*MovedKeys) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MovedKeys) GetFinishedCellCount() uint32 {
+	if x != nil {
+		return x.FinishedCellCount
+	}
+	return 0
+}
+
+func (x *MovedKeys) GetExpiryClockUs() int64 {
+	if x != nil {
+		return x.ExpiryClockUs
+	}
+	return 0
+}
+
+func (x *MovedKeys) GetExpiredCellCount() uint32 {
+	if x != nil {
+		return x.ExpiredCellCount
+	}
+	return 0
+}
+
 // HistoryRecord is diagnostic data about one second, opaque to the ledger.
 type HistoryRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -244,7 +316,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +328,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +341,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HistoryRecord) GetUnixSecond() int64 {
@@ -306,7 +378,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +390,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +403,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Accept) GetId() *vireov1.RequestID {
@@ -403,7 +475,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +487,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +500,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Checkpoint) GetId() *vireov1.RequestID {
@@ -484,7 +556,7 @@ type StageEffect struct {
 
 func (x *StageEffect) Reset() {
 	*x = StageEffect{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +568,7 @@ func (x *StageEffect) String() string {
 func (*StageEffect) ProtoMessage() {}
 
 func (x *StageEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +581,7 @@ func (x *StageEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageEffect.ProtoReflect.Descriptor instead.
 func (*StageEffect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StageEffect) GetStage() uint32 {
@@ -541,7 +613,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +625,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +638,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Intent) GetStep() uint32 {
@@ -614,7 +686,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +698,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +711,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retry) GetId() *vireov1.RequestID {
@@ -683,7 +755,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +767,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +780,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Completion) GetId() *vireov1.RequestID {
@@ -747,7 +819,7 @@ type PackedOutcome struct {
 
 func (x *PackedOutcome) Reset() {
 	*x = PackedOutcome{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +831,7 @@ func (x *PackedOutcome) String() string {
 func (*PackedOutcome) ProtoMessage() {}
 
 func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +844,7 @@ func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedOutcome.ProtoReflect.Descriptor instead.
 func (*PackedOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PackedOutcome) GetResult() []byte {
@@ -833,7 +905,7 @@ type SinkChange struct {
 
 func (x *SinkChange) Reset() {
 	*x = SinkChange{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +917,7 @@ func (x *SinkChange) String() string {
 func (*SinkChange) ProtoMessage() {}
 
 func (x *SinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +930,7 @@ func (x *SinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
 func (*SinkChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SinkChange) GetKind() SinkChange_Kind {
@@ -908,7 +980,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\"\xc6\x04\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\"\xfc\x04\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -924,7 +996,13 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"clock_lost\x18\v \x01(\bR\tclockLost\x12&\n" +
 	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffset\x12(\n" +
-	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndexJ\x04\b\f\x10\r\"D\n" +
+	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\x124\n" +
+	"\n" +
+	"moved_keys\x18) \x01(\v2\x15.vireo.wire.MovedKeysR\tmovedKeysJ\x04\b\f\x10\r\"\x91\x01\n" +
+	"\tMovedKeys\x12.\n" +
+	"\x13finished_cell_count\x18\x01 \x01(\rR\x11finishedCellCount\x12&\n" +
+	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12,\n" +
+	"\x12expired_cell_count\x18\x03 \x01(\rR\x10expiredCellCount\"D\n" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
@@ -1003,54 +1081,56 @@ func file_internal_protocol_wire_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(SinkChange_Kind)(0),      // 0: vireo.wire.SinkChange.Kind
 	(*LogEntry)(nil),          // 1: vireo.wire.LogEntry
-	(*HistoryRecord)(nil),     // 2: vireo.wire.HistoryRecord
-	(*Accept)(nil),            // 3: vireo.wire.Accept
-	(*Checkpoint)(nil),        // 4: vireo.wire.Checkpoint
-	(*StageEffect)(nil),       // 5: vireo.wire.StageEffect
-	(*Intent)(nil),            // 6: vireo.wire.Intent
-	(*Retry)(nil),             // 7: vireo.wire.Retry
-	(*Completion)(nil),        // 8: vireo.wire.Completion
-	(*PackedOutcome)(nil),     // 9: vireo.wire.PackedOutcome
-	(*SinkChange)(nil),        // 10: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),     // 11: vireo.v1.Chain
-	(*vireov1.RequestID)(nil), // 12: vireo.v1.RequestID
-	(*vireov1.Request)(nil),   // 13: vireo.v1.Request
-	(*vireov1.Object)(nil),    // 14: vireo.v1.Object
-	(*vireov1.Error)(nil),     // 15: vireo.v1.Error
-	(*vireov1.Effect)(nil),    // 16: vireo.v1.Effect
+	(*MovedKeys)(nil),         // 2: vireo.wire.MovedKeys
+	(*HistoryRecord)(nil),     // 3: vireo.wire.HistoryRecord
+	(*Accept)(nil),            // 4: vireo.wire.Accept
+	(*Checkpoint)(nil),        // 5: vireo.wire.Checkpoint
+	(*StageEffect)(nil),       // 6: vireo.wire.StageEffect
+	(*Intent)(nil),            // 7: vireo.wire.Intent
+	(*Retry)(nil),             // 8: vireo.wire.Retry
+	(*Completion)(nil),        // 9: vireo.wire.Completion
+	(*PackedOutcome)(nil),     // 10: vireo.wire.PackedOutcome
+	(*SinkChange)(nil),        // 11: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),     // 12: vireo.v1.Chain
+	(*vireov1.RequestID)(nil), // 13: vireo.v1.RequestID
+	(*vireov1.Request)(nil),   // 14: vireo.v1.Request
+	(*vireov1.Object)(nil),    // 15: vireo.v1.Object
+	(*vireov1.Error)(nil),     // 16: vireo.v1.Error
+	(*vireov1.Effect)(nil),    // 17: vireo.v1.Effect
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
-	11, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
-	3,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
-	4,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
-	6,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
-	7,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
-	8,  // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	10, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	2,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
-	12, // 8: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	13, // 9: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	12, // 10: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	5,  // 11: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	14, // 12: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
-	12, // 13: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	12, // 14: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	12, // 15: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	9,  // 16: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	5,  // 17: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	15, // 18: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	14, // 19: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
-	0,  // 20: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	16, // 21: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	12, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	4,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
+	5,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
+	7,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
+	8,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
+	9,  // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
+	11, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	3,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
+	2,  // 8: vireo.wire.LogEntry.moved_keys:type_name -> vireo.wire.MovedKeys
+	13, // 9: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	14, // 10: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	13, // 11: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	6,  // 12: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	15, // 13: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
+	13, // 14: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	13, // 15: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	13, // 16: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	10, // 17: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	6,  // 18: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	16, // 19: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	15, // 20: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
+	0,  // 21: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	17, // 22: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }
@@ -1064,7 +1144,7 @@ func file_internal_protocol_wire_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_ledger_proto_rawDesc), len(file_internal_protocol_wire_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

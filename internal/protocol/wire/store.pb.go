@@ -49,6 +49,7 @@ type LedgerState struct {
 	OutcomeFeeds   []*OutcomeFeed     `protobuf:"bytes,30,rep,name=outcome_feeds,json=outcomeFeeds,proto3" json:"outcome_feeds,omitempty"`
 	FeedGaps       []*vireov1.FeedGap `protobuf:"bytes,31,rep,name=feed_gaps,json=feedGaps,proto3" json:"feed_gaps,omitempty"`
 	MinUploadIndex uint64             `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	MovedKeys      *MovedKeys         `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -193,6 +194,13 @@ func (x *LedgerState) GetMinUploadIndex() uint64 {
 		return x.MinUploadIndex
 	}
 	return 0
+}
+
+func (x *LedgerState) GetMovedKeys() *MovedKeys {
+	if x != nil {
+		return x.MovedKeys
+	}
+	return nil
 }
 
 // OutcomeFeed has the fields that LedgerState has for the effect feed.
@@ -844,6 +852,7 @@ type RawEntry struct {
 	ClockLost      bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
 	MinFeedOffset  uint64                 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
 	MinUploadIndex uint64                 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	MovedKeys      []byte                 `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -967,6 +976,13 @@ func (x *RawEntry) GetMinUploadIndex() uint64 {
 		return x.MinUploadIndex
 	}
 	return 0
+}
+
+func (x *RawEntry) GetMovedKeys() []byte {
+	if x != nil {
+		return x.MovedKeys
+	}
+	return nil
 }
 
 type RawCheckpoint struct {
@@ -1118,7 +1134,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\x84\x05\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xba\x05\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1139,7 +1155,9 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x0fclock_lost_term\x18\x14 \x01(\x04R\rclockLostTerm\x12<\n" +
 	"\routcome_feeds\x18\x1e \x03(\v2\x17.vireo.wire.OutcomeFeedR\foutcomeFeeds\x12.\n" +
 	"\tfeed_gaps\x18\x1f \x03(\v2\x11.vireo.v1.FeedGapR\bfeedGaps\x12(\n" +
-	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\"\xe8\x01\n" +
+	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\x124\n" +
+	"\n" +
+	"moved_keys\x18) \x01(\v2\x15.vireo.wire.MovedKeysR\tmovedKeys\"\xe8\x01\n" +
 	"\vOutcomeFeed\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
@@ -1195,7 +1213,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\aoutcome\x18\x06 \x01(\fR\aoutcome\x12*\n" +
 	"\x11payload_name_hash\x18\x0f \x01(\x06R\x0fpayloadNameHash\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xf1\x03\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\x90\x04\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1211,7 +1229,9 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"clock_lost\x18\v \x01(\bR\tclockLost\x12&\n" +
 	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffset\x12(\n" +
-	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndexJ\x04\b\f\x10\r\"\xb5\x01\n" +
+	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\x12\x1d\n" +
+	"\n" +
+	"moved_keys\x18) \x01(\fR\tmovedKeysJ\x04\b\f\x10\r\"\xb5\x01\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -1254,12 +1274,13 @@ var file_internal_protocol_wire_store_proto_goTypes = []any{
 	(*vireov1.Chain)(nil),     // 13: vireo.v1.Chain
 	(*vireov1.Sink)(nil),      // 14: vireo.v1.Sink
 	(*vireov1.FeedGap)(nil),   // 15: vireo.v1.FeedGap
-	(*Retry)(nil),             // 16: vireo.wire.Retry
-	(*vireov1.Effect)(nil),    // 17: vireo.v1.Effect
-	(*Intent)(nil),            // 18: vireo.wire.Intent
-	(*SinkChange)(nil),        // 19: vireo.wire.SinkChange
-	(*HistoryRecord)(nil),     // 20: vireo.wire.HistoryRecord
-	(*vireov1.RequestID)(nil), // 21: vireo.v1.RequestID
+	(*MovedKeys)(nil),         // 16: vireo.wire.MovedKeys
+	(*Retry)(nil),             // 17: vireo.wire.Retry
+	(*vireov1.Effect)(nil),    // 18: vireo.v1.Effect
+	(*Intent)(nil),            // 19: vireo.wire.Intent
+	(*SinkChange)(nil),        // 20: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 21: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 22: vireo.v1.RequestID
 }
 var file_internal_protocol_wire_store_proto_depIdxs = []int32{
 	13, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
@@ -1269,25 +1290,26 @@ var file_internal_protocol_wire_store_proto_depIdxs = []int32{
 	14, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
 	1,  // 5: vireo.wire.LedgerState.outcome_feeds:type_name -> vireo.wire.OutcomeFeed
 	15, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
-	3,  // 7: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
-	14, // 8: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
-	15, // 9: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
-	16, // 10: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	5,  // 11: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
-	6,  // 12: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
-	7,  // 13: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	17, // 14: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	18, // 15: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
-	16, // 16: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
-	19, // 17: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	20, // 18: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
-	21, // 19: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
-	21, // 20: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
+	3,  // 8: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
+	14, // 9: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
+	15, // 10: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
+	17, // 11: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
+	5,  // 12: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	6,  // 13: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	7,  // 14: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	18, // 15: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	19, // 16: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	17, // 17: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	20, // 18: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	21, // 19: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	22, // 20: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	22, // 21: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_store_proto_init() }

@@ -16,6 +16,7 @@ const (
 	clockLostField = 11
 
 	minUploadIndexField = 40
+	movedKeysField      = 41
 )
 
 // decodeHeader decodes the fields of an entry that a position depends on. Skipping
@@ -29,7 +30,7 @@ func decodeHeader(data []byte) (*wire.LogEntry, error) {
 			return nil, protowire.ParseError(length)
 		}
 		switch number {
-		case clockField, chainField, modelField, minUploadIndexField, clockLostField:
+		case clockField, chainField, modelField, minUploadIndexField, movedKeysField, clockLostField:
 			// A copy, because a chain would keep its whole entry in memory.
 			if err := header.UnmarshalVTUnsafe(bytes.Clone(data[:length])); err != nil {
 				return nil, err

@@ -20,7 +20,7 @@ var ErrClosed = errors.New("the ledger is closed")
 
 // Ledger implements raftlog.StateMachine.
 //
-// Apply, SetLeading, Restore, Clock, ClockLostTerm, MinUploadIndex, Model,
+// Apply, SetLeading, Restore, Clock, ClockLostTerm, MinUploadIndex, GetMovedKeys, Model,
 // HashState and Close must be called by one goroutine at a time. The other methods
 // are safe for concurrent use.
 type Ledger struct {
@@ -52,6 +52,8 @@ type position struct {
 	clockLostTerm uint64
 	// minUploadIndex is the highest MinUploadIndex of any entry.
 	minUploadIndex uint64
+	// movedKeys is nil or that of the last entry that had one.
+	movedKeys *wire.MovedKeys
 }
 
 func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
@@ -60,6 +62,9 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	p.minUploadIndex = max(p.minUploadIndex, entry.MinUploadIndex)
 	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1 {
 		p.chain = entry.Chain
+	}
+	if entry.MovedKeys != nil {
+		p.movedKeys = entry.MovedKeys
 	}
 	if entry.ClockLost {
 		p.clockLostTerm = term

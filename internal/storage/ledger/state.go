@@ -62,7 +62,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 			expiries: saved.FeedExpiries, sinks: saved.Sinks, gaps: saved.FeedGaps,
 		},
 	}
-	s.minUploadIndex = saved.MinUploadIndex
+	s.minUploadIndex, s.movedKeys = saved.MinUploadIndex, saved.MovedKeys
 	s.loadOutcomeFeeds(saved.OutcomeFeeds)
 	s.setChain(saved.Chain)
 	var accept decodedAccept
@@ -85,7 +85,7 @@ func (s *state) capture() *wire.LedgerState {
 		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.saveRequests(),
 		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired, MinUploadIndex: s.minUploadIndex,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
-		OutcomeFeeds: s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps,
+		OutcomeFeeds: s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys,
 	}
 }
 

@@ -26,6 +26,8 @@ const segmentsPerRetention = 32
 // calls Persist and RemoveObsolete; the merger calls Merge.
 type Store struct {
 	directory directory
+	// maxExpiry belongs to the writer.
+	maxExpiry time.Duration
 
 	// mutex guards the fields below and those of each class that say so. It is
 	// never held during I/O.
@@ -81,6 +83,7 @@ func Open(fs vfs.FS, path string, manifest *wire.RecordManifest) (*Store, error)
 			isListed[name] = true
 			// No process appends to a segment that an earlier one created.
 			segment.IsOpen = false
+			s.maxExpiry = max(s.maxExpiry, wire.FromMicroseconds(segment.MaxExpiryUs))
 		}
 		c.persistedSegments = slices.Clone(saved.Segments)
 		for _, savedRun := range saved.Runs {
@@ -162,8 +165,12 @@ func (s *Store) Add(digest slot.Digest, value []byte, now, retention time.Durati
 	c.pendingEntries = append(c.pendingEntries, indexEntry{key: getKey(digest), at: location{segment: last.number, offset: last.length}})
 	last.length += uint32(len(c.buffer) - start)
 	last.maxExpiry = max(last.maxExpiry, now+retention)
+	s.maxExpiry = max(s.maxExpiry, last.maxExpiry)
 	return nil
 }
+
+// GetMaxExpiry returns a time at which none of the records added so far is live. Only the writer may call it.
+func (s *Store) GetMaxExpiry() time.Duration { return s.maxExpiry }
 
 func (s *Store) startSegment(c *class, closeAt time.Duration) error {
 	if err := s.commitClass(c); err != nil {

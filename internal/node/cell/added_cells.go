@@ -1,0 +1,104 @@
+package cell
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/slot"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// The fence is a part of the chain. A leader obeys it from the moment that it sees its commit, and announces it only then.
+// Its index and the store hold every key that it or an earlier leader has accepted, and every later leader starts with the
+// fence. So an excluded key that is in neither is absent for ever, and even a deposed leader may say so without a quorum.
+
+const movedKeysPollInterval = 500 * time.Millisecond
+
+func (i identity) getFence(chain *pb.Chain) slot.Fence {
+	return slot.Fence{Cell: i.Cell, OriginalCellCount: i.OriginalCellCount, CellCount: i.countCells(chain)}
+}
+
+// checkNewCell tests the addresses of the cell that next adds, because they cannot be corrected later.
+// The other cells copy what cell 0 has accepted.
+func (n *Node) checkNewCell(ctx context.Context, current, next *pb.Chain) error {
+	if n.identity.Cell != 0 {
+		return nil
+	}
+	for _, added := range next.AddedCells[min(len(current.AddedCells), len(next.AddedCells)):] {
+		for _, address := range added.Addresses {
+			if _, err := n.dialer.FetchOldestNode(ctx, address); err != nil {
+				return fmt.Errorf("the new cell's log node at %s must be running, but did not answer: %w", address, err)
+			}
+		}
+	}
+	return nil
+}
+
+// trackMovedKeys logs when the requests behind the fence have finished, and when they have expired.
+// Gateways then stop asking this cell for such keys. It runs beside the event loop until the term ends.
+func (l *leader) trackMovedKeys() {
+	for l.sleep(movedKeysPollInterval) == nil {
+		logged, chain := l.movedKeys.Load(), l.publishedTable.Load().Chain
+		fence := l.node.identity.getFence(chain)
+		var err error
+		if logged.GetExpiredCellCount() < logged.GetFinishedCellCount() && l.getTime()+l.clockOffset >= wire.FromMicroseconds(logged.ExpiryClockUs) {
+			err = l.logExpiredKeys(logged)
+		} else if hasCellFrom(fence, logged.GetFinishedCellCount()) {
+			err = l.logFinishedKeys(logged, fence)
+		}
+		if err != nil && l.ctx.Err() == nil {
+			l.node.stop(fmt.Errorf("track the keys that moved to added cells: %w", err))
+		}
+	}
+}
+
+// logFinishedKeys does nothing while a request that fence excludes is unfinished.
+func (l *leader) logFinishedKeys(logged *wire.MovedKeys, fence slot.Fence) error {
+	// Accepts that were proposed before the fence had committed can follow it in the log.
+	if err := l.commitMovedKeys(logged); err != nil {
+		return err
+	}
+	expiry, isKnown, err := l.node.ledger.FindExpiry(fence)
+	if !isKnown {
+		return err
+	}
+	return l.commitMovedKeys(&wire.MovedKeys{
+		FinishedCellCount: uint32(fence.CellCount), ExpiryClockUs: expiry.Microseconds(), ExpiredCellCount: logged.GetExpiredCellCount(),
+	})
+}
+
+// logExpiredKeys expects that the log clock has reached the expiry. The entry carries that clock to all later leaders.
+func (l *leader) logExpiredKeys(logged *wire.MovedKeys) error {
+	err := l.commitMovedKeys(&wire.MovedKeys{FinishedCellCount: logged.FinishedCellCount, ExpiredCellCount: logged.FinishedCellCount})
+	if err == nil {
+		l.node.logger.Info("the keys that moved to added cells have expired here", "cell_count", logged.FinishedCellCount)
+	}
+	return err
+}
+
+// commitMovedKeys returns once the store has applied a new entry with movedKeys, which may be nil.
+func (l *leader) commitMovedKeys(movedKeys *wire.MovedKeys) error {
+	index, err := call(l.ctx, l, func(finish func(uint64, error)) {
+		l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) }).MovedKeys = movedKeys
+	})
+	if err != nil {
+		return err
+	}
+	if err := l.node.ledger.WaitUntilStored(l.ctx, index); err != nil {
+		return err
+	}
+	l.movedKeys.Store(movedKeys)
+	return nil
+}
+
+// holdsMovedKeys reports whether gateways still ask this cell for keys that another one owns.
+func (l *leader) holdsMovedKeys() bool {
+	return hasCellFrom(l.node.identity.getFence(l.chain), l.movedKeys.Load().GetExpiredCellCount())
+}
+
+// hasCellFrom reports whether a cell with an index of at least minCell has taken slots from fence.Cell.
+func hasCellFrom(fence slot.Fence, minCell uint32) bool {
+	return fence.CellCount > max(fence.OriginalCellCount, fence.Cell+1, int(minCell))
+}

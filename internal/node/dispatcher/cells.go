@@ -1,0 +1,70 @@
+package dispatcher
+
+import (
+	"context"
+	"sync"
+
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+func (h *Host) countOriginalCells() int { return len(h.options.Cells) - h.options.AddedCellCount }
+
+// connectCells keeps a link to every log node until ctx ends, also in the cells that are added meanwhile.
+func (h *Host) connectCells(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for index, cell := range h.options.Cells {
+		tasks.Go(func() { h.connectCell(ctx, index, cell.ListAddresses()) })
+	}
+	for cellCount := len(h.options.Cells); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case added := <-h.announcedCells:
+			for ; cellCount < h.countOriginalCells()+len(added); cellCount++ {
+				index := cellCount
+				tasks.Go(func() { h.connectCell(ctx, index, added[index-h.countOriginalCells()].Addresses) })
+			}
+		}
+	}
+}
+
+func (h *Host) connectCell(ctx context.Context, cell int, addresses []string) {
+	var members *transport.PeerSet
+	serve := func(ctx context.Context, _ string, link *transport.Link) error {
+		return h.serveLogNode(ctx, cell, members, link)
+	}
+	members = transport.NewPeerSet(h.options.Dialer, transport.ChannelDispatch, addresses, serve, h.options.Logger)
+	members.Run(ctx)
+}
+
+// serveLogNode greets the node whenever it begins to lead.
+func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.PeerSet, link *transport.Link) error {
+	id, closeLink := h.openLink(link, "")
+	defer closeLink()
+	hello := &wire.HostHello{Name: h.options.Name, Address: h.options.Address, IsDedicated: h.options.IsDedicated}
+	var greetedTerm uint64
+	for {
+		message := &wire.DispatchMessage{}
+		if err := link.Receive(message); err != nil {
+			return err
+		}
+		switch leadership := message.Leadership; {
+		case leadership == nil:
+			h.loop.post(event{link: id, message: message})
+		case leadership.Leading:
+			members.SetAddresses(leadership.MemberAddresses)
+			// A cell that is not registered yet neither gets hosts nor provides any. The coordinator would find fault with those that do not hear it.
+			isRegistered := max(cell, h.options.OwnCell) < h.countOriginalCells()+len(leadership.AddedCells)
+			if isRegistered && leadership.Term != greetedTerm {
+				greetedTerm = leadership.Term
+				_ = link.Send(&wire.DispatchMessage{Term: leadership.Term, Hello: hello}) // an error closes the link
+			}
+			select {
+			case h.announcedCells <- leadership.AddedCells:
+			case <-ctx.Done():
+			}
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
+)
+
+// PlanCell returns the topology and the chain from which the last of cells is bootstrapped. The others must be the cluster's.
+func PlanCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config.Cell) (topology config.Topology, chain *pb.Chain, err error) {
+	// The chain is read first, so that a cell that is added in between shows in the count.
+	chain, err = FetchChain(ctx, pb.NewAdminClient(conn))
+	if err != nil {
+		return topology, nil, err
+	}
+	var feed *pb.FeedStatus
+	err = RetryCall(ctx, func() (err error) {
+		feed, err = pb.NewFeedClient(conn).GetFeedStatus(ctx, &pb.GetFeedStatusRequest{})
+		return err
+	})
+	switch {
+	case err != nil:
+		return topology, nil, err
+	case len(cells) != int(feed.CellCount)+1:
+		return topology, nil, newCellCountError(len(cells), int(feed.CellCount))
+	case chain.CountActiveAddedCells() < len(chain.AddedCells):
+		return topology, nil, fmt.Errorf("cell %d exists already; complete its addition with \"vireo cell add\"", feed.CellCount)
+	}
+	topology = config.Topology{ClusterID: feed.ClusterId, Cells: cells, AddedCellCount: len(chain.AddedCells) + 1}
+	return topology, chain, checkLastCellIsNew(ctx, pb.NewAdminClient(conn), cells)
+}
+
+// checkLastCellIsNew expects that the cells before the last one are active.
+func checkLastCellIsNew(ctx context.Context, admin pb.AdminClient, cells []config.Cell) error {
+	last := len(cells) - 1
+	for cell := range uint32(last) {
+		existing, err := fetchStatus(ctx, admin, cell)
+		if err != nil {
+			return err
+		}
+		for _, member := range existing.Members {
+			isSame := func(added config.Member) bool { return added.Name == member.Name || added.Address == member.Address }
+			if slices.ContainsFunc(cells[last].Members, isSame) {
+				return fmt.Errorf("log node %q at %s is a member of cell %d; list the new cell last", member.Name, member.Address, cell)
+			}
+		}
+	}
+	return nil
+}
+
+func newCellCountError(listedCount, activeCount int) error {
+	return fmt.Errorf("cells has %d entries, expected the cluster's %d and one new cell", listedCount, activeCount)
+}
+
+// AddCell gives the last of cells, whose log nodes must be running, its share of the keys. Every step can be
+// repeated, so calling it again completes an interrupted addition. report gets each step before it begins.
+func AddCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config.Cell, report func(step string)) error {
+	conn = staleGatewayConn{conn}
+	a := cellAddition{admin: pb.NewAdminClient(conn), feeds: pb.NewFeedClient(conn), cells: cells, cell: uint32(len(cells) - 1)}
+	for _, step := range []struct {
+		description string
+		run         func(context.Context) error
+	}{
+		{"register the cell", a.registerCell},
+		{"copy the settings", a.copyChain},
+		{"wait for gateways and workers", a.checkReadiness},
+		{"register the sinks", a.copySinks},
+		{"move the keys", a.activateCell},
+		{"register the sinks that started meanwhile", a.copySinks},
+	} {
+		report(step.description)
+		if err := RetryCall(ctx, func() error { return step.run(ctx) }); err != nil {
+			return fmt.Errorf("cell %d: %s: %w", a.cell, step.description, err)
+		}
+	}
+	return nil
+}
+
+// staleGatewayConn lets RetryCall repeat a call that names a cell of which its gateway has not heard yet.
+type staleGatewayConn struct{ grpc.ClientConnInterface }
+
+func (c staleGatewayConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	err := c.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
+	if pb.IsUnknownCellError(err) {
+		return status.Error(codes.Unavailable, status.Convert(err).Message())
+	}
+	return err
+}
+
+type cellAddition struct {
+	admin pb.AdminClient
+	feeds pb.FeedClient
+	cell  uint32
+	cells []config.Cell
+	// addedIndex is the cell's index in Chain.AddedCells. registerCell sets it.
+	addedIndex int
+}
+
+// registerCell makes the gateways and the dispatchers connect to the cell.
+func (a *cellAddition) registerCell(ctx context.Context) error {
+	if err := a.restoreFirstFence(ctx); err != nil {
+		return err
+	}
+	_, err := UpdateChain(ctx, a.admin, false, func(chain *pb.Chain) error {
+		first, err := a.admin.GetStatus(ctx, &pb.GetStatusRequest{})
+		if err != nil {
+			return err
+		}
+		a.addedIndex = int(a.cell) - (int(first.CellCount) - chain.CountActiveAddedCells())
+		switch {
+		case first.ChainVersion != chain.Version:
+			return status.Error(codes.Aborted, "the chain has changed")
+		case a.addedIndex < 0 || a.cell > first.CellCount:
+			return newCellCountError(int(a.cell)+1, int(first.CellCount))
+		case a.addedIndex == len(chain.AddedCells):
+			chain.AddedCells = append(chain.AddedCells, &pb.AddedCell{Addresses: a.cells[a.cell].ListAddresses()})
+			return checkLastCellIsNew(ctx, a.admin, a.cells)
+		}
+		return nil
+	})
+	return err
+}
+
+// restoreFirstFence repairs cell 0 after a forced recovery that lost the activation. The other cells copy from it.
+func (a *cellAddition) restoreFirstFence(ctx context.Context) error {
+	added, _ := a.admin.GetChain(ctx, &pb.GetChainRequest{Cell: a.cell}) // a gateway need not know the cell yet
+	first, err := a.admin.GetChain(ctx, &pb.GetChainRequest{})
+	if err != nil || added.CountActiveAddedCells() <= first.CountActiveAddedCells() {
+		return err
+	}
+	first.Version++
+	first.AddedCells = added.AddedCells
+	_, err = a.admin.ApplyChain(ctx, &pb.ApplyChainRequest{Chain: first})
+	return err
+}
+
+// copyChain also raises the cell's version to that of cell 0, because nodes obey the highest one that they hear of.
+func (a *cellAddition) copyChain(ctx context.Context) error {
+	for {
+		current, err := a.admin.GetChain(ctx, &pb.GetChainRequest{Cell: a.cell})
+		if err != nil {
+			return err
+		}
+		source, err := a.admin.GetChain(ctx, &pb.GetChainRequest{})
+		if err != nil {
+			return err
+		}
+		if current.Version >= source.Version {
+			return replaceChain(ctx, a.admin, a.cell, current, source, false)
+		}
+		next := proto.CloneOf(source)
+		next.Version = current.Version + 1
+		if _, err := a.admin.ApplyChain(ctx, &pb.ApplyChainRequest{Cell: a.cell, Chain: next}); err != nil {
+			return err
+		}
+	}
+}
+
+// checkReadiness fails with codes.Unavailable while the cell could not serve a request that cell 0 can.
+func (a *cellAddition) checkReadiness(ctx context.Context) error {
+	first, err := a.admin.GetStatus(ctx, &pb.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	added, err := a.admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: a.cell})
+	if err != nil {
+		return err
+	}
+	for _, gateway := range first.Gateways {
+		if !slices.Contains(added.Gateways, gateway) {
+			return status.Errorf(codes.Unavailable, "gateway %q has not connected to the leader %q", gateway, added.Leader)
+		}
+	}
+	for index, stage := range first.Stages {
+		if index >= len(added.Stages) || added.Stages[index].Workers < stage.Workers {
+			return status.Errorf(codes.Unavailable, "a dispatcher of stage %q has not connected to the leader %q", stage.Name, added.Leader)
+		}
+	}
+	return nil
+}
+
+// copySinks makes the cell keep its records for the sinks of cell 0, also for those that are not running.
+func (a *cellAddition) copySinks(ctx context.Context) error {
+	added, err := a.feeds.GetFeedStatus(ctx, &pb.GetFeedStatusRequest{Cell: a.cell})
+	if err != nil {
+		return err
+	}
+	for _, stream := range append([]string{""}, added.OutcomeStreams...) {
+		source, err := a.feeds.GetFeedStatus(ctx, &pb.GetFeedStatusRequest{Stream: stream})
+		if err != nil {
+			return err
+		}
+		for _, sink := range source.Sinks {
+			request := &pb.RegisterSinkRequest{Cell: a.cell, Stream: stream, Name: sink.Name, Destination: sink.Destination}
+			if _, err := a.feeds.RegisterSink(ctx, request); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// activateCell logs the fence in one cell after another. Each one's keys move with its own entry.
+func (a *cellAddition) activateCell(ctx context.Context) error {
+	_, err := UpdateChain(ctx, a.admin, false, func(chain *pb.Chain) error {
+		if a.addedIndex >= len(chain.AddedCells) {
+			return fmt.Errorf("cell 0 has lost the registration of cell %d", a.cell)
+		}
+		chain.AddedCells[a.addedIndex].Active = true
+		return nil
+	})
+	return err
+}
