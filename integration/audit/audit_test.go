@@ -96,7 +96,7 @@ func (h *harness) recordRun(random *rand.Rand, stageCount int, injectRound func(
 	load.Wait()
 	h.readEveryKey()
 	h.checkExits()
-	for cell := range *cellCount {
+	for cell := range admin.CountCells() {
 		h.readFinalFeed(admin, cell)
 		h.waitUntilIdle(cell)
 	}

@@ -138,3 +138,11 @@ func TestInitBootstrapsOnceWithPrivateFiles(t *testing.T) {
 	requirePrivate(t, filepath.Join(d.directory, "cluster"))
 	d.run(1, `role "worker", expected "log"`, "log", "--cluster-dir", "cluster/worker", "--name", "a", "--data-dir", "cluster/data/a")
 }
+
+func TestUpAddsACellAndReopensIt(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t).start()
+	d.run(0, "Cell 1 is active", "cell", "add")
+	d.stop(syscall.SIGKILL)
+	d.start().run(0, "Cell 1 of 2", "status")
+}

@@ -226,10 +226,7 @@ func (r *loadRun) execute(ctx context.Context, tasks ...func(context.Context)) e
 			return fmt.Errorf("index service: %w", err)
 		}
 	}
-	tasks = append(tasks, r.showProgress, r.measureOwnCPU)
-	for cell := range r.admin.CountCells() {
-		tasks = append(tasks, func(ctx context.Context) { r.pollStatus(ctx, uint32(cell)) })
-	}
+	tasks = append(tasks, r.showProgress, r.measureOwnCPU, r.pollStatuses)
 	taskContext, stopTasks := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	for _, task := range tasks {
@@ -273,6 +270,8 @@ func (r *loadRun) gatherEvidence(ctx context.Context) {
 		// Reading the feed is many times faster than the run that wrote it.
 		feedContext, cancel := context.WithTimeout(ctx, r.DrainTimeout+r.workload.End())
 		defer cancel()
+		// The feed of a cell that was added during the run is read from its start.
+		r.feedOffsets = append(r.feedOffsets, make([]uint64, max(r.admin.CountCells()-len(r.feedOffsets), 0))...)
 		var readers errgroup.Group
 		for cell, offset := range r.feedOffsets {
 			readers.Go(func() error { return r.importFeed(feedContext, r.admin.Feed(cell), offset) })

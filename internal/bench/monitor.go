@@ -75,6 +75,13 @@ func (r *loadRun) showProgress(ctx context.Context) {
 	}
 }
 
+func (r *loadRun) pollStatuses(ctx context.Context) {
+	_ = r.admin.FollowCells(ctx, func(ctx context.Context, cell int) error { // it ends only with ctx
+		r.pollStatus(ctx, uint32(cell))
+		return nil
+	})
+}
+
 // pollStatus samples one cell in the middle of each timeline step. A cell
 // without a leader leaves a gap.
 func (r *loadRun) pollStatus(ctx context.Context, cell uint32) {

@@ -88,6 +88,16 @@ func replaceMember(ctx context.Context, operator *operator) error {
 	})
 }
 
+func addCell(ctx context.Context, operator *operator) error {
+	startNodes := func() error { return operator.cluster.StartNewCell(ctx) }
+	if err := operator.perform(ctx, scheduleStep(operator.workload, 0, 4), "start the log nodes of a new cell", startNodes); err != nil {
+		return err
+	}
+	return operator.perform(ctx, scheduleStep(operator.workload, 1, 4), "move keys to the new cell", func() error {
+		return operator.repeatCommand(ctx, func() error { return operator.cluster.ActivateNewCell(ctx) })
+	})
+}
+
 // omitLastStream bootstraps the cluster without the last stream, and keeps that
 // stream silent until addLastStream has added it.
 func omitLastStream(simulated *workload.Workload, local *bench.Local) error {

@@ -46,6 +46,7 @@ func List() []Scenario {
 		{Name: "add-stage", Summary: "add the workload's middle stage, and start its workers", prepare: omitMiddleStage, operate: addMiddleStage},
 		{Name: "remove-stage", Summary: "remove the middle stage, and then its workers", prepare: checkStagesCanChange, operate: removeMiddleStage},
 		{Name: "reorder-stages", Summary: "swap the first two adjacent stages that have no effect", prepare: checkStagesCanSwap, operate: swapStages},
+		{Name: "add-cell", Summary: "start three more log nodes, and move a share of the keys to their cell", operate: addCell},
 		{Name: "ramp", Summary: "raise the load from 20% to 100%, with the fleet following desired_replicas", prepare: rampLoad, operate: followDesiredReplicas},
 	}
 }

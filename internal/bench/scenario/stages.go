@@ -58,11 +58,18 @@ func buildChain(simulated *workload.Workload, policy string, units []workload.Un
 	return chain
 }
 
-// updateChain repeats a change that the workload's faults may have prevented: a higher feature level needs an answer from every node.
 func (operator *operator) updateChain(ctx context.Context, edit control.Edit) error {
+	return operator.repeatCommand(ctx, func() error {
+		_, err := control.UpdateChain(ctx, operator.cluster.Admin, false, edit)
+		return err
+	})
+}
+
+// repeatCommand repeats a change that the workload's faults may have prevented: a higher feature level needs an answer from every node.
+func (operator *operator) repeatCommand(ctx context.Context, command func() error) error {
 	const retryDelay = 100 * time.Millisecond
 	for {
-		_, err := control.UpdateChain(ctx, operator.cluster.Admin, false, edit)
+		err := command()
 		if err == nil || len(operator.workload.Faults) == 0 || ctx.Err() != nil {
 			return err
 		}
