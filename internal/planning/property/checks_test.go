@@ -75,7 +75,7 @@ func checkMonotonicity(s *subject) string {
 	for _, index := range s.groups[group] {
 		doubleReservation(&variant.Streams[index], variant)
 	}
-	loss := s.listGroupShares(s.getReport(replicas))[group] - s.listGroupShares(s.simulate(variant, defaultPolicy, replicas, false))[group]
+	loss := s.listGroupShares(s.getReport(replicas))[group] - s.listGroupShares(s.simulate(variant, replicas))[group]
 	if loss > maxMonotonicLoss {
 		return fmt.Sprintf("twice the reservation costs group %d %.1f points on %d replicas", group, 100*loss, replicas)
 	}
@@ -103,7 +103,7 @@ func checkBaselines(s *subject) string {
 	replicas := needed - computeTolerance(needed) - 1
 	for _, baseline := range []string{"slack", "tiers", "priority", "fifo"} {
 		for _, policy := range plan.ListParameterSets(baseline) {
-			if s.isHeld(s.simulate(s.workload, policy, replicas, true)) {
+			if s.isHeldWithoutAdmission(policy, replicas) {
 				return fmt.Sprintf("%s holds with %d replicas instead of %d", policy, replicas, needed)
 			}
 		}
@@ -132,7 +132,7 @@ func checkIsolation(s *subject) string {
 	failing.Streams[offender].Poison = &workload.Poison{Probability: 0.5, Stage: w.Stages[0].Name, Mode: workload.PoisonError}
 	normalLosses := listReservedLosses(w, s.getReport(replicas), offender)
 	for index, variant := range []*workload.Workload{flood, giant, failing} {
-		for interval, loss := range listReservedLosses(w, s.simulate(variant, defaultPolicy, replicas, false), offender) {
+		for interval, loss := range listReservedLosses(w, s.simulate(variant, replicas), offender) {
 			if excess := loss - normalLosses[interval]; excess >= 0.01 {
 				return fmt.Sprintf("the %s of %s cost the others %.1f%% in interval %d of %d on %d replicas",
 					[]string{"flood", "giant documents", "failing documents"}[index], stream.Name, 100*excess, interval, len(normalLosses), replicas)

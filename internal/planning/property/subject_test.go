@@ -2,6 +2,8 @@ package property
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -28,6 +30,8 @@ type subject struct {
 	workload *workload.Workload
 	// groups partitions the streams, in order of deadline, so that each part expects minGroupRequests.
 	groups [][]int
+	// requestCounts holds the measured requests of each stream.
+	requestCounts []int
 	// minimum is the fewest replicas that hold the workload without admission, and 0 if none do.
 	minimum int
 	// reports caches the runs with admission by fleet size.
@@ -40,7 +44,7 @@ func newSubject(t *testing.T, w *workload.Workload) *subject {
 		order[index] = index
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(w.Streams[a].DeadlineMs, w.Streams[b].DeadlineMs) })
-	s := &subject{t: t, workload: w, groups: [][]int{nil}, reports: map[int]*report.Report{}}
+	s := &subject{t: t, workload: w, groups: [][]int{nil}, requestCounts: w.CountMeasuredRequests(), reports: map[int]*report.Report{}}
 	groupRequests, remainingRequests := 0.0, w.ComputeTotalRate()*w.DurationSeconds
 	for _, index := range order {
 		if groupRequests >= minGroupRequests && remainingRequests >= minGroupRequests {
@@ -53,21 +57,50 @@ func newSubject(t *testing.T, w *workload.Workload) *subject {
 	return s
 }
 
-// simulate runs variant, which may differ from the subject's workload, on the subject's fleet
-// of the given size. It returns nil if the policy needs more replicas for its pools.
-func (s *subject) simulate(variant *workload.Workload, policy string, replicas int, admitsAll bool) *report.Report {
-	fleet, err := plan.Split(s.workload, policy, replicas, 1)
+// simulate runs variant, which may differ from the subject's workload, with admission on the subject's fleet of the given size.
+func (s *subject) simulate(variant *workload.Workload, replicas int) *report.Report {
+	return s.runConfig(s.t.Context(), sim.Config{Workload: variant, Policy: defaultPolicy}, replicas)
+}
+
+// runConfig returns nil if the policy needs more replicas for its pools, or if ctx is cancelled.
+func (s *subject) runConfig(ctx context.Context, config sim.Config, replicas int) *report.Report {
+	fleet, err := plan.Split(s.workload, config.Policy, replicas, 1)
 	if err != nil {
 		return nil
 	}
-	result, err := sim.Run(s.t.Context(), sim.Config{Workload: variant, Policy: policy, Fleet: fleet, Platform: sim.NewLocalPlatform(), AdmitAll: admitsAll})
+	config.Fleet, config.Platform = fleet, sim.NewLocalPlatform()
+	result, err := sim.Run(ctx, config)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
 	require.NoError(s.t, err)
 	return result
 }
 
+// isHeldWithoutAdmission ends the run once a group has more misses than the whole run allows it.
+func (s *subject) isHeldWithoutAdmission(policy string, replicas int) bool {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	defer cancel()
+	allowedMisses := make([]*float64, len(s.requestCounts)) // by stream; a group shares one count
+	for _, group := range s.groups {
+		allowed := new(float64)
+		for _, stream := range group {
+			*allowed += (1 - report.RequiredOnTime) * float64(s.requestCounts[stream])
+			allowedMisses[stream] = allowed
+		}
+	}
+	observeMiss := func(miss report.Result) {
+		*allowedMisses[miss.Stream]--
+		if *allowedMisses[miss.Stream] < 0 {
+			cancel()
+		}
+	}
+	return s.isHeld(s.runConfig(ctx, sim.Config{Workload: s.workload, Policy: policy, AdmitAll: true, ObserveMiss: observeMiss}, replicas))
+}
+
 func (s *subject) getReport(replicas int) *report.Report {
 	if s.reports[replicas] == nil {
-		s.reports[replicas] = s.simulate(s.workload, defaultPolicy, replicas, false)
+		s.reports[replicas] = s.simulate(s.workload, replicas)
 	}
 	return s.reports[replicas]
 }
@@ -92,7 +125,7 @@ func (s *subject) isHeld(result *report.Report) bool {
 func (s *subject) findMinimum() {
 	estimate, err := plan.EstimateReplicas(s.workload, defaultPolicy, 1)
 	require.NoError(s.t, err)
-	holds := func(replicas int) bool { return s.isHeld(s.simulate(s.workload, defaultPolicy, replicas, true)) }
+	holds := func(replicas int) bool { return s.isHeldWithoutAdmission(defaultPolicy, replicas) }
 	failing, holding := max(s.workload.ComputeLowerBound(), len(s.workload.Stages))-1, estimate
 	for ; !holds(holding); failing, holding = holding, 2*holding {
 		if holding >= maxFleetGrowth*estimate {

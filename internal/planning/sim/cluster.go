@@ -186,8 +186,15 @@ func (c *cluster) recordResult(arrival workload.Arrival, verdict report.Verdict,
 	if c.groups != nil {
 		arrival.Stream = c.groups.firstStreams[arrival.Stream]
 	}
-	c.collector.Record(report.Result{At: arrival.At, Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Verdict: verdict, Latency: at - arrival.At})
-	if verdict != report.OnTime && c.config.StopsAtFailure && c.collector.IsMeasured(arrival.At) {
+	result := report.Result{At: arrival.At, Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Verdict: verdict, Latency: at - arrival.At}
+	c.collector.Record(result)
+	if verdict == report.OnTime || !c.collector.IsMeasured(arrival.At) {
+		return
+	}
+	if c.config.ObserveMiss != nil {
+		c.config.ObserveMiss(result)
+	}
+	if c.config.StopsAtFailure {
 		c.groups.allowedMisses[arrival.Stream]--
 		c.isStopped = c.isStopped || c.groups.allowedMisses[arrival.Stream] < 0
 	}

@@ -112,6 +112,8 @@ type Config struct {
 	// Streams with fewer than MinGroupRequests requests are evaluated and reported in groups of about
 	// that many, which have one deadline and route, and the name of their first stream.
 	MinGroupRequests int
+	// ObserveMiss, if set, is called for each measured request that is not on time.
+	ObserveMiss func(report.Result)
 }
 
 // Run simulates the workload and returns its report.
