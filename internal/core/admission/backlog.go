@@ -12,17 +12,14 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// recentWorkTime is the time constant that decayRanks gives backlogTable.recentWork.
-const recentWorkTime = meanSampleCount * DemandInterval
-
 // backlogTable is a gateway's copy of a grant's backlogs, with the requests that it has admitted since.
 type backlogTable struct {
 	grant      *wire.Grant
 	stageCount int
 	// servedAt holds a table for each tier, of the times, in seconds, at which each backlog will have been served.
 	servedAt [scheduler.TierCount][]float64
-	// By tier and stage: the recent admitted work, and the same weighted by rank.
-	recentWork, rankedWork [scheduler.TierCount][pb.MaxStageIDCount]float64
+	// By stage: the recent offered work of bursts and surplus, the same weighted by rank, and the part of the bursts.
+	recentWork, rankedWork, burstWork [pb.MaxStageIDCount]float64
 }
 
 // prediction is the expected cost of one request, in seconds.
@@ -30,9 +27,10 @@ type prediction struct {
 	route, likelyStages route.Set
 	// visits holds the probability of each stage. work includes setup.
 	visits, itemWork, work [pb.MaxStageIDCount]float64
-	totalWork              float64
-	isWarm                 bool
-	class                  int
+	// ownWork is the work in full batches. Unlike work, it does not depend on other streams.
+	ownWork [pb.MaxStageIDCount]float64
+	isWarm  bool
+	class   int
 	// extraSlack is how far the request's deadline exceeds that of the last class.
 	extraSlack float64
 }
@@ -42,9 +40,9 @@ type claim struct {
 	tier scheduler.Tier
 	// rank grows with the stream's recent surplus, from 0. correction is the factor on its predicted waits.
 	rank, correction float64
-	// In multiples of this request: the stream's latest admitted traffic beyond its reservation, and its rates per second.
-	surge, reservedRate, offeredRate float64
-	// guaranteedWait is the stream's deadline if the request is reserved and the fleet can serve all reservations on its
+	// amount is the request's work in multiples of that of its stream's usual request.
+	amount float64
+	// guaranteedWait is the stream's deadline if the request fits its reserved bucket and the fleet can serve all reservations on its
 	// route, and otherwise 0. Unless a stage is saturated, only a longer backlog there refuses the request.
 	guaranteedWait float64
 }
@@ -97,10 +95,9 @@ func (b *backlogTable) addUnreportedWork(accounts []*wire.AccountDemand) {
 
 // decayRanks is called once per Demand.
 func (b *backlogTable) decayRanks() {
-	for tier := range b.recentWork {
-		floats.Scale(computeKeptShare(1), b.recentWork[tier][:])
-		floats.Scale(computeKeptShare(1), b.rankedWork[tier][:])
-	}
+	floats.Scale(computeKeptShare(1), b.recentWork[:])
+	floats.Scale(computeKeptShare(1), b.rankedWork[:])
+	floats.Scale(computeKeptShare(1), b.burstWork[:])
 }
 
 // classify completes a prediction that has its visits and itemWork.
@@ -109,13 +106,13 @@ func (b *backlogTable) classify(cost *prediction, deadlineUs int64) {
 	cost.class, cost.extraSlack = findClass(deadlinesUs, deadlineUs), convertToSeconds(max(deadlineUs-deadlinesUs[len(deadlinesUs)-1], 0))
 	for stage := range cost.route.All() {
 		cost.work[stage] = cost.itemWork[stage] + cost.visits[stage]*float64(b.grant.SetupWork[cost.class*b.stageCount+stage])
-		cost.totalWork += cost.work[stage]
 	}
 }
 
 // tryAdd reports whether the request fits, and records it in demand as admitted or refused.
 func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, demand *wire.Demand) bool {
 	b.allocateTables(demand)
+	b.recordRank(cost, claim)
 	seconds := now.Seconds()
 	if index := b.findFullBacklog(seconds, cost, claim); index >= 0 {
 		if cost.isWarm { // refusals under a cold model say nothing about the fleet
@@ -130,10 +127,9 @@ func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, 
 	}
 	for stage := range cost.route.All() {
 		first, work := cost.class*b.stageCount+stage, cost.work[stage]
-		demand.Visits[first] += float32(cost.visits[stage])
+		// A request counts as amount usual ones, so that one stream's large documents do not change the mean request of its class.
+		demand.Visits[first] += float32(cost.visits[stage] * claim.amount)
 		demand.ItemWork[first] += float32(cost.itemWork[stage])
-		b.recentWork[claim.tier][stage] += work
-		b.rankedWork[claim.tier][stage] += claim.rank * work
 		for tier := claim.tier; int(tier) < scheduler.TierCount; tier++ {
 			demand.Accounts[tier].AdmittedWork[first] += float32(work)
 			servedAt, workers := b.servedAt[tier], b.grant.Accounts[tier].Workers
@@ -143,6 +139,20 @@ func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, 
 		}
 	}
 	return true
+}
+
+// recordRank counts refused requests too. A flood then determines the mean rank even while little of it is admitted.
+func (b *backlogTable) recordRank(cost *prediction, claim claim) {
+	if claim.tier == scheduler.TierReserved {
+		return
+	}
+	for stage := range cost.route.All() {
+		b.recentWork[stage] += cost.work[stage]
+		b.rankedWork[stage] += claim.rank * cost.work[stage]
+		if claim.tier == scheduler.TierBurst {
+			b.burstWork[stage] += cost.work[stage]
+		}
+	}
 }
 
 func (b *backlogTable) allocateTables(demand *wire.Demand) {
@@ -170,13 +180,11 @@ func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim 
 			}
 			continue
 		}
-		margin, surgeWait := overloadMargin*b.computeExposure(stage, claim), b.computeSurgeWait(stage, cost.work[stage], claim)
-		if claim.tier == scheduler.TierBurst {
-			margin, surgeWait = burstMarginShare*margin, burstSurgeShare*surgeWait
-		}
+		margin, overload := overloadMargin*b.computeExposure(stage, claim), 0.0
 		for index := cost.class*b.stageCount + stage; index < len(servedAt); index += b.stageCount {
-			wait := max(servedAt[index]-seconds, 0) * claim.correction * (1 + margin*float64(tables.Overloads[index]))
-			if wait+surgeWait > float64(tables.BacklogLimits[index])+cost.extraSlack {
+			overload = max(overload, (float64(tables.Overloads[index])-overloadThreshold)/(1-overloadThreshold))
+			wait := max(servedAt[index]-seconds, 0) * claim.correction * (1 + margin*overload)
+			if wait > float64(tables.BacklogLimits[index])+cost.extraSlack {
 				return index
 			}
 		}
@@ -184,21 +192,15 @@ func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim 
 	return -1
 }
 
-// computeExposure compares the claim's rank with the mean of its tier at stage, so that the streams with the most surplus are refused first.
+// computeExposure compares the claim's rank with the mean at stage, so that the streams with the most surplus are refused first.
 func (b *backlogTable) computeExposure(stage int, claim claim) float64 {
 	if claim.tier == scheduler.TierReserved {
 		return 1
 	}
-	ratio := claim.rank * (b.recentWork[claim.tier][stage] + minimumWork) / (b.rankedWork[claim.tier][stage] + max(claim.rank, 1)*minimumWork)
+	meanRank := b.rankedWork[stage] / (b.recentWork[stage] + minimumWork)
+	ratio := (claim.rank + rankOffset) / (meanRank + rankOffset)
+	if claim.tier == scheduler.TierBurst { // any surplus is refused before a burst, whatever their ranks
+		ratio *= b.burstWork[stage] / (b.recentWork[stage] + minimumWork)
+	}
 	return min(ratio*ratio, maxExposure)
-}
-
-// computeSurgeWait limits how fast a stream takes the workers of a stage that the others' reserved
-// requests keep busy. Those would be late before any backlog shows it.
-func (b *backlogTable) computeSurgeWait(stage int, work float64, claim claim) float64 {
-	workers := float64(b.grant.Accounts[claim.tier].Workers[len(b.grant.SetupWork)-b.stageCount+stage])
-	otherRate := b.recentWork[scheduler.TierReserved][stage]/recentWorkTime.Seconds() - claim.reservedRate*work
-	utilization := min(otherRate/workers, 1)
-	excess := min(max(utilization+claim.offeredRate*work/workers-1, 0)/fullSurgeExcess, 1)
-	return surgeWeight * max(utilization-surgeUtilization, 0) * excess * claim.surge * work / workers
 }

@@ -35,8 +35,8 @@ type stageCosts struct {
 	maxBatch float64
 	// successors holds the later stages that every route through this one has.
 	successors route.Set
-	// setup and overhead are those of a batch, and extraWork the padding and retries of a mean request.
-	setup, overhead, extraWork float64
+	// setup and overhead are those of a batch, and extraWork the padding and retries of a request with meanItemWork.
+	setup, overhead, extraWork, meanItemWork float64
 	// By class, for a mean request: its item cost, its share of setup and extraWork, the length of its batch, and the time that it can wait.
 	itemWork, setupWork, runTimes, slacks []float64
 }
@@ -104,6 +104,7 @@ func (m *capacityModel) update(model predictor.Snapshot, fixedTime time.Duration
 			costs.itemWork[class] = max(queues[stage].itemWork[min(class, len(queues[stage].itemWork)-1)].getValue(typicalWork), minimumWork)
 		}
 		costs.setup, costs.extraWork = max(model.SetupCost(stage).Seconds(), minimumWork), queues[stage].extraWork.getValue(0)
+		costs.meanItemWork = max(queues[stage].queuedItemWork.getValue(0), minimumWork)
 		costs.overhead = queues[stage].load.BatchOverhead.Seconds()
 		clear(costs.slacks)
 	}
@@ -156,7 +157,8 @@ func (m *capacityModel) updateRoute(class int, stages route.Set, fixedTime float
 	slack = max(slack, minSlackShare*deadline)
 	for stage := range stages.All() {
 		if costs := &m.stages[stage]; slack > costs.slacks[class] {
-			costs.setupWork[class] = (costs.setup+costs.overhead)/(1+batchingTimes[stage]/costs.itemWork[class]) + costs.extraWork
+			extraWork := costs.extraWork * min(costs.itemWork[class]/costs.meanItemWork, 1)
+			costs.setupWork[class] = (costs.setup+costs.overhead)/(1+batchingTimes[stage]/costs.itemWork[class]) + extraWork
 			costs.runTimes[class], costs.slacks[class] = costs.setup+costs.itemWork[class]+batchingTimes[stage], slack
 		}
 	}

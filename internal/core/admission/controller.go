@@ -59,6 +59,8 @@ type Controller struct {
 	queues    []stageQueue
 	// updatedAt is the time of the last Grant, and negative before the first.
 	updatedAt, streamsUpdatedAt time.Duration
+	// pausedAt is the last time at which a stage was paused.
+	pausedAt time.Duration
 
 	unfinishedCount int
 	transit         transitMeter
@@ -156,6 +158,8 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	switch {
 	case ticket.kind == wire.AdmissionKind_ADMISSION_KIND_PROBE:
 		stream.isModelPessimistic = now <= ticket.dueAt
+	case c.pausedAt > 0 && ticket.addedAt <= c.pausedAt+grantLifetime:
+		// The backlog that a pause leaves does not show that the model is wrong.
 	case !ticket.isRecovered && ticket.dueAt > ticket.addedAt:
 		// A shorter backlog at the stages would not have shortened platformDelay.
 		stream.corrections[SelectTier(ticket.kind)].recordOutcome(ticket.sample, now-platformDelay > ticket.dueAt)
@@ -193,6 +197,22 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 	return grant
 }
 
+// ListOverloadedStages returns the stages of every route that has an overloaded stage.
+func (c *Controller) ListOverloadedStages() (stages route.Set) {
+	var overloaded route.Set
+	for stage := range c.queues {
+		if c.queues[stage].isOverloaded() {
+			overloaded |= 1 << stage
+		}
+	}
+	for _, routeStages := range c.routes {
+		if routeStages&overloaded != 0 {
+			stages |= routeStages
+		}
+	}
+	return stages
+}
+
 func (c *Controller) listUnavailableStages(now time.Duration) (stages route.Set) {
 	for stage := range c.queues {
 		if queue := &c.queues[stage]; queue.workers == 0 || now-queue.servedAt > maxOutage {
@@ -221,6 +241,9 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 	kept := computeDecay(elapsed, rateSeconds)
 	for stage := range c.queues {
 		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
+		if queue.isPaused(now, slices.Max(costs.runTimes)) {
+			c.pausedAt = now
+		}
 		if stage < len(state.Load.Stages) {
 			queue.observeLoad(now, state.Load.Stages[stage], cellCount)
 		}

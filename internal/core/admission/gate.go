@@ -82,8 +82,14 @@ func (g *Gate) Reset(chain *pb.Chain) {
 
 // UpdateChain adopts a new version of the chain.
 func (g *Gate) UpdateChain(chain *pb.Chain) {
+	previousRoutes := g.routes
 	g.chain, g.routes = chain, route.ListStreamRoutes(chain)
 	g.streams = append(g.streams, make([]streamAccount, max(len(chain.GetStreams())-len(g.streams), 0))...)
+	for index := range min(len(previousRoutes), len(g.routes)) {
+		if previousRoutes[index] != g.routes[index] {
+			g.streams[index].usualWork = usualWork{}
+		}
+	}
 	g.reservedDeadline = math.Inf(1)
 	for _, stream := range chain.GetStreams() {
 		if stream.ReservedRate > 0 {
@@ -143,6 +149,8 @@ func (g *Gate) predictCost(cost *prediction, request *Request) (aloneTime time.D
 	for stage := range cost.route.All() {
 		itemCost, probability := g.model.ItemCost(stage, request.Stream, request.SizeBytes, request.Type), g.model.VisitProbability(stage, request.Stream, request.Type)
 		cost.visits[stage], cost.itemWork[stage] = probability, probability*itemCost.Seconds()
+		setupWork := g.model.SetupCost(stage).Seconds() / float64(max(g.chain.Stages[stage].MaxBatch, 1))
+		cost.ownWork[stage] = cost.itemWork[stage] + probability*setupWork + minimumWork
 		if probability >= unlikelyProbability {
 			cost.likelyStages |= 1 << stage
 		}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/core/scheduler"
 )
 
 func TestFloodDoesNotGetReservedRequestsRefused(t *testing.T) {
@@ -75,4 +77,32 @@ func TestLatenessRaisesACorrectionOnlyBehindABacklog(t *testing.T) {
 	}
 	require.Less(t, computeLevel(0.02), 0.1)
 	require.Greater(t, computeLevel(0.8), 1.0)
+}
+
+func TestOverloadIsReportedOnlyWhileManyRequestsAreRefused(t *testing.T) {
+	chain := newTestChain(0)
+	chain.Streams[0].DeadlineUs = 500_000
+	c := newTestCell(chain, testWorkers)
+	for c.submit(0, Request{}) == "" {
+		c.submit(1, Request{})
+	}
+	c.run(DemandInterval, nil)
+	require.Zero(t, c.controller.ListOverloadedStages(), "after one refusal")
+	c.run(time.Second, []float64{3000})
+	require.EqualValues(t, 1, c.controller.ListOverloadedStages(), "during a flood")
+	c.run(2*time.Second, []float64{500})
+	require.Zero(t, c.controller.ListOverloadedStages(), "after the flood")
+}
+
+func TestPauseRaisesNoCorrection(t *testing.T) {
+	chain := newTestChain(0)
+	chain.Streams[0].DeadlineUs = 500_000
+	c, rates := newTestCell(chain, testWorkers), []float64{900}
+	c.run(3*time.Second, rates)
+	c.isStuck = true
+	c.run(700*time.Millisecond, rates)
+	c.isStuck = false
+	c.run(time.Second, rates)
+	require.Positive(t, c.lateCounts[0])
+	require.Zero(t, c.controller.streams[0].corrections[scheduler.TierSurplus].level)
 }

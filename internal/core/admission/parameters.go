@@ -11,7 +11,7 @@ const (
 	minSlackShare = 0.1
 	// lastingRateShare of the tighter classes' recent rate is expected to continue. A backlog means a peak, and peaks end.
 	// overloadRateShare replaces it in an overload. It exceeds 1 because the recent rate lags behind.
-	lastingRateShare  = 0.75
+	lastingRateShare  = 0.6
 	overloadRateShare = 1.3
 	// rateSeconds is the shortest time over which rates are averaged.
 	rateSeconds = 1.0
@@ -31,6 +31,8 @@ const (
 	// rate is saved in any case, or the savings of a stream at exactly that rate would be a random walk.
 	savedDeadlines = 10.0
 	burstRefill    = 0.05
+	// The surplus of a stream with unusual requests meets unusualWaitFactor times the backlog. The mean request of its class does not describe it.
+	unusualWaitFactor = 2.5
 	// Reservations shrink only at a stage whose queues hold shortfallDeadlineShare of the longest deadline in use.
 	shortfallDeadlineShare = 0.05
 	// A stream's surplus is remembered for surplusDeadlines. It is compared with surplusShare of the reserved traffic of that time.
@@ -42,23 +44,17 @@ const (
 const (
 	// An overload is complete once the refused work reaches overloadShare of what
 	// the workers serve in a class's slack. It decays within overloadSlacks of that slack.
-	overloadShare  = 0.2
-	overloadSlacks = 2.0
-	// The backlog then counts 1 + overloadMargin * exposure times.
-	overloadMargin = 2.0
+	overloadShare  = 0.3
+	overloadSlacks = 30.0
+	// The stages defer bursts by an overload that decays within currentOverloadSlacks. A later peak that fits is then not deferred.
+	currentOverloadSlacks = 2.0
+	// Up to overloadThreshold, an overload has no margin and changes no order. A peak that nearly fits stays below it.
+	overloadThreshold = 0.3
+	// In a complete overload, the backlog counts 1 + overloadMargin * exposure times.
+	overloadMargin = 3.0
 	maxExposure    = 2.0
-
-	// A stream's surge is its surplus of the last surgeDeadlineShare of its deadline. It counts as a wait, times
-	// surgeWeight and the utilization of the others' reserved requests above surgeUtilization.
-	// That applies in full once they and the stream's offered load exceed the capacity by fullSurgeExcess.
-	surgeDeadlineShare = 0.25
-	surgeWeight        = 25.0
-	surgeUtilization   = 0.1
-	fullSurgeExcess    = 0.35
-
-	// These scale the two terms for scheduler.TierBurst.
-	burstMarginShare = 0.15
-	burstSurgeShare  = 0.7
+	// rankOffset gives streams with ranks near 0 the same exposure.
+	rankOffset = 0.1
 )
 
 // The parameters of a correction. Its time unit is feedbackDeadlines times the

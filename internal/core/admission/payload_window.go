@@ -21,6 +21,8 @@ const (
 	// the platform's queues. It grows by at most maxWindowGrowth per platformWindow.
 	targetQueueShare = 0.15
 	maxWindowGrowth  = 1.2
+	// That share of a deadline below minWindowDeadline is ordinary jitter, which no window reduces.
+	minWindowDeadline = 100 * time.Millisecond
 )
 
 // payloadWindow limits the bytes of unfinished large payloads. Their cost is in
@@ -69,7 +71,7 @@ func (w *payloadWindow) remove(queueDelay time.Duration, ticket *windowTicket) {
 	w.unfinishedBytes -= ticket.bytes
 	w.outcomes.bytes += ticket.bytes
 	w.outcomes.bytesAhead += ticket.bytes * ticket.bytesAhead
-	w.outcomes.queueShare += ticket.bytes * float64(queueDelay) / float64(max(ticket.deadline, 1))
+	w.outcomes.queueShare += ticket.bytes * float64(queueDelay) / float64(max(ticket.deadline, minWindowDeadline))
 }
 
 // updateAvailableBytes adjusts the limit and returns the bytes that may be admitted now.

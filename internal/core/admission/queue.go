@@ -8,8 +8,12 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// An overload decays as if the slack were at least minOverloadSeconds.
-const minOverloadSeconds = 0.2
+const (
+	// An overload decays as if the slack were at least minOverloadSeconds.
+	minOverloadSeconds = 0.2
+	// A stage is paused once it has completed nothing for pauseBatchGaps times the mean gap between two results.
+	pauseBatchGaps = 10
+)
 
 // stageQueue estimates this cell's work that has yet to start at one stage, wherever
 // in the chain it is. Work is in worker seconds, and includes setup unless stated otherwise.
@@ -21,13 +25,15 @@ type stageQueue struct {
 	workersSeenAt, servedAt time.Duration
 	// progressedAt is the last time at which it had a usable worker, and had completed an item or had no queue.
 	progressedAt time.Duration
+	// completedAt is the last time at which it had completed an item.
+	completedAt time.Duration
 
 	// These are means over the admitted requests. itemWork is by class, and has no setup.
 	itemWork  []movingMean
 	setupWork movingMean
-	// extraWork and inputBytes are means over the growth of the totals in load.
-	extraWork, inputBytes movingMean
-	load                  scheduler.StageLoad
+	// These are means over the growth of the totals in load.
+	extraWork, queuedItemWork, inputBytes movingMean
+	load                                  scheduler.StageLoad
 
 	// These sums over the admitted requests decay with rateSeconds.
 	recentWork, recentItemWork float64
@@ -48,8 +54,8 @@ type classQueue struct {
 	backlog, workers float64
 	// workRate is the recent admitted work of this class per second.
 	workRate float64
-	// overload, in [0, 1], rises with blockedWork.
-	overload float64
+	// overload, in [0, 1], rises with blockedWork. currentOverload is the same with a short memory.
+	overload, currentOverload float64
 	// fill is the highest ratio of a backlog to its limit, over this class and the looser ones.
 	fill float64
 	// Since the last call of advance, addedWork was admitted, and blockedWork refused because of this backlog.
@@ -81,12 +87,16 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, ce
 	if load.Requests > q.load.Requests && load.InputBytes >= q.load.InputBytes {
 		count := float64(load.Requests - q.load.Requests)
 		q.extraWork.add(max(load.ExtraWork-q.load.ExtraWork, 0).Seconds(), count)
+		q.queuedItemWork.add(max(load.ItemWork-q.load.ItemWork, 0).Seconds(), count)
 		q.inputBytes.add(float64(load.InputBytes-q.load.InputBytes), count)
 	} else if load.Requests == q.load.Requests {
 		load.ExtraWork = q.load.ExtraWork // the next requests carry it
 	}
 	if load.Workers > 0 && (load.Queued == 0 || load.CompletedItems != q.load.CompletedItems) || q.workers == 0 {
 		q.progressedAt = now
+	}
+	if load.CompletedItems != q.load.CompletedItems {
+		q.completedAt = now
 	}
 	q.load = load
 	if workers := float64(load.Workers) / cellCount; workers > 0 {
@@ -97,10 +107,20 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, ce
 	}
 }
 
-// isSaturated reports whether even the backlog of the loosest class in use causes many refusals.
+func (q *stageQueue) isOverloaded() bool {
+	return slices.ContainsFunc(q.accounts[scheduler.TierSurplus], func(class classQueue) bool { return class.currentOverload > overloadThreshold })
+}
+
+// isSaturated reports whether even the loosest class in use has a backlog of half its limit, or many refusals.
 func (q *stageQueue) isSaturated() bool {
 	classes := q.accounts[scheduler.TierSurplus]
-	return classes[classes.findLoosestClass()].overload > 0.5
+	return classes[classes.findLoosestClass()].fill > 0.5
+}
+
+// isPaused reports whether the stage has completed nothing for longer than the gaps between batches of runTime seconds explain.
+func (q *stageQueue) isPaused(now time.Duration, runTime float64) bool {
+	busyWorkers := min(q.recentWork/rateSeconds, q.workers)
+	return busyWorkers >= 1 && (now-q.completedAt-loadLag).Seconds() > pauseBatchGaps*runTime/busyWorkers
 }
 
 // getStallTime returns the seconds for which the stage has made no progress, beyond what a batch of
@@ -115,8 +135,9 @@ func (q accountQueue) updateRates(elapsed, workers float64, costs *stageCosts, r
 		class, slack := &q[index], costs.slacks[index]
 		timeConstant := max(slack, rateSeconds)
 		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
-		class.overload *= computeDecay(elapsed, overloadSlacks*max(slack, minOverloadSeconds))
-		class.overload = min(class.overload+class.blockedWork/(overloadShare*slack*max(workers, minimumWork)), 1)
+		rise, elapsedSlacks := class.blockedWork/(overloadShare*slack*max(workers, minimumWork)), elapsed/max(slack, minOverloadSeconds)
+		class.overload = min(class.overload*computeDecay(elapsedSlacks, overloadSlacks)+rise, 1)
+		class.currentOverload = min(class.currentOverload*computeDecay(elapsedSlacks, currentOverloadSlacks)+rise, 1)
 		class.blockedWork = 0
 	}
 	var ownRate float64

@@ -15,10 +15,6 @@ const (
 	randomRequests = 4
 	// rateLimitSeconds of its max_rate is the burst that a stream may send.
 	rateLimitSeconds = 0.04
-	// usualWorkSeconds of reserved traffic define a stream's usual request.
-	usualWorkSeconds = 600
-	// A request moves that mean as one of at most maxUsualRatio times the usual work does.
-	maxUsualRatio = 4
 
 	// Of the requests that the model finds infeasible, one per probeInterval is admitted, and at most
 	// one in probeRefusals. A pessimistic model would otherwise never see the evidence that corrects it.
@@ -35,15 +31,10 @@ type streamAccount struct {
 	limitUsed float64
 	// The next fields count multiples of usualWork. reservedUsed drains at the guaranteed rate, and burstUsed at what that leaves.
 	reservedUsed, burstUsed float64
-	// surplus and surge are the recent and the latest admitted traffic that did not fit reservedUsed.
-	surplus, surge float64
-	// reserved is the admitted reserved traffic of the last recentWorkTime.
-	reserved float64
-	// offered decays like surge, and includes refused requests.
-	offered   float64
-	drainedAt time.Duration
-	// usualWork is the mean over usualCount requests.
-	usualWork, usualCount float64
+	// admitted is the recent admitted traffic, and surplus, over a longer time, its part beyond scheduler.TierReserved.
+	admitted, surplus float64
+	drainedAt         time.Duration
+	usualWork         usualWork
 
 	// offer is part of the Demand with offerSequence.
 	offer         *wire.StreamDemand
@@ -59,8 +50,16 @@ type streamSettings struct {
 	reservedRate, guaranteedRate, maxRate, deadline float64
 }
 
+// getTimeUnit returns the seconds over which the reserved rate is a mean.
+func (s streamSettings) getTimeUnit() float64 { return max(s.deadline, 1) }
+
+// getReservedBucketSize returns the limit of streamAccount.reservedUsed.
+func (s streamSettings) getReservedBucketSize() float64 {
+	return s.guaranteedRate*s.deadline + randomRequests
+}
+
 // getSurplusSeconds returns the time constant of streamAccount.surplus.
-func (s streamSettings) getSurplusSeconds() float64 { return surplusDeadlines * max(s.deadline, 1) }
+func (s streamSettings) getSurplusSeconds() float64 { return surplusDeadlines * s.getTimeUnit() }
 
 func (a *streamAccount) getSettings(stream *pb.Stream, defaultShare float64) streamSettings {
 	share := cmp.Or(float64(a.grant.GetShare()), defaultShare)
@@ -76,9 +75,7 @@ func (a *streamAccount) drain(now time.Duration, settings streamSettings) {
 	a.reservedUsed, a.burstUsed = max(used, 0), max(a.burstUsed+min(used, 0)-burstRefill*settings.guaranteedRate*elapsed, 0)
 	a.limitUsed = max(a.limitUsed-settings.maxRate*elapsed, 0)
 	a.surplus *= computeDecay(elapsed, settings.getSurplusSeconds())
-	kept := computeDecay(elapsed, surgeDeadlineShare*settings.deadline)
-	a.surge, a.offered = kept*a.surge, kept*a.offered
-	a.reserved *= computeDecay(elapsed, recentWorkTime.Seconds())
+	a.admitted *= computeDecay(elapsed, settings.getTimeUnit())
 	a.drainedAt = max(now, a.drainedAt)
 }
 
@@ -89,11 +86,10 @@ func (a *streamAccount) recordOffer(index int, cost *prediction, demand *wire.De
 		a.offerSequence, demand.Streams = demand.Sequence, append(demand.Streams, a.offer)
 	}
 	a.offer.Requests++
-	if !cost.isWarm || a.usualWork == 0 {
+	if !cost.isWarm || a.usualWork.count == 0 {
 		return 1
 	}
-	amount = max(cost.totalWork, minimumWork) / a.usualWork
-	a.offered += amount
+	amount = a.usualWork.computeAmount(cost)
 	a.offer.UsualRequests += float32(amount)
 	for stage := range a.offer.StageWork {
 		a.offer.StageWork[stage] += float32(cost.work[stage])
@@ -101,14 +97,18 @@ func (a *streamAccount) recordOffer(index int, cost *prediction, demand *wire.De
 	return amount
 }
 
-// selectKind returns the first bucket that a request of amount fits. A burst is charged
-// even if it is then refused, so that a flood soon becomes surplus.
+// selectKind returns the first tier that a request of amount fits. A burst is charged even if it is then refused,
+// so that a flood soon becomes surplus. An unused reservation is not available to a stream with unusual requests.
 func (a *streamAccount) selectKind(settings streamSettings, amount float64) wire.AdmissionKind {
-	rate := settings.guaranteedRate
+	unitAmount := settings.guaranteedRate * settings.getTimeUnit()
 	switch {
-	case rate > 0 && a.reservedUsed+amount <= rate*settings.deadline+randomRequests:
+	case settings.guaranteedRate > 0 && a.reservedUsed+amount <= settings.getReservedBucketSize():
 		return wire.AdmissionKind_ADMISSION_KIND_RESERVED
-	case a.burstUsed+amount <= rate*savedDeadlines*max(settings.deadline, 1) && a.grant.GetReservationShortfall() == 0:
+	case a.usualWork.isUnusual() || a.grant.GetReservationShortfall() > 0:
+		return wire.AdmissionKind_ADMISSION_KIND_SURPLUS
+	case a.admitted+amount <= unitAmount:
+		return wire.AdmissionKind_ADMISSION_KIND_RESERVED
+	case a.burstUsed+amount <= savedDeadlines*unitAmount:
 		a.burstUsed += amount
 		return wire.AdmissionKind_ADMISSION_KIND_BURST
 	}
@@ -122,17 +122,18 @@ func (a *streamAccount) isRateLimited(settings streamSettings) bool {
 // describeClaim ranks surplus relative to the reservation. Streams that compete for a
 // full queue therefore end up with surpluses in proportion to their reservations.
 func (a *streamAccount) describeClaim(settings streamSettings, tier scheduler.Tier, amount float64) claim {
-	described := claim{tier: tier, correction: 1}
-	if tier == scheduler.TierReserved && a.grant.GetReservationShortfall() == 0 {
+	described := claim{tier: tier, amount: amount, correction: 1}
+	if tier == scheduler.TierReserved && a.grant.GetReservationShortfall() == 0 && a.reservedUsed+amount <= settings.getReservedBucketSize() {
 		described.guaranteedWait = settings.deadline
 	}
 	if levels := a.grant.GetCorrections(); int(tier) < len(levels) {
 		described.correction = math.Exp(float64(levels[tier]))
 	}
 	if tier != scheduler.TierReserved {
-		described.surge, described.reservedRate = a.surge/amount, a.reserved/amount/recentWorkTime.Seconds()
-		described.offeredRate = a.offered / amount / (surgeDeadlineShare * settings.deadline)
 		described.rank = math.Log1p(a.surplus / (surplusShare*settings.reservedRate*settings.getSurplusSeconds() + randomRequests))
+		if a.usualWork.isUnusual() {
+			described.correction *= unusualWaitFactor
+		}
 	}
 	return described
 }
@@ -140,18 +141,16 @@ func (a *streamAccount) describeClaim(settings streamSettings, tier scheduler.Ti
 // charge counts an admitted request.
 func (a *streamAccount) charge(settings streamSettings, tier scheduler.Tier, cost *prediction, amount float64) {
 	if cost.isWarm {
-		a.usualCount = min(a.usualCount+1, max(settings.reservedRate, 1)*usualWorkSeconds)
-		a.usualWork += (cost.totalWork*min(maxUsualRatio/amount, 1) - a.usualWork) / a.usualCount
+		a.usualWork.add(cost, settings.reservedRate)
 	}
 	if settings.maxRate > 0 {
 		a.limitUsed++
 	}
+	a.admitted += amount
 	if tier == scheduler.TierReserved {
-		a.reservedUsed += amount
-		a.reserved += amount
+		a.reservedUsed = min(a.reservedUsed+amount, settings.getReservedBucketSize())
 	} else {
 		a.surplus += amount
-		a.surge += amount
 	}
 }
 

@@ -165,7 +165,9 @@ func (l *Leader) GrantCredit(now time.Duration, gatewayID int, demand *wire.Dema
 		requestCount += int(offer.Requests)
 	}
 	l.planner.RecordOffers(requestCount, demand.RefusedWork)
-	return l.admission.Grant(now, gatewayID, demand, state)
+	grant := l.admission.Grant(now, gatewayID, demand, state)
+	l.planner.SetOverloadedStages(l.admission.ListOverloadedStages())
+	return grant
 }
 
 // CountUnfinishedBytes returns the payloads and checkpoints of the cell's unfinished

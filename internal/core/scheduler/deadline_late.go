@@ -22,7 +22,7 @@ const (
 )
 
 // lateQueue holds the requests that are no longer planned to be on time. They
-// run in full batches, in deadline order, when nothing else is ready.
+// run in full batches, in the order of deadline plus deferral, when nothing else is ready.
 type lateQueue struct {
 	requests orderedQueue
 	work     time.Duration
@@ -103,7 +103,7 @@ func (q *deadlineQueue) demote(limit time.Duration, matches func(windowEntry, *R
 }
 
 func (l *lateQueue) push(request *Request) {
-	request.History.PlannedSlack, request.deferral = 0, 0
+	request.History.PlannedSlack = 0
 	l.requests.push(request.Deadline, request, minWindowSize)
 	l.work += request.cost
 }

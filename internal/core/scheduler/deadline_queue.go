@@ -45,6 +45,8 @@ type deadlineQueue struct {
 	waiting orderedQueue
 	late    lateQueue
 	long    longQueue
+	// isOverloaded means that the deferrals in waiting are those of an overload.
+	isOverloaded bool
 
 	dispatchedAt time.Duration
 	// Until heldUntil, no candidate is ready unless requests with a total need
@@ -90,8 +92,10 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 	undelayedItemTime := min(budget.allotItemTime(latestStart-now+request.History.EarlierWait), maxKeptItemTimeShare*plan.batchCost)
 
 	request.budget, request.infeasibleAt = budget, request.Deadline-aloneTime+aloneTime/infeasibilityTolerance
-	request.keptItemTime = scaleDuration(undelayedItemTime, q.tuning.keptItemTime)
-	request.deferral = q.computeDeferral(request, latestStart-now)
+	// A request that kept more than a full batch takes would move to the late queue while it can still be on time.
+	fullItemTime := time.Duration(stage.maxBatch-1) * stage.meanItemCost.value()
+	request.keptItemTime = min(scaleDuration(undelayedItemTime, q.tuning.keptItemTime), fullItemTime)
+	request.deferral = q.computeDeferral(request)
 	if resultBase := now + stage.medianLatency.value(); request.class == plan.UrgentClass && request.infeasibleAt < resultBase {
 		// It gets no planned batch. Without its delay, looser classes would keep no reserve for one as long.
 		stage.delays.addSincePlan(request.Deadline-resultBase, request.History)
@@ -119,6 +123,7 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 		return q.heldUntil
 	}
 	q.heldUntil = 0
+	q.followOverload()
 	q.demoteInfeasible(now, builder.resultBase)
 	q.shedOverload(now)
 	q.candidate.begin(now, q, builder)

@@ -2,8 +2,12 @@ package scheduler
 
 import "time"
 
-// A request of TierSurplus is deferred by surplusDeferralFactor times as much as one of TierBurst.
-const surplusDeferralFactor = 4
+const (
+	// A request is deferred by deferralFactor times its stream's backlog. In an overload, surplus is deferred by its square.
+	deferralFactor = 4
+	// Without an overload, surplus is deferred by at most 1/deferralDivisor of its deadline.
+	deferralDivisor = 4
+)
 
 // TierLoad describes the queued requests of one tier. Work is their predicted item cost.
 type TierLoad struct {
@@ -37,27 +41,52 @@ func (s *queuedSurplus) getStream(stream int) *[TierCount]TierLoad {
 	return &s.streamTiers[stream]
 }
 
-// computeDeferral orders a request beyond its reservation later by the time that its stream's queued surplus needs, so a
-// flood waits behind everyone and a small burst behind no one. A deferred request runs out of slack, and
-// moves to the late queue, while the reserved requests beside it still have that much left.
-func (q *deadlineQueue) computeDeferral(request *Request, slack time.Duration) time.Duration {
-	if request.Tier == TierReserved {
+// computeDeferral orders a request beyond its reservation later, in proportion to the time that its stream's queued bursts
+// and surplus need. So a flood waits behind everyone, and a small burst behind no one. A peak that fits
+// the fleet may need all of its slack, so bursts are deferred only once admission has found an overload.
+func (q *deadlineQueue) computeDeferral(request *Request) time.Duration {
+	if request.Tier == TierReserved || (request.Tier == TierBurst && !q.isOverloaded) {
 		return 0
 	}
-	stage := q.pool.stage
-	queued := stage.surplus.getStream(request.Stream)
-	backlog := (queued[TierBurst].Work + queued[TierSurplus].Work - request.cost) / time.Duration(max(stage.usableWorkers, 1))
-	if request.Tier == TierBurst {
-		return max(min(backlog, slack/2, q.plan.EfficientSlack), 0)
+	queued := sumLaterTiers(q.pool.stage.surplus.getStream(request.Stream))
+	queued.add(-1, TierLoad{1, request.cost})
+	deferral := deferralFactor * max(q.estimateServiceTime(queued), 0)
+	switch {
+	case !q.isOverloaded:
+		return min(deferral, max(request.History.TotalTime, 0)/deferralDivisor)
+	case request.Tier == TierSurplus:
+		return deferralFactor * deferral
 	}
-	return max(min(surplusDeferralFactor*backlog, request.History.TotalTime/2), 0)
+	return deferral
+}
+
+// followOverload orders the waiting requests anew at the start and the end of an overload.
+// The backlog that caused it would otherwise stay ahead of the reserved requests.
+func (q *deadlineQueue) followOverload() {
+	if q.isOverloaded != q.plan.chain.OverloadedStages.Contains(q.pool.stage.index) {
+		q.isOverloaded = !q.isOverloaded
+		q.waiting.updateDeferrals(q.computeDeferral)
+	}
+}
+
+func sumLaterTiers(tiers *[TierCount]TierLoad) TierLoad {
+	sum := tiers[TierBurst]
+	sum.add(1, tiers[TierSurplus])
+	return sum
+}
+
+// estimateServiceTime returns the time that all workers need for load in full batches.
+func (q *deadlineQueue) estimateServiceTime(load TierLoad) time.Duration {
+	stage := q.pool.stage
+	setupWork := time.Duration(load.Count) * q.plan.batchCost / time.Duration(stage.maxBatch)
+	return (load.Work + setupWork) / time.Duration(max(stage.usableWorkers, 1))
 }
 
 // countSpareRoots returns how many square roots of its workers the tightest class gets in addition.
 // Its reserved requests get more behind a backlog of later tiers, which leaves no worker idle.
 func (q *deadlineQueue) countSpareRoots() float64 {
 	stage := q.pool.stage
-	backlog := (stage.surplus.tiers[TierBurst].Work + stage.surplus.tiers[TierSurplus].Work) / time.Duration(max(stage.usableWorkers, 1))
+	backlog := q.estimateServiceTime(sumLaterTiers(&stage.surplus.tiers))
 	if q.plan.UrgentClass != noClass && stage.classes[q.plan.UrgentClass].reservedWork > 0 && backlog > q.plan.MaxBlockingTime {
 		return 2
 	}

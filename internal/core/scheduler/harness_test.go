@@ -91,6 +91,8 @@ type testCell struct {
 	restartDelay time.Duration
 	now, wakeAt  time.Duration
 	requests     []*testRequest
+	// tier is that of new requests.
+	tier Tier
 }
 
 func newTestChain(policy string, stages []testStage) *pb.Chain {
@@ -144,7 +146,7 @@ func (c *testCell) enqueue(deadline time.Duration, sizeBytes int64) *testRequest
 
 func (c *testCell) enqueueOnStream(stream int, deadline time.Duration, sizeBytes int64) *testRequest {
 	request := &testRequest{starts: make([]int, len(c.stages))}
-	request.Request = Request{Owner: request, Stream: stream, Deadline: c.now + deadline, SizeBytes: sizeBytes}
+	request.Request = Request{Owner: request, Stream: stream, Deadline: c.now + deadline, SizeBytes: sizeBytes, Tier: c.tier}
 	request.Hash = uint32(len(c.requests)) * 0x9e3779b9
 	c.requests = append(c.requests, request)
 	c.scheduler.Add(c.now, &request.Request)

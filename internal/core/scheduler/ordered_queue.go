@@ -133,6 +133,20 @@ func (q *orderedQueue) takeAll() (requests []*Request) {
 	return requests
 }
 
+// updateDeferrals gives every request a new deferral, and leaves the window empty.
+func (q *orderedQueue) updateDeferrals(computeDeferral func(*Request) time.Duration) {
+	entries := q.backlog
+	for index, entry := range q.window {
+		entries = append(entries, heapEntry{key: entry.order, request: q.getRequest(index)})
+	}
+	*q = orderedQueue{}
+	for _, entry := range entries {
+		key := entry.key - entry.request.deferral
+		entry.request.deferral = computeDeferral(entry.request)
+		q.backlog.Push(key+entry.request.deferral, entry.request)
+	}
+}
+
 func (q *orderedQueue) deleteFunc(matches func(*Request) bool) {
 	var indexes []int
 	for index := range q.window {

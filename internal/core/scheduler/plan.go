@@ -24,6 +24,8 @@ type Plan struct {
 type chainBudget struct {
 	// IsComplete means that the planner has had a Summary of every stage.
 	IsComplete bool
+	// OverloadedStages is the argument of Planner.SetOverloadedStages.
+	OverloadedStages route.Set
 	// RouteCount is the length of Plan.routes.
 	RouteCount uint16
 	// OutcomeDelay is the mean time from the last stage's result to the committed

@@ -128,6 +128,9 @@ func (p *Planner) RecordOffers(requestCount int, refusedWork []float32) {
 	}
 }
 
+// SetOverloadedStages selects the stages at which bursts and surplus wait for reserved requests.
+func (p *Planner) SetOverloadedStages(stages route.Set) { p.budget.OverloadedStages = stages }
+
 // ObserveOutcome reports that the outcome of a request has committed. deadline is on the planner's clock.
 func (p *Planner) ObserveOutcome(now time.Duration, stream int, deadline time.Duration, history History) {
 	if history.ResultSlack == 0 {

@@ -38,6 +38,8 @@ type StageLoad struct {
 	CompletedItems uint64
 	// ExtraWork is the predicted time of their padding and of their retries in isolated batches. It may wrap around.
 	ExtraWork time.Duration
+	// ItemWork is the predicted item cost of Requests. It may wrap around.
+	ItemWork time.Duration
 	// BlockedStreams have documents that hang or crash workers, and a backlog on the workers that they
 	// may use. The other fields leave out their queued requests, which delay no other stream.
 	BlockedStreams []int
@@ -60,7 +62,7 @@ func (p *Planner) Load(time.Duration) Load {
 			Burst: stage.queue.Burst, Surplus: stage.queue.Surplus,
 			BatchOverhead: estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun),
 			Requests:      stage.totals.Requests, InputBytes: stage.totals.InputBytes, CompletedItems: stage.totals.Items, ExtraWork: stage.totals.ExtraWork,
-			BlockedStreams: stage.queue.listBlockedStreams(),
+			ItemWork: stage.totals.ItemWork, BlockedStreams: stage.queue.listBlockedStreams(),
 		}
 	}
 	return load

@@ -16,7 +16,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("property.first", 1001, "seed of the first workload of TestPropertiesOnManyWorkloads")
-	seedCount = flag.Uint64("property.count", 0, "number of workloads in TestPropertiesOnManyWorkloads; each takes a minute or two of CPU")
+	seedCount = flag.Uint64("property.count", 0, "number of workloads in TestPropertiesOnManyWorkloads; each takes about half a minute of CPU")
 	selected  = flag.String("property.names", "", "comma-separated properties to check; empty selects all")
 )
 
@@ -33,15 +33,20 @@ var properties = map[string]func(*subject) string{
 	"isolated":  checkIsolation,
 }
 
-// The two seeds are among those used for tuning, and among the quickest to simulate.
-func TestPropertiesOnTwoWorkloads(t *testing.T) {
+// The seeds are among those used for tuning, and among the quickest to simulate.
+func TestPropertiesOnThreeWorkloads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about 30 s of CPU")
 	}
-	for _, seed := range []uint64{16, 11} {
+	for seed, names := range map[uint64][]string{
+		11: {"free", "on-time", "goodput", "isolated", "monotonic"},
+		16: {"free", "on-time", "goodput", "isolated", "monotonic"},
+		// This workload violates "monotonic": its fourth replica adds no capacity, and only changes which streams are refused.
+		55: {"free", "on-time", "goodput", "isolated"},
+	} {
 		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
 			t.Parallel()
-			require.Empty(t, listViolations(t, seed, []string{"free", "on-time", "goodput", "monotonic", "isolated"}))
+			require.Empty(t, listViolations(t, seed, names))
 		})
 	}
 }

@@ -1,0 +1,53 @@
+package admission
+
+import pb "example.com/vireo/api/vireov1"
+
+const (
+	// usualWorkSeconds of reserved traffic define a stream's usual request.
+	usualWorkSeconds = 600
+	// Recent requests are unusual above maxUsualRatio times the usual work, and move it only as that ratio would.
+	maxUsualRatio = 1.5
+	// A request counts at most maxSampleRatio times in that comparison, so that one large document is not unusual.
+	maxSampleRatio = 4
+)
+
+// usualWork converts a stream's requests to the unit of its reservation.
+type usualWork struct {
+	// By stage, usual is the mean work of count requests, and recent that of the last meanSampleCount.
+	usual, recent [pb.MaxStageIDCount]float64
+	count         float64
+	// ratios holds the recent mean ratio of a request's work to the usual work. It is highest at highestStage.
+	ratios       [pb.MaxStageIDCount]float64
+	highestStage int
+}
+
+func (u *usualWork) isUnusual() bool { return u.ratios[u.highestStage] > maxUsualRatio }
+
+// computeAmount returns a request's work in multiples of the usual work. While recent requests are unusual, only
+// highestStage counts. A stage with a small part of the total could otherwise get many times its reserved work.
+func (u *usualWork) computeAmount(cost *prediction) float64 {
+	if u.isUnusual() {
+		return cost.ownWork[u.highestStage] / u.usual[u.highestStage]
+	}
+	var work, usual float64
+	for stage := range cost.route.All() {
+		work, usual = work+cost.ownWork[stage], usual+u.usual[stage]
+	}
+	return work / usual
+}
+
+// add limits the recent mean instead of each request, which would underestimate a heavy tail.
+func (u *usualWork) add(cost *prediction, reservedRate float64) {
+	u.count = min(u.count+1, max(reservedRate, 1)*usualWorkSeconds)
+	for stage := range cost.route.All() {
+		u.recent[stage] += (cost.ownWork[stage] - u.recent[stage]) / min(u.count, meanSampleCount)
+		if u.count <= meanSampleCount {
+			u.usual[stage] = u.recent[stage]
+		}
+		u.usual[stage] += (min(u.recent[stage], maxUsualRatio*u.usual[stage]) - u.usual[stage]) / u.count
+		u.ratios[stage] += (min(cost.ownWork[stage]/u.usual[stage], maxSampleRatio) - u.ratios[stage]) / meanSampleCount
+		if u.ratios[stage] > u.ratios[u.highestStage] {
+			u.highestStage = stage
+		}
+	}
+}

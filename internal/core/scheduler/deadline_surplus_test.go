@@ -1,0 +1,29 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/core/route"
+)
+
+func TestQueuedBurstsWaitForReservedRequestsOnlyInAnOverload(t *testing.T) {
+	measureLatency := func(overloaded route.Set) time.Duration {
+		c := newWarmCell(t, "", newTestStage(4))
+		startedAt := c.now
+		c.tier = TierBurst
+		c.submitAll(4000, 5*time.Second)
+		c.advance(ms)
+		c.tier = TierReserved
+		reserved := c.submitAll(1, 5*time.Second)[0]
+		c.advance(100 * ms)
+		c.scheduler.SetOverloadedStages(overloaded)
+		c.drain()
+		expectOnTime(t, c.requests, 1)
+		return reserved.finishedAt - startedAt
+	}
+	require.Greater(t, measureLatency(0), time.Second)
+	require.Less(t, measureLatency(1), 400*ms)
+}
