@@ -336,3 +336,66 @@ The target of 95% for `free` and `isolated` on 200 unseen workloads is missed. O
 `isolated` held on 11, `free` on 8 and `on-time` on 6. On 24 hard tuning workloads the third design failed `isolated` on 17, `free` on 5 and `on-time` on 7; a late variant of this one
 failed on 7, 12 and 9. So isolation was bought partly with `free`: the surge term cannot tell the start of a spike from that of a flood.
 Short overload has 3,802 late requests instead of 793, and 509,721 on time instead of 489,403. The count of constants did not fall.
+
+## Fifth design: tiers that matter only in an overload
+
+**Problem.** On the 69 feasible workloads of seeds 1 to 72, the fourth design was free on 42, isolated on 53 and on time on 37. Counting each refusal by the term that caused it, and each
+late request of the other streams by its tier, gave these causes.
+
+| property | cause | evidence | change |
+| --- | --- | --- | --- |
+| free | the surge term refuses the start of a spike that fits | 16 of 26 failures went without it | removed, with five constants |
+| free | deferral concentrates the misses of a spike that just fits on its own stream | `varied-13`, `17`, `61`: late with no refusal | bursts are deferred only in an overload. The queue is then ordered anew |
+| free | the margin feeds on its own refusals | `varied-20`, `72` | no margin below a threshold |
+| isolated | one stream's giant documents changed the class's mean request and padding, so the others' requests were charged more | `varied-9`, `19`, `59` | a request is charged by its own cost only |
+| isolated | giant documents were bursts, and a reservation of total work could land on one small stage | giant cases failed on 10 of 16 hard workloads, and on 4 after | unusual requests get no burst tier, and are charged by the stage where they grew |
+| isolated | a request moved to the late queue for lack of an item time that `max_batch` does not allow | `varied-5`, `24`, `32` | the kept item time is at most a full batch |
+| isolated | a silent stream's first second of a spike shared the burst account with a flood's start | see the experiment below | traffic below the reserved rate over the last second is reserved |
+| on-time | every spike on a small fleet began with a forgotten overload | failures on 22 workloads: 11 with a memory of 2 slacks, 9 with 30 and a threshold | the margin remembers for 30 slacks, and applies to bursts in full |
+| pauses | the backlog that a pause leaves raised the corrections for seconds | `reference` at 640 with pauses of up to 200 ms: 7,590 refusals, and 134 after | those outcomes do not count |
+
+### Constants do not move the limit
+
+A two-level experiment of 16 runs varied 15 factors of a prototype, on 40 isolation cases, 18 workloads for `free` and 12 for `on-time`, all chosen because they had failed.
+Each number is the change in failures. Every run failed 18 to 24 of the 40.
+
+| factor | isolated | free | on-time | kept |
+| --- | --- | --- | --- | --- |
+| a second of the reserved rate is reserved | −1.8 | −1.8 | +1.5 | only for a stream that has not used that second |
+| bursts are always deferred, up to 8% of the deadline | −0.8 | +2.2 | +0.8 | no |
+| the price limit | −1.0 | +0.8 | 0 | yes |
+| late work in the queue raises the overload | +0.2 | +1.5 | +0.2 | no |
+| late outcomes raise it | 0 | +0.5 | −0.5 | no |
+| a burst's backlog counts 0.85 times | +1.2 | −1.0 | 0 | no |
+| `lastingRateShare` of 0.45 instead of 0.75 | +0.5 | −1.5 | +0.8 | 0.6 |
+| the eight others | within 1.2 | within 1.0 | within 0.5 | |
+
+The values 0.6, and 3 for `overloadMargin`, were chosen among two or three with `varied-55` and the flood on `demo` in view. Both tests pass narrowly.
+
+### What failed
+
+None of these is on main.
+
+- **Strict priority at all times.** It cured most floods, but 20 of 25 hard workloads were then not free. A spike that fits uses all of its slack, so any deferral costs it deadlines.
+- **A deferral with a dead zone, or one that follows the reserved requests' waits.** The second was meant to act only when a reserved request is in danger. That is also the peak of every spike that fits: 9 to 14 of 15 were not free.
+- **Late outcomes raising the remembered overload.** On-time failures fell from 9 to 6 of 22, together with the full margin for bursts. But the reference at 604 had 2,253 to 13,002 refusals, and pauses 37,120.
+- **Prices that ignore bursts and surplus in an overload**, to replace the price limit: 66% late on a small fleet of `varied-15`. Without any limit, the 150 ms streams of `demo` have 86% on time in a surge of the 2 s stream, instead of 97%.
+  That surge fits its own deadline for seconds, so no refusal could signal it. The limit stays.
+- **Savings that expire**, and **a tier by relative rank**: no gain in isolation, and more failures of `free`.
+- **A longer first limit** (a request keeps 0.4 of its batching time, and looser batches yield within one batch time): 6 instead of 10 of 12 were not free, but the flood of `overload` made 2 to 5% of the other tight streams late.
+  Even 0.6 tripled the late requests of `overload`.
+- **Removing the correction** cost one of 17 workloads in `on-time`, in the variant where late outcomes raised the overload. Without that loop nothing else learns from outcomes, so it stays.
+- **Wrong guess:** that the price made reserved requests late at the start of a flood. With a low price 11 of 14 still failed, and with a stronger deferral 5. The price matters in small pools.
+
+### Feedback loops
+
+A loop is counted if it changes what it measures. By that rule the core has these 20. The 17 of 4fdd9d6 were not listed, so the rule may differ, but the count has not fallen: the surge term went, and the switch of the order came.
+
+| package | loops |
+| --- | --- |
+| admission | the overload margin; the switch of the order; ranks; corrections; shrinking reservations; probes; the platform's rate; the payload window |
+| scheduler | prices; the price limit; the tail penalty; the reserve for measured delays; the gap between partial batches; shedding; failure accounts; workers' health |
+| autoscale | the shortage; saturation |
+| steering, dispatch | a shard's penalty; workers that follow the work |
+
+Counting every name in a `const` declaration outside tests, `internal/core` had 370 at 4fdd9d6, with 73 in admission. It has 442, with 74.

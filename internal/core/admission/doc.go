@@ -6,7 +6,7 @@
 // The leader's Controller keeps the accounts and sends them to the gateways. Each Gate adds the
 // requests that it admits to its own copy, so a refusal needs no network round trip.
 //
-//   - stream.go assigns the tier, and reservations.go shrinks reservations that exceed the fleet.
+//   - stream.go and usual_work.go assign the tier, and reservations.go shrinks reservations that exceed the fleet.
 //   - capacity.go derives each class's work and slack from the cost model.
 //   - queue.go estimates a stage's backlogs, and backlog.go tests a request against them.
 //   - correction.go corrects a stream's predicted waits by its own outcomes.
