@@ -57,7 +57,26 @@ just before the published runs. By their progress lines, all requests on time we
 A shard sees only its part of the tight requests, so its batches fill more slowly and its pool is smaller. In the simulator, whose hosts are all alike, one shard
 per stage is 0.2 to 1 point better than two, and three are 0.8 points worse than two. On machines, three raised the six queue waits from 3.9 to 5.9 ms. By mistake
 a fused stage once got nine: its mean queue wait was 9.5 ms, against 2.9 ms with three, and the worst stream had 89.9% against 94.9%. So `plan` advises two.
-The coordinator still uses every dedicated host that it is given; adding shards only for load is left to do.
+
+## Gathering at the fastest shard
+
+With weights from the delay alone, a shard whose trips took 4.3 ms at the median and 21 at p99 still got a quarter of the tight requests, beside a sibling with 2.0 and 10. Sharper
+weights had failed, because traffic then moves faster than workers can. So the fast weight stayed soft, and a penalty integrates the difference. Shares on time in the
+[harsh simulation](worker-choice.md), with three shards:
+
+| change | without | with |
+| --- | --- | --- |
+| a penalty of up to 8 ms | 78.7% | 90.1% |
+| up to 16 ms | 90.1% | 90.8% |
+| weights in proportion to the workers | 90.1% | 90.9% |
+| a silent sibling's workers are claimed at 4 times the need instead of 1.25, under pauses on quiet hosts | 98.50% | 98.69% |
+| the wait of the first urgent request counts as delay, on milder hosts; not kept, since the traffic flaps | 97.6% | 96.2% |
+| leaders send loose requests in transfers of their own, on milder hosts; not kept | 97.6% | 97.4% |
+
+More shards now help: two, three and four gave 90.6, 91.5 and 92.1%. Only the fastest is used, so a further one is a further choice and no smaller pool.
+
+**The cost:** a pause of the preferred shard hits nearly all of its stage. Pausing that one for 200 ms every 5 s gives 98.7%, against 99.15% with even weights, while a pause of any other
+costs nothing. Taking a shard for silent after two ping intervals instead of four gave 98.9%; it was not kept, since false alarms repeat work on a machine that is short of CPU.
 
 ## Reports without collectors
 
