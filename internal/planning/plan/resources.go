@@ -79,7 +79,8 @@ func estimateResources(w *workload.Workload, options *Options) Resources {
 		r.DispatcherBytesPerSecond = max(r.DispatcherBytesPerSecond, unit.dispatchedBytes/float64(shardCount))
 		r.DispatcherCores += float64(shardCount) * estimateCores(unit.items/float64(shardCount), hostBaseCores, dispatcherMicrosPerItem)
 	}
-	r.Machines = r.sizeMachines(&peak, w.ComputeTotalRate(), shardCount)
+	// Further shards make no machine smaller, since traffic gathers at the fastest ones.
+	r.Machines = r.sizeMachines(&peak, w.ComputeTotalRate(), min(shardCount, peak.countShards(machineBytes)))
 	return r
 }
 
