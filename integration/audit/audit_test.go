@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"maps"
@@ -21,11 +22,15 @@ import (
 	"example.com/vireo/client"
 )
 
+// chainLength is the number of stages in auditCluster.
+const chainLength = 6
+
 var (
 	seeds             = flag.String("seeds", "1", "comma-separated seeds, each of which selects a chain, traffic and faults")
 	roundCount        = flag.Int("rounds", 1, "how many times each kind of fault is injected")
 	sessionRate       = flag.Int("rate", 100, "client sessions per second")
 	cellCount         = flag.Int("cells", 1, "number of cells")
+	dispatcherCount   = flag.Int("dispatchers", 0, "number of dedicated dispatchers")
 	maxExtraFaultTime = flag.Duration("extra-fault-time", 400*time.Millisecond, "the most by which a fault outlasts the minimum")
 )
 
@@ -37,7 +42,7 @@ func TestPromisesHoldWithRoutesAndCancellations(t *testing.T) {
 	runForEachSeed(t, func(t *testing.T, random *rand.Rand) {
 		s := setup{routes: map[string][]int{}, hasAborts: true}
 		for _, stream := range []string{streamUrgent, streamExpiring} {
-			s.routes[stream] = slices.Sorted(slices.Values(random.Perm(6)[:2+random.IntN(3)]))
+			s.routes[stream] = slices.Sorted(slices.Values(random.Perm(chainLength)[:2+random.IntN(3)]))
 		}
 		t.Logf("routes: %v", s.routes)
 		auditCluster(t, random, s, (*harness).injectFaults)
@@ -62,7 +67,8 @@ func auditCluster(t *testing.T, random *rand.Rand, s setup, injectRound func(*ha
 	modes := []string{modeNone, modeTransactional, modeTransactional, modeIdempotent, modeAtMostOnce, drawElement(random, modeNone, modeIdempotent, modeAtMostOnce)}
 	random.Shuffle(len(modes), func(i, j int) { modes[i], modes[j] = modes[j], modes[i] })
 	t.Logf("chain: %v", modes)
-	s.modes, s.cellCount, s.replicasPerCell, s.stageTimeout = modes, *cellCount, 2, 3*time.Second
+	s.modes, s.cellCount, s.replicasPerCell, s.stageTimeout = modes, *cellCount, cmp.Or(s.replicasPerCell, 2), 3*time.Second
+	s.dispatcherCount = *dispatcherCount
 	h := startHarness(t, s)
 	recorded := h.recordRun(random, len(modes), injectRound)
 	checkCoverage(t, h.reportViolations(recorded, modes))

@@ -55,6 +55,11 @@ type setup struct {
 	cellCount, replicasPerCell int
 	stageTimeout               time.Duration
 	intercept                  func(stage int, current item)
+	dispatcherCount            int
+	// initialStages has the stages that the cluster is created with, in order, or is nil for all.
+	initialStages []int
+	// hasCanaries gives each stage one worker per cell that may run only canaryStream.
+	hasCanaries bool
 	// routes has the stages of the streams that do not use all.
 	routes map[string][]int
 	// hasAborts is that of the record.
@@ -69,43 +74,62 @@ type harness struct {
 	cluster *localcluster.Cluster
 	relay   *fault.Relay
 	*recorder
+	setup        setup
+	handlerURLs  []string
 	httpClient   *http.Client
 	attemptCount atomic.Uint64
 }
 
 func startHarness(t *testing.T, s setup) *harness {
-	h := &harness{t: t, recorder: &recorder{startedAt: time.Now(), record: record{routes: s.routes, hasAborts: s.hasAborts}}}
+	all := chainVersion{stages: listIndexes(len(s.modes))}
+	initial := chainVersion{stages: s.initialStages, routes: s.routes}
+	if initial.stages == nil {
+		initial.stages = all.stages
+	}
+	h := &harness{t: t, setup: s, recorder: &recorder{startedAt: time.Now(), record: record{chains: []chainVersion{initial}, hasAborts: s.hasAborts}}}
 	h.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxSessions}, Timeout: 2 * bulkDeadline}
 	t.Cleanup(h.httpClient.CloseIdleConnections)
-	var content strings.Builder
-	content.WriteString("stages:\n")
 	for index, mode := range s.modes {
 		server := httptest.NewServer(&stageService{index: index, mode: mode, recorder: h.recorder, intercept: s.intercept})
 		t.Cleanup(server.Close)
-		fmt.Fprintf(&content, "  - {name: %s, effect: %s, handler_url: %q, replicas: %d, timeout: %v, max_attempts: %d}\n",
-			formatStageName(index), mode, server.URL, s.cellCount*s.replicasPerCell, s.stageTimeout, maxAttempts)
+		h.handlerURLs = append(h.handlerURLs, server.URL)
+	}
+	options, err := localcluster.NewFileOptions(h.buildFile(all), s.cellCount)
+	require.NoError(t, err)
+	options.InitialChain, options.DispatcherCount = h.buildFile(initial).Chain(), s.dispatcherCount
+	if s.hasCanaries {
+		options.Stages = canaryStages{options.Stages, s.replicasPerCell}
+	}
+	options.Binary, h.relay = s.binary, clustertest.AddRelay(t, &options)
+	h.cluster = clustertest.Start(t, options)
+	return h
+}
+
+// buildFile returns the cluster file of chain.
+func (h *harness) buildFile(chain chainVersion) *config.File {
+	s, canary := h.setup, ""
+	if s.hasCanaries {
+		canary = fmt.Sprintf(", canary: {version: %s, streams: [%s]}", canaryVersion, canaryStream)
+	}
+	var content strings.Builder
+	content.WriteString("stages:\n")
+	for _, index := range chain.stages {
+		fmt.Fprintf(&content, "  - {name: %s, effect: %s, handler_url: %q, replicas: %d, timeout: %v, max_attempts: %d%s}\n",
+			formatStageName(index), s.modes[index], h.handlerURLs[index], s.cellCount*s.replicasPerCell, s.stageTimeout, maxAttempts, canary)
 	}
 	content.WriteString("streams:\n")
 	for stream, extra := range map[string]string{streamBulk: "", streamUrgent: "", streamExpiring: "", streamCapped: ", max_rate: 1"} {
 		if s.hasAborts && stream == streamUrgent {
 			extra += ", fail_late: true"
 		}
-		var names []string
-		for _, stage := range s.routes[stream] {
-			names = append(names, formatStageName(stage))
-		}
-		if names != nil {
-			extra += ", route: [" + strings.Join(names, ", ") + "]"
+		if route := chain.routes[stream]; route != nil {
+			extra += ", route: [" + strings.Join(formatStageNames(route), ", ") + "]"
 		}
 		fmt.Fprintf(&content, "  - {name: %s, deadline: %v, retention: %v%s}\n", stream, getDeadline(stream), getRetention(stream), extra)
 	}
 	file, err := config.Parse([]byte(content.String()))
-	require.NoError(t, err)
-	options, err := localcluster.NewFileOptions(file, s.cellCount)
-	require.NoError(t, err)
-	options.Binary, h.relay = s.binary, clustertest.AddRelay(t, &options)
-	h.cluster = clustertest.Start(t, options)
-	return h
+	require.NoError(h.t, err)
+	return file
 }
 
 func (h *harness) newTimeoutContext() context.Context {

@@ -54,6 +54,7 @@ func checkRulesCanFail(t *testing.T, clean record, modes []string) {
 		ruleResult:     addExecution(modeNone, func(run *execution) { run.Input = []byte("other") }),
 		ruleIdempotent: addExecution(modeIdempotent, func(run *execution) { run.IdempotencyKey = "other" }),
 		ruleAtMostOnce: addExecution(modeAtMostOnce, func(*execution) {}),
+		ruleCanary:     addExecution(modeNone, func(run *execution) { run.isCanary, run.Stream = true, streamUrgent }),
 		ruleConsistent: replaceEffect(func(e *effect) { e.data = "/0:0;" }),
 		ruleFeed:       replaceEffect(func(e *effect) { e.stage = "other" }),
 	} {

@@ -88,8 +88,13 @@ func listProcessFaults() []nodeFault {
 }
 
 // injectFaults applies each fault once to a leader, in a random order. A fault of
-// a gateway or a worker overlaps each one that leaves other nodes running.
+// a gateway, a worker and a dedicated dispatcher overlaps each one that leaves other nodes running.
 func (h *harness) injectFaults(random *rand.Rand) {
+	h.forEachFault(random, func(startFault func()) { startFault() })
+}
+
+// forEachFault calls run for each fault of injectFaults, while all nodes serve. run must call startFault, which does not block.
+func (h *harness) forEachFault(random *rand.Rand, run func(startFault func())) {
 	faults := append(listProcessFaults(), nodeFault{"wipe", wipeNode}, nodeFault{"roll back", rollBackNode})
 	singleNodeCount := len(faults)
 	faults = append(faults, nodeFault{"kill every node with", killEveryNode}, nodeFault{"kill every node and wipe", wipeAndKillEveryNode})
@@ -105,12 +110,14 @@ func (h *harness) injectFaults(random *rand.Rand) {
 				}
 			})
 		}
-		start(faults[index], h.findLeader(random.IntN(*cellCount)))
-		if index < singleNodeCount {
-			for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleWorker} {
-				start(drawElement(random, listProcessFaults()...), drawElement(random, h.cluster.ListNodes(role)...))
+		run(func() {
+			start(faults[index], h.findLeader(random.IntN(*cellCount)))
+			for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleWorker, localcluster.RoleDispatcher} {
+				if nodes := h.cluster.ListNodes(role); index < singleNodeCount && len(nodes) > 0 {
+					start(drawElement(random, listProcessFaults()...), drawElement(random, nodes...))
+				}
 			}
-		}
+		})
 		overlapping.Wait()
 		require.NoError(h.t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
 		time.Sleep(minFaultTime / 2)

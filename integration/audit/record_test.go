@@ -2,6 +2,7 @@ package audit
 
 import (
 	"encoding/json"
+	"fmt"
 	"sync"
 	"time"
 )
@@ -74,10 +75,19 @@ type item struct {
 // execution is one run of one stage's handler on one item.
 type execution struct {
 	item
-	stage int
+	stage    int
+	isCanary bool
 	// output is "" if the handler returned an error.
 	output             string
 	startedAt, endedAt time.Duration
+}
+
+// formatRejection returns the message of the outcome that a permanent error of e causes.
+func (e *execution) formatRejection() string {
+	if e.isCanary {
+		return fmt.Sprintf("%s/rejected (worker version %q)", e.Input, canaryVersion)
+	}
+	return string(e.Input) + "/rejected"
 }
 
 // effect is an element of a cell's feed.
@@ -91,8 +101,8 @@ type effect struct {
 type record struct {
 	// hasAborts means that sessions cancel requests, that documents skip stages, and that streamUrgent has fail_late.
 	hasAborts bool
-	// routes has the stages of the streams that do not use all.
-	routes     map[string][]int
+	// chains has the cluster's first chain, and each later one.
+	chains     []chainVersion
 	attempts   []attempt
 	executions []execution
 	// followedEffects were read during the faults, and finalEffects afterwards.
@@ -127,7 +137,7 @@ const (
 	behaviourFinal     = "final"
 	behaviourPermanent = "permanent error"
 	behaviourRetryable = "retryable error"
-	// behaviourSkip passes over the next stage of the chain.
+	// behaviourSkip continues at the stage whose index is higher by skipDistance.
 	behaviourSkip = "skip"
 	// behaviourPoison breaks the connection, which leaves its whole batch in doubt.
 	behaviourPoison = "poison"

@@ -23,6 +23,7 @@ const (
 	ruleFeed       = "transactional"
 	ruleIdempotent = "idempotent"
 	ruleAtMostOnce = "at most once"
+	ruleCanary     = "canary"
 )
 
 // request is the evidence about one request ID.
@@ -32,6 +33,8 @@ type request struct {
 	attempts   []*attempt
 	executions []*execution
 	effects    []effect
+	// route has the stages that the request should pass.
+	route []int
 	// outcome is the first attempt that received one, or nil.
 	outcome *attempt
 	// provenAt is the earliest proof that the accept had committed, if isProven.
@@ -111,12 +114,10 @@ func auditRecord(recorded record, modes []string) *auditor {
 		if attempts := a.attemptsByKey[r.keyName]; len(attempts) > 0 {
 			r.firstSentAt = slices.MinFunc(attempts, func(x, y *attempt) int { return cmp.Compare(x.sentAt, y.sentAt) }).sentAt
 		}
-		a.checkExecutions(r)
+		a.selectRoute(r)
+		a.checkRequest(r)
 		if r.isProven {
 			requestsByKey[r.keyName] = append(requestsByKey[r.keyName], r)
-			a.checkOutcome(r)
-			a.checkEffects(r)
-			a.checkLateFlags(r)
 		}
 	}
 	for name, attempts := range a.attemptsByKey {
@@ -229,25 +230,19 @@ func (a *auditor) checkKey(attempts []*attempt, requests []*request) {
 	}
 }
 
-// getRoute returns the stages that r should pass.
-func (a *auditor) getRoute(r *request) []int {
-	stages := a.routes[r.keyName.stream]
-	if stages == nil {
-		for stage := range a.modes {
-			stages = append(stages, stage)
-		}
+func (a *auditor) checkRequest(r *request) {
+	a.checkExecutions(r)
+	if r.isProven {
+		a.checkOutcome(r)
+		a.checkListedStages(r)
+		a.checkEffects(r)
+		a.checkLateFlags(r)
 	}
-	if len(r.executions) > 0 {
-		if d := decodeDocument(r.executions[0].Payload); d.Behaviour == behaviourSkip && slices.Contains(stages, d.Stage) {
-			return slices.DeleteFunc(slices.Clone(stages), func(stage int) bool { return stage == d.Stage+1 })
-		}
-	}
-	return stages
 }
 
 func (a *auditor) checkExecutions(r *request) {
 	firstByStage := map[int]*execution{}
-	route := a.getRoute(r)
+	route := r.route
 	for _, run := range r.executions {
 		source, step := r.findExecution(string(run.Input)), slices.Index(route, run.stage)
 		if step < 0 || step > 0 && (source == nil || source.stage != route[step-1]) || step == 0 && len(run.Input) > 0 {
@@ -257,6 +252,9 @@ func (a *auditor) checkExecutions(r *request) {
 			return sent.traceparent == run.Traceparent && sent.payload == string(run.Payload)
 		}) {
 			a.report(ruleResult, "request %s ran with the payload %q, which its attempt did not send", r.id, run.Payload)
+		}
+		if run.isCanary && run.Stream != canaryStream {
+			a.report(ruleCanary, "request %s of stream %s ran on the canary of stage %d at %v", r.id, run.Stream, run.stage, run.startedAt)
 		}
 		first := firstByStage[run.stage]
 		switch mode := a.modes[run.stage]; {
@@ -305,9 +303,9 @@ func (a *auditor) isOutcomePossible(r *request) bool {
 	return slices.ContainsFunc(r.executions, func(run *execution) bool {
 		d := decodeDocument(run.Payload)
 		if r.outcome.Status == "failed" {
-			return code == "stage_error" && d.Behaviour == behaviourPermanent && d.Stage == run.stage && r.outcome.Error.Message == string(run.Input)+"/rejected"
+			return code == "stage_error" && d.Behaviour == behaviourPermanent && d.Stage == run.stage && r.outcome.Error.Message == run.formatRejection()
 		}
-		isLast := run.stage == slices.Max(a.getRoute(r)) && (d.Behaviour != behaviourFinal || !slices.Contains(a.getRoute(r), d.Stage)) ||
+		isLast := run.stage == r.route[len(r.route)-1] && (d.Behaviour != behaviourFinal || !slices.Contains(r.route, d.Stage)) ||
 			run.stage == d.Stage && d.Behaviour == behaviourFinal
 		return isLast && run.output != "" && run.output == string(r.outcome.Result)
 	})
@@ -332,7 +330,8 @@ func (a *auditor) isAbortPossible(r *request) bool {
 func (a *auditor) checkEffects(r *request) {
 	visible := []string{""}
 	if r.outcome != nil && r.outcome.Error.Code == "stage_error" {
-		visible = append(visible, strings.TrimSuffix(r.outcome.Error.Message, "/rejected"))
+		input, _, _ := strings.Cut(r.outcome.Error.Message, "/rejected")
+		visible = append(visible, input)
 	} else if r.outcome != nil {
 		visible = append(visible, string(r.outcome.Result))
 	}
@@ -350,7 +349,7 @@ func (a *auditor) checkEffects(r *request) {
 		a.report(ruleConsistent, "request %s exposed %q", r.id, visible)
 	}
 	steps := strings.SplitAfter(longest, ";")
-	for step, stage := range a.getRoute(r) {
+	for step, stage := range r.route {
 		if step < len(steps)-1 && a.modes[stage] == modeTransactional {
 			expected = append(expected, formatStageName(stage)+" "+strings.Join(steps[:step+1], ""))
 		}

@@ -17,9 +17,25 @@ const (
 
 	batchTime = 2 * time.Millisecond
 	slowTime  = 2 * urgentDeadline
+
+	skipDistance = 2
 )
 
 func formatStageName(stage int) string { return fmt.Sprintf("stage-%d", stage) }
+
+func formatStageNames(stages []int) (names []string) {
+	for _, stage := range stages {
+		names = append(names, formatStageName(stage))
+	}
+	return names
+}
+
+func listIndexes(count int) (indexes []int) {
+	for index := range count {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
 
 // stageService is the handler of every replica of one stage. It is not
 // deterministic: each output is the input plus the number of the execution, so an
@@ -59,14 +75,14 @@ func (s *stageService) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	time.Sleep(batchTime)
 	results := make([]itemResult, len(batch.Items))
 	for index, current := range batch.Items {
-		results[index] = s.executeItem(current)
+		results[index] = s.executeItem(current, request.Header.Get(versionHeader) == canaryVersion)
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(writer).Encode(map[string]any{"results": results}) // the worker may be gone
 }
 
-func (s *stageService) executeItem(current item) (result itemResult) {
-	run := execution{item: current, stage: s.index, startedAt: s.recorder.getTime()}
+func (s *stageService) executeItem(current item, isCanary bool) (result itemResult) {
+	run := execution{item: current, stage: s.index, isCanary: isCanary, startedAt: s.recorder.getTime()}
 	defer func() {
 		run.output, run.endedAt = string(result.Output), s.recorder.getTime()
 		s.recorder.update(func(r *record) { r.executions = append(r.executions, run) })
@@ -81,7 +97,7 @@ func (s *stageService) executeItem(current item) (result itemResult) {
 		case behaviourFinal:
 			result.Final = true
 		case behaviourSkip:
-			result.SkipTo = formatStageName(s.index + 2)
+			result.SkipTo = formatStageName(s.index + skipDistance)
 		case behaviourPermanent:
 			return itemResult{Error: &itemError{Message: string(current.Input) + "/rejected"}}
 		case behaviourRetryable:

@@ -31,8 +31,11 @@ func (h *harness) runTraffic(ctx context.Context, sdk *client.Client, random *ra
 	defer ticker.Stop()
 	for index := 0; ctx.Err() == nil; index++ {
 		s := session{harness: h, random: rand.New(rand.NewPCG(random.Uint64(), 0)), document: drawDocument(random, stageCount)}
-		if h.getRecord().hasAborts && s.document.Stage+2 < stageCount && index%5 == 0 {
+		if h.getRecord().hasAborts && s.document.Stage+skipDistance < stageCount && index%5 == 0 {
 			s.document.Behaviour = behaviourSkip
+			if h.setup.initialStages != nil {
+				s.document.Stage = skipSource
+			}
 		}
 		s.name.stream = drawElement(random, streamBulk, streamBulk, streamUrgent, streamUrgent, streamExpiring, streamCapped)
 		s.name.key = fmt.Sprintf("ключ/%d ?#%%", index)
