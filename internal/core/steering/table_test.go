@@ -16,12 +16,17 @@ type testSender struct {
 	*Table
 	now        time.Duration
 	roundTrips map[string]time.Duration
+	loads      map[string][]*wire.ShardLoad
 	answerAt   map[*Peer]time.Duration
+}
+
+func newTestRoster() *wire.Roster {
+	return &wire.Roster{Shards: []*wire.Shard{{Address: "c", Rank: 1}, {Address: "a", Rank: 2}, {Address: "b", Rank: 2}}}
 }
 
 func newTestSender() *testSender {
 	s := &testSender{Table: NewTable(""), roundTrips: map[string]time.Duration{}, answerAt: map[*Peer]time.Duration{}}
-	s.SetRosters(&wire.Roster{Shards: []*wire.Shard{{Address: "c", Rank: 1}, {Address: "a", Rank: 2}, {Address: "b", Rank: 2}}})
+	s.SetRosters(newTestRoster())
 	for index, address := range []string{"a", "b", "c"} {
 		s.GetPeer(address).SetLink(uint64(index + 1))
 		s.roundTrips[address] = time.Millisecond
@@ -36,7 +41,7 @@ func (s *testSender) send(count int, deadline time.Duration) map[string]float64 
 		s.now += time.Millisecond
 		for peer, at := range s.answerAt {
 			if at == s.now {
-				peer.ObserveAnswer(s.now, nil)
+				peer.ObserveAnswer(s.now, s.loads[peer.Address])
 			}
 		}
 		shares[s.Select(0, deadline).Address] += 1 / float64(count)
@@ -65,6 +70,23 @@ func TestShareFollowsTheDelayAndTheDeadline(t *testing.T) {
 			require.Zero(t, shares["c"])
 		})
 	}
+}
+
+func TestShareFollowsTheWorkers(t *testing.T) {
+	s := newTestSender()
+	s.loads = map[string][]*wire.ShardLoad{"a": {{Workers: 9}}, "b": {{Workers: 29}}}
+	require.InDelta(t, 0.25, s.send(1000, tight)["a"], 0.02)
+}
+
+func TestPenaltyOutlastsARosterAndEndsOnceTheShardIsFaster(t *testing.T) {
+	s := newTestSender()
+	s.roundTrips["a"] = 5 * time.Millisecond
+	s.send(3000, tight)
+	s.SetRosters(newTestRoster())
+	require.Less(t, s.send(100, tight)["a"], 0.05)
+	s.roundTrips["a"], s.roundTrips["b"] = s.roundTrips["b"], s.roundTrips["a"]
+	s.send(4000, tight)
+	require.Less(t, s.send(100, tight)["b"], 0.05)
 }
 
 func TestStandbyGetsTrafficOnceEveryActiveShardIsSilent(t *testing.T) {
