@@ -138,7 +138,7 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 	}
 	b.close()
 	if b.session.scheduled.IsCanary() {
-		stage.scheduler.RecordCanaryResult(b.sentCount, countItemErrors(result))
+		stage.scheduler.RecordCanaryResult(countStartedItems(result))
 	}
 	runTime := wire.FromMicroseconds(result.RunUs)
 	transitTime := min(now-b.sentAt-runTime-wire.FromMicroseconds(result.WaitUs), maxRoundTrip)

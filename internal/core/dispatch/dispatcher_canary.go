@@ -65,13 +65,18 @@ func (d *Dispatcher) redirectCanaryWorker(now time.Duration, stage *hostedStage,
 	}
 }
 
-func countItemErrors(result *wire.BatchResult) (count int) {
-	for index := range result.Statuses {
+// countStartedItems omits the items that were not started or were postponed.
+func countStartedItems(result *wire.BatchResult) (itemCount, errorCount int) {
+	for index, status := range result.Statuses {
+		if status == wire.ItemStatus_ITEM_STATUS_UNSTARTED || status == wire.ItemStatus_ITEM_STATUS_POSTPONED {
+			continue
+		}
+		itemCount++
 		if result.GetItemError(index) != nil {
-			count++
+			errorCount++
 		}
 	}
-	return count
+	return itemCount, errorCount
 }
 
 func findCanaryStatus(reports []*wire.StageReport, stageID uint32) *pb.CanaryStatus {

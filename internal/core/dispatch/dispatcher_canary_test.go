@@ -2,13 +2,30 @@ package dispatch
 
 import (
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
 )
+
+const firstCanaryLink LinkID = 100
+
+func (d *testDispatcher) addCanary(t *testing.T, canary *pb.Canary, workerCount int) {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Version, chain.Stages[0].Canary = 2, canary
+	encoded, err := proto.Marshal(chain)
+	require.NoError(t, err)
+	d.updateChain(d.now, encoded)
+	for index := range workerCount {
+		link := firstCanaryLink + LinkID(index)
+		d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a", Version: "new", Incarnation: uint64(link)}})
+		d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
+	}
+}
 
 func TestCanaryWorkersAreDividedAmongShardsByTraffic(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -23,19 +40,51 @@ func TestCanaryWorkersAreDividedAmongShardsByTraffic(t *testing.T) {
 		"a standby gets none":                  {4, 4, 0, 0},
 	} {
 		d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
-		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
-		chain.Version, chain.Stages[0].Canary = 2, &pb.Canary{Version: "new", Share: 0.1}
-		encoded, err := proto.Marshal(chain)
-		require.NoError(t, err)
-		d.updateChain(d.now, encoded)
-		for index := range test.workerCount {
-			link := LinkID(100 + index)
-			d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a", Version: "new", Incarnation: uint64(link)}})
-			d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
-		}
+		d.addCanary(t, &pb.Canary{Version: "new", Share: 0.1}, test.workerCount)
 		stage := d.stages[0]
 		other := sibling{address: "y", needed: test.siblingNeed * stage.estimateNeed(d.now), canaryWorkers: test.siblingWorkers}
 		d.redirectCanaryWorker(d.now, stage, []sibling{other})
 		require.Len(t, stage.listCanaryWorkers(), test.expectedCount, name)
 	}
+}
+
+// startCanary returns a dispatcher whose only worker is an idle canary for the chain's only stream.
+func startCanary(t *testing.T) *testDispatcher {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
+	d.CloseLink(d.now, testWorkerLink)
+	d.batches = nil
+	d.addCanary(t, &pb.Canary{Version: "new", Share: 1, Streams: []string{"team"}}, 1)
+	return d
+}
+
+func (d *testDispatcher) receiveRequestOfStream(stream uint32) {
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Transfer: &wire.Transfer{
+		Items: []*wire.Item{{Term: 1, Sequence: 2, Stream: stream, Route: []uint32{0}}},
+	}})
+	d.runFor(10 * time.Millisecond)
+}
+
+func TestCanaryCountsOnlyTheErrorsOfItsHandler(t *testing.T) {
+	for status, expected := range map[wire.ItemStatus]struct{ attemptCount, failedCount uint64 }{
+		wire.ItemStatus_ITEM_STATUS_SUCCEEDED: {1, 0},
+		wire.ItemStatus_ITEM_STATUS_FORWARDED: {1, 0},
+		wire.ItemStatus_ITEM_STATUS_FAILED:    {1, 1},
+		wire.ItemStatus_ITEM_STATUS_RETRYABLE: {1, 1},
+		wire.ItemStatus_ITEM_STATUS_UNSTARTED: {0, 0},
+		wire.ItemStatus_ITEM_STATUS_POSTPONED: {0, 0},
+	} {
+		d := startCanary(t)
+		d.receiveRequestOfStream(0)
+		d.receiveResult(firstCanaryLink, status)
+		counts := d.stages[0].scheduler.DescribeCanary()
+		assert.Equal(t, expected.attemptCount, counts.Attempts, status)
+		assert.Equal(t, expected.failedCount, counts.FailedAttempts, status)
+	}
+}
+
+func TestCanaryRunsNoRequestOfAStreamThatTheHostDoesNotKnow(t *testing.T) {
+	d := startCanary(t)
+	d.receiveRequestOfStream(1)
+	require.Empty(t, d.batches)
 }

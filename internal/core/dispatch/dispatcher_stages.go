@@ -142,6 +142,9 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	if d.table.GetStage(slices.Max(message.Route)) == nil {
 		return // this host's chain is too old to tell whether that stage needs a checkpoint
 	}
+	if stage.scheduler.HasCanary() && int(message.Stream) >= len(d.table.Chain.Streams) {
+		return // it is too old to tell whether the canary may run that stream
+	}
 	key := getItemKey(message)
 	if first := stage.items.Find(key.computeHash(), key); first != nil {
 		first.mergeAttempts(message)

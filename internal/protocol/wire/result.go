@@ -119,10 +119,12 @@ func (r *BatchResult) IsComplete() bool {
 
 // GetItemError returns nil if the item at index succeeded.
 func (r *BatchResult) GetItemError(index int) *pb.Error {
-	if status := r.Statuses[index]; status == ItemStatus_ITEM_STATUS_SUCCEEDED || status == ItemStatus_ITEM_STATUS_FINAL || status == ItemStatus_ITEM_STATUS_SKIPPING {
+	switch r.Statuses[index] {
+	case ItemStatus_ITEM_STATUS_SUCCEEDED, ItemStatus_ITEM_STATUS_FINAL, ItemStatus_ITEM_STATUS_SKIPPING, ItemStatus_ITEM_STATUS_FORWARDED:
 		return nil
+	default:
+		return &pb.Error{Code: pb.CodeStageError, Message: string(r.Outputs[index])}
 	}
-	return &pb.Error{Code: pb.CodeStageError, Message: string(r.Outputs[index])}
 }
 
 // AppendWorkerVersion names version, unless it is empty, at the end of an error message.
