@@ -303,7 +303,8 @@ func (a *auditor) isOutcomePossible(r *request) bool {
 	return slices.ContainsFunc(r.executions, func(run *execution) bool {
 		d := decodeDocument(run.Payload)
 		if r.outcome.Status == "failed" {
-			return code == "stage_error" && d.Behaviour == behaviourPermanent && d.Stage == run.stage && r.outcome.Error.Message == run.formatRejection()
+			return code == "stage_error" && d.Behaviour == behaviourPermanent && d.Stage == run.stage &&
+				r.outcome.Error.Message == run.formatRejection()
 		}
 		isLast := run.stage == r.route[len(r.route)-1] && (d.Behaviour != behaviourFinal || !slices.Contains(r.route, d.Stage)) ||
 			run.stage == d.Stage && d.Behaviour == behaviourFinal

@@ -28,7 +28,9 @@ func TestPromisesHoldWhileStagesChange(t *testing.T) {
 	runForEachSeed(t, func(t *testing.T, random *rand.Rand) {
 		initial := drawChain(random, 3)
 		t.Logf("stages %v, routes %v", initial.stages, initial.routes)
-		s := setup{initialStages: initial.stages, routes: initial.routes, hasAborts: true, hasCanaries: true, replicasPerCell: 3, intercept: delayItem}
+		s := setup{
+			initialStages: initial.stages, routes: initial.routes, hasAborts: true, hasCanaries: true, replicasPerCell: 3, intercept: delayItem,
+		}
 		auditCluster(t, random, s, (*harness).changeStagesUnderFaults)
 	})
 }
@@ -39,7 +41,9 @@ type canaryStages struct {
 	replicasPerCell int
 }
 
-func (s canaryStages) CompleteWorker(cluster *localcluster.Cluster, worker *localcluster.Node, replica localcluster.Replica) ([]*localcluster.Node, error) {
+func (s canaryStages) CompleteWorker(
+	cluster *localcluster.Cluster, worker *localcluster.Node, replica localcluster.Replica,
+) ([]*localcluster.Node, error) {
 	if (replica.Index+1)%s.replicasPerCell == 0 {
 		worker.Command = append(worker.Command, "--version", canaryVersion, "--header", versionHeader+": "+canaryVersion)
 		worker.Stage += canarySuffix
@@ -54,7 +58,8 @@ func drawChain(random *rand.Rand, stageCount int) chainVersion {
 		chain.stages = random.Perm(chainLength)[:stageCount]
 	}
 	for _, stream := range []string{streamUrgent, streamExpiring} {
-		chain.routes[stream] = slices.DeleteFunc(slices.Clone(chain.stages), func(stage int) bool { return stage != skipTarget && random.IntN(2) == 0 })
+		isOmitted := func(stage int) bool { return stage != skipTarget && random.IntN(2) == 0 }
+		chain.routes[stream] = slices.DeleteFunc(slices.Clone(chain.stages), isOmitted)
 	}
 	return chain
 }
