@@ -83,3 +83,24 @@ The 7 replicas did not hold: Tesseract took 2.44 s in the fleet and 2.07 s in th
 without neighbours on its cores and without transfers. A measured profile now carries a `drift` of 0.2, which `plan` applies by default. That figure rests on this one chain and machine.
 
 The 8 replicas of that plan missed in three replays during which other work overloaded the machine, and held the fourth, with every request on time.
+
+Five later passes through the guide each drew new samples. The first ran on cores that other work kept 93% busy: Tesseract took 2.5 s, `extract` queued for 5 s, and the worst stream
+had 75%. The other four had eight cores to themselves, and held with 6, 7, 9 and 9 replicas against 16, 17, 20 and 19 for a chain per team. `tiers` needed 7, 7, 10 and 8.
+
+At 20 times the rate, the third profile planned **121 replicas against 90** for a chain per team. Admission refused 3% of the 60 s stream at 79% utilization, where `--admit-all` had
+every request on time. After the changes to admission up to da4b356, which removed its surge term, the same inputs plan 81 against 91.
+
+## Thousands of streams
+
+I divided each stream of the reference into 100. The smallest then have a few dozen requests in a run, so one miss is over 1%. After 9 minutes the search had
+failed at every size up to 2,595 replicas, and first held at 3,425. I had expected a cost per stream in the simulator, but a run takes 10.7 s of CPU against 10.1 s with 40 streams.
+
+| option | result |
+| --- | --- |
+| tell the user to merge streams, as before | the message appears only if no fleet holds |
+| a significance test per stream | not built: it needs a pooled test as well, or a fleet at 95% would pass |
+| groups of 1,000 requests with one deadline and route | the last group of a class could still be tiny |
+| the same, with the remainder in the last full group | 620 replicas, `tiers` 733. Chosen |
+
+That plan took 16 minutes with about two cores, and 30 minutes of CPU. With eight cores it had not ended after 10 minutes, because each bisection is serial. At a twentieth of the
+rate it takes 2 minutes, for 43 replicas. Simulating several sizes at once would be the next step.
