@@ -215,7 +215,8 @@ func (a *cellAddition) activateCell(ctx context.Context) error {
 			return fmt.Errorf("cell 0 has lost the registration of cell %d", a.cell)
 		}
 		chain.AddedCells[a.addedIndex].Active = true
-		return nil
+		// The cell misses every change until cell 0 has its fence. One that follows this copy makes the swap of chain fail.
+		return a.copyChain(ctx)
 	})
 	return err
 }

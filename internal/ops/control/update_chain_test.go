@@ -43,7 +43,10 @@ func newFakeCells(t *testing.T) *fakeCells {
 }
 
 func (cells *fakeCells) GetStatus(context.Context, *pb.GetStatusRequest, ...grpc.CallOption) (*pb.CellStatus, error) {
-	return &pb.CellStatus{CellCount: uint32(len(cells.chains))}, nil
+	cells.mutex.Lock()
+	defer cells.mutex.Unlock()
+	inactiveCount := len(cells.chains[0].AddedCells) - cells.chains[0].CountActiveAddedCells()
+	return &pb.CellStatus{CellCount: uint32(len(cells.chains) - inactiveCount)}, nil
 }
 
 func (cells *fakeCells) GetChain(_ context.Context, request *pb.GetChainRequest, _ ...grpc.CallOption) (*pb.Chain, error) {
