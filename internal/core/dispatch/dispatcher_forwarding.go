@@ -40,10 +40,10 @@ func NeedsCheckpoint(finished, next *pb.Stage) bool {
 	return next.GetEffect().IsExternal() || finished.GetEffect() == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
 }
 
-// listForwardingAddresses returns the hosts that the outputs of a unit go to, on any stream's route.
-func (d *Dispatcher) listForwardingAddresses(unitIndex int) (addresses []string) {
+// listForwardingAddresses returns the shards and the leaders that the outputs of a unit go to, on any stream's route.
+func (d *Dispatcher) listForwardingAddresses(unitIndex int) (shards, leaders []string) {
 	if d.table.Units[unitIndex].Stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE {
-		return nil
+		return nil, nil
 	}
 	for _, units := range d.table.UnitRoutes {
 		if !units.Contains(unitIndex) {
@@ -54,16 +54,16 @@ func (d *Dispatcher) listForwardingAddresses(unitIndex int) (addresses []string)
 			ahead = []uint32{d.table.GetUnitID(d.table.UnitOrder.First(later))}
 		}
 		if next := d.findDestination(unitIndex, ahead); next.kind == wire.ItemKind_ITEM_KIND_WORK {
-			addresses = append(addresses, d.listShardAddresses(next.stage)...)
+			shards = append(shards, d.listShardAddresses(next.stage)...)
 			continue
 		}
 		for _, cell := range d.cells {
 			if cell.hasLease && cell.leaderAddress != "" {
-				addresses = append(addresses, cell.leaderAddress)
+				leaders = append(leaders, cell.leaderAddress)
 			}
 		}
 	}
-	return addresses
+	return shards, leaders
 }
 
 func (d *Dispatcher) listShardAddresses(stage uint32) (addresses []string) {

@@ -183,3 +183,15 @@ func TestWorkerLeavesOnlyOnceEveryHostThatItJoinedHasAnswered(t *testing.T) {
 	require.True(t, s.HasLeft())
 	require.Equal(t, []uint64{7}, s.takeRevokedIDs())
 }
+
+func TestLeaderIsOptionalUnlessSomeHostNeedsIt(t *testing.T) {
+	s := NewSession[string](&wire.WorkerHello{}, []string{"leader"}, nil)
+	s.AddLink("a", "a")
+	s.AddLink("b", "b")
+	listing := &wire.Directory{Role: active, Addresses: []string{"a", "b", "leader"}, OptionalAddresses: []string{"leader"}}
+	s.HandleMessage(0, "a", &wire.ToWorker{Directory: listing})
+	require.True(t, s.IsOptional("leader"))
+	require.False(t, s.IsOptional("b"))
+	s.HandleMessage(0, "b", &wire.ToWorker{Directory: &wire.Directory{Role: active, Addresses: listing.Addresses}})
+	require.False(t, s.IsOptional("leader"))
+}

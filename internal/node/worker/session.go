@@ -40,6 +40,7 @@ func newSession(config Config, knownAddresses []string) *session {
 	}
 	s.changed.L = &s.mutex
 	s.peers = transport.NewPeerSet(config.Dialer, transport.ChannelWorker, nil, s.serveLink, config.Logger)
+	s.peers.IsOptional = s.isOptional
 	s.carryOutLocked()
 	return s
 }
@@ -91,6 +92,12 @@ func (s *session) stopIfRejected(rejection error) {
 	if s.core.IsRejected() {
 		s.stop(rejection)
 	}
+}
+
+func (s *session) isOptional(address string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.core.IsOptional(address)
 }
 
 // update calls change, which uses the core, and carries out what follows.

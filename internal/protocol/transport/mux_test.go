@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -190,6 +191,23 @@ func TestWorkerDelaysItsDialToANodeThatHasRestarted(t *testing.T) {
 	require.NoError(t, logReader.Close())
 	defer mustSucceed(startMux(t, authority, mux.Addr().String()).Listener(ChannelWorker).Accept()).Close()
 	require.GreaterOrEqual(t, time.Since(stoppedAt), maxReconnectDelay/2)
+}
+
+func TestDialsToAnOptionalPeerAreSpreadUntilItIsNeeded(t *testing.T) {
+	for neededAfter, expected := range map[time.Duration]time.Duration{
+		0: maxAdditionDelay, time.Second: time.Second + maxAdditionDelay, time.Hour: maxOptionalDelay,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var longest time.Duration
+			for range 1000 {
+				startTime := time.Now()
+				set := PeerSet{IsOptional: func(string) bool { return time.Since(startTime) < neededAfter }}
+				require.True(t, set.waitBeforeFirstDial(t.Context(), "leader"))
+				longest = max(longest, time.Since(startTime))
+			}
+			require.InEpsilon(t, expected, longest, 0.05)
+		})
+	}
 }
 
 func TestTryFlushNeverBlocksAndKeepsOrder(t *testing.T) {

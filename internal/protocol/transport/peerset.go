@@ -16,6 +16,8 @@ const (
 	maxReconnectDelay = time.Second
 	// maxAdditionDelay is shorter, because the added node may already dispatch the stage.
 	maxAdditionDelay = 200 * time.Millisecond
+	// An optional peer, such as a new leader, has other work, which 750 handshakes in maxAdditionDelay make late.
+	maxOptionalDelay = 3 * time.Second
 )
 
 // ServeFunc uses link until it fails or ctx is cancelled. The PeerSet closes
@@ -24,6 +26,9 @@ type ServeFunc func(ctx context.Context, address string, link *Link) error
 
 // PeerSet keeps one link to each of a changing set of nodes.
 type PeerSet struct {
+	// IsOptional may be set before Run. It reports whether the link to an added address can wait.
+	IsOptional func(address string) bool
+
 	dialer  Dialer
 	channel Channel
 	serve   ServeFunc
@@ -102,8 +107,20 @@ func sleepUnlessCancelled(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
+// waitBeforeFirstDial reports whether the wait ended before ctx did.
+func (set *PeerSet) waitBeforeFirstDial(ctx context.Context, address string) bool {
+	remaining := rand.N(maxOptionalDelay)
+	for step := remaining % maxAdditionDelay; sleepUnlessCancelled(ctx, step); step = maxAdditionDelay {
+		remaining -= step
+		if remaining == 0 || set.IsOptional == nil || !set.IsOptional(address) {
+			return true
+		}
+	}
+	return false
+}
+
 func (set *PeerSet) maintainLink(ctx context.Context, address string, isAddition bool) {
-	if isAddition && set.spreadsDials() && !sleepUnlessCancelled(ctx, rand.N(maxAdditionDelay)) {
+	if isAddition && set.spreadsDials() && !set.waitBeforeFirstDial(ctx, address) {
 		return
 	}
 	delay := minReconnectDelay

@@ -652,6 +652,8 @@ type Directory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hosts to keep links to: the shards of the stage, and wherever its outputs go.
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Those of addresses that only get copies of reports, which the worker can do without.
+	OptionalAddresses []string `protobuf:"bytes,7,rep,name=optional_addresses,json=optionalAddresses,proto3" json:"optional_addresses,omitempty"`
 	// The host has lost a cell, whose leader may use other shards. The worker asks its log nodes too.
 	IsCellMissing bool      `protobuf:"varint,4,opt,name=is_cell_missing,json=isCellMissing,proto3" json:"is_cell_missing,omitempty"`
 	Role          ShardRole `protobuf:"varint,5,opt,name=role,proto3,enum=vireo.wire.ShardRole" json:"role,omitempty"`
@@ -694,6 +696,13 @@ func (*Directory) Descriptor() ([]byte, []int) {
 func (x *Directory) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Directory) GetOptionalAddresses() []string {
+	if x != nil {
+		return x.OptionalAddresses
 	}
 	return nil
 }
@@ -1107,9 +1116,10 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"2\n" +
 	"\x05Claim\x12)\n" +
-	"\x10exempt_addresses\x18\x01 \x03(\tR\x0fexemptAddresses\"\x9b\x01\n" +
+	"\x10exempt_addresses\x18\x01 \x03(\tR\x0fexemptAddresses\"\xca\x01\n" +
 	"\tDirectory\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\x12&\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12-\n" +
+	"\x12optional_addresses\x18\a \x03(\tR\x11optionalAddresses\x12&\n" +
 	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12\x1d\n" +
 	"\n" +
