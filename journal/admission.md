@@ -387,6 +387,23 @@ None of these is on main.
 - **Removing the correction** cost one of 17 workloads in `on-time`, in the variant where late outcomes raised the overload. Without that loop nothing else learns from outcomes, so it stays.
 - **Wrong guess:** that the price made reserved requests late at the start of a flood. With a low price 11 of 14 still failed, and with a stronger deferral 5. The price matters in small pools.
 
+### What is left
+
+Seeds 5001 to 5212, of which 207 are feasible. A first run was stopped unread, because `overload` showed a fault of the longer first limit.
+
+| | free | isolated | on-time | goodput | monotonic |
+| --- | --- | --- | --- | --- | --- |
+| fourth design | 132 | 162 | 122 | | |
+| fifth | 177 | 170 | 117 | 189 | 155 |
+
+The target of 95% for the first two is missed. Of the 37 failures of `isolated`, the first was a flood in 30, giant documents in 5 and failing ones in 2. On the tuning seeds, the usual victim
+was a stream whose own spike met the start of the flood, while both were in the burst tier.
+
+- `varied-55` is back in the quick test, but without `monotonic`, which it still violates by 7 points. Its fourth replica goes to a stage that is not the bottleneck, and only changes which streams are refused.
+- `overload` at 270 is worse: 1.09% of the worst stream's accepted requests are late, against 0.37%. The surge term refused the start of the flood, which is now admitted and late.
+- The reference holds at 604 on seeds 802 and 803, and at 606 on 801, with no refusal. With pauses at 640 it has 1,006 refusals instead of 9,122.
+- On a real cluster on a busy machine, the reserved stream beside a flood of large payloads had 100%, 89%, 98%, 99% and 90% on time, through refusals. The fourth design had 86% and 99.7%. The cause is unknown.
+
 ### Feedback loops
 
 A loop is counted if it changes what it measures. By that rule the core has these 20. The 17 of 4fdd9d6 were not listed, so the rule may differ, but the count has not fallen: the surge term went, and the switch of the order came.

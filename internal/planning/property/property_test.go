@@ -16,7 +16,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("property.first", 1001, "seed of the first workload of TestPropertiesOnManyWorkloads")
-	seedCount = flag.Uint64("property.count", 0, "number of workloads in TestPropertiesOnManyWorkloads; each takes about half a minute of CPU")
+	seedCount = flag.Uint64("property.count", 0, "number of workloads in TestPropertiesOnManyWorkloads; each takes about 45 s of CPU")
 	selected  = flag.String("property.names", "", "comma-separated properties to check; empty selects all")
 )
 
