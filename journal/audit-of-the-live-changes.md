@@ -40,6 +40,7 @@ All ran on real processes, at 60 to 3,000 calls/s, on 16 cores that other work s
 | | added cells with only short retentions, so that the lookups at previous owners end | 4 | 4 | 52,258 |
 | | random and lasting dispatch faults, planned restarts | 3 | 2 | 55,469 |
 | | log faults, old and empty disks, power loss, no faults, overload | 6 | 5 | 516,588 |
+| **f70dffe**, the last | stage changes, added cells, both at once, shards, canaries, crashing documents, 4fdd9d6's data and backup, dispatch and log faults | 21 | 21 | 289,960 |
 
 | failed runs | symptom | cause |
 | --- | --- | --- |
@@ -54,10 +55,11 @@ broke the route rule, but for only one request in 1,558, so the protocol simulat
 
 ## Observations
 
-- Each of 15 crashing documents ended after 4 or 5 runs. Each of 13 hanging ones took 9 or 12 runs on 100 workers, as at e93dc19.
+- Each of 26 crashing documents ended after 4 or 5 runs. Each of 13 hanging ones took 9 or 12 runs on 100 workers, as at e93dc19.
 - A canary with a share of 0.3 ran 30% to 31% of its stream under link faults, and 23% to 25% while nodes also crashed.
-- With its siblings 4 ms slower, the preferred of three shards held 38 to 41 of 100 workers, which were mostly idle. After it was killed or paused, every earlier request had
-  ended within 0.6 s. After a cut from its workers that took 1.1 and 1.3 s, against 4 to 7 s in the last audit.
+- With its siblings 4 ms slower, the preferred of three shards held 36 to 41 of 100 workers, which were mostly idle. After it was killed or paused, every earlier request had
+  ended within 0.6 s. After a cut from its workers that took 0.7, 1.1, 1.3 and 5.0 s, against 4 to 7 s in the last audit. The slowest was not traced. It matches
+  the link timeout, which a cancelled request in a batch [still waits for](../docs/dispatch.md#limits).
 
 ## Changed tests
 
