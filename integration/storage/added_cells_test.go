@@ -112,16 +112,16 @@ func TestKeysKeepTheirRequestsWhenACellIsAdded(t *testing.T) {
 	finishedKey, unfinishedKey, cancelledKey, newKey := findMovingKey("finished"), findMovingKey("open"), findMovingKey("cancel"), findMovingKey("new")
 	outcomes := c.submitAll([]string{finishedKey})
 	earlyBackup := c.takeBackup()
-	c.stages.setBlocked("index", true) // without a worker, the requests would be refused
+	c.stages.setBlocked("index", true)
 	unfinishedID, cancelledID := c.submit(unfinishedKey, false).RequestID, c.submit(cancelledKey, false).RequestID
+	c.stop("index") // any earlier, the requests would be refused
+	c.stages.setBlocked("index", false)
 	c.addCell(grownFile)
 
 	cancelled, _ := c.Cancel(c.newContext(), client.Request{Stream: streamName, Key: cancelledKey})
 	require.Equal(t, outcome{RequestID: cancelledID, ErrorCode: pb.CodeCancelled}, describeAnswer(cancelled))
-	c.stages.setBlocked("index", false)
-	require.Equal(t, unfinishedID, c.submit(unfinishedKey, true).RequestID, "the key was accepted twice")
-	c.stop("index")
 	c.startWorker("index", 1)
+	require.Equal(t, unfinishedID, c.submit(unfinishedKey, true).RequestID, "the key was accepted twice")
 	outcomes[newKey] = c.submit(newKey, true)
 	require.True(t, strings.HasPrefix(outcomes[newKey].RequestID, "1-"), "the previous owner accepted a new key")
 	conflicting, _ := c.Submit(c.newContext(), client.Request{Stream: streamName, Key: finishedKey, Payload: []byte("another"), Resend: true})
