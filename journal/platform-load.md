@@ -38,3 +38,19 @@ Three seeds of 10 s each at 2f1aadf, as all requests on time, showed no cure:
 `throughput` at 150,000/s shows the same loss. On 28 cores, one run of 7 s each, the worst stream had 83% before 77dcc30, 100% at it, 99.9% at d422db8 and 33% at 8dfd6e6, which
 accepted nearly everything. That points at the new admission control, whose platform limit lets 200 to 800 ms of delay stand. The stricter rule above did not help here
 either: on 26 cores, 48, 70 and 30% of all requests were on time, against 54, 51 and 50%.
+
+## Fewer dispatchers
+
+Traces on 16 cores showed one dispatcher 13 to 21 ms behind its sockets at the median. It used only about half a core, and probably waited for one the rest of the time. Four threads in every process moved that wait
+to the leader and the gateways, with 47% on time against 55%. Stages that share a host save a message per batch, so the local default became one dispatcher for each eight cores. Seeds 5101 to 5103, in
+turn, as all requests on time. The machine's memory had not been written before, and all but the last of the first seed's runs had 7 to 412 s of steal.
+
+| | 4fdd9d6 | b1e92e0, seven dispatchers | two, or four for `throughput` |
+| --- | --- | --- | --- |
+| `reference`, 800 on 16 cores | 14, 70, 52% | 26, 88, 43% | 37, 85, 89% |
+| `reference`, 640 | 19.9, 99.93, 99.89% | 55.9, 99.95, 99.88% | 61.8, 99.94, 99.87% |
+| `throughput` | 52, 100, 100% | 67, 100, 100% | 100, 100, 100% |
+
+**That was no cure.** On a second machine, where a request took more CPU, the new default gave [35 to 50%](../docs/performance.md#one-machine) on 16 cores. It only moves the edge of the collapse. Beyond
+it, admission still refuses far too little: in one run 88% of the tight requests were late and only 12% refused. The platform limit judges by the least delay of each 100 ms, which probably stays small
+while most requests wait. A quantile in its place is untried.
