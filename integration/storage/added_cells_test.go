@@ -114,7 +114,11 @@ func TestKeysKeepTheirRequestsWhenACellIsAdded(t *testing.T) {
 	earlyBackup := c.takeBackup()
 	c.stages.setBlocked("index", true)
 	unfinishedID, cancelledID := c.submit(unfinishedKey, false).RequestID, c.submit(cancelledKey, false).RequestID
-	c.stop("index") // any earlier, the requests would be refused
+	// Without this worker the requests would have been refused.
+	worker := c.processes["index-0"]
+	require.NoError(t, worker.Process.Kill())
+	require.ErrorContains(t, worker.Wait(), "killed")
+	delete(c.processes, "index-0")
 	c.stages.setBlocked("index", false)
 	c.addCell(grownFile)
 
