@@ -52,10 +52,11 @@ func (e *engine) runMerger(ctx context.Context) {
 				// Pebble would leave deleted effects in a table of mostly live ones.
 				e.deletedFeedEnds.Range(func(key, value any) bool {
 					if feed, end := key.(string), value.(uint64); end > erasedFeedEnds[feed] {
-						err = e.db.Compact(ctx, makeFeedKey(feed, erasedFeedEnds[feed]), makeFeedKey(feed, end), false)
+						// Pebble 2.1.7 panics if a compaction is cancelled after it was picked and before it starts.
+						err = e.db.Compact(context.WithoutCancel(ctx), makeFeedKey(feed, erasedFeedEnds[feed]), makeFeedKey(feed, end), false)
 						erasedFeedEnds[feed], erasedAt = end, time.Now()
 					}
-					return err == nil
+					return err == nil && ctx.Err() == nil
 				})
 			}
 			if ctx.Err() == nil {
