@@ -27,9 +27,11 @@ const (
 type UploadPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the first message has call, without a payload, and payload_bytes.
-	Call          *Call  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
-	PayloadBytes  int64  `protobuf:"varint,2,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Call         *Call  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	PayloadBytes int64  `protobuf:"varint,2,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	Data         []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// With call: as CallBatch.sent_at. A gateway with another clock_id ignores it.
+	SentAt        *ClockInterval `protobuf:"bytes,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +83,13 @@ func (x *UploadPart) GetPayloadBytes() int64 {
 func (x *UploadPart) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *UploadPart) GetSentAt() *ClockInterval {
+	if x != nil {
+		return x.SentAt
 	}
 	return nil
 }
@@ -185,12 +194,13 @@ var File_api_vireov1_objects_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_objects_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/vireov1/objects.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"i\n" +
+	"\x19api/vireov1/objects.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\x9b\x01\n" +
 	"\n" +
 	"UploadPart\x12\"\n" +
 	"\x04call\x18\x01 \x01(\v2\x0e.vireo.v1.CallR\x04call\x12#\n" +
 	"\rpayload_bytes\x18\x02 \x01(\x03R\fpayloadBytes\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"S\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x120\n" +
+	"\asent_at\x18\x04 \x01(\v2\x17.vireo.v1.ClockIntervalR\x06sentAt\"S\n" +
 	"\x0fDownloadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12(\n" +
 	"\x06object\x18\x02 \x01(\v2\x10.vireo.v1.ObjectR\x06object\"\"\n" +
@@ -218,21 +228,23 @@ var file_api_vireov1_objects_proto_goTypes = []any{
 	(*DownloadRequest)(nil), // 1: vireo.v1.DownloadRequest
 	(*DownloadPart)(nil),    // 2: vireo.v1.DownloadPart
 	(*Call)(nil),            // 3: vireo.v1.Call
-	(*Object)(nil),          // 4: vireo.v1.Object
-	(*Reply)(nil),           // 5: vireo.v1.Reply
+	(*ClockInterval)(nil),   // 4: vireo.v1.ClockInterval
+	(*Object)(nil),          // 5: vireo.v1.Object
+	(*Reply)(nil),           // 6: vireo.v1.Reply
 }
 var file_api_vireov1_objects_proto_depIdxs = []int32{
 	3, // 0: vireo.v1.UploadPart.call:type_name -> vireo.v1.Call
-	4, // 1: vireo.v1.DownloadRequest.object:type_name -> vireo.v1.Object
-	0, // 2: vireo.v1.Objects.Upload:input_type -> vireo.v1.UploadPart
-	1, // 3: vireo.v1.Objects.Download:input_type -> vireo.v1.DownloadRequest
-	5, // 4: vireo.v1.Objects.Upload:output_type -> vireo.v1.Reply
-	2, // 5: vireo.v1.Objects.Download:output_type -> vireo.v1.DownloadPart
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 1: vireo.v1.UploadPart.sent_at:type_name -> vireo.v1.ClockInterval
+	5, // 2: vireo.v1.DownloadRequest.object:type_name -> vireo.v1.Object
+	0, // 3: vireo.v1.Objects.Upload:input_type -> vireo.v1.UploadPart
+	1, // 4: vireo.v1.Objects.Download:input_type -> vireo.v1.DownloadRequest
+	6, // 5: vireo.v1.Objects.Upload:output_type -> vireo.v1.Reply
+	2, // 6: vireo.v1.Objects.Download:output_type -> vireo.v1.DownloadPart
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_objects_proto_init() }

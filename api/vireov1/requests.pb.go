@@ -382,9 +382,11 @@ func (x *CallBatch) GetSentAt() *ClockInterval {
 
 // ClockInterval bounds one reading of another process's clock.
 type ClockInterval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EarliestUs    int64                  `protobuf:"varint,1,opt,name=earliest_us,json=earliestUs,proto3" json:"earliest_us,omitempty"`
-	LatestUs      int64                  `protobuf:"varint,2,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EarliestUs int64                  `protobuf:"varint,1,opt,name=earliest_us,json=earliestUs,proto3" json:"earliest_us,omitempty"`
+	LatestUs   int64                  `protobuf:"varint,2,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`
+	// ReplyBatch.clock_id. Only UploadPart.sent_at needs it.
+	ClockId       uint64 `protobuf:"fixed64,3,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +435,13 @@ func (x *ClockInterval) GetLatestUs() int64 {
 	return 0
 }
 
+func (x *ClockInterval) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller; unique among the open calls of one Exchange.
@@ -444,7 +453,8 @@ type Call struct {
 	WaitForOutcome bool `protobuf:"varint,4,opt,name=wait_for_outcome,json=waitForOutcome,proto3" json:"wait_for_outcome,omitempty"`
 	// 0 selects the stream's deadline.
 	DeadlineUs int64 `protobuf:"varint,5,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
-	// The part of the deadline that the caller has already used.
+	// The part of the deadline that the caller has already used. A resend that does not know the
+	// time of its first attempt states the maximum, 365 days, and then only looks its key up.
 	ElapsedUs int64 `protobuf:"varint,6,opt,name=elapsed_us,json=elapsedUs,proto3" json:"elapsed_us,omitempty"`
 	// An earlier attempt may have been accepted, so this one is never refused.
 	Resend bool `protobuf:"varint,7,opt,name=resend,proto3" json:"resend,omitempty"`
@@ -452,7 +462,9 @@ type Call struct {
 	TransitUs int64 `protobuf:"varint,8,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
 	// Like get with wait_for_outcome, but cancel the request unless it has an outcome.
 	// Only the outcome proves that the cancellation is durable.
-	Cancel        bool `protobuf:"varint,9,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,9,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// With cancel: if the key names a request with another ID, that one is only read.
+	RequestId     *RequestID `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +562,13 @@ func (x *Call) GetCancel() bool {
 	return false
 }
 
+func (x *Call) GetRequestId() *RequestID {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
 type ReplyBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -558,9 +577,13 @@ type ReplyBatch struct {
 	// Set in the first message of an Exchange, and in the next one after a stage is added.
 	Layout *ClusterLayout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
 	// The gateway's monotonic clock, set with pong.
-	ClockUs       int64 `protobuf:"varint,14,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockUs int64 `protobuf:"varint,14,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	// Set with clock_us. It differs between gateway processes.
+	ClockId uint64 `protobuf:"fixed64,15,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	// The cells whose leader the gateway cannot reach.
+	LeaderlessCells []uint32 `protobuf:"varint,5,rep,packed,name=leaderless_cells,json=leaderlessCells,proto3" json:"leaderless_cells,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplyBatch) Reset() {
@@ -626,6 +649,20 @@ func (x *ReplyBatch) GetClockUs() int64 {
 		return x.ClockUs
 	}
 	return 0
+}
+
+func (x *ReplyBatch) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *ReplyBatch) GetLeaderlessCells() []uint32 {
+	if x != nil {
+		return x.LeaderlessCells
+	}
+	return nil
 }
 
 // ClusterLayout changes only by further stage names.
@@ -698,8 +735,11 @@ type Reply struct {
 	// duplicate may be this call itself.
 	Resent bool `protobuf:"varint,8,opt,name=resent,proto3" json:"resent,omitempty"`
 	// The name of the request, set with request_id. A caller checks it against its call.
-	Stream        string `protobuf:"bytes,9,opt,name=stream,proto3" json:"stream,omitempty"`
-	Key           string `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
+	Stream string `protobuf:"bytes,9,opt,name=stream,proto3" json:"stream,omitempty"`
+	Key    string `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
+	// With STATUS_FINISHED: the gateway has no proof that it sent this reply inside the deadline. It
+	// cannot see the network or the caller, so also compare deadline_us with your own clock.
+	Late          bool `protobuf:"varint,11,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +842,13 @@ func (x *Reply) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *Reply) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 // RequestID never recurs. Each leader counts its sequences from a random 63-bit number.
@@ -1108,11 +1155,12 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\tCallBatch\x12$\n" +
 	"\x05calls\x18\x01 \x03(\v2\x0e.vireo.v1.CallR\x05calls\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\x04R\x04ping\x120\n" +
-	"\asent_at\x18\x03 \x01(\v2\x17.vireo.v1.ClockIntervalR\x06sentAt\"M\n" +
+	"\asent_at\x18\x03 \x01(\v2\x17.vireo.v1.ClockIntervalR\x06sentAt\"h\n" +
 	"\rClockInterval\x12\x1f\n" +
 	"\vearliest_us\x18\x01 \x01(\x03R\n" +
 	"earliestUs\x12\x1b\n" +
-	"\tlatest_us\x18\x02 \x01(\x03R\blatestUs\"\x90\x02\n" +
+	"\tlatest_us\x18\x02 \x01(\x03R\blatestUs\x12\x19\n" +
+	"\bclock_id\x18\x03 \x01(\x06R\aclockId\"\xc4\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x10\n" +
@@ -1125,19 +1173,24 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x06resend\x18\a \x01(\bR\x06resend\x12\x1d\n" +
 	"\n" +
 	"transit_us\x18\b \x01(\x03R\ttransitUs\x12\x16\n" +
-	"\x06cancel\x18\t \x01(\bR\x06cancel\"\xc5\x01\n" +
+	"\x06cancel\x18\t \x01(\bR\x06cancel\x122\n" +
+	"\n" +
+	"request_id\x18\n" +
+	" \x01(\v2\x13.vireo.v1.RequestIDR\trequestId\"\x8b\x02\n" +
 	"\n" +
 	"ReplyBatch\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.vireo.v1.ReplyR\areplies\x12\x12\n" +
 	"\x04pong\x18\x02 \x01(\x04R\x04pong\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.vireo.v1.GatewayStateR\x05state\x12/\n" +
 	"\x06layout\x18\x04 \x01(\v2\x17.vireo.v1.ClusterLayoutR\x06layout\x12\x19\n" +
-	"\bclock_us\x18\x0e \x01(\x03R\aclockUs\"O\n" +
+	"\bclock_us\x18\x0e \x01(\x03R\aclockUs\x12\x19\n" +
+	"\bclock_id\x18\x0f \x01(\x06R\aclockId\x12)\n" +
+	"\x10leaderless_cells\x18\x05 \x03(\rR\x0fleaderlessCells\"O\n" +
 	"\rClusterLayout\x12\x1f\n" +
 	"\vstage_names\x18\x01 \x03(\tR\n" +
 	"stageNames\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xcc\x02\n" +
+	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xe0\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x122\n" +
@@ -1151,7 +1204,8 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x06resent\x18\b \x01(\bR\x06resent\x12\x16\n" +
 	"\x06stream\x18\t \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\n" +
-	" \x01(\tR\x03key\"O\n" +
+	" \x01(\tR\x03key\x12\x12\n" +
+	"\x04late\x18\v \x01(\bR\x04late\"O\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -1223,23 +1277,24 @@ var file_api_vireov1_requests_proto_depIdxs = []int32{
 	6,  // 1: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
 	5,  // 2: vireo.v1.CallBatch.sent_at:type_name -> vireo.v1.ClockInterval
 	2,  // 3: vireo.v1.Call.request:type_name -> vireo.v1.Request
-	9,  // 4: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
-	0,  // 5: vireo.v1.ReplyBatch.state:type_name -> vireo.v1.GatewayState
-	8,  // 6: vireo.v1.ReplyBatch.layout:type_name -> vireo.v1.ClusterLayout
-	1,  // 7: vireo.v1.Reply.status:type_name -> vireo.v1.Status
-	10, // 8: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
-	12, // 9: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
-	11, // 10: vireo.v1.Reply.error:type_name -> vireo.v1.Error
-	11, // 11: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
-	13, // 12: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
-	3,  // 13: vireo.v1.Outcome.result_object:type_name -> vireo.v1.Object
-	4,  // 14: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
-	7,  // 15: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
-	15, // [15:16] is the sub-list for method output_type
-	14, // [14:15] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 4: vireo.v1.Call.request_id:type_name -> vireo.v1.RequestID
+	9,  // 5: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
+	0,  // 6: vireo.v1.ReplyBatch.state:type_name -> vireo.v1.GatewayState
+	8,  // 7: vireo.v1.ReplyBatch.layout:type_name -> vireo.v1.ClusterLayout
+	1,  // 8: vireo.v1.Reply.status:type_name -> vireo.v1.Status
+	10, // 9: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
+	12, // 10: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
+	11, // 11: vireo.v1.Reply.error:type_name -> vireo.v1.Error
+	11, // 12: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
+	13, // 13: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
+	3,  // 14: vireo.v1.Outcome.result_object:type_name -> vireo.v1.Object
+	4,  // 15: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
+	7,  // 16: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
+	16, // [16:17] is the sub-list for method output_type
+	15, // [15:16] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_requests_proto_init() }

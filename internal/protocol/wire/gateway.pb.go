@@ -95,7 +95,11 @@ type FromGateway struct {
 	Refusals    []*RefusalReport `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The gateway's monotonic clock when it built this message. Its differences
 	// between messages show how long one has waited, in a link or for a paused node.
-	ClockUs       int64 `protobuf:"varint,6,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	ClockUs int64 `protobuf:"varint,6,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	// With submissions: a lower bound of the log clock at clock_us, or 0 before the term's first grant.
+	MinLogClockUs int64 `protobuf:"varint,12,opt,name=min_log_clock_us,json=minLogClockUs,proto3" json:"min_log_clock_us,omitempty"`
+	// The submissions of this link and term whose callers no longer wait.
+	AbandonedTags []uint64 `protobuf:"varint,13,rep,packed,name=abandoned_tags,json=abandonedTags,proto3" json:"abandoned_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +174,20 @@ func (x *FromGateway) GetClockUs() int64 {
 		return x.ClockUs
 	}
 	return 0
+}
+
+func (x *FromGateway) GetMinLogClockUs() int64 {
+	if x != nil {
+		return x.MinLogClockUs
+	}
+	return 0
+}
+
+func (x *FromGateway) GetAbandonedTags() []uint64 {
+	if x != nil {
+		return x.AbandonedTags
+	}
+	return nil
 }
 
 // RefusalReport counts a gateway's refusals, for the timeline.
@@ -307,6 +325,11 @@ type Submission struct {
 	// no outcome feed, or if the gateway cannot prove one.
 	MinDueClockUs int64         `protobuf:"zigzag64,14,opt,name=min_due_clock_us,json=minDueClockUs,proto3" json:"min_due_clock_us,omitempty"`
 	AdmissionKind AdmissionKind `protobuf:"varint,12,opt,name=admission_kind,json=admissionKind,proto3,enum=vireo.wire.AdmissionKind" json:"admission_kind,omitempty"`
+	// No other attempt of the call was accepted longer ago than this when the gateway sent it. If the
+	// outcome of one may have expired, an absent key is refused as "resend_expired". 0 omits that test.
+	MaxAgeUs int64 `protobuf:"varint,8,opt,name=max_age_us,json=maxAgeUs,proto3" json:"max_age_us,omitempty"`
+	// vireo.v1.Call.request_id.
+	RequestId *vireov1.RequestID `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Replaces the content of request in a SUBMISSION_MODE_RESEND_LOOKUP to a previous owner of the key.
 	ContentHash   []byte `protobuf:"bytes,15,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -404,6 +427,20 @@ func (x *Submission) GetAdmissionKind() AdmissionKind {
 		return x.AdmissionKind
 	}
 	return AdmissionKind_ADMISSION_KIND_RESERVED
+}
+
+func (x *Submission) GetMaxAgeUs() int64 {
+	if x != nil {
+		return x.MaxAgeUs
+	}
+	return 0
+}
+
+func (x *Submission) GetRequestId() *vireov1.RequestID {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
 }
 
 func (x *Submission) GetContentHash() []byte {
@@ -538,10 +575,12 @@ type Reply struct {
 	Term     uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// An encoded PackedOutcome, with STATUS_FINISHED.
-	Outcome       []byte         `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Error         *vireov1.Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
-	DeadlineUs    int64          `protobuf:"varint,7,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
-	Duplicate     bool           `protobuf:"varint,8,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Outcome    []byte         `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Error      *vireov1.Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	DeadlineUs int64          `protobuf:"varint,7,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	Duplicate  bool           `protobuf:"varint,8,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// With STATUS_FINISHED: the log clock has passed the request's deadline.
+	Late          bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,19 +671,28 @@ func (x *Reply) GetDuplicate() bool {
 	return false
 }
 
+func (x *Reply) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
 var File_internal_protocol_wire_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\n" +
 	"$internal/protocol/wire/gateway.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1aapi/vireov1/timeline.proto\x1a&internal/protocol/wire/admission.proto\x1a'internal/protocol/wire/leadership.proto\"\x89\x02\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1aapi/vireov1/timeline.proto\x1a&internal/protocol/wire/admission.proto\x1a'internal/protocol/wire/leadership.proto\"\xd9\x02\n" +
 	"\vFromGateway\x12.\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.vireo.wire.GatewayHelloR\x05hello\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x128\n" +
 	"\vsubmissions\x18\x03 \x03(\v2\x16.vireo.wire.SubmissionR\vsubmissions\x12*\n" +
 	"\x06demand\x18\x04 \x01(\v2\x12.vireo.wire.DemandR\x06demand\x125\n" +
 	"\brefusals\x18\x05 \x03(\v2\x19.vireo.wire.RefusalReportR\brefusals\x12\x19\n" +
-	"\bclock_us\x18\x06 \x01(\x03R\aclockUs\"Z\n" +
+	"\bclock_us\x18\x06 \x01(\x03R\aclockUs\x12'\n" +
+	"\x10min_log_clock_us\x18\f \x01(\x03R\rminLogClockUs\x12%\n" +
+	"\x0eabandoned_tags\x18\r \x03(\x04R\rabandonedTags\"Z\n" +
 	"\rRefusalReport\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\"U\n" +
@@ -652,7 +700,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x03 \x01(\rR\tcellCount\"\x96\x03\n" +
+	"cell_count\x18\x03 \x01(\rR\tcellCount\"\xe8\x03\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
@@ -665,7 +713,11 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\n" +
 	"transit_us\x18\a \x01(\x03R\ttransitUs\x12'\n" +
 	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\x12@\n" +
-	"\x0eadmission_kind\x18\f \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\x12!\n" +
+	"\x0eadmission_kind\x18\f \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\x12\x1c\n" +
+	"\n" +
+	"max_age_us\x18\b \x01(\x03R\bmaxAgeUs\x122\n" +
+	"\n" +
+	"request_id\x18\t \x01(\v2\x13.vireo.v1.RequestIDR\trequestId\x12!\n" +
 	"\fcontent_hash\x18\x0f \x01(\fR\vcontentHash\"\xf6\x02\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
@@ -680,7 +732,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\x0f \x01(\x04R\x0ecommittedIndex\x12\x1d\n" +
 	"\n" +
 	"moved_tags\x18\x10 \x03(\x04R\tmovedTags\x12,\n" +
-	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCount\"\xf3\x01\n" +
+	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCount\"\x87\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x12\x12\n" +
@@ -690,7 +742,8 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12\x1f\n" +
 	"\vdeadline_us\x18\a \x01(\x03R\n" +
 	"deadlineUs\x12\x1c\n" +
-	"\tduplicate\x18\b \x01(\bR\tduplicate*\x84\x01\n" +
+	"\tduplicate\x18\b \x01(\bR\tduplicate\x12\x12\n" +
+	"\x04late\x18\t \x01(\bR\x04late*\x84\x01\n" +
 	"\x0eSubmissionMode\x12\x1a\n" +
 	"\x16SUBMISSION_MODE_ACCEPT\x10\x00\x12!\n" +
 	"\x1dSUBMISSION_MODE_RESEND_LOOKUP\x10\x01\x12\x17\n" +
@@ -723,11 +776,12 @@ var file_internal_protocol_wire_gateway_proto_goTypes = []any{
 	(*vireov1.StreamInterval)(nil), // 8: vireo.v1.StreamInterval
 	(*vireov1.Request)(nil),        // 9: vireo.v1.Request
 	(AdmissionKind)(0),             // 10: vireo.wire.AdmissionKind
-	(*Leadership)(nil),             // 11: vireo.wire.Leadership
-	(*vireov1.Chain)(nil),          // 12: vireo.v1.Chain
-	(*Grant)(nil),                  // 13: vireo.wire.Grant
-	(vireov1.Status)(0),            // 14: vireo.v1.Status
-	(*vireov1.Error)(nil),          // 15: vireo.v1.Error
+	(*vireov1.RequestID)(nil),      // 11: vireo.v1.RequestID
+	(*Leadership)(nil),             // 12: vireo.wire.Leadership
+	(*vireov1.Chain)(nil),          // 13: vireo.v1.Chain
+	(*Grant)(nil),                  // 14: vireo.wire.Grant
+	(vireov1.Status)(0),            // 15: vireo.v1.Status
+	(*vireov1.Error)(nil),          // 16: vireo.v1.Error
 }
 var file_internal_protocol_wire_gateway_proto_depIdxs = []int32{
 	3,  // 0: vireo.wire.FromGateway.hello:type_name -> vireo.wire.GatewayHello
@@ -738,17 +792,18 @@ var file_internal_protocol_wire_gateway_proto_depIdxs = []int32{
 	9,  // 5: vireo.wire.Submission.request:type_name -> vireo.v1.Request
 	0,  // 6: vireo.wire.Submission.mode:type_name -> vireo.wire.SubmissionMode
 	10, // 7: vireo.wire.Submission.admission_kind:type_name -> vireo.wire.AdmissionKind
-	11, // 8: vireo.wire.ToGateway.leadership:type_name -> vireo.wire.Leadership
-	12, // 9: vireo.wire.ToGateway.chain:type_name -> vireo.v1.Chain
-	6,  // 10: vireo.wire.ToGateway.replies:type_name -> vireo.wire.Reply
-	13, // 11: vireo.wire.ToGateway.grant:type_name -> vireo.wire.Grant
-	14, // 12: vireo.wire.Reply.status:type_name -> vireo.v1.Status
-	15, // 13: vireo.wire.Reply.error:type_name -> vireo.v1.Error
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 8: vireo.wire.Submission.request_id:type_name -> vireo.v1.RequestID
+	12, // 9: vireo.wire.ToGateway.leadership:type_name -> vireo.wire.Leadership
+	13, // 10: vireo.wire.ToGateway.chain:type_name -> vireo.v1.Chain
+	6,  // 11: vireo.wire.ToGateway.replies:type_name -> vireo.wire.Reply
+	14, // 12: vireo.wire.ToGateway.grant:type_name -> vireo.wire.Grant
+	15, // 13: vireo.wire.Reply.status:type_name -> vireo.v1.Status
+	16, // 14: vireo.wire.Reply.error:type_name -> vireo.v1.Error
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_gateway_proto_init() }

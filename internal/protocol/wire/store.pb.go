@@ -50,8 +50,10 @@ type LedgerState struct {
 	FeedGaps       []*vireov1.FeedGap `protobuf:"bytes,31,rep,name=feed_gaps,json=feedGaps,proto3" json:"feed_gaps,omitempty"`
 	MinUploadIndex uint64             `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
 	MovedKeys      *MovedKeys         `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Oldest first. Applying an entry does not depend on them.
+	RetentionIncreases []*RetentionIncrease `protobuf:"bytes,42,rep,name=retention_increases,json=retentionIncreases,proto3" json:"retention_increases,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -203,6 +205,74 @@ func (x *LedgerState) GetMovedKeys() *MovedKeys {
 	return nil
 }
 
+func (x *LedgerState) GetRetentionIncreases() []*RetentionIncrease {
+	if x != nil {
+		return x.RetentionIncreases
+	}
+	return nil
+}
+
+// RetentionIncrease records that outcomes of stream up to clock_us may have a shorter retention than the chain's.
+type RetentionIncrease struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Stream              string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	PreviousRetentionUs int64                  `protobuf:"varint,2,opt,name=previous_retention_us,json=previousRetentionUs,proto3" json:"previous_retention_us,omitempty"`
+	ClockUs             int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *RetentionIncrease) Reset() {
+	*x = RetentionIncrease{}
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionIncrease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionIncrease) ProtoMessage() {}
+
+func (x *RetentionIncrease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionIncrease.ProtoReflect.Descriptor instead.
+func (*RetentionIncrease) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RetentionIncrease) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *RetentionIncrease) GetPreviousRetentionUs() int64 {
+	if x != nil {
+		return x.PreviousRetentionUs
+	}
+	return 0
+}
+
+func (x *RetentionIncrease) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
 // OutcomeFeed has the fields that LedgerState has for the effect feed.
 type OutcomeFeed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -219,7 +289,7 @@ type OutcomeFeed struct {
 
 func (x *OutcomeFeed) Reset() {
 	*x = OutcomeFeed{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +301,7 @@ func (x *OutcomeFeed) String() string {
 func (*OutcomeFeed) ProtoMessage() {}
 
 func (x *OutcomeFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +314,7 @@ func (x *OutcomeFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeFeed.ProtoReflect.Descriptor instead.
 func (*OutcomeFeed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OutcomeFeed) GetStream() string {
@@ -311,7 +381,7 @@ type UnfinishedRequest struct {
 
 func (x *UnfinishedRequest) Reset() {
 	*x = UnfinishedRequest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +393,7 @@ func (x *UnfinishedRequest) String() string {
 func (*UnfinishedRequest) ProtoMessage() {}
 
 func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +406,7 @@ func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedRequest.ProtoReflect.Descriptor instead.
 func (*UnfinishedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UnfinishedRequest) GetAccept() []byte {
@@ -393,7 +463,7 @@ type FeedExpiry struct {
 
 func (x *FeedExpiry) Reset() {
 	*x = FeedExpiry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +475,7 @@ func (x *FeedExpiry) String() string {
 func (*FeedExpiry) ProtoMessage() {}
 
 func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +488,7 @@ func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedExpiry.ProtoReflect.Descriptor instead.
 func (*FeedExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeedExpiry) GetEndOffset() uint64 {
@@ -446,7 +516,7 @@ type RecordManifest struct {
 
 func (x *RecordManifest) Reset() {
 	*x = RecordManifest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +528,7 @@ func (x *RecordManifest) String() string {
 func (*RecordManifest) ProtoMessage() {}
 
 func (x *RecordManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +541,7 @@ func (x *RecordManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordManifest.ProtoReflect.Descriptor instead.
 func (*RecordManifest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecordManifest) GetNextNumber() uint32 {
@@ -502,7 +572,7 @@ type RecordClass struct {
 
 func (x *RecordClass) Reset() {
 	*x = RecordClass{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +584,7 @@ func (x *RecordClass) String() string {
 func (*RecordClass) ProtoMessage() {}
 
 func (x *RecordClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +597,7 @@ func (x *RecordClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordClass.ProtoReflect.Descriptor instead.
 func (*RecordClass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordClass) GetRetentionBits() uint32 {
@@ -572,7 +642,7 @@ type RecordSegment struct {
 
 func (x *RecordSegment) Reset() {
 	*x = RecordSegment{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +654,7 @@ func (x *RecordSegment) String() string {
 func (*RecordSegment) ProtoMessage() {}
 
 func (x *RecordSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +667,7 @@ func (x *RecordSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSegment.ProtoReflect.Descriptor instead.
 func (*RecordSegment) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordSegment) GetNumber() uint32 {
@@ -640,7 +710,7 @@ type IndexRun struct {
 
 func (x *IndexRun) Reset() {
 	*x = IndexRun{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +722,7 @@ func (x *IndexRun) String() string {
 func (*IndexRun) ProtoMessage() {}
 
 func (x *IndexRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +735,7 @@ func (x *IndexRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRun.ProtoReflect.Descriptor instead.
 func (*IndexRun) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexRun) GetNumber() uint32 {
@@ -708,13 +778,15 @@ type StoredRecord struct {
 	Outcome []byte `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The XXH3 of the name of the request's payload_object, or 0.
 	PayloadNameHash uint64 `protobuf:"fixed64,15,opt,name=payload_name_hash,json=payloadNameHash,proto3" json:"payload_name_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Accept.due_clock_us. It is 0 in older records.
+	DueClockUs    int64 `protobuf:"zigzag64,7,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredRecord) Reset() {
 	*x = StoredRecord{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +798,7 @@ func (x *StoredRecord) String() string {
 func (*StoredRecord) ProtoMessage() {}
 
 func (x *StoredRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +811,7 @@ func (x *StoredRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRecord.ProtoReflect.Descriptor instead.
 func (*StoredRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredRecord) GetContentHash() []byte {
@@ -791,6 +863,13 @@ func (x *StoredRecord) GetPayloadNameHash() uint64 {
 	return 0
 }
 
+func (x *StoredRecord) GetDueClockUs() int64 {
+	if x != nil {
+		return x.DueClockUs
+	}
+	return 0
+}
+
 // FeedBlock holds consecutive effects of one log entry. Their offsets are not
 // set, because the block's key gives them.
 type FeedBlock struct {
@@ -802,7 +881,7 @@ type FeedBlock struct {
 
 func (x *FeedBlock) Reset() {
 	*x = FeedBlock{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +893,7 @@ func (x *FeedBlock) String() string {
 func (*FeedBlock) ProtoMessage() {}
 
 func (x *FeedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +906,7 @@ func (x *FeedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBlock.ProtoReflect.Descriptor instead.
 func (*FeedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedBlock) GetEffects() []*vireov1.Effect {
@@ -859,7 +938,7 @@ type RawEntry struct {
 
 func (x *RawEntry) Reset() {
 	*x = RawEntry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +950,7 @@ func (x *RawEntry) String() string {
 func (*RawEntry) ProtoMessage() {}
 
 func (x *RawEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +963,7 @@ func (x *RawEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawEntry.ProtoReflect.Descriptor instead.
 func (*RawEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RawEntry) GetClockUs() int64 {
@@ -999,7 +1078,7 @@ type RawCheckpoint struct {
 
 func (x *RawCheckpoint) Reset() {
 	*x = RawCheckpoint{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1090,7 @@ func (x *RawCheckpoint) String() string {
 func (*RawCheckpoint) ProtoMessage() {}
 
 func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1103,7 @@ func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCheckpoint.ProtoReflect.Descriptor instead.
 func (*RawCheckpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RawCheckpoint) GetId() *vireov1.RequestID {
@@ -1080,7 +1159,7 @@ type RawCompletion struct {
 
 func (x *RawCompletion) Reset() {
 	*x = RawCompletion{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1171,7 @@ func (x *RawCompletion) String() string {
 func (*RawCompletion) ProtoMessage() {}
 
 func (x *RawCompletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1184,7 @@ func (x *RawCompletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCompletion.ProtoReflect.Descriptor instead.
 func (*RawCompletion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RawCompletion) GetId() *vireov1.RequestID {
@@ -1134,7 +1213,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xba\x05\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\x8a\x06\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1157,7 +1236,12 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\tfeed_gaps\x18\x1f \x03(\v2\x11.vireo.v1.FeedGapR\bfeedGaps\x12(\n" +
 	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\x124\n" +
 	"\n" +
-	"moved_keys\x18) \x01(\v2\x15.vireo.wire.MovedKeysR\tmovedKeys\"\xe8\x01\n" +
+	"moved_keys\x18) \x01(\v2\x15.vireo.wire.MovedKeysR\tmovedKeys\x12N\n" +
+	"\x13retention_increases\x18* \x03(\v2\x1d.vireo.wire.RetentionIncreaseR\x12retentionIncreases\"z\n" +
+	"\x11RetentionIncrease\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x122\n" +
+	"\x15previous_retention_us\x18\x02 \x01(\x03R\x13previousRetentionUs\x12\x19\n" +
+	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"\xe8\x01\n" +
 	"\vOutcomeFeed\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
@@ -1202,7 +1286,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12!\n" +
 	"\ffilter_bytes\x18\x03 \x01(\x04R\vfilterBytes\x12\"\n" +
-	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\xdc\x01\n" +
+	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\xfe\x01\n" +
 	"\fStoredRecord\x12!\n" +
 	"\fcontent_hash\x18\x01 \x01(\fR\vcontentHash\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -1211,7 +1295,9 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\vdeadline_us\x18\x05 \x01(\x03R\n" +
 	"deadlineUs\x12\x18\n" +
 	"\aoutcome\x18\x06 \x01(\fR\aoutcome\x12*\n" +
-	"\x11payload_name_hash\x18\x0f \x01(\x06R\x0fpayloadNameHash\"7\n" +
+	"\x11payload_name_hash\x18\x0f \x01(\x06R\x0fpayloadNameHash\x12 \n" +
+	"\fdue_clock_us\x18\a \x01(\x12R\n" +
+	"dueClockUs\"7\n" +
 	"\tFeedBlock\x12*\n" +
 	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\x90\x04\n" +
 	"\bRawEntry\x12\x19\n" +
@@ -1256,60 +1342,62 @@ func file_internal_protocol_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_wire_store_proto_rawDescData
 }
 
-var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_wire_store_proto_goTypes = []any{
 	(*LedgerState)(nil),       // 0: vireo.wire.LedgerState
-	(*OutcomeFeed)(nil),       // 1: vireo.wire.OutcomeFeed
-	(*UnfinishedRequest)(nil), // 2: vireo.wire.UnfinishedRequest
-	(*FeedExpiry)(nil),        // 3: vireo.wire.FeedExpiry
-	(*RecordManifest)(nil),    // 4: vireo.wire.RecordManifest
-	(*RecordClass)(nil),       // 5: vireo.wire.RecordClass
-	(*RecordSegment)(nil),     // 6: vireo.wire.RecordSegment
-	(*IndexRun)(nil),          // 7: vireo.wire.IndexRun
-	(*StoredRecord)(nil),      // 8: vireo.wire.StoredRecord
-	(*FeedBlock)(nil),         // 9: vireo.wire.FeedBlock
-	(*RawEntry)(nil),          // 10: vireo.wire.RawEntry
-	(*RawCheckpoint)(nil),     // 11: vireo.wire.RawCheckpoint
-	(*RawCompletion)(nil),     // 12: vireo.wire.RawCompletion
-	(*vireov1.Chain)(nil),     // 13: vireo.v1.Chain
-	(*vireov1.Sink)(nil),      // 14: vireo.v1.Sink
-	(*vireov1.FeedGap)(nil),   // 15: vireo.v1.FeedGap
-	(*MovedKeys)(nil),         // 16: vireo.wire.MovedKeys
-	(*Retry)(nil),             // 17: vireo.wire.Retry
-	(*vireov1.Effect)(nil),    // 18: vireo.v1.Effect
-	(*Intent)(nil),            // 19: vireo.wire.Intent
-	(*SinkChange)(nil),        // 20: vireo.wire.SinkChange
-	(*HistoryRecord)(nil),     // 21: vireo.wire.HistoryRecord
-	(*vireov1.RequestID)(nil), // 22: vireo.v1.RequestID
+	(*RetentionIncrease)(nil), // 1: vireo.wire.RetentionIncrease
+	(*OutcomeFeed)(nil),       // 2: vireo.wire.OutcomeFeed
+	(*UnfinishedRequest)(nil), // 3: vireo.wire.UnfinishedRequest
+	(*FeedExpiry)(nil),        // 4: vireo.wire.FeedExpiry
+	(*RecordManifest)(nil),    // 5: vireo.wire.RecordManifest
+	(*RecordClass)(nil),       // 6: vireo.wire.RecordClass
+	(*RecordSegment)(nil),     // 7: vireo.wire.RecordSegment
+	(*IndexRun)(nil),          // 8: vireo.wire.IndexRun
+	(*StoredRecord)(nil),      // 9: vireo.wire.StoredRecord
+	(*FeedBlock)(nil),         // 10: vireo.wire.FeedBlock
+	(*RawEntry)(nil),          // 11: vireo.wire.RawEntry
+	(*RawCheckpoint)(nil),     // 12: vireo.wire.RawCheckpoint
+	(*RawCompletion)(nil),     // 13: vireo.wire.RawCompletion
+	(*vireov1.Chain)(nil),     // 14: vireo.v1.Chain
+	(*vireov1.Sink)(nil),      // 15: vireo.v1.Sink
+	(*vireov1.FeedGap)(nil),   // 16: vireo.v1.FeedGap
+	(*MovedKeys)(nil),         // 17: vireo.wire.MovedKeys
+	(*Retry)(nil),             // 18: vireo.wire.Retry
+	(*vireov1.Effect)(nil),    // 19: vireo.v1.Effect
+	(*Intent)(nil),            // 20: vireo.wire.Intent
+	(*SinkChange)(nil),        // 21: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 22: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 23: vireo.v1.RequestID
 }
 var file_internal_protocol_wire_store_proto_depIdxs = []int32{
-	13, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
-	2,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
-	4,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
-	3,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
-	14, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
-	1,  // 5: vireo.wire.LedgerState.outcome_feeds:type_name -> vireo.wire.OutcomeFeed
-	15, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
-	16, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
-	3,  // 8: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
-	14, // 9: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
-	15, // 10: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
-	17, // 11: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	5,  // 12: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
-	6,  // 13: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
-	7,  // 14: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	18, // 15: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	19, // 16: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
-	17, // 17: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
-	20, // 18: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	21, // 19: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
-	22, // 20: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
-	22, // 21: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
+	3,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
+	5,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
+	4,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
+	15, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
+	2,  // 5: vireo.wire.LedgerState.outcome_feeds:type_name -> vireo.wire.OutcomeFeed
+	16, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
+	17, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
+	1,  // 8: vireo.wire.LedgerState.retention_increases:type_name -> vireo.wire.RetentionIncrease
+	4,  // 9: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
+	15, // 10: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
+	16, // 11: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
+	18, // 12: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
+	6,  // 13: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	7,  // 14: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	8,  // 15: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	19, // 16: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	20, // 17: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	18, // 18: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	21, // 19: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	22, // 20: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	23, // 21: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	23, // 22: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_store_proto_init() }
@@ -1318,14 +1406,14 @@ func file_internal_protocol_wire_store_proto_init() {
 		return
 	}
 	file_internal_protocol_wire_ledger_proto_init()
-	file_internal_protocol_wire_store_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_protocol_wire_store_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_store_proto_rawDesc), len(file_internal_protocol_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
