@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"time"
@@ -58,7 +59,8 @@ func (l *leader) isOwnedByAnotherCell(payload *pb.Object) bool {
 func (l *leader) sweepObjects() {
 	for pause := chainPollInterval; l.sleep(pause) == nil; {
 		chain := l.node.ledger.Chain()
-		if chain.GetObjectStore() == nil {
+		// Until this cell is active, other nodes may be added under its index, and their objects have its prefix.
+		if id := l.node.identity; chain.GetObjectStore() == nil || id.Cell >= id.countCells(chain) {
 			pause = time.Second
 			continue
 		}
@@ -97,16 +99,15 @@ func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 	readName, stopListing := iter.Pull2(s.store.List(ctx, s.store.GetOwner(node.identity.Cell)))
 	defer stopListing()
 	for {
-		candidates, err := s.listCandidates(readName)
-		if err != nil || len(candidates) == 0 {
+		candidates, listError := s.listCandidates(readName)
+		err = cmp.Or(err, listError)
+		if len(candidates) == 0 {
 			return err
 		}
 		if err := s.fenceUploads(); err != nil {
 			return err
 		}
-		if err := s.deleteUnreferenced(candidates); err != nil {
-			return err
-		}
+		err = cmp.Or(err, s.deleteUnreferenced(candidates))
 	}
 }
 
@@ -154,7 +155,7 @@ func (l *leader) commitMinUploadIndex(minUploadIndex uint64) (uint64, error) {
 	})
 }
 
-// deleteUnreferenced is step 5.
+// deleteUnreferenced is step 5. It continues after an error unless the whole store fails.
 func (s *sweeper) deleteUnreferenced(candidates []objectname.Name) error {
 	unreferenced, err := s.leader.node.ledger.FilterUnreferenced(candidates)
 	if err != nil {
@@ -162,12 +163,19 @@ func (s *sweeper) deleteUnreferenced(candidates []objectname.Name) error {
 	}
 	deletions, ctx := errgroup.WithContext(s.leader.ctx)
 	deletions.SetLimit(concurrentDeletions)
-	for _, name := range unreferenced {
-		if ctx.Err() == nil {
-			deletions.Go(func() error { return s.store.Delete(ctx, name.String()) })
+	deleteErrors := make([]error, len(unreferenced))
+	for index, name := range unreferenced {
+		if ctx.Err() != nil {
+			break
 		}
+		deletions.Go(func() error {
+			if deleteErrors[index] = s.store.Delete(ctx, name.String()); deleteErrors[index] != nil {
+				return s.store.CheckAccess(ctx)
+			}
+			return nil
+		})
 	}
-	return deletions.Wait()
+	return cmp.Or(deletions.Wait(), cmp.Or(deleteErrors...))
 }
 
 // checkNewObjectStore tests the store that next adds, because its URL cannot be corrected later.

@@ -2,13 +2,21 @@ package cell_test
 
 import (
 	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/control"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
@@ -36,14 +44,7 @@ func TestRemovedPayloadIsNeverAccepted(t *testing.T) {
 	}
 	requireRefusal("has not reached this cell")
 
-	conn, err := control.NewLogNodeConn(transport.Dialer{Credentials: role.Credentials}, c.address)
-	require.NoError(t, err)
-	defer conn.Close()
-	_, err = control.UpdateChain(t.Context(), pb.NewAdminClient(conn), false, func(chain *pb.Chain) error {
-		chain.ObjectStore = settings
-		return nil
-	})
-	require.NoError(t, err)
+	c.addObjectStore(settings)
 	testwait.Until(t, "the payload is removed", func() bool {
 		_, err := store.ReadAll(t.Context(), streamName, payload)
 		return errors.Is(err, objectstore.ErrLost)
@@ -51,4 +52,81 @@ func TestRemovedPayloadIsNeverAccepted(t *testing.T) {
 	requireRefusal("sweep_interval")
 	c.restart()
 	requireRefusal("sweep_interval")
+}
+
+func (c *testCell) updateChainAt(address string, edit func(*pb.Chain) error) {
+	conn, err := control.NewLogNodeConn(transport.Dialer{Credentials: c.loadRole(pki.RoleGateway).Credentials}, address)
+	require.NoError(c.t, err)
+	defer conn.Close()
+	_, err = control.UpdateChain(c.t.Context(), pb.NewAdminClient(conn), false, edit)
+	require.NoError(c.t, err)
+}
+
+func (c *testCell) addObjectStore(settings *pb.ObjectStore) (edited *pb.Chain) {
+	c.updateChainAt(c.address, func(chain *pb.Chain) error {
+		chain.ObjectStore, edited = settings, chain
+		return nil
+	})
+	return edited
+}
+
+func TestCellThatWasNeverAddedRemovesNoObject(t *testing.T) {
+	c := startCell(t, "none")
+	chain := c.addObjectStore(&pb.ObjectStore{Url: "file://" + t.TempDir(), MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
+	cluster, directory, ports := c.loadRole(pki.RoleLog), t.TempDir(), new(localcluster.PortSet)
+	t.Cleanup(ports.ReleaseAll)
+	address, err := ports.ReserveAny()
+	require.NoError(t, err)
+	members := []config.Member{{Name: "unadded", Address: address}}
+	cluster.Cells, cluster.AddedCellCount, chain.Version = append(cluster.Cells, config.Cell{Members: members}), 1, 1
+	require.NoError(t, cell.Bootstrap(directory, cell.BootstrapOptions{ClusterID: cluster.ClusterID, Cell: 1, CellCount: 1, Name: "unadded", Members: members, Chain: chain}))
+	node, err := cell.Open(cell.Options{
+		Cluster: cluster, Name: "unadded", DataDirectory: directory, Dialer: transport.Dialer{Credentials: cluster.Credentials}, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	go func() { result <- node.Run(t.Context()) }()
+	t.Cleanup(func() { require.NoError(t, <-result) })
+	c.updateChainAt(address, func(*pb.Chain) error { return nil }) // waits for its election
+
+	store, err := objectstore.NewOpener(cluster.ClusterID, "").GetStore(t.Context(), chain)
+	require.NoError(t, err)
+	writeObject := func(cell int) (isRemoved func() bool) {
+		object, err := store.Write(t.Context(), objectname.New(store.GetOwner(cell), streamName, "key"), strings.NewReader("content"), nil)
+		require.NoError(t, err)
+		return func() bool {
+			_, err := store.ReadAll(t.Context(), streamName, object)
+			return errors.Is(err, objectstore.ErrLost)
+		}
+	}
+	isRemoved := writeObject(1)
+	for range 10 {
+		testwait.Until(t, "the active cell sweeps", writeObject(0))
+	}
+	require.False(t, isRemoved())
+}
+
+func TestSweepContinuesAfterUndeletableObjects(t *testing.T) {
+	const undeletableCount = 100
+	c := startCell(t, "none")
+	owner := objectname.Owner{ClusterID: c.loadRole(pki.RoleLog).ClusterID}
+	var isLastDeleted atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodGet:
+			fmt.Fprint(response, "<ListBucketResult>")
+			for nonce := range uint64(undeletableCount + 1) {
+				fmt.Fprintf(response, "<Contents><Key>%s</Key><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>", objectname.Name{Owner: owner, Nonce: nonce})
+			}
+			fmt.Fprint(response, "</ListBucketResult>")
+		case strings.HasSuffix(request.URL.Path, objectname.Name{Owner: owner, Nonce: undeletableCount}.String()):
+			isLastDeleted.CompareAndSwap(false, request.Method == http.MethodDelete)
+		default:
+			response.WriteHeader(http.StatusForbidden)
+		}
+	}))
+	t.Cleanup(server.Close)
+	url := "s3://bucket?region=test&anonymous=true&use_path_style=true&endpoint=" + server.URL
+	c.addObjectStore(&pb.ObjectStore{Url: url, MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
+	testwait.Until(t, "the last listed object is deleted", isLastDeleted.Load)
 }

@@ -1,51 +1,151 @@
 package objectstore
 
 import (
+	"cmp"
+	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
-	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
 )
+
+// The subdirectory CLUSTER_ID distinguishes a store from an empty mount point. The first write creates it,
+// and nothing removes it. Once a process knows that it has existed, its absence is an outage.
+
+// LocalDirectoryName is the store of `vireo up`, in its data directory.
+const LocalDirectoryName = "objects"
 
 // abandonedFileAge is far beyond any pause of a live writer. One whose file is removed
 // nevertheless fails, so a wrong clock loses nothing.
 const abandonedFileAge = 10 * time.Minute
 
+// openLocalDirectory takes DATA/cluster/ROLE, or DATA/ROLE if DATA is the output of a restore.
+// A path in the chain would tie a copy of DATA to the original's objects.
+func (s *Store) openLocalDirectory(roleDirectory string) error {
+	inner, outer := filepath.Join(roleDirectory, "..", LocalDirectoryName), filepath.Join(roleDirectory, "..", "..", LocalDirectoryName)
+	if _, err := os.Stat(inner); errors.Is(err, fs.ErrNotExist) {
+		return s.openDirectory(outer, true)
+	}
+	if previous := *s; previous.openDirectory(outer, false) == nil && previous.isClusterDirectoryRequired.Load() {
+		s.previous = &previous
+	}
+	return s.openDirectory(inner, true)
+}
+
 func (s *Store) openDirectory(directory string, mayCreate bool) (err error) {
-	s.directory = directory
-	// NoTempDir keeps a partial file on the store's file system, where List finds it after a crash.
-	s.bucket, err = fileblob.OpenBucket(directory, &fileblob.Options{
-		CreateDir: mayCreate, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite,
+	s.directory, s.isClusterDirectoryRequired = directory, new(atomic.Bool)
+	s.bucket, err = fileblob.OpenBucket(directory, &fileblob.Options{CreateDir: mayCreate, DirFileMode: 0o700})
+	if err == nil && mayCreate {
+		err = syncDirectory(os.Open(filepath.Dir(directory)))
+	}
+	return cmp.Or(err, s.checkDirectory())
+}
+
+// useClusterDirectory calls use with a handle, which an unmount cannot redirect. It returns nil
+// without that call if the cluster may never have written an object.
+func (s *Store) useClusterDirectory(use func(*os.Root) error) error {
+	isRequired := s.isClusterDirectoryRequired.Load()
+	root, err := os.OpenRoot(filepath.Join(s.directory, s.clusterID))
+	if errors.Is(err, fs.ErrNotExist) && !isRequired {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("the cluster's directory is unavailable; mount the store, or create that directory if the store is lost: %w", err)
+	}
+	defer root.Close()
+	s.isClusterDirectoryRequired.Store(true)
+	return use(root)
+}
+
+func (s *Store) checkDirectory() error {
+	return s.useClusterDirectory(func(*os.Root) error { return nil })
+}
+
+func (s *Store) hasFile(key string) (exists bool, err error) {
+	err = s.useClusterDirectory(func(root *os.Root) error {
+		_, err := root.Stat(strings.TrimPrefix(key, s.clusterID+"/"))
+		exists = err == nil
+		return ignoreNotExist(err)
 	})
-	if err != nil || !mayCreate {
+	return exists, err
+}
+
+// writeFile does not use fileblob, which would fill an empty mount point, sync nothing, and let every user read the file.
+func (s *Store) writeFile(ctx context.Context, key string, content io.Reader) error {
+	if !s.isClusterDirectoryRequired.Load() {
+		if err := os.Mkdir(filepath.Join(s.directory, s.clusterID), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		s.isClusterDirectoryRequired.Store(true)
+	}
+	return s.useClusterDirectory(func(root *os.Root) error {
+		name := strings.TrimPrefix(key, s.clusterID+"/")
+		err := createAtomically(ctx, root, name, content)
+		for name != "." && err == nil {
+			name = path.Dir(name)
+			err = syncDirectory(root.Open(name))
+		}
+		return cmp.Or(err, syncDirectory(os.Open(s.directory)))
+	})
+}
+
+func createAtomically(ctx context.Context, root *os.Root, name string, content io.Reader) error {
+	if err := root.MkdirAll(path.Dir(name), 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(directory))
-}
-
-// syncParents makes the directory entries that lead to name durable, which fileblob does not.
-func (s *Store) syncParents(name string) (err error) {
-	for s.directory != "" && name != "." && err == nil {
-		name = path.Dir(name)
-		err = syncDirectory(filepath.Join(s.directory, name))
-	}
-	return err
-}
-
-func syncDirectory(directory string) error {
-	file, err := os.Open(directory)
+	partialName := name + "." + rand.Text() + ".tmp"
+	file, err := root.OpenFile(partialName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	if _, err = io.Copy(file, content); err == nil {
+		err = file.Sync()
+	}
+	if err := cmp.Or(err, file.Close(), ctx.Err()); err != nil {
+		return errors.Join(err, root.Remove(partialName))
+	}
+	return root.Rename(partialName, name)
 }
 
-// isAbandonedFile recognizes the partial file of a writer that crashed.
-func (s *Store) isAbandonedFile(listed *blob.ListObject) bool {
-	return s.directory != "" && strings.HasSuffix(listed.Key, ".tmp") && time.Since(listed.ModTime) > abandonedFileAge
+// syncDirectory takes the results of an Open.
+func syncDirectory(directory *os.File, err error) error {
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// walkFiles passes the keys below prefix to visit until that returns false, and removes the partial files of
+// writers that crashed. It continues after an error, and returns the first.
+func (s *Store) walkFiles(ctx context.Context, prefix string, visit func(key string) bool) (firstError error) {
+	err := fs.WalkDir(os.DirFS(s.directory), path.Clean(prefix), func(key string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil || entry.IsDir():
+		case strings.HasSuffix(key, ".tmp"):
+			var info fs.FileInfo
+			if info, err = entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedFileAge {
+				err = os.Remove(filepath.Join(s.directory, key))
+			}
+		case !visit(key):
+			return fs.SkipAll
+		}
+		firstError = cmp.Or(firstError, ignoreNotExist(err))
+		return ctx.Err()
+	})
+	return cmp.Or(err, firstError, s.checkDirectory())
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

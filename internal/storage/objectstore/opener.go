@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"path/filepath"
 	"sync"
 
 	"gocloud.dev/blob"
@@ -59,8 +58,7 @@ func (o *Opener) open(ctx context.Context, chain *pb.Chain) (*Store, error) {
 	switch {
 	case err != nil:
 	case address == pb.LocalObjectStoreURL:
-		// The role's directory is DATA/cluster/ROLE. A path in the chain would tie a copy of DATA to the original's objects.
-		err = store.openDirectory(filepath.Join(o.roleDirectory, "..", "..", "objects"), true)
+		err = store.openLocalDirectory(o.roleDirectory)
 	case parsed.Scheme == "file":
 		err = store.openDirectory(parsed.Path, false)
 	case !blob.DefaultURLMux().ValidBucketScheme(parsed.Scheme):

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,12 +31,9 @@ func (s *Store) Open(ctx context.Context, stream string, object *pb.Object) (io.
 	r := &verifyingReader{object: object, remainingBytes: object.SizeBytes, hasher: xxh3.New(), watchdog: s.startWatchdog(ctx)}
 	defer r.watchdog.pause()
 	var err error
-	r.source, err = s.bucket.NewReader(r.watchdog.ctx, object.Name, nil)
+	r.source, err = s.openAnyCopy(r.watchdog.ctx, name)
 	if err != nil {
 		defer r.watchdog.stop()
-		if gcerrors.Code(err) == gcerrors.NotFound {
-			return nil, fmt.Errorf("%w: %s does not exist", ErrLost, object.Name)
-		}
 		return nil, fmt.Errorf("open an object: %w", r.watchdog.explainError(err))
 	}
 	if r.source.Size() != object.SizeBytes {
@@ -43,6 +41,41 @@ func (s *Store) Open(ctx context.Context, stream string, object *pb.Object) (io.
 		return nil, fmt.Errorf("%w: %s has %d bytes, expected %d", ErrLost, object.Name, r.source.Size(), object.SizeBytes)
 	}
 	return r, nil
+}
+
+// openAnyCopy returns ErrLost only if every location of name is known to lack it.
+func (s *Store) openAnyCopy(ctx context.Context, name objectname.Name) (*blob.Reader, error) {
+	isOwn := name.RestoreID == s.restoreID
+	if s.directory != "" && isOwn && s.previous == nil {
+		s.isClusterDirectoryRequired.Store(true) // the reference proves a write
+	}
+	reader, err := s.openKey(ctx, s.formatKey(name))
+	if errors.Is(err, ErrLost) && !isOwn {
+		reader, err = s.openKey(ctx, name.String()) // the backup may have had no objects
+	}
+	if errors.Is(err, ErrLost) && s.previous != nil {
+		return s.previous.openAnyCopy(ctx, name)
+	}
+	return reader, err
+}
+
+// openKey confirms "not found", which is also the answer of a proxy without a route and of an empty mount point.
+func (s *Store) openKey(ctx context.Context, key string) (*blob.Reader, error) {
+	reader, err := s.bucket.NewReader(ctx, key, nil)
+	if gcerrors.Code(err) != gcerrors.NotFound {
+		return reader, err
+	}
+	if exists, checkError := s.hasKey(ctx, key); exists || checkError != nil {
+		return nil, cmp.Or(checkError, err)
+	}
+	return nil, fmt.Errorf("%w: %s does not exist", ErrLost, key)
+}
+
+func (s *Store) hasKey(ctx context.Context, key string) (bool, error) {
+	if s.directory != "" {
+		return s.hasFile(key)
+	}
+	return s.hasKeyWithPrefix(ctx, key)
 }
 
 // ReadAll returns the content of object, which must be one of stream's.

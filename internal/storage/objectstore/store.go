@@ -5,6 +5,7 @@
 //
 //   - An object is written once, under a new name, and is durable when Write returns.
 //   - A read reaches io.EOF only if the content matches the reference's size and checksum.
+//   - An object is lost only if a store that works confirms its absence.
 //   - A stream reads only its own objects.
 //   - A transfer uses bounded memory, and fails if the store makes no progress.
 package objectstore
@@ -15,6 +16,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"gocloud.dev/blob"
@@ -23,7 +26,11 @@ import (
 	"example.com/vireo/internal/protocol/objectname"
 )
 
-const maxStallTimeout = 10 * time.Second
+const (
+	maxStallTimeout = 10 * time.Second
+	// restoredInfix is between an owner's prefix and the name of an object that a restore has copied from a backup.
+	restoredInfix = "restored/"
+)
 
 // Store is safe for concurrent use.
 type Store struct {
@@ -33,6 +40,19 @@ type Store struct {
 	clusterID    string
 	restoreID    uint64
 	stallTimeout time.Duration
+	// isClusterDirectoryRequired is nil unless the bucket is a directory.
+	isClusterDirectoryRequired *atomic.Bool
+	// previous is nil, or the directory beside a restored data directory in which earlier releases kept its objects.
+	previous *Store
+}
+
+// formatKey returns where this cluster keeps name. Its copy of an earlier cluster's object is below its own prefix,
+// because that cluster may still be removing objects.
+func (s *Store) formatKey(name objectname.Name) string {
+	if name.RestoreID == s.restoreID {
+		return name.String()
+	}
+	return s.GetOwner(int(name.Cell)).FormatPrefix() + restoredInfix + name.String()
 }
 
 // GetOwner returns the owner of the objects that are now written for cell.
@@ -49,54 +69,72 @@ func (s *Store) LimitStallTimeout(timeout time.Duration) *Store {
 
 // CheckAccess returns nil if the store answers a listing.
 func (s *Store) CheckAccess(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, s.stallTimeout)
-	defer cancel()
-	_, _, err := s.bucket.ListPage(ctx, blob.FirstPageToken, 1, &blob.ListOptions{Prefix: s.clusterID + "/"})
+	if s.directory != "" {
+		return s.checkDirectory()
+	}
+	_, err := s.hasKeyWithPrefix(ctx, s.clusterID+"/")
 	return err
 }
 
-// List yields the names of owner's objects, and stops after an error. On the way it removes
+func (s *Store) hasKeyWithPrefix(ctx context.Context, prefix string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.stallTimeout)
+	defer cancel()
+	listed, _, err := s.bucket.ListPage(ctx, blob.FirstPageToken, 1, &blob.ListOptions{Prefix: prefix})
+	return len(listed) > 0, err
+}
+
+// List yields the names of the objects that owner may remove, and stops after an error. On the way it removes
 // what crashed writers have left in a directory.
 func (s *Store) List(ctx context.Context, owner objectname.Owner) iter.Seq2[objectname.Name, error] {
-	listing := s.bucket.List(&blob.ListOptions{Prefix: owner.FormatPrefix()})
-	readKey := func() (string, error) {
-		ctx, cancel := context.WithTimeout(ctx, s.stallTimeout)
-		defer cancel()
-		listed, err := listing.Next(ctx)
-		if err != nil {
-			return "", err
-		}
-		if s.isAbandonedFile(listed) {
-			err = s.Delete(ctx, listed.Key)
-		}
-		return listed.Key, err
-	}
 	return func(yield func(objectname.Name, error) bool) {
-		for {
-			key, err := readKey()
-			if errors.Is(err, io.EOF) {
-				return
-			} else if err != nil {
-				yield(objectname.Name{}, fmt.Errorf("list objects: %w", err))
-				return
-			}
-			name, isObject := objectname.Parse(key)
-			if isObject && !yield(name, nil) {
-				return
-			}
+		prefix, isStopped := owner.FormatPrefix(), false
+		visit := func(key string) bool {
+			name, isObject := objectname.Parse(strings.TrimPrefix(key, prefix+restoredInfix))
+			isStopped = isObject && !yield(name, nil)
+			return !isStopped
+		}
+		err := s.walkKeys(ctx, prefix, visit)
+		if s.previous != nil && !isStopped {
+			err = errors.Join(err, s.previous.walkKeys(ctx, prefix, visit))
+		}
+		if err != nil && !isStopped {
+			yield(objectname.Name{}, fmt.Errorf("list objects: %w", err))
 		}
 	}
 }
 
-// Delete succeeds if the object does not exist.
+// walkKeys passes the keys below prefix to visit until that returns false.
+func (s *Store) walkKeys(ctx context.Context, prefix string, visit func(key string) bool) error {
+	if s.directory != "" {
+		return s.walkFiles(ctx, prefix, visit)
+	}
+	for listing := s.bucket.List(&blob.ListOptions{Prefix: prefix}); ; {
+		ctx, cancel := context.WithTimeout(ctx, s.stallTimeout)
+		listed, err := listing.Next(ctx)
+		cancel()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil || !visit(listed.Key) {
+			return err
+		}
+	}
+}
+
+// Delete succeeds if the object does not exist. Of an earlier cluster's object, it removes only this cluster's copy.
 func (s *Store) Delete(ctx context.Context, name string) error {
+	parsed, isValid := objectname.Parse(name)
+	if !isValid {
+		return ErrForeign
+	}
 	ctx, cancel := context.WithTimeout(ctx, s.stallTimeout)
 	defer cancel()
-	err := s.bucket.Delete(ctx, name)
-	if gcerrors.Code(err) == gcerrors.NotFound {
-		return nil
+	if err := s.bucket.Delete(ctx, s.formatKey(parsed)); gcerrors.Code(err) != gcerrors.NotFound {
+		return err
 	}
-	return err
+	if s.previous != nil {
+		return s.previous.Delete(ctx, name)
+	}
+	return nil
 }
 
 // watchdog cancels a transfer that waits for the store for too long. It is paused while the

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -91,4 +94,106 @@ func TestListRemovesOnlyAbandonedPartialFiles(t *testing.T) {
 	remaining, err := filepath.Glob(path + "*")
 	require.NoError(t, err)
 	require.Equal(t, []string{path + ".2.tmp", path + ".notes"}, remaining)
+}
+
+func writeObject(t *testing.T, store *Store) *pb.Object {
+	object, err := store.Write(t.Context(), objectname.New(store.GetOwner(1), "team", "key"), strings.NewReader("content"), nil)
+	require.NoError(t, err)
+	return object
+}
+
+func openURL(t *testing.T, url, roleDirectory string) *Store {
+	store, err := NewOpener("cluster", roleDirectory).GetStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: url}})
+	require.NoError(t, err)
+	return store
+}
+
+func requireOutage(t *testing.T, store *Store, object *pb.Object) {
+	_, err := store.ReadAll(t.Context(), "team", object)
+	require.Error(t, err)
+	require.NotErrorIs(t, err, ErrLost)
+	require.Error(t, store.CheckAccess(t.Context()))
+	_, err = store.Write(t.Context(), objectname.New(store.GetOwner(1), "team", "key"), strings.NewReader("content"), nil)
+	require.Error(t, err)
+}
+
+func TestEmptyMountPointIsAnOutage(t *testing.T) {
+	store, _ := openStore(t)
+	object, unmounted := writeObject(t, store), filepath.Join(t.TempDir(), "unmounted")
+	require.NoError(t, errors.Join(os.Rename(store.directory, unmounted), os.Mkdir(store.directory, 0o700)))
+	requireOutage(t, store, object)
+	requireOutage(t, openURL(t, "file://"+store.directory, ""), object)
+	require.NoError(t, errors.Join(os.Remove(store.directory), os.Rename(unmounted, store.directory)))
+	_, err := store.ReadAll(t.Context(), "team", object)
+	require.NoError(t, err)
+}
+
+func TestProxyWithoutARouteIsAnOutage(t *testing.T) {
+	var hasRoute atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if hasRoute.Load() && request.URL.Query().Has("list-type") {
+			fmt.Fprint(response, "<ListBucketResult></ListBucketResult>")
+			return
+		}
+		response.WriteHeader(http.StatusNotFound)
+	}))
+	defer server.Close()
+	store := openEndpoint(t, server.URL)
+	object := &pb.Object{Name: objectname.New(store.GetOwner(1), "team", "key").String()}
+	requireOutage(t, store, object)
+	hasRoute.Store(true)
+	_, err := store.ReadAll(t.Context(), "team", object)
+	require.ErrorIs(t, err, ErrLost)
+}
+
+func openEndpoint(t *testing.T, endpoint string) *Store {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	return openURL(t, "s3://bucket?region=test&use_path_style=true&endpoint="+endpoint, "")
+}
+
+func TestListContinuesAfterAPartialFileIsRenamed(t *testing.T) {
+	store, _ := openStore(t)
+	paths := []string{filepath.Join(store.directory, writeObject(t, store).Name), filepath.Join(store.directory, writeObject(t, store).Name)}
+	for _, path := range paths {
+		require.NoError(t, os.WriteFile(path+".1.tmp", nil, 0o600))
+	}
+	var isDone atomic.Bool
+	renamed := make(chan error)
+	go func() {
+		var err error
+		for err == nil && !isDone.Load() {
+			err = errors.Join(os.Rename(paths[0]+".1.tmp", paths[0]+".2.tmp"), os.Rename(paths[0]+".2.tmp", paths[0]+".1.tmp"))
+		}
+		renamed <- err
+	}()
+	defer func() {
+		isDone.Store(true)
+		require.NoError(t, <-renamed)
+	}()
+	for range 500 {
+		require.Len(t, listNames(t, store, 1), len(paths))
+	}
+}
+
+func TestOnlyItsOwnerCanReadAnObjectFile(t *testing.T) {
+	store, _ := openStore(t)
+	info, err := os.Stat(filepath.Join(store.directory, writeObject(t, store).Name))
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), info.Mode())
+}
+
+func TestLocalStoreOfARestoredDirectoryIsInsideIt(t *testing.T) {
+	dataDirectory := filepath.Join(t.TempDir(), "restored")
+	roleDirectory := filepath.Join(dataDirectory, "gateway")
+	outside := writeObject(t, openURL(t, pb.LocalObjectStoreURL, roleDirectory))
+	require.NoError(t, os.MkdirAll(filepath.Join(dataDirectory, "objects"), 0o700))
+	store := openURL(t, pb.LocalObjectStoreURL, roleDirectory)
+	_, err := store.ReadAll(t.Context(), "team", outside)
+	require.NoError(t, err)
+	require.FileExists(t, filepath.Join(dataDirectory, "objects", writeObject(t, store).Name))
+	require.Len(t, listNames(t, store, 1), 2)
+	require.NoError(t, store.Delete(t.Context(), outside.Name))
+	require.Len(t, listNames(t, store, 1), 1)
 }

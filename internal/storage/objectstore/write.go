@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/zeebo/xxh3"
 	"gocloud.dev/blob"
@@ -25,25 +24,22 @@ const (
 func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reader, getLogIndex func() uint64) (*pb.Object, error) {
 	content := &contentSource{source: source, hasher: xxh3.New(), watchdog: s.startWatchdog(ctx), getLogIndex: getLogIndex}
 	defer content.watchdog.stop()
-	key := name.String()
-	err := s.bucket.Upload(content.watchdog.ctx, key, content, &blob.WriterOptions{
-		ContentType: "application/octet-stream", BufferSize: partBytes, MaxConcurrency: concurrentParts,
-		BeforeWrite: func(convert func(any) bool) error {
-			convert(&content.file)
-			return nil
-		},
-	})
+	var err error
+	if key := s.formatKey(name); s.directory != "" {
+		err = s.writeFile(ctx, key, content)
+	} else {
+		err = s.bucket.Upload(content.watchdog.ctx, key, content, &blob.WriterOptions{
+			ContentType: "application/octet-stream", BufferSize: partBytes, MaxConcurrency: concurrentParts,
+		})
+	}
 	if content.err != nil && !content.isComplete() {
 		return nil, content.err
-	}
-	if err == nil {
-		err = s.syncParents(key)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("write an object: %w", content.watchdog.explainError(err))
 	}
 	checksum := content.hasher.Sum128().Bytes()
-	return &pb.Object{Name: key, SizeBytes: content.sizeBytes, Checksum: checksum[:], LogIndex: content.logIndex}, nil
+	return &pb.Object{Name: name.String(), SizeBytes: content.sizeBytes, Checksum: checksum[:], LogIndex: content.logIndex}, nil
 }
 
 // contentSource observes what a driver reads.
@@ -51,8 +47,6 @@ type contentSource struct {
 	source      io.Reader
 	watchdog    *watchdog
 	getLogIndex func() uint64
-	// file is the partial file in a directory, or nil.
-	file *os.File
 
 	hasher    *xxh3.Hasher
 	sizeBytes int64
@@ -61,7 +55,7 @@ type contentSource struct {
 	err error
 }
 
-// Read never returns data together with an error, so file holds everything when the end is reported.
+// Read never returns data together with an error, so the driver has everything when getLogIndex is called.
 func (c *contentSource) Read(buffer []byte) (count int, _ error) {
 	c.watchdog.pause()
 	defer c.watchdog.resume()
@@ -72,15 +66,6 @@ func (c *contentSource) Read(buffer []byte) (count int, _ error) {
 	}
 	if count > 0 || c.err == nil {
 		return count, nil
-	}
-	if c.isComplete() && c.file != nil {
-		if err := c.file.Sync(); err != nil {
-			c.err = err
-		}
-	}
-	if !c.isComplete() && c.file != nil {
-		// Otherwise fileblob completes the partial file. S3 needs the context to abort its upload.
-		c.watchdog.cancel(c.err)
 	}
 	if c.getLogIndex != nil {
 		c.logIndex, c.getLogIndex = c.getLogIndex(), nil
