@@ -79,6 +79,7 @@ func (l *Log) listSegments() ([]uint64, error) {
 		return nil, err
 	}
 	var sequences []uint64
+	var newestSequence uint64
 	for _, name := range names {
 		if strings.HasSuffix(name, spareSuffix) {
 			if err := l.fs.Remove(l.fs.PathJoin(l.directory, name)); err != nil {
@@ -89,11 +90,11 @@ func (l *Log) listSegments() ([]uint64, error) {
 			if err != nil {
 				return nil, fmt.Errorf("%w: %s has a segment named %q", ErrCorrupt, l.directory, name)
 			}
-			sequences = append(sequences, sequence)
+			sequences, newestSequence = append(sequences, sequence), max(newestSequence, sequence)
 		}
 	}
 	slices.Sort(sequences)
-	return sequences, nil
+	return sequences, l.checkMarker(names, newestSequence)
 }
 
 func (l *Log) replaySegment(sequence uint64, contents *Contents) error {
@@ -138,7 +139,8 @@ func (l *Log) checkPreviousSegment(sequence uint64, expectedBytes int64) error {
 		return fmt.Errorf("%w: the previous segment is missing", ErrCorrupt)
 	}
 	if previous.validBytes != expectedBytes {
-		return fmt.Errorf("%w: the previous segment has %d valid bytes, expected %d", ErrCorrupt, previous.validBytes, expectedBytes)
+		return fmt.Errorf("%w: the previous segment, %s, has %d valid bytes, expected %d",
+			ErrCorrupt, l.formatPath(previous.sequence, segmentSuffix), previous.validBytes, expectedBytes)
 	}
 	return nil
 }

@@ -13,6 +13,8 @@
 //     is followed by another one was damaged later.
 //   - A segment gets its name only after its first frame is synced, and that
 //     frame records the length of the previous segment.
+//   - A marker file names the newest segment and the size that its file had before
+//     the first frame, so neither its deletion nor its truncation passes for a torn write.
 //
 // Damage to the very last frame looks like a torn write. It makes the disk an
 // old copy, which the recovery protocol tolerates.
@@ -64,6 +66,8 @@ type Log struct {
 	file   vfs.File
 	salt   uint64
 	buffer []byte
+	// markerPath is "" until a marker exists.
+	markerPath string
 
 	mutex    sync.Mutex
 	segments []segment
@@ -145,6 +149,10 @@ func (l *Log) startSegment(previous segment, frame *logpb.Frame) error {
 	var salt [8]byte
 	_, _ = rand.Read(salt[:]) // documented never to fail
 	l.file, l.salt = file, binary.LittleEndian.Uint64(salt[:])
+	fileBytes, err := l.extendSegment()
+	if err != nil {
+		return err
+	}
 	frame.PreviousSegmentBytes = previous.validBytes
 	frameBytes, err := l.writeFrame(frame, 0)
 	if err != nil {
@@ -154,6 +162,9 @@ func (l *Log) startSegment(previous segment, frame *logpb.Frame) error {
 		return err
 	}
 	if err := pacedfs.SyncDirectory(l.fs, l.directory); err != nil {
+		return err
+	}
+	if err := l.writeMarker(sequence, fileBytes); err != nil {
 		return err
 	}
 	l.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -158,6 +159,34 @@ func TestTruncatedOrMissingSegmentIsDetected(t *testing.T) {
 	}
 }
 
+func TestTruncatedOrMissingNewestSegmentIsDetected(t *testing.T) {
+	for _, sizeBytes := range []int{blockBytes, blockBytes + 50, 2 * blockBytes, 2*blockBytes + 50} {
+		disk := writeLog(t, 11)
+		replaceFile(t, disk, 3, getFileData(t, disk, 3)[:sizeBytes])
+		_, err := readLastIndex(disk)
+		require.ErrorIs(t, err, ErrCorrupt, "truncated to %d bytes", sizeBytes)
+	}
+	for sequence, frameCount := range map[int]uint64{1: 3, 3: 11} {
+		disk := writeLog(t, frameCount)
+		require.NoError(t, disk.Remove(formatSegmentPath(sequence)))
+		_, err := readLastIndex(disk)
+		require.ErrorIs(t, err, ErrCorrupt)
+		require.ErrorContains(t, err, formatSegmentPath(sequence))
+	}
+}
+
+func TestLogOfAReleaseWithoutMarkersOpens(t *testing.T) {
+	disk := writeLog(t, 11)
+	replaceFile(t, disk, 3, getFileData(t, disk, 3)[:3*blockBytes])
+	formatMarkerPath := func(sequence int) string {
+		return testDirectory + "/" + fmt.Sprintf(markerFormat, sequence, testSegmentBytes)
+	}
+	require.NoError(t, disk.Rename(formatMarkerPath(3), formatMarkerPath(2)))
+	requireLastIndex(t, disk, 11, "after a rollback")
+	require.NoError(t, disk.Remove(formatMarkerPath(2)))
+	requireLastIndex(t, disk, 11, "before an upgrade")
+}
+
 func TestReadDetectsDamageAfterOpen(t *testing.T) {
 	disk := writeLog(t, 3)
 	log, _, err := Open(disk, testDirectory, testSegmentBytes)
@@ -248,13 +277,13 @@ func FuzzOpen(f *testing.F) {
 	f.Add([]byte(frameMagic), false)
 	f.Fuzz(func(t *testing.T, input []byte, isPayload bool) {
 		disk := writeLog(t, 2)
-		data := getFileData(t, disk, 1)
+		data := getFileData(t, disk, 1)[:2*blockBytes]
 		if isPayload {
 			header := binary.LittleEndian.AppendUint32(bytes.Clone(data[:16]), uint32(len(input)))
 			header = binary.LittleEndian.AppendUint32(header, crc32.Checksum(input, castagnoliTable))
 			data = append(data, binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoliTable))...)
 		}
-		replaceFile(t, disk, 1, append(data, input...))
+		replaceFile(t, disk, 1, slices.Concat(data, input, make([]byte, 2*blockBytes)))
 		log, contents, err := Open(disk, testDirectory, testSegmentBytes)
 		if err != nil {
 			if !errors.Is(err, ErrCorrupt) {
