@@ -57,7 +57,8 @@ func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.Se
 			return err
 		}
 		limiter := rate.NewLimiter(rate.Limit(request.MaxBytesPerSecond), snapshot.ChunkBytes)
-		return snapshot.ReadChunks(vfs.Default, directory, files, func(chunk *logpb.SnapshotChunk) error {
+		verify := s.node.ledger.NewSnapshotVerifier(directory, true)
+		return snapshot.ReadVerifiedChunks(stream.Context(), vfs.Default, directory, files, verify, func(chunk *logpb.SnapshotChunk) error {
 			if err := limiter.WaitN(stream.Context(), len(chunk.Data)); err != nil {
 				return err
 			}

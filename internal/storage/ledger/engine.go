@@ -88,7 +88,11 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 	if err != nil {
 		return nil, position{}, err
 	}
-	db, err := openDB(directory, saved.Index, newPebbleOptions(options, progress.fail))
+	dbFailure, failDB := context.WithCancelCause(context.Background())
+	db, err := openDB(directory, saved.Index, newPebbleOptions(options, func(err error) {
+		progress.fail(err)
+		failDB(err)
+	}))
 	if err != nil {
 		return nil, position{}, err
 	}
@@ -112,7 +116,7 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 	if !options.Synchronous {
 		e.goroutines.Go(e.runWriter)
 		e.goroutines.Go(e.runPersister)
-		e.goroutines.Go(func() { e.runMerger(ctx) })
+		e.goroutines.Go(func() { e.runMerger(ctx, dbFailure) })
 		e.goroutines.Go(func() { e.runScrubber(ctx) })
 		e.goroutines.Go(func() { e.runSpaceTicker(ctx) })
 	}

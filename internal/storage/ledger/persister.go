@@ -40,8 +40,8 @@ func (e *engine) runPersister() {
 	}
 }
 
-// runMerger is a goroutine of its own because a large merge takes minutes.
-func (e *engine) runMerger(ctx context.Context) {
+// runMerger is a goroutine of its own because a large merge takes minutes. dbFailure ends when Pebble reports an error.
+func (e *engine) runMerger(ctx, dbFailure context.Context) {
 	erasedFeedEnds := map[string]uint64{}
 	var erasedAt time.Time
 	for {
@@ -53,7 +53,8 @@ func (e *engine) runMerger(ctx context.Context) {
 				e.deletedFeedEnds.Range(func(key, value any) bool {
 					if feed, end := key.(string), value.(uint64); end > erasedFeedEnds[feed] {
 						// Pebble 2.1.7 panics if a compaction is cancelled after it was picked and before it starts.
-						err = e.db.Compact(context.WithoutCancel(ctx), makeFeedKey(feed, erasedFeedEnds[feed]), makeFeedKey(feed, end), false)
+						// So only a failure cancels it: it waits for a flush, which Pebble retries without limit.
+						err = e.db.Compact(dbFailure, makeFeedKey(feed, erasedFeedEnds[feed]), makeFeedKey(feed, end), false)
 						erasedFeedEnds[feed], erasedAt = end, time.Now()
 					}
 					return err == nil && ctx.Err() == nil

@@ -21,6 +21,7 @@ import (
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/storage/raftlog"
+	"example.com/vireo/internal/storage/raftlog/snapshot"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -108,6 +109,10 @@ func (m *listMachine) DurablePosition() (index, term uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.durable.Index, m.durable.Term
+}
+
+func (m *listMachine) NewSnapshotVerifier(string, bool) snapshot.Verifier {
+	return func(context.Context, string) error { return nil }
 }
 
 func (m *listMachine) Snapshot(directory string) (uint64, error) {

@@ -97,7 +97,7 @@ func (n *Node) sendSnapshot(ctx context.Context, transfer *snapshotTransfer, roo
 		}
 		transfer.totalBytes.Add(round.SentBytes)
 		n.options.Logger.Info("sending a snapshot", "member", transfer.member.Name, "index", round.Index, "round", round.Number, "bytes", round.SentBytes)
-		if err := sender.sendRound(ctx, filesystem, header, round.Directory); err != nil {
+		if err := sender.sendRound(ctx, filesystem, header, round.Directory, n.options.StateMachine.NewSnapshotVerifier(round.Directory, true)); err != nil {
 			return 0, err
 		}
 		if !round.HasSuccessor {
@@ -128,12 +128,12 @@ func newSnapshotSender(connection net.Conn, transfer *snapshotTransfer) snapshot
 	return s
 }
 
-func (s snapshotSender) sendRound(ctx context.Context, filesystem vfs.FS, header *logpb.SnapshotHeader, directory string) error {
+func (s snapshotSender) sendRound(ctx context.Context, filesystem vfs.FS, header *logpb.SnapshotHeader, directory string, verify snapshot.Verifier) error {
 	if err := errors.Join(s.link.Write(header), <-s.replies); err != nil {
 		return err
 	}
 	limiter := rate.NewLimiter(snapshotBytesPerSecond, 16*snapshot.ChunkBytes)
-	return snapshot.ReadChunks(filesystem, directory, header.Files, func(chunk *logpb.SnapshotChunk) error {
+	return snapshot.ReadVerifiedChunks(ctx, filesystem, directory, header.Files, verify, func(chunk *logpb.SnapshotChunk) error {
 		if err := limiter.WaitN(ctx, len(chunk.Data)); err != nil {
 			return err
 		}
@@ -213,8 +213,12 @@ func (n *Node) receiveRound(link *transport.Link, header *logpb.SnapshotHeader, 
 	if err := link.Write(&logpb.SnapshotReply{}); err != nil {
 		return err
 	}
-	return snapshot.WriteChunks(n.options.FS, directory, header.Files, func() (*logpb.SnapshotChunk, error) {
+	err = snapshot.WriteChunks(n.options.FS, directory, header.Files, func() (*logpb.SnapshotChunk, error) {
 		chunk := &logpb.SnapshotChunk{}
 		return chunk, link.Receive(chunk)
 	})
+	if err != nil {
+		return err
+	}
+	return n.options.StateMachine.NewSnapshotVerifier(directory, false).VerifyFiles(n.lifetime, header.Files)
 }

@@ -1,13 +1,22 @@
 package raftlog
 
-import "example.com/vireo/internal/storage/raftlog/replica"
+import (
+	"example.com/vireo/internal/storage/raftlog/replica"
+	"example.com/vireo/internal/storage/raftlog/snapshot"
+)
+
+// StateMachine is the replicated state that the log drives.
+type StateMachine interface {
+	replica.StateMachine
+	// NewSnapshotVerifier covers the snapshot in directory, which this node took if isLocal,
+	// and otherwise received. It may be called on any goroutine.
+	NewSnapshotVerifier(directory string, isLocal bool) snapshot.Verifier
+}
 
 // The types that a node shares with its deterministic core.
 type (
 	// Entry is a committed log entry.
 	Entry = replica.Entry
-	// StateMachine is the replicated state that the log drives.
-	StateMachine = replica.StateMachine
 	// Observer is told when this node gains and loses leadership.
 	Observer = replica.Observer
 	// Member identifies a log node.

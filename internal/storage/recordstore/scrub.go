@@ -2,6 +2,7 @@ package recordstore
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -9,6 +10,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -18,7 +20,7 @@ import (
 
 // Scrub verifies every checksum in the files of manifest, reading at most
 // bytesPerSecond. Most records are never looked up, so damage would otherwise stay
-// hidden while snapshots copy it to the other members. It skips the files that
+// hidden until the other members have some too. It skips the files that
 // have been removed since, and may run concurrently with any other call.
 func (s *Store) Scrub(ctx context.Context, manifest *wire.RecordManifest, bytesPerSecond rate.Limit) error {
 	scrubber := scrubber{directory: s.directory, limiter: rate.NewLimiter(bytesPerSecond, sequentialBytes)}
@@ -31,6 +33,56 @@ func (s *Store) Scrub(ctx context.Context, manifest *wire.RecordManifest, bytesP
 		}
 		for _, savedRun := range saved.Runs {
 			if err := scrubber.verifyRun(ctx, savedRun); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// CheckFiles returns an error if a file of manifest is missing.
+func (s *Store) CheckFiles(manifest *wire.RecordManifest) error {
+	for name := range NewVerifiers(s.directory.fs, s.directory.path, manifest) {
+		if _, err := s.directory.fs.Stat(s.directory.getPath(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NewVerifiers maps the name of each file of manifest to a function that verifies its checksums in path.
+func NewVerifiers(fs vfs.FS, path string, manifest *wire.RecordManifest) map[string]func(context.Context) error {
+	scrubber := scrubber{directory: directory{fs, path}, limiter: rate.NewLimiter(rate.Inf, 0)}
+	verifiers := map[string]func(context.Context) error{}
+	for _, saved := range manifest.GetClasses() {
+		for _, segment := range saved.Segments {
+			verifiers[formatFileName(segmentPrefix, segment.Number)] = func(ctx context.Context) error { return scrubber.verifySegment(ctx, segment, false) }
+		}
+		for _, savedRun := range saved.Runs {
+			verifiers[formatFileName(runPrefix, savedRun.Number)] = func(ctx context.Context) error { return scrubber.verifyRun(ctx, savedRun) }
+		}
+	}
+	return verifiers
+}
+
+// ScanRecords passes every record of manifest in path to visit, expired ones included.
+func ScanRecords(fs vfs.FS, path string, manifest *wire.RecordManifest, visit func(Record) error) error {
+	var content []byte
+	for _, saved := range manifest.GetClasses() {
+		for _, segment := range saved.Segments {
+			content = slices.Grow(content[:0], int(segment.Length))[:segment.Length]
+			err := directory{fs, path}.readFile(formatFileName(segmentPrefix, segment.Number), func(file vfs.File) error {
+				_, err := io.ReadFull(file, content)
+				return err
+			})
+			for input, offset := bytes.NewReader(content), 0; err == nil && offset < len(content); {
+				var record Record
+				if record, err = readRecord(input, int64(offset)); err == nil {
+					err = visit(record)
+				}
+				offset += recordHeaderBytes + len(record.Value) + checksumBytes
+			}
+			if err != nil {
 				return err
 			}
 		}
