@@ -34,7 +34,8 @@ type Request struct {
 	// process. If it is zero, the deadline counts from this call, and the
 	// outcome of a key that already exists is late.
 	StartedAt time.Time
-	// Resend must be set if an earlier call with this key ended as StatusUnknown.
+	// Resend must be set if an earlier call with this key ended as StatusUnknown. Without
+	// StartedAt it only looks the key up, because the first attempt may have run and expired.
 	Resend bool
 	// NoWait ends the call at StatusAccepted instead of at the outcome.
 	NoWait bool
@@ -53,7 +54,7 @@ const (
 	// StatusRefused means that the call added nothing and will never run.
 	StatusRefused Status = "refused"
 	// StatusUnknown means that the request may or may not be accepted. Submit
-	// the same key with Request.Resend.
+	// the same key with Request.Resend and the StartedAt of this answer.
 	StatusUnknown Status = "unknown"
 	// StatusError means that the call is invalid, unauthorized, conflicting or
 	// names an absent key.
@@ -83,6 +84,9 @@ type Answer struct {
 	Stages []*pb.StageTiming
 	// StageOrder holds the request's route as indexes of those names, unless they ascend. See pb.ListEnteredStages.
 	StageOrder []uint32
+	// StartedAt is the Request.StartedAt for a Resend or a Get that continues this call.
+	// It is zero after a Resend or a Get that had none.
+	StartedAt time.Time
 	// Elapsed is the time from Request.StartedAt to this answer.
 	Elapsed time.Duration
 	// Attempts counts the times that the call was sent to a gateway.

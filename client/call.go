@@ -32,6 +32,8 @@ type call struct {
 	isPayloadBorrowed bool
 	// isTimed means that request.StartedAt is known to be the key's first attempt.
 	isTimed bool
+	// firstAttemptAt is the value of Answer.StartedAt. It does not change.
+	firstAttemptAt time.Time
 	// isInDoubt means that an attempt may have been accepted, which rules out a refusal.
 	isInDoubt    bool
 	isRedirected bool
@@ -57,6 +59,9 @@ func newCall(request Request, isGet bool, handler Handler) *call {
 	}
 	if request.Key == "" && !isGet {
 		c.request.Key, c.isTimed = rand.Text(), true
+	}
+	if c.isTimed || !isGet && !request.Resend {
+		c.firstAttemptAt = c.request.StartedAt
 	}
 	if request.SizeBytes == 0 {
 		c.request.SizeBytes = int64(len(request.Payload))
@@ -96,6 +101,9 @@ func (c *call) encode(message *pb.Call, now time.Time) {
 		return
 	}
 	message.Resend = c.isInDoubt
+	if c.request.Resend && !c.isTimed {
+		message.ElapsedUs = pb.MaxElapsed.Microseconds()
+	}
 	message.DeadlineUs = c.request.Deadline.Microseconds()
 	message.Request.Payload = c.request.Payload
 	message.Request.SizeBytes = c.request.SizeBytes
@@ -142,6 +150,7 @@ func (c *call) finish(answer Answer) { c.handler.HandleAnswer(c.completeAnswer(a
 func (c *call) completeAnswer(answer Answer) Answer {
 	answer.Key = c.request.Key
 	answer.RequestID = c.acceptedID.Load()
+	answer.StartedAt = c.firstAttemptAt
 	answer.Elapsed = time.Since(c.request.StartedAt)
 	answer.Attempts = c.attemptCount
 	return answer

@@ -50,6 +50,8 @@ type Config struct {
 	Token     string
 	// TLS configures TLS connections; nil trusts the system's roots.
 	TLS *tls.Config
+	// AllowPlaintext permits an "http://" address whose host is not loopback.
+	AllowPlaintext bool
 	// ResendTimeout limits how long a call is resent without progress before it
 	// ends as StatusUnknown or StatusAccepted. 0 selects 30 s.
 	ResendTimeout time.Duration
@@ -170,7 +172,7 @@ func (c *Client) waitForAnswer(ctx context.Context, call *call) (Answer, error) 
 	case <-ctx.Done():
 		call.isAbandoned.Store(true)
 		call.upload.release()
-		answer := Answer{Status: StatusUnknown, Key: call.request.Key, RequestID: call.acceptedID.Load()}
+		answer := Answer{Status: StatusUnknown, Key: call.request.Key, RequestID: call.acceptedID.Load(), StartedAt: call.firstAttemptAt}
 		if answer.RequestID != nil {
 			answer.Status = StatusAccepted
 		}

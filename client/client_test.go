@@ -381,3 +381,12 @@ func TestAnswerForAnotherRequestIsNeverReturned(t *testing.T) {
 		require.Equal(t, "own", string(answer.Result))
 	}
 }
+
+func TestPlaintextOutsideLoopbackNeedsAnOptIn(t *testing.T) {
+	_, err := newGateway("http://gateway.invalid", Config{})
+	require.ErrorContains(t, err, "unencrypted")
+	_, err = newGateway("http://gateway.invalid", Config{AllowPlaintext: true})
+	require.NoError(t, err)
+	_, err = newGateway("http://[::1]:8080", Config{})
+	require.NoError(t, err)
+}

@@ -48,6 +48,9 @@ func newGateway(address string, config Config) (*gateway, error) {
 	if err != nil {
 		return nil, err
 	}
+	if host, _, _ := net.SplitHostPort(target); !usesTLS && !config.AllowPlaintext && !pki.IsLoopbackHost(host) {
+		return nil, fmt.Errorf("the token would reach %s unencrypted; use https, or set Config.AllowPlaintext or --allow-plaintext-token", target)
+	}
 	transportCredentials := insecure.NewCredentials()
 	if usesTLS {
 		transportCredentials = credentials.NewTLS(config.TLS)

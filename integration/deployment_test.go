@@ -81,9 +81,10 @@ func TestExtremeValidChainsStopNoLogNodeOrGateway(t *testing.T) {
 		chain.Version++
 		_, err = admin.Admin().ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: chain})
 		require.NoError(t, err)
+		startedAt := time.Now()
 		testwait.Until(t, "a request succeeds", func() bool {
 			for _, stream := range chain.Streams[len(original.Streams):] {
-				_, err = sdk.Submit(t.Context(), client.Request{Stream: stream.Name, Key: fmt.Sprint(chain.Version), Resend: true, NoWait: true})
+				_, err = sdk.Submit(t.Context(), client.Request{Stream: stream.Name, Key: fmt.Sprint(chain.Version), Resend: true, StartedAt: startedAt, NoWait: true})
 			}
 			return err == nil
 		})

@@ -3,10 +3,14 @@ package vireov1
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // MaxClockDrift bounds the rate difference of two machines' monotonic clocks.
 const MaxClockDrift = 2e-4
+
+// MaxElapsed limits Call.ElapsedUs, and is its value in a resend that does not know the time of its first attempt.
+const MaxElapsed = 365 * 24 * time.Hour
 
 // AcceptsObjectsKey is the metadata of an Exchange whose caller handles Outcome.ResultObject.
 const AcceptsObjectsKey = "vireo-accepts-objects"

@@ -27,11 +27,12 @@ const dialTimeout = 3 * time.Second
 // environment variable, and both override cluster.json. The exception is
 // --cluster, which overrides the variables that locate a cluster.
 type clientFlags struct {
-	urls          string
-	token         string
-	authorityPath string
-	clusterPath   string
-	needsAdmin    bool
+	urls            string
+	token           string
+	authorityPath   string
+	clusterPath     string
+	needsAdmin      bool
+	allowsPlaintext bool
 }
 
 // addClientFlags adds persistent flags, so subcommands of command inherit them.
@@ -47,6 +48,7 @@ func addClientFlags(command *cobra.Command, needsAdmin bool) *clientFlags {
 	flags.StringVar(&connection.token, "token", "", tokenUsage)
 	flags.StringVar(&connection.authorityPath, "ca-file", "", "PEM `file` of the authority that signed the gateways' certificate ($VIREO_CA_FILE)")
 	flags.StringVar(&connection.clusterPath, "cluster", "", "`path` of the cluster.json, or the data directory, of \"vireo up\" ($VIREO_CLUSTER)")
+	flags.BoolVar(&connection.allowsPlaintext, "allow-plaintext-token", false, "allow an http gateway URL whose host is not loopback ($VIREO_ALLOW_PLAINTEXT_TOKEN=true)")
 	return connection
 }
 
@@ -85,6 +87,7 @@ func (connection *clientFlags) buildConfig() (client.Config, error) {
 	config := client.Config{Token: strings.TrimSpace(token), Addresses: strings.FieldsFunc(
 		cmp.Or(connection.urls, urlVariable, strings.Join(manifest.GatewayURLs, ","), manifest.URL),
 		func(character rune) bool { return character == ',' || character == ' ' })}
+	config.AllowPlaintext = connection.allowsPlaintext || os.Getenv("VIREO_ALLOW_PLAINTEXT_TOKEN") == "true"
 	switch {
 	case len(config.Addresses) == 0:
 		return config, errors.New("no cluster is selected: pass --cluster with the data directory of \"vireo up\", or --url (or set VIREO_CLUSTER or VIREO_URL)")

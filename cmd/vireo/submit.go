@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,9 +33,14 @@ func newSubmitCommand() *cobra.Command {
 	flags.Int64Var(&call.request.SizeBytes, "size-bytes", 0, "size of the document that the payload refers to (default: the payload's length)")
 	flags.StringVar(&call.request.Type, "type", "", "`type` of the document")
 	flags.DurationVar(&call.request.Deadline, "deadline", 0, "deadline, such as 500ms (default: the stream's)")
-	flags.BoolVar(&call.request.Resend, "resend", false, "an earlier attempt with this --key ended as unknown")
+	flags.BoolVar(&call.request.Resend, "resend", false, "an earlier attempt with this --key ended as unknown; without --started-at, the key is only looked up")
+	flags.TimeVar(&call.request.StartedAt, "started-at", time.Time{}, []string{time.RFC3339Nano}, "with --resend, the `time` that the first attempt printed")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		switch {
+		case flags.Changed("started-at") && !call.request.Resend:
+			return errors.New("--started-at needs --resend")
+		case call.request.StartedAt.After(time.Now()):
+			return errors.New("--started-at is in the future")
 		case call.request.Resend && call.request.Key == "":
 			return errors.New("--resend needs the --key of the first attempt")
 		case flags.Changed("data") && len(arguments) > 0:
@@ -55,9 +61,26 @@ func newSubmitCommand() *cobra.Command {
 				return err
 			}
 		}
-		return call.run(command, (*client.Client).Submit)
+		if !call.request.Resend {
+			call.request.StartedAt = time.Now() // the deadline includes the wait for a connection
+		}
+		return call.run(command, submitRequest)
 	}
 	return command
+}
+
+func submitRequest(cluster *client.Client, ctx context.Context, request client.Request) (client.Answer, error) { //nolint:revive // the form of a method expression
+	answer, err := cluster.Submit(ctx, request)
+	switch answer.Status {
+	case client.StatusSucceeded, client.StatusFailed:
+		// This process has not timed the first attempt of a resend, or of a key that another process can have submitted.
+		answer.Late = answer.Late || request.Resend || answer.Duplicate && request.Key != ""
+	case client.StatusUnknown:
+		if !request.Resend {
+			err = fmt.Errorf("%w; repeat the command with this --key and --resend --started-at %s", err, answer.StartedAt.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return answer, err
 }
 
 // setPayload streams a large file. Any other input is read into memory, because a resend
@@ -111,21 +134,45 @@ func (call *callFlags) run(command *cobra.Command, send func(*client.Client, con
 	switch {
 	case answer.Status == client.StatusError:
 	case !call.isRaw:
-		encoder := json.NewEncoder(command.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		err = encoder.Encode(convertAnswer(call.request.Stream, answer, cluster.ListStageNames()))
+		err = printDocument(command.OutOrStdout(), convertAnswer(call.request.Stream, answer, cluster.ListStageNames()), answer)
 		if answer.Late && !answer.CompletedLate && answer.Duplicate {
 			fmt.Fprintln(command.ErrOrStderr(), `The request completed on time ("completed_late": false). "late" describes this delivery, `+
 				"which is not known to be within the deadline of the key's first submission.")
 		}
 	case answer.Status == client.StatusAccepted && callError == nil:
-		return fmt.Errorf("request %q is accepted and has no result yet", answer.Key)
+		if command.Name() == "get" { // empty output would pass for the result
+			return fmt.Errorf("request %q is accepted and has no result yet", answer.Key)
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "Request %q is accepted and has no result yet.\n", answer.Key)
 	default:
 		_, err = command.OutOrStdout().Write(answer.Result)
+		if isLate(answer) {
+			fmt.Fprintf(command.ErrOrStderr(), "Request %q is late: this delivery is not known to be within its deadline of %v (completed_late: %t).\n",
+				answer.Key, answer.Deadline, answer.CompletedLate)
+		}
 	}
 	if callError != nil {
 		return fmt.Errorf("request %q: %s: %w", answer.Key, answer.Status, callError)
 	}
+	return err
+}
+
+// isLate judges an outcome by the present time. It is false for any other answer.
+func isLate(answer client.Answer) bool {
+	return answer.Late || answer.Deadline > 0 && time.Since(answer.StartedAt) > answer.Deadline
+}
+
+// printDocument repeats the verdict on answer after the encoding, which takes long for a large result.
+func printDocument(output io.Writer, document *answerjson.Document, answer client.Answer) error {
+	content, err := json.MarshalIndent(document, "", "  ")
+	if err != nil {
+		return err
+	}
+	content = append(content, '\n')
+	if isLate(answer) {
+		content = bytes.Replace(content, []byte(`"late": false`), []byte(`"late": true`), 1)
+	}
+	_, err = output.Write(content)
 	return err
 }
 

@@ -72,3 +72,12 @@ def test_file_that_shrinks_is_an_error(submit: Submit) -> None:
 
     with pytest.raises(vireo.RequestError, match="the payload ended after"):
         submit("team", ShrinkingFile(DOCUMENT), "shrinking")
+
+
+@pytest.mark.parametrize("size_bytes", [10, len(DOCUMENT)])
+def test_repeat_with_the_same_file_sends_the_same_document(submit: Submit, size_bytes: int) -> None:
+    document = DOCUMENT[:size_bytes]
+    file = io.BytesIO(b"header" + document)
+    file.seek(len(b"header"))
+    assert submit("paused", file, "refused").status == "refused"
+    assert submit("team", file, f"repeat {size_bytes}").result == document[::-1]

@@ -13,6 +13,8 @@ type clockAnchor struct {
 	term uint64 // 0 while there is no estimate
 	// clock is the log clock at the local time anchoredAt.
 	clock, anchoredAt time.Duration
+	// commitDelay is the longest time from an entry's clock to its commit here, since the last one below normalCommitDelay.
+	commitDelay time.Duration
 }
 
 // observe records a committed entry. An entry that is not live says nothing
@@ -23,6 +25,10 @@ func (a *clockAnchor) observe(now time.Duration, term uint64, clock time.Duratio
 	}
 	if estimate, known := a.estimate(now); isLive && (!known || clock > estimate) {
 		*a = clockAnchor{term: term, clock: clock, anchoredAt: now}
+	} else if estimate-clock < normalCommitDelay {
+		a.commitDelay = 0
+	} else {
+		a.commitDelay = max(a.commitDelay, estimate-clock)
 	}
 }
 
@@ -67,11 +73,4 @@ func (e *delayEstimator) measureDelay(now, sentTime time.Duration) time.Duration
 	}
 	e.minOffset = min(e.minOffset, offset)
 	return offset - min(e.minOffset, e.previousMinOffset)
-}
-
-// estimateClockOffset returns what converts the node's clock to the log clock.
-func (n *Node) estimateClockOffset() (offset time.Duration, isKnown bool) {
-	now := n.getTime()
-	clock, isKnown := n.anchor.estimate(now)
-	return max(clock, n.ledger.Clock()) - now, isKnown
 }

@@ -3,6 +3,8 @@ package cell
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestClockAnchor(t *testing.T) {
@@ -72,4 +74,26 @@ func TestDelayEstimator(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNewTermOmitsTheWaitForACommitFromTheLogClock(t *testing.T) {
+	const second = time.Second
+	startTerm := func(committedAt time.Duration) *leader {
+		var anchor clockAnchor
+		anchor.observe(0, 1, 100*second, true)
+		anchor.observe(committedAt, 1, 101*second, false)
+		anchor.observe(max(committedAt, 2*second), 1, 102*second, false)
+		l := &leader{term: 2, retentionTolerance: time.Minute}
+		l.init(60 * second)
+		l.startClock(&anchor, 102*second)
+		return l
+	}
+	delayed := startTerm(60 * second)
+	require.Equal(t, 101*second, delayed.now+delayed.clockOffset, "the clock of the first delayed entry")
+	require.InDelta(t, 59, delayed.clockRewind.Seconds(), 0.1)
+	require.True(t, delayed.proposals.uncommitted[0].entry.ClockLost)
+
+	timely := startTerm(second)
+	require.InDelta(t, 160, (timely.now + timely.clockOffset).Seconds(), 0.1)
+	require.Empty(t, timely.proposals.uncommitted)
 }

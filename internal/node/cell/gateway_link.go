@@ -39,6 +39,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			hello.GetName(), hello.GetCell(), hello.GetCellCount(), n.name, n.identity.Cell, n.identity.OriginalCellCount)
 		return n.reject(link, &wire.ToGateway{Rejection: reason}, reason)
 	}
+	connectedAt := n.getTime()
 	gateway := n.peers.add(link, hello.Name, true)
 	defer n.peers.remove(gateway)
 	lookups := make(chan *submissionBatch, lookupQueueLength)
@@ -74,6 +75,8 @@ func (n *Node) serveGateway(link *transport.Link) error {
 		}
 		if len(message.Submissions) > 0 {
 			batch := &submissionBatch{gateway: session, sentAt: receivedAt - delay, delay: delay, submissions: message.Submissions}
+			// The gateway sends nothing to a term before this link has announced it.
+			batch.minSentClock = max(wire.FromMicroseconds(message.MinLogClockUs), max(connectedAt, l.startedAt)+l.clockOffset)
 			if len(batch.submissions) <= maxDirectSubmissions && l.lookUpKeysInMemory(batch) {
 				l.receiveSubmissions(batch)
 			} else {

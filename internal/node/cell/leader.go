@@ -47,6 +47,8 @@ type leader struct {
 	movedKeys atomic.Pointer[wire.MovedKeys]
 	// clockOffset converts the node's clock to the log clock. It does not change.
 	clockOffset time.Duration
+	// clockRewind is how far the term's log clock is behind that of the previous term.
+	clockRewind time.Duration
 	// clockLostTerm is the last term that began after an outage of unknown length, or 0.
 	clockLostTerm uint64
 
@@ -61,6 +63,11 @@ type leader struct {
 	streamStatus  []*pb.StreamStatus
 	// isChainChanging is set while a new chain version is proposed.
 	isChainChanging bool
+
+	retentionIncreases []*wire.RetentionIncrease
+	retentionTolerance time.Duration
+	// isResigning stops further proposals.
+	isResigning bool
 
 	proposals proposals
 	index     requestIndex
@@ -91,10 +98,7 @@ func newLeader(node *Node, term uint64) *leader {
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
 	l.ctx, l.cancel = context.WithCancel(node.running)
-	var isClockKnown bool
-	if l.clockOffset, isClockKnown = node.estimateClockOffset(); !isClockKnown {
-		l.proposals.open(l.now, 0).entry.ClockLost, l.clockLostTerm = true, term
-	}
+	l.startClock(&node.anchor, node.ledger.Clock())
 	l.core = dispatch.NewLeader(l.now, dispatch.LeaderConfig{
 		Name: node.name, Cell: node.identity.Cell, CellCount: node.identity.countSharingCells(l.chain), Term: term, Chain: l.chain,
 		Model: node.ledger.Model(), ParsePolicy: node.parsePolicy, ClockOffset: l.clockOffset,
@@ -169,6 +173,8 @@ func (l *leader) setChain(chain *pb.Chain) {
 	l.chain = chain
 	l.publishedTable.Store(route.NewTable(chain))
 	l.streamIndexes = indexStreams(chain)
+	l.retentionIncreases = l.node.ledger.ListRetentionIncreases()
+	l.retentionTolerance = computeRetentionTolerance(chain)
 	for _, stream := range chain.Streams[len(l.streamStatus):] {
 		l.streamStatus = append(l.streamStatus, &pb.StreamStatus{Name: stream.Name})
 	}

@@ -100,7 +100,8 @@ func (p *proposals) getCommitDelay(now time.Duration) time.Duration {
 // it must be called again.
 func (l *leader) propose() (wakeAt time.Duration) {
 	p := &l.proposals
-	for p.proposedCount < len(p.uncommitted) {
+	l.checkCommitDelay()
+	for p.proposedCount < len(p.uncommitted) && !l.isResigning {
 		next := p.uncommitted[p.proposedCount]
 		if next.bytes < maxEntryBytes && l.now < p.proposedAt+proposalInterval {
 			return p.proposedAt + proposalInterval

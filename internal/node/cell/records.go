@@ -15,7 +15,7 @@ func (l *leader) logRecord(record dispatch.Record) {
 		sizeBytes = len(record.Request.Accept)
 	case dispatch.RecordCompletion:
 		r := getRequest(record.Request)
-		r.isLate, sizeBytes = l.now > r.dueAt, dispatch.CountOutputBytes(record.Item)
+		r.isLate, sizeBytes = r.isLate || l.now > r.dueAt, dispatch.CountOutputBytes(record.Item)
 	case dispatch.RecordCheckpoint:
 		sizeBytes = dispatch.CountOutputBytes(record.Item)
 	}
@@ -25,6 +25,7 @@ func (l *leader) logRecord(record dispatch.Record) {
 
 // handleCommit does the work that waited for the oldest proposal.
 func (l *leader) handleCommit(index uint64) {
+	l.checkCommitDelay()
 	committed := l.proposals.takeOldest(index)
 	l.core.RecordCommitDelay(l.now, l.now-committed.proposedAt)
 	prefetchRecords(committed.records)
@@ -59,7 +60,7 @@ func (l *leader) finish(r *request, outcome *wire.Item, commitIndex uint64) {
 	switch status := l.streamStatus[r.Stream]; {
 	case outcome.Failure != nil:
 		status.Failed++
-	case l.now > r.dueAt:
+	case r.isLate || l.now > r.dueAt:
 		status.Late++
 	default:
 		status.OnTime++

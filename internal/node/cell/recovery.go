@@ -146,12 +146,9 @@ func (l *leader) recoverRequests(recovered *recovery) error {
 		if r.state == stateFinished {
 			continue
 		}
-		dueAt := r.dueAt - l.clockOffset
-		// The outage before clockLostTerm may have been of any length.
-		if r.ID.Term < l.clockLostTerm {
-			dueAt = min(dueAt, now-1)
-		}
-		r.assignStream(r.Stream, dueAt, 0)
+		// The outage before clockLostTerm may have been of any length, so the request is neither provably on time nor provably past dueAt.
+		r.isLate = r.ID.Term < l.clockLostTerm
+		r.assignStream(r.Stream, r.dueAt-l.clockOffset-l.clockRewind, 0)
 		l.core.Recover(now, &r.Request)
 	}
 	l.node.logger.Info("leading the cell", "term", l.term,

@@ -27,7 +27,7 @@ type request struct {
 	id         pb.RequestID
 	digest     slot.Digest
 	indexEntry hashindex.Entry[slot.Digest, request]
-	// dueAt is the end of deadline on the node's clock.
+	// dueAt is the latest time, on the node's clock, at which deadline can end.
 	deadline, dueAt time.Duration
 	state           requestState
 

@@ -22,7 +22,9 @@ type submissionBatch struct {
 	gateway *gatewaySession
 	// sentAt is delay before the message was read.
 	sentAt, delay time.Duration
-	submissions   []*wire.Submission
+	// minSentClock is a lower bound of the log clock at which the gateway sent the message.
+	minSentClock time.Duration
+	submissions  []*wire.Submission
 	// candidates holds, by submission, the request to track if the key is new.
 	// It is nil where the mode accepts nothing.
 	candidates []*request
@@ -144,6 +146,9 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.attachDuplicate(caller, submission, original)
 		case batch.records[index] != nil:
 			l.replyStored(caller, submission, batch.records[index])
+		case l.mayHaveExpired(batch, submission, l.chain.Streams[stream]):
+			l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeResendExpired,
+				"the key is not stored, but the first attempt may have run and expired under the retention that the stream had then")
 		case fence.Excludes(digest):
 			movedTags = append(movedTags, submission.Tag)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT && objectRefusal != "":

@@ -1,20 +1,18 @@
 package gateway
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
 )
 
 // These limits keep the arithmetic on times and costs far from overflow.
 const (
 	maxDeadline  = 24 * time.Hour
-	maxElapsed   = 365 * 24 * time.Hour
 	maxSizeBytes = 1 << 40
 )
 
@@ -53,6 +51,10 @@ type call struct {
 	// The deadline began at most maxStartError before startedAt, unless isStartUnbounded.
 	maxStartError    time.Duration
 	isStartUnbounded bool
+	// isStartUnknown marks a resend whose client does not know the time of the first attempt.
+	isStartUnknown bool
+	// sentAt is the earliest known time at which the client can have sent the last byte of this attempt.
+	sentAt time.Duration
 	// trace is nil unless the call is a sampled submission.
 	trace *tracing.Submission
 
@@ -92,7 +94,10 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 		clientTag: message.Tag, stream: stream, key: request.Key,
 		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend, isCancel: message.Cancel,
 		deadline:  wire.FromMicroseconds(stream.DeadlineUs),
-		startedAt: receivedAt - wire.FromMicroseconds(message.ElapsedUs), receivedAt: receivedAt,
+		startedAt: receivedAt - wire.FromMicroseconds(message.ElapsedUs), receivedAt: receivedAt, sentAt: receivedAt,
+	}
+	if message.Resend && message.ElapsedUs == pb.MaxElapsed.Microseconds() {
+		c.isStartUnknown, c.startedAt = true, receivedAt
 	}
 	g.cells.current.Load().assignRoutes(c)
 	if message.DeadlineUs != 0 {
@@ -118,8 +123,8 @@ func checkRanges(message *pb.Call) *pb.Error {
 		return newInvalidError("size_bytes is %d; expected 0 to %d", message.Request.SizeBytes, int64(maxSizeBytes))
 	case message.DeadlineUs < 0 || message.DeadlineUs > maxDeadline.Microseconds():
 		return newInvalidError("the deadline is %d ms; expected at most %d ms", message.DeadlineUs/1000, maxDeadline.Milliseconds())
-	case message.ElapsedUs < 0 || message.ElapsedUs > maxElapsed.Microseconds():
-		return newInvalidError("the elapsed time is %d ms; expected 0 to %d ms", message.ElapsedUs/1000, maxElapsed.Milliseconds())
+	case message.ElapsedUs < 0 || message.ElapsedUs > pb.MaxElapsed.Microseconds():
+		return newInvalidError("the elapsed time is %d ms; expected 0 to %d ms", message.ElapsedUs/1000, pb.MaxElapsed.Milliseconds())
 	}
 	return nil
 }
@@ -139,16 +144,37 @@ func (c *call) isTighterThanAllowed() bool {
 // by the time that this one reaches the leader. Accepting it then would run the request
 // twice. Half of the retention is the margin for the way to the leader.
 func (c *call) mayHaveExpired(now time.Duration) bool {
-	return !c.canBeRefused() && now-c.startedAt >= c.getRetention()/2
+	return c.isStartUnknown || !c.canBeRefused() && c.getMaxAge(now) >= ledger.GetRetention(c.stream.Stream)/2
 }
 
-func (c *call) getRetention() time.Duration {
-	return cmp.Or(wire.FromMicroseconds(c.stream.RetentionUs), config.DefaultRetention)
+// getMaxAge returns the value of wire.Submission.MaxAgeUs. A client resends only after it has given up on its first attempt,
+// which is then either incomplete or was sent earlier.
+func (c *call) getMaxAge(now time.Duration) time.Duration {
+	if c.isResend {
+		return max(now-c.startedAt+c.maxStartError, time.Microsecond)
+	}
+	return max(now-c.sentAt, time.Microsecond)
+}
+
+// explainExpiry names the cause in a reply that has not found the key of the submission c.
+func (c *call) explainExpiry(reply *pb.Reply, now time.Duration) {
+	isExpired := reply.Error.GetCode() == pb.CodeResendExpired
+	switch {
+	case reply.Status == pb.Status_STATUS_UNKNOWN && c.mayHaveExpired(now):
+		reply.Error, c.isRetryFutile = c.describeExpiry(), true
+	case isExpired && reply.Status == pb.Status_STATUS_REFUSED:
+		reply.Error = &pb.Error{Code: pb.CodeUnavailable, Message: "this attempt reached the leader so late that a resend of it may have run and expired"}
+	case isExpired:
+		c.isRetryFutile = true
+	}
 }
 
 func (c *call) describeExpiry() *pb.Error {
+	if c.isStartUnknown {
+		return &pb.Error{Code: pb.CodeResendExpired, Message: "the key is not stored, and the resend does not state the time of the first attempt, which may have run and expired"}
+	}
 	return &pb.Error{Code: pb.CodeResendExpired, Message: fmt.Sprintf(
-		"the key is not stored, but more than half of the stream's retention of %v has passed since the first attempt, which may have run and expired", c.getRetention())}
+		"the key is not stored, but more than half of the stream's retention of %v has passed since the first attempt, which may have run and expired", ledger.GetRetention(c.stream.Stream))}
 }
 
 // describeRefusal returns the message for a refusal code.

@@ -240,6 +240,9 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	default:
 		submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_RESEND_LOOKUP
 	}
+	if c.request != nil {
+		submission.MaxAgeUs = c.getMaxAge(now).Microseconds()
+	}
 	c.isResent, c.isSent = c.isSent, true
 	r.outgoing = append(r.outgoing, submission)
 	if r.outgoingBytes += submissionOverheadSize + len(submission.Request.Payload); r.outgoingBytes >= maxFrameBytes {
@@ -251,7 +254,9 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 // resent to the next leader.
 func (r *route) flushLocked(now time.Duration) {
 	if len(r.outgoing) > 0 {
-		_ = r.leader.link.Queue(&wire.FromGateway{Term: r.term, ClockUs: now.Microseconds(), Submissions: slices.Clone(r.outgoing)})
+		_ = r.leader.link.Queue(&wire.FromGateway{
+			Term: r.term, ClockUs: now.Microseconds(), MinLogClockUs: r.leader.getMinLogClock(now).Microseconds(), Submissions: slices.Clone(r.outgoing),
+		})
 		r.leader.scheduleWrite(r.gateway.getTime(), r.gateway.getWriteInterval()) // a scheduled write may have happened since now
 		clear(r.outgoing)
 		r.outgoing, r.outgoingBytes = r.outgoing[:0], 0
@@ -313,8 +318,8 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 		if reply.Status == pb.Status_STATUS_REFUSED && (c.isResend || c.isResent) {
 			reply.Status = pb.Status_STATUS_UNKNOWN
 		}
-		if reply.Status == pb.Status_STATUS_UNKNOWN && c.request != nil && c.mayHaveExpired(now) {
-			reply.Error, c.isRetryFutile = c.describeExpiry(), true
+		if c.request != nil {
+			c.explainExpiry(reply, now)
 		}
 		if reply.RequestId != nil {
 			reply.Stream, reply.Key = c.stream.Name, c.key

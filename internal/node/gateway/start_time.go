@@ -21,14 +21,23 @@ func (c *call) applySendTime(sentAt *pb.ClockInterval) {
 	delay := wire.FromMicroseconds(receivedUs - latestUs)
 	c.startedAt -= delay
 	c.maxStartError = wire.FromMicroseconds(latestUs - sentAt.EarliestUs)
+	c.sentAt = wire.FromMicroseconds(sentAt.EarliestUs)
 	// transit is a round trip, whose first half includes the usual delay.
 	c.transit -= min(delay, c.transit/2)
 }
 
 // getMinDueClock returns the value of wire.Submission.MinDueClockUs, from which a webhook proves that it is on time.
 func (c *call) getMinDueClock(leader *leaderSession) time.Duration {
-	if !c.stream.OutcomeFeed || c.isStartUnbounded || leader.lastGrantAt == 0 {
+	if !c.stream.OutcomeFeed || c.isStartUnbounded {
 		return 0
 	}
-	return c.startedAt - c.maxStartError + c.deadline + leader.minClockOffset
+	return leader.getMinLogClock(c.startedAt - c.maxStartError + c.deadline)
+}
+
+// getMinLogClock returns a lower bound of the log clock at gatewayTime, or 0 before the first grant.
+func (s *leaderSession) getMinLogClock(gatewayTime time.Duration) time.Duration {
+	if s.lastGrantAt == 0 {
+		return 0
+	}
+	return gatewayTime + s.minClockOffset
 }

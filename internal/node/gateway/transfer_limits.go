@@ -56,7 +56,8 @@ type uploadBody struct {
 	// declaredBytes is -1 if the length is unknown.
 	declaredBytes, maxBytes int64
 
-	readBytes int64
+	readBytes  int64
+	lastReadAt time.Time
 	// lag is how far the client is behind minUploadBytesPerSecond.
 	lag time.Duration
 	// failure is set if the client caused the last error.
@@ -69,7 +70,10 @@ func (b *uploadBody) Read(buffer []byte) (int, error) {
 	count, err := b.source.Read(buffer)
 	_ = b.setDeadline(time.Time{})
 	b.lag = max(b.lag+time.Since(startedAt)-time.Duration(count)*time.Second/minUploadBytesPerSecond, 0)
-	b.readBytes += int64(count)
+	if count > 0 {
+		b.readBytes += int64(count)
+		b.lastReadAt = time.Now()
+	}
 	switch {
 	case b.readBytes > b.maxBytes:
 		b.failure = newTooLargeError(b.maxBytes)

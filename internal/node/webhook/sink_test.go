@@ -181,7 +181,7 @@ func TestWebhookCountsTheWaitOfACallInAPausedGateway(t *testing.T) {
 	require.NoError(t, gateway.Pause())
 	time.AfterFunc(deadline*3/2, func() { assert.NoError(t, gateway.Resume()) })
 	// A resend is never refused.
-	answer, _ := sdk.Submit(t.Context(), client.Request{Stream: "team", Key: "paused", Deadline: deadline, Resend: true})
+	answer, _ := sdk.Submit(t.Context(), client.Request{Stream: "team", Key: "paused", Deadline: deadline, Resend: true, StartedAt: time.Now()})
 	require.True(t, answer.CompletedLate, "%+v", answer)
 	s.waitForOffset(2)
 	require.True(t, server.listAttempts()[1].message.Data.Late)

@@ -31,7 +31,9 @@ type Ledger struct {
 	// head is the last entry passed to Apply. The writer may be behind it.
 	head      position
 	isLeading bool
-	chain     atomic.Pointer[pb.Chain]
+	// chain and retentionIncreases are those of head.
+	chain              atomic.Pointer[pb.Chain]
+	retentionIncreases atomic.Pointer[[]*wire.RetentionIncrease]
 
 	// engineMutex is held for writing only while Restore or Close replaces
 	// engine, which is nil after Close or a failed Restore.
@@ -54,6 +56,8 @@ type position struct {
 	minUploadIndex uint64
 	// movedKeys is nil or that of the last entry that had one.
 	movedKeys *wire.MovedKeys
+	// retentionIncreases is immutable.
+	retentionIncreases []*wire.RetentionIncrease
 }
 
 func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
@@ -61,6 +65,7 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	p.clockUS = max(p.clockUS, entry.ClockUs)
 	p.minUploadIndex = max(p.minUploadIndex, entry.MinUploadIndex)
 	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1 {
+		p.retentionIncreases = p.listIncreasesAfter(entry.Chain)
 		p.chain = entry.Chain
 	}
 	if entry.MovedKeys != nil {
@@ -98,8 +103,13 @@ func (l *Ledger) startEngine() error {
 		return err
 	}
 	l.engine, l.head = engine, head
-	l.chain.Store(head.chain)
+	l.publishChain()
 	return nil
+}
+
+func (l *Ledger) publishChain() {
+	l.retentionIncreases.Store(new(l.head.retentionIncreases))
+	l.chain.Store(l.head.chain)
 }
 
 func (l *Ledger) stopEngine() error {
@@ -139,7 +149,9 @@ func (l *Ledger) Apply(entries []raftlog.Entry) error {
 			return err
 		}
 		l.head = l.head.advance(entry.Index, entry.Term, header)
-		l.chain.Store(l.head.chain)
+		if header.Chain != nil {
+			l.publishChain()
+		}
 		l.options.OnCommit(entry, wire.FromMicroseconds(header.ClockUs))
 		work.changes = append(work.changes, change{position: l.head, data: entry.Data})
 		work.byteCount += int64(len(entry.Data)) + entryOverheadBytes

@@ -25,7 +25,11 @@ func (l *Ledger) FindExpiry(fence slot.Fence) (expiry time.Duration, isKnown boo
 		}
 	}
 	err = l.read(func(e *engine) error {
-		e.inspectState(func(*state) { expiry = e.records.GetMaxExpiry() })
+		e.inspectState(func(s *state) {
+			expiry = e.records.GetMaxExpiry()
+			// Only this cell knows that a moved key may have expired under a shorter retention.
+			expiry = max(expiry, s.findIncreaseExpiry())
+		})
 		return l.progress.getError()
 	})
 	return expiry, err == nil, err

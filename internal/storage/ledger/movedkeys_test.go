@@ -24,3 +24,13 @@ func TestExpiryOfMovedKeysSurvivesARestartAndAShorterRetention(t *testing.T) {
 	require.True(t, isKnown)
 	require.Equal(t, f.clock+time.Minute, expiry)
 }
+
+func TestMovedKeysAreHeldWhileAResendCanPrecedeARetentionIncrease(t *testing.T) {
+	f := newMemoryFixture(t)
+	f.finish("short", "result", "k")
+	f.commit(&wire.LogEntry{Chain: makeChain(2, time.Hour)})
+	f.restart()
+	expiry, _, err := f.FindExpiry(slot.Fence{OriginalCellCount: 1, CellCount: 2})
+	require.NoError(t, err)
+	require.Equal(t, f.clock+time.Hour, expiry)
+}

@@ -4,18 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
 )
-
-// defaultRetention applies to a stream that the chain gives no retention.
-const defaultRetention = 24 * time.Hour
-
-// maxRetention keeps every expiry within the range of time.Duration.
-const maxRetention = 100 * 365 * 24 * time.Hour
 
 // output is what one entry adds to the store. It points into the decodedEntry.
 type output struct {
@@ -63,6 +58,10 @@ func newState(saved *wire.LedgerState) (*state, error) {
 		},
 	}
 	s.minUploadIndex, s.movedKeys = saved.MinUploadIndex, saved.MovedKeys
+	for _, increase := range saved.RetentionIncreases {
+		increase.Stream = strings.Clone(increase.Stream) // it aliases the whole state file
+	}
+	s.retentionIncreases = saved.RetentionIncreases
 	s.loadOutcomeFeeds(saved.OutcomeFeeds)
 	s.setChain(saved.Chain)
 	var accept decodedAccept
@@ -85,7 +84,7 @@ func (s *state) capture() *wire.LedgerState {
 		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.saveRequests(),
 		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired, MinUploadIndex: s.minUploadIndex,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
-		OutcomeFeeds: s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys,
+		OutcomeFeeds: s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys, RetentionIncreases: s.retentionIncreases,
 	}
 }
 
@@ -109,10 +108,7 @@ func (s *state) setChain(chain *pb.Chain) {
 }
 
 func (s *state) getRetention(r *request) time.Duration {
-	if retentionUS := s.streams[r.stream].GetRetentionUs(); retentionUS > 0 {
-		return wire.FromMicroseconds(min(retentionUS, maxRetention.Microseconds()))
-	}
-	return defaultRetention
+	return GetRetention(s.streams[r.stream])
 }
 
 // apply applies one entry and overwrites out with what the store must add.

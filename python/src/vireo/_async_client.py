@@ -3,6 +3,7 @@
 import asyncio
 import os
 from collections.abc import AsyncIterator
+from contextlib import closing
 from typing import Self, Unpack
 
 import aiohttp
@@ -68,8 +69,9 @@ class AsyncClient:
 
     async def _run_call(self, call: Call) -> Answer:
         self._check_process()
-        while not isinstance(step := await self._send_attempt(call), Answer):  # noqa: ASYNC110
-            await asyncio.sleep(step)
+        with closing(call):
+            while not isinstance(step := await self._send_attempt(call), Answer):  # noqa: ASYNC110
+                await asyncio.sleep(step)
         return step
 
     async def _send_attempt(self, call: Call) -> Answer | float:

@@ -126,6 +126,11 @@ class Call:
         self._attempt_count = 0
         self._failure_count = 0
 
+    def close(self) -> None:
+        """End all use of the payload."""
+        if isinstance(self._payload, LargePayload):
+            self._payload.release()
+
     def _is_read(self) -> bool:
         # An accepted request is not submitted again: its key could have expired.
         return self._payload is None or self._request_id is not None

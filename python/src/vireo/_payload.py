@@ -12,7 +12,7 @@ MAX_PAYLOAD_BYTES = 1 << 30
 PART_BYTES = 256 << 10
 
 Payload = bytes | BinaryIO
-"""Bytes, or a seekable binary file from its current position to its end."""
+"""Bytes, or a seekable binary file from its current position, which a call preserves."""
 
 
 class LargePayload:
@@ -23,6 +23,13 @@ class LargePayload:
         self._lock = threading.Lock()
         self._start_offset = file.tell()
         self.size_bytes = max(file.seek(0, io.SEEK_END) - self._start_offset, 0)
+        file.seek(self._start_offset)
+        self._is_released = False
+
+    def release(self) -> None:
+        """Wait for a read in progress and forbid further ones, since the caller gets the file."""
+        with self._lock:
+            self._is_released = True
 
     def __iter__(self) -> Iterator[bytes]:
         offset = 0
@@ -35,9 +42,14 @@ class LargePayload:
         """Return at least one byte from offset, which is below size_bytes."""
         # A thread of a cancelled attempt may still be reading.
         with self._lock:
+            if self._is_released:
+                raise RequestError("invalid_request", "the call has ended")
             try:
                 self._file.seek(self._start_offset + offset)
-                part = self._file.read(min(PART_BYTES, self.size_bytes - offset))
+                try:
+                    part = self._file.read(min(PART_BYTES, self.size_bytes - offset))
+                finally:
+                    self._file.seek(self._start_offset)
             except OSError as error:  # a transport would take it for a failure of the network
                 raise RequestError("invalid_request", f"read the payload: {error}") from error
         if not part:
