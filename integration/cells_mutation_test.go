@@ -34,7 +34,7 @@ func listCellMutants() map[string]cellMutant {
 		"moved keys expire while one is unfinished": breakCluster("PreviousOwnerIsNotNeeded",
 			"storage/ledger/movedkeys.go", "err != nil || fence.Excludes", "err != nil && fence.Excludes"),
 		"a restore keeps each cell's own fence": breakCluster("KeysKeepTheirRequests",
-			"ops/backup/plan.go", "= shared.Stages, shared.AddedCells", "= shared.Stages, shared.AddedCells[:len(stored.AddedCells)]"),
+			"ops/backup/plan.go", "chain.Version++", "chain.Version++; chain.AddedCells = chain.AddedCells[:len(stored.AddedCells)]"),
 	}
 }
 

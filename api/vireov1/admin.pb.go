@@ -113,10 +113,13 @@ func (x *GetChainRequest) GetCell() uint32 {
 }
 
 type ApplyChainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Chain         *Chain                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
-	DryRun        bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cell   uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Chain  *Chain                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	DryRun bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Another cell has logged this content, so the cell omits the checks whose result varies with
+	// time: those of its capacity, its workers, a new cell's nodes and a new object store.
+	IsCopy        bool `protobuf:"varint,4,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +171,13 @@ func (x *ApplyChainRequest) GetChain() *Chain {
 func (x *ApplyChainRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *ApplyChainRequest) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
 	}
 	return false
 }
@@ -968,11 +978,12 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\"%\n" +
 	"\x0fGetChainRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\"g\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\"\x80\x01\n" +
 	"\x11ApplyChainRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xea\x05\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x17\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xea\x05\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +

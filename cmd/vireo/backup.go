@@ -56,8 +56,7 @@ when it is complete. It holds results and effects, and is not encrypted.`,
 const restoreSummary = `
 Lost: every request accepted after those times. Its key is free, so a resend runs
 again, side effects included, under a new request ID. Sinks keep what they have
-stored, and log how many of the lost effects that includes. The tokens are the
-backup's and the new admin.token and client.token: revoke again any revoked one.
+stored, and log how many of the lost effects that includes.
 
 Created the cluster in %s. Stop every node of the original. Then deploy this
 directory as one from "vireo init", or pass it to "vireo up" as --data-dir.
@@ -66,6 +65,8 @@ Clients need the new ca.pem.
 
 func addRestoreFlags(command *cobra.Command) (backupDirectory *string, parameters *backup.Parameters) {
 	parameters = &backup.Parameters{Time: time.Now()}
+	keepsTokens := command.Flags().Bool("keep-tokens", false, "keep the backup's tokens valid, including any that were revoked after the backup")
+	command.PreRun = func(*cobra.Command, []string) { parameters.DropsTokens = !*keepsTokens }
 	command.Flags().BoolVar(&parameters.RerunsUnfinished, "rerun-unfinished", false,
 		"finish all unfinished requests, which repeats any effect that the original applied after the backup")
 	return command.Flags().String("backup", "", "`directory` that \"vireo backup\" wrote"), parameters
@@ -105,13 +106,13 @@ Those with a remaining stage that has an effect therefore fail with effect_unkno
 		}
 		plans, err := source.Restore(command.Context(), layout, options, *parameters)
 		if err == nil {
-			describeRestore(command.OutOrStdout(), layout, plans)
+			describeRestore(command.OutOrStdout(), layout, plans, *parameters)
 		}
 		return err
 	})
 }
 
-func describeRestore(output io.Writer, layout provision.Layout, plans []*backup.CellPlan) {
+func describeRestore(output io.Writer, layout provision.Layout, plans []*backup.CellPlan, parameters backup.Parameters) {
 	for index, plan := range plans {
 		fmt.Fprintf(output, "Cell %d: restored to %s, %v ago. %d unfinished requests run again, and %d fail with effect_unknown.\n",
 			index, plan.StartedAt.Format(time.RFC3339), time.Since(plan.StartedAt).Round(time.Second), plan.RerunCount, plan.FailedCount)
@@ -120,5 +121,10 @@ func describeRestore(output io.Writer, layout provision.Layout, plans []*backup.
 	if changes := plans[0].ChainChanges; len(changes) > 0 {
 		fmt.Fprintf(output, "\nThe cluster file changes the backup's configuration:\n%s\n", strings.Join(changes, "\n"))
 	}
+	tokenState := "are valid again, so revoke any that was revoked after the backup"
+	if parameters.DropsTokens {
+		tokenState = "are not valid; create them again, or restore with --keep-tokens"
+	}
+	fmt.Fprintf(output, "\nadmin.token and client.token are new. The backup's tokens %s:\n  %s\n", tokenState, strings.Join(plans[0].TokenNames, "\n  "))
 	fmt.Fprintf(output, restoreSummary, layout)
 }

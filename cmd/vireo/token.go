@@ -58,7 +58,7 @@ func newTokenListCommand(connection *clientFlags) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return callAdmin(command.Context(), connection, func(ctx context.Context, admin pb.AdminClient) error {
-				chain, err := control.FetchChain(ctx, admin)
+				chain, err := control.FetchNewestChain(ctx, admin)
 				if err != nil {
 					return err
 				}

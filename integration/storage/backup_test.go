@@ -113,6 +113,7 @@ func expectFailure(t *testing.T, expectedText, binary string, arguments ...strin
 func (o original) restore(t *testing.T, expectedText string, flags ...string) *cluster {
 	layout := provision.Layout(filepath.Join(t.TempDir(), "cluster"))
 	clusterFile := writeClusterFile(t, reserveAddresses(t, 3*len(o.feeds)), "outcome_feed: true")
+	flags = append(flags, "--keep-tokens")
 	output := runCommand(t, o.binary, append([]string{"restore", "--backup", o.backupDirectory, "--config", clusterFile, "--output-dir", string(layout)}, flags...)...)
 	require.Equal(t, len(o.feeds), strings.Count(output, expectedText), output)
 	listed, err := os.ReadFile(filepath.Join(string(layout), "unfinished.csv"))

@@ -62,7 +62,11 @@ func (l *leader) buildStatus() *pb.CellStatus {
 	return cellStatus
 }
 
+// GetChain needs a quorum, because its caller may copy the result to other cells.
 func (s *adminService) GetChain(ctx context.Context, _ *pb.GetChainRequest) (*pb.Chain, error) {
+	if err := s.node.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
 	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) { finish(l.chain, nil) })
 }
 
@@ -82,14 +86,16 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 	if err := s.node.checkFeatureLevel(ctx, next.FeatureLevel); err != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "cell %d cannot apply the new settings: %v", s.node.identity.Cell, err)
 	}
-	if err := s.node.checkNewCell(ctx, current, next); err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
-	}
-	if err := s.node.checkNewObjectStore(ctx, next); err != nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "object_store.url: log node %q cannot use it: %v", s.node.name, err)
+	if !request.IsCopy {
+		if err := s.node.checkNewCell(ctx, current, next); err != nil {
+			return nil, status.Error(codes.FailedPrecondition, err.Error())
+		}
+		if err := s.node.checkNewObjectStore(ctx, next); err != nil {
+			return nil, status.Errorf(codes.FailedPrecondition, "object_store.url: log node %q cannot use it: %v", s.node.name, err)
+		}
 	}
 	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) {
-		if err := l.checkChainChange(current, next); err != nil || request.DryRun {
+		if err := l.checkChainChange(current, next, request.IsCopy); err != nil || request.DryRun {
 			finish(next, err)
 			return
 		}
@@ -97,12 +103,15 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 	})
 }
 
-func (l *leader) checkChainChange(current, next *pb.Chain) error {
+func (l *leader) checkChainChange(current, next *pb.Chain, isCopy bool) error {
 	if l.isChainChanging || current.Version != l.chain.Version || next.Version != current.Version+1 {
 		return status.Errorf(codes.Aborted, "chain version %d does not follow the latest version; read the chain again", next.Version)
 	}
 	if err := config.ValidateChainChange(l.chain, next); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	if isCopy {
+		return nil
 	}
 	if err := l.core.CheckReservations(next); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())

@@ -64,7 +64,8 @@ type BootstrapOptions struct {
 // Bootstrap creates a founding member's data directory. It is run once for each
 // member, with the same members and chain.
 func Bootstrap(dataDirectory string, options BootstrapOptions) error {
-	firstEntry, err := (&wire.LogEntry{Chain: options.Chain}).MarshalVT()
+	// The original of a restored cluster may have added this cell too, and used the offsets below the time of the restore.
+	firstEntry, err := (&wire.LogEntry{Chain: options.Chain, MinFeedOffset: options.Chain.GetRestoreId()}).MarshalVT()
 	if err != nil {
 		return fmt.Errorf("encode the chain: %w", err)
 	}

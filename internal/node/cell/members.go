@@ -20,9 +20,9 @@ type membersService struct {
 	node *Node
 }
 
-// confirmLeadership keeps a deposed leader from answering with old members.
-func (s *membersService) confirmLeadership(ctx context.Context) error {
-	if l := s.node.leader.Load(); l == nil || s.node.log.ReadBarrier(ctx, l.term) != nil {
+// confirmLeadership keeps a deposed leader from answering with old members or an old chain.
+func (n *Node) confirmLeadership(ctx context.Context) error {
+	if l := n.leader.Load(); l == nil || n.log.ReadBarrier(ctx, l.term) != nil {
 		return status.Error(codes.Unavailable, errNotLeader.Error())
 	}
 	return nil
@@ -32,7 +32,7 @@ func (s *membersService) ReplaceMember(ctx context.Context, request *pb.ReplaceM
 	if _, _, err := net.SplitHostPort(request.NewAddress); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "new_address must be HOST:PORT: %v", err)
 	}
-	if err := s.confirmLeadership(ctx); err != nil {
+	if err := s.node.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
 	err := s.node.log.ReplaceMember(request.OldName, raftlog.Member{Name: request.NewName, Address: request.NewAddress})
@@ -40,7 +40,7 @@ func (s *membersService) ReplaceMember(ctx context.Context, request *pb.ReplaceM
 }
 
 func (s *membersService) CancelReplacement(ctx context.Context, request *pb.CancelReplacementRequest) (*pb.CancellationProgress, error) {
-	if err := s.confirmLeadership(ctx); err != nil {
+	if err := s.node.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
 	err := s.node.log.CancelReplacement(request.NewName)
@@ -82,7 +82,7 @@ func describeReplacement(members []raftlog.MemberStatus, newName string) *pb.Rep
 }
 
 func (s *membersService) CheckSafeToStop(ctx context.Context, request *pb.CheckSafeToStopRequest) (*pb.StopSafety, error) {
-	if err := s.confirmLeadership(ctx); err != nil {
+	if err := s.node.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
 	// A script that has just stopped one node asks about the next at once.
@@ -91,7 +91,7 @@ func (s *membersService) CheckSafeToStop(ctx context.Context, request *pb.CheckS
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
-	if err := s.confirmLeadership(ctx); err != nil {
+	if err := s.node.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
 	if err := s.node.log.CheckSafeToStop(request.Name); errors.Is(err, raftlog.ErrNotLeader) {

@@ -27,7 +27,7 @@ type catalog struct {
 	streams    map[string]*streamEntry
 	// tokens is keyed by SHA-256, so lookup time reveals nothing about a token.
 	tokens map[string]*pb.Token
-	// replaced is closed when a newer version is installed.
+	// replaced is closed when another version is installed.
 	replaced chan struct{}
 }
 
@@ -37,18 +37,24 @@ type streamEntry struct {
 	metrics *streamMetrics
 }
 
-// catalogStore holds the newest chain that any cell has announced.
+// catalogStore holds the newest of the cells' current chains. A forced recovery can make that an older one.
 type catalogStore struct {
 	metrics      *gatewayMetrics
 	installMutex sync.Mutex
-	current      atomic.Pointer[catalog] // nil until the first leader is reached
+	// cellChains has what each cell's leader has last announced, or nil.
+	cellChains []*pb.Chain
+	current    atomic.Pointer[catalog] // nil until the first leader is reached
 }
 
-func (s *catalogStore) install(chain *pb.Chain) {
+func (s *catalogStore) install(cell int, announced *pb.Chain) {
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
-	previous := s.current.Load()
-	if previous != nil && !units.IsNewer(chain, previous.chain) {
+	for len(s.cellChains) <= cell {
+		s.cellChains = append(s.cellChains, nil)
+	}
+	s.cellChains[cell] = announced
+	previous, chain := s.current.Load(), units.FindNewest(s.cellChains)
+	if previous != nil && proto.Equal(chain, previous.chain) {
 		return
 	}
 	next := &catalog{chain: chain, streams: map[string]*streamEntry{}, tokens: map[string]*pb.Token{}, replaced: make(chan struct{})}

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -50,6 +52,10 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 	if method == pb.Members_GetMemberStates_FullMethodName {
 		return g.serveMemberStates(request, downstream)
 	}
+	if method == pb.Admin_ApplyChain_FullMethodName && len(g.listRoutes()) > 1 && revokesToken(request, token) {
+		return status.Errorf(codes.FailedPrecondition,
+			"token %q cannot revoke itself, because it could not pass the change on to the other cells; use another admin token", token.Name)
+	}
 	cell, err := readCellField(method, request)
 	if err != nil {
 		return err
@@ -82,6 +88,13 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 	default:
 		return status.Errorf(codes.Unavailable, "the leader of cell %d changed during the call", cell)
 	}
+}
+
+// revokesToken reports whether request, an ApplyChainRequest, has a chain without token.
+func revokesToken(request []byte, token *pb.Token) bool {
+	var decoded pb.ApplyChainRequest
+	isSame := func(other *pb.Token) bool { return bytes.Equal(other.Sha256, token.Sha256) }
+	return proto.Unmarshal(request, &decoded) == nil && decoded.Chain != nil && !slices.ContainsFunc(decoded.Chain.Tokens, isSame)
 }
 
 func (g *Gateway) checkCell(cell uint64) error {

@@ -161,7 +161,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	if message.Chain != nil {
 		r.gate.UpdateChain(units.FuseChain(message.Chain))
 		if r.cell < len(r.gateway.listActiveRoutes()) { // an inactive cell misses changes, such as revocations
-			r.gateway.catalogs.install(message.Chain)
+			r.gateway.catalogs.install(r.cell, message.Chain)
 		}
 	}
 	if message.Grant != nil {

@@ -28,6 +28,8 @@ type Parameters struct {
 	Time time.Time `json:"time"`
 	// RerunsUnfinished is the operator's word that the original did not continue those requests.
 	RerunsUnfinished bool `json:"reruns_unfinished"`
+	// DropsTokens omits the backup's tokens, any of which may have been revoked since.
+	DropsTokens bool `json:"drops_tokens"`
 }
 
 // CellPlan describes what a cell is restored to.
@@ -35,6 +37,8 @@ type CellPlan struct {
 	CellCopy
 	// ChainChanges lists what the cluster file changes in the backup's chain.
 	ChainChanges []string
+	// TokenNames lists the backup's tokens.
+	TokenNames []string
 	// The unfinished requests either run again, or fail with effect_unknown.
 	RerunCount, FailedCount int
 
@@ -57,22 +61,16 @@ func (b *Backup) PlanRestore(cells []config.Cell, settings *pb.Chain, parameters
 		return nil, fmt.Errorf("the cluster file has %d cells and the backup has %d; that number decides which cell holds a key", cellCount, len(b.Cells))
 	}
 	plans, states := make([]*CellPlan, cellCount), make([]*wire.LedgerState, cellCount)
-	// A stage or a cell may have been added between the copies of two cells. All need the stage's ID, and the cell's fence.
-	shared := &pb.Chain{}
-	for _, added := range cells[cellCount-b.AddedCellCount:] {
-		shared.AddedCells = append(shared.AddedCells, &pb.AddedCell{Addresses: added.ListAddresses(), Active: true})
-	}
+	chains := make([]*pb.Chain, cellCount)
 	for index, copied := range b.Cells {
 		plans[index] = &CellPlan{CellCopy: copied, directory: getCellDirectory(b.directory, index)}
 		state, err := ledger.ReadSnapshotState(plans[index].directory)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", plans[index].directory, err)
 		}
-		states[index] = state
-		if len(state.Chain.GetStages()) > len(shared.Stages) {
-			shared.Stages = state.Chain.Stages
-		}
+		states[index], chains[index] = state, state.Chain
 	}
+	shared := mergeChains(chains, cells[cellCount-b.AddedCellCount:])
 	for index, plan := range plans {
 		if err := plan.buildLog(states[index], shared, settings, parameters); err != nil {
 			return nil, fmt.Errorf("%s: %w", plan.directory, err)
@@ -81,18 +79,44 @@ func (b *Backup) PlanRestore(cells []config.Cell, settings *pb.Chain, parameters
 	return plans, nil
 }
 
-func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain, parameters Parameters) (err error) {
-	first := ledger.NewDataLossEntry(parameters.Time)
-	first.Chain, err = applySettings(state.Chain, shared, settings, parameters.Time)
+// mergeChains returns the chain that every cell continues from. It may have changed between the copies of two cells.
+func mergeChains(chains []*pb.Chain, addedCells []config.Cell) *pb.Chain {
+	shared := proto.CloneOf(route.FindNewest(chains))
+	for _, chain := range chains {
+		shared.Version, shared.FeatureLevel = max(shared.Version, chain.GetVersion()), max(shared.FeatureLevel, chain.GetFeatureLevel())
+	}
+	shared.AddedCells = nil
+	for _, added := range addedCells {
+		shared.AddedCells = append(shared.AddedCells, &pb.AddedCell{Addresses: added.ListAddresses(), Active: true})
+	}
+	return shared
+}
+
+// buildChainEntries returns an entry for each version after storedVersion, because the ledger ignores a chain that skips one.
+func buildChainEntries(storedVersion uint64, chain *pb.Chain) (entries []*wire.LogEntry) {
+	for version := storedVersion + 1; version <= chain.Version; version++ {
+		entry := &wire.LogEntry{Chain: proto.CloneOf(chain)}
+		entry.Chain.Version = version
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain, parameters Parameters) error {
+	chain, err := applySettings(state.Chain, shared, settings, parameters)
 	if err != nil {
 		return fmt.Errorf("the cluster file does not fit the backup: %w", err)
 	}
-	p.ChainChanges = config.ListChainChanges(state.Chain, first.Chain)
+	p.ChainChanges = config.ListChainChanges(shared, chain)
+	for _, token := range shared.Tokens {
+		p.TokenNames = append(p.TokenNames, token.Name)
+	}
 	p.inDoubt, err = listRequestsInDoubt(state)
 	if err != nil {
 		return err
 	}
-	entries := []*wire.LogEntry{first}
+	entries := buildChainEntries(state.Chain.GetVersion(), chain)
+	entries[0].MinFeedOffset = ledger.NewDataLossEntry(parameters.Time).MinFeedOffset
 	if !parameters.RerunsUnfinished {
 		entries = append(entries, buildFailureEntries(p.inDoubt)...)
 		p.FailedCount = len(p.inDoubt)
@@ -110,20 +134,25 @@ func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain,
 }
 
 // applySettings follows the rules of `vireo config apply`, so that no key of the cluster file is ignored.
-func applySettings(stored, shared, settings *pb.Chain, restoredAt time.Time) (*pb.Chain, error) {
-	chain := proto.CloneOf(stored)
-	chain.Stages, chain.AddedCells = shared.Stages, shared.AddedCells
+func applySettings(stored, shared, settings *pb.Chain, parameters Parameters) (*pb.Chain, error) {
+	chain, restoredAt := proto.CloneOf(shared), parameters.Time
 	if err := control.ApplyFile(settings)(chain); err != nil {
 		return nil, err
 	}
+	if parameters.DropsTokens {
+		chain.Tokens = nil
+	}
 	for _, token := range proto.CloneOf(settings).Tokens {
-		token.Name = fmt.Sprintf("%s-restored-%d", token.Name, restoredAt.UnixMilli())
+		if !parameters.DropsTokens {
+			token.Name = fmt.Sprintf("%s-restored-%d", token.Name, restoredAt.UnixMilli())
+		}
 		chain.Tokens = append(chain.Tokens, token)
 	}
 	chain.Version++
 	chain.FeatureLevel = feature.ComputeLevel(stored, chain)
 	previous := proto.CloneOf(stored)
 	previous.AddedCells = nil // they have new addresses
+	previous.Streams = nil    // records name their streams, so a cell that is not running can take another order
 	previous.RestoreId, chain.RestoreId = uint64(restoredAt.UnixMicro()), uint64(restoredAt.UnixMicro())
 	if chain.ObjectStore != nil {
 		previous.ObjectStore = nil // the file may name a copy of the store

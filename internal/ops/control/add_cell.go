@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
@@ -106,9 +105,6 @@ type cellAddition struct {
 
 // registerCell makes the gateways and the dispatchers connect to the cell.
 func (a *cellAddition) registerCell(ctx context.Context) error {
-	if err := a.restoreFirstFence(ctx); err != nil {
-		return err
-	}
 	_, err := UpdateChain(ctx, a.admin, false, func(chain *pb.Chain) error {
 		first, err := a.admin.GetStatus(ctx, &pb.GetStatusRequest{})
 		if err != nil {
@@ -129,39 +125,19 @@ func (a *cellAddition) registerCell(ctx context.Context) error {
 	return err
 }
 
-// restoreFirstFence repairs cell 0 after a forced recovery that lost the activation. The other cells copy from it.
-func (a *cellAddition) restoreFirstFence(ctx context.Context) error {
-	added, _ := a.admin.GetChain(ctx, &pb.GetChainRequest{Cell: a.cell}) // a gateway need not know the cell yet
-	first, err := a.admin.GetChain(ctx, &pb.GetChainRequest{})
-	if err != nil || added.CountActiveAddedCells() <= first.CountActiveAddedCells() {
+// copyChain gives the cell the chain of cell 0, which UpdateChain does only once the cell is active.
+func (a *cellAddition) copyChain(ctx context.Context) error {
+	// Reading the target before the source means that the swap cannot replace a newer copy.
+	current, err := a.admin.GetChain(ctx, &pb.GetChainRequest{Cell: a.cell})
+	if err != nil {
 		return err
 	}
-	first.Version++
-	first.AddedCells = added.AddedCells
-	_, err = a.admin.ApplyChain(ctx, &pb.ApplyChainRequest{Chain: first})
-	return err
-}
-
-// copyChain also raises the cell's version to that of cell 0, because nodes obey the highest one that they hear of.
-func (a *cellAddition) copyChain(ctx context.Context) error {
-	for {
-		current, err := a.admin.GetChain(ctx, &pb.GetChainRequest{Cell: a.cell})
-		if err != nil {
-			return err
-		}
-		source, err := a.admin.GetChain(ctx, &pb.GetChainRequest{})
-		if err != nil {
-			return err
-		}
-		if current.Version >= source.Version {
-			return replaceChain(ctx, a.admin, a.cell, current, source, false)
-		}
-		next := proto.CloneOf(source)
-		next.Version = current.Version + 1
-		if _, err := a.admin.ApplyChain(ctx, &pb.ApplyChainRequest{Cell: a.cell, Chain: next}); err != nil {
-			return err
-		}
+	source, err := a.admin.GetChain(ctx, &pb.GetChainRequest{})
+	if err != nil {
+		return err
 	}
+	_, err = raiseChain(ctx, a.admin, a.cell, current, source)
+	return err
 }
 
 // checkReadiness fails with codes.Unavailable while the cell could not serve a request that cell 0 can.

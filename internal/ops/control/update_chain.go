@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/feature"
 )
@@ -20,7 +22,7 @@ const retryDelay = 50 * time.Millisecond
 // a conflict with another editor.
 type Edit func(chain *pb.Chain) error
 
-// ChainUpdate holds cell 0's chain before and after an edit.
+// ChainUpdate holds the cluster's chain before and after an edit.
 type ChainUpdate struct {
 	Before, After *pb.Chain
 }
@@ -28,25 +30,17 @@ type ChainUpdate struct {
 // UpdateChain applies edit to every cell, once all of them have accepted it in a dry
 // run. It retries through leader changes until ctx ends.
 func UpdateChain(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit Edit) (ChainUpdate, error) {
-	cellCount, err := FetchCellCount(ctx, admin, 0)
-	if err != nil {
-		return ChainUpdate{}, err
-	}
-	if !isDryRun {
-		if err := propagateChain(ctx, admin, cellCount); err != nil {
-			return ChainUpdate{}, fmt.Errorf("complete an earlier change: %w", err)
-		}
-	}
-	result, err := editFirstCell(ctx, admin, cellCount, isDryRun, edit)
+	result, err := editFirstCell(ctx, admin, isDryRun, edit)
 	if err != nil || isDryRun {
 		return result, err
 	}
-	if len(result.After.AddedCells) > 0 { // one may have become active meanwhile
-		cellCount, err = FetchCellCount(ctx, admin, 0)
-	}
-	if err == nil {
-		err = propagateChain(ctx, admin, cellCount)
-	}
+	err = RetryCall(ctx, func() error {
+		chains, err := readChains(ctx, admin)
+		if err != nil {
+			return err
+		}
+		return chains.synchronize(ctx, admin)
+	})
 	if err != nil {
 		return result, fmt.Errorf("the change has reached only some cells; repeat the command to complete it: %w", err)
 	}
@@ -76,12 +70,32 @@ func FetchChain(ctx context.Context, admin pb.AdminClient) (chain *pb.Chain, err
 	return chain, err
 }
 
-func editFirstCell(ctx context.Context, admin pb.AdminClient, cellCount uint32, isDryRun bool, edit Edit) (result ChainUpdate, err error) {
+// FetchNewestChain returns the chain that gateways obey: the newest among cell 0 and the other active cells that answer.
+func FetchNewestChain(ctx context.Context, admin pb.AdminClient) (*pb.Chain, error) {
+	cellCount, err := FetchCellCount(ctx, admin, 0)
+	if err != nil {
+		return nil, err
+	}
+	chains := make(cellChains, cellCount)
+	for cell := uint32(1); cell < cellCount; cell++ {
+		chains[cell] = readOptionalChain(ctx, admin, cell)
+	}
+	chains[0], err = FetchChain(ctx, admin)
+	return route.FindNewest(chains), err
+}
+
+func editFirstCell(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit Edit) (result ChainUpdate, err error) {
 	err = RetryCall(ctx, func() error {
-		current, err := admin.GetChain(ctx, &pb.GetChainRequest{})
-		if err != nil || proto.Equal(current, result.After) {
+		chains, err := readChains(ctx, admin)
+		if err != nil || proto.Equal(chains[0], result.After) {
 			return err // nil: an attempt whose reply was lost has committed
 		}
+		if !isDryRun {
+			if err := chains.synchronize(ctx, admin); err != nil {
+				return fmt.Errorf("complete an earlier change: %w", err)
+			}
+		}
+		current := route.FindNewest(chains)
 		next := proto.CloneOf(current)
 		if err := edit(next); err != nil {
 			return err
@@ -95,61 +109,15 @@ func editFirstCell(ctx context.Context, admin pb.AdminClient, cellCount uint32, 
 		if err := config.ValidateChainChange(current, next); err != nil {
 			return err
 		}
-		if err := checkOtherCells(ctx, admin, cellCount, next); err != nil {
-			return err
+		for cell, chain := range slices.Backward(chains) {
+			request := &pb.ApplyChainRequest{Cell: uint32(cell), Chain: buildCopy(chain, next), DryRun: isDryRun || cell > 0}
+			if _, err := admin.ApplyChain(ctx, request); err != nil {
+				return err
+			}
 		}
-		_, err = admin.ApplyChain(ctx, &pb.ApplyChainRequest{Chain: next, DryRun: isDryRun})
-		return err
+		return nil
 	})
 	return result, err
-}
-
-func checkOtherCells(ctx context.Context, admin pb.AdminClient, cellCount uint32, next *pb.Chain) error {
-	for cell := uint32(1); cell < cellCount; cell++ {
-		current, err := admin.GetChain(ctx, &pb.GetChainRequest{Cell: cell})
-		if err != nil {
-			return err
-		}
-		if err := replaceChain(ctx, admin, cell, current, next, true); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func propagateChain(ctx context.Context, admin pb.AdminClient, cellCount uint32) error {
-	for cell := uint32(1); cell < cellCount; cell++ {
-		err := RetryCall(ctx, func() error {
-			// Reading the target before the source means that the swap can never
-			// replace a newer copy by an older one.
-			current, err := admin.GetChain(ctx, &pb.GetChainRequest{Cell: cell})
-			if err != nil {
-				return err
-			}
-			source, err := admin.GetChain(ctx, &pb.GetChainRequest{})
-			if err != nil {
-				return err
-			}
-			return replaceChain(ctx, admin, cell, current, source, false)
-		})
-		if err != nil {
-			return fmt.Errorf("cell %d: %w", cell, err)
-		}
-	}
-	return nil
-}
-
-// replaceChain gives cell the content of source, unless current already has it.
-func replaceChain(ctx context.Context, admin pb.AdminClient, cell uint32, current, source *pb.Chain, isDryRun bool) error {
-	next := proto.CloneOf(source)
-	next.Version = current.GetVersion()
-	next.FeatureLevel = max(next.FeatureLevel, current.GetFeatureLevel())
-	if proto.Equal(next, current) {
-		return nil
-	}
-	next.Version++
-	_, err := admin.ApplyChain(ctx, &pb.ApplyChainRequest{Cell: cell, Chain: next, DryRun: isDryRun})
-	return err
 }
 
 // RetryCall repeats attempt while it fails with a missing leader or a conflict, until ctx ends.

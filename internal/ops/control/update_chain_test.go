@@ -53,6 +53,9 @@ func (cells *fakeCells) GetChain(_ context.Context, request *pb.GetChainRequest,
 	defer time.Sleep(time.Millisecond) // lets another editor run between a read and its swap
 	cells.mutex.Lock()
 	defer cells.mutex.Unlock()
+	if int(request.Cell) >= len(cells.chains) {
+		return nil, pb.NewUnknownCellError(uint64(request.Cell), len(cells.chains))
+	}
 	return proto.CloneOf(cells.chains[request.Cell]), nil
 }
 
@@ -170,4 +173,36 @@ func TestConcurrentEditorsLoseNoChange(t *testing.T) {
 		editors.Wait()
 		cells.requireAll(t, "every token", func(chain *pb.Chain) bool { return len(chain.Tokens) == editorCount+1 })
 	})
+}
+
+func TestEditKeepsTheChangesThatOneCellHasLost(t *testing.T) {
+	addStream := ApplyFile(parseChain(t, "[{name: a, deadline: 1s}, {name: b, deadline: 2s}, {name: c, deadline: 3s}]"))
+	_, token := config.GenerateToken("on-call", nil, true)
+	for _, lostEdits := range [][]Edit{{RevokeToken("team")}, {RevokeToken("team"), addStream}} {
+		for recoveredCell := range 3 {
+			cells := newFakeCells(t)
+			survivor := cells.chains[recoveredCell]
+			for _, edit := range lostEdits {
+				_, err := UpdateChain(t.Context(), cells, false, edit)
+				require.NoError(t, err)
+			}
+			expected := proto.CloneOf(cells.chains[0])
+			expected.Version, expected.Tokens = expected.Version+1, []*pb.Token{token}
+			cells.chains[recoveredCell] = survivor
+
+			_, err := UpdateChain(t.Context(), cells, false, AddToken(token))
+			require.NoError(t, err)
+			cells.requireAll(t, expected.String(), func(chain *pb.Chain) bool { return proto.Equal(chain, expected) })
+		}
+	}
+}
+
+// Earlier releases gave a copy the next version of its cell, however many changes that had missed.
+func TestCopyWithTheVersionOfCellZeroIsNewer(t *testing.T) {
+	cells := newFakeCells(t)
+	cells.chains[2] = proto.CloneOf(cells.chains[2])
+	cells.chains[2].Tokens = nil
+	_, err := UpdateChain(t.Context(), cells, false, func(*pb.Chain) error { return nil })
+	require.NoError(t, err)
+	cells.requireAll(t, "version 2 without tokens", func(chain *pb.Chain) bool { return chain.Version == 2 && len(chain.Tokens) == 0 })
 }

@@ -106,6 +106,19 @@ func TestOnlyTheFirstEmptyVolumeOfAMemberIsBootstrapped(t *testing.T) {
 	require.Empty(t, entries)
 }
 
+func TestExistingVolumeConsumesThePermit(t *testing.T) {
+	f, existing := createFixture(t, nil), t.TempDir()
+	for _, step := range []struct {
+		dataDirectory string
+		isForbidden   bool
+	}{{existing, true}, {existing, false}, {filepath.Join(t.TempDir(), "data"), false}} {
+		f.server.isForbidden = step.isForbidden
+		isBootstrapped, err := f.prepareVolume(t, "log-1", step.dataDirectory, "")
+		require.NoError(t, err)
+		require.False(t, isBootstrapped)
+	}
+}
+
 func TestFailedPreparationKeepsThePermitAndWritesNoLog(t *testing.T) {
 	f := createFixture(t, nil)
 	dataDirectory := filepath.Join(t.TempDir(), "data")

@@ -25,7 +25,7 @@ type Volume struct {
 	ClusterDirectory, DataDirectory string
 	// BackupDirectory is read only for the first volume of a restored cluster's member.
 	BackupDirectory string
-	// Report receives the list of the cell's requests in doubt after a restore.
+	// Report receives the list of the cell's requests in doubt after a restore, and warnings.
 	Report io.Writer
 }
 
@@ -36,7 +36,15 @@ type Volume struct {
 // The data is written before the permit is deleted, so that an unusable volume does not
 // consume it. A crash between the two last steps leaves an empty member, which is safe.
 func (api *API) PrepareVolume(ctx context.Context, volume Volume) (isBootstrapped bool, err error) {
-	if _, err := os.Stat(volume.DataDirectory); !errors.Is(err, fs.ErrNotExist) {
+	permitPath := "configmaps/" + formatPermitName(volume.MemberName)
+	if _, err := os.Stat(volume.DataDirectory); err == nil {
+		// An install over existing volumes creates permits too, with which later volumes would start a second cluster.
+		// The node starts without the API server nevertheless, and its next start repeats the call.
+		if _, err := api.call(ctx, http.MethodDelete, permitPath, nil); err != nil && !errors.Is(err, errNotFound) {
+			fmt.Fprintf(volume.Report, "Could not delete a bootstrap permit that may be left: %v\n", err)
+		}
+		return false, nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
 	staging := filepath.Clean(volume.DataDirectory) + ".bootstrap"
@@ -44,7 +52,6 @@ func (api *API) PrepareVolume(ctx context.Context, volume Volume) (isBootstrappe
 		return false, err
 	}
 	defer os.RemoveAll(staging)
-	permitPath := "configmaps/" + formatPermitName(volume.MemberName)
 	_, err = api.call(ctx, http.MethodGet, permitPath, nil)
 	if err == nil {
 		err = volume.writeFirstData(ctx, staging)

@@ -3,7 +3,7 @@
 {{- define "vireo.backupVolume" -}}
 {{- if (.Values.restore).volume -}}
 - {{ merge (dict "name" "backup") (.Values.restore).volume | toJson }}
-{{- else if or (.Values.restore).path (.Values.restore).rerunUnfinished }}
+{{- else if or (.Values.restore).path (.Values.restore).rerunUnfinished (.Values.restore).keepTokens }}
 {{- fail "restore.volume is required for a restore" }}
 {{- end }}
 {{- end }}

@@ -46,7 +46,8 @@ containers:
     resources: {{ toJson (.Values.hooks).resources }}
     {{- include "vireo.container" $ | nindent 4 }}
     args: [kubernetes, init, --config=/etc/vireo/config/vireo.yaml, --release={{ .Release.Name }}, --must-exist={{ .Release.IsUpgrade }},
-      {{ include "vireo.backupFlag" $ }}, --rerun-unfinished={{ (.Values.restore).rerunUnfinished | default false }}]
+      {{ include "vireo.backupFlag" $ }}, --rerun-unfinished={{ (.Values.restore).rerunUnfinished | default false }},
+      --keep-tokens={{ (.Values.restore).keepTokens | default false }}]
     volumeMounts:
       - {name: config, mountPath: /etc/vireo/config}
       - {name: temporary, mountPath: /tmp}

@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+func TestRevocationAppliesAfterTheChainVersionHasFallen(t *testing.T) {
+	cluster := startCluster(t, 1)
+	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Version = 5 })
+	g := cluster.startGateway(Options{})
+	cluster.cell.update(func() { cluster.cell.chain = newTestChain() })
+	cluster.cell.electLeader(1)
+	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Tokens = chain.Tokens[:1] })
+	testwait.Until(t, "the token is refused", func() bool { return g.get("key").statusCode == http.StatusUnauthorized })
+}
+
+func TestTokenCannotRevokeItselfInOneOfSeveralCells(t *testing.T) {
+	admin := dialClient(t, adminToken, startCluster(t, 2).startGateway(Options{})).Admin()
+	tokens := newTestChain().Tokens
+	for expectedCode, remaining := range map[codes.Code][]*pb.Token{codes.FailedPrecondition: tokens[1:], codes.Aborted: tokens[:1]} {
+		_, err := admin.ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: &pb.Chain{Tokens: remaining}})
+		require.Equal(t, expectedCode, status.Code(err), "the fake cell answers Aborted")
+	}
+}
