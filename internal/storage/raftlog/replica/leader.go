@@ -45,12 +45,18 @@ type leadership struct {
 	followers       map[uint64]*followerState
 	// overtakenTicks is how long the quorum has been ahead of a stalled write.
 	overtakenTicks int
-	barriers       barrierQueue
+	// stalledTicks is how long the commit index has been watchedCommit, with later entries waiting.
+	watchedCommit uint64
+	stalledTicks  int64
+	barriers      barrierQueue
 }
 
 type followerState struct {
 	contactTick               int64
 	appliedIndex, storedIndex uint64
+	// stalledTicks is how long its durable log has ended at match, short of the leader's.
+	match        uint64
+	stalledTicks int64
 	// health is nil until the first heartbeat's response.
 	health *logpb.Health
 	// advantage is the respect in which the follower has been better for advantageTicks.
@@ -223,6 +229,9 @@ func (r *Replica) tickLeader() {
 		// The transfer timed out. The term cannot go on with a gap in it.
 		r.advance()
 		r.restartRaft()
+		return
+	}
+	if r.watchCommits() {
 		return
 	}
 	r.watchDisk()

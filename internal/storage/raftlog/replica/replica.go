@@ -107,6 +107,7 @@ type Replica struct {
 	leadership *leadership
 	// transferredTerm is the last term in which this node voted for its successor.
 	transferredTerm uint64
+	resignations    resignationHistory
 
 	election    electionTimer
 	health      healthState

@@ -12,7 +12,7 @@ func (r *Replica) GetStatus() Status {
 		State: r.getState(), Term: r.term, Leader: findMemberByID(r.membership, r.leaderID).GetName(),
 		CommitIndex: r.commit, AppliedIndex: r.applier.appliedIndex,
 		WaitReason: r.recovery.waitReason, IsIncomplete: r.isIncomplete, IsRolledBack: r.isRolledBack,
-		HasCaughtUp: r.election.hasCaughtUp, NeedsTransfer: r.findTransferReason() != "",
+		HasCaughtUp: r.election.hasCaughtUp && !r.isDiskStuck(), NeedsTransfer: r.findTransferReason() != "",
 	}
 	for _, member := range r.membership.GetMembers() {
 		id := cmp.Or(member.LearnerId, member.VoterId, member.OutgoingId)
@@ -23,6 +23,9 @@ func (r *Replica) GetStatus() Status {
 		memberStatus := MemberStatus{Name: member.Name, Address: member.Address, Voter: isVoter(r.membership, id), Replaces: member.Replaces}
 		if r.leadership != nil {
 			memberStatus.Active, memberStatus.LagEntries = r.isActive(id), r.commit-min(r.findAppliedIndex(id), r.commit)
+			if r.isStuck(id) {
+				memberStatus.Active, memberStatus.LagEntries = false, max(memberStatus.LagEntries, r.commit-min(r.findMatch(id), r.commit))
+			}
 		}
 		status.Members = append(status.Members, memberStatus)
 	}

@@ -91,7 +91,8 @@ type Status struct {
 	IsIncomplete bool
 	// IsRolledBack means the same for what a witness showed to be an old copy.
 	IsRolledBack bool
-	// HasCaughtUp means that this process has led, or has once been level with a leader.
+	// HasCaughtUp means that this process has led, or has once been level with a leader,
+	// and that its disk is not stuck.
 	HasCaughtUp bool
 	// NeedsTransfer means that this node leads and should call TransferLeadership:
 	// its replacement has caught up, or another member is measurably healthier.
@@ -100,6 +101,7 @@ type Status struct {
 
 // MemberStatus describes one member. Only a leader knows whether it is active
 // and how far it has caught up. A member that is rejoining is not a Voter.
+// A voter that answers but stores no entries is not Active.
 type MemberStatus struct {
 	Name, Address string
 	Voter, Active bool

@@ -1,0 +1,15 @@
+# R1: a leader whose link dropped large packets kept the cell down
+
+**Found by.** The tester of field reports (`reports/mtu_black_hole_stops_cell`).
+
+**Symptom.** No request succeeded for 50 s, and there was no election.
+
+**Cause.** Heartbeats are small and have their own link, and they alone satisfied the check for a quorum.
+
+**Fix.** A leader resigns, and delays its next campaign, once nothing has committed and no quorum has stored anything for 3 s. The commit index alone
+is not enough: it also stands still while a needed follower receives a snapshot, which a resignation would cancel.
+
+**Cost and limits.** An election if most followers, but not the leader, stall for 3 s. The timeout doubles on recurrence, so a slow network still
+commits.
+
+**Test.** `TestLeaderResignsIfOnlyItsHeartbeatsArrive`.
