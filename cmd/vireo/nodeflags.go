@@ -71,11 +71,13 @@ func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(node
 	}
 	// Storage libraries create files that anyone may read unless the mask says otherwise.
 	syscall.Umask(0o077)
+	logOutput := startLogQueue(os.Stderr)
+	defer logOutput.flushLines()
 	environment := nodeEnvironment{
 		Node:      loaded,
 		Name:      node.name,
 		Dialer:    transport.Dialer{Credentials: loaded.Credentials, Name: node.name, Proxy: cmp.Or(node.dialProxy, os.Getenv("VIREO_DIAL_PROXY"))},
-		Logger:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: node.logLevel})).With("node", node.name),
+		Logger:    slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: node.logLevel})).With("node", node.name),
 		Registry:  prometheus.NewRegistry(),
 		Readiness: new(metrics.Readiness),
 	}
