@@ -12,7 +12,8 @@ type view struct {
 	term    uint64
 	clockUS int64
 	// feeds has the effect feed, and each outcome feed under its stream's name.
-	feeds map[string]FeedStatus
+	feeds           map[string]FeedStatus
+	unfinishedBytes int
 	// superseded is closed when a newer view replaces this one as progress.stored.
 	superseded chan struct{}
 }

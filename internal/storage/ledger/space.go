@@ -8,9 +8,11 @@ import (
 
 const (
 	spaceCheckInterval = 50 * time.Millisecond
-	// maxReservedBytes caps the free space below which the disk counts as full. It
-	// covers the Raft log between truncations and the accepted requests.
+	// maxReservedBytes caps the free space that is kept for the Raft log between truncations.
 	maxReservedBytes = 8 << 30
+	// reservedBytesPerUnfinishedByte adds room to finish the accepted requests. Content of about their size
+	// is still written to two state files, the log, a record, the effect feed and an outcome feed.
+	reservedBytesPerUnfinishedByte = 6
 	// maxIndexMemoryShare leaves the rest of the memory to the heap and the page cache.
 	maxIndexMemoryShare = 2.0 / 3
 	// indexMemoryWarningRatio of that share is logged.
@@ -46,7 +48,8 @@ func (e *engine) runSpaceTicker(ctx context.Context) {
 // checkFreeSpace keeps the previous answer if the file system gives none.
 func (e *engine) checkFreeSpace() {
 	if usage, err := e.options.FS.GetDiskUsage(e.directory); err == nil {
-		e.progress.isDiskFull.Store(usage.AvailBytes < min(usage.TotalBytes/10, maxReservedBytes))
+		backlogBytes := reservedBytesPerUnfinishedByte * uint64(e.progress.stored.Load().unfinishedBytes)
+		e.progress.isDiskFull.Store(usage.AvailBytes < min(usage.TotalBytes/10, maxReservedBytes)+backlogBytes)
 	}
 	if e.options.MemoryLimitBytes == 0 {
 		return

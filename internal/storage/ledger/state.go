@@ -41,7 +41,9 @@ type emittedEffect struct {
 type state struct {
 	position
 	unfinished requestTable
-	feed       feedState
+	// unfinishedBytes is the size of the accepts and checkpoints in unfinished.
+	unfinishedBytes int
+	feed            feedState
 	// outcomeFeeds holds a feed for each stream that has ever had OutcomeFeed, and for each sink that has ever parked a record.
 	outcomeFeeds map[string]*feedState
 	// streams holds the chain's streams by name.
@@ -71,6 +73,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 			return nil, fmt.Errorf("decode an unfinished request: %w", err)
 		}
 		if r := s.addRequest(&accept); r != nil {
+			s.unfinishedBytes += len(logged.Checkpoint)
 			r.checkpoint, r.checkpointStep, r.retry = logged.Checkpoint, checkpoint.message.Step, logged.Retry
 			r.intent = intent{logged.HasIntent, logged.IntentStep, logged.IntentNonce}
 		}
@@ -93,7 +96,7 @@ func (s *state) getView() *view {
 	for stream, feed := range s.outcomeFeeds {
 		feeds[stream] = feed.getStatus()
 	}
-	return &view{index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds}
+	return &view{index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds, unfinishedBytes: s.unfinishedBytes}
 }
 
 func (s *state) setChain(chain *pb.Chain) {
@@ -158,6 +161,7 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 	}
 	r, content := &ref.page.requests[ref.index], accept.message.Request
 	r.accept, r.deadlineUS, r.stream, r.key = accept.data, accept.message.DeadlineUs, content.Stream, content.Key
+	s.unfinishedBytes += len(r.accept)
 	r.digest, r.contentHash = slot.Hash(r.stream, r.key), HashContent(content)
 	r.payloadNameHash = hashObjectName(content.PayloadObject.GetName())
 	// The chain's copy of the name stays in the CPU cache.
@@ -174,6 +178,7 @@ func (s *state) applyCheckpoint(checkpoint *decodedCheckpoint, out *output) {
 		return
 	}
 	s.emitEffects(&checkpoint.id, r, checkpoint.effects, out)
+	s.unfinishedBytes += len(checkpoint.data) - len(r.checkpoint)
 	r.checkpoint, r.checkpointStep, ref.page.age = checkpoint.data, checkpoint.message.Step, 0
 	r.intent = intent{}
 	// A copy that was lost may have used up attempts at this step or a later one.
@@ -207,6 +212,7 @@ func (s *state) applyCompletion(completion *decodedCompletion, out *output) {
 		completion: &completion.message, digest: r.digest, contentHash: r.contentHash, deadlineUS: r.deadlineUS, retention: s.getRetention(r),
 		payloadNameHash: r.payloadNameHash,
 	})
+	s.unfinishedBytes -= len(r.accept) + len(r.checkpoint)
 	s.unfinished.remove(ref)
 }
 
