@@ -25,14 +25,16 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup --output-dir DIR",
 		Short: "Copy every cell of a running cluster",
 		Long: `Copy each cell's configuration, outcomes, unfinished requests, feeds and sink
-offsets, as of one moment, from one of its followers. The backup appears only
-when it is complete. It holds results and effects, and is not encrypted.`,
+offsets, as of one moment, from one of its followers, and the large payloads and
+results that they refer to. The backup appears only when it is complete.
+It holds results and effects, and is not encrypted.`,
 		Example: "  vireo backup --output-dir /backups/monday --url https://gateway.example:8443",
 		Args:    cobra.NoArgs,
 	}
 	connection := addClientFlags(command, true)
 	command.Flags().StringVar(&options.Directory, "output-dir", "", "`directory` for the backup, absent or empty")
 	mebibytesPerSecond := command.Flags().Int64("max-mib-per-second", 64, "`rate` of the copy, which passes through a gateway")
+	skipsObjects := command.Flags().Bool("without-objects", false, "omit the payloads and results in the object store")
 	requireFlags(command, "output-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *mebibytesPerSecond < 1 || *mebibytesPerSecond > maxBackupMiBPerSecond {
@@ -44,6 +46,9 @@ when it is complete. It holds results and effects, and is not encrypted.`,
 		}
 		defer cluster.Close()
 		options.CellCount, options.MaxBytesPerSecond = cluster.CountCells(), *mebibytesPerSecond<<20
+		if !*skipsObjects {
+			options.Objects = pb.NewObjectsClient(cluster.Conn())
+		}
 		options.OnCell = func(cell int, copied backup.CellCopy) {
 			fmt.Fprintf(command.OutOrStdout(), "Cell %d: copied %.1f MiB from %s, as of %s (log index %d).\n",
 				cell, float64(copied.CountBytes())/(1<<20), copied.Member, copied.StartedAt.Format(time.RFC3339), copied.Index)
@@ -69,6 +74,7 @@ func addRestoreFlags(command *cobra.Command) (backupDirectory *string, parameter
 	command.PreRun = func(*cobra.Command, []string) { parameters.DropsTokens = !*keepsTokens }
 	command.Flags().BoolVar(&parameters.RerunsUnfinished, "rerun-unfinished", false,
 		"finish all unfinished requests, which repeats any effect that the original applied after the backup")
+	command.Flags().BoolVar(&parameters.SkipsObjects, "without-objects", false, "do not copy the backup's large payloads and results to the object store")
 	return command.Flags().String("backup", "", "`directory` that \"vireo backup\" wrote"), parameters
 }
 

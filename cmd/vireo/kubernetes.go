@@ -60,6 +60,9 @@ func newKubernetesInitCommand() *cobra.Command {
 			if _, err := source.PlanRestore(options.Cells, options.Chain, *parameters); err != nil {
 				return err
 			}
+			if err := source.RestoreObjects(command.Context(), options.Chain.ObjectStore, "", *parameters); err != nil {
+				return err
+			}
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Creating the cluster %s.\n", *release)
 		return api.CreateCluster(command.Context(), *release, options, restore)

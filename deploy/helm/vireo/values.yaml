@@ -19,6 +19,8 @@ restore:
   path: ""
   # As `vireo restore --rerun-unfinished`.
   rerunUnfinished: false
+  # As `vireo restore --without-objects`.
+  withoutObjects: false
   # As `vireo restore --keep-tokens`.
   keepTokens: false
 

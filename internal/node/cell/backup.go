@@ -19,6 +19,9 @@ import (
 // backupCatchUpTimeout is how long a backup waits for the node to store min_index.
 const backupCatchUpTimeout = 30 * time.Second
 
+// objectHoldDuration is that of one call of HoldObjects.
+const objectHoldDuration = 15 * time.Second
+
 // backupService serves pb.Backups, on any member, to gateways that have checked the admin token.
 type backupService struct {
 	pb.UnimplementedBackupsServer
@@ -38,7 +41,7 @@ func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.Se
 	ctx, cancel := context.WithTimeout(stream.Context(), backupCatchUpTimeout)
 	defer cancel()
 	if err := s.node.ledger.WaitUntilStored(ctx, request.MinIndex); err != nil {
-		return status.Errorf(codes.Unavailable, "%s has not stored log index %d: %v", s.node.name, request.MinIndex, err)
+		return status.Errorf(codes.DeadlineExceeded, "%s has not stored log index %d: %v", s.node.name, request.MinIndex, err)
 	}
 	return s.node.log.UseSnapshot(func(directory string, index uint64) error {
 		files, err := snapshot.ListFiles(vfs.Default, directory)
@@ -65,4 +68,9 @@ func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.Se
 			return stream.Send(&pb.BackupPart{Data: chunk.Data, Checksum: chunk.Checksum})
 		})
 	})
+}
+
+func (s *backupService) HoldObjects(context.Context, *pb.HoldObjectsRequest) (*pb.HoldObjectsResponse, error) {
+	s.node.objectsHeldUntil.Store(int64(s.node.getTime() + objectHoldDuration))
+	return &pb.HoldObjectsResponse{}, nil
 }

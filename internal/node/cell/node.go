@@ -69,6 +69,8 @@ type Node struct {
 	host   *dispatcher.Host
 	// objects is opened when a leader first needs it.
 	objects *objectstore.Opener
+	// objectsHeldUntil is the time on the node's clock before which a backup may need any object.
+	objectsHeldUntil atomic.Int64
 	// leader is nil unless this node leads. Only the apply goroutine sets it.
 	leader atomic.Pointer[leader]
 

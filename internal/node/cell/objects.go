@@ -161,6 +161,10 @@ func (s *sweeper) deleteUnreferenced(candidates []objectname.Name) error {
 	if err != nil {
 		return err
 	}
+	// A backup that begins after this test refers to none of unreferenced.
+	if node := s.leader.node; node.getTime() < time.Duration(node.objectsHeldUntil.Load()) {
+		return nil
+	}
 	deletions, ctx := errgroup.WithContext(s.leader.ctx)
 	deletions.SetLimit(concurrentDeletions)
 	deleteErrors := make([]error, len(unreferenced))

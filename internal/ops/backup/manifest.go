@@ -2,7 +2,8 @@
 // cluster from such a copy.
 //
 // A backup is manifest.json and, for each cell N, the files of a ledger's snapshot in
-// cell-N. The manifest appears only once the rest is complete and durable. A backup holds
+// cell-N. The directory objects is an object store with what those refer to.
+// The manifest appears only once the rest is complete and durable. A backup holds
 // results, effects and the hashes of tokens, but no certificate or private key.
 package backup
 
@@ -13,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"example.com/vireo/internal/storage/ledger"
 )
 
 const (
@@ -36,6 +39,11 @@ type CellCopy struct {
 	Member    string    `json:"member"`
 	Index     uint64    `json:"index"`
 	Files     []File    `json:"files"`
+	// ObjectCount and ObjectBytes describe the cell's objects in the backup.
+	ObjectCount int   `json:"object_count,omitempty"`
+	ObjectBytes int64 `json:"object_bytes,omitempty"`
+	// LostObjects has the sorted names of those that the object store had lost.
+	LostObjects []string `json:"lost_objects,omitempty"`
 }
 
 // File is one file of a cell.
@@ -50,7 +58,7 @@ func (c CellCopy) CountBytes() (sizeBytes int64) {
 	for _, file := range c.Files {
 		sizeBytes += file.SizeBytes
 	}
-	return sizeBytes
+	return sizeBytes + c.ObjectBytes
 }
 
 func getCellDirectory(directory string, cell int) string {
@@ -75,10 +83,28 @@ func Open(directory string) (*Backup, error) {
 	if err == nil {
 		err = opened.validate()
 	}
+	if err == nil && opened.AddedCellCount == 0 {
+		err = opened.readAddedCellCount()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return opened, nil
+}
+
+// readAddedCellCount takes the count from the stored chains, because the command of an earlier release omits it.
+func (b *Backup) readAddedCellCount() error {
+	for cell := range b.Cells {
+		state, err := ledger.ReadSnapshotState(getCellDirectory(b.directory, cell))
+		if err != nil {
+			return fmt.Errorf("%s: %w", getCellDirectory(b.directory, cell), err)
+		}
+		b.AddedCellCount = max(b.AddedCellCount, state.Chain.CountActiveAddedCells())
+		if minCellCount := max(b.AddedCellCount+1, int(state.MovedKeys.GetFinishedCellCount())); len(b.Cells) < minCellCount {
+			return fmt.Errorf("the backup has %d cells, but its cluster had at least %d", len(b.Cells), minCellCount)
+		}
+	}
+	return nil
 }
 
 // GetID distinguishes the backup from all others.

@@ -28,6 +28,8 @@ type Parameters struct {
 	Time time.Time `json:"time"`
 	// RerunsUnfinished is the operator's word that the original did not continue those requests.
 	RerunsUnfinished bool `json:"reruns_unfinished"`
+	// SkipsObjects leaves the object store as it is. Only the creator of the cluster uses it.
+	SkipsObjects bool `json:"-"`
 	// DropsTokens omits the backup's tokens, any of which may have been revoked since.
 	DropsTokens bool `json:"drops_tokens"`
 }

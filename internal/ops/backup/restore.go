@@ -16,6 +16,7 @@ import (
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/storage/objectstore"
 )
 
 // UnfinishedFileName holds the output of WriteRequestsInDoubt, in a restored cluster's directory.
@@ -31,7 +32,10 @@ func (b *Backup) Restore(ctx context.Context, layout provision.Layout, options p
 		if err != nil {
 			return err
 		}
-		return restoreCells(ctx, staging, topology, plans)
+		if err := restoreCells(ctx, staging, topology, plans); err != nil {
+			return err
+		}
+		return b.RestoreObjects(ctx, settings.ObjectStore, filepath.Join(string(staging), objectstore.LocalDirectoryName), parameters)
 	})
 	return plans, err
 }
@@ -57,6 +61,10 @@ func (p *CellPlan) RestoreMember(ctx context.Context, dataDirectory string, topo
 	incoming := filepath.Join(dataDirectory, "incoming")
 	if err := copyFiles(ctx, p.directory, incoming, p.Files); err != nil {
 		return err
+	}
+	// An earlier release computed the manifest's checksums over whatever its sender read.
+	if err := ledger.VerifySnapshot(ctx, incoming); err != nil {
+		return fmt.Errorf("%s is damaged: %w", p.directory, err)
 	}
 	store, err := ledger.Open(datadir.GetLedgerDirectory(dataDirectory), ledger.Options{})
 	if err != nil {

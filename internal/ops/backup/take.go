@@ -15,6 +15,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/storage/raftlog/snapshot"
 	"example.com/vireo/internal/sys/pacedfs"
@@ -29,18 +30,21 @@ type TakeOptions struct {
 	Directory         string
 	CellCount         int
 	MaxBytesPerSecond int64
+	// Objects downloads the large payloads and results. If it is nil, the backup has only their references.
+	Objects pb.ObjectsClient
 	// OnCell is called when a cell has been copied.
 	OnCell func(cell int, copied CellCopy)
 }
 
 // Take copies one cell after another. Cells share no keys, so their copies need not be of one moment.
 // It includes a cell that is added meanwhile, if the copy of another one can refer to it.
+// If the cluster has lost objects, it completes the backup without them and returns an error.
 func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) error {
-	return provision.CreateDirectory(options.Directory, func(staging string) error {
+	lostCount := 0
+	err := provision.CreateDirectory(options.Directory, func(staging string) error {
 		manifest := Manifest{Version: formatVersion}
 		for cell := 0; cell < options.CellCount; cell++ {
-			request := &pb.ReadBackupRequest{Cell: uint32(cell), MaxBytesPerSecond: options.MaxBytesPerSecond}
-			copied, header, err := copyCell(ctx, client, request, getCellDirectory(staging, cell))
+			copied, header, err := copyCellWithObjects(ctx, client, options, staging, cell)
 			if err != nil {
 				return fmt.Errorf("copy cell %d: %s", cell, status.Convert(err).Message())
 			}
@@ -50,6 +54,7 @@ func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) err
 			manifest.ClusterID, manifest.Cells = header.GetClusterId(), append(manifest.Cells, copied)
 			options.CellCount = max(options.CellCount, int(header.GetCellCount()))
 			manifest.AddedCellCount = max(manifest.AddedCellCount, countAddedCells(header, options.CellCount))
+			lostCount += len(copied.LostObjects)
 			options.OnCell(cell, copied)
 		}
 		content, err := json.MarshalIndent(manifest, "", "  ")
@@ -58,6 +63,39 @@ func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) err
 		}
 		return os.WriteFile(filepath.Join(staging, manifestFileName), append(content, '\n'), 0o600)
 	})
+	if err == nil && lostCount > 0 {
+		return fmt.Errorf("the backup can be restored, but lacks %d objects that are missing or damaged in the object store; see lost_objects in %s",
+			lostCount, filepath.Join(options.Directory, manifestFileName))
+	}
+	return err
+}
+
+func copyCellWithObjects(
+	ctx context.Context, client pb.BackupsClient, options TakeOptions, staging string, cell int,
+) (copied CellCopy, header *pb.BackupHeader, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if options.Objects != nil {
+		if err := holdObjects(ctx, client, cell); err != nil {
+			return copied, nil, err
+		}
+	}
+	request, directory := &pb.ReadBackupRequest{Cell: uint32(cell), MaxBytesPerSecond: options.MaxBytesPerSecond}, getCellDirectory(staging, cell)
+	err = runWithStallTimeout(ctx, func(ctx context.Context, reportProgress func()) (err error) {
+		copied, header, err = copyCell(ctx, client, request, directory, reportProgress)
+		return err
+	})
+	if err == nil {
+		err = ledger.VerifySnapshot(ctx, directory)
+	}
+	if err != nil || options.Objects == nil {
+		return copied, header, err
+	}
+	objects, err := listCellObjects(ctx, staging, header.GetClusterId(), cell)
+	if err == nil {
+		err = downloadObjects(ctx, options, objects, &copied)
+	}
+	return copied, header, err
 }
 
 // countAddedCells returns how many of cellCount cells were added, also if the sender of header knows fewer.
@@ -87,10 +125,8 @@ func openStream(
 }
 
 func copyCell(
-	ctx context.Context, client pb.BackupsClient, request *pb.ReadBackupRequest, directory string,
+	ctx context.Context, client pb.BackupsClient, request *pb.ReadBackupRequest, directory string, reportProgress func(),
 ) (copied CellCopy, _ *pb.BackupHeader, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	copied.StartedAt = time.Now().UTC()
 	stream, header, err := openStream(ctx, client, request)
 	if err != nil {
@@ -109,6 +145,7 @@ func copyCell(
 		if err != nil {
 			return nil, err
 		}
+		reportProgress()
 		for ; receivedBytes == files[fileIndex].SizeBytes; fileIndex++ {
 			receivedBytes = 0
 		}

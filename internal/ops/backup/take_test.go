@@ -17,6 +17,7 @@ import (
 
 // electingCell has no leader until electedAt, and then sends a copy without files.
 type electingCell struct {
+	pb.BackupsClient
 	grpc.ClientStream
 	electedAt     time.Time
 	hasSentHeader bool
@@ -55,4 +56,24 @@ func TestBackupIncludesACellThatWasAddedAfterItsStart(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, taken.Cells, 2)
 	require.Equal(t, 1, taken.AddedCellCount)
+}
+
+// frozenMember never answers the first call. The next one reaches another member.
+type frozenMember struct {
+	electingCell
+	callCount int
+}
+
+func (m *frozenMember) ReadBackup(ctx context.Context, request *pb.ReadBackupRequest, _ ...grpc.CallOption) (pb.Backups_ReadBackupClient, error) {
+	if m.callCount++; m.callCount == 1 {
+		<-ctx.Done()
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	return m.electingCell.ReadBackup(ctx, request)
+}
+
+func TestBackupRepeatsACopyThatMakesNoProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, Take(t.Context(), &frozenMember{}, TakeOptions{Directory: t.TempDir(), CellCount: 1, OnCell: func(int, CellCopy) {}}))
+	})
 }

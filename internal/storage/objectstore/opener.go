@@ -40,6 +40,12 @@ func (o *Opener) GetStore(ctx context.Context, chain *pb.Chain) (_ *Store, err e
 	return o.store, err
 }
 
+// OpenDirectory opens the store in directory, which it creates if necessary.
+func OpenDirectory(directory, clusterID string, restoreID uint64) (*Store, error) {
+	store := &Store{clusterID: clusterID, restoreID: restoreID, stallTimeout: maxStallTimeout}
+	return store, store.openDirectory(directory, true)
+}
+
 // CheckStore verifies that a proposed chain's store can be listed.
 func (o *Opener) CheckStore(ctx context.Context, chain *pb.Chain) error {
 	store, err := o.open(ctx, chain)
@@ -64,7 +70,7 @@ func (o *Opener) open(ctx context.Context, chain *pb.Chain) (*Store, error) {
 	case !blob.DefaultURLMux().ValidBucketScheme(parsed.Scheme):
 		err = fmt.Errorf("this program has no driver for %s://; build it with -tags gcs or -tags azure", parsed.Scheme)
 	default:
-		store.bucket, err = blob.OpenBucket(ctx, address)
+		store.bucket, err = openBucket(ctx, address)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the object store: %w", err)

@@ -44,8 +44,14 @@ restartPolicy: Never
 containers:
   - name: init
     resources: {{ toJson (.Values.hooks).resources }}
+    {{- /* A restore writes to the object store, with the gateways' credentials. */}}
+    {{- if and (.Values.restore).volume .Values.objectStore }}
+    {{- include "vireo.nodeContainer" (list $ .Values.gateway) | nindent 4 }}
+    {{- else }}
     {{- include "vireo.container" $ | nindent 4 }}
+    {{- end }}
     args: [kubernetes, init, --config=/etc/vireo/config/vireo.yaml, --release={{ .Release.Name }}, --must-exist={{ .Release.IsUpgrade }},
+      {{- if (.Values.restore).withoutObjects }} --without-objects,{{ end }}
       {{ include "vireo.backupFlag" $ }}, --rerun-unfinished={{ (.Values.restore).rerunUnfinished | default false }},
       --keep-tokens={{ (.Values.restore).keepTokens | default false }}]
     volumeMounts:

@@ -1,0 +1,120 @@
+package uploads
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"gocloud.dev/blob/fileblob"
+	"google.golang.org/grpc"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/backup"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+func (c *testCluster) takeBackup(conn grpc.ClientConnInterface, objects pb.ObjectsClient, directory string) error {
+	return backup.Take(c.tb.Context(), pb.NewBackupsClient(conn), backup.TakeOptions{
+		Directory: directory, CellCount: 1, MaxBytesPerSecond: 1 << 30, Objects: objects, OnCell: func(int, backup.CellCopy) {},
+	})
+}
+
+// restoreElsewhere continues in a restored data directory that has been moved, far from the original's objects.
+func (c *testCluster) restoreElsewhere(backupDirectory string) {
+	c.Stop()
+	node, err := config.LoadNode(c.Layout.GetRoleDirectory(pki.RoleLog))
+	require.NoError(c.tb, err)
+	taken, err := backup.Open(backupDirectory)
+	require.NoError(c.tb, err)
+	restored := filepath.Join(c.tb.TempDir(), "restored")
+	_, err = taken.Restore(c.tb.Context(), provision.Layout(restored), provision.Options{Chain: c.options.Chain, Cells: node.Cells}, backup.Parameters{Time: time.Now()})
+	require.NoError(c.tb, err)
+	c.options.DataDirectory = filepath.Join(c.tb.TempDir(), "moved")
+	require.NoError(c.tb, os.Rename(restored, c.options.DataDirectory))
+	c.start()
+	bucket, err := fileblob.OpenBucket(c.GetPath("objects"), nil)
+	require.NoError(c.tb, err)
+	c.bucket = bucket
+	c.tb.Cleanup(func() { _ = bucket.Close() })
+}
+
+func TestBackupRestoresLargeContentWithoutTheOriginalStore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{store: "{url: local, sweep_interval: 200ms}", second: "effect: none"})
+	admin, directory := c.dial(c.AdminToken), t.TempDir()
+	_, err := admin.OutcomeFeed(0, "brief").RegisterSink(c.newContext(), "hook")
+	require.NoError(t, err)
+	c.submitLarge("team", "retained")
+	c.requireResult("team", "retained")
+	entered, release := c.holdStage("second")
+	c.submitLarge("brief", "in-feed")
+	<-entered
+	release()
+	c.waitForObjectCount("brief", "in-feed", 1)
+	entered, release = c.holdStage("second")
+	c.submitLarge("team", "unfinished")
+	<-entered
+	require.NoError(t, c.takeBackup(admin.Conn(), pb.NewObjectsClient(admin.Conn()), directory))
+	release()
+
+	c.restoreElsewhere(directory)
+	c.waitForSweep()
+	c.requireResult("team", "retained")
+	c.requireResult("team", "unfinished")
+	require.NotEmpty(t, c.listObjects("team", "unfinished"), "new objects are inside the data directory")
+	countCopies := func() int {
+		paths, err := filepath.Glob(c.GetPath("objects/*/*/0/restored/*/0/0/*/*"))
+		require.NoError(t, err)
+		return len(paths)
+	}
+	copyCount := countCopies()
+	require.True(t, isResultOf(newDocument("in-feed", largeBytes), c.receiveWebhook("hook", "brief").Result))
+	testwait.Until(t, "the copy of the delivered result is removed", func() bool { return countCopies() == copyCount-1 })
+}
+
+// delayedDownloads calls wait before each download.
+type delayedDownloads struct {
+	pb.ObjectsClient
+	wait func()
+}
+
+func (d delayedDownloads) Download(ctx context.Context, request *pb.DownloadRequest, _ ...grpc.CallOption) (pb.Objects_DownloadClient, error) {
+	d.wait()
+	return d.ObjectsClient.Download(ctx, request)
+}
+
+func TestObjectsThatExpireDuringABackupAreCopied(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{store: "{url: local, sweep_interval: 200ms}"})
+	conn := c.dial(c.AdminToken).Conn()
+	entered, release := c.holdStage("second")
+	c.submitLarge("brief", "expiring")
+	<-entered
+	require.NoError(t, c.takeBackup(conn, delayedDownloads{pb.NewObjectsClient(conn), sync.OnceFunc(func() {
+		release()
+		time.Sleep(3 * time.Second) // the retention and ten sweep intervals
+	})}, t.TempDir()))
+}
+
+func TestBackupReportsLostObjectsAndRestoresTheOthers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{store: localStore})
+	for _, key := range []string{"lost", "intact"} {
+		c.submitLarge("team", key)
+		c.requireResult("team", key)
+	}
+	for _, name := range c.listObjects("team", "lost") {
+		require.NoError(t, os.RemoveAll(filepath.Join(c.GetPath("objects"), name.String())))
+	}
+	conn, directory := c.dial(c.AdminToken).Conn(), t.TempDir()
+	require.ErrorContains(t, c.takeBackup(conn, pb.NewObjectsClient(conn), directory), "lacks 1 objects")
+	c.restoreElsewhere(directory)
+	c.requireResult("team", "intact")
+}

@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/objectname"
+	"example.com/vireo/internal/protocol/slot"
+	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/storage/objectstore"
+)
+
+const concurrentTransfers = 8
+
+// cellObjects is what the copy of one cell refers to.
+type cellObjects struct {
+	references []*pb.Object
+	// streams maps the digest in an object's name to the stream's name.
+	streams map[slot.Digest]string
+	// store is the backup's. It is nil without references.
+	store *objectstore.Store
+}
+
+func listCellObjects(ctx context.Context, backupDirectory, clusterID string, cell int) (objects cellObjects, _ error) {
+	directory := getCellDirectory(backupDirectory, cell)
+	state, err := ledger.ReadSnapshotState(directory)
+	if err != nil || state.Chain.GetObjectStore() == nil {
+		return objects, err
+	}
+	objects.references, err = ledger.ListSnapshotObjects(ctx, directory, state)
+	if err != nil || len(objects.references) == 0 {
+		return objects, err
+	}
+	objects.streams = map[slot.Digest]string{}
+	for _, stream := range state.Chain.Streams {
+		objects.streams[slot.Hash(stream.Name, "")] = stream.Name
+	}
+	objects.store, err = objectstore.OpenDirectory(filepath.Join(backupDirectory, "objects"), clusterID, state.Chain.RestoreId)
+	return objects, err
+}
+
+// transferAll stops at the first error.
+func (c cellObjects) transferAll(ctx context.Context, transfer func(ctx context.Context, stream string, name objectname.Name, object *pb.Object) error) error {
+	transfers, transferContext := errgroup.WithContext(ctx)
+	transfers.SetLimit(concurrentTransfers)
+	for _, object := range c.references {
+		if transferContext.Err() != nil {
+			break
+		}
+		transfers.Go(func() error {
+			name, _ := objectname.Parse(object.Name) // every store refuses to read an invalid one
+			if err := transfer(transferContext, c.streams[name.Stream], name, object); err != nil {
+				return fmt.Errorf("copy the object %s: %w", object.Name, err)
+			}
+			return nil
+		})
+	}
+	return cmp.Or(transfers.Wait(), context.Cause(ctx))
+}
+
+// RestoreObjects copies the backup's objects to the store of the restored cluster. localDirectory is the store whose URL is "local".
+func (b *Backup) RestoreObjects(ctx context.Context, settings *pb.ObjectStore, localDirectory string, parameters Parameters) (err error) {
+	if parameters.SkipsObjects || !slices.ContainsFunc(b.Cells, func(copied CellCopy) bool { return copied.ObjectCount > 0 }) {
+		return nil
+	}
+	var target *objectstore.Store
+	restoreID := uint64(parameters.Time.UnixMicro())
+	if settings.GetUrl() == pb.LocalObjectStoreURL {
+		target, err = objectstore.OpenDirectory(localDirectory, b.ClusterID, restoreID)
+	} else {
+		target, err = objectstore.NewOpener(b.ClusterID, "").GetStore(ctx, &pb.Chain{ObjectStore: settings, RestoreId: restoreID})
+	}
+	for cell := 0; err == nil && cell < len(b.Cells); cell++ {
+		err = b.restoreCellObjects(ctx, cell, target)
+	}
+	if err != nil {
+		return fmt.Errorf("restore the large payloads and results: %w", err)
+	}
+	return nil
+}
+
+func (b *Backup) restoreCellObjects(ctx context.Context, cell int, target *objectstore.Store) error {
+	if b.Cells[cell].ObjectCount == 0 {
+		return nil
+	}
+	objects, err := listCellObjects(ctx, b.directory, b.ClusterID, cell)
+	if err != nil {
+		return err
+	}
+	return objects.transferAll(ctx, func(ctx context.Context, stream string, name objectname.Name, object *pb.Object) error {
+		if _, isLost := slices.BinarySearch(b.Cells[cell].LostObjects, object.Name); isLost {
+			return nil
+		}
+		content, err := objects.store.Open(ctx, stream, object)
+		if err != nil {
+			return err
+		}
+		defer content.Close()
+		_, err = target.Write(ctx, name, content, nil)
+		return err
+	})
+}
