@@ -1,7 +1,6 @@
 package pgsink
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -11,57 +10,84 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/backup"
-	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
-	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
 )
 
-func TestSinkThatIsAheadOfARestoredCellStoresEachLaterEffectOnce(t *testing.T) {
-	t.Parallel()
-	if testing.Short() {
-		t.Skip("starts a cluster and a database")
-	}
-	s, options := &system{t: t, database: startDatabase(t)}, clustertest.NewSimulationOptions(t, []byte(testWorkload), 1)
-	s.database.openAuditedTable()
-	options.DataDirectory = t.TempDir()
-	startCluster := func() {
-		s.cluster = clustertest.Start(t, options)
-		s.admin, s.client = s.dial(s.cluster.AdminToken), s.dial(s.cluster.Token)
-	}
-	// The restored cell gets more requests than the original lost, so that without a gap it would pass the sink.
-	submitAndCopy := func(requestCount int) {
-		for range requestCount {
-			s.submitRequest()
-		}
-		sink := s.startSinkProcess()
-		testwait.Until(t, "the sink has stored every effect", func() bool {
-			return s.database.countRows("audit") == effectsPerRequest*int(s.nextKey.Load())
-		})
-		s.killSinkProcess(sink)
-	}
-	startCluster()
-	submitAndCopy(2)
-	directory := filepath.Join(t.TempDir(), "backup")
-	require.NoError(t, backup.Take(t.Context(), pb.NewBackupsClient(s.admin.Conn()), backup.TakeOptions{
+func (s *system) takeBackup() (directory string) {
+	directory = filepath.Join(s.t.TempDir(), "backup")
+	require.NoError(s.t, backup.Take(s.t.Context(), pb.NewBackupsClient(s.admin.Conn()), backup.TakeOptions{
 		Directory: directory, CellCount: 1, MaxBytesPerSecond: 1 << 30, OnCell: func(int, backup.CellCopy) {},
 	}))
-	submitAndCopy(2)
+	return directory
+}
 
-	for range 2 {
-		s.cluster.Stop()
-		node, err := config.LoadNode(s.cluster.Layout.GetRoleDirectory(pki.RoleLog))
-		require.NoError(t, err)
-		require.NoError(t, os.RemoveAll(string(s.cluster.Layout)))
-		source, err := backup.Open(directory)
-		require.NoError(t, err)
-		restored := provision.Options{Chain: options.Chain, Cells: node.Cells}
-		_, err = source.Restore(t.Context(), s.cluster.Layout, restored, backup.Parameters{Time: time.Now()})
-		require.NoError(t, err)
-		startCluster()
-		submitAndCopy(3)
+// restoreBackup replaces the cluster. It reserves new ports, since another test can take those of the stopped one during the restore.
+func (s *system) restoreBackup(directory string) {
+	s.cluster.Stop()
+	options := clustertest.NewSimulationOptions(s.t, []byte(testWorkload), 1)
+	options.DataDirectory = s.t.TempDir()
+	var ports localcluster.PortSet
+	cells, err := ports.ReserveCells(1)
+	require.NoError(s.t, err)
+	source, err := backup.Open(directory)
+	require.NoError(s.t, err)
+	restored := provision.Options{Chain: options.Chain, Cells: cells}
+	_, err = source.Restore(s.t.Context(), provision.Layout(options.DataDirectory), restored, backup.Parameters{Time: time.Now()})
+	ports.ReleaseAll()
+	require.NoError(s.t, err)
+	s.cluster = clustertest.Start(s.t, options)
+	s.admin, s.client = s.dial(s.cluster.AdminToken), s.dial(s.cluster.Token)
+}
+
+func (s *system) submitAndCopy(requestCount int) {
+	for range requestCount {
+		s.submitRequest()
 	}
+	s.runSinkUntil(int(s.nextKey.Load()))
+}
+
+func (s *system) runSinkUntil(storedRequestCount int) {
+	sink := s.startSinkProcess()
+	testwait.Until(s.t, "the sink has stored every effect", func() bool { return s.database.countRows("audit") == effectsPerRequest*storedRequestCount })
+	s.killSinkProcess(sink)
+}
+
+func (d *database) expectDistinctEffects(expectedCount int) {
 	var offsetCount, effectCount int
-	require.NoError(t, s.database.run(`SELECT count(DISTINCT feed_offset), count(DISTINCT (request_id, stage)) FROM vireo_effects`, &offsetCount, &effectCount))
-	require.Equal(t, [2]int{20, 20}, [2]int{offsetCount, effectCount})
+	require.NoError(d.t, d.run(`SELECT count(DISTINCT feed_offset), count(DISTINCT (request_id, stage)) FROM vireo_effects`, &offsetCount, &effectCount))
+	require.Equal(d.t, [3]int{expectedCount, expectedCount, expectedCount}, [3]int{offsetCount, effectCount, d.countRows("audit")})
+}
+
+func TestSinkThatIsAheadOfARestoredCellStoresEachLaterEffectOnce(t *testing.T) {
+	t.Parallel()
+	s := startSystem(t, time.Hour)
+	s.submitAndCopy(2)
+	directory := s.takeBackup()
+	s.submitAndCopy(2)
+	for range 2 {
+		s.restoreBackup(directory)
+		// The restored cell gets more requests than the original lost, so that without a gap it would pass the sink.
+		s.submitAndCopy(3)
+	}
+	s.database.expectDistinctEffects(20)
+}
+
+func TestSinkCopiesANewerBackupAfterAnOlderOneWasRestored(t *testing.T) {
+	t.Parallel()
+	s := startSystem(t, time.Hour)
+	s.submitAndCopy(1)
+	olderBackup := s.takeBackup()
+	s.submitRequest()
+	s.submitRequest()
+	newerBackup := s.takeBackup()
+	s.restoreBackup(olderBackup)
+	s.submitRequest()
+	s.runSinkUntil(2)
+	for range 2 {
+		s.restoreBackup(newerBackup)
+		s.submitAndCopy(1)
+	}
+	s.database.expectDistinctEffects(6 * effectsPerRequest)
 }

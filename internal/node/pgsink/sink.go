@@ -10,7 +10,8 @@
 //     afterwards, and uses it only to decide what it may delete.
 //   - A sink's name is bound to one table, so the cluster keeps the effects that this table lacks.
 //   - Effects that have left the feed stop the sink with an error. It skips only the
-//     offsets that a restore of the cell has left unused.
+//     offsets that a restore of the cell has left unused, and records them, because a
+//     later restore of another backup can have effects there.
 package pgsink
 
 import (
@@ -75,6 +76,8 @@ type cellCopier struct {
 	name   string
 	logger *slog.Logger
 
+	// startOffset is the start of the feed at the registration, where a table without a stored offset begins.
+	startOffset uint64
 	// position is at or behind the stored one, which another process may advance.
 	position           position
 	acknowledgedOffset uint64
@@ -88,7 +91,7 @@ func (c *cellCopier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.position = position{clusterID: feed.ClusterId, cell: feed.Cell, offset: feed.StartOffset}
+	c.position, c.startOffset = position{clusterID: feed.ClusterId, cell: feed.Cell}, feed.StartOffset
 	if err := c.loadOffset(ctx); err != nil {
 		return err
 	}
@@ -104,7 +107,7 @@ func (c *cellCopier) run(ctx context.Context) error {
 }
 
 func (c *cellCopier) loadOffset(ctx context.Context) error {
-	return c.updateOffset(ctx, func() (uint64, error) { return c.table.loadOffset(ctx, c.position) })
+	return c.updateOffset(ctx, func() (uint64, error) { return c.table.loadOffset(ctx, c.position.withOffset(c.startOffset)) })
 }
 
 func (c *cellCopier) copyPage(ctx context.Context) error {
@@ -112,9 +115,7 @@ func (c *cellCopier) copyPage(ctx context.Context) error {
 	page, err := c.feed.ReadPage(ctx, offset, acknowledgeInterval)
 	switch gap := c.feed.FindGap(ctx, offset, err); {
 	case gap != nil:
-		c.logger.Warn("continuing after a restore of the cell; the table keeps the effects that the cell has lost",
-			"lost_start_offset", gap.StartOffset, "lost_end_offset", offset, "next_offset", gap.EndOffset)
-		return c.updateOffset(ctx, func() (uint64, error) { return c.table.skipOffsets(ctx, c.position, gap.EndOffset) })
+		return c.skipGap(ctx, gap)
 	case status.Code(err) == codes.OutOfRange:
 		// Another process may have stored and acknowledged these effects.
 		if loadError := c.loadOffset(ctx); loadError != nil || c.position.offset != offset {
@@ -126,20 +127,18 @@ func (c *cellCopier) copyPage(ctx context.Context) error {
 	case page.ClusterId != c.position.clusterID:
 		return fmt.Errorf("the gateway's cluster changed from %q to %q", c.position.clusterID, page.ClusterId)
 	case len(page.Effects) == 0:
-		return nil
+		// A failover of the database can lose effects while the feed is idle.
+		return c.loadOffset(ctx)
 	default:
 		return c.updateOffset(ctx, func() (uint64, error) { return c.appendEffects(ctx, page.Effects) })
 	}
 }
 
-// appendEffects stores as many of the first effects as one transaction has time for.
 func (c *cellCopier) appendEffects(ctx context.Context, effects []*pb.Effect) (offset uint64, err error) {
-	startedAt, rowCount := time.Now(), min(len(effects), c.rowLimit.get())
-	if offset, err = c.table.appendEffects(ctx, c.position, effects[:rowCount]); err != nil {
-		c.rowLimit = 0
-	} else {
-		c.rowLimit.update(rowCount, time.Since(startedAt))
-	}
+	err = c.rowLimit.storeEffects(effects, func(effects []*pb.Effect) error {
+		offset, err = c.table.appendEffects(ctx, c.position, effects)
+		return err
+	})
 	return offset, err
 }
 
@@ -148,6 +147,17 @@ func (c *cellCopier) appendEffects(ctx context.Context, effects []*pb.Effect) (o
 type rowLimit int
 
 func (limit *rowLimit) get() int { return max(int(*limit), 1) }
+
+// storeEffects calls store with as many of the first effects as one transaction has time for.
+func (limit *rowLimit) storeEffects(effects []*pb.Effect, store func([]*pb.Effect) error) error {
+	startedAt, rowCount := time.Now(), min(len(effects), limit.get())
+	if err := store(effects[:rowCount]); err != nil {
+		*limit = 0
+		return err
+	}
+	limit.update(rowCount, time.Since(startedAt))
+	return nil
+}
 
 func (limit *rowLimit) update(rowCount int, duration time.Duration) {
 	fittingCount := int(float64(rowCount) * targetTransactionTime.Seconds() / max(duration, time.Microsecond).Seconds())
@@ -159,16 +169,22 @@ func (limit *rowLimit) update(rowCount int, duration time.Duration) {
 	}
 }
 
-// updateOffset repeats an idempotent database operation that returns the stored
-// offset, until it succeeds or fails permanently.
+// updateOffset is retryOperation for an operation that returns the stored offset.
 func (c *cellCopier) updateOffset(ctx context.Context, operation func() (uint64, error)) error {
-	for {
+	return c.retryOperation(ctx, func() error {
 		offset, err := operation()
 		if err == nil {
 			c.position.offset = offset
-			return nil
 		}
-		if !isTransient(err) || ctx.Err() != nil {
+		return err
+	})
+}
+
+// retryOperation repeats an idempotent database operation until it succeeds or fails permanently.
+func (c *cellCopier) retryOperation(ctx context.Context, operation func() error) error {
+	for {
+		err := operation()
+		if err == nil || !isTransient(err) || ctx.Err() != nil {
 			return err
 		}
 		c.logger.Warn("retrying after a database error", "error", err)

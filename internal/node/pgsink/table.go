@@ -1,6 +1,7 @@
 package pgsink
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,8 +19,12 @@ import (
 	"example.com/vireo/internal/protocol/pki"
 )
 
-// transactionTimeout ends a transaction on a connection that has gone silent.
-const transactionTimeout = 2 * time.Minute
+const (
+	// transactionTimeout ends a transaction on a connection that has gone silent.
+	transactionTimeout = 2 * time.Minute
+	// defaultConnectTimeout applies to each host of the URL, so that a silent one leaves time for the next.
+	defaultConnectTimeout = 10 * time.Second
+)
 
 // PostgreSQL truncates names to 63 bytes, and the offsets table adds a suffix.
 // Lower case keeps the name usable in SQL without quotes.
@@ -42,6 +47,8 @@ const createOffsetsSQL = `CREATE TABLE %s (
 	next_offset bigint  NOT NULL,
 	PRIMARY KEY (cluster_id, cell))`
 
+const whereCellSQL = ` WHERE cluster_id = $1 AND cell = $2`
+
 // destinationSQL identifies a table by its server's system identifier, which a standby shares and a pooler
 // passes on. The address in the URL changes with both.
 const destinationSQL = `SELECT format('%s.%s.%s#%s', current_database(), relnamespace::regnamespace, relname, system_identifier)
@@ -61,11 +68,18 @@ type position struct {
 	offset    uint64
 }
 
+func (p position) withOffset(offset uint64) position {
+	p.offset = offset
+	return p
+}
+
 // table is the effects table and the table of its offsets. The offsets belong to
 // the table, not to a sink's name, so two names cannot fill it twice.
 type table struct {
 	pool             *pgxpool.Pool
 	effects, offsets pgx.Identifier
+	// skipped lists the ranges before a stored offset of which the table has no effects.
+	skipped pgx.Identifier
 	// destination identifies the table in the cluster.
 	destination string
 }
@@ -83,7 +97,7 @@ func openTable(ctx context.Context, databaseURL, name string, maxConnectionCount
 	if err != nil {
 		return nil, err
 	}
-	t := &table{pool: pool, effects: strings.Split(name, "."), offsets: strings.Split(name+"_offsets", ".")}
+	t := &table{pool: pool, effects: strings.Split(name, "."), offsets: strings.Split(name+"_offsets", "."), skipped: strings.Split(name+"_skipped", ".")}
 	if err := t.runTransaction(ctx, t.prepareTables); err != nil {
 		pool.Close()
 		if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
@@ -106,6 +120,8 @@ func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
 	// PgBouncer gives the next transaction another server connection.
 	config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeExec
 	first := &config.ConnConfig.Config
+	first.ConnectTimeout = cmp.Or(first.ConnectTimeout, defaultConnectTimeout)
+	config.PingTimeout = first.ConnectTimeout
 	first.RuntimeParams["client_encoding"] = "UTF8" // pgx sends UTF-8, but does not say so
 	attempts := append([]*pgconn.FallbackConfig{{Host: first.Host, Port: first.Port, TLSConfig: first.TLSConfig}}, first.Fallbacks...)
 	hasTLS := slices.ContainsFunc(attempts, func(attempt *pgconn.FallbackConfig) bool { return attempt.TLSConfig != nil })
@@ -145,35 +161,50 @@ func (t *table) runTransaction(ctx context.Context, body func(context.Context, p
 	return err
 }
 
-// prepareTables avoids IF NOT EXISTS, which fails when two sessions race and needs
-// the CREATE privilege even if the table exists.
 func (t *table) prepareTables(ctx context.Context, tx pgx.Tx) error {
 	// In another encoding, one stream's key could stop the sink for all streams.
 	if encoding := tx.Conn().PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" && encoding != "SQL_ASCII" {
 		return fmt.Errorf("the database's encoding is %s; expected UTF8, which can hold every key", encoding)
 	}
-	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('vireo sink'))`); err != nil {
+	if err := createTable(ctx, tx, t.effects, createEffectsSQL); err != nil {
 		return err
 	}
-	for name, createSQL := range map[string]string{t.effects.Sanitize(): createEffectsSQL, t.offsets.Sanitize(): createOffsetsSQL} {
-		var isMissing bool
-		err := tx.QueryRow(ctx, `SELECT to_regclass($1) IS NULL`, name).Scan(&isMissing)
-		if err == nil && isMissing {
-			_, err = tx.Exec(ctx, fmt.Sprintf(createSQL, name))
-		}
-		if err != nil {
-			return err
-		}
+	if err := createTable(ctx, tx, t.offsets, createOffsetsSQL); err != nil {
+		return err
 	}
 	return tx.QueryRow(ctx, destinationSQL, t.effects.Sanitize()).Scan(&t.destination)
 }
 
-// loadOffset returns the stored offset, after storing initial if there is none.
+// createTable avoids IF NOT EXISTS, which fails when two sessions race and needs
+// the CREATE privilege even if the table exists.
+func createTable(ctx context.Context, tx pgx.Tx, name pgx.Identifier, createSQL string) error {
+	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('vireo sink'))`); err != nil {
+		return err
+	}
+	exists, err := hasTable(ctx, tx, name)
+	if err == nil && !exists {
+		_, err = tx.Exec(ctx, fmt.Sprintf(createSQL, name.Sanitize()))
+	}
+	if err != nil {
+		return fmt.Errorf("create table %s: %w", name.Sanitize(), err)
+	}
+	return nil
+}
+
+func hasTable(ctx context.Context, tx pgx.Tx, name pgx.Identifier) (exists bool, err error) {
+	err = tx.QueryRow(ctx, `SELECT to_regclass($1) IS NOT NULL`, name.Sanitize()).Scan(&exists)
+	return exists, err
+}
+
+// loadOffset returns the stored offset, after storing initial if there is none. Otherwise it writes nothing.
 func (t *table) loadOffset(ctx context.Context, initial position) (offset uint64, err error) {
 	err = t.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
-		return tx.QueryRow(ctx, `INSERT INTO `+t.offsets.Sanitize()+` AS stored (cluster_id, cell, next_offset) VALUES ($1, $2, $3)
-			ON CONFLICT (cluster_id, cell) DO UPDATE SET next_offset = stored.next_offset RETURNING next_offset`,
-			initial.clusterID, initial.cell, initial.offset).Scan(&offset)
+		_, err := tx.Exec(ctx, `INSERT INTO `+t.offsets.Sanitize()+` (cluster_id, cell, next_offset) VALUES ($1, $2, $3)
+			ON CONFLICT (cluster_id, cell) DO NOTHING`, initial.clusterID, initial.cell, initial.offset)
+		if err != nil {
+			return err
+		}
+		return tx.QueryRow(ctx, `SELECT next_offset FROM `+t.offsets.Sanitize()+whereCellSQL, initial.clusterID, initial.cell).Scan(&offset)
 	})
 	return offset, err
 }
@@ -184,36 +215,40 @@ func (t *table) loadOffset(ctx context.Context, initial position) (offset uint64
 func (t *table) appendEffects(ctx context.Context, from position, effects []*pb.Effect) (offset uint64, err error) {
 	end := from.offset + uint64(len(effects))
 	err = t.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
-		const where = ` WHERE cluster_id = $1 AND cell = $2`
-		err := tx.QueryRow(ctx, `SELECT next_offset FROM `+t.offsets.Sanitize()+where+` FOR UPDATE`, from.clusterID, from.cell).Scan(&offset)
+		offset, err = t.lockOffset(ctx, tx, from)
 		if err != nil || offset < from.offset || offset >= end {
 			return err
 		}
-		missing := effects[offset-from.offset:]
-		columns := []string{"cluster_id", "cell", "feed_offset", "request_id", "stream", "key", "stage", "data"}
-		if _, err := tx.CopyFrom(ctx, t.effects, columns, pgx.CopyFromSlice(len(missing), func(index int) ([]any, error) {
-			effect := missing[index]
-			return []any{from.clusterID, int32(from.cell), int64(effect.Offset), effect.RequestId.Format(), effect.Stream, effect.Key, effect.Stage, effect.Data}, nil
-		})); err != nil {
+		if err := t.insertEffects(ctx, tx, from, effects[offset-from.offset:]); err != nil {
 			return err
 		}
 		offset = end
-		_, err = tx.Exec(ctx, `UPDATE `+t.offsets.Sanitize()+` SET next_offset = $3`+where, from.clusterID, from.cell, end)
-		return err
+		return t.storeOffset(ctx, tx, from.withOffset(end))
 	})
+	return offset, err
+}
+
+// lockOffset returns the stored offset of from's cell, which no other transaction changes before tx ends.
+func (t *table) lockOffset(ctx context.Context, tx pgx.Tx, from position) (offset uint64, err error) {
+	err = tx.QueryRow(ctx, `SELECT next_offset FROM `+t.offsets.Sanitize()+whereCellSQL+` FOR UPDATE`, from.clusterID, from.cell).Scan(&offset)
 	if errors.Is(err, pgx.ErrNoRows) {
 		err = fmt.Errorf("the row of cell %d was deleted from %s: %w", from.cell, t.offsets.Sanitize(), err)
 	}
 	return offset, err
 }
 
-// skipOffsets moves the stored offset to end if it is at from, and returns the stored offset.
-func (t *table) skipOffsets(ctx context.Context, from position, end uint64) (offset uint64, err error) {
-	err = t.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
-		return tx.QueryRow(ctx, `UPDATE `+t.offsets.Sanitize()+` SET next_offset = CASE next_offset WHEN $3 THEN $4 ELSE next_offset END
-			WHERE cluster_id = $1 AND cell = $2 RETURNING next_offset`, from.clusterID, from.cell, from.offset, end).Scan(&offset)
-	})
-	return offset, err
+func (t *table) storeOffset(ctx context.Context, tx pgx.Tx, next position) error {
+	_, err := tx.Exec(ctx, `UPDATE `+t.offsets.Sanitize()+` SET next_offset = $3`+whereCellSQL, next.clusterID, next.cell, next.offset)
+	return err
+}
+
+func (t *table) insertEffects(ctx context.Context, tx pgx.Tx, from position, effects []*pb.Effect) error {
+	columns := []string{"cluster_id", "cell", "feed_offset", "request_id", "stream", "key", "stage", "data"}
+	_, err := tx.CopyFrom(ctx, t.effects, columns, pgx.CopyFromSlice(len(effects), func(index int) ([]any, error) {
+		effect := effects[index]
+		return []any{from.clusterID, int32(from.cell), int64(effect.Offset), effect.RequestId.Format(), effect.Stream, effect.Key, effect.Stage, effect.Data}, nil
+	}))
+	return err
 }
 
 // isTransient reports whether repeating the failed transaction can succeed
