@@ -13,3 +13,5 @@ is not enough: it also stands still while a needed follower receives a snapshot,
 commits.
 
 **Test.** `TestLeaderResignsIfOnlyItsHeartbeatsArrive`.
+
+**Still open:** the script fails with this change.

@@ -11,9 +11,8 @@ import (
 // is sent once, with only the items that their leaders have granted to its nonce. The
 // others are dropped, and their leaders send them again if no other copy runs.
 
-// A stalled cell holds up a batch and its worker for intentTimeout plus intentDelayFactor times its last
-// measured commit delay. A cell that commits slowly thus gets the time that it needs.
-const intentTimeout, intentDelayFactor = 500 * time.Millisecond, 2
+// intentTimeout bounds the time for which one cell holds up a batch and its worker.
+const intentTimeout = 500 * time.Millisecond
 
 type verdict uint8
 
@@ -32,7 +31,6 @@ func (d *Dispatcher) requestIntents(now time.Duration, b *batch) bool {
 	d.lastNonce++
 	b.nonce, b.verdicts, b.expiresAt = d.lastNonce, make([]verdict, len(b.scheduled.Items)), now+intentTimeout
 	b.session.stage.awaitingIntent = append(b.session.stage.awaitingIntent, b)
-	b.session.stage.scheduler.HoldBatch(now, b.scheduled)
 	// A leader grants a nonce any number of times, but a stage has one copy of a request at most.
 	for index := range b.scheduled.Items {
 		message := getItem(b.scheduled.Items[index].Request).message
@@ -41,7 +39,6 @@ func (d *Dispatcher) requestIntents(now time.Duration, b *batch) bool {
 			continue
 		}
 		d.report(now, wire.ItemKind_ITEM_KIND_INTENT, message).Nonce = b.nonce
-		b.expiresAt = max(b.expiresAt, now+intentTimeout+intentDelayFactor*d.getCell(message.Cell).reports.acknowledgementDelay)
 	}
 	return slices.Contains(b.verdicts, verdictPending) || d.releaseBatch(now, b)
 }
@@ -74,14 +71,12 @@ func (b *batch) recordVerdict(cell uint32, received *wire.IntentVerdict) {
 	}
 }
 
-// isNext reports whether the worker has answered all earlier batches. One that it were sent
-// before that would be in doubt if the worker is lost, although it never started.
-func (b *batch) isNext() bool { return b.session.batches[0] == b }
-
-// releaseBatches releases each worker's next batch, if that has all its verdicts or has expired.
+// releaseBatches releases the batches that have all their verdicts or have expired. A
+// worker runs its batches in the order of their dispatch, so they are released in that order.
 func (d *Dispatcher) releaseBatches(now time.Duration, stage *hostedStage) {
 	for _, b := range slices.Clone(stage.awaitingIntent) {
-		if b.isNext() && (now >= b.expiresAt || !slices.Contains(b.verdicts, verdictPending)) {
+		isFirst := slices.IndexFunc(b.session.batches, func(other *batch) bool { return !other.isSent }) == slices.Index(b.session.batches, b)
+		if isFirst && (now >= b.expiresAt || !slices.Contains(b.verdicts, verdictPending)) {
 			d.releaseBatch(now, b)
 		}
 	}
@@ -104,7 +99,6 @@ func (d *Dispatcher) releaseBatch(now time.Duration, b *batch) bool {
 		return false
 	}
 	stage.awaitingIntent = slices.DeleteFunc(stage.awaitingIntent, func(other *batch) bool { return other == b })
-	stage.scheduler.ResumeBatch(now, b.scheduled)
 	d.sendBatch(now, b)
 	return true
 }

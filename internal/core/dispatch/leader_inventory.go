@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -29,9 +28,6 @@ const (
 	quickRoundsAfterLoss = 2
 
 	inventoryPrefetchDistance = 8
-
-	// supersededBase is the base under which a host lists an attempt that may start further stages, but whose result it will drop.
-	supersededBase = math.MaxUint32
 )
 
 type inventory struct {
@@ -67,7 +63,6 @@ func (l *Leader) beginInventory(now time.Duration) {
 		}
 	}
 	for _, box := range l.router.outboxes {
-		l.dropAbortedItems(now, box)
 		for item := range box.listItems() {
 			l.markHeld(getRequestID(item), item.Base)
 		}
@@ -75,7 +70,7 @@ func (l *Leader) beginInventory(now time.Duration) {
 }
 
 func (l *Leader) markHeld(id RequestID, base uint32) {
-	if r := l.findRequest(id); r != nil && (r.Step == base || base == supersededBase && r.isCancelled && !r.HasIntent) {
+	if r := l.findRequest(id); r != nil && r.Step == base {
 		r.seenRound, r.missingAt = l.inventory.round, Never
 	}
 }
@@ -110,7 +105,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 		}
 		delay := lossDelay
 		if r.HasIntent {
-			delay = l.computeIntentLossDelay(r)
+			delay = intentLossDelay
 		} else if r.isPostponed && !r.isCancelled {
 			delay <<= r.postponedCount
 		}
@@ -127,15 +122,6 @@ func (l *Leader) finishInventory(now time.Duration) {
 		}
 		l.resend(now, r)
 	}
-}
-
-// computeIntentLossDelay adds the stage's timeout if the host that has the intent of r fell silent, and has not
-// connected again. Unlike one whose link was reset, it may still report a result, or that the request never started.
-func (l *Leader) computeIntentLossDelay(r *Request) time.Duration {
-	if h := r.intentHost; h != nil && h.isSilent && cmp.Or(l.findHost(h.Address), h) == h {
-		return intentLossDelay + wire.FromMicroseconds(l.table.GetStage(r.Route[r.Step]).GetTimeoutUs())
-	}
-	return intentLossDelay
 }
 
 // CountResentRequests returns how often this term has found a request to be lost.
