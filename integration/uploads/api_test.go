@@ -235,7 +235,8 @@ func checkCommand(t *testing.T, c *testCluster) {
 	for _, argument := range []string{path, "-"} {
 		// With --resend, an upload that misses the short sweep_interval is repeated.
 		command := exec.Command(c.GetBinary(), "submit", "--cluster", c.GetPath(),
-			"--stream", "team", "--key", "command", "--resend", "--raw", argument)
+			"--stream", "team", "--key", "command", "--resend",
+			"--started-at", time.Now().Format(time.RFC3339Nano), "--raw", argument)
 		command.Stdin, command.Stderr = bytes.NewReader(document), t.Output()
 		result, err := command.Output()
 		require.NoError(t, err)
