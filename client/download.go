@@ -63,16 +63,23 @@ func (s *session) downloadResult(call *call, reply *pb.Reply) {
 	}
 }
 
+// DownloadResult makes one attempt to read the ResultObject of a record of this feed. It fails with DataLoss if that is missing or damaged.
+func (f Feed) DownloadResult(ctx context.Context, object *pb.Object) ([]byte, error) {
+	session := f.client.pickSession()
+	if session == nil {
+		return nil, status.Error(codes.Unavailable, f.client.describeOutage().Message)
+	}
+	stream, _ := pb.SplitFeedName(f.stream)
+	return session.downloadObject(ctx, stream, object)
+}
+
 // loadResult replaces the record's ResultObject, if it has one, by the content. It retries
 // through outages of the gateways and of the object store.
 func (f Feed) loadResult(ctx context.Context, record *pb.Effect) error {
 	outcome := record.GetCompletion().GetOutcome()
-	for outcome.GetResultObject() != nil {
-		err := status.Error(codes.Unavailable, f.client.describeOutage().Message)
-		if session := f.client.pickSession(); session != nil {
-			stream, _ := pb.SplitFeedName(f.stream)
-			outcome.Result, err = session.downloadObject(ctx, stream, outcome.ResultObject)
-		}
+	for outcome.GetResultObject() != nil && !f.skipsDownloads {
+		var err error
+		outcome.Result, err = f.DownloadResult(ctx, outcome.ResultObject)
 		if code := status.Code(err); code == codes.OK {
 			outcome.ResultObject = nil
 		} else if code != codes.Unavailable && code != codes.Canceled {

@@ -37,6 +37,8 @@ type Feed struct {
 	cell        uint32
 	stream      string
 	destination string
+	// skipsDownloads leaves each ResultObject in its record.
+	skipsDownloads bool
 }
 
 // Feed returns the effect feed of cell, which is in [0, CountCells()). It needs an admin token.
@@ -54,6 +56,13 @@ func (c *Client) OutcomeFeed(cell int, stream string) Feed {
 // and holds no secret. Its RegisterSink and AcknowledgeSink fail with FailedPrecondition for a sink that is bound to another.
 func (f Feed) WithDestination(destination string) Feed {
 	f.destination = destination
+	return f
+}
+
+// WithoutDownloads returns a Feed whose records keep their ResultObject for DownloadResult, so that
+// a lost result or an outage of the object store does not stop the reading.
+func (f Feed) WithoutDownloads() Feed {
+	f.skipsDownloads = true
 	return f
 }
 
@@ -112,8 +121,8 @@ func (f Feed) RemoveSink(ctx context.Context, name string) (*pb.FeedStatus, erro
 // waits up to wait for one, and may return none. Large results are downloaded.
 func (f Feed) ReadPage(ctx context.Context, offset uint64, wait time.Duration) (*pb.ReadFeedResponse, error) {
 	page, err := f.readRawPage(ctx, offset, wait)
-	if err != nil {
-		return nil, err
+	if err != nil || f.skipsDownloads {
+		return page, err
 	}
 	if err := f.loadResults(ctx, page); err != nil {
 		return nil, err

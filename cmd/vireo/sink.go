@@ -29,7 +29,7 @@ func newSinkCommand() *cobra.Command {
 // feedVisitor gets an empty stream for the effect feed.
 type feedVisitor func(ctx context.Context, stream string, feed client.Feed, status *pb.FeedStatus) error
 
-// visitFeeds calls visit with each feed of each cell and its status.
+// visitFeeds calls visit with each feed of each cell and its status. That includes a cell whose addition is incomplete, which may have sinks already.
 func visitFeeds(ctx context.Context, connection *clientFlags, visit feedVisitor) error {
 	cluster, err := connection.dial(ctx)
 	if err != nil {
@@ -37,7 +37,8 @@ func visitFeeds(ctx context.Context, connection *clientFlags, visit feedVisitor)
 	}
 	defer cluster.Close()
 	var failures []error
-	for cell := range cluster.CountCells() {
+	activeCount := cluster.CountCells()
+	for cell := range activeCount + 1 {
 		for streams := []string{""}; len(streams) > 0; streams = streams[1:] {
 			feedContext, cancel := context.WithTimeout(ctx, statusTimeout)
 			feed := cluster.OutcomeFeed(cell, streams[0])
@@ -47,7 +48,7 @@ func visitFeeds(ctx context.Context, connection *clientFlags, visit feedVisitor)
 				err = visit(feedContext, streams[0], feed, status)
 			}
 			cancel()
-			if err != nil {
+			if err != nil && (cell < activeCount || !pb.IsUnknownCellError(err)) {
 				failures = append(failures, fmt.Errorf("cell %d: %w", cell, err))
 			}
 		}

@@ -59,13 +59,15 @@ func newParkedListCommand(connection *clientFlags) *cobra.Command {
 		fmt.Fprintln(table, "REQUEST_ID\tKEY\tPARKED_AT\tRESULT_BYTES\tREASON")
 		err := flags.visitFeeds(command.Context(), func(_ context.Context, _ string, feed client.Feed, status *pb.FeedStatus) error {
 			// A long list outlasts the visitor's timeout.
-			for record, err := range feed.ReadRange(command.Context(), status.StartOffset, status.EndOffset) {
+			for record, err := range feed.WithoutDownloads().ReadRange(command.Context(), status.StartOffset, status.EndOffset) {
 				if err != nil {
 					return err
 				}
 				parkedAt := time.UnixMilli(record.Rejection.GetParkedUnixMs()).UTC().Format(time.RFC3339)
+				outcome := record.Completion.GetOutcome()
+				resultBytes := max(int64(len(outcome.GetResult())), outcome.GetResultObject().GetSizeBytes())
 				fmt.Fprintf(table, "%s\t%q\t%s\t%d\t%q\n",
-					record.RequestId.Format(), record.Key, parkedAt, len(record.Completion.GetOutcome().GetResult()), record.Rejection.GetReason())
+					record.RequestId.Format(), record.Key, parkedAt, resultBytes, record.Rejection.GetReason())
 			}
 			return nil
 		})

@@ -63,6 +63,11 @@ func TestObjectsLastAsLongAsTheirRequestOrItsFeed(t *testing.T) {
 
 // receiveWebhook runs a sink until the test ends, and returns its first message.
 func (c *testCluster) receiveWebhook(sinkName, stream string) answerjson.Document {
+	return c.startWebhookSink(sinkName, stream)()
+}
+
+// startWebhookSink runs a sink until the test ends.
+func (c *testCluster) startWebhookSink(sinkName, stream string) (receiveMessage func() answerjson.Document) {
 	messages := make(chan answerjson.Document, 100)
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var message struct{ Data answerjson.Document }
@@ -77,12 +82,14 @@ func (c *testCluster) receiveWebhook(sinkName, stream string) answerjson.Documen
 			Concurrency: 1, Timeout: callTimeout, RetryTimeout: callTimeout, Logger: slog.New(slog.DiscardHandler),
 		})
 	}()
-	select {
-	case message := <-messages:
-		return message
-	case err := <-ended:
-		c.tb.Fatalf("the sink ended without a message: %v", err)
-		return answerjson.Document{}
+	return func() answerjson.Document {
+		select {
+		case message := <-messages:
+			return message
+		case err := <-ended:
+			c.tb.Fatalf("the sink ended without a message: %v", err)
+			return answerjson.Document{}
+		}
 	}
 }
 

@@ -42,12 +42,16 @@ func (s *feedService) AcknowledgeSink(ctx context.Context, request *pb.Acknowled
 	}
 	switch sink := feed.FindSink(request.Name); {
 	case sink == nil:
-		return nil, status.Errorf(codes.NotFound, "sink %q is not registered in cell %d", request.Name, feed.Cell)
+		return nil, newUnknownSinkError(request.Name, feed)
 	case sink.Offset < request.Offset:
 		return nil, status.Errorf(codes.OutOfRange, "offset %d is after the end of the feed", request.Offset)
 	default:
 		return feed, nil
 	}
+}
+
+func newUnknownSinkError(name string, feed *pb.FeedStatus) error {
+	return status.Errorf(codes.NotFound, "sink %q is not registered in cell %d", name, feed.Cell)
 }
 
 // readRejectedRecords omits the records that the sink has already acknowledged.
@@ -64,6 +68,9 @@ func (s *feedService) readRejectedRecords(ctx context.Context, request *pb.Ackno
 	feed, err := s.commitChanges(ctx, request.Stream)
 	if err != nil {
 		return nil, err
+	}
+	if feed.FindSink(request.Name) == nil {
+		return nil, newUnknownSinkError(request.Name, feed)
 	}
 	for _, rejection := range request.Rejections {
 		if len(rejection.Reason) > maxSinkTextBytes {

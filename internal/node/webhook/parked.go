@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -26,6 +27,9 @@ func Replay(ctx context.Context, cluster *client.Client, options Options) (deliv
 	defer receiver.client.CloseIdleConnections()
 	for cell := range cluster.CountCells() {
 		replay := &replay{receiver: receiver, feed: receiver.selectFeed(cluster, cell)}
+		if isFeedPending(ctx, replay.feed, cell) {
+			continue
+		}
 		err := replay.run(ctx)
 		deliveredCount += replay.deliveredCount
 		if err != nil {
@@ -147,12 +151,13 @@ func (r *replay) isSelected(m *message) bool { return m.rejection.ParkedUnixMs >
 func (r *replay) postMessages(ctx context.Context, messages []*message) error {
 	attempts, ctx := errgroup.WithContext(ctx)
 	attempts.SetLimit(r.receiver.options.Concurrency)
+	loadedBytes := semaphore.NewWeighted(maxPendingBytes)
 	for _, m := range messages {
 		if !r.isSelected(m) {
 			continue
 		}
 		attempts.Go(func() error {
-			err := r.receiver.repost(ctx, m)
+			err := r.postMessage(ctx, m, loadedBytes)
 			switch {
 			case err == nil:
 				m.rejection = nil
@@ -165,4 +170,18 @@ func (r *replay) postMessages(ctx context.Context, messages []*message) error {
 		})
 	}
 	return attempts.Wait()
+}
+
+// postMessage keeps the result in memory only during its attempt.
+func (r *replay) postMessage(ctx context.Context, m *message, loadedBytes *semaphore.Weighted) error {
+	sizeBytes := m.computeWeight()
+	if err := loadedBytes.Acquire(ctx, sizeBytes); err != nil {
+		return err
+	}
+	defer loadedBytes.Release(sizeBytes)
+	defer func() { m.Data.Result = nil }()
+	if err := m.loadResult(ctx, r.feed); err != nil {
+		return err
+	}
+	return r.receiver.repost(ctx, m)
 }

@@ -19,6 +19,7 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
@@ -35,10 +36,7 @@ const (
 	warningInterval          = 10 * time.Second
 )
 
-var (
-	errGone           = errors.New("the receiver answered 410 Gone, which asks for no more messages")
-	errDeadlinePassed = errors.New("the deadline passed before the body was sent")
-)
+var errGone = errors.New("the receiver answered 410 Gone, which asks for no more messages")
 
 // receiver is the HTTP endpoint that all cells share.
 type receiver struct {
@@ -73,6 +71,9 @@ func newReceiver(options Options, listStageNames func() []string) (*receiver, er
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = options.Concurrency, options.Concurrency
+	// With one connection for each attempt, a timeout leaves a dead connection, and a deadline can discard what is unsent.
+	transport.Protocols, transport.TLSClientConfig.NextProtos = new(http.Protocols), nil
+	transport.Protocols.SetHTTP1(true)
 	r := &receiver{
 		options: options, listStageNames: listStageNames, destination: formatDestination(*parsed),
 		throttle: newThrottle(options.Concurrency), retrySlots: semaphore.NewWeighted(int64(options.Concurrency+1) / 2),
@@ -102,7 +103,7 @@ func formatDestination(address url.URL) string {
 }
 
 func (r *receiver) selectFeed(cluster *client.Client, cell int) client.Feed {
-	return cluster.OutcomeFeed(cell, r.options.Stream).WithDestination(r.destination)
+	return cluster.OutcomeFeed(cell, r.options.Stream).WithDestination(r.destination).WithoutDownloads()
 }
 
 // message is the body of a webhook.
@@ -113,6 +114,8 @@ type message struct {
 	// dueAt is the last time at which sending it is proven to be on time; zero if there is none.
 	dueAt  time.Time
 	offset uint64
+	// resultObject is set if the result is in the object store. Data.Result is then empty until loadResult.
+	resultObject *pb.Object
 	// attemptedAt is the start of the latest attempt.
 	attemptedAt time.Time
 	// rejection is set while the message is parked.
@@ -132,7 +135,7 @@ func (r *receiver) newMessage(record *pb.Effect, page *pb.ReadFeedResponse, requ
 	reply := &pb.Reply{Status: pb.Status_STATUS_FINISHED, RequestId: record.RequestId, Outcome: completion.GetOutcome(), DeadlineUs: completion.GetDeadlineUs()}
 	document := answerjson.NewDocument(r.options.Stream, strings.Clone(record.Key), reply, r.listStageNames())
 	m := &message{Type: "request." + document.Status, Timestamp: convertClock(completion.GetCompletedClockUs()).UTC().Truncate(time.Millisecond), Data: document}
-	m.offset = record.Offset
+	m.offset, m.resultObject = record.Offset, completion.GetOutcome().GetResultObject()
 	if parked := record.Rejection; parked != nil {
 		m.rejection = &pb.Rejection{Offset: record.Offset, Reason: strings.Clone(parked.Reason), ParkedUnixMs: parked.ParkedUnixMs}
 	}
@@ -145,12 +148,34 @@ func (r *receiver) newMessage(record *pb.Effect, page *pb.ReadFeedResponse, requ
 	return m
 }
 
+// computeWeight returns the share of maxPendingBytes that m takes with its result.
+func (m *message) computeWeight() int64 {
+	return min(recordOverheadBytes+max(int64(len(m.Data.Result)), m.resultObject.GetSizeBytes()), maxPendingBytes/4)
+}
+
+// loadResult makes one attempt to download a large result.
+func (m *message) loadResult(ctx context.Context, feed client.Feed) (err error) {
+	if m.resultObject == nil {
+		return nil
+	}
+	m.Data.Result, err = feed.DownloadResult(ctx, m.resultObject)
+	if err != nil {
+		return fmt.Errorf("download the result: %s", status.Convert(err).Message())
+	}
+	return nil
+}
+
 func (r *receiver) sendRequest(ctx context.Context, m *message) error {
 	request, err := r.newRequest(ctx, m)
 	if err != nil {
 		return err
 	}
-	response, err := r.client.Do(request)
+	var response *http.Response
+	if m.Data.Late {
+		response, err = r.client.Do(request)
+	} else {
+		response, err = sendBeforeDeadline(r.client, request, m.dueAt)
+	}
 	if urlError, hasURL := errors.AsType[*url.Error](err); hasURL {
 		return urlError.Err
 	} else if err != nil {
@@ -181,32 +206,13 @@ func (r *receiver) newRequest(ctx context.Context, m *message) (*http.Request, e
 			return nil, err
 		}
 	}
-	var content io.Reader = bytes.NewReader(body)
-	if !m.Data.Late {
-		content = deadlineReader{content, m.dueAt}
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.options.URL, content)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.options.URL, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	request.ContentLength = int64(len(body))
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(standardwebhooks.HeaderWebhookID, id)
 	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
 	return request, nil
-}
-
-// deadlineReader aborts a request that says it is on time, if connecting took it past dueAt.
-type deadlineReader struct {
-	reader io.Reader
-	dueAt  time.Time
-}
-
-func (r deadlineReader) Read(buffer []byte) (int, error) {
-	count, err := r.reader.Read(buffer)
-	if count > 0 && time.Now().After(r.dueAt) {
-		return 0, errDeadlinePassed
-	}
-	return count, err
 }

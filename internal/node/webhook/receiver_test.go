@@ -2,12 +2,14 @@ package webhook
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -151,4 +153,52 @@ func TestBadOptionsNameTheirCauseAndNoSecret(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.NotContains(t, err.Error(), "hidden")
 	}
+}
+
+// HTTP/2 would send every retry on one connection, also after that has died.
+func TestAttemptAfterATimeoutUsesANewConnection(t *testing.T) {
+	addresses := make(chan string, 2)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		addresses <- request.RemoteAddr
+		<-request.Context().Done()
+	}))
+	server.EnableHTTP2 = true
+	server.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	server.StartTLS()
+	defer server.Close()
+	r, err := newReceiver(newOptions(server.URL), func() []string { return nil })
+	require.NoError(t, err)
+	transport := r.client.Transport.(*http.Transport)
+	transport.TLSClientConfig.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	sendUntilReceived := func() string {
+		ctx, cancel := context.WithCancel(t.Context())
+		ended := make(chan error, 1)
+		go func() { ended <- r.sendRequest(ctx, newTestMessage(r, 0, 1)) }()
+		defer func() { cancel(); assert.Error(t, <-ended) }()
+		return <-addresses
+	}
+	require.NotEqual(t, sendUntilReceived(), sendUntilReceived())
+}
+
+func TestMessageThatWaitsInTheSendBufferIsRepeatedAsLate(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports unsent bytes")
+	}
+	const timeLeft = 500 * time.Millisecond
+	lateFlags := make(chan bool, 2)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		time.Sleep(4 * timeLeft)
+		var received message
+		if json.NewDecoder(request.Body).Decode(&received) == nil {
+			lateFlags <- received.Data.Late
+		}
+	}))
+	defer server.Close()
+	r, err := newReceiver(newOptions(server.URL), func() []string { return nil })
+	require.NoError(t, err)
+	m := newTestMessage(r, timeLeft, 1)
+	m.Data.Result = make([]byte, 512<<10) // more than the receive window, and less than the send buffer
+	require.NoError(t, r.post(t.Context(), m))
+	require.True(t, <-lateFlags)
 }

@@ -55,8 +55,7 @@ func (r *receiver) deliver(ctx context.Context, m *message) (*pb.Rejection, erro
 	for attemptCount := 1; err != nil && !isFatal(ctx, err); attemptCount++ {
 		failure, _ := errors.AsType[*statusError](err)
 		if failure.isContentError() || !time.Now().Before(parkAt) && (!failure.isThrottling() || attemptCount >= maxThrottledAttempts) {
-			r.parkingWarnings.Do(func() { r.options.Logger.Warn("parking a webhook", "request_id", m.Data.RequestID, "error", err) })
-			return m.newRejection(err), nil
+			return r.parkMessage(m, err), nil
 		}
 		r.retryWarnings.Do(func() { r.options.Logger.Warn("retrying a webhook", "request_id", m.Data.RequestID, "error", err) })
 		delay := backoff/2 + rand.N(backoff/2)
@@ -109,6 +108,11 @@ func (r *receiver) getFailureDuration() time.Duration {
 		return time.Since(*failingSince)
 	}
 	return 0
+}
+
+func (r *receiver) parkMessage(m *message, cause error) *pb.Rejection {
+	r.parkingWarnings.Do(func() { r.options.Logger.Warn("parking a webhook", "request_id", m.Data.RequestID, "error", cause) })
+	return m.newRejection(cause)
 }
 
 func (m *message) newRejection(cause error) *pb.Rejection {

@@ -65,18 +65,43 @@ func Run(ctx context.Context, cluster *client.Client, options Options) error {
 	defer receiver.client.CloseIdleConnections()
 	pendingBytes := semaphore.NewWeighted(maxPendingBytes)
 	err = cluster.FollowCells(ctx, func(ctx context.Context, cell int) error {
-		for {
-			reader := &cellReader{feed: receiver.selectFeed(cluster, cell), receiver: receiver, pendingBytes: pendingBytes}
-			// Another process of this sink has moved on.
-			if err := reader.run(ctx); status.Code(err) != codes.OutOfRange {
-				return fmt.Errorf("deliver the outcomes of cell %d: %w", cell, err)
-			}
-		}
+		return fmt.Errorf("deliver the outcomes of cell %d: %w", cell, receiver.followFeed(ctx, cluster, cell, pendingBytes))
 	})
 	if ctx.Err() == nil {
 		return err
 	}
 	return nil
+}
+
+// followFeed returns only with an error.
+func (r *receiver) followFeed(ctx context.Context, cluster *client.Client, cell int, pendingBytes *semaphore.Weighted) error {
+	feed := r.selectFeed(cluster, cell)
+	for isFeedPending(ctx, feed, cell) {
+		if err := sleep(ctx, acknowledgeInterval); err != nil {
+			return err
+		}
+	}
+	registered, err := feed.RegisterSink(ctx, r.options.Name)
+	for err == nil {
+		if registered.FindSink(r.options.Name) == nil {
+			return fmt.Errorf("sink %q has been removed", r.options.Name)
+		}
+		reader := &cellReader{feed: feed, receiver: r, pendingBytes: pendingBytes}
+		// OutOfRange means that another process of this sink has moved on, or that the sink is removed.
+		if err = reader.run(ctx, registered); status.Code(err) == codes.OutOfRange {
+			registered, err = feed.GetStatus(ctx)
+		}
+	}
+	return err
+}
+
+// isFeedPending reports whether a cell after the first lacks the feed, as one does that was added while outcome_feed was off.
+func isFeedPending(ctx context.Context, feed client.Feed, cell int) bool {
+	if cell == 0 {
+		return false
+	}
+	_, err := feed.GetStatus(ctx)
+	return status.Code(err) == codes.FailedPrecondition
 }
 
 // cellReader delivers the feed of one cell from the sink's acknowledged offset.
@@ -96,12 +121,8 @@ type cellReader struct {
 }
 
 // run returns only with an error.
-func (r *cellReader) run(ctx context.Context) error {
+func (r *cellReader) run(ctx context.Context, registered *pb.FeedStatus) error {
 	options := r.receiver.options
-	registered, err := r.feed.RegisterSink(ctx, options.Name)
-	if err != nil {
-		return err
-	}
 	r.nextOffset, r.pending = registered.FindSink(options.Name).GetOffset(), map[uint64]struct{}{}
 	r.lastParkedAt = time.Now()
 	options.Logger.Info("delivering outcomes", "cell", registered.Cell, "offset", r.nextOffset, "end_offset", registered.EndOffset)
@@ -141,7 +162,7 @@ func (r *cellReader) readPages(ctx context.Context, deliveries *errgroup.Group, 
 			return err
 		}
 		for _, m := range messages {
-			sizeBytes := int64(min(recordOverheadBytes+len(m.Data.Result), maxPendingBytes/4))
+			sizeBytes := m.computeWeight()
 			err := r.pendingBytes.Acquire(ctx, sizeBytes)
 			if err != nil {
 				return err
@@ -158,7 +179,14 @@ func (r *cellReader) readPages(ctx context.Context, deliveries *errgroup.Group, 
 }
 
 func (r *cellReader) deliverMessage(ctx context.Context, m *message) error {
-	rejection, err := r.receiver.deliver(ctx, m)
+	var rejection *pb.Rejection
+	err := m.loadResult(ctx, r.feed)
+	if err == nil {
+		rejection, err = r.receiver.deliver(ctx, m)
+	} else if ctx.Err() == nil {
+		// A few large results that wait for the store would take all of pendingBytes.
+		rejection, err = r.receiver.parkMessage(m, err), nil
+	}
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,9 @@ import (
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/bench/simstage"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -232,4 +234,103 @@ func TestRunningSinkDeliversTheOutcomesOfAnAddedCell(t *testing.T) {
 		}
 		return len(keys) == 20 && len(cells) == 2
 	})
+}
+
+func (s *system) setOutcomeFeed(isEnabled bool) {
+	_, err := control.UpdateChain(s.t.Context(), s.admin.Admin(), false, func(chain *pb.Chain) error {
+		chain.Streams[0].OutcomeFeed = isEnabled
+		return nil
+	})
+	require.NoError(s.t, err)
+}
+
+func TestSinkOfADisabledFeedOutlastsAnAddedCell(t *testing.T) {
+	s := startSystem(t)
+	s.finishRequests(1)
+	s.setOutcomeFeed(false)
+	require.NoError(t, s.cluster.StartNewCell(t.Context()))
+	require.NoError(t, s.cluster.ActivateNewCell(t.Context()))
+	testwait.Until(t, "the client knows of the added cell", func() bool { return s.admin.CountCells() == 2 })
+	server := startServer(t, func([]attempt) int { return http.StatusOK })
+	s.startSink(newOptions(server.url))
+	s.waitForOffset(1)
+	_, _, err := Replay(t.Context(), s.admin, newOptions(server.url))
+	require.NoError(t, err)
+
+	s.setOutcomeFeed(true)
+	s.finishRequests(19)
+	testwait.Until(t, "the outcomes of both cells are delivered", func() bool {
+		keys := map[string]bool{}
+		for _, received := range server.listAttempts() {
+			keys[received.message.Data.Key] = true
+		}
+		return len(keys) == 20
+	})
+}
+
+func TestRemovedSinkGetsNotFoundWhenItParks(t *testing.T) {
+	s := startSystem(t)
+	feed := s.admin.OutcomeFeed(0, "team")
+	registered, err := feed.GetStatus(t.Context())
+	require.NoError(t, err)
+	_, err = feed.AcknowledgeSink(t.Context(), registered.ClusterId, "webhook", 1, &pb.Rejection{})
+	require.Equal(t, codes.NotFound, status.Code(err), err)
+}
+
+func TestSinkIsRemovedFromACellWhoseAdditionWasInterrupted(t *testing.T) {
+	s := startSystem(t)
+	require.NoError(t, s.cluster.StartNewCell(t.Context()))
+	_, err := s.admin.OutcomeFeed(0, "team").RegisterSink(t.Context(), "webhook")
+	require.NoError(t, err)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	topology, err := config.LoadNode(s.cluster.Layout.GetRoleDirectory(pki.RoleLog))
+	require.NoError(t, err)
+	err = control.AddCell(ctx, s.admin.Conn(), topology.Cells, func(step string) {
+		if step == "move the keys" {
+			interrupt()
+		}
+	})
+	require.ErrorContains(t, err, "move the keys")
+	output, err := s.runCommand("remove webhook")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "cell 1: removed")
+}
+
+func TestRemovedSinkDoesNotRegisterAgain(t *testing.T) {
+	s := startSystem(t)
+	_, err := control.UpdateChain(t.Context(), s.admin.Admin(), false, func(chain *pb.Chain) error {
+		chain.Streams[0].DeadlineUs = time.Second.Microseconds()
+		chain.Streams[0].RetentionUs = 2 * time.Second.Microseconds()
+		return nil
+	})
+	require.NoError(t, err)
+	feed, released := s.admin.OutcomeFeed(0, "team"), make(chan struct{})
+	server := startServer(t, func([]attempt) int {
+		select {
+		case <-released:
+		case <-t.Context().Done():
+		}
+		return http.StatusBadRequest
+	})
+	wait := s.startSink(newOptions(server.url))
+	testwait.Until(t, "the sink is registered", func() bool {
+		current, _ := feed.GetStatus(t.Context())
+		return current.FindSink("webhook") != nil
+	})
+	s.finishRequests(1)
+	time.Sleep(3 * acknowledgeInterval) // the first replay of parked outcomes would also notice the removal
+	_, err = feed.RemoveSink(t.Context(), "webhook")
+	require.NoError(t, err)
+	testwait.Until(t, "the outcome has expired", func() bool {
+		current, _ := feed.GetStatus(t.Context())
+		return current.GetStartOffset() > 0
+	})
+	close(released)
+	var hasEnded atomic.Bool
+	go func() { hasEnded.Store(wait() != nil) }()
+	testwait.Until(t, "the sink ends with an error", hasEnded.Load)
+	current, err := feed.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, current.Sinks)
 }

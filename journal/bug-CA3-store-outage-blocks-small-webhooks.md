@@ -1,0 +1,12 @@
+# CA3: in an outage of the store, one large result blocks every later webhook
+
+**Found by** the clients and connectors tester.
+
+**Cause.** As in K3: the page waited for its downloads.
+
+**Fix.** That of K3. A download is not retried before parking, because four waiting results would take the sink's whole 64 MiB.
+
+**Cost.** A gateway's crash during a download parks the message, which is retried a second later. A store that hangs instead of failing still holds
+each result's share until the gateway's stall timeout.
+
+**Test.** `TestUnreadableResultIsParkedWithoutBlockingOtherWebhooks/store_outage`.
