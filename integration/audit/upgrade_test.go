@@ -18,14 +18,19 @@ import (
 	"example.com/vireo/internal/protocol/transport"
 )
 
-var previousBinary = flag.String("previous-binary", "", "absolute path of the vireo to upgrade from (default: the previous release)")
+var previousBinary = flag.String("previous-binary", "", "absolute path of the vireo to upgrade from (default: the last release of each disk format)")
 
 func TestPromisesHoldDuringAnUpgrade(t *testing.T) {
+	if *previousBinary != "" {
+		auditUpgrade(t, *previousBinary)
+		return
+	}
+	clustertest.RunForEachRelease(t, func(t *testing.T, release string) { auditUpgrade(t, clustertest.BuildPreviousRelease(t, release)) })
+}
+
+func auditUpgrade(t *testing.T, installedBinary string) {
 	runForEachSeed(t, func(t *testing.T, random *rand.Rand) {
-		u := &upgrade{link: filepath.Join(t.TempDir(), "vireo"), installed: *previousBinary, next: clustertest.BuildBinary(t)}
-		if u.installed == "" {
-			u.installed = clustertest.BuildPreviousRelease(t)
-		}
+		u := &upgrade{link: filepath.Join(t.TempDir(), "vireo"), installed: installedBinary, next: clustertest.BuildBinary(t)}
 		u.selectBinary(t, u.installed)
 		auditCluster(t, random, setup{intercept: delayItem, binary: u.link}, func(h *harness, random *rand.Rand) {
 			if hasCurrentWireVersion(t, u.installed) {

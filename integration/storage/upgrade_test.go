@@ -149,8 +149,8 @@ type releasedRun struct {
 	outcomeFeeds         [][]effect
 }
 
-func runPreviousRelease(t *testing.T, cellCount int) releasedRun {
-	binary, layout := clustertest.BuildPreviousRelease(t), provision.Layout(filepath.Join(t.TempDir(), "cluster"))
+func runPreviousRelease(t *testing.T, release string, cellCount int) releasedRun {
+	binary, layout := clustertest.BuildPreviousRelease(t, release), provision.Layout(filepath.Join(t.TempDir(), "cluster"))
 	r := releasedRun{clusterFile: writeClusterFile(t, reserveAddresses(t, 3*cellCount)), unfinished: map[string]outcome{}}
 	runCommand(t, binary, "init", "--config", r.clusterFile, "--output-dir", string(layout))
 	r.cluster = startCluster(t, binary, layout, startStageService(t))
@@ -201,14 +201,23 @@ func (r releasedRun) checkUpgrade(t *testing.T, layout provision.Layout) *cluste
 }
 
 func TestKilledClusterOfThePreviousReleaseOpensWhole(t *testing.T) {
+	clustertest.RunForEachRelease(t, func(t *testing.T, release string) {
+		t.Parallel()
+		r := runPreviousRelease(t, release, 1)
+		r.checkUpgrade(t, r.layout)
+	})
+}
+
+func TestStoppedClusterOfTheCurrentDiskFormatOpensWhole(t *testing.T) {
 	t.Parallel()
-	r := runPreviousRelease(t, 1)
+	r := runPreviousRelease(t, clustertest.ReleaseOfDiskFormat2, 2)
+	r.stop("log-0-1") // it persists its ledger, while the others replay their logs
 	r.checkUpgrade(t, r.layout)
 }
 
 func TestStoppedClusterOfThePreviousReleaseOpensWholeAndCannotBeDowngraded(t *testing.T) {
 	t.Parallel()
-	r := runPreviousRelease(t, 1)
+	r := runPreviousRelease(t, clustertest.ReleaseOfDiskFormat1, 1)
 	r.stop("log-0-1") // it persists its ledger, while the others replay their logs
 	r.checkUpgrade(t, r.layout).stop("log-0-1")
 	expectFailure(t, "format version 2", r.binary, "log", "--name", "log-0-1",
@@ -216,8 +225,12 @@ func TestStoppedClusterOfThePreviousReleaseOpensWholeAndCannotBeDowngraded(t *te
 }
 
 func TestBackupOfThePreviousReleaseIsRestoredWhole(t *testing.T) {
+	clustertest.RunForEachRelease(t, checkBackupIsRestoredWhole)
+}
+
+func checkBackupIsRestoredWhole(t *testing.T, release string) {
 	t.Parallel()
-	r, backupDirectory, outputDirectory := runPreviousRelease(t, 2), t.TempDir(), t.TempDir()
+	r, backupDirectory, outputDirectory := runPreviousRelease(t, release, 2), t.TempDir(), t.TempDir()
 	runCommand(t, r.binary, "backup", "--output-dir", backupDirectory, "--url", r.url, "--token", r.adminToken)
 	runCommand(t, clustertest.BuildBinary(t), "restore", "--rerun-unfinished",
 		"--backup", backupDirectory, "--config", r.clusterFile, "--output-dir", outputDirectory)

@@ -10,9 +10,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// BuildPreviousRelease returns the path of the last released vireo. Without the repository's
+// The last release of each disk format.
+const (
+	ReleaseOfDiskFormat1 = "4fdd9d6"
+	ReleaseOfDiskFormat2 = "05b570c"
+)
+
+// RunForEachRelease runs test for the last release of each disk format.
+func RunForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
+	t.Parallel()
+	for _, release := range []string{ReleaseOfDiskFormat1, ReleaseOfDiskFormat2} {
+		t.Run(release, func(t *testing.T) { test(t, release) })
+	}
+}
+
+// BuildPreviousRelease returns the path of the vireo of the commit release. Without the repository's
 // history the test is skipped, except under CI=true, where it fails.
-func BuildPreviousRelease(tb testing.TB) string {
+func BuildPreviousRelease(tb testing.TB, release string) string {
 	tb.Helper()
 	isShallow, _ := exec.Command("git", "rev-parse", "--is-shallow-repository").Output() // empty outside a repository
 	if string(isShallow) != "false\n" && os.Getenv("CI") != "true" {
@@ -20,7 +34,7 @@ func BuildPreviousRelease(tb testing.TB) string {
 	}
 	root, err := findModuleRoot()
 	require.NoError(tb, err)
-	build := exec.Command(filepath.Join(root, "scripts", "build-previous-release"))
+	build := exec.Command(filepath.Join(root, "scripts", "build-previous-release"), release)
 	build.Stderr = tb.Output()
 	path, err := build.Output()
 	require.NoError(tb, err)
