@@ -38,6 +38,8 @@ type call struct {
 	isInDoubt    bool
 	isRedirected bool
 	attemptCount int
+	// silenceCount is the number of sessions that fell silent with this call open, since its last reply.
+	silenceCount int
 	// queuedAt is set only for a large call.
 	queuedAt time.Time
 	// failureCount and firstFailureAt cover the attempts since the last progress.
@@ -83,6 +85,14 @@ func (c *call) copyBorrowedPayload() (hasCopied bool) {
 // key has expired.
 func (c *call) isRead() bool { return c.isGet || c.acceptedID.Load() != nil }
 
+// needsRequestID holds for a cancel that must read its key first. An attempt that is delayed could otherwise cancel a later request.
+func (c *call) needsRequestID() bool { return c.isCancel && c.acceptedID.Load() == nil }
+
+// waitsForOutcome reports whether the current attempt continues after STATUS_ACCEPTED.
+func (c *call) waitsForOutcome() bool {
+	return !c.request.NoWait && !c.needsRequestID() && !c.needsUpload()
+}
+
 func (c *call) getSizeBytes() int {
 	sizeBytes := callOverheadBytes + len(c.request.Stream) + len(c.request.Key)
 	if c.isRead() {
@@ -93,8 +103,12 @@ func (c *call) getSizeBytes() int {
 
 // encode fills message, whose Request is allocated, with the next attempt.
 func (c *call) encode(message *pb.Call, now time.Time) {
-	message.Get, message.Cancel = c.isRead(), c.isCancel
-	message.WaitForOutcome = !c.request.NoWait
+	message.Get = c.isRead()
+	if c.isCancel {
+		message.RequestId = c.acceptedID.Load()
+		message.Cancel = !c.needsRequestID()
+	}
+	message.WaitForOutcome = c.waitsForOutcome()
 	message.ElapsedUs = max(0, now.Sub(c.request.StartedAt).Microseconds())
 	message.Request.Stream, message.Request.Key = c.request.Stream, c.request.Key
 	if message.Get {
@@ -116,8 +130,15 @@ func (c *call) matchesReply(reply *pb.Reply) bool {
 	return reply.Key == "" || reply.Key == c.request.Key && reply.Stream == c.request.Stream
 }
 
+// isKeyReused reports whether reply is that of a later request with the call's key.
+func (c *call) isKeyReused(reply *pb.Reply) bool {
+	id := c.acceptedID.Load()
+	return id != nil && reply.RequestId != nil && !id.IsSame(reply.RequestId)
+}
+
 // recordAccepted handles a reply that proves acceptance.
 func (c *call) recordAccepted(reply *pb.Reply) {
+	c.silenceCount = 0
 	// An outcome whose result could not be downloaded is no progress when it is read again.
 	if c.acceptedID.Load() == nil || reply.Outcome.GetResultObject() == nil {
 		c.failureCount = 0

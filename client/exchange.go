@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +32,9 @@ type exchange struct {
 	// openedAt is the origin of the session's clock.
 	openedAt time.Time
 
+	// leaderlessSince holds, by cell, when the gateway lost its leader. It belongs to the receiver.
+	leaderlessSince map[uint32]time.Time
+
 	mutex sync.Mutex
 	// isEnded means that the receiver has taken the open calls.
 	isEnded bool
@@ -51,7 +56,7 @@ func (s *session) openExchange(ctx context.Context) (*exchange, error) {
 		cancel()
 		return nil, err
 	}
-	e := &exchange{stream: stream, cancel: cancel, openedAt: s.openedAt, sent: make(map[uint64]*call)}
+	e := &exchange{stream: stream, cancel: cancel, openedAt: s.openedAt, sent: make(map[uint64]*call), leaderlessSince: map[uint32]time.Time{}}
 	s.tasks.Go(func() { s.serveExchange(ctx, e) })
 	return e, nil
 }
@@ -103,6 +108,9 @@ func (s *session) serveExchange(ctx context.Context, e *exchange) {
 	cause := s.gateway.describeFailure(cmp.Or(context.Cause(s.ctx), err))
 	for _, call := range open {
 		call.isInDoubt = true
+		if errors.Is(context.Cause(s.ctx), errSilent) {
+			call.silenceCount++
+		}
 		if call.failureCount > 0 || call.isAbandoned.Load() {
 			s.client.resends.add(call, cause)
 			continue
@@ -121,7 +129,7 @@ func (s *session) receiveReplies(e *exchange) (hasAnswered bool, _ error) {
 			return hasAnswered, err
 		}
 		if batch.Pong != 0 && batch.ClockUs != 0 {
-			e.observePong(batch)
+			s.gatewayClock.Store(new(e.observePong(batch)))
 		}
 		s.observeBatch(batch)
 		calls, err = e.matchReplies(batch.Replies, calls[:0])
@@ -133,13 +141,40 @@ func (s *session) receiveReplies(e *exchange) (hasAnswered bool, _ error) {
 		if clear(calls); err != nil {
 			return true, err
 		}
+		if batch.Pong != 0 {
+			for _, call := range e.takeStalledCalls(batch.LeaderlessCells, s.client.resends.timeout) {
+				call.finishUnresolved(StatusUnknown, &Error{pb.CodeUnavailable, "the request's cell has had no leader for " + s.client.resends.timeout.String()})
+			}
+		}
 	}
 }
 
-func (e *exchange) observePong(batch *pb.ReplyBatch) {
+// takeStalledCalls releases the accepted calls whose cell has been among leaderlessCells for timeout. The gateway ends the others itself.
+func (e *exchange) takeStalledCalls(leaderlessCells []uint32, timeout time.Duration) (stalled []*call) {
+	maps.DeleteFunc(e.leaderlessSince, func(cell uint32, _ time.Time) bool { return !slices.Contains(leaderlessCells, cell) })
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, cell := range leaderlessCells {
+		e.leaderlessSince[cell] = cmp.Or(e.leaderlessSince[cell], time.Now())
+		if time.Since(e.leaderlessSince[cell]) < timeout {
+			continue
+		}
+		for tag, call := range e.sent {
+			if id := call.acceptedID.Load(); id != nil && id.Cell == cell {
+				delete(e.sent, tag)
+				stalled = append(stalled, call)
+			}
+		}
+	}
+	return stalled
+}
+
+func (e *exchange) observePong(batch *pb.ReplyBatch) gatewayClock {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.gatewayClock.observePong(time.Duration(batch.Pong-1), time.Duration(batch.ClockUs)*time.Microsecond, time.Since(e.openedAt))
+	e.gatewayClock.id = batch.ClockId
+	return e.gatewayClock
 }
 
 var errWrongAnswer = errors.New("an answer names another stream or key than its call")
@@ -154,7 +189,10 @@ func (e *exchange) matchReplies(replies []*pb.Reply, calls []*call) ([]*call, er
 		if call != nil && !call.matchesReply(reply) {
 			return calls, errWrongAnswer
 		}
-		if call != nil && (reply.Status != pb.Status_STATUS_ACCEPTED || call.request.NoWait) {
+		if call != nil && call.isKeyReused(reply) {
+			reply.Status, reply.Error = pb.Status_STATUS_ERROR, pb.NewKeyReusedError()
+		}
+		if call != nil && (reply.Status != pb.Status_STATUS_ACCEPTED || !call.waitsForOutcome()) {
 			delete(e.sent, reply.Tag)
 		}
 		calls = append(calls, call)

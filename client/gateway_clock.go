@@ -9,6 +9,7 @@ import (
 // gatewayClock bounds the offset from a session's clock to the clock of the gateway that serves one stream.
 // The gateway read its clock after a ping was sent and before the pong was received, so the bounds hold under any delay.
 type gatewayClock struct {
+	id uint64
 	// observedAt is 0 before the first pong.
 	observedAt           time.Duration
 	minOffset, maxOffset time.Duration
@@ -37,5 +38,5 @@ func (c *gatewayClock) convertTime(now time.Duration) *pb.ClockInterval {
 		return nil
 	}
 	minOffset, maxOffset := c.getOffsets(now)
-	return &pb.ClockInterval{EarliestUs: (now + minOffset).Microseconds(), LatestUs: (now + maxOffset).Microseconds() + 1}
+	return &pb.ClockInterval{EarliestUs: (now + minOffset).Microseconds(), LatestUs: (now + maxOffset).Microseconds() + 1, ClockId: c.id}
 }

@@ -33,7 +33,12 @@ const (
 	// That allowance falls by silenceDecay per tick, and so halves in 3 s.
 	silenceFactor, silenceDecay = 4, 0.99
 	maxFailoverTicks            = 25
+	// On a slow link, pings and pongs wait behind a large payload or result, which thus silences every gateway that
+	// it moves to. Each such move gives the call silenceFactor times as long, up to maxGraceTicks.
+	maxGraceTicks = 500
 )
+
+var errSilent = errors.New("no reply")
 
 // session is one connection to a gateway, and the calls that wait to be sent on it.
 type session struct {
@@ -53,7 +58,11 @@ type session struct {
 
 	state       atomic.Int32 // pb.GatewayState
 	silentTicks atomic.Int32
-	isPingDue   atomic.Bool
+	// graceTicks counts down the ticks in which a silence is no failure.
+	graceTicks atomic.Int32
+	// gatewayClock is nil, or a copy of that of the exchange with the last pong.
+	gatewayClock atomic.Pointer[gatewayClock]
+	isPingDue    atomic.Bool
 	// isSlow means that a large call waited for maxQueueDelay since the queue was last empty.
 	isSlow      atomic.Bool
 	roundTripUs atomic.Int64
@@ -102,6 +111,10 @@ func (s *session) add(call *call) bool {
 	default:
 		if call.getSizeBytes() >= largeCallBytes {
 			call.queuedAt = time.Now()
+		}
+		if call.silenceCount > 0 {
+			graceTicks := min(failoverTicks*math.Pow(silenceFactor, float64(call.silenceCount)), maxGraceTicks)
+			s.graceTicks.Store(max(s.graceTicks.Load(), int32(graceTicks)))
 		}
 		s.queue.Push(call, call.getSizeBytes())
 	}
@@ -166,8 +179,11 @@ func (s *session) monitorGateway(ctx context.Context) error {
 		}
 		s.balance.updateWeight(otherDelay)
 		canMove := s.isPublished.Load() && other != nil
-		if isUnusual := silence.observe(silentTicks); silentTicks > closeTicks || canMove && isUnusual {
-			return fmt.Errorf("no reply for %v", time.Duration(silentTicks-1)*pingInterval)
+		isUnusual := silence.observe(silentTicks)
+		if s.graceTicks.Load() > 0 {
+			s.graceTicks.Add(-1)
+		} else if silentTicks > closeTicks || canMove && isUnusual {
+			return fmt.Errorf("%w for %v", errSilent, time.Duration(silentTicks-1)*pingInterval)
 		}
 		isolatedTicks++
 		if !canMove || pb.GatewayState(s.state.Load()) != pb.GatewayState_GATEWAY_STATE_NO_LEADER {
@@ -278,15 +294,15 @@ func (s *session) recordRoundTrip(sample time.Duration) {
 }
 
 func (s *session) handleReply(call *call, reply *pb.Reply) {
-	if id := call.acceptedID.Load(); id != nil && reply.RequestId != nil && !id.IsSame(reply.RequestId) {
-		reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewKeyReusedError()}
-	}
 	cause := convertError(reply.Error)
 	switch reply.Status {
 	case pb.Status_STATUS_ACCEPTED:
+		isLast := !call.waitsForOutcome()
 		call.recordAccepted(reply)
 		if call.request.NoWait {
 			call.finish(Answer{Status: StatusAccepted, Duplicate: reply.Duplicate})
+		} else if isLast {
+			s.client.dispatch(call)
 		}
 	case pb.Status_STATUS_FINISHED:
 		call.recordAccepted(reply)

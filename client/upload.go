@@ -84,12 +84,7 @@ func (c *call) needsUpload() bool { return c.upload != nil && !c.isRead() }
 // uploadPayload makes one attempt of call, which continues as a read once it is accepted.
 func (s *session) uploadPayload(call *call) {
 	call.attemptCount++
-	reply := s.sendUpload(call)
-	isWaiting := reply.Status == pb.Status_STATUS_ACCEPTED && !call.request.NoWait
-	s.handleReply(call, reply)
-	if isWaiting {
-		s.client.dispatch(call)
-	}
+	s.handleReply(call, s.sendUpload(call))
 }
 
 // sendUpload turns a failure into the reply that says what is known after it.
@@ -119,8 +114,13 @@ func (s *session) sendUpload(call *call) *pb.Reply {
 // sendParts returns only the payload's errors. After a failed Send, the stream holds the reply or the cause.
 func (s *session) sendParts(stream pb.Objects_UploadClient, call *call) error {
 	payload, message := call.upload, &pb.Call{Request: &pb.Request{}, TransitUs: s.roundTripUs.Load()}
-	call.encode(message, time.Now())
-	isOpen := stream.Send(&pb.UploadPart{Call: message, PayloadBytes: payload.sizeBytes}) == nil
+	now := time.Now()
+	call.encode(message, now)
+	first := &pb.UploadPart{Call: message, PayloadBytes: payload.sizeBytes}
+	if clock := s.gatewayClock.Load(); clock != nil {
+		first.SentAt = clock.convertTime(now.Sub(s.openedAt))
+	}
+	isOpen := stream.Send(first) == nil
 	buffer := make([]byte, uploadPartBytes) // Send encodes before it returns
 	for offset := int64(0); isOpen && offset < payload.sizeBytes; offset += uploadPartBytes {
 		part := buffer[:min(uploadPartBytes, payload.sizeBytes-offset)]

@@ -13,6 +13,7 @@ from urllib.parse import parse_qs, urlsplit
 import pytest
 
 import vireo
+from vireo._call import Call, Gateways
 
 # A step is a status code, a JSON body and a delay in seconds; status 0 closes the connection.
 Step = tuple[int, dict[str, Any], float]
@@ -192,3 +193,25 @@ def test_token_is_neither_sent_unencrypted_nor_shown() -> None:
     with pytest.raises(ValueError, match="unencrypted"):
         vireo.Config(["http://gateway.invalid"], "secret")
     assert "secret" not in repr(vireo.Config(["https://gateway.invalid"], "secret"))
+
+
+def test_invalid_resend_leaves_the_call_unknown(gateway: ScriptedGateway, submit: Submit) -> None:
+    gateway.steps = [DISCONNECT, (400, {"error": {"code": "invalid_request", "message": ""}}, 0)]
+    assert submit(gateway.url).status == "unknown"
+
+
+def test_cancel_of_an_absent_key_only_reads(gateway: ScriptedGateway) -> None:
+    gateway.steps = [(404, {"error": {"code": "not_found", "message": ""}}, 0)]
+    config = vireo.Config([gateway.url], "token", call_timeout_s=10)
+    with vireo.Client(config) as client, pytest.raises(vireo.RequestError, match="not_found"):
+        client.cancel("team", "k")
+    assert [method for method, _, _ in gateway.requests] == ["GET"]
+
+
+def test_first_attempt_states_its_elapsed_time_and_a_wait_below_its_timeout() -> None:
+    config = vireo.Config(["http://127.0.0.1:1"], "token")
+    call = Call(Gateways(config), "team", b"payload", {})
+    time.sleep(0.02)
+    headers = call.create_attempt().headers
+    assert float(headers["Vireo-Elapsed-Ms"]) >= 20
+    assert float(headers["Vireo-Wait-Ms"]) < config.attempt_timeout_s * 1000

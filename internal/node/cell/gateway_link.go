@@ -25,6 +25,9 @@ type gatewaySession struct {
 	// replies, and an estimate of their size, belong to the event loop.
 	replies    []*wire.Reply
 	replyBytes int
+	// joinedRequests holds, by tag, the request of each waiter that did not create it. It belongs
+	// to the event loop, and is nil once the link has ended.
+	joinedRequests map[uint64]*request
 }
 
 // serveGateway reads a gateway's link until it closes.
@@ -52,6 +55,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 		})
 	}
 	session := &gatewaySession{}
+	defer func() { session.close() }()
 	var gatewayClock delayEstimator
 	for {
 		message := &wire.FromGateway{}
@@ -65,7 +69,10 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			continue
 		}
 		if session.leader != l {
-			session = &gatewaySession{leader: l, peer: gateway}
+			session = &gatewaySession{leader: l, peer: gateway, joinedRequests: map[uint64]*request{}}
+		}
+		if current := session; len(message.AbandonedTags) > 0 {
+			l.post(func() { current.removeWaiters(message.AbandonedTags...) })
 		}
 		if message.Demand != nil {
 			l.post(func() { l.grantCredit(gateway, message.Demand) })

@@ -15,6 +15,8 @@ func (l *leader) answerWaiters(r *request) {
 	for _, caller := range r.waiters {
 		if l.answerWaiter(caller, r) {
 			remaining = append(remaining, caller)
+		} else if caller.isDuplicate {
+			delete(caller.gateway.joinedRequests, caller.tag)
 		}
 	}
 	r.waiters = remaining
@@ -29,6 +31,7 @@ func (l *leader) answerWaiter(caller waiter, r *request) (keepsWaiting bool) {
 	reply := &wire.Reply{Status: pb.Status_STATUS_ACCEPTED, Term: r.id.Term, Sequence: r.id.Sequence, DeadlineUs: r.deadline.Microseconds()}
 	if r.state == stateFinished {
 		reply.Status, reply.Outcome = pb.Status_STATUS_FINISHED, r.outcome
+		reply.Late = l.now > r.dueAt
 	}
 	l.reply(caller, reply)
 	return caller.waitForOutcome && r.state != stateFinished
@@ -42,6 +45,7 @@ func (l *leader) replyStored(caller waiter, submission *wire.Submission, record 
 	caller.isDuplicate = true
 	l.reply(caller, wire.PackReply(&pb.Reply{
 		Status: pb.Status_STATUS_FINISHED, RequestId: record.ID, Outcome: record.Outcome, DeadlineUs: record.Deadline.Microseconds(),
+		Late: record.DueClock != 0 && l.now+l.clockOffset > record.DueClock,
 	}))
 }
 

@@ -14,9 +14,6 @@ import (
 	"example.com/vireo/internal/storage/ledger"
 )
 
-// maxWaiters bounds the calls that wait on one request.
-const maxWaiters = 1024
-
 // submissionBatch is one gateway message on its way to the event loop.
 type submissionBatch struct {
 	gateway *gatewaySession
@@ -175,7 +172,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 
 func (l *leader) attachDuplicate(caller waiter, submission *wire.Submission, original *request) {
 	caller.isDuplicate = true
-	if submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_CANCEL {
+	if submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_CANCEL && (submission.RequestId == nil || submission.RequestId.IsSame(&original.id)) {
 		l.core.Cancel(&original.Request)
 	}
 	if hasContent(submission) { // a new leader gets one of these per open call
@@ -186,11 +183,7 @@ func (l *leader) attachDuplicate(caller waiter, submission *wire.Submission, ori
 		}
 		caller.hasConflict = hasConflict(submission, ledger.HashContent(accept.Request))
 	}
-	if len(original.waiters) >= maxWaiters {
-		l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeOverloaded, fmt.Sprintf("%d calls already wait on this key", maxWaiters))
-	} else if original.state == stateAccepting || l.answerWaiter(caller, original) {
-		original.waiters = append(original.waiters, caller)
-	}
+	l.addWaiter(caller, original)
 }
 
 // hasContent is false for a submission that only names a key.

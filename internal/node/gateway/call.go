@@ -19,7 +19,8 @@ const (
 // responder is the client side of a call.
 type responder interface {
 	// sendReply is called with the route's mutex held, so it must not block.
-	sendReply(reply *pb.Reply, isLast bool)
+	// An outcome is late after dueAt.
+	sendReply(reply *pb.Reply, dueAt time.Duration, isLast bool)
 }
 
 // call is one validated submission or read. Once it is passed to a route, that
@@ -51,6 +52,8 @@ type call struct {
 	// The deadline began at most maxStartError before startedAt, unless isStartUnbounded.
 	maxStartError    time.Duration
 	isStartUnbounded bool
+	// isTimed means that startedAt is that of the key's first attempt even if the request is a duplicate.
+	isTimed bool
 	// isStartUnknown marks a resend whose client does not know the time of the first attempt.
 	isStartUnknown bool
 	// sentAt is the earliest known time at which the client can have sent the last byte of this attempt.
@@ -70,7 +73,7 @@ type call struct {
 	isFinished              bool
 	// isRetryFutile means that the same call would get the same refusal, or unknown, at any later time.
 	isRetryFutile bool
-	// acceptedID is set with isAccepted.
+	// acceptedID is set with isAccepted, or by the client of a cancel.
 	acceptedID *pb.RequestID
 }
 
@@ -98,6 +101,10 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	}
 	if message.Resend && message.ElapsedUs == pb.MaxElapsed.Microseconds() {
 		c.isStartUnknown, c.startedAt = true, receivedAt
+	}
+	c.isTimed = message.Resend || message.Get && message.ElapsedUs > 0
+	if message.Cancel {
+		c.acceptedID = message.RequestId
 	}
 	g.cells.current.Load().assignRoutes(c)
 	if message.DeadlineUs != 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -28,13 +29,19 @@ type requestsService struct {
 	gateway *Gateway
 }
 
+// queuedReply is late after dueAt, if it has an outcome.
+type queuedReply struct {
+	reply *pb.Reply
+	dueAt time.Duration
+}
+
 // exchange is one gRPC stream of calls and replies.
 type exchange struct {
 	gateway *Gateway
 	stream  pb.Requests_ExchangeServer
 	token   *pb.Token
 	cancel  context.CancelCauseFunc
-	replies *coalesce.Queue[*pb.Reply]
+	replies *coalesce.Queue[queuedReply]
 	// openCount counts the calls whose last reply is not queued yet.
 	openCount atomic.Int64
 	ping      atomic.Uint64
@@ -57,7 +64,7 @@ func (s requestsService) Exchange(stream pb.Requests_ExchangeServer) error {
 	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[*pb.Reply](g.getWriteInterval())}
+	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[queuedReply](g.getWriteInterval())}
 	go func() { cancel(g.catalogs.watchToken(ctx, token)) }()
 	go func() { cancel(e.sendReplies(ctx)) }()
 	go e.serveCalls(ctx)
@@ -116,7 +123,7 @@ func (e *exchange) receiveCalls() error {
 		for _, message := range batch.Calls {
 			c, cause := e.gateway.newCall(e.token, message, receivedAt)
 			if cause != nil {
-				e.sendReply(&pb.Reply{Tag: message.Tag, Status: pb.Status_STATUS_ERROR, Error: cause}, true)
+				e.sendReply(&pb.Reply{Tag: message.Tag, Status: pb.Status_STATUS_ERROR, Error: cause}, 0, true)
 				continue
 			}
 			c.responder = e
@@ -135,11 +142,11 @@ func estimateReplyBytes(reply *pb.Reply) int {
 	return replyOverheadBytes + len(reply.GetOutcome().GetResult())
 }
 
-func (e *exchange) sendReply(reply *pb.Reply, isLast bool) {
+func (e *exchange) sendReply(reply *pb.Reply, dueAt time.Duration, isLast bool) {
 	reply = e.hideResultObject(reply)
 	sizeBytes := estimateReplyBytes(reply)
 	totalBytes := e.gateway.bufferedBytes.Add(int64(sizeBytes))
-	unreadBytes := e.replies.Push(reply, sizeBytes)
+	unreadBytes := e.replies.Push(queuedReply{reply, dueAt}, sizeBytes)
 	if unreadBytes > maxUnreadBytes || unreadBytes > minUnreadBytes && totalBytes > maxBufferedBytes {
 		e.cancel(status.Error(codes.ResourceExhausted, "the client is not reading its replies"))
 	}
@@ -148,10 +155,10 @@ func (e *exchange) sendReply(reply *pb.Reply, isLast bool) {
 	}
 }
 
-func (e *exchange) releaseReplies(replies []*pb.Reply) {
+func (e *exchange) releaseReplies(replies []queuedReply) {
 	sizeBytes := 0
-	for _, reply := range replies {
-		sizeBytes += estimateReplyBytes(reply)
+	for _, queued := range replies {
+		sizeBytes += estimateReplyBytes(queued.reply)
 	}
 	e.gateway.bufferedBytes.Add(-int64(sizeBytes))
 }
@@ -164,13 +171,15 @@ func (e *exchange) sendReplies(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		batch := &pb.ReplyBatch{Replies: replies, Pong: e.ping.Swap(0), State: e.gateway.getState()}
+		batch := &pb.ReplyBatch{Replies: flagLateReplies(replies, e.gateway.getTime()+e.gateway.options.LateMargin), Pong: e.ping.Swap(0), State: e.gateway.getState()}
 		stageNames, cellCount := e.gateway.catalogs.current.Load().stageNames, len(e.gateway.listActiveRoutes())
 		if len(stageNames) != sentNameCount || cellCount != sentCellCount {
 			batch.Layout = &pb.ClusterLayout{StageNames: stageNames, CellCount: uint32(cellCount)}
 		}
 		if batch.Pong != 0 {
 			batch.ClockUs = e.gateway.getTime().Microseconds()
+			batch.ClockId = e.gateway.clockID
+			batch.LeaderlessCells = e.gateway.listLeaderlessCells()
 		}
 		if len(replies) > 0 || batch.Pong != 0 {
 			err, sentNameCount, sentCellCount = e.stream.Send(batch), len(stageNames), cellCount
@@ -183,4 +192,22 @@ func (e *exchange) sendReplies(ctx context.Context) error {
 			return io.EOF
 		}
 	}
+}
+
+func flagLateReplies(queued []queuedReply, deliveredAt time.Duration) []*pb.Reply {
+	replies := make([]*pb.Reply, len(queued))
+	for index, next := range queued {
+		next.reply.Late = next.reply.Outcome != nil && deliveredAt > next.dueAt
+		replies[index] = next.reply
+	}
+	return replies
+}
+
+func (g *Gateway) listLeaderlessCells() (cells []uint32) {
+	for _, route := range g.listActiveRoutes() {
+		if !route.isLive.Load() {
+			cells = append(cells, uint32(route.cell))
+		}
+	}
+	return cells
 }

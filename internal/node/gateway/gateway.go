@@ -18,6 +18,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -95,6 +96,8 @@ type Options struct {
 // Gateway is one gateway node.
 type Gateway struct {
 	options Options
+	// clockID tells this process's clock from those of others.
+	clockID uint64
 	// getTime returns the gateway's monotonic clock.
 	getTime   func() time.Duration
 	cells     cellStore
@@ -120,6 +123,7 @@ func New(options Options) *Gateway {
 	options.DrainDelay = cmp.Or(options.DrainDelay, DefaultDrainDelay)
 	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
 	g := &Gateway{options: options, closing: make(chan struct{}), expired: make(chan struct{})}
+	g.clockID = rand.Uint64()
 	startedAt := time.Now()
 	g.getTime = func() time.Duration { return time.Since(startedAt) }
 	g.metrics = newMetrics()

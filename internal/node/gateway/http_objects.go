@@ -3,7 +3,6 @@ package gateway
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"encoding/base64"
 	"errors"
 	"io"
@@ -43,9 +42,9 @@ func (g *Gateway) writeEarlyReply(response http.ResponseWriter, request *http.Re
 
 // writeLargeResult answers with the document of a small result, without holding it in memory.
 // "late" follows the result, so that its verdict covers the transfer.
-func (g *Gateway) writeLargeResult(ctx context.Context, response http.ResponseWriter, name *pb.Request, reply *pb.Reply, delivery delivery) {
+func (g *Gateway) writeLargeResult(response http.ResponseWriter, request *http.Request, name *pb.Request, reply *pb.Reply, delivery delivery) {
 	object := reply.Outcome.ResultObject
-	result, cause := g.openResult(ctx, name.Stream, object)
+	result, cause := g.openResult(request.Context(), name.Stream, object)
 	if cause != nil {
 		failure := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, RequestId: reply.RequestId, Error: cause}
 		if cause.Code != pb.CodeUnavailable {
@@ -65,6 +64,9 @@ func (g *Gateway) writeLargeResult(ctx context.Context, response http.ResponseWr
 	encoder := base64.NewEncoder(base64.StdEncoding, buffered)
 	_, _ = buffered.WriteString(head) // an error recurs
 	cause = result.sendParts(func(part []byte) error {
+		if cause := g.checkAccess(request.Header.Get("Authorization"), name.Stream); cause != nil {
+			return errors.New(cause.Message)
+		}
 		_ = controller.SetWriteDeadline(time.Now().Add(clientTimeout))
 		_, err := encoder.Write(part)
 		return err

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	pb "example.com/vireo/api/vireov1"
 )
@@ -30,6 +31,8 @@ type httpCall struct {
 	// the request turns out to be a duplicate.
 	isTimed      bool
 	hasSizeBytes bool
+	// maxWait limits the wait from the accept to the outcome, unless it is 0.
+	maxWait time.Duration
 	// writtenKey is the key as the client wrote it, which may be quoted.
 	writtenKey string
 	// isLarge means that the body exceeds pb.MaxPayloadBytes. Only head has been read of it.
@@ -69,6 +72,9 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 	if err != nil {
 		return parsed, newInvalidError("the query is malformed: %v", err)
 	}
+	if cause := parsed.parseOptionHeaders(request.Header); cause != nil {
+		return parsed, cause
+	}
 	for name, values := range query {
 		if !slices.Contains(allowed, name) {
 			return parsed, newInvalidError("unknown query parameter %q; expected one of %s", name, strings.Join(allowed, ", "))
@@ -81,6 +87,31 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 		}
 	}
 	return parsed, nil
+}
+
+// parseOptionHeaders reads the options that older gateways must ignore. They refuse an unknown query parameter.
+func (c *httpCall) parseOptionHeaders(header http.Header) *pb.Error {
+	if text := header.Get("Vireo-Elapsed-Ms"); text != "" {
+		var isValid bool
+		if c.message.ElapsedUs, isValid = parseMilliseconds(text); !isValid {
+			return newInvalidError("header Vireo-Elapsed-Ms is %.40q; expected a number of milliseconds, at least 0", text)
+		}
+	}
+	if text := header.Get("Vireo-Wait-Ms"); text != "" {
+		waitUs, isValid := parseMilliseconds(text)
+		if !isValid || waitUs == 0 {
+			return newInvalidError("header Vireo-Wait-Ms is %.40q; expected a positive number of milliseconds", text)
+		}
+		c.maxWait = time.Duration(waitUs) * time.Microsecond
+	}
+	if text := header.Get("Vireo-Request-Id"); text != "" && c.message.Cancel {
+		id := &pb.RequestID{}
+		if _, err := fmt.Sscanf(text, "%d-%d-%d", &id.Cell, &id.Term, &id.Sequence); err != nil || id.Format() != text {
+			return newInvalidError("header Vireo-Request-Id is %.60q; expected the request_id of an answer", text)
+		}
+		c.message.RequestId = id
+	}
+	return nil
 }
 
 func checkHeaders(header http.Header) *pb.Error {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/protocol/wire"
 )
 
 const (
@@ -19,7 +18,7 @@ const (
 // httpResponder holds the accept and the last reply of one call.
 type httpResponder chan *pb.Reply
 
-func (r httpResponder) sendReply(reply *pb.Reply, _ bool) { r <- reply }
+func (r httpResponder) sendReply(reply *pb.Reply, _ time.Duration, _ bool) { r <- reply }
 
 func (g *Gateway) serveSubmit(response http.ResponseWriter, request *http.Request) {
 	g.serveCall(response, request, false)
@@ -67,20 +66,18 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	}
 
 	name := &pb.Request{Stream: message.Request.Stream, Key: message.Request.Key}
-	isTimed := parsed.isTimed
-	reply := g.waitForReply(request.Context(), c)
+	c.isTimed = parsed.isTimed
+	reply := g.waitForReply(request.Context(), c, authorization, parsed.maxWait)
 	if cause := g.checkAccess(authorization, name.Stream); cause != nil && reply.Outcome != nil {
 		reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause} // revoked while the call waited
 	}
-	isTimed = isTimed || !isGet && !reply.Duplicate
+	dueAt := c.getMinDueTime(reply) - g.options.LateMargin
 	timedDelivery := delivery{
-		connection: connection, isRetryFutile: c.isRetryFutile, isUpload: parsed.isLarge,
-		isLate: func() bool {
-			return !isTimed || g.getTime()-c.startedAt+g.options.LateMargin > wire.FromMicroseconds(reply.DeadlineUs)
-		},
+		connection: connection, isRetryFutile: c.isRetryFutile, reportsDuplicate: parsed.isLarge || parsed.maxWait > 0,
+		isLate: func() bool { return g.getTime() > dueAt },
 	}
 	if reply.Outcome.GetResultObject() != nil {
-		g.writeLargeResult(request.Context(), response, name, reply, timedDelivery)
+		g.writeLargeResult(response, request, name, reply, timedDelivery)
 	} else {
 		g.writeReply(response, name, reply, timedDelivery)
 	}
@@ -123,7 +120,7 @@ func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Req
 	}
 	payload, err := readPayload(request, maxBytes)
 	if err != nil {
-		return newInvalidError("read the body: %v", err)
+		return describeBodyError(err)
 	}
 	if len(payload) > pb.MaxPayloadBytes {
 		parsed.isLarge, parsed.head = true, payload
@@ -139,8 +136,12 @@ func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Req
 }
 
 // waitForReply starts c and returns its last reply, or the latest one if the
-// wait ends first.
-func (g *Gateway) waitForReply(ctx context.Context, c *call) *pb.Reply {
+// wait ends first. It ends once authorization is revoked, and maxWait after the accept unless that is 0.
+func (g *Gateway) waitForReply(ctx context.Context, c *call, authorization string, maxWait time.Duration) *pb.Reply {
+	checked := g.catalogs.current.Load()
+	if cause := g.checkAccess(authorization, c.stream.Name); cause != nil {
+		return newLocalReply(&pb.Call{Resend: !c.canBeRefused()}, cause)
+	}
 	replies := make(httpResponder, 2)
 	c.responder = replies
 	timeout := time.NewTimer(c.deadline + maxOutcomeWait)
@@ -154,9 +155,19 @@ func (g *Gateway) waitForReply(ctx context.Context, c *call) *pb.Reply {
 		select {
 		case latest = <-replies:
 			if latest.Status == pb.Status_STATUS_ACCEPTED && c.waitForOutcome {
+				if maxWait > 0 {
+					timeout.Reset(min(maxWait, c.deadline+maxOutcomeWait))
+				}
 				continue
 			}
 			return latest
+		case <-checked.replaced:
+			checked = g.catalogs.current.Load()
+			cause := g.checkAccess(authorization, c.stream.Name)
+			if cause == nil {
+				continue
+			}
+			latest = newLocalReply(&pb.Call{Resend: true}, cause)
 		case <-ctx.Done():
 		case <-timeout.C:
 		case <-g.expired:

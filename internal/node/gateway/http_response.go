@@ -22,9 +22,9 @@ type errorDocument struct {
 type delivery struct {
 	connection *clientConn
 	// isLate judges an outcome by the time at which it is called.
-	isLate        func() bool
-	isRetryFutile bool
-	isUpload      bool
+	isLate           func() bool
+	isRetryFutile    bool
+	reportsDuplicate bool
 }
 
 // writeReply answers an HTTP call.
@@ -42,7 +42,7 @@ func (g *Gateway) writeReply(response http.ResponseWriter, name *pb.Request, rep
 		stageNames = current.stageNames
 	}
 	document := answerjson.NewDocument(name.Stream, name.Key, reply, stageNames)
-	if delivery.isUpload && reply.Status == pb.Status_STATUS_ACCEPTED {
+	if delivery.reportsDuplicate && reply.Status == pb.Status_STATUS_ACCEPTED {
 		document.Duplicate = &reply.Duplicate // the client needs it to judge the outcome that it reads next
 	}
 	if document.Outcome != nil && !document.Late {

@@ -66,6 +66,9 @@ func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *
 		// A client that leaves fails the next read. The store then needs a live context to drop the parts.
 		c.request.PayloadObject, err = store.Write(context.WithoutCancel(ctx), name, body, c.route.committedIndex.Load)
 	}
+	if body.failure.GetCode() == pb.CodeUnavailable {
+		return c.route.declineUpload(c, pb.CodeUnavailable, body.failure.Message)
+	}
 	if cause := cmp.Or(body.failure, g.checkAccess(body.authorization, c.stream.Name)); cause != nil {
 		return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}
 	} else if err != nil {

@@ -41,6 +41,11 @@ func (s objectsService) Upload(stream pb.Objects_UploadServer) error {
 		return stream.SendAndClose(newLocalReply(message, cause))
 	}
 
+	if first.SentAt.GetClockId() != g.clockID { // a load balancer has given the client's Exchange to another gateway
+		first.SentAt = nil
+	}
+	c.applySendTime(first.SentAt)
+
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { writer.CloseWithError(receiveParts(stream, first, writer)) }()
@@ -57,7 +62,7 @@ func (s objectsService) Upload(stream pb.Objects_UploadServer) error {
 		source: reader, authorization: getAuthorization(ctx), setDeadline: setDeadline, declaredBytes: first.PayloadBytes,
 	})
 	if reply == nil {
-		reply = g.waitForReply(ctx, c)
+		reply = g.waitForReply(ctx, c, getAuthorization(ctx), 0)
 	}
 	return stream.SendAndClose(reply)
 }
@@ -82,6 +87,8 @@ func (s objectsService) Download(request *pb.DownloadRequest, stream pb.Objects_
 	if request.Stream == "" {
 		return status.Error(codes.InvalidArgument, "stream is empty")
 	}
+	revoked := make(chan error, 1)
+	go func(token *pb.Token) { revoked <- g.catalogs.watchToken(stream.Context(), token) }(token)
 	if token.Admin { // as for the feeds
 		token = &pb.Token{Streams: []string{config.AllStreams}}
 	}
@@ -104,6 +111,8 @@ func (s objectsService) Download(request *pb.DownloadRequest, stream pb.Objects_
 	select {
 	case cause := <-ended:
 		return convertDownloadError(cause)
+	case err := <-revoked:
+		return err
 	case <-timeout.C:
 		return status.Errorf(codes.Unavailable, "the download made no progress for %v", clientTimeout)
 	}

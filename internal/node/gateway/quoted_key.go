@@ -39,7 +39,7 @@ func (g *Gateway) findStoredKey(request *http.Request, token *pb.Token, parsed h
 	if !message.Get && !message.Resend && !lookup.route.isLive.Load() {
 		return &pb.Error{Code: pb.CodeUnavailable, Message: lookup.describeRefusal(pb.CodeUnavailable)}
 	}
-	reply := g.waitForReply(request.Context(), lookup)
+	reply := g.waitForReply(request.Context(), lookup, request.Header.Get("Authorization"), 0)
 	switch {
 	case reply.RequestId != nil:
 		message.Request.Key = parsed.writtenKey

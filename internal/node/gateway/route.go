@@ -64,6 +64,8 @@ type route struct {
 	// detachedCalls are accepted calls that the present leader has not been told of.
 	detachedCalls []detachedCall
 	refusals      refusalLog
+	// abandonedTags waits for the next frame.
+	abandonedTags []uint64
 	// outgoing is the next frame; it is empty whenever the mutex is free.
 	outgoing      []*wire.Submission
 	outgoingBytes int
@@ -224,7 +226,7 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	switch {
 	case c.request == nil:
 		if submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_GET; c.isCancel {
-			submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_CANCEL
+			submission.Mode, submission.RequestId = wire.SubmissionMode_SUBMISSION_MODE_CANCEL, c.acceptedID
 		}
 		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
 	case r != c.owner:
@@ -253,14 +255,16 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 // flushLocked ignores a failure to send: it closes the link, and the calls are
 // resent to the next leader.
 func (r *route) flushLocked(now time.Duration) {
-	if len(r.outgoing) > 0 {
+	if len(r.outgoing) > 0 || len(r.abandonedTags) > 0 && r.leader != nil {
 		_ = r.leader.link.Queue(&wire.FromGateway{
 			Term: r.term, ClockUs: now.Microseconds(), MinLogClockUs: r.leader.getMinLogClock(now).Microseconds(), Submissions: slices.Clone(r.outgoing),
+			AbandonedTags: r.abandonedTags,
 		})
 		r.leader.scheduleWrite(r.gateway.getTime(), r.gateway.getWriteInterval()) // a scheduled write may have happened since now
 		clear(r.outgoing)
 		r.outgoing, r.outgoingBytes = r.outgoing[:0], 0
 	}
+	r.abandonedTags = nil
 }
 
 // resendCallsLocked gives a new leader the calls that were sent to an earlier
@@ -301,9 +305,16 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 	for _, reply := range replies {
 		c := r.open[reply.Tag]
 		if c == nil {
+			if reply.Status == pb.Status_STATUS_ACCEPTED { // the call ended before the leader had made it a waiter
+				r.abandonedTags = append(r.abandonedTags, reply.Tag)
+			}
 			continue
 		}
 		r.releaseLookupSlotLocked(c)
+		if c.acceptedID != nil && reply.RequestId != nil && !reply.RequestId.IsSame(c.acceptedID) {
+			r.abandonedTags = append(r.abandonedTags, c.tag)
+			reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewKeyReusedError()}
+		}
 		isFirstProof := !c.isAccepted && (reply.Status == pb.Status_STATUS_ACCEPTED || reply.Status == pb.Status_STATUS_FINISHED)
 		if isFirstProof {
 			// The key and the payload alias a whole batch of calls.
@@ -311,8 +322,6 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 			if c.acceptedID = reply.RequestId; c.isSubmission {
 				r.recordAccept(c, now)
 			}
-		} else if reply.RequestId != nil && !reply.RequestId.IsSame(c.acceptedID) {
-			reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewKeyReusedError()}
 		}
 		reply.Duplicate, reply.Resent = c.isDuplicate, c.isResent
 		if reply.Status == pb.Status_STATUS_REFUSED && (c.isResend || c.isResent) {
@@ -328,7 +337,7 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 			r.finishLocked(c, reply, now)
 		} else if isFirstProof {
 			reply.Tag = c.clientTag
-			c.responder.sendReply(reply, false)
+			c.responder.sendReply(reply, 0, false)
 		}
 	}
 }
@@ -342,7 +351,7 @@ func (r *route) finishLocked(c *call, reply *pb.Reply, now time.Duration) {
 	if c.trace != nil {
 		r.gateway.exportTrace(c, reply, now)
 	}
-	c.responder.sendReply(reply, true)
+	c.responder.sendReply(reply, c.getMinDueTime(reply), true)
 }
 
 func (r *route) removeLocked(c *call) {
@@ -373,10 +382,17 @@ func (r *route) expireCallsLocked(now time.Duration) {
 func (r *route) abandonCall(c *call) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.removeLocked(c)
+	r.abandonLocked(c)
 	if c.successor != nil {
 		c.successor.route.abandonCall(c.successor)
 	}
+}
+
+func (r *route) abandonLocked(c *call) {
+	if c.isAccepted && !c.isFinished {
+		r.abandonedTags = append(r.abandonedTags, c.tag)
+	}
+	r.removeLocked(c)
 }
 
 // abandonCalls is abandonCall for every call of one client.
@@ -385,7 +401,7 @@ func (r *route) abandonCalls(client responder) {
 	defer r.mutex.Unlock()
 	for _, c := range r.open {
 		if c.responder == client {
-			r.removeLocked(c)
+			r.abandonLocked(c)
 		}
 	}
 }

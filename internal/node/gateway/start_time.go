@@ -26,6 +26,15 @@ func (c *call) applySendTime(sentAt *pb.ClockInterval) {
 	c.transit -= min(delay, c.transit/2)
 }
 
+// getMinDueTime returns the time until which a delivery of the outcome in reply is provably on time, or 0.
+func (c *call) getMinDueTime(reply *pb.Reply) time.Duration {
+	isTimed := c.isTimed || c.isSubmission && !reply.Duplicate
+	if !isTimed || c.isStartUnbounded || c.isStartUnknown || reply.Late || reply.Outcome.GetCompletedLate() {
+		return 0
+	}
+	return c.startedAt - c.maxStartError + wire.FromMicroseconds(reply.DeadlineUs)
+}
+
 // getMinDueClock returns the value of wire.Submission.MinDueClockUs, from which a webhook proves that it is on time.
 func (c *call) getMinDueClock(leader *leaderSession) time.Duration {
 	if !c.stream.OutcomeFeed || c.isStartUnbounded {

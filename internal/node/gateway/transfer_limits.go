@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"time"
 
@@ -78,7 +80,7 @@ func (b *uploadBody) Read(buffer []byte) (int, error) {
 	case b.readBytes > b.maxBytes:
 		b.failure = newTooLargeError(b.maxBytes)
 	case err != nil && err != io.EOF:
-		b.failure = newInvalidError("read the body: %v", err)
+		b.failure = describeBodyError(err)
 	case b.declaredBytes >= 0 && (b.readBytes > b.declaredBytes || err != nil && b.readBytes < b.declaredBytes):
 		b.failure = newInvalidError("read %d bytes of the payload; expected %d", b.readBytes, b.declaredBytes)
 	default:
@@ -90,4 +92,12 @@ func (b *uploadBody) Read(buffer []byte) (int, error) {
 func newTooLargeError(maxBytes int64) *pb.Error {
 	return &pb.Error{Code: pb.CodePayloadTooLarge, Message: fmt.Sprintf(
 		"the payload exceeds the limit of %d bytes, which object_store.max_payload_mib sets", maxBytes)}
+}
+
+// describeBodyError does not call a stalled body invalid, since the same call can succeed, or may have already.
+func describeBodyError(err error) *pb.Error {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return &pb.Error{Code: pb.CodeUnavailable, Message: fmt.Sprintf("the body exceeded the read timeout of %v", clientTimeout)}
+	}
+	return newInvalidError("read the body: %v", err)
 }

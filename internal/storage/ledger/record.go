@@ -32,6 +32,8 @@ type Record struct {
 	ContentHash ContentHash
 	Deadline    time.Duration
 	Outcome     *pb.Outcome
+	// DueClock is the log clock at which Deadline ends, or 0 if it was not stored.
+	DueClock time.Duration
 
 	payloadNameHash uint64
 }
@@ -42,6 +44,7 @@ func fillStoredRecord(stored *wire.StoredRecord, finished *finishedRequest) {
 	stored.Cell, stored.Term, stored.Sequence = id.GetCell(), id.GetTerm(), id.GetSequence()
 	stored.ContentHash, stored.DeadlineUs, stored.Outcome = finished.contentHash[:], finished.deadlineUS, finished.completion.Outcome
 	stored.PayloadNameHash = finished.payloadNameHash
+	stored.DueClockUs = finished.dueClockUS
 }
 
 // decodeRecord returns a Record that aliases value.
@@ -63,6 +66,7 @@ func decodeRecord(value []byte) (*Record, error) {
 		ContentHash: ContentHash(stored.ContentHash),
 		Deadline:    wire.FromMicroseconds(stored.DeadlineUs),
 		Outcome:     outcome.Unpack(),
+		DueClock:    wire.FromMicroseconds(stored.DueClockUs),
 
 		payloadNameHash: stored.PayloadNameHash,
 	}, nil

@@ -29,6 +29,7 @@ type request struct {
 	digest      slot.Digest
 	contentHash ContentHash
 	deadlineUS  int64
+	dueClockUS  int64
 	// payloadNameHash is 0 unless the payload is an object.
 	payloadNameHash uint64
 }

@@ -26,6 +26,7 @@ type finishedRequest struct {
 	digest      slot.Digest
 	contentHash ContentHash
 	deadlineUS  int64
+	dueClockUS  int64
 	retention   time.Duration
 
 	payloadNameHash uint64
@@ -163,6 +164,7 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 	r.accept, r.deadlineUS, r.stream, r.key = accept.data, accept.message.DeadlineUs, content.Stream, content.Key
 	s.unfinishedBytes += len(r.accept)
 	r.digest, r.contentHash = slot.Hash(r.stream, r.key), HashContent(content)
+	r.dueClockUS = accept.message.DueClockUs
 	r.payloadNameHash = hashObjectName(content.PayloadObject.GetName())
 	// The chain's copy of the name stays in the CPU cache.
 	if stream := s.streams[r.stream]; stream != nil {
@@ -210,7 +212,7 @@ func (s *state) applyCompletion(completion *decodedCompletion, out *output) {
 	s.emitOutcome(&completion.message, r, out)
 	out.finished = append(out.finished, finishedRequest{
 		completion: &completion.message, digest: r.digest, contentHash: r.contentHash, deadlineUS: r.deadlineUS, retention: s.getRetention(r),
-		payloadNameHash: r.payloadNameHash,
+		payloadNameHash: r.payloadNameHash, dueClockUS: r.dueClockUS,
 	})
 	s.unfinishedBytes -= len(r.accept) + len(r.checkpoint)
 	s.unfinished.remove(ref)

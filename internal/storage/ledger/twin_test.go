@@ -100,7 +100,7 @@ func (w *twin) apply(entry *wire.LogEntry) {
 				})
 			}
 			w.records[[2]string{accept.Request.Stream, accept.Request.Key}] = twinRecord{
-				Record{accept.Id, HashContent(accept.Request), time.Duration(accept.DeadlineUs) * time.Microsecond, completion.Outcome.Unpack(), 0},
+				Record{accept.Id, HashContent(accept.Request), time.Duration(accept.DeadlineUs) * time.Microsecond, completion.Outcome.Unpack(), wire.FromMicroseconds(accept.DueClockUs), 0},
 				w.getExpiryUS(accept.Request),
 			}
 			delete(w.unfinished, completion.Id.Sequence)

@@ -16,6 +16,9 @@ from vireo._payload import LargePayload, Payload, prepare_payload
 
 MIN_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
+# The gateway answers "accepted" after this part of an attempt's timeout. An attempt that timed out
+# would not learn whether it had created the request, which decides whether its outcome is timed.
+WAIT_SHARE = 0.5
 
 Wait = Literal["accept", "outcome"]
 
@@ -143,30 +146,40 @@ class Call:
         if self._is_in_doubt and self._request_id is None and self._attempt_count > 0:
             # A request that outlasts every attempt must still be known as accepted.
             query["wait"] = "accept"
+        elapsed_ms = f"{(now - self._started_at) * 1000:.3f}"
         if self._is_timed if self._is_read() else self._is_in_doubt:
-            query["elapsed_ms"] = f"{(now - self._started_at) * 1000:.3f}"
+            query["elapsed_ms"] = elapsed_ms
         written_key = _escape_key(self._key)
         if self._is_read():
             method, path, body = "GET", f"{self._path}/{_quote_segment(written_key)}", None
-            if self._is_cancel:
+            if self._is_cancel and self._request_id:
                 method, query = "DELETE", {}
+                headers["Vireo-Request-Id"] = self._request_id
+            elif self._is_cancel:
+                # Without the ID, an attempt that is delayed could cancel a later request.
+                query["wait"] = "accept"
         else:
             method, path, body = "POST", self._path, self._payload
             headers["Idempotency-Key"] = written_key
-            if isinstance(body, LargePayload):
-                # A slow outcome must not cause a second upload.
-                headers["Content-Length"], query["wait"] = str(body.size_bytes), "accept"
-            if "traceparent" in self._options:
-                headers["Traceparent"] = self._options["traceparent"]
-            if "tracestate" in self._options:
-                headers["Tracestate"] = self._options["tracestate"]
-            for name in ("size_bytes", "type", "deadline_ms"):
-                if name in self._options:
-                    query[name] = self._options.get(name)
+            headers["Vireo-Elapsed-Ms"] = elapsed_ms
+            self._add_submit_options(headers, query)
         self._attempt_count += 1
         timeout_s = max(min(config.attempt_timeout_s, self._ends_at - now), MIN_BACKOFF_S)
+        headers["Vireo-Wait-Ms"] = f"{min(timeout_s * WAIT_SHARE, 86_400) * 1000:.0f}"
         target = f"{path}?{urlencode(query)}"
         return Attempt(self._gateway_index, method, target, headers, body, timeout_s)
+
+    def _add_submit_options(self, headers: dict[str, str], query: dict[str, object]) -> None:
+        if isinstance(self._payload, LargePayload):
+            # A slow outcome must not cause a second upload.
+            headers["Content-Length"], query["wait"] = str(self._payload.size_bytes), "accept"
+        if "traceparent" in self._options:
+            headers["Traceparent"] = self._options["traceparent"]
+        if "tracestate" in self._options:
+            headers["Tracestate"] = self._options["tracestate"]
+        for name in ("size_bytes", "type", "deadline_ms"):
+            if name in self._options:
+                query[name] = self._options.get(name)
 
     def handle_transport_error(self, error: Exception, *, was_sent: bool) -> Answer | float:
         """React to an attempt that got no response."""
@@ -213,9 +226,9 @@ class Call:
         return 0.0 if is_submission else MIN_BACKOFF_S
 
     def _handle_request_error(self, error: Error) -> Answer:
-        # A token that was revoked in between says nothing about the earlier attempts.
-        is_about_access = error.code in ("unauthenticated", "forbidden")
-        if is_about_access and self._is_in_doubt and self._payload is not None:
+        # Any other error, such as a revoked token, says nothing about the earlier attempts.
+        is_about_request = error.code in ("conflict", "not_found", "result_lost")
+        if not is_about_request and self._is_in_doubt and self._payload is not None:
             return self._create_answer("accepted" if self._request_id else "unknown", error)
         raise RequestError(error.code, error.message)
 
