@@ -2,7 +2,11 @@
 
 import asyncio
 import base64
+import faulthandler
+import subprocess
+import sys
 import threading
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -12,12 +16,20 @@ from aiohttp.test_utils import TestClient, TestServer
 from vireo import stage
 
 
-def post_batch(handler: stage.Handler, *payloads: bytes) -> Any:
+@pytest.fixture(autouse=True)
+def delay_watchdog(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    """Keep the watchdog from ending pytest on a slow machine."""
+    monkeypatch.setattr(stage, "WATCHDOG_DELAY_S", 600)
+    yield
+    faulthandler.cancel_dump_traceback_later()
+
+
+def post_batch(handler: stage.Handler, *payloads: bytes, timeout_ms: int = 60_000) -> Any:
     async def post() -> Any:
         server = TestServer(stage.create_app(handler, token="right"))
         async with TestClient(server, headers={"Vireo-Handler-Token": "right"}) as client:
             items = [{"payload": base64.b64encode(payload).decode()} for payload in payloads]
-            response = await client.post("/", json={"items": items, "timeout_ms": 60_000})
+            response = await client.post("/", json={"items": items, "timeout_ms": timeout_ms})
             return (await response.json())["results"]
 
     return asyncio.run(post())
@@ -123,6 +135,131 @@ def test_per_item_starts_nothing_after_a_retry_delay() -> None:
     deferred, unstarted = post_batch(handler, b"", b"")
     assert deferred["error"]["retry_after_ms"] == 2000
     assert unstarted["error"]["not_started"]
+
+
+@pytest.mark.parametrize("retry_after_s", [None, 2])
+def test_raised_stage_error_reaches_only_an_item_that_ran_alone(retry_after_s: int | None) -> None:
+    def reject_batch(items: list[stage.Item]) -> list[bytes]:
+        raise stage.StageError(items[0].payload.decode(), retry_after_s=retry_after_s)
+
+    for result in post_batch(reject_batch, b"confidential", b""):
+        assert "confidential" not in result["error"]["message"]
+        assert result["error"]["in_doubt"] == (retry_after_s is None)
+        assert result["error"].get("retry_after_ms") == (retry_after_s and 2000)
+    (result,) = post_batch(reject_batch, b"confidential")
+    assert (result["error"]["message"], result["error"]["in_doubt"]) == ("confidential", False)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_cancelled_error_affects_only_its_item(is_async: bool) -> None:
+    def handle_item(item: stage.Item) -> bytes:
+        if item.payload:
+            raise asyncio.CancelledError
+        return b""
+
+    async def await_item(item: stage.Item) -> bytes:
+        return handle_item(item)
+
+    assert post_batch(stage.per_item(await_item if is_async else handle_item), b"x", b"") == [
+        describe_error("handler raised CancelledError", in_doubt=True),
+        {"output": ""},
+    ]
+
+
+@pytest.mark.parametrize("fields", [{"final": 1}, {"skip_to": b"index"}, {"skip_to": "\udcff"}])
+def test_invalid_result_field_affects_only_its_item(fields: dict[str, Any]) -> None:
+    results: list[stage.ItemResult] = [stage.Result(b"", **fields), b""]
+    invalid, valid = post_batch(lambda _: results, b"", b"")
+    assert invalid["error"]["in_doubt"]
+    assert valid == {"output": ""}
+
+
+def test_error_has_boolean_flags_and_a_bounded_message() -> None:
+    error = stage.StageError("x" * 5000, retryable=1)  # type: ignore[arg-type]
+    (result,) = post_batch(lambda _: [error], b"")
+    assert result["error"]["retryable"] is True
+    assert len(result["error"]["message"]) == 1024
+
+
+def test_no_batch_starts_beside_that_of_a_disconnected_worker() -> None:
+    has_started, may_finish = threading.Event(), threading.Event()
+    keys: list[str] = []
+
+    def handle_item(item: stage.Item) -> bytes:
+        keys.append(item.key)
+        if item.key == "running":
+            has_started.set()
+            may_finish.wait(30)
+        return b""
+
+    def describe_batch(*keys: str) -> object:
+        return {"items": [{"payload": "", "key": key} for key in keys]}
+
+    async def check_responses() -> None:
+        app = stage.create_app(stage.per_item(handle_item), token="t")
+        async with TestClient(TestServer(app), headers={"Vireo-Handler-Token": "t"}) as client:
+
+            async def wait_for_readiness(expected_status: int) -> None:
+                async with asyncio.timeout(20):
+                    while (await client.get("/")).status != expected_status:
+                        pass
+
+            call = asyncio.ensure_future(client.post("/", json=describe_batch("running", "next")))
+            assert await asyncio.to_thread(has_started.wait, 30)
+            call.cancel()
+            await wait_for_readiness(503)
+            response = await client.post("/", json=describe_batch("refused"))
+            assert (await response.json())["results"][0]["error"]["not_started"]
+            may_finish.set()
+            await wait_for_readiness(200)
+            await client.post("/", json=describe_batch("served"))
+
+    asyncio.run(check_responses())
+    assert keys == ["running", "served"]
+
+
+def test_timeout_includes_the_transfer_of_the_request() -> None:
+    async def send_slowly() -> AsyncIterator[bytes]:
+        yield b'{"timeout_ms": 60000,'
+        await asyncio.sleep(0.5)
+        yield b'"items": [{"payload": ""}]}'
+
+    async def post() -> Any:
+        app = stage.create_app(lambda _: [b""], token="t")
+        headers = {"Vireo-Handler-Token": "t", "Vireo-Timeout-Ms": "0.001"}
+        async with TestClient(TestServer(app), headers=headers) as client:
+            headers = {"Content-Type": "application/json"}
+            return await (await client.post("/", data=send_slowly(), headers=headers)).json()
+
+    assert asyncio.run(post())["results"][0]["error"]["not_started"]
+
+
+def test_answer_leaves_time_to_send_large_outputs(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(stage, "_exit_on_timeout", lambda: None)
+    monkeypatch.setattr(stage, "RESPONSE_BYTES_PER_S", 1)
+
+    @stage.per_item
+    async def handle_item(item: stage.Item) -> bytes:
+        await asyncio.sleep(7.9 if item.payload else 0)
+        return b"large"
+
+    finished, slow = post_batch(handle_item, b"", b"slow", timeout_ms=8000)
+    assert "output" in finished
+    assert slow["error"]["in_doubt"]
+
+
+@pytest.mark.parametrize("handler_name", ["hold_interpreter_lock", "block_event_loop"])
+def test_blocked_process_exits_after_its_timeout(handler_name: str) -> None:
+    program = Path(__file__).parent / "testdata" / "blocked_stage.py"
+    process = subprocess.run(
+        [sys.executable, program, handler_name],
+        env={"PYTHONPATH": str(Path(stage.__file__).parents[1])},
+        capture_output=True,
+        text=True,
+        timeout=40,
+    )
+    assert process.returncode == 1
+    assert f"in {handler_name}" in process.stderr
 
 
 def test_remote_host_needs_an_explicit_option() -> None:

@@ -9,6 +9,7 @@ stage.serve(reverse_inputs)
 """
 
 import asyncio
+import faulthandler
 import functools
 import inspect
 import logging
@@ -33,6 +34,13 @@ MAX_REQUEST_BYTES = 3 << 30
 MAX_THREADS = 256
 # After a timeout, the response has this long to reach the worker before the process exits.
 EXIT_DELAY_S = 0.5
+# A process whose handler keeps the event loop from running exits this long after the timeout.
+WATCHDOG_DELAY_S = 2.0
+# The worker keeps no more than this many bytes of an error's message.
+MAX_MESSAGE_LENGTH = 1024
+# A low estimate of the rate at which a response is encoded, sent and decoded.
+RESPONSE_BYTES_PER_S = 50e6
+_STDERR_DESCRIPTOR = 2
 
 _logger = logging.getLogger(__name__)
 
@@ -73,6 +81,9 @@ class Result(msgspec.Struct, frozen=True, omit_defaults=True):
 class StageError(Exception):
     """Fails one item. Return it from a batch handler, or raise it under `per_item`.
 
+    Raised for a batch of several items, it names none of them. They are all in doubt, or deferred
+    with `retry_after_s`, and none gets the message.
+
     The message reaches the client. `retryable` asks for another attempt; `in_doubt` says
     that this one may have had its effect. `retry_after_s` asks for another attempt after a
     fault of the handler's own service, such as a rate limit: the replica gets no call for that
@@ -88,8 +99,8 @@ class StageError(Exception):
         retry_after_s: float | None = None,
     ) -> None:
         super().__init__(message)
-        self.retryable = retryable
-        self.in_doubt = in_doubt
+        self.retryable = bool(retryable)
+        self.in_doubt = bool(in_doubt)
         self.retry_after_s = None if retry_after_s is None else float(retry_after_s)
 
 
@@ -120,18 +131,18 @@ class _ItemHandler:
         self._handle_item = handle_item
 
     def __call__(self, items: list[Item]) -> Awaitable[list[ItemResult]]:
-        return self.handle_items(items, [_NOT_STARTED] * len(items), math.inf)
+        return self.handle_items(items, [_NOT_STARTED] * len(items), lambda: True)
 
     def handle_items(
-        self, items: list[Item], results: list[ItemResult], last_start_at: float
+        self, items: list[Item], results: list[ItemResult], may_start: Callable[[], bool]
     ) -> Awaitable[list[ItemResult]]:
-        """Keep results current. Only the first item may start after last_start_at."""
+        """Keep results current. Each item but the first starts only if may_start returns true."""
         pending: dict[int, Awaitable[ItemResult]] = {}
         for index, item in enumerate(items):
             # In this order, an item that another thread reads as not started at the timeout
             # never starts.
             results[index] = _TIMED_OUT
-            if index > 0 and time.monotonic() >= last_start_at:
+            if index > 0 and not may_start():
                 results[index] = _NOT_STARTED
                 break
             result = self._call_item(item)
@@ -146,7 +157,7 @@ class _ItemHandler:
     def _call_item(self, item: Item) -> ItemResult | Awaitable[ItemResult]:
         try:
             return self._handle_item(item)
-        except Exception as error:
+        except (Exception, asyncio.CancelledError) as error:
             return _convert_exception(error)
 
 
@@ -156,7 +167,9 @@ async def _await_items(
     async def await_item(index: int) -> None:
         try:
             results[index] = await pending[index]
-        except Exception as error:
+        except (Exception, asyncio.CancelledError) as error:
+            if _is_task_cancelling():
+                raise
             results[index] = _convert_exception(error)
 
     await asyncio.gather(*map(await_item, pending))
@@ -172,24 +185,37 @@ def per_item(handle_item: Callable[[Item], ItemResult | Awaitable[ItemResult]]) 
     return _ItemHandler(handle_item)
 
 
-def _convert_exception(error: Exception) -> StageError:
-    if isinstance(error, StageError):
+def _is_task_cancelling() -> bool:
+    """Distinguish the current task's cancellation from that of something that it awaited."""
+    task = asyncio.current_task()
+    return task is not None and task.cancelling() > 0
+
+
+def _convert_exception(error: BaseException, item_count: int = 1) -> StageError:
+    """Return the result of each of the item_count items for which a handler raised error."""
+    if isinstance(error, StageError) and item_count == 1:
         return error
     # An exception's message may quote any payload of the batch, so only its type is reported.
-    stack = "".join(traceback.format_tb(error.__traceback__))
-    _logger.error("the handler raised %s\n%s", type(error).__name__, stack)
-    return StageError(f"handler raised {type(error).__name__}", in_doubt=True)
+    message = f"handler raised {type(error).__name__}"
+    if isinstance(error, StageError) and error.retry_after_s is not None:
+        return StageError(message, in_doubt=error.in_doubt, retry_after_s=error.retry_after_s)
+    _logger.error("the %s\n%s", message, "".join(traceback.format_tb(error.__traceback__)))
+    return StageError(message, in_doubt=True)
 
 
 def _encode_result(result: object) -> object:
     match result:
-        case Result(output=bytes(), effect=bytes()):
-            return result
+        case Result(output=bytes(), effect=bytes(), final=final, skip_to=skip_to):
+            is_name = skip_to is None or (isinstance(skip_to, str) and skip_to.isprintable())
+            if is_name and isinstance(final, bool | None):
+                return result
+            message = "handler returned an invalid Result: final must be a bool and skip_to a name"
+            return _encode_result(StageError(message, in_doubt=True))
         case bytes():
             return Result(result)
         case StageError(retryable=retryable, in_doubt=in_doubt):
             # A lone surrogate, as in an undecodable file name, would fail the whole response.
-            message = str(result).encode(errors="replace").decode()
+            message = str(result)[:MAX_MESSAGE_LENGTH].encode(errors="replace").decode()
             error = {"message": message, "retryable": retryable, "in_doubt": in_doubt}
             if result is _NOT_STARTED:
                 error["not_started"] = True
@@ -204,10 +230,26 @@ def _encode_result(result: object) -> object:
             return _encode_result(StageError(message, in_doubt=True))
 
 
+def _count_output_bytes(result: object) -> int:
+    output = result.output if isinstance(result, Result) else result
+    return len(output) if isinstance(output, bytes) else 0
+
+
 def _exit_on_timeout() -> None:
     # A thread cannot be cancelled, and would hold the model while later batches arrive.
     _logger.critical("a batch exceeded the stage timeout; exiting")
     os._exit(1)
+
+
+class _Caller(msgspec.Struct, frozen=True, eq=False):
+    """The worker that waits for one batch."""
+
+    connection: asyncio.BaseTransport | None
+    timeout_at: float
+    """The batch's timeout on the clock of time.monotonic, or infinity."""
+
+    def is_connected(self) -> bool:
+        return self.connection is not None and not self.connection.is_closing()
 
 
 class _BatchRunner:
@@ -216,28 +258,74 @@ class _BatchRunner:
     def __init__(self) -> None:
         # Threads are created on demand: one for whole batches, or one per unit of --concurrency.
         self._threads = ThreadPoolExecutor(MAX_THREADS, "vireo-stage")
-        self.is_exiting = False
+        self._running: dict[_Caller, asyncio.Task[Sequence[ItemResult]]] = {}
+        self._is_exiting = False
 
-    async def run_batch(self, handler: Handler, batch: _Batch) -> Sequence[ItemResult]:
-        """Return by batch.timeout_ms, with the results that exist by then."""
-        items, timeout_s = batch.items, batch.timeout_ms / 1000 or math.inf
-        results: list[ItemResult] = [_NOT_STARTED] * len(items)
-        if self.is_exiting or not items:
-            return results
+    def find_refusal(self) -> str | None:
+        """Return the reason for which no batch may start, if there is one."""
+        if self._is_exiting:
+            return "exiting after a timeout"
+        if not all(caller.is_connected() for caller in self._running):
+            # A restarted worker does not know of that batch, and handlers need not be reentrant.
+            return "still running the batch of a worker that has disconnected"
+        return None
+
+    async def run_batch(
+        self, handler: Handler, items: list[Item], caller: _Caller
+    ) -> Sequence[ItemResult]:
+        """Return by caller.timeout_at, with the results that exist by then."""
+        is_awaited = caller.is_connected() and time.monotonic() < caller.timeout_at
+        if self.find_refusal() or not is_awaited or not items:
+            return [_NOT_STARTED] * len(items)
+        self._running[caller] = asyncio.create_task(self._supervise_batch(handler, items, caller))
+        # A server may cancel a call whose connection has closed, which stops no thread.
+        return await asyncio.shield(self._running[caller])
+
+    async def _supervise_batch(
+        self, handler: Handler, items: list[Item], caller: _Caller
+    ) -> Sequence[ItemResult]:
+        timeout_s = caller.timeout_at - time.monotonic()
+        results: list[ItemResult] = [_TIMED_OUT] * len(items)
+
+        def get_remaining_s() -> float:
+            """Return the time left for the handler, less that for sending the outputs so far."""
+            response_s = sum(map(_count_output_bytes, results)) / RESPONSE_BYTES_PER_S
+            return caller.timeout_at - time.monotonic() - min(response_s, timeout_s / 4)
+
+        def may_start() -> bool:
+            # The first quarter needs no count, which takes time for each item.
+            is_early = caller.timeout_at - time.monotonic() >= timeout_s * 3 / 4
+            return caller.is_connected() and (is_early or get_remaining_s() >= timeout_s / 2)
+
         call: Callable[[], _HandlerResult] = functools.partial(handler, items)
         if isinstance(handler, _ItemHandler):
-            results[0] = _TIMED_OUT
-            last_start_at = time.monotonic() + timeout_s / 2
-            call = functools.partial(handler.handle_items, items, results, last_start_at)
+            results[1:] = [_NOT_STARTED] * (len(items) - 1)
+            call = functools.partial(handler.handle_items, items, results, may_start)
+        try:
+            self._reset_watchdog()
+            task = asyncio.ensure_future(self._call_handler(call, len(items)))
+            await asyncio.wait([task], timeout=timeout_s * 3 / 4)
+            if not task.done():
+                await asyncio.wait([task], timeout=get_remaining_s())
+            if task.done():
+                return task.result()
+            self._is_exiting = True
+            exit_delay_s = max(caller.timeout_at - time.monotonic(), 0) + EXIT_DELAY_S
+            asyncio.get_running_loop().call_later(exit_delay_s, _exit_on_timeout)
+            return results.copy()
+        finally:
+            if not self._is_exiting:
+                del self._running[caller]
+                self._reset_watchdog()
+
+    def _reset_watchdog(self) -> None:
+        """Schedule an exit that needs neither the event loop nor the interpreter lock."""
+        timeout_at = min((caller.timeout_at for caller in self._running), default=math.inf)
+        if timeout_at == math.inf:
+            faulthandler.cancel_dump_traceback_later()
         else:
-            results = [_TIMED_OUT] * len(items)
-        task = asyncio.ensure_future(self._call_handler(call, len(items)))
-        await asyncio.wait([task], timeout=timeout_s)
-        if task.done():
-            return task.result()
-        self.is_exiting = True
-        asyncio.get_running_loop().call_later(EXIT_DELAY_S, _exit_on_timeout)
-        return results.copy()
+            delay_s = max(timeout_at - time.monotonic(), 0) + WATCHDOG_DELAY_S
+            faulthandler.dump_traceback_later(delay_s, exit=True, file=_STDERR_DESCRIPTOR)
 
     async def _call_handler(
         self, call: Callable[[], _HandlerResult], item_count: int
@@ -252,8 +340,10 @@ class _BatchRunner:
             loop = asyncio.get_running_loop()
             results = await loop.run_in_executor(self._threads, call_in_thread)
             return list(await results if inspect.isawaitable(results) else results)
-        except Exception as error:
-            return [_convert_exception(error)] * item_count
+        except (Exception, asyncio.CancelledError) as error:
+            if _is_task_cancelling():
+                raise
+            return [_convert_exception(error, item_count)] * item_count
 
 
 def create_app(
@@ -279,6 +369,7 @@ def create_app(
         return found
 
     async def serve_batch(request: web.Request) -> web.Response:
+        arrived_at = time.monotonic()
         # A web page cannot send these content types to another origin.
         if request.content_type not in _CODECS:
             raise web.HTTPUnsupportedMediaType(headers=_ACCEPT_POST)
@@ -287,14 +378,16 @@ def create_app(
             batch = decode_batch(await request.read())
         except msgspec.DecodeError as error:
             raise web.HTTPBadRequest(text=str(error)) from None
-        results = await runner.run_batch(find_handler(request), batch)
+        timeout_ms = float(request.headers.get("Vireo-Timeout-Ms", batch.timeout_ms or math.inf))
+        caller = _Caller(request.transport, arrived_at + timeout_ms / 1000)
+        results = await runner.run_batch(find_handler(request), batch.items, caller)
         body = encode_response({"results": [_encode_result(result) for result in results]})
         return web.Response(body=body, content_type=request.content_type)
 
     async def serve_readiness(request: web.Request) -> web.Response:
         find_handler(request)
-        if runner.is_exiting:
-            raise web.HTTPServiceUnavailable(text="exiting after a timeout\n")
+        if refusal := runner.find_refusal():
+            raise web.HTTPServiceUnavailable(text=f"{refusal}\n")
         return web.Response(text="ready\n", headers=_ACCEPT_POST)
 
     check_token = require_token(load_token() if token is None else token)

@@ -1,0 +1,10 @@
+# ST10: a Python stage ran two batches at once
+
+- **Found by:** the stages tester (`stages/worker_restart_overlaps_batches`).
+- **Symptom:** After a worker's restart, 8 of 12 requests got another document's result from a handler with one scratch file.
+- **Cause:** The server kept no record of running calls, so the new worker's batch ran beside that of the dead one.
+- **Fix:** While the batch of a closed connection runs, readiness is 503, new batches are `not_started`, and `per_item` starts no further
+  item. Its timeout stays armed. One lock around all calls was rejected, because `--concurrency` needs overlap. A remote worker's machine
+  that vanishes without closing its connection is not detected.
+- **Cost:** A restarted worker joins only after the abandoned call has ended.
+- **Test:** `test_no_batch_starts_beside_that_of_a_disconnected_worker`.
