@@ -25,6 +25,13 @@ def test_only_images_reach_ocr(tmp_path: Path) -> None:
                 assert any(timing.name == "ocr" for timing in answer.stages) == needs_ocr
             assert client.submit("archive", bytes(tmp_path / "samples/0.png")).status == "failed"
 
+            pdf, png = ((tmp_path / "samples" / name).read_bytes() for name in ("0.pdf", "0.png"))
+            assert b"Invoice 1042" in client.submit("previews", b"\r\n" + pdf).result
+            assert client.submit("previews", png).status == "failed"
+            subprocess.run(["pdftoppm", "-tiff", "invoice.pdf", "page"], cwd=tmp_path, check=True)
+            tiff = (tmp_path / "page-1.tif").read_bytes()
+            assert client.submit("archive", tiff[: len(tiff) // 2]).status == "failed"
+
         rows = ["time_s,stream,type,path", "0,archive,pdf,invoice.pdf", "0,archive,pdf,short.csv"]
         (tmp_path / "short.csv").write_text("\n".join(rows))
         command = [sys.executable, str(EXAMPLE / "replay.py"), "data", "short.csv"]
