@@ -185,7 +185,7 @@ func decodeScalar(node *yaml.Node, target reflect.Value, path string) error {
 	if node.Kind != yaml.ScalarNode {
 		return &fieldError{path, "is a list or a mapping, expected " + expected}
 	}
-	if !isValid || node.Decode(target.Addr().Interface()) != nil {
+	if !isValid || isNull(node) || node.Decode(target.Addr().Interface()) != nil {
 		return &fieldError{path, fmt.Sprintf("is %q, expected %s", node.Value, expected)}
 	}
 	return nil

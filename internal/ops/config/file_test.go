@@ -73,6 +73,8 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		{"max_batch: 8", "max_batch: 010", `line 4: stages[0].max_batch: is "010"`},
 		{"max_batch: 8", "max_batch: -1", `line 4: stages[0].max_batch: is "-1"`},
 		{"max_batch: 8", "max_batch:", "line 4: stages[0].max_batch: has no value"},
+		{"max_batch: 8", `allow_close_delimited: ""`, `line 4: stages[0].allow_close_delimited: is "", expected true or false`},
+		{"max_batch: 8", `timeout: "null"`, `line 4: stages[0].timeout: is "null", expected a duration`},
 		{"max_batch: 8", "effect: none", `line 4: mapping key "effect" already defined at line 3`},
 		{"max_batch: 8", "command: python3 stage.py", "line 4: stages[0].command: expected a list"},
 		{"max_batch: 8", "command: [serve]\n    replicas: 2", "line 6: stages[0].handler_url: must use $PORT"},
