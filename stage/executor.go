@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/protocol/wire"
 )
+
+var errDeadlinePassed = errors.New("the deadline had passed, and the stream has fail_late")
 
 // member is one stage of what a replica runs.
 type member struct {
@@ -47,11 +50,14 @@ func (e *executor) CheckReadiness(ctx context.Context) error {
 // ExecuteBatch passes the batch through each member in turn. An item leaves it at the
 // first member that does not pass it on.
 //
-// If a later member is unavailable, the batch is returned as if it had not started.
+// If a later member is unavailable, its items are returned as if they had not started.
 // That is safe because every stage of a group may run twice.
 func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalTime time.Time) (*wire.BatchResult, error) {
 	if !batch.HasEqualColumns() {
 		return nil, fmt.Errorf("the columns of batch %d differ in length", batch.Id)
+	}
+	if batch.Store != nil {
+		e.objects.ApplySettings(batch.Store)
 	}
 	encoded := wire.NewGroupResult(len(batch.Accepts), len(e.members))
 	// Until an item has left, its output is the next member's input.
@@ -63,15 +69,17 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 	var replicaError error
 	for index := 0; index < len(e.members) && len(remaining) > 0; index++ {
 		startTime := time.Now()
+		if index > 0 {
+			if remaining = e.failExpiredItems(batch, encoded, index, remaining, startTime.Sub(arrivalTime)); len(remaining) == 0 {
+				break
+			}
+		}
 		items, err := e.decodeItems(batch, arrivalTime, index, remaining, encoded.Outputs)
 		if err != nil {
 			return nil, err
 		}
 		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items)
-		if err != nil {
-			return nil, err
-		}
-		replicaError = errors.Join(replicaError, e.observeErrors(items, results))
+		replicaError = errors.Join(replicaError, cmp.Or(e.observeErrors(items, results), err))
 		for position, item := range remaining {
 			e.encodeResult(encoded, item, index, &results[position])
 		}
@@ -79,6 +87,10 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		if len(e.members) > 1 {
 			encoded.StageRunUs[index] = time.Since(startTime).Microseconds()
 		}
+	}
+	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
+	if replicaError != nil && !slices.ContainsFunc(encoded.Statuses, hasStarted) {
+		return nil, replicaError
 	}
 	e.encodeOutputs(ctx, batch, encoded)
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {
@@ -88,6 +100,18 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		e.backoff.holdResult(ctx, encoded, batch.BudgetsUs, arrivalTime)
 	}
 	return encoded, replicaError
+}
+
+// failExpiredItems fails those of items that fail_late keeps from entering member, and returns the others.
+func (e *executor) failExpiredItems(batch *wire.Batch, encoded *wire.BatchResult, member int, items []int, elapsed time.Duration) []int {
+	return slices.DeleteFunc(items, func(item int) bool {
+		if !batch.HasExpired(item, elapsed) {
+			return false
+		}
+		e.encodeResult(encoded, item, member, &Result{Err: fmt.Errorf("stage %q: %w", e.members[member].name, errDeadlinePassed)})
+		encoded.ExpiredItems = append(encoded.ExpiredItems, uint32(item))
+		return true
+	})
 }
 
 // observeErrors starts the backoff that results ask for. It returns an error of theirs after
@@ -108,7 +132,7 @@ func (e *executor) observeErrors(items []Item, results []Result) (replicaError e
 	return replicaError
 }
 
-// runMember returns a result for each item, or an error if the handler could start none.
+// runMember returns a result for each item, and also an error if the handler could start none.
 func (e *executor) runMember(ctx context.Context, member member, items []Item) ([]Result, error) {
 	// A later member finishes the items that have come this far, unless another one has used up the timeout.
 	isFirst := member.name == e.members[0].name
@@ -116,12 +140,14 @@ func (e *executor) runMember(ctx context.Context, member member, items []Item) (
 		return slices.Repeat([]Result{{Err: ErrNotStarted}}, len(items)), nil
 	}
 	results, err := e.callHandler(ctx, member.handler, items)
-	hasTimedOut := func(result Result) bool { return errors.Is(result.Err, ErrItemTimeout) }
+	hasTimedOut := func(result Result) bool {
+		return errors.Is(result.Err, ErrItemTimeout) || (!wasStarted(result) && errors.Is(result.Err, context.DeadlineExceeded))
+	}
 	if ctx.Err() != nil && (err != nil || len(results) != len(items) || !slices.ContainsFunc(results, hasTimedOut)) {
 		return slices.Repeat([]Result{{Err: InDoubt(ErrBatchTimeout)}}, len(items)), nil
 	}
 	if errors.Is(err, ErrUnavailable) {
-		return nil, err
+		return slices.Repeat([]Result{{Err: ErrNotStarted}}, len(items)), err
 	}
 	if err == nil && len(results) != len(items) {
 		err = fmt.Errorf("handler returned %d results for %d items", len(results), len(items))
@@ -134,13 +160,14 @@ func (e *executor) runMember(ctx context.Context, member member, items []Item) (
 		}
 		results = slices.Repeat([]Result{{Err: InDoubt(err)}}, len(items))
 	}
-	wasStarted := func(result Result) bool {
-		return result.Err == nil || classifyError(result.Err) != wire.ItemStatus_ITEM_STATUS_UNSTARTED
-	}
-	if !slices.ContainsFunc(results, wasStarted) {
-		return nil, results[0].Err
+	if !slices.ContainsFunc(results, wasStarted) && !isServiceError(results[0].Err) {
+		return results, results[0].Err
 	}
 	return results, nil
+}
+
+func wasStarted(result Result) bool {
+	return result.Err == nil || classifyError(result.Err) != wire.ItemStatus_ITEM_STATUS_UNSTARTED
 }
 
 func (e *executor) callHandler(ctx context.Context, handler Handler, items []Item) (results []Result, err error) {
@@ -178,7 +205,7 @@ func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time, member 
 			Stream: request.GetStream(), Key: request.GetKey(),
 			// The decoder leaves the following items in these slices' spare capacity.
 			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(inputs[index]),
-			SizeBytes: request.GetSizeBytes(), Type: request.GetType(),
+			SizeBytes: request.GetSizeBytes(), Type: request.GetType(), IsFirstStage: member == 0 && batch.StartsRoute(index),
 			Deadline: arrivalTime.Add(time.Duration(batch.BudgetsUs[index]) * time.Microsecond),
 			Attempt:  int(batch.Attempts[index]), Traceparent: request.GetTraceparent(), Tracestate: request.GetTracestate(),
 		}

@@ -134,3 +134,27 @@ func TestAtMostOnceBatchNeverLosesAResult(t *testing.T) {
 	f.send(0, newBatch(1, 1, make([]string, route.FuseChain(chain).Stages[0].MaxBatch)...))
 	require.Equal(t, []wire.ItemStatus{succeeded}, slices.Compact(f.expectResult(0, 1).Statuses))
 }
+
+func TestOnlyTheFirstMemberCanStartARoute(t *testing.T) {
+	f := startGroup(t, func(string) stage.Handler {
+		return stage.PerItem(1, func(_ context.Context, item stage.Item) stage.Result {
+			return stage.Result{Output: fmt.Appendf(item.Input, "%t ", item.IsFirstStage)}
+		})
+	})
+	message := newBatch(1, 1, "later", "first")
+	message.Batch.MarkFirstStage()
+	f.send(0, message)
+	require.Equal(t, [][]byte{[]byte("false false false "), []byte("true false false ")}, f.expectResult(0, 1).Outputs)
+}
+
+func TestExpiredItemEntersNoFurtherMember(t *testing.T) {
+	f := startGroup(t, newAppender)
+	message := newBatch(1, 1, "without fail_late", "sleeps at a")
+	message.Batch.SetFailLate(time.Millisecond)
+	f.send(0, message)
+	result := f.expectResult(0, 1)
+	require.True(t, result.HasShape(2, 3))
+	require.Equal(t, "abc", string(result.Outputs[0]))
+	require.Equal(t, pb.CodeDeadlineExceeded, result.GetItemError(1).GetCode())
+	require.Equal(t, ":a", string(slices.Concat(result.Effects[3:]...)))
+}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/objectstore"
@@ -24,16 +25,16 @@ const (
 	maxLoadedBytes      = 256 << 20
 	concurrentTransfers = 8
 	storeRetryDelay     = 50 * time.Millisecond
-	// outputGrace is the time after the timeout for the outputs of the items that finished before it.
-	// A dispatcher waits half a second.
-	outputGrace = 300 * time.Millisecond
 )
 
 // errPostponed takes an item out of its queue, where it would block the small ones behind it.
 var errPostponed = errors.New("the item waits for the object store")
 
+var errTransferTimeout = InDoubt(errors.New("the stage's timeout passed during a transfer from or to the object store"))
+
 // PayloadUser is implemented by a Handler that may not need Item.Payload. If UsesPayload is
-// false, a payload of more than 256 KiB is not downloaded for it, and Item.Payload is empty.
+// false, a payload of more than 256 KiB is not downloaded for it, and Item.Payload is empty,
+// except at a request's first stage, which has no other content.
 type PayloadUser interface {
 	UsesPayload() bool
 }
@@ -51,7 +52,7 @@ func (e *executor) noteObjects(item *Item, position, member int, payload *pb.Obj
 	if member == 0 {
 		item.Input, input = wire.DecodeOutput(item.Input)
 	}
-	if payload != nil {
+	if payload != nil && !item.IsFirstStage {
 		if user, canTell := e.members[member].handler.(PayloadUser); canTell && !user.UsesPayload() {
 			payload = nil
 		}
@@ -141,7 +142,7 @@ func (e *executor) classifyStoreError(ctx context.Context, err error) error {
 		e.logger.Error("the object store lacks the content of a request", "error", err)
 		return Retryable(errors.New("the payload or the input is missing or damaged in the object store"))
 	case ctx.Err() != nil:
-		return InDoubt(errors.New("the stage's timeout passed during a transfer from or to the object store"))
+		return errTransferTimeout
 	}
 	e.objects.ReportFailure(err)
 	return errPostponed
@@ -163,12 +164,9 @@ func (e *executor) encodeOutputs(ctx context.Context, batch *wire.Batch, encoded
 	}
 }
 
+// storeOutputs outlasts the stage's timeout while the store makes progress, since the items have finished.
 func (e *executor) storeOutputs(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult, items []int) {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(outputGrace))
-		defer cancel()
-	}
+	defer worker.SuspendTimeout(ctx)()
 	var writes errgroup.Group
 	writes.SetLimit(concurrentTransfers)
 	for _, item := range items {
@@ -189,13 +187,16 @@ func (e *executor) storeOutputs(ctx context.Context, batch *wire.Batch, encoded 
 // storeOutput retries until ctx ends if the output cannot be computed again.
 func (e *executor) storeOutput(ctx context.Context, batch *wire.Batch, item int, output []byte) (*pb.Object, error) {
 	for {
-		object, err := e.writeOutput(ctx, batch, item, output)
+		object, err := e.writeOutput(context.WithoutCancel(ctx), batch, item, output)
 		if errors.Is(err, objectstore.ErrNotConfigured) {
 			return nil, fmt.Errorf("output has %d bytes, limit is %d without object_store in the cluster file", len(output), pb.MaxPayloadBytes)
 		}
-		err = e.classifyStoreError(ctx, err)
+		err = e.classifyStoreError(context.WithoutCancel(ctx), err)
 		if !errors.Is(err, errPostponed) || e.objects.CanRunTwice() {
 			return object, err
+		}
+		if ctx.Err() != nil {
+			return nil, errTransferTimeout
 		}
 		time.Sleep(storeRetryDelay)
 	}

@@ -62,10 +62,14 @@ func PerItem(concurrency int, handleItem func(ctx context.Context, item Item) Re
 func runItem(ctx context.Context, item Item, handleItem func(context.Context, Item) Result) (result Result) {
 	defer recoverPanic(slog.Default(), &result.Err)
 	result = handleItem(ctx, item)
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	switch {
+	case !errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return result
+	case wasStarted(result):
 		return Result{Err: ErrItemTimeout} // an interrupted function may return a partial output
+	default:
+		return Result{Err: errors.Join(result.Err, ctx.Err())}
 	}
-	return result
 }
 
 // isServiceError reports whether err says that further items would fail too.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -40,6 +41,7 @@ func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, res
 		}
 		return
 	}
+	encoded.IsServiceLost = encoded.IsServiceLost || errors.Is(err, worker.ErrServiceLost)
 	status, message := classifyError(err), err.Error()
 	if status != wire.ItemStatus_ITEM_STATUS_FAILED && len(e.members) > 1 {
 		// The cluster reports exhausted attempts under the group's name.

@@ -18,7 +18,8 @@ import (
 	"example.com/vireo/stage"
 )
 
-const testTimeout = 20 * time.Second
+// testTimeout only ends a test that hangs. The largest batches take over 20 s with the race detector on a busy machine.
+const testTimeout = 4 * time.Minute
 
 // fixture is one replica, connected to two members that the test scripts.
 type fixture struct {
@@ -105,6 +106,9 @@ func (f *fixture) receive(member int) *wire.FromWorker {
 func (f *fixture) expectResult(member int, id uint64) *wire.BatchResult {
 	f.Helper()
 	message := f.receive(member)
+	for message.StoringBatch != 0 {
+		message = f.receive(member)
+	}
 	if message.Result.GetId() != id {
 		f.Fatalf("received %v, expected the result of batch %d", message, id)
 	}
@@ -393,4 +397,24 @@ func TestDeadHandlerReturnsUnstartedBatchesAndRejoins(t *testing.T) {
 			h.expectStart(t, "recovered")
 		})
 	}
+}
+
+// stoppableHandler is ready until isStopped is set.
+type stoppableHandler struct {
+	stage.Handler
+	isStopped atomic.Bool
+}
+
+func (h *stoppableHandler) CheckReadiness(context.Context) error {
+	if h.isStopped.Load() {
+		return errors.New("stopped")
+	}
+	return nil
+}
+
+func TestIdleReplicaLeavesWhenItsServiceStops(t *testing.T) {
+	handler := new(stoppableHandler)
+	f := startReplica(t, handler)
+	handler.isStopped.Store(true)
+	f.expectDrain(0)
 }

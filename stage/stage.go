@@ -34,6 +34,9 @@ type Item struct {
 	// Payload is the request's original payload, and Input is the previous
 	// stage's output, which is empty at the first stage.
 	Payload, Input []byte
+	// IsFirstStage is true if the request's route starts at this stage. An empty Input does not
+	// show that, since it may be the previous stage's output.
+	IsFirstStage bool
 	// SizeBytes and Type describe the document that Payload refers to.
 	SizeBytes int64
 	Type      string
@@ -84,8 +87,8 @@ func (f HandlerFunc) HandleBatch(ctx context.Context, items []Item) ([]Result, e
 }
 
 // ReadinessChecker is implemented by a Handler that depends on something that
-// can be down. It is asked at start and after an attempt in doubt, and the
-// replica takes no batches until it returns nil.
+// can be down. It is asked at start, after an attempt in doubt and every 5 s
+// without a batch, and the replica takes no batches until it returns nil.
 type ReadinessChecker interface {
 	CheckReadiness(ctx context.Context) error
 }

@@ -29,6 +29,11 @@ func handleScriptedItem(ctx context.Context, item Item) Result {
 		time.Sleep(duration)
 	case "limit":
 		return Result{Err: RetryAfter(errors.New("rate limit"), duration)}
+	case "connect":
+		<-ctx.Done()
+		return Result{Err: ErrNotStarted}
+	case "postpone":
+		return Result{Err: RetryAfter(ErrNotStarted, duration)}
 	case "refuse":
 		return Result{Err: errors.Join(ErrNotStarted, ErrUnavailable)}
 	}
@@ -72,6 +77,10 @@ func TestTimeoutOrServiceErrorAffectsOnlyItsOwnItem(t *testing.T) {
 		<-ctx.Done()
 		return make([]Result, len(items)), nil
 	})}
+	doubtLast := HandlerFunc(func(_ context.Context, items []Item) ([]Result, error) {
+		return append(make([]Result, len(items)-1), Result{Err: InDoubt(errors.New("lost"))}), nil
+	})
+	refuseAll := PerItem(1, func(context.Context, Item) Result { return Result{Err: ErrNotStarted} })
 	for name, test := range map[string]struct {
 		handlers []Handler
 		payloads string
@@ -83,13 +92,16 @@ func TestTimeoutOrServiceErrorAffectsOnlyItsOwnItem(t *testing.T) {
 		"slow items": {perItem, "sleep:20s sleep:20s", batchOutcome{"succeeded unstarted", 20 * time.Second, nil}},
 		"concurrent items": {[]Handler{PerItem(2, handleScriptedItem)}, "wait ok ok",
 			batchOutcome{"in_doubt succeeded succeeded", stageTimeout, nil}},
-		"group":              {[]Handler{perItem[0], perItem[0]}, "ok wait", batchOutcome{"unstarted in_doubt", stageTimeout, nil}},
-		"interrupted batch":  {interrupted, "ok ok", batchOutcome{"in_doubt in_doubt", stageTimeout, ErrBatchTimeout}},
-		"service goes down":  {perItem, "ok refuse ok", batchOutcome{"succeeded unstarted unstarted", 0, ErrUnavailable}},
-		"service is down":    {perItem, "refuse ok", batchOutcome{"", 0, ErrUnavailable}},
-		"rate limit":         {perItem, "limit:2s ok", batchOutcome{"deferred unstarted", 2 * time.Second, nil}},
-		"long rate limit":    {perItem, "limit:1h", batchOutcome{"deferred", stageTimeout / 2, nil}},
-		"result is not held": {[]Handler{perItem[0], perItem[0]}, "ok limit:2s", batchOutcome{"succeeded deferred", 0, nil}},
+		"group":                    {[]Handler{perItem[0], perItem[0]}, "ok wait", batchOutcome{"unstarted in_doubt", stageTimeout, nil}},
+		"later member is down":     {[]Handler{doubtLast, refuseAll}, "ok lost", batchOutcome{"unstarted in_doubt", 0, ErrNotStarted}},
+		"timeout before the start": {perItem, "ok connect", batchOutcome{"succeeded unstarted", stageTimeout, nil}},
+		"delay without a start":    {perItem, "postpone:2s", batchOutcome{"unstarted", 2 * time.Second, nil}},
+		"interrupted batch":        {interrupted, "ok ok", batchOutcome{"in_doubt in_doubt", stageTimeout, ErrBatchTimeout}},
+		"service goes down":        {perItem, "ok refuse ok", batchOutcome{"succeeded unstarted unstarted", 0, ErrUnavailable}},
+		"service is down":          {perItem, "refuse ok", batchOutcome{"", 0, ErrUnavailable}},
+		"rate limit":               {perItem, "limit:2s ok", batchOutcome{"deferred unstarted", 2 * time.Second, nil}},
+		"long rate limit":          {perItem, "limit:1h", batchOutcome{"deferred", stageTimeout / 2, nil}},
+		"result is not held":       {[]Handler{perItem[0], perItem[0]}, "ok limit:2s", batchOutcome{"succeeded deferred", 0, nil}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log"
+	"log/slog"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -94,6 +97,9 @@ func (f *serviceFlags) setAllowCloseDelimited(text string) (err error) {
 }
 
 func (f *serviceFlags) runWorker(ctx context.Context, replica stage.Options) error {
+	// net/http logs the bytes that follow a response, which may be part of a result.
+	slog.SetDefault(replica.Logger)
+	log.SetOutput(io.Discard)
 	replica.Members, replica.AsyncResults = f.members, true
 	handlers := map[string]stage.Handler{}
 	for index, name := range replica.ListStages() {

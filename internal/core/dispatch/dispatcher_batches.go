@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -68,8 +67,12 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 		if scheduled := &b.scheduled.Items[index]; !b.isOmitted(index) {
 			source := getItem(scheduled.Request).message
 			message.AddItem(source.Accept, source.Input, scheduled.Budget-scheduled.QueueTime, scheduled.Attempt)
+			if source.Step == 0 {
+				message.MarkFirstStage()
+			}
 		}
 	}
+	message.Store = &wire.StoreSettings{Url: d.table.Chain.ObjectStore.GetUrl(), RestoreId: d.table.Chain.RestoreId, IsAtMostOnce: d.isAtMostOnce(stage)}
 	message.Forwardings, message.IsTransactional = d.prepareForwardings(b), stage.isTransactional
 	message.NeedsStartReport = b.scheduled.NeedsStartReport()
 	if !b.session.worker.hello.ReportsProgress {
@@ -180,7 +183,7 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 			}
 		default:
 			timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(scheduled.Budget), toMicroseconds(scheduled.QueueTime), uint32(scheduled.Attempt)
-			d.advance(now, stage, visit, result, resultIndex, &timing)
+			d.advance(now, b.session, visit, result, resultIndex, &timing)
 		}
 	}
 }
@@ -203,17 +206,25 @@ func cloneWork(source *wire.Item) *wire.Item {
 }
 
 // advance applies the item of result at index, which ends visit.
-func (d *Dispatcher) advance(now time.Duration, stage *hostedStage, visit *item, result *wire.BatchResult, index int, timing *pb.StageTiming) {
+func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *item, result *wire.BatchResult, index int, timing *pb.StageTiming) {
+	stage := session.stage
 	next := stage.removeItem(visit)
 	writeHistory(next, visit.scheduled.History)
-	next.Failure = result.GetItemError(index)
 	if member := result.FindForbiddenEffect(index, stage.isTransactional); member >= 0 {
-		next.Failure = cmp.Or(next.Failure, &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
-			"stage %q returned an effect, but its effect mode is not transactional", d.table.GetStage(next.Route[member]).GetName())})
+		next.Failure = &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
+			"stage %q returned an effect, but its effect mode is not transactional", d.table.GetStage(next.Route[member]).GetName())}
+		if len(result.EnteredStages) > 0 {
+			result.EnteredStages[index] = uint32(member + 1) // the later members' effects must not commit
+		}
 	}
 	var skippedCount int
 	if result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SKIPPING && next.Failure == nil {
 		skippedCount, next.Failure = d.resolveSkip(stage, next, result, index)
+	}
+	if next.Failure != nil {
+		next.Failure.Message = wire.AppendWorkerVersion(next.Failure.Message, session.worker.hello.Version)
+	} else {
+		next.Failure = result.GetItemError(index)
 	}
 	next.Advance(result, index, timing, stage.isTransactional)
 	next.Route, next.Step = next.Route[skippedCount:], next.Step+uint32(skippedCount)

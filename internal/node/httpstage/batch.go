@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -61,6 +62,9 @@ const itemOverheadBytes = 512
 // that a service which gives up at that time can still answer with the results that it has.
 const maxResponseTime = 250 * time.Millisecond
 
+// timeoutHeader repeats timeout_ms as of the end of encoding, which takes long for large items.
+const timeoutHeader = "Vireo-Timeout-Ms"
+
 // batchProtocol is Vireo's own: one call carries all that is known about several items.
 type batchProtocol struct{ encoding mediaType }
 
@@ -75,18 +79,14 @@ func (p *batchProtocol) configure(_ context.Context, _ *Handler, readiness *resp
 
 func (p *batchProtocol) encodeCalls(ctx context.Context, items []stage.Item, results []stage.Result) ([]call, error) {
 	now := time.Now()
-	getMillisecondsUntil := func(end time.Time) float64 { return float64(end.Sub(now).Microseconds()) / 1000 }
-	request := batchRequest{Items: make([]requestItem, len(items))}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		request.TimeoutMs = getMillisecondsUntil(deadline.Add(-min(deadline.Sub(now)/10, maxResponseTime)))
-	}
+	request := batchRequest{TimeoutMs: getTimeoutMs(ctx), Items: make([]requestItem, len(items))}
 	sizeBytes := 0
 	for index, item := range items {
 		sizeBytes += itemOverheadBytes + len(item.Payload) + len(item.Input)
 		request.Items[index] = requestItem{
 			RequestID: item.RequestID, IdempotencyKey: item.IdempotencyKey, Stream: item.Stream, Key: repairText(item.Key),
 			Payload: replaceNil(item.Payload), Input: replaceNil(item.Input), SizeBytes: item.SizeBytes, Type: repairText(item.Type),
-			DeadlineMs: getMillisecondsUntil(item.Deadline), Attempt: item.Attempt,
+			DeadlineMs: toMilliseconds(item.Deadline.Sub(now)), Attempt: item.Attempt,
 			Traceparent: repairText(item.Traceparent), Tracestate: repairText(item.Tracestate),
 		}
 	}
@@ -94,8 +94,24 @@ func (p *batchProtocol) encodeCalls(ctx context.Context, items []stage.Item, res
 	if err != nil {
 		return nil, err
 	}
-	return []call{{header: http.Header{"Content-Type": {string(p.encoding)}}, body: body, results: listPointers(results)}}, nil
+	header := http.Header{"Content-Type": {string(p.encoding)}}
+	if request.TimeoutMs != 0 {
+		header.Set(timeoutHeader, strconv.FormatFloat(getTimeoutMs(ctx), 'f', -1, 64))
+	}
+	return []call{{header: header, body: body, results: listPointers(results)}}, nil
 }
+
+// getTimeoutMs returns the time from now in which the service must answer, or 0 if ctx has no deadline.
+func getTimeoutMs(ctx context.Context) float64 {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return 0
+	}
+	remaining := time.Until(deadline)
+	return toMilliseconds(remaining - min(remaining/10, maxResponseTime))
+}
+
+func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
 // repairText keeps one client's invalid UTF-8 from making a whole batch undecodable.
 func repairText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
@@ -125,6 +141,10 @@ func (p *batchProtocol) decodeResponse(received *response, results []*stage.Resu
 	return nil
 }
 
+func (e *responseError) getRetryDelay() time.Duration {
+	return time.Duration(min(*e.RetryAfterMs, math.MaxInt32)) * time.Millisecond
+}
+
 func (item responseItem) convert() stage.Result {
 	switch {
 	case item.Error == nil && item.Output == nil:
@@ -133,11 +153,12 @@ func (item responseItem) convert() stage.Result {
 		return stage.Result{Output: item.Output, Effect: item.Effect, Final: item.Final, SkipTo: item.SkipTo}
 	case item.Error.InDoubt:
 		return stage.Result{Err: stage.InDoubt(errors.New(item.Error.Message))}
+	case item.Error.NotStarted && item.Error.RetryAfterMs != nil:
+		return stage.Result{Err: stage.RetryAfter(stage.ErrNotStarted, item.Error.getRetryDelay())}
 	case item.Error.NotStarted:
 		return stage.Result{Err: stage.ErrNotStarted}
 	case item.Error.RetryAfterMs != nil:
-		delay := time.Duration(min(*item.Error.RetryAfterMs, math.MaxInt32)) * time.Millisecond
-		return stage.Result{Err: stage.RetryAfter(errors.New(item.Error.Message), delay)}
+		return stage.Result{Err: stage.RetryAfter(errors.New(item.Error.Message), item.Error.getRetryDelay())}
 	case item.Error.Retryable:
 		return stage.Result{Err: stage.Retryable(errors.New(item.Error.Message))}
 	default:

@@ -28,9 +28,10 @@ func (h *Handler) UsesPayload() bool {
 	return h.options.IsBatchProtocol() || h.options.Send == config.SendPayload
 }
 
-// selectContent returns the part of item that config.Service.Send names.
+// selectContent returns the part of item that config.Service.Send names. A request that was
+// accepted before a stage was added in front of this one has no input.
 func selectContent(item *stage.Item, send string) []byte {
-	if send == config.SendPayload {
+	if send == config.SendPayload || item.IsFirstStage {
 		return item.Payload
 	}
 	return item.Input

@@ -184,3 +184,13 @@ func TestCloseDelimitedBodyNeedsProofOrAnOption(t *testing.T) {
 	tolerant := startDocumentHandler(t, config.Service{Send: config.SendPayload, AllowCloseDelimited: true}, serve)
 	require.Equal(t, []string{"text"}, describeResults(t, tolerant, "\r\ntext"))
 }
+
+func TestFirstStageOfARouteIsSentThePayload(t *testing.T) {
+	handler := startDocumentHandler(t, config.Service{Send: config.SendInput}, func(response http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(response, r.Body)
+	})
+	results, err := handler.HandleBatch(t.Context(), []stage.Item{{Payload: []byte("payload"), IsFirstStage: true}, {Payload: []byte("payload")}})
+	require.NoError(t, err)
+	require.Equal(t, "payload", string(results[0].Output))
+	require.Empty(t, results[1].Output, "the previous stage's output was empty")
+}

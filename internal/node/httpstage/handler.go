@@ -13,12 +13,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"time"
 
+	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/secret"
@@ -26,7 +26,8 @@ import (
 )
 
 const (
-	connectTimeout = 2 * time.Second
+	connectTimeout   = 2 * time.Second
+	handshakeTimeout = 5 * time.Second
 	// A service that closes an idle connection just as a call is sent leaves that
 	// call in doubt. Common servers wait 2 s or more, so this side closes first.
 	idleConnectionTimeout = time.Second
@@ -82,7 +83,8 @@ func NewHandler(options Options) (_ *Handler, err error) {
 	}
 	options.Concurrency, options.Method = max(options.Concurrency, 1), cmp.Or(options.Method, http.MethodPost)
 	h := &Handler{options: options, isLoopback: true, transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		DialContext:         dialService,
+		TLSHandshakeTimeout: handshakeTimeout,
 		MaxIdleConnsPerHost: options.Concurrency,
 		IdleConnTimeout:     idleConnectionTimeout,
 		DisableCompression:  true,
@@ -136,6 +138,14 @@ func (h *Handler) Close() { h.transport.CloseIdleConnections() }
 
 // HandleBatch reports a failed call in the results of that call's items.
 func (h *Handler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+	results, err := h.callService(ctx, items)
+	if model, isModel := h.protocol.(*inferenceProtocol); isModel {
+		model.confirmMisfits(ctx, h, results)
+	}
+	return results, err
+}
+
+func (h *Handler) callService(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
 	if h.options.Concurrency == 1 && h.options.Protocol != config.ProtocolDocument {
 		return h.handleItems(ctx, items), nil
 	}
@@ -151,11 +161,11 @@ func (h *Handler) handleItems(ctx context.Context, items []stage.Item) []stage.R
 	if err != nil {
 		return slices.Repeat([]stage.Result{{Err: h.markInDoubt(err)}}, len(items))
 	}
+	mayCall := true
 	for _, c := range calls {
-		if errors.Is(err, stage.ErrItemTimeout) || errors.Is(err, stage.ErrNotStarted) {
-			err = stage.ErrNotStarted
-		} else {
-			err = h.runCall(ctx, c)
+		err := stage.ErrNotStarted
+		if mayCall {
+			mayCall, err = h.runCall(ctx, c)
 		}
 		if err != nil {
 			for _, result := range c.results {
@@ -166,29 +176,45 @@ func (h *Handler) handleItems(ctx context.Context, items []stage.Item) []stage.R
 	return results
 }
 
-// runCall fills c.results, or returns the error of them all.
-func (h *Handler) runCall(ctx context.Context, c call) error {
+// runCall fills c.results, or returns the error of them all. mayCall is false if a further call would fail too.
+func (h *Handler) runCall(ctx context.Context, c call) (mayCall bool, _ error) {
 	received, err := h.sendRequest(ctx, h.options.Method, h.options.HandlerURL, c)
-	cause, isNetworkError := errors.AsType[*net.OpError](err)
 	switch {
+	case errors.Is(err, errNotConnected):
+		return false, markUnavailable(ctx, err)
 	case err != nil && ctx.Err() != nil:
-		return h.markInDoubt(stage.ErrItemTimeout)
-	case isNetworkError && cause.Op == "dial":
-		return fmt.Errorf("%w: %w: %w", stage.ErrNotStarted, stage.ErrUnavailable, err)
+		return false, h.markInDoubt(stage.ErrItemTimeout)
 	case err != nil:
-		return h.markInDoubt(err)
+		return true, h.markInDoubt(fmt.Errorf("%w: %w", worker.ErrServiceLost, err))
 	}
 	if err := h.findServiceError(ctx, received); err != nil {
-		return err
+		return false, err
 	}
 	if err := h.protocol.decodeResponse(received, c.results); err != nil {
-		return h.markInDoubt(err)
+		if received.status == http.StatusBadGateway {
+			err = fmt.Errorf("%w: %w", err, worker.ErrServiceLost) // a proxy's report of the same
+		}
+		return true, h.markInDoubt(err)
 	}
-	return nil
+	return true, nil
+}
+
+// markUnavailable returns the error of an item that cause kept from reaching the service.
+func markUnavailable(ctx context.Context, cause error) error {
+	return fmt.Errorf("%w: %w: %w", stage.ErrNotStarted, stage.ErrUnavailable, cmp.Or(ctx.Err(), cause))
+}
+
+// serviceTextError has a text of the service, which may quote a payload. Error omits it, so that no log holds it.
+type serviceTextError struct {
+	error
+	text string
 }
 
 func (h *Handler) markInDoubt(err error) error {
 	h.options.Logger.Warn("a call to the handler failed; its items are in doubt", "error", err)
+	if cause, hasText := errors.AsType[serviceTextError](err); hasText {
+		err = fmt.Errorf("%w: %s", err, cause.text)
+	}
 	return stage.InDoubt(fmt.Errorf("call the handler: %w", err))
 }
 

@@ -111,7 +111,7 @@ func TestFailedCallIsInDoubtAndIsNotRepeated(t *testing.T) {
 		"wrong count":       respondWith(`{"results": []}`),
 		"misspelled key":    respondWith(`{"results": [{"output": "", "efect": "ZQ=="}]}`),
 		"not base64":        respondWith(`{"results": [{"output": "secret text"}]}`),
-		"unbounded":         respondWith(`{"results": [{"output": "` + strings.Repeat("A", maxResponseBytesPerItem) + `"}]}`),
+		"unbounded":         respondWith(`{"results": [{"output": "` + strings.Repeat("A", maxResponseBytesPerItem+maxOversizeOutputBytes) + `"}]}`),
 	} {
 		t.Run(name, func(t *testing.T) {
 			var callCount atomic.Int32
@@ -234,4 +234,9 @@ func FuzzDecodeResponse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestOversizeOutputLeavesTheOtherResults(t *testing.T) {
+	handler, _ := startService(t, 1, respondWith(`{"results": [{"output": "`+strings.Repeat("A", 4<<20)+`"}, {"output": "b3V0"}]}`))
+	require.Equal(t, "out", describeResults(t, handler, "", "")[1])
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"unicode/utf8"
 
@@ -73,7 +74,7 @@ func (p *inferenceProtocol) encodeCalls(_ context.Context, items []stage.Item, r
 	for index := range items {
 		row, err := p.parseRow(selectContent(&items[index], p.send))
 		if err != nil {
-			results[index].Err = err
+			results[index].Err = misfitError{err}
 			continue
 		}
 		position := slices.IndexFunc(batches, func(batch []tensor) bool { return slices.EqualFunc(batch, row, haveSameRowShape) })
@@ -98,6 +99,29 @@ func (p *inferenceProtocol) encodeCalls(_ context.Context, items []stage.Item, r
 		}
 	}
 	return calls, nil
+}
+
+// misfitError is the error of an item that does not fit the model's inputs.
+type misfitError struct{ error }
+
+// confirmMisfits reads the metadata again if an item did not fit it, since the server may have
+// loaded another model. Unless the inputs are the same, such items go back to the queue.
+func (p *inferenceProtocol) confirmMisfits(ctx context.Context, h *Handler, results []stage.Result) {
+	isMisfit := func(result stage.Result) bool { return errors.As(result.Err, new(misfitError)) }
+	if len(p.configured.Inputs) > 0 || !slices.ContainsFunc(results, isMisfit) {
+		return
+	}
+	previousInputs, replacement := p.inputs, stage.ErrNotStarted
+	if err := h.CheckReadiness(ctx); err != nil {
+		replacement = markUnavailable(ctx, err)
+	} else if reflect.DeepEqual(p.inputs, previousInputs) {
+		return
+	}
+	for index := range results {
+		if isMisfit(results[index]) {
+			results[index].Err = replacement
+		}
+	}
 }
 
 // parseRow returns a tensor with a first dimension of 1 for each of the model's inputs.
@@ -162,7 +186,7 @@ func decodeOutputs(received *response, rowCount int) ([]tensor, error) {
 	switch {
 	case received.status != http.StatusOK && rowCount == 1 && decoded.Error != "":
 		// Servers answer 400 for a model that is reloading too, so no status is a final failure.
-		return nil, fmt.Errorf("status %d: %s", received.status, decoded.Error)
+		return nil, serviceTextError{fmt.Errorf("status %d", received.status), decoded.Error}
 	case received.checkSuccess() != nil:
 		return nil, received.checkSuccess()
 	case err != nil:
@@ -188,7 +212,7 @@ func decodeOutputs(received *response, rowCount int) ([]tensor, error) {
 func (p *inferenceProtocol) encodeRow(outputs []tensor, index int) ([]byte, error) {
 	values := map[string]any{}
 	for _, output := range outputs {
-		if err := checkNumbers(output, index); err != nil {
+		if err := checkElements(output, index); err != nil {
 			return nil, err
 		}
 		values[output.Name] = output.getRow(index)
@@ -205,10 +229,7 @@ func (p *inferenceProtocol) encodeRow(outputs []tensor, index int) ([]byte, erro
 		return nil, fmt.Errorf("the model's output %q has %d elements for the item, expected 1; declare its shape with --model-metadata",
 			output.Name, len(elements))
 	}
-	if text, isString := elements[0].(string); isString {
-		return []byte(text), nil
-	}
-	return json.Marshal(values[output.Name])
+	return []byte(elements[0].(string)), nil // checkElements has checked the type
 }
 
 // isTextOutput goes by the declared shape and not by that of output, so that every item's output
@@ -218,13 +239,15 @@ func (p *inferenceProtocol) isTextOutput(output tensor) bool {
 	return output.Datatype == datatypeBytes && (index < 0 || p.outputs[index].isText())
 }
 
-// checkNumbers fails if output is numeric and its row at index has another element, such as a null for NaN.
-func checkNumbers(output tensor, index int) error {
-	if output.Datatype == datatypeBytes || output.Datatype == datatypeBool || !datatypePattern.MatchString(output.Datatype) {
+// checkElements fails if the row of output at index has an element of another datatype, such as a null.
+func checkElements(output tensor, index int) error {
+	if !datatypePattern.MatchString(output.Datatype) {
 		return nil
 	}
 	for _, element := range output.getElements(index) {
-		if _, isValid := convertElement(output.Datatype, element); !isValid {
+		// Some servers write a BOOL as a number.
+		isBit := output.Datatype == datatypeBool && (element == json.Number("0") || element == json.Number("1"))
+		if _, isValid := convertElement(output.Datatype, element); !isValid && !isBit {
 			return fmt.Errorf("the model's output %q has an element that is not %s", output.Name, output.Datatype)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"strings"
 	"testing"
@@ -204,6 +205,41 @@ func TestConfiguredMetadataDescribesAModelThatDeclaresNothing(t *testing.T) {
 		_, err := parseModelMetadata(text)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestServersErrorIsNotLogged(t *testing.T) {
+	handler := (&modelServer{status: http.StatusBadRequest, response: `{"error": "cannot parse confidential"}`}).start(t)
+	var output bytes.Buffer
+	handler.options.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	require.Contains(t, describeResults(t, handler, "confidential")[0], "confidential")
+	require.Contains(t, output.String(), "status 400")
+	require.NotContains(t, output.String(), "confidential")
+}
+
+func TestNullOutputFailsItsItem(t *testing.T) {
+	for datatype, element := range map[string]string{"BYTES": `"true"`, "BOOL": "true"} {
+		server := &modelServer{response: `{"outputs": [{"name": "y", "datatype": "` + datatype + `", "shape": [2], "data": [` + element + `, null]}]}`}
+		expected := []string{"true", `failed: the model's output "y" has an element that is not ` + datatype}
+		require.Equal(t, expected, describeResults(t, server.start(t), "a", "b"))
+	}
+}
+
+func TestRateLimitStopsTheCallsForOtherShapes(t *testing.T) {
+	server := &modelServer{inputs: `{"name": "x", "datatype": "INT64", "shape": [-1, -1]}`, status: http.StatusTooManyRequests}
+	results, err := server.start(t).HandleBatch(t.Context(), []stage.Item{{Payload: []byte("[1]")}, {Payload: []byte("[1,2]")}})
+	require.NoError(t, err)
+	require.Len(t, server.requests, 1)
+	require.ErrorIs(t, results[1].Err, stage.ErrNotStarted)
+}
+
+func TestItemIsNotFailedByStaleMetadata(t *testing.T) {
+	server := &modelServer{inputs: `{"name": "x", "datatype": "INT64", "shape": [-1, 1]}`}
+	handler := server.start(t)
+	server.inputs = `{"name": "x", "datatype": "INT64", "shape": [-1, 2]}`
+	results, err := handler.HandleBatch(t.Context(), []stage.Item{{Payload: []byte("[1,2]")}})
+	require.NoError(t, err)
+	require.ErrorIs(t, results[0].Err, stage.ErrNotStarted)
+	require.Equal(t, []string{"[1,2]"}, describeResults(t, handler, "[1,2]"))
 }
 
 func FuzzInferenceMessages(f *testing.F) {

@@ -3,22 +3,35 @@ package httpstage
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"regexp"
+	"strings"
+	"sync/atomic"
 
 	"golang.org/x/net/http/httpguts"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/node/worker"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/stage"
 )
 
 // An output and an effect in base64, with room for escaping and the other keys.
 const maxResponseBytesPerItem = 4 * pb.MaxPayloadBytes
+
+// Without an object store, a response with several results may also hold this much of outputs that
+// are too large, which then fail alone. It is the limit on a batch's results, in base64.
+const maxOversizeOutputBytes = 64 << 20
+
+// errNotConnected proves that the service saw nothing of a request.
+var errNotConnected = errors.New("connect to the service")
 
 // With an object store, a response may also hold the largest output in base64.
 const maxLargeOutputBytes = pb.MaxObjectBytes / 3 * 4
@@ -36,7 +49,7 @@ type response struct {
 	status int
 	header http.Header
 	body   []byte
-	// isTruncated is set if the body exceeded maxResponseBytesPerItem for each item, and maxLargeOutputBytes where that applies.
+	// isTruncated is set if the body exceeded maxResponseBytesPerItem for each item, and getExtraResponseBytes.
 	isTruncated bool
 	// isCloseDelimited is set if only the end of the connection ended the body, as a crash would too.
 	isCloseDelimited bool
@@ -48,13 +61,16 @@ func (r *response) checkSuccess() error {
 	case r.status != http.StatusOK:
 		return fmt.Errorf("status %d, expected 200", r.status)
 	case r.isTruncated:
-		return fmt.Errorf("the response exceeds %d bytes per item; object_store allows %d more per call", maxResponseBytesPerItem, maxLargeOutputBytes)
+		return fmt.Errorf("the response exceeds %d bytes per item and %d more per call, or %d more with object_store",
+			maxResponseBytesPerItem, maxOversizeOutputBytes, maxLargeOutputBytes)
 	}
 	return nil
 }
 
 func (h *Handler) sendRequest(ctx context.Context, method, address string, c call) (*response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(c.body))
+	var hasConnected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }}
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), method, address, bytes.NewReader(c.body))
 	if err != nil {
 		return nil, err
 	}
@@ -69,25 +85,50 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, c cal
 	}
 	received, err := h.transport.RoundTrip(request)
 	if err != nil {
-		return nil, err
+		// net/http dials again if it could write nothing to an idle connection.
+		if cause, isNetworkError := errors.AsType[*net.OpError](err); !hasConnected.Load() || (isNetworkError && cause.Op == "dial") {
+			return nil, fmt.Errorf("%w: %w", errNotConnected, err)
+		}
+		return nil, removeQuotedText(err)
 	}
 	defer received.Body.Close()
 	maxBytes := int64(max(len(c.results), 1)) * maxResponseBytesPerItem
 	body := bytes.NewBuffer(make([]byte, 0, min(max(received.ContentLength, 0), maxBytes)+bytes.MinRead))
 	sizeBytes, err := body.ReadFrom(io.LimitReader(received.Body, maxBytes+1))
-	if err == nil && sizeBytes > maxBytes && len(c.results) > 0 && received.StatusCode/100 == 2 && worker.AllowsLargeOutputs(ctx) {
-		maxBytes += maxLargeOutputBytes
+	if err == nil && sizeBytes > maxBytes && len(c.results) > 0 && received.StatusCode/100 == 2 {
+		extraBytes := h.getExtraResponseBytes(ctx)
+		maxBytes += extraBytes
 		body.Grow(int(min(max(received.ContentLength-sizeBytes, 0), maxBytes)) + bytes.MinRead)
-		_, err = body.ReadFrom(io.LimitReader(received.Body, maxLargeOutputBytes))
+		_, err = body.ReadFrom(io.LimitReader(received.Body, extraBytes))
 		sizeBytes = int64(body.Len())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the response: %w", err)
+		return nil, fmt.Errorf("read the response: %w", removeQuotedText(err))
 	}
 	return &response{
 		status: received.StatusCode, header: received.Header, body: body.Bytes(), isTruncated: sizeBytes > maxBytes,
 		isCloseDelimited: received.ProtoMajor == 1 && received.ContentLength < 0 && len(received.TransferEncoding) == 0,
 	}, nil
+}
+
+// getExtraResponseBytes returns the size by which a response may exceed maxResponseBytesPerItem for each item.
+func (h *Handler) getExtraResponseBytes(ctx context.Context) int64 {
+	switch {
+	case worker.AllowsLargeOutputs(ctx):
+		return maxLargeOutputBytes
+	case h.options.Protocol == config.ProtocolDocument:
+		return 0
+	default:
+		return maxOversizeOutputBytes
+	}
+}
+
+// removeQuotedText drops what net/http quotes of a malformed response, which may be part of any result.
+func removeQuotedText(err error) error {
+	if description, _, hasQuote := strings.Cut(err.Error(), `"`); hasQuote {
+		return errors.New(strings.TrimRight(description, ": "))
+	}
+	return err
 }
 
 // setTraceContext adds the trace context of item to the header of its call. A call has one

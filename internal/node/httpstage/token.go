@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/secret"
 )
 
@@ -27,7 +28,7 @@ func (h *Handler) loadToken() (secret.Token, error) {
 	}
 	// Another kind of service is not ours, and gets no token that opens other stages.
 	path := os.Getenv(TokenFileVariable)
-	if !h.options.IsBatchProtocol() || (!h.isLoopback && isSameFile(path, h.options.ClusterTokenPath)) {
+	if !h.options.IsBatchProtocol() || (!h.isLoopback && h.isClusterToken(path)) {
 		return "", nil
 	}
 	if path != "" {
@@ -43,6 +44,19 @@ func (h *Handler) loadToken() (secret.Token, error) {
 		return "", nil // a service that needs the token fails the readiness check
 	}
 	return token, err
+}
+
+// isClusterToken also recognizes the token by the credentials beside it, for a caller without a cluster directory.
+func (h *Handler) isClusterToken(path string) bool {
+	if isSameFile(path, h.options.ClusterTokenPath) {
+		return true
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil || filepath.Base(target) != config.HandlerTokenFileName {
+		return false
+	}
+	_, err = os.Stat(filepath.Join(filepath.Dir(target), config.CredentialsFileName))
+	return err == nil
 }
 
 func isSameFile(firstPath, secondPath string) bool {

@@ -39,6 +39,9 @@ func TestTokenFileIsChosenByFlagThenVariableThenHome(t *testing.T) {
 	t.Setenv("HOME", home)
 	flagPath, variablePath := filepath.Join(home, "flag"), filepath.Join(home, "variable")
 	flagToken, variableToken, userToken := saveToken(t, flagPath), saveToken(t, variablePath), saveToken(t, filepath.Join(home, UserTokenFile))
+	clusterPath := filepath.Join(home, "worker", config.HandlerTokenFileName)
+	saveToken(t, clusterPath)
+	require.NoError(t, os.WriteFile(filepath.Join(home, "worker", config.CredentialsFileName), nil, 0o600))
 	const local, remote = "http://127.0.0.1:1/", "https://stage.invalid/" // NewHandler contacts neither
 	for name, c := range map[string]struct {
 		options  Options
@@ -49,6 +52,7 @@ func TestTokenFileIsChosenByFlagThenVariableThenHome(t *testing.T) {
 		"variable":             {Options{Service: config.Service{HandlerURL: remote}}, variablePath, variableToken},
 		"cluster's, local":     {Options{Service: config.Service{HandlerURL: local}, ClusterTokenPath: variablePath}, variablePath, variableToken},
 		"cluster's, remote":    {Options{Service: config.Service{HandlerURL: remote}, ClusterTokenPath: variablePath}, variablePath, ""},
+		"beside credentials":   {Options{Service: config.Service{HandlerURL: remote}}, clusterPath, ""},
 		"home":                 {Options{Service: config.Service{HandlerURL: local}}, "", userToken},
 		"remote handler":       {Options{Service: config.Service{HandlerURL: remote}}, "", ""},
 		"remote readiness URL": {Options{Service: config.Service{HandlerURL: local, ReadyURL: remote}}, "", ""},

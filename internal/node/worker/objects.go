@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,10 +37,26 @@ type ObjectClient struct {
 	Logger    *slog.Logger
 
 	settingsMutex sync.Mutex
-	// chain is nil until a log node has named a store.
+	// chain is nil until a dispatcher or a log node has named a store.
 	chain atomic.Pointer[pb.Chain]
+	// hasSettings is set once a dispatcher has said whether there is a store.
+	hasSettings atomic.Bool
 	// isUnavailable keeps an outage from delaying every batch that has a large item.
 	isUnavailable atomic.Bool
+}
+
+// ApplySettings takes the settings of a batch. The log nodes at Addresses may all have been replaced.
+func (c *ObjectClient) ApplySettings(settings *wire.StoreSettings) {
+	c.hasSettings.Store(true)
+	if settings.Url == "" || c.chain.Load() != nil {
+		return
+	}
+	stage := &pb.Stage{Name: c.Stage}
+	if settings.IsAtMostOnce {
+		stage.Effect = pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
+	}
+	// The URL aliases the memory of its batch.
+	c.chain.Store(&pb.Chain{Stages: []*pb.Stage{stage}, ObjectStore: &pb.ObjectStore{Url: strings.Clone(settings.Url)}, RestoreId: settings.RestoreId})
 }
 
 // GetStore fails at once from ReportFailure until the store answers again.
@@ -88,7 +105,8 @@ func (c *ObjectClient) probeStore() error {
 	return store.CheckAccess(c.Lifetime)
 }
 
-// fetchChain believes any log node that there is a store, and only a leader that there is none.
+// fetchChain believes any log node that there is a store, and a leader that there is none.
+// A dispatcher's chain may be older, so it decides only if no leader answers.
 func (c *ObjectClient) fetchChain(ctx context.Context) (*pb.Chain, error) {
 	answers := make(chan *wire.ObjectSettings, len(c.Addresses))
 	for _, address := range c.Addresses {
@@ -102,6 +120,10 @@ func (c *ObjectClient) fetchChain(ctx context.Context) (*pb.Chain, error) {
 			return nil, objectstore.ErrNotConfigured
 		}
 	}
+	if c.hasSettings.Load() {
+		return nil, objectstore.ErrNotConfigured
+	}
+	c.Logger.Warn("no log node named the object store; large items wait", "addresses", c.Addresses)
 	return nil, fmt.Errorf("none of the log nodes at %q named the object store", c.Addresses)
 }
 

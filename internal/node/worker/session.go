@@ -31,11 +31,13 @@ type session struct {
 	core          *replica.Session[*transport.Link]
 	links         map[*transport.Link]struct{}
 	reportedState replica.State
+	// cancelIdleCheck ends the readiness check of an idle runner, if one is running.
+	cancelIdleCheck context.CancelFunc
 }
 
 func newSession(config Config, knownAddresses []string) *session {
 	s := &session{
-		Config: config, startTime: time.Now(), links: map[*transport.Link]struct{}{},
+		Config: config, startTime: time.Now(), links: map[*transport.Link]struct{}{}, cancelIdleCheck: func() {},
 		core: replica.NewSession[*transport.Link](config.Hello, config.Addresses, knownAddresses),
 	}
 	s.changed.L = &s.mutex
@@ -82,7 +84,12 @@ func (s *session) serveLink(_ context.Context, address string, link *transport.L
 			rejection := fmt.Errorf("%w: %s", ErrRejected, message.Rejection)
 			time.AfterFunc(replica.RejectionDelay, func() { s.stopIfRejected(rejection) })
 		}
-		s.update(func() { s.core.HandleMessage(time.Since(s.startTime), link, &message) })
+		s.update(func() {
+			if message.Batch != nil {
+				s.cancelIdleCheck()
+			}
+			s.core.HandleMessage(time.Since(s.startTime), link, &message)
+		})
 	}
 }
 

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	minReadinessInterval = 50 * time.Millisecond
-	maxReadinessInterval = time.Second
-	readinessTimeout     = 5 * time.Second
+	minReadinessInterval  = 50 * time.Millisecond
+	maxReadinessInterval  = time.Second
+	idleReadinessInterval = 5 * time.Second
+	readinessTimeout      = 5 * time.Second
 )
 
 // The errors with which Run ends the worker.
@@ -26,6 +27,10 @@ var (
 	ErrBatchTimeout = errors.New("batch exceeded the stage timeout")
 	ErrRejected     = errors.New("the cluster rejected this worker")
 )
+
+// ErrServiceLost in an item's error says that the handler's service may have crashed, which
+// counts against the item's attempts like the loss of a worker.
+var ErrServiceLost = errors.New("the connection to the service was lost")
 
 // Executor runs batches.
 type Executor interface {

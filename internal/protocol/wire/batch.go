@@ -34,7 +34,29 @@ func (b *Batch) AddItem(accept, input []byte, budget time.Duration, attempt int)
 	b.BudgetsUs, b.Attempts = append(b.BudgetsUs, budget.Microseconds()), append(b.Attempts, uint32(attempt))
 }
 
-// HasEqualColumns reports whether every column has an element per item.
+// MarkFirstStage says that the route of the last item starts at the batch's stage.
+func (b *Batch) MarkFirstStage() {
+	b.IsFirstStage = append(padColumn(b.IsFirstStage, len(b.Accepts)-1), true)
+}
+
+// StartsRoute reports whether the batch's stage is the first on the route of item.
+func (b *Batch) StartsRoute(item int) bool { return item < len(b.IsFirstStage) && b.IsFirstStage[item] }
+
+// SetFailLate makes the last item expire at delay after the batch's arrival.
+func (b *Batch) SetFailLate(delay time.Duration) {
+	b.FailLateUs = append(padColumn(b.FailLateUs, len(b.Accepts)-1), max(delay.Microseconds(), 0)+1)
+}
+
+// HasExpired reports whether item may enter no further member, at elapsed after the batch's arrival.
+func (b *Batch) HasExpired(item int, elapsed time.Duration) bool {
+	return item < len(b.FailLateUs) && b.FailLateUs[item] > 0 && elapsed.Microseconds() >= b.FailLateUs[item]
+}
+
+func padColumn[T any](column []T, length int) []T {
+	return append(column, make([]T, length-len(column))...)
+}
+
+// HasEqualColumns reports whether every required column has an element per item.
 func (b *Batch) HasEqualColumns() bool {
 	itemCount := len(b.Accepts)
 	return len(b.Inputs) == itemCount && len(b.BudgetsUs) == itemCount && len(b.Attempts) == itemCount

@@ -123,7 +123,11 @@ func (r *BatchResult) GetItemError(index int) *pb.Error {
 	case ItemStatus_ITEM_STATUS_SUCCEEDED, ItemStatus_ITEM_STATUS_FINAL, ItemStatus_ITEM_STATUS_SKIPPING, ItemStatus_ITEM_STATUS_FORWARDED:
 		return nil
 	default:
-		return &pb.Error{Code: pb.CodeStageError, Message: string(r.Outputs[index])}
+		code := pb.CodeStageError
+		if slices.Contains(r.ExpiredItems, uint32(index)) {
+			code = pb.CodeDeadlineExceeded
+		}
+		return &pb.Error{Code: code, Message: string(r.Outputs[index])}
 	}
 }
 

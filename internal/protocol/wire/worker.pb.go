@@ -123,6 +123,9 @@ type FromWorker struct {
 	// The ID of a batch whose handler has not returned after its timeout. The worker exits.
 	TimedOutBatch uint64 `protobuf:"varint,21,opt,name=timed_out_batch,json=timedOutBatch,proto3" json:"timed_out_batch,omitempty"`
 	IsPingAnswer  bool   `protobuf:"varint,22,opt,name=is_ping_answer,json=isPingAnswer,proto3" json:"is_ping_answer,omitempty"`
+	// The ID of a batch whose handler has returned, and whose outputs are still on their way to the
+	// object store. It is repeated until the result, and each one postpones the batch's timeout.
+	StoringBatch  uint64 `protobuf:"varint,23,opt,name=storing_batch,json=storingBatch,proto3" json:"storing_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +228,13 @@ func (x *FromWorker) GetIsPingAnswer() bool {
 		return x.IsPingAnswer
 	}
 	return false
+}
+
+func (x *FromWorker) GetStoringBatch() uint64 {
+	if x != nil {
+		return x.StoringBatch
+	}
+	return 0
 }
 
 // Join asks for batches. The worker has none.
@@ -749,8 +759,15 @@ type Batch struct {
 	IsTransactional []bool `protobuf:"varint,10,rep,packed,name=is_transactional,json=isTransactional,proto3" json:"is_transactional,omitempty"`
 	// Asks for FromWorker.started_batch.
 	NeedsStartReport bool `protobuf:"varint,20,opt,name=needs_start_report,json=needsStartReport,proto3" json:"needs_start_report,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the item's route starts at this stage. This column and the next omit trailing zeros.
+	IsFirstStage []bool `protobuf:"varint,21,rep,packed,name=is_first_stage,json=isFirstStage,proto3" json:"is_first_stage,omitempty"`
+	// The time after the batch's arrival from which the item enters no further member
+	// of a group, because its stream has fail_late. 0 means never.
+	FailLateUs []int64 `protobuf:"varint,22,rep,packed,name=fail_late_us,json=failLateUs,proto3" json:"fail_late_us,omitempty"`
+	// Absent from the dispatchers of earlier builds.
+	Store         *StoreSettings `protobuf:"bytes,23,opt,name=store,proto3" json:"store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -853,6 +870,89 @@ func (x *Batch) GetNeedsStartReport() bool {
 	return false
 }
 
+func (x *Batch) GetIsFirstStage() []bool {
+	if x != nil {
+		return x.IsFirstStage
+	}
+	return nil
+}
+
+func (x *Batch) GetFailLateUs() []int64 {
+	if x != nil {
+		return x.FailLateUs
+	}
+	return nil
+}
+
+func (x *Batch) GetStore() *StoreSettings {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+// StoreSettings is what a worker needs of the dispatcher's chain to use the object store.
+type StoreSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the chain has no object store.
+	Url           string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	RestoreId     uint64 `protobuf:"varint,2,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	IsAtMostOnce  bool   `protobuf:"varint,3,opt,name=is_at_most_once,json=isAtMostOnce,proto3" json:"is_at_most_once,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreSettings) Reset() {
+	*x = StoreSettings{}
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreSettings) ProtoMessage() {}
+
+func (x *StoreSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreSettings.ProtoReflect.Descriptor instead.
+func (*StoreSettings) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoreSettings) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *StoreSettings) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *StoreSettings) GetIsAtMostOnce() bool {
+	if x != nil {
+		return x.IsAtMostOnce
+	}
+	return false
+}
+
 // Forwarding has what a worker needs to build one transfer.
 type Forwarding struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -871,7 +971,7 @@ type Forwarding struct {
 
 func (x *Forwarding) Reset() {
 	*x = Forwarding{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +983,7 @@ func (x *Forwarding) String() string {
 func (*Forwarding) ProtoMessage() {}
 
 func (x *Forwarding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +996,7 @@ func (x *Forwarding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarding.ProtoReflect.Descriptor instead.
 func (*Forwarding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forwarding) GetAddress() string {
@@ -963,14 +1063,18 @@ type BatchResult struct {
 	// group again, and its effects are dropped.
 	EnteredStages []uint32 `protobuf:"varint,9,rep,packed,name=entered_stages,json=enteredStages,proto3" json:"entered_stages,omitempty"`
 	// Empty, or by item the name of a stage, for ITEM_STATUS_SKIPPING.
-	SkipTargets   []string `protobuf:"bytes,15,rep,name=skip_targets,json=skipTargets,proto3" json:"skip_targets,omitempty"`
+	SkipTargets []string `protobuf:"bytes,15,rep,name=skip_targets,json=skipTargets,proto3" json:"skip_targets,omitempty"`
+	// The indexes of the items that failed because of Batch.fail_late_us.
+	ExpiredItems []uint32 `protobuf:"varint,16,rep,packed,name=expired_items,json=expiredItems,proto3" json:"expired_items,omitempty"`
+	// An item is in doubt because the connection to the handler's service broke, as in a crash.
+	IsServiceLost bool `protobuf:"varint,17,opt,name=is_service_lost,json=isServiceLost,proto3" json:"is_service_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1086,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1099,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BatchResult) GetEpoch() uint64 {
@@ -1068,12 +1172,26 @@ func (x *BatchResult) GetSkipTargets() []string {
 	return nil
 }
 
+func (x *BatchResult) GetExpiredItems() []uint32 {
+	if x != nil {
+		return x.ExpiredItems
+	}
+	return nil
+}
+
+func (x *BatchResult) GetIsServiceLost() bool {
+	if x != nil {
+		return x.IsServiceLost
+	}
+	return false
+}
+
 var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\xb5\x03\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\xda\x03\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12$\n" +
@@ -1086,7 +1204,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	" \x01(\v2\x14.vireo.wire.TransferR\areports\x12#\n" +
 	"\rstarted_batch\x18\x14 \x01(\x04R\fstartedBatch\x12&\n" +
 	"\x0ftimed_out_batch\x18\x15 \x01(\x04R\rtimedOutBatch\x12$\n" +
-	"\x0eis_ping_answer\x18\x16 \x01(\bR\fisPingAnswer\"p\n" +
+	"\x0eis_ping_answer\x18\x16 \x01(\bR\fisPingAnswer\x12#\n" +
+	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\"p\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x11completed_batches\x18\x02 \x01(\rR\x10completedBatches\x12%\n" +
@@ -1123,7 +1242,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"is_closing\x18\x06 \x01(\bR\tisClosing\"\xcc\x02\n" +
+	"is_closing\x18\x06 \x01(\bR\tisClosing\"\xc5\x03\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1137,7 +1256,16 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\vforwardings\x18\t \x03(\v2\x16.vireo.wire.ForwardingR\vforwardings\x12)\n" +
 	"\x10is_transactional\x18\n" +
 	" \x03(\bR\x0fisTransactional\x12,\n" +
-	"\x12needs_start_report\x18\x14 \x01(\bR\x10needsStartReport\"\xbb\x01\n" +
+	"\x12needs_start_report\x18\x14 \x01(\bR\x10needsStartReport\x12$\n" +
+	"\x0eis_first_stage\x18\x15 \x03(\bR\fisFirstStage\x12 \n" +
+	"\ffail_late_us\x18\x16 \x03(\x03R\n" +
+	"failLateUs\x12/\n" +
+	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05store\"g\n" +
+	"\rStoreSettings\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x02 \x01(\x04R\trestoreId\x12%\n" +
+	"\x0fis_at_most_once\x18\x03 \x01(\bR\fisAtMostOnce\"\xbb\x01\n" +
 	"\n" +
 	"Forwarding\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
@@ -1146,7 +1274,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"isToLeader\x12\x18\n" +
 	"\aindexes\x18\x04 \x03(\rR\aindexes\x12&\n" +
 	"\x05items\x18\x05 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12\x19\n" +
-	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\xb7\x02\n" +
+	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\x84\x03\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
@@ -1158,7 +1286,9 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\fstage_run_us\x18\b \x03(\x03R\n" +
 	"stageRunUs\x12%\n" +
 	"\x0eentered_stages\x18\t \x03(\rR\renteredStages\x12!\n" +
-	"\fskip_targets\x18\x0f \x03(\tR\vskipTargets*\x90\x02\n" +
+	"\fskip_targets\x18\x0f \x03(\tR\vskipTargets\x12#\n" +
+	"\rexpired_items\x18\x10 \x03(\rR\fexpiredItems\x12&\n" +
+	"\x0fis_service_lost\x18\x11 \x01(\bR\risServiceLost*\x90\x02\n" +
 	"\n" +
 	"ItemStatus\x12\x19\n" +
 	"\x15ITEM_STATUS_SUCCEEDED\x10\x00\x12\x15\n" +
@@ -1185,44 +1315,46 @@ func file_internal_protocol_wire_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_protocol_wire_worker_proto_goTypes = []any{
-	(ItemStatus)(0),     // 0: vireo.wire.ItemStatus
-	(*FromWorker)(nil),  // 1: vireo.wire.FromWorker
-	(*Join)(nil),        // 2: vireo.wire.Join
-	(*Leave)(nil),       // 3: vireo.wire.Leave
-	(*WorkerHello)(nil), // 4: vireo.wire.WorkerHello
-	(*ToWorker)(nil),    // 5: vireo.wire.ToWorker
-	(*Redirect)(nil),    // 6: vireo.wire.Redirect
-	(*Claim)(nil),       // 7: vireo.wire.Claim
-	(*Directory)(nil),   // 8: vireo.wire.Directory
-	(*Batch)(nil),       // 9: vireo.wire.Batch
-	(*Forwarding)(nil),  // 10: vireo.wire.Forwarding
-	(*BatchResult)(nil), // 11: vireo.wire.BatchResult
-	(*Transfer)(nil),    // 12: vireo.wire.Transfer
-	(ShardRole)(0),      // 13: vireo.wire.ShardRole
-	(*Item)(nil),        // 14: vireo.wire.Item
+	(ItemStatus)(0),       // 0: vireo.wire.ItemStatus
+	(*FromWorker)(nil),    // 1: vireo.wire.FromWorker
+	(*Join)(nil),          // 2: vireo.wire.Join
+	(*Leave)(nil),         // 3: vireo.wire.Leave
+	(*WorkerHello)(nil),   // 4: vireo.wire.WorkerHello
+	(*ToWorker)(nil),      // 5: vireo.wire.ToWorker
+	(*Redirect)(nil),      // 6: vireo.wire.Redirect
+	(*Claim)(nil),         // 7: vireo.wire.Claim
+	(*Directory)(nil),     // 8: vireo.wire.Directory
+	(*Batch)(nil),         // 9: vireo.wire.Batch
+	(*StoreSettings)(nil), // 10: vireo.wire.StoreSettings
+	(*Forwarding)(nil),    // 11: vireo.wire.Forwarding
+	(*BatchResult)(nil),   // 12: vireo.wire.BatchResult
+	(*Transfer)(nil),      // 13: vireo.wire.Transfer
+	(ShardRole)(0),        // 14: vireo.wire.ShardRole
+	(*Item)(nil),          // 15: vireo.wire.Item
 }
 var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
 	4,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
 	2,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
 	3,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
-	11, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
-	12, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
-	12, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
+	12, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
+	13, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
+	13, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
 	9,  // 6: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
 	8,  // 7: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
 	6,  // 8: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
 	7,  // 9: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
-	13, // 10: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
-	10, // 11: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
-	14, // 12: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
-	0,  // 13: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 10: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
+	11, // 11: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
+	10, // 12: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
+	15, // 13: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
+	0,  // 14: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_worker_proto_init() }
@@ -1237,7 +1369,7 @@ func file_internal_protocol_wire_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_worker_proto_rawDesc), len(file_internal_protocol_wire_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

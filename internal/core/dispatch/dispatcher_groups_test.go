@@ -1,0 +1,63 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// startGroupDispatcher hosts a group of the stages a and b, of which b is transactional. Its request has passed step stages.
+func startGroupDispatcher(t *testing.T, step uint32, failLate bool) *testDispatcher {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Stages[0].Group, chain.Streams[0].FailLate = "g", failLate
+	second := proto.CloneOf(chain.Stages[0])
+	second.Name, second.Effect = "b", pb.EffectMode_EFFECT_MODE_TRANSACTIONAL
+	chain.Stages, chain.ObjectStore, chain.RestoreId = append(chain.Stages, second), &pb.ObjectStore{Url: "file:///objects"}, 7
+	encoded, err := proto.Marshal(chain)
+	require.NoError(t, err)
+	d := &testDispatcher{Dispatcher: NewDispatcher(DispatcherConfig{Name: "x", Address: "x", ParsePolicy: scheduler.ParsePolicy, FirstNonce: 1})}
+	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{
+		Chain: encoded, Assignment: &wire.Assignment{ActiveStages: []uint32{0}}, Roster: newTestRoster("x"),
+	}})
+	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "g", Members: []string{"a", "b"}, Version: "v2"}})
+	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
+	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Transfer: &wire.Transfer{Sequence: 1, Items: []*wire.Item{
+		{Term: 1, Sequence: 1, Step: step, Route: []uint32{0, 1}, DueClockUs: time.Second.Microseconds(), TotalTimeUs: time.Second.Microseconds()},
+	}}})
+	d.runFor(10 * time.Millisecond)
+	require.Len(t, d.batches, 1)
+	return d
+}
+
+// completeGroup answers the batch with a result in which the item entered both stages, and returns its completion.
+func (d *testDispatcher) completeGroup(edit func(*wire.BatchResult)) *wire.Item {
+	result := wire.NewGroupResult(1, 2)
+	result.Epoch, result.Id, result.EnteredStages[0] = 1, d.batches[0].Id, 2
+	edit(result)
+	d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{Result: result})
+	d.runFor(10 * time.Millisecond)
+	return d.reports[0]
+}
+
+func TestBatchNamesTheFirstStageAndTheObjectStore(t *testing.T) {
+	for step := range uint32(2) {
+		batch := startGroupDispatcher(t, step, false).batches[0]
+		require.Equal(t, step == 0, batch.StartsRoute(0))
+		require.Equal(t, "file:///objects", batch.Store.GetUrl())
+		require.EqualValues(t, 7, batch.Store.GetRestoreId())
+	}
+}
+
+func TestMemberAfterAForbiddenEffectCommitsNothing(t *testing.T) {
+	completion := startGroupDispatcher(t, 0, false).completeGroup(func(result *wire.BatchResult) {
+		result.Effects = [][]byte{[]byte("forbidden"), []byte("later")}
+	})
+	require.Empty(t, completion.Effects)
+	require.Regexp(t, `^stage "a" returned an effect.*version "v2"`, completion.Failure.GetMessage())
+}
