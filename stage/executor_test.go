@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -96,8 +95,7 @@ func TestFailedBatchIsInDoubtAndTheNextOneIsServed(t *testing.T) {
 func TestResultsBeyondTheFrameLimitAreInDoubt(t *testing.T) {
 	output := make([]byte, pb.MaxPayloadBytes)
 	f := startReplica(t, stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: output} }))
-	f.send(0, newBatch(1, 1, slices.Repeat([]string{"x"}, 300)...))
-	statuses := f.expectResult(0, 1).Statuses
+	statuses := f.runLargeBatch(300).Statuses
 	if first, last := statuses[0], statuses[299]; first != succeeded || last != inDoubt {
 		t.Errorf("the first item is %s and the last is %s", first, last)
 	}

@@ -111,8 +111,7 @@ func TestLargestBatchOfLongErrorsIsDelivered(t *testing.T) {
 	f := startReplica(t, stage.HandlerFunc(func(_ context.Context, items []stage.Item) ([]stage.Result, error) {
 		return slices.Repeat([]stage.Result{failure}, len(items)), nil
 	}))
-	f.send(0, newBatch(1, 1, make([]string, 1<<16)...))
-	statuses := f.expectResult(0, 1).Statuses
+	statuses := f.runLargeBatch(1 << 16).Statuses
 	require.Equal(t, []wire.ItemStatus{failed, inDoubt}, slices.Compact(statuses))
 }
 
@@ -121,8 +120,7 @@ func TestGroupWithLargeEffectsIsDelivered(t *testing.T) {
 	f := startGroup(t, func(string) stage.Handler {
 		return stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: data, Effect: data} })
 	})
-	f.send(0, newBatch(1, 1, make([]string, 100)...))
-	result := f.expectResult(0, 1)
+	result := f.runLargeBatch(100)
 	require.True(t, result.HasShape(100, 3))
 	require.Equal(t, []wire.ItemStatus{succeeded, inDoubt}, slices.Compact(result.Statuses))
 }
@@ -131,8 +129,8 @@ func TestAtMostOnceBatchNeverLosesAResult(t *testing.T) {
 	chain := &pb.Chain{Stages: []*pb.Stage{{Effect: pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE, MaxBatch: 1000}}}
 	output := make([]byte, pb.MaxPayloadBytes)
 	f := startReplica(t, stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: output} }))
-	f.send(0, newBatch(1, 1, make([]string, route.FuseChain(chain).Stages[0].MaxBatch)...))
-	require.Equal(t, []wire.ItemStatus{succeeded}, slices.Compact(f.expectResult(0, 1).Statuses))
+	result := f.runLargeBatch(int(route.FuseChain(chain).Stages[0].MaxBatch))
+	require.Equal(t, []wire.ItemStatus{succeeded}, slices.Compact(result.Statuses))
 }
 
 func TestOnlyTheFirstMemberCanStartARoute(t *testing.T) {

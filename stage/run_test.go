@@ -18,17 +18,23 @@ import (
 	"example.com/vireo/stage"
 )
 
-// testTimeout only ends a test that hangs. The largest batches take over 20 s with the race detector on a busy machine.
-const testTimeout = 4 * time.Minute
+const (
+	testTimeout = 20 * time.Second
+	// largeResultTimeout replaces testTimeout for a result of about 50 MB. The race detector needs several seconds
+	// of CPU time to track the copies of one, and a busy machine may give a test a fraction of a core.
+	largeResultTimeout = 4 * time.Minute
+)
 
 // fixture is one replica, connected to two members that the test scripts.
 type fixture struct {
 	*testing.T
 	cell  *stubcell.Cell
 	links [2]*transport.Link
-	drain context.CancelFunc
-	exit  chan error
-	state atomic.Value
+	// watchdogs close the links of a test that hangs.
+	watchdogs [2]*time.Timer
+	drain     context.CancelFunc
+	exit      chan error
+	state     atomic.Value
 	// report is that of the last batch.
 	report atomic.Pointer[stage.BatchReport]
 }
@@ -74,7 +80,17 @@ func (f *fixture) acceptLink(member int) {
 	}
 	watchdog := time.AfterFunc(testTimeout, func() { _ = link.Close() })
 	f.Cleanup(func() { watchdog.Stop(); _ = link.Close() })
-	f.links[member] = link
+	f.links[member], f.watchdogs[member] = link, watchdog
+}
+
+// runLargeBatch returns the result of a batch of itemCount empty payloads.
+func (f *fixture) runLargeBatch(itemCount int) *wire.BatchResult {
+	f.Helper()
+	for _, watchdog := range f.watchdogs {
+		watchdog.Reset(largeResultTimeout)
+	}
+	f.send(0, newBatch(1, 1, make([]string, itemCount)...))
+	return f.expectResult(0, 1)
 }
 
 func (f *fixture) send(member int, message *wire.ToWorker) {

@@ -72,7 +72,9 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 			}
 		}
 	}
-	message.Store = &wire.StoreSettings{Url: d.table.Chain.ObjectStore.GetUrl(), RestoreId: d.table.Chain.RestoreId, IsAtMostOnce: d.isAtMostOnce(stage)}
+	if chain := d.table.Chain; chain.ObjectStore != nil {
+		message.Store = &wire.StoreSettings{Url: chain.ObjectStore.Url, RestoreId: chain.RestoreId, IsAtMostOnce: d.isAtMostOnce(stage)}
+	}
 	message.Forwardings, message.IsTransactional = d.prepareForwardings(b), stage.isTransactional
 	message.NeedsStartReport = b.scheduled.NeedsStartReport()
 	if !b.session.worker.hello.ReportsProgress {

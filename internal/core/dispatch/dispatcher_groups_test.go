@@ -61,3 +61,17 @@ func TestMemberAfterAForbiddenEffectCommitsNothing(t *testing.T) {
 	require.Empty(t, completion.Effects)
 	require.Regexp(t, `^stage "a" returned an effect.*version "v2"`, completion.Failure.GetMessage())
 }
+
+func TestHostsLearnWhetherThereIsAnObjectStore(t *testing.T) {
+	for _, store := range []*pb.ObjectStore{nil, {Url: "s3://documents"}} {
+		chain, sent := newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &pb.Chain{}
+		chain.ObjectStore, chain.RestoreId = store, 7
+		leader := NewLeader(0, LeaderConfig{CellCount: 1, Term: 1, ParsePolicy: scheduler.ParsePolicy, Chain: chain})
+		require.NoError(t, proto.Unmarshal(leader.encodedChain, sent))
+		require.NotNil(t, sent.ObjectStore)
+		require.Equal(t, store.GetUrl(), sent.ObjectStore.Url)
+		require.EqualValues(t, 7, sent.RestoreId)
+	}
+	// This chain lacks the field, like that of an earlier build's leader.
+	require.Nil(t, startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil).batches[0].Store)
+}

@@ -127,6 +127,8 @@ func (l *Leader) setChain(chain *pb.Chain) {
 	l.addUnits()
 	l.encodedChain, _ = proto.Marshal(&pb.Chain{ // a chain that was logged can be encoded
 		Version: chain.Version, Stages: chain.Stages, Streams: chain.Streams, Policy: chain.Policy, FeatureLevel: chain.FeatureLevel,
+		// An empty URL says that there is no store. The leaders of earlier builds omit both fields.
+		ObjectStore: &pb.ObjectStore{Url: chain.ObjectStore.GetUrl()}, RestoreId: chain.RestoreId,
 	})
 }
 
