@@ -57,7 +57,7 @@ groups:
           runbook: docs/monitoring.md#vireostageshortofreplicas
 
       - alert: VireoReservationsExceedCapacity
-        expr: max by (stage) (avg_over_time(vireo_stage_reservation_shortfall_ratio[2m])) > 0.01
+        expr: max by (job, cluster, namespace, release, stage) (avg_over_time(vireo_stage_reservation_shortfall_ratio[2m])) > 0.01
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -71,7 +71,7 @@ func newExplainCommand() *cobra.Command {
 func explainStream(ctx context.Context, cluster *client.Client, name string, fromSecond, toSecond int64) (*timeline.Explanation, error) {
 	ctx, cancel := context.WithTimeout(ctx, explainTimeout)
 	defer cancel()
-	chain, err := control.FetchChain(ctx, cluster.Admin())
+	chain, err := control.FetchAvailableChain(ctx, cluster.Admin(), cluster.CountCells())
 	if err != nil {
 		return nil, errors.New(status.Convert(err).Message())
 	}

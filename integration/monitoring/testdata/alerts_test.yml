@@ -14,6 +14,7 @@ tests:
       - {series: 'vireo_dispatchers{job="vireo", cluster="b"}', values: 7+0x10}
       - {series: 'vireo_outcomes_total{job="vireo", cluster="a", stream="s", outcome="late"}', values: 0+10x10}
       - {series: 'vireo_outcomes_total{job="vireo", cluster="b", stream="s", outcome="on_time"}', values: 0+100000x10}
+      - {series: 'vireo_stage_reservation_shortfall_ratio{job="vireo", cluster="a", stage="scan"}', values: 0.5+0x10}
     promql_expr_test:
       - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -23,3 +24,4 @@ tests:
           - {labels: '{alertname="VireoStageWithoutDispatcher", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoDispatchersMissing", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoNoGateway", cluster="a"}', value: 1}
+          - {labels: '{alertname="VireoReservationsExceedCapacity", cluster="a"}', value: 1}

@@ -38,6 +38,19 @@ func readChains(ctx context.Context, admin pb.AdminClient) (cellChains, error) {
 	return chains, nil
 }
 
+// FetchAvailableChain returns the chain of the first of cellCount cells that answers.
+func FetchAvailableChain(ctx context.Context, admin pb.AdminClient, cellCount int) (chain *pb.Chain, err error) {
+	err = RetryCall(ctx, func() (err error) {
+		for cell := range uint32(cellCount) {
+			if chain, err = admin.GetChain(ctx, &pb.GetChainRequest{Cell: cell}); err == nil {
+				break
+			}
+		}
+		return err
+	})
+	return chain, err
+}
+
 // readOptionalChain returns nil if cell does not exist or does not answer.
 func readOptionalChain(ctx context.Context, admin pb.AdminClient, cell uint32) *pb.Chain {
 	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)

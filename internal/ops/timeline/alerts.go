@@ -32,12 +32,12 @@ type CellReading struct {
 }
 
 // findOutage returns nil if the cell's records are current at toSecond.
-func (r CellReading) findOutage(cell, cellCount int, toSecond int64) *Alert {
+func (r CellReading) findOutage(chain *pb.Chain, cell, cellCount int, toSecond int64) *Alert {
 	if r.Status == nil && r.IsServing {
 		return &Alert{"warning", fmt.Sprintf("Cell %d is too slow to report", cell), "Its leader admits requests, but did not send its figures in time."}
 	}
 	if r.Status == nil {
-		return describeMissingLeader(cell, cellCount, r.Members)
+		return describeMissingLeader(chain, cell, cellCount, r.Members)
 	}
 	if r.Status.UptimeUs < maxRecordAge*1e6 || slices.ContainsFunc(selectRange(r.Intervals, toSecond-maxRecordAge, toSecond), isLeaderRecord) {
 		return nil
@@ -46,12 +46,15 @@ func (r CellReading) findOutage(cell, cellCount int, toSecond int64) *Alert {
 		"Its leader %s answers, so either the log does not commit or that node's clock differs from this gateway's.", r.Status.Leader)}
 }
 
-func describeMissingLeader(cell, cellCount int, members []*pb.MemberState) *Alert {
+func describeMissingLeader(chain *pb.Chain, cell, cellCount int, members []*pb.MemberState) *Alert {
 	title, keys := fmt.Sprintf("Cell %d has no leader", cell), "All new requests are"
 	if cellCount > 1 {
 		keys = fmt.Sprintf("New requests for 1 in %d keys are", cellCount)
 	}
 	lines := []string{keys + " refused, and accepted ones wait."}
+	if chain.CountActiveAddedCells() > 0 && cell < cellCount-1 {
+		lines = append(lines, "So are requests for the keys that have moved from it to an added cell, unless all that it held at the addition have expired.")
+	}
 	for _, member := range members {
 		state := strings.TrimSuffix(member.State+"; "+member.WaitReason, "; ")
 		if member.Error != "" {
@@ -96,17 +99,17 @@ func findLostRedundancy(status *pb.CellStatus) *Alert {
 }
 
 // listAlerts returns the standing conditions, outages first. If isCurrent is false, some cell's recent counts are unknown.
-func listAlerts(cells []CellReading, stageAlerts []Alert, toSecond int64) (alerts []Alert, isCurrent bool) {
+func listAlerts(chain *pb.Chain, cells []CellReading, stageAlerts []Alert, toSecond int64) (alerts []Alert, isCurrent bool) {
 	alerts = []Alert{}
 	for index, cell := range cells {
-		if outage := cell.findOutage(index, len(cells), toSecond); outage != nil {
+		if outage := cell.findOutage(chain, index, len(cells), toSecond); outage != nil {
 			alerts = append(alerts, *outage)
 		}
 	}
 	isCurrent = len(alerts) == 0
 	for _, cell := range cells {
 		if alert := findLostRedundancy(cell.Status); alert != nil {
-			alerts = append(alerts, *alert)
+			alerts, isCurrent = append(alerts, *alert), isCurrent && alert.Severity != "outage"
 		}
 	}
 	alerts = append(alerts, stageAlerts...)

@@ -110,3 +110,30 @@ func TestSharedBatchIsChargedByPredictedWork(t *testing.T) {
 	require.InDelta(t, 2000, totals[0].WorkUs[0], 2000)
 	require.InDelta(t, 202_000, totals[0].WorkUs[0]+totals[1].WorkUs[0], 1)
 }
+
+func TestLostMajorityHidesTheOnTimeShare(t *testing.T) {
+	reading := newReading(time.Millisecond, func(*pb.Interval) {})
+	reading.Status.Members[1].Active, reading.Status.Members[2].Active = false, false
+	view, _ := viewReading(reading, "images")
+	require.Nil(t, view.Streams[0].Recent)
+}
+
+func TestOutageOfAPreviousOwnerNamesTheMovedKeys(t *testing.T) {
+	chain, healthy := newRoutedChain(), newReading(time.Millisecond, func(*pb.Interval) {})
+	describeOutage := func(cells ...CellReading) string {
+		return NewView(chain, &pb.Token{Admin: true}, cells, 70).Alerts[0].Detail
+	}
+	require.NotContains(t, describeOutage(CellReading{}, healthy), "moved")
+	chain.AddedCells = []*pb.AddedCell{{Active: true}}
+	require.Contains(t, describeOutage(CellReading{}, healthy), "moved")
+	require.NotContains(t, describeOutage(healthy, CellReading{}), "moved")
+}
+
+func TestIdleStageIsNotBlamedForRefusals(t *testing.T) {
+	view, _ := viewReading(newReading(time.Millisecond, func(interval *pb.Interval) {
+		interval.Stages[0].DesiredReplicas = 20 // the peak of an overload that has ended
+		interval.Stages[1].DesiredReplicas, interval.Stages[1].BusyUs = 4, 2e6
+		interval.Streams = []*pb.StreamInterval{{Refused: map[string]uint64{pb.CodeOverloaded: 50}}}
+	}), "images")
+	require.Equal(t, "ocr", view.Streams[0].Causes[0].Stage)
+}

@@ -212,10 +212,17 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 // findOverloadCause names one stage, although refused requests raise the desired replicas of all.
 func (d diagnosis) findOverloadCause(stream int) (stage, reason string) {
 	reason = fmt.Sprintf("the stream offered %.0f requests/s with %.0f reserved", d.window.getOfferedRate(stream), d.chain.Streams[stream].ReservedRate)
+	units, maxUtilization := d.listRouteUnits(stream), 0.0
+	for _, unit := range units {
+		maxUtilization = max(maxUtilization, d.windowStages[unit].Utilization)
+	}
 	getShortage := func(unit int) float64 {
+		if d.windowStages[unit].Utilization < maxUtilization/2 {
+			return 0 // desired replicas keep their peak after an overload has ended
+		}
 		return d.windowStages[unit].DesiredReplicas / max(d.windowStages[unit].Workers, 0.5)
 	}
-	index := slices.MaxFunc(d.listRouteUnits(stream), func(a, b int) int { return cmp.Compare(getShortage(a), getShortage(b)) })
+	index := slices.MaxFunc(units, func(a, b int) int { return cmp.Compare(getShortage(a), getShortage(b)) })
 	if getShortage(index) <= 1 {
 		return "", reason + ", and no stage was short of replicas"
 	}

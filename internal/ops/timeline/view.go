@@ -128,7 +128,7 @@ func NewView(chain *pb.Chain, token *pb.Token, cells []CellReading, toSecond int
 
 	var isCurrent bool
 	stageAlerts, outageUnits := h.listStageAlerts(d, stages)
-	view.Alerts, isCurrent = listAlerts(cells, stageAlerts, toSecond)
+	view.Alerts, isCurrent = listAlerts(chain, cells, stageAlerts, toSecond)
 	view.Streams = h.listStreams(d, isCurrent && d.window.secondCount > 0)
 	if len(view.Streams) > 0 && view.Streams[0].IsBelowTarget {
 		view.Overruns = h.listOverruns(d.window)

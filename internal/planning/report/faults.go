@@ -11,7 +11,11 @@ import (
 	"example.com/vireo/internal/planning/workload"
 )
 
-const stepsPerSecond = int(time.Second / TimelineStep)
+const (
+	stepsPerSecond = int(time.Second / TimelineStep)
+	// settledSteps on time after a fault and its undo separate later misses from that fault.
+	settledSteps = 5 * stepsPerSecond
+)
 
 // Fault is an injected fault and the recovery from it.
 type Fault struct {
@@ -74,7 +78,9 @@ func (r *Report) SetFaults(faults []Fault) {
 		ends = append(ends, len(r.Timeline))
 		fault.WorstSecond = FindWorstSecond(r.Timeline[first:ends[0]])
 		// A fault without a recovery before the next one shares the recovery from that one.
+		settledEnd := r.findSettledStep(r.findStep(fault.Seconds + fault.ForSeconds))
 		for _, end := range ends {
+			end = min(end, settledEnd)
 			fault.OnTimeAgainMs = findRecoveryMs(r.Timeline[first:end], fault.Seconds)
 			if fault.OnTimeAgainMs != nil {
 				break
@@ -86,6 +92,16 @@ func (r *Report) SetFaults(faults []Fault) {
 // findStep returns the index of the timeline entry that is nearest to a time.
 func (r *Report) findStep(seconds float64) int {
 	return min(max(int(seconds*float64(stepsPerSecond)), 0), len(r.Timeline)-1)
+}
+
+// findSettledStep returns the end of the first settledSteps from start in which every second has 99% on time, or else that of the timeline.
+func (r *Report) findSettledStep(start int) int {
+	for end := start + settledSteps; end < len(r.Timeline); end++ {
+		if steps := r.Timeline[end-settledSteps : end]; sumCounts(steps).Offered > 0 && FindWorstSecond(steps).OnTime >= RequiredOnTime {
+			return end
+		}
+	}
+	return len(r.Timeline)
 }
 
 // computeWindow covers up to one second from the start of entries.

@@ -52,6 +52,7 @@ func TestRecoveryTime(t *testing.T) {
 		"delayed outage":                {slices.Concat(good, good, bad, good), 2850},
 		"second outage":                 {slices.Concat(bad, good, good, bad, good), 3850},
 		"delayed outage without an end": {slices.Concat(good, good, bad), math.Inf(1)},
+		"unrelated later outage":        {slices.Concat(bad, slices.Repeat(good, 6), bad), 850},
 		"under a second at the end":     {slices.Concat(bad, good[1:]), math.Inf(1)},
 	} {
 		require.Equal(t, []float64{test.expectedMs}, measureRecoveryMs(newTimeline(test.missCounts...), Fault{Seconds: 0.15}), name)
@@ -83,4 +84,10 @@ func TestDelayedHarmCountsAtItsOwnFault(t *testing.T) {
 	result.SetFaults([]Fault{{Seconds: 4}, {Seconds: 0.5}})
 	require.Equal(t, []float64{0.95, 1}, []float64{result.Faults[0].WorstSecond.OnTime, result.Faults[1].WorstSecond.OnTime})
 	require.Equal(t, []float64{2100, 0}, measureRecoveryMs(result.Timeline, result.Faults...))
+}
+
+func TestHarmAtTheUndoCountsAfterALongRecovery(t *testing.T) {
+	missCounts := make([]int64, 12*stepsPerSecond)
+	missCounts[10*stepsPerSecond] = 50
+	require.Equal(t, []float64{10100}, measureRecoveryMs(newTimeline(missCounts...), Fault{ForSeconds: 10}))
 }

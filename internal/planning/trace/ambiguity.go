@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,11 +15,14 @@ const minPlausibleBytes = 4 << 10
 var (
 	// candidateWords lists, by kind, the words that suggest it in a column's name.
 	candidateWords = [ColumnKindCount][]string{
-		ColumnTime:   {"timestamp", "ts", "date", "datetime", "start", "started", "arrival", "local", "iso8601", "utc", "epoch"},
-		ColumnStream: {"stream", "team", "tenant"},
-		ColumnSize:   {"size", "filesize", "bytes", "length", "len", "kb", "kib", "mb", "mib"},
-		ColumnType:   {"type", "mime", "mimetype", "contenttype", "format", "extension", "ext"},
+		ColumnTime:     {"time", "at", "timestamp", "ts", "date", "datetime", "start", "started", "arrival", "local", "iso8601", "utc", "epoch"},
+		ColumnStream:   {"stream", "team", "tenant"},
+		ColumnSize:     {"size", "filesize", "bytes", "length", "len", "kb", "kib", "mb", "mib"},
+		ColumnType:     {"type", "mime", "mimetype", "contenttype", "format", "extension", "ext"},
+		ColumnDeadline: {"deadline", "slo", "sla", "timeout", "budget", "due"},
 	}
+	// dateWords mark the column that completes times of day.
+	dateWords = []string{"date", "day"}
 	// responseWords mark a column that describes the response, whatever its other words.
 	responseWords = []string{"response", "resp", "result", "output", "out"}
 	// accessLogWords mark the log of an HTTP server, whose plain "size" or "bytes" is that of the response.
@@ -42,10 +46,11 @@ func (c *columnSet) listCandidates(kind ColumnKind) []string {
 func (r *Replay) checkColumnChoices(profile *workload.Profile) error {
 	// A date or a Unix time is an instant, and matchTypes checks the values of a type column.
 	isChecked := [ColumnKindCount]bool{
-		ColumnTime:   r.hasRelativeTimes,
-		ColumnStream: !r.columns.has(ColumnStream),
-		ColumnSize:   true,
-		ColumnType:   !r.columns.has(ColumnType) && profile.DependsOnType(),
+		ColumnTime:     r.hasRelativeTimes,
+		ColumnStream:   !r.columns.has(ColumnStream),
+		ColumnSize:     true,
+		ColumnType:     !r.columns.has(ColumnType) && profile.DependsOnType(),
+		ColumnDeadline: !r.columns.has(ColumnDeadline),
 	}
 	for kind := range ColumnKindCount {
 		candidates := r.columns.listCandidates(kind)
@@ -57,7 +62,17 @@ func (r *Replay) checkColumnChoices(profile *workload.Profile) error {
 			return fmt.Errorf("the request's %s may be in %.40q; select the column with --%[1]s-column, or pass --%[1]s-column %[3]s", kind, candidates, NoColumn)
 		}
 	}
-	return r.checkResponseSize()
+	return cmp.Or(r.checkSeparateDate(), r.checkResponseSize())
+}
+
+// checkSeparateDate refuses times of day whose dates are in an ignored column, since all days would be laid over each other.
+func (r *Replay) checkSeparateDate() error {
+	ignored := r.columns.listIgnored()
+	if index := slices.IndexFunc(ignored, func(name string) bool { return containsWord(name, dateWords) }); r.lacksDates && index >= 0 {
+		return fmt.Errorf("column %q has times of day, and %q may have their dates; merge them into one column, or delete the dates if all are the same",
+			r.columns.byKind[ColumnTime].name, ignored[index])
+	}
+	return nil
 }
 
 // checkResponseSize refuses a size column of an access log, unless its name or a flag says that it is the document's.

@@ -22,15 +22,22 @@ func TestAmbiguousColumnsAndUnitsAreErrorsThatAFlagResolves(t *testing.T) {
 			`{"t_s": 1, "size": 9000, "bytes_read": 90000}` + "\n" + `{"t_s": 2, "size": 9000, "bytes_read": 90000}`, "--size-column",
 			ColumnSize, ColumnOptions{"bytes_read", "bytes"},
 		},
-		"only the response's size": {"time_s,status,bytes\n1,200,5\n2,200,5", "size of the response", ColumnSize, ColumnOptions{Name: "bytes"}},
-		"unknown size name":        {"time_s,bodyKiB\n1,5\n2,5", `may be in ["bodyKiB"]`, ColumnSize, ColumnOptions{Name: "bodyKiB"}},
-		"unknown type name":        {"time_s,content_type\n1,pdf\n2,pdf", "--type-column none", ColumnType, ColumnOptions{Name: NoColumn}},
-		"unknown stream name":      {"time_s,tenantId\n1,a\n2,b", "--stream-column", ColumnStream, ColumnOptions{Name: "tenantId"}},
-		"duration as the time":     {"time_ms,start\n31,10:00:01\n25,10:00:02", `or in ["start"]`, ColumnTime, ColumnOptions{Name: "start"}},
-		"kilobytes":                {"time_s,size\n1,120\n2,3000", "--size-unit", ColumnSize, ColumnOptions{Unit: "kb"}},
-		"fractional sizes":         {"time_s,size\n1,12000.5\n2,30000", "--size-unit", ColumnSize, ColumnOptions{Unit: "kb"}},
-		"relative milliseconds":    {"time\n0\n250", "--time-unit", ColumnTime, ColumnOptions{Unit: "ms"}},
-		"monotonic clock":          {"time\n500000000000\n500000000250", "--time-unit", ColumnTime, ColumnOptions{Unit: "us"}},
+		"only the response's size":        {"time_s,status,bytes\n1,200,5\n2,200,5", "size of the response", ColumnSize, ColumnOptions{Name: "bytes"}},
+		"unknown size name":               {"time_s,bodyKiB\n1,5\n2,5", `may be in ["bodyKiB"]`, ColumnSize, ColumnOptions{Name: "bodyKiB"}},
+		"unknown type name":               {"time_s,content_type\n1,pdf\n2,pdf", "--type-column none", ColumnType, ColumnOptions{Name: NoColumn}},
+		"unknown stream name":             {"time_s,tenantId\n1,a\n2,b", "--stream-column", ColumnStream, ColumnOptions{Name: "tenantId"}},
+		"duration as the time":            {"time_ms,start\n31,10:00:01\n25,10:00:02", `or in ["start"]`, ColumnTime, ColumnOptions{Name: "start"}},
+		"duration beside an event's time": {"time_ms,event_time\n31,10:00:01\n25,10:00:02", `or in ["event_time"]`, ColumnTime, ColumnOptions{Name: "event_time"}},
+		"duration beside a creation":      {"time_ms,queued_at\n31,10:00:01\n25,10:00:02", `or in ["queued_at"]`, ColumnTime, ColumnOptions{Name: "queued_at"}},
+		"nested deadline": {
+			`{"t_s": 1, "request": {"deadline_ms": 150}}` + "\n" + `{"t_s": 2, "request": {"deadline_ms": 150}}`, "--deadline-column none",
+			ColumnDeadline, ColumnOptions{Name: "request.deadline_ms"},
+		},
+		"timeout as the deadline": {"time_s,timeout_ms\n1,150\n2,150", `may be in ["timeout_ms"]`, ColumnDeadline, ColumnOptions{Name: NoColumn}},
+		"kilobytes":               {"time_s,size\n1,120\n2,3000", "--size-unit", ColumnSize, ColumnOptions{Unit: "kb"}},
+		"fractional sizes":        {"time_s,size\n1,12000.5\n2,30000", "--size-unit", ColumnSize, ColumnOptions{Unit: "kb"}},
+		"relative milliseconds":   {"time\n0\n250", "--time-unit", ColumnTime, ColumnOptions{Unit: "ms"}},
+		"monotonic clock":         {"time\n500000000000\n500000000250", "--time-unit", ColumnTime, ColumnOptions{Unit: "us"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := Options{Deadline: time.Second}
@@ -55,4 +62,14 @@ func TestAssumedUnitsAreWarnings(t *testing.T) {
 	require.Len(t, warnings, 2)
 	require.Contains(t, warnings[0], "read as seconds")
 	require.Contains(t, warnings[1], "read as bytes")
+}
+
+func TestTimesOfDayBesideADateColumnAreRefused(t *testing.T) {
+	for _, dateColumn := range []string{"date", "request_date", "Day"} {
+		options := Options{Deadline: time.Second}
+		options.Columns[ColumnTime].Name = "time"
+		text := dateColumn + ",time\n2027-01-04,14:00:01\n2027-01-05,14:00:02"
+		_, err := Read("trace", strings.NewReader(text), testProfile, options)
+		require.ErrorContains(t, err, "merge them into one column", dateColumn)
+	}
 }
