@@ -16,6 +16,8 @@ import (
 // listed it, for a copy that was delayed in transit.
 const cancellationLifetime = 5 * time.Second
 
+const failLateCause = "the deadline had passed, and the stream has fail_late"
+
 type cellRequestID struct {
 	RequestID
 	cell uint32
@@ -54,7 +56,7 @@ func (d *Dispatcher) abortVisit(now time.Duration, stage *hostedStage, visit *it
 	case d.cancellations.contains(visit.message):
 		stage.removeItem(visit)
 	case d.mustFailLate(now, visit):
-		visit.lastError = &pb.Error{Message: "the deadline had passed, and the stream has fail_late"}
+		visit.lastError = &pb.Error{Message: failLateCause}
 		d.failItem(now, stage, scheduler.Failure{Request: &visit.scheduled, Code: pb.CodeDeadlineExceeded})
 	}
 }
@@ -102,4 +104,28 @@ func (b *batch) omitEndedVisits() bool {
 		b.scheduled.Items[index].Omit()
 	}
 	return b.verdicts == nil || slices.Contains(b.verdicts, verdictGranted)
+}
+
+// listSupersededAttempts returns the requests that have left a group's queue while a batch, which may start further members, still has them.
+func (d *Dispatcher) listSupersededAttempts(pool *workerPool) (ids []cellRequestID) {
+	if d.table.Units[pool.unitIndex].Count == 1 {
+		return nil
+	}
+	for _, worker := range pool.workers {
+		for _, session := range worker.sessions {
+			for _, open := range session.batches {
+				ids = open.appendEndedVisits(ids)
+			}
+		}
+	}
+	return ids
+}
+
+func (b *batch) appendEndedVisits(ids []cellRequestID) []cellRequestID {
+	for index := range b.scheduled.Items {
+		if visit := getItem(b.scheduled.Items[index].Request); visit.message == nil && !b.isOmitted(index) && b.scheduled.IsLive() {
+			ids = append(ids, visit.id)
+		}
+	}
+	return ids
 }

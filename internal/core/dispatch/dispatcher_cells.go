@@ -289,10 +289,16 @@ func (d *Dispatcher) reportStages(now time.Duration) []*wire.StageReport {
 // takeInventory lists the requests of cell that this host will pass on or report.
 func (d *Dispatcher) takeInventory(cell *cellSession, round uint64) *wire.Inventory {
 	inventory := &wire.Inventory{Round: round}
-	add := func(held *wire.Item) {
-		if held.Cell == cell.index {
-			inventory.Terms, inventory.Sequences = append(inventory.Terms, held.Term), append(inventory.Sequences, held.Sequence)
-			inventory.Bases = append(inventory.Bases, held.Base)
+	addID := func(id cellRequestID, base uint32) {
+		if id.cell == cell.index {
+			inventory.Terms, inventory.Sequences = append(inventory.Terms, id.Term), append(inventory.Sequences, id.Sequence)
+			inventory.Bases = append(inventory.Bases, base)
+		}
+	}
+	add := func(held *wire.Item) { addID(cellRequestID{getRequestID(held), held.Cell}, held.Base) }
+	for _, pool := range d.pools {
+		for _, id := range d.listSupersededAttempts(pool) {
+			addID(id, supersededBase)
 		}
 	}
 	for _, stage := range d.stages {

@@ -11,8 +11,9 @@ import (
 // is sent once, with only the items that their leaders have granted to its nonce. The
 // others are dropped, and their leaders send them again if no other copy runs.
 
-// intentTimeout bounds the time for which one cell holds up a batch and its worker.
-const intentTimeout = 500 * time.Millisecond
+// A stalled cell holds up a batch and its worker for intentTimeout plus intentDelayFactor times its last
+// measured commit delay. A cell that commits slowly thus gets the time that it needs.
+const intentTimeout, intentDelayFactor = 500 * time.Millisecond, 2
 
 type verdict uint8
 
@@ -31,6 +32,7 @@ func (d *Dispatcher) requestIntents(now time.Duration, b *batch) bool {
 	d.lastNonce++
 	b.nonce, b.verdicts, b.expiresAt = d.lastNonce, make([]verdict, len(b.scheduled.Items)), now+intentTimeout
 	b.session.stage.awaitingIntent = append(b.session.stage.awaitingIntent, b)
+	b.session.stage.scheduler.HoldBatch(now, b.scheduled)
 	// A leader grants a nonce any number of times, but a stage has one copy of a request at most.
 	for index := range b.scheduled.Items {
 		message := getItem(b.scheduled.Items[index].Request).message
@@ -39,6 +41,7 @@ func (d *Dispatcher) requestIntents(now time.Duration, b *batch) bool {
 			continue
 		}
 		d.report(now, wire.ItemKind_ITEM_KIND_INTENT, message).Nonce = b.nonce
+		b.expiresAt = max(b.expiresAt, now+intentTimeout+intentDelayFactor*d.getCell(message.Cell).reports.acknowledgementDelay)
 	}
 	return slices.Contains(b.verdicts, verdictPending) || d.releaseBatch(now, b)
 }
@@ -71,12 +74,15 @@ func (b *batch) recordVerdict(cell uint32, received *wire.IntentVerdict) {
 	}
 }
 
-// releaseBatches releases the batches that have all their verdicts or have expired. A
-// worker runs its batches in the order of their dispatch, so they are released in that order.
+// isNext reports whether the worker has been sent all earlier batches, which it runs in the order of their dispatch.
+func (b *batch) isNext() bool {
+	return slices.IndexFunc(b.session.batches, func(other *batch) bool { return !other.isSent }) == slices.Index(b.session.batches, b)
+}
+
+// releaseBatches releases each worker's next batch, if that has all its verdicts or has expired.
 func (d *Dispatcher) releaseBatches(now time.Duration, stage *hostedStage) {
 	for _, b := range slices.Clone(stage.awaitingIntent) {
-		isFirst := slices.IndexFunc(b.session.batches, func(other *batch) bool { return !other.isSent }) == slices.Index(b.session.batches, b)
-		if isFirst && (now >= b.expiresAt || !slices.Contains(b.verdicts, verdictPending)) {
+		if b.isNext() && (now >= b.expiresAt || !slices.Contains(b.verdicts, verdictPending)) {
 			d.releaseBatch(now, b)
 		}
 	}
@@ -99,6 +105,7 @@ func (d *Dispatcher) releaseBatch(now time.Duration, b *batch) bool {
 		return false
 	}
 	stage.awaitingIntent = slices.DeleteFunc(stage.awaitingIntent, func(other *batch) bool { return other == b })
+	stage.scheduler.ResumeBatch(now, b.scheduled)
 	d.sendBatch(now, b)
 	return true
 }

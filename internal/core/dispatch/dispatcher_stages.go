@@ -19,6 +19,8 @@ const (
 	// A shard that is not active closes its queue after maxIdleTime without items or workers. The
 	// next one then starts from the latest plan, and not from what this one has measured.
 	maxIdleTime = time.Second
+	// handoverDelay outlasts a disagreement between the rosters of two hosts.
+	handoverDelay = 250 * time.Millisecond
 	// summaryLifetime lets the leaders of all cells share one summary.
 	summaryLifetime = scheduler.ExchangeInterval * 3 / 4
 )
@@ -29,6 +31,8 @@ type hostedStage struct {
 	scheduler *scheduler.Stage
 	// sessionCount counts the workers' sessions, and joinedCount those that take batches.
 	sessionCount, joinedCount int
+	// workersVersion is that of pool when the scheduler was last told its workers.
+	workersVersion uint64
 	// workerRoundTrip is the recent time that a batch and its result spend in transit.
 	workerRoundTrip time.Duration
 	// The next search for workers is at claimAt, and starts after pool.workers[claimIndex].
@@ -36,6 +40,8 @@ type hostedStage struct {
 	claimIndex int
 	// No worker of the canary is redirected before canaryMovableAt.
 	canaryMovableAt time.Duration
+	// handoverAt is when a shard that is not active passes its queue on, or Never.
+	handoverAt time.Duration
 	// usedAt is when the stage last had items or workers, or was active.
 	usedAt time.Duration
 	// isTransactional has an element for each stage of the unit.
@@ -57,6 +63,7 @@ type hostedStage struct {
 // item is a request's visit to a hostedStage.
 type item struct {
 	scheduled scheduler.Request
+	id        cellRequestID
 	// message belongs to the visit, and is nil once that has ended, although the scheduler
 	// may still refer to it. outputBytes is its CountOutputBytes.
 	message     *wire.Item
@@ -100,7 +107,7 @@ func (d *Dispatcher) openStage(now time.Duration, pool *workerPool) *hostedStage
 		return pool.stage
 	}
 	stage := &hostedStage{
-		pool: pool, usedAt: now, claimAt: now, canaryMovableAt: now,
+		pool: pool, usedAt: now, claimAt: now, canaryMovableAt: now, handoverAt: Never,
 		scheduler: scheduler.NewStage(d.table.Fused, pool.unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
 	for _, member := range d.table.ListMembers(pool.unitIndex) {
@@ -153,7 +160,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	if !d.config.OwnsMessages {
 		message = cloneWork(message)
 	}
-	added := &item{message: message, outputBytes: CountOutputBytes(message)}
+	added := &item{id: cellRequestID{key.RequestID, key.cell}, message: message, outputBytes: CountOutputBytes(message)}
 	stage.items.Insert(key.computeHash(), key, added, &added.entry)
 	stage.outputBytes += added.outputBytes
 
@@ -193,6 +200,7 @@ func (s *hostedStage) removeItem(removed *item) *wire.Item {
 
 // runStage carries out the scheduler's decisions, and returns the time of the next call.
 func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
+	stage.updateLinkedWorkers(now)
 	d.releaseBatches(now, stage)
 	decisions := stage.scheduler.Schedule(now)
 	wakeAt = decisions.WakeAt
@@ -213,8 +221,10 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 		d.revokeBatch(now, scheduled)
 		wakeAt = now // an unsent batch has gone back to its queue
 	}
-	if len(stage.awaitingIntent) > 0 {
-		wakeAt = min(wakeAt, stage.awaitingIntent[0].expiresAt)
+	for _, waiting := range stage.awaitingIntent {
+		if waiting.isNext() {
+			wakeAt = min(wakeAt, waiting.expiresAt)
+		}
 	}
 	if stage.sessionCount+stage.items.Len() > 0 || stage.pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE {
 		stage.usedAt = now
@@ -230,6 +240,7 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 	if d.isCutOffFromWorkers(stage.pool) {
 		d.evacuateStage(now, stage)
 	}
+	wakeAt = min(wakeAt, d.handOverQueue(now, stage))
 	return min(wakeAt, d.claimWorkers(now, stage), d.pingWorkers(now, stage))
 }
 
@@ -254,6 +265,22 @@ func (d *Dispatcher) drainStage(now time.Duration, stage *hostedStage) (wakeAt t
 		d.closeSessions(now, worker, func(session *workerSession) bool { return session.stage == stage })
 	}
 	return Never
+}
+
+// handOverQueue gives the backlog of a shard that is not active to a better one, and returns the time of the next
+// call. The workers would otherwise follow that backlog, whatever the deadlines of the new requests at the other shard.
+func (d *Dispatcher) handOverQueue(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
+	shards, id := d.router.shards, stage.pool.stageID
+	switch {
+	case stage.pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE, !stage.scheduler.HasQueued(), !shards.IsOutranked(id), !shards.IsReachable(shards.ListShards(id)[0]):
+		stage.handoverAt = Never
+	case now >= stage.handoverAt:
+		stage.handoverAt = Never
+		d.passOnQueue(now, stage)
+	default:
+		stage.handoverAt = min(stage.handoverAt, now+handoverDelay)
+	}
+	return stage.handoverAt
 }
 
 func (d *Dispatcher) passOnQueue(now time.Duration, stage *hostedStage) {

@@ -21,7 +21,9 @@ type workerPool struct {
 	unitIndex int
 	role      wire.ShardRole
 	workers   []*workerLink
-	directory *wire.Directory
+	// workersVersion rises with each change of workers.
+	workersVersion uint64
+	directory      *wire.Directory
 	// stage takes the unit's items and workers. It is nil while the host has no queue for them.
 	stage *hostedStage
 	// pingAt is when the workers are next pinged, unless one sends a result. silentCount counts those with isSilent.
@@ -113,6 +115,7 @@ func (d *Dispatcher) resolveWorkers() {
 		}
 		pool := d.pools[unitIndex]
 		worker.pool, pool.workers = pool, append(pool.workers, worker)
+		pool.workersVersion++
 		pool.recordReplacement(worker)
 		if pool.directory != nil {
 			d.sendToWorker(worker, &wire.ToWorker{Directory: pool.directory})
@@ -124,8 +127,24 @@ func (d *Dispatcher) resolveWorkers() {
 // recordReplacement counts worker as the replacement of one that has exited, whichever shard it joins.
 func (p *workerPool) recordReplacement(worker *workerLink) {
 	if p.stage != nil {
-		p.stage.scheduler.ReplaceExitedWorker(scheduler.WorkerOptions{Pool: int(worker.hello.Pool), Version: worker.hello.Version})
+		p.stage.scheduler.ReplaceExitedWorker(worker.getOptions())
 	}
+}
+
+func (w *workerLink) getOptions() scheduler.WorkerOptions {
+	return scheduler.WorkerOptions{Pool: int(w.hello.Pool), Version: w.hello.Version}
+}
+
+func (s *hostedStage) updateLinkedWorkers(now time.Duration) {
+	if s.workersVersion == s.pool.workersVersion {
+		return
+	}
+	s.workersVersion = s.pool.workersVersion
+	options := make([]scheduler.WorkerOptions, len(s.pool.workers))
+	for index, worker := range s.pool.workers {
+		options[index] = worker.getOptions()
+	}
+	s.scheduler.SetLinkedWorkers(now, options)
 }
 
 // updateDirectory tells the workers of pool of a change.
@@ -246,6 +265,7 @@ func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
 	if worker.pool != nil {
 		worker.clearPing()
 		worker.pool.workers = slices.DeleteFunc(worker.pool.workers, isThis)
+		worker.pool.workersVersion++
 		// A worker that detects a broken link first opens its next one before this loss is recorded.
 		if slices.ContainsFunc(worker.pool.workers, func(other *workerLink) bool { return other.hello.Incarnation == worker.hello.Incarnation }) {
 			worker.pool.recordReplacement(worker)

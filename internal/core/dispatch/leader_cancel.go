@@ -9,10 +9,10 @@ import (
 )
 
 // A cancellation logs nothing but its outcome. The Leader tells every host to drop the request,
-// grants it no intent, and ends it where it would otherwise send it: when a checkpoint has
-// committed, or an inventory finds that no host holds it. So no batch has it by then.
+// grants it no intent, sends it to no stage, and ends it when an inventory finds that no
+// host holds it. So no batch has it by then.
 
-// maxProbeCancellations bounds a probe. The others follow as these end.
+// maxProbeCancellations bounds a probe. Successive probes list the cancellations in turn.
 const maxProbeCancellations = 4096
 
 // Cancel makes r end with CodeCancelled, unless a running batch gives it another outcome first.
@@ -30,7 +30,9 @@ func (l *Leader) updateCancellations() {
 		return
 	}
 	l.cancellations = &wire.Cancellations{}
-	for _, r := range l.cancelled[:min(len(l.cancelled), maxProbeCancellations)] {
+	listed := l.cancelled[:min(len(l.cancelled), maxProbeCancellations)]
+	l.cancelled = slices.Concat(l.cancelled[len(listed):], listed)
+	for _, r := range listed {
 		l.cancellations.Terms, l.cancellations.Sequences = append(l.cancellations.Terms, r.ID.Term), append(l.cancellations.Sequences, r.ID.Sequence)
 	}
 	l.inventory.startAt = min(l.inventory.startAt, l.inventory.finishedAt+max(lossDelay, time.Duration(l.requests.Len())*inventoryTimePerRequest))
@@ -38,4 +40,16 @@ func (l *Leader) updateCancellations() {
 
 func (l *Leader) completeCancelled(r *Request) {
 	l.complete(r, &wire.Item{Timings: r.Timings, Failure: &pb.Error{Code: pb.CodeCancelled, Message: "a client cancelled the request"}})
+}
+
+func (l *Leader) mustFailLate(now time.Duration, r *Request) bool {
+	return l.table.Chain.Streams[r.Stream].FailLate && now > r.Deadline+r.Transit
+}
+
+// dropAbortedItems covers the items that wait here because their stage has no shard. The inventory then ends their requests.
+func (l *Leader) dropAbortedItems(now time.Duration, box *outbox) {
+	box.deleteQueued(func(item *wire.Item) bool {
+		r := l.findRequest(getRequestID(item))
+		return r == nil || r.isCancelled || l.mustFailLate(now, r)
+	})
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,9 @@ const (
 	quickRoundsAfterLoss = 2
 
 	inventoryPrefetchDistance = 8
+
+	// supersededBase is the base under which a host lists an attempt that may start further stages, but whose result it will drop.
+	supersededBase = math.MaxUint32
 )
 
 type inventory struct {
@@ -63,6 +67,7 @@ func (l *Leader) beginInventory(now time.Duration) {
 		}
 	}
 	for _, box := range l.router.outboxes {
+		l.dropAbortedItems(now, box)
 		for item := range box.listItems() {
 			l.markHeld(getRequestID(item), item.Base)
 		}
@@ -70,7 +75,7 @@ func (l *Leader) beginInventory(now time.Duration) {
 }
 
 func (l *Leader) markHeld(id RequestID, base uint32) {
-	if r := l.findRequest(id); r != nil && r.Step == base {
+	if r := l.findRequest(id); r != nil && (r.Step == base || base == supersededBase && r.isCancelled && !r.HasIntent) {
 		r.seenRound, r.missingAt = l.inventory.round, Never
 	}
 }
@@ -105,7 +110,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 		}
 		delay := lossDelay
 		if r.HasIntent {
-			delay = intentLossDelay
+			delay = l.computeIntentLossDelay(r)
 		} else if r.isPostponed && !r.isCancelled {
 			delay <<= r.postponedCount
 		}
@@ -122,6 +127,15 @@ func (l *Leader) finishInventory(now time.Duration) {
 		}
 		l.resend(now, r)
 	}
+}
+
+// computeIntentLossDelay adds the stage's timeout if the host that has the intent of r fell silent, and has not
+// connected again. Unlike one whose link was reset, it may still report a result, or that the request never started.
+func (l *Leader) computeIntentLossDelay(r *Request) time.Duration {
+	if h := r.intentHost; h != nil && h.isSilent && cmp.Or(l.findHost(h.Address), h) == h {
+		return intentLossDelay + wire.FromMicroseconds(l.table.GetStage(r.Route[r.Step]).GetTimeoutUs())
+	}
+	return intentLossDelay
 }
 
 // CountResentRequests returns how often this term has found a request to be lost.

@@ -42,6 +42,8 @@ type Request struct {
 	state     requestState
 	totalTime time.Duration
 	ticket    admission.Ticket
+	// intentHost was granted the last intent of this term, or is nil.
+	intentHost *host
 	// isContended means that a copy was dropped because another had the intent.
 	isContended bool
 	isCancelled bool
@@ -162,14 +164,19 @@ func (l *Leader) track(now time.Duration, r *Request) {
 // findRequest returns nil unless the request is unfinished.
 func (l *Leader) findRequest(id RequestID) *Request { return l.requests.Find(id.computeHash(), id) }
 
-// dispatch sends r to the stage of its last checkpoint, or ends it if it is cancelled.
+// dispatch sends r to the stage of its last checkpoint, unless it is cancelled.
 func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.History) {
-	if r.isCancelled {
-		l.completeCancelled(r)
-		return
-	}
 	r.state, r.seenRound, r.missingAt, r.isContended = stateDispatched, l.inventory.round, Never, false
 	r.isPostponed = false
+	if r.isCancelled {
+		return
+	}
+	// An older dispatcher reports a checkpoint inside a group, which no worker can resume.
+	if unitIndex, isUnit := l.table.FindUnit(r.Route[r.Step]); !isUnit {
+		l.complete(r, &wire.Item{Timings: r.Timings, Failure: &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
+			"skip_to names the stage's own group %q, expected a later stage or group", l.table.Units[unitIndex].Stage.Name)}})
+		return
+	}
 	work := &wire.Item{
 		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: r.Step, Input: r.Input, Timings: r.Timings,
 		Route: r.Route[r.Step:], Accept: r.Accept, Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
@@ -183,15 +190,27 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	l.router.add(now, work.Route[0], work)
 }
 
-// resend replaces a copy of r that was lost. If that copy had an intent, r fails instead.
+// resend replaces a copy of r that no host holds. If that copy had an intent, or r must not run, r fails instead.
 func (l *Leader) resend(now time.Duration, r *Request) {
 	if !r.HasIntent {
-		l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
+		switch {
+		case r.isCancelled:
+			l.completeCancelled(r)
+		case l.mustFailLate(now, r):
+			l.failAtCheckpoint(r, pb.CodeDeadlineExceeded, "stage %q: "+failLateCause)
+		default:
+			l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
+		}
 		return
 	}
-	timings := wire.SetTiming(slices.Clip(r.Timings), r.Route[r.Step], &pb.StageTiming{Attempts: 1})
-	l.complete(r, &wire.Item{Timings: timings, Failure: &pb.Error{Code: pb.CodeEffectUnknown, Message: fmt.Sprintf(
-		"the dispatcher of at_most_once stage %q was lost while the stage may have been running", l.table.GetStage(r.Route[r.Step]).GetName())}})
+	l.failAtCheckpoint(r, pb.CodeEffectUnknown, "the dispatcher of at_most_once stage %q was lost while the stage may have been running")
+}
+
+// failAtCheckpoint fails r at the stage of its last checkpoint. format takes the name of that stage.
+func (l *Leader) failAtCheckpoint(r *Request, code, format string) {
+	id := r.Route[r.Step]
+	timings := wire.SetTiming(slices.Clip(r.Timings), id, &pb.StageTiming{Attempts: 1})
+	l.complete(r, &wire.Item{Timings: timings, Failure: &pb.Error{Code: code, Message: fmt.Sprintf(format, l.table.GetStage(id).GetName())}})
 }
 
 func (l *Leader) complete(r *Request, outcome *wire.Item) {
@@ -248,7 +267,7 @@ func (l *Leader) logCheckpoint(r *Request, report *wire.Item) {
 // may have been lost with its term.
 func (l *Leader) handleIntent(h *host, r *Request, report *wire.Item, isCurrent bool) {
 	if isCurrent && report.Step == r.Step && (r.HasIntent || !r.isCancelled) && (!r.HasIntent || r.IntentNonce == report.Nonce) {
-		r.missingAt = Never
+		r.missingAt, r.intentHost = Never, h
 		l.log(Record{Kind: RecordIntent, Request: r, Item: report, link: h.link})
 		return
 	}

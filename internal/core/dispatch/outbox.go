@@ -31,6 +31,8 @@ type outbox struct {
 	sentAt       time.Duration
 	// progressAt is when the outbox was last empty or acknowledged.
 	progressAt time.Duration
+	// acknowledgementDelay is the longest time that a transfer waited for the last acknowledgement.
+	acknowledgementDelay time.Duration
 	// outputBytes sums CountOutputBytes over all items.
 	outputBytes int
 }
@@ -39,6 +41,7 @@ type sentTransfer struct {
 	*wire.Transfer
 	link                   LinkID
 	sizeBytes, outputBytes int
+	sentAt                 time.Duration
 	// isPinged means that a ping has followed the transfer on link.
 	isPinged bool
 }
@@ -77,6 +80,9 @@ func (o *outbox) markPinged(link LinkID) {
 }
 
 func (o *outbox) acknowledge(now time.Duration, matches func(sentTransfer) bool) {
+	if index := slices.IndexFunc(o.sent, matches); index >= 0 {
+		o.acknowledgementDelay = now - o.sent[index].sentAt
+	}
 	o.sent = slices.DeleteFunc(o.sent, func(transfer sentTransfer) bool {
 		if !matches(transfer) {
 			return false
@@ -98,6 +104,17 @@ func (o *outbox) takeQueue() []*wire.Item {
 	return items
 }
 
+// deleteQueued removes the matching items that are not in transit.
+func (o *outbox) deleteQueued(matches func(*wire.Item) bool) {
+	o.queue = slices.DeleteFunc(o.queue, func(item *wire.Item) bool {
+		if !matches(item) {
+			return false
+		}
+		o.outputBytes -= CountOutputBytes(item)
+		return true
+	})
+}
+
 // flush calls send for each transfer that is due, and returns the time of the next
 // call. Transfers that are not full are at least interval apart, because a machine's
 // limit is its message rate. selectLink returns 0 if the items must wait.
@@ -106,7 +123,7 @@ func (o *outbox) flush(now, interval time.Duration, selectLink func([]*wire.Item
 		return o.sentAt + interval
 	}
 	for len(o.queue) > 0 && o.sentBytes < maxUnacknowledgedBytes {
-		next, count := sentTransfer{}, 0
+		next, count := sentTransfer{sentAt: now}, 0
 		for ; count < len(o.queue) && next.sizeBytes < maxTransferBytes; count++ {
 			outputBytes := CountOutputBytes(o.queue[count])
 			next.outputBytes += outputBytes

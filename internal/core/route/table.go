@@ -100,7 +100,8 @@ func (t *Table) FindSkipTarget(index int, name string) (id uint32, err error) {
 // of Units[index]. The route has the order that the request was accepted with, so t orders only a target outside it.
 func (t *Table) CountSkippedStages(index int, ahead []uint32, name string) (count int, err error) {
 	target := t.findEntry(name)
-	count = slices.IndexFunc(ahead, func(id uint32) bool { return t.unitIndexes[id] == target })
+	// ahead begins with the later members of Units[index], which are no target.
+	count = slices.IndexFunc(ahead, func(id uint32) bool { return t.unitIndexes[id] == target && target != index })
 	if count >= 0 {
 		return count, nil
 	}

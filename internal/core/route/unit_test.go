@@ -57,3 +57,11 @@ func TestFindWorkerUnitRequiresExactlyTheMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestSkipToTheOwnGroupIsAnError(t *testing.T) {
+	for _, name := range []string{"parse", "decode"} {
+		if count, err := NewTable(newChain()).CountSkippedStages(0, []uint32{1, 2, 3, 4}, name); err == nil {
+			t.Errorf("skip_to %q skips %d stages, expected an error", name, count)
+		}
+	}
+}

@@ -24,6 +24,10 @@ type Batch struct {
 	sentAt    time.Duration
 	// expectedAt is the predicted time of the call of CompleteBatch.
 	expectedAt time.Duration
+	// timeout is the one that the worker was sent, whatever the chain says later.
+	timeout time.Duration
+	// isHeld means that the worker has not been sent the batch.
+	isHeld     bool
 	escalation escalation
 	hedgeAt    time.Duration
 	// isSilent means that the batch has waited too long for hedge credit to count on its worker.
@@ -42,6 +46,9 @@ type Batch struct {
 	account  *failureAccount
 	evidence attemptEvidence
 }
+
+// IsLive reports whether the batch has been neither answered nor given up.
+func (b *Batch) IsLive() bool { return !b.isReleased }
 
 // batchKind names the queue that a batch came from.
 type batchKind uint8

@@ -23,6 +23,8 @@ type canary struct {
 
 	// hasWorkers and hasStableWorkers are the values of Pool.hasWorkers at the last review.
 	hasWorkers, hasStableWorkers bool
+	// hasStableLinks is the value of findStableLink at the last review.
+	hasStableLinks bool
 	// reviewAt is the earliest end of a wait limit.
 	reviewAt time.Duration
 
@@ -73,6 +75,13 @@ func (p *Pool) hasWorkers() bool {
 	return slices.ContainsFunc(p.workers, func(worker *Worker) bool { return worker.isUsable || worker.IsReady() })
 }
 
+// findStableLink reports whether any stable worker is connected, even if it is busy with an overdue batch or serves another shard.
+func (c *canary) findStableLink() bool {
+	stage := c.pool.stage
+	return slices.ContainsFunc(stage.getPool(0).workers, func(worker *Worker) bool { return !worker.isDraining }) ||
+		slices.ContainsFunc(stage.linkedWorkers, func(worker WorkerOptions) bool { return worker.Version != c.config.Version })
+}
+
 // IsCanary reports whether the worker runs the version of its stage's canary.
 func (w *Worker) IsCanary() bool {
 	c := w.pool.stage.canary
@@ -104,7 +113,7 @@ func (c *canary) assignPool(now time.Duration, request *Request, stable *Pool) *
 	mayWait := isFirstAttempt && now-request.enqueuedAt < waitLimit/2 && !stable.isQuarantined(now, request.Stream)
 	switch {
 	case !c.pool.hasWorkers():
-	case !stable.hasWorkers():
+	case !stable.hasWorkers() && (isFirstAttempt || !c.findStableLink()):
 		return c.pool
 	case mayWait:
 		c.reviewAt = min(c.reviewAt, request.enqueuedAt+waitLimit)
@@ -127,10 +136,11 @@ func (s *Stage) reviewCanary(now time.Duration) (wakeAt time.Duration) {
 		s.reassignRequests(now, s.pools...)
 		return Never
 	}
-	hadWorkers, wasAlone := c.hasWorkers, c.isAlone()
+	hadWorkers, wasAlone, hadStableLinks := c.hasWorkers, c.isAlone(), c.hasStableLinks
+	c.hasStableLinks = c.findStableLink()
 	c.hasWorkers, c.hasStableWorkers = c.pool.hasWorkers(), s.getPool(0).hasWorkers()
 	switch {
-	case isChanged || c.isAlone() != wasAlone:
+	case isChanged || c.isAlone() != wasAlone || c.hasStableLinks != hadStableLinks:
 		c.reviewAt = Never
 		s.reassignRequests(now, s.pools...)
 	case now >= c.reviewAt || c.hasWorkers != hadWorkers:

@@ -155,3 +155,14 @@ func TestLossOfACanaryNamesItsVersion(t *testing.T) {
 	require.Equal(t, []Failure{{&request.Request, pb.CodeEffectUnknown, canaryVersion}}, c.scheduler.Schedule(c.now).Failures)
 	require.EqualValues(t, 1, c.scheduler.Stage(0).DescribeCanary().LostAttempts)
 }
+
+func TestRetryWaitsForStableWorkersThatAreOverdue(t *testing.T) {
+	c, worker := newCanaryCell(t, effectNone, 1, "listed")
+	worker.isBroken = true
+	c.enqueueOnStream(0, 100*ms, 1).hiddenCost = testTimeout * 3 / 4
+	c.advance(time.Second)
+	require.False(t, c.scheduler.Stage(0).pools[0].hasWorkers())
+	request := c.enqueueOnStream(1, 100*ms, 1)
+	c.drain()
+	require.Equal(t, []string{canaryVersion, ""}, request.versions)
+}

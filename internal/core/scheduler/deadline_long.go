@@ -23,7 +23,7 @@ type longBatch struct {
 }
 
 func (b longBatch) hasEnded() bool {
-	return len(b.worker.batches) == 0 || b.worker.batches[0].ID > b.id
+	return len(b.worker.batches) == 0 || b.worker.batches[0].ID > b.id || b.worker.batches[0].escalation == escalationAbandoned
 }
 
 func (q *deadlineQueue) isLong(request *Request) bool {

@@ -22,6 +22,10 @@ func (s *Stage) dispatchPool(now time.Duration, pool *Pool) {
 	if slices.ContainsFunc(pool.accounts, func(account *failureAccount) bool { return account.isRestricted && account.hasQueuedRequests() }) {
 		retryAt = min(retryAt, pool.accountsReviewedAt+ExchangeInterval)
 	}
+	// A queue may hold a request back until an event that wakes no pool, or another one, such as the result of a draining worker.
+	if retryAt == Never && len(pool.idle) > 0 && pool.hasQueued() {
+		retryAt = now + ExchangeInterval
+	}
 	pool.wakeAt = retryAt
 }
 
@@ -140,7 +144,7 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 	}
 	s.lastBatchID++
 	batch := &Batch{
-		ID: s.lastBatchID, Stage: s.index, Worker: worker, Predicted: prediction.Mean,
+		ID: s.lastBatchID, Stage: s.index, Worker: worker, Predicted: prediction.Mean, timeout: s.timeout,
 		Items:       slices.Grow(s.buffers.take(), len(builder.requests)),
 		isPredicted: worker.profile.IsWarm(), deviation: prediction.Deviation, sentAt: now, expectedAt: builder.resultBase + prediction.Mean,
 	}
@@ -160,6 +164,18 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 	return batch
 }
 
+// HoldBatch reports that the caller has not sent batch yet. Until ResumeBatch, it cannot become overdue.
+func (s *Stage) HoldBatch(now time.Duration, batch *Batch) {
+	batch.isHeld = true
+	s.updateWorker(now, batch.Worker)
+}
+
+// ResumeBatch reports that the caller sends a held batch, with the stage's present timeout.
+func (s *Stage) ResumeBatch(now time.Duration, batch *Batch) {
+	batch.isHeld, batch.timeout, batch.expectedAt = false, s.timeout, max(batch.expectedAt, now+batch.Predicted)
+	s.updateWorker(now, batch.Worker)
+}
+
 // CompleteBatch reports the result of batch, also if it was hedged or given up.
 // runTime is the time in the handler, or 0 if the handler did not finish, and
 // waitTime the time at the worker before that. For each item that is not
@@ -173,7 +189,8 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 	for i := range batch.Items {
 		item := &batch.Items[i]
 		if item.Superseded = !isLive || !item.isCurrent(); !item.Superseded {
-			item.Request.visit, item.Request.lastWorker = visitID{}, worker
+			item.Request.visit.stage, item.Request.lastWorker = nil, worker // resumeVisit needs visit.sequence
+			item.Request.liveAttempts--
 			currentItems++
 		}
 	}

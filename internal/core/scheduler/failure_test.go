@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "example.com/vireo/api/vireov1"
 )
 
@@ -370,4 +372,31 @@ func TestBatchOfUnknownCostIsNotHedgedOnTheLastWorker(t *testing.T) {
 	if request.starts[0] != 1 {
 		t.Errorf("the request started %d times before its timeout, expected 1", request.starts[0])
 	}
+}
+
+func TestLongRequestsRunAfterADrainingWorkerFinishesTheFirst(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(2))
+	c.offer(100, time.Second, 100*ms)
+	c.drain()
+	for range 3 {
+		c.enqueue(time.Minute, 50<<20)
+	}
+	busy := c.findBusyWorker(1)
+	require.Equal(t, 2, c.scheduler.Stage(0).queuedCount, "the idle worker is kept for the tight class")
+	c.scheduler.Stage(0).DrainWorker(c.now, busy.handle)
+	busy.endsAt = c.now + 10*ms
+	c.drain()
+	expectOnTime(t, c.requests, 1)
+}
+
+func TestRunningBatchKeepsItsTimeout(t *testing.T) {
+	c := newWarmCell(t, "", withEffect(newTestStage(1), effectAtMostOnce))
+	request := c.enqueue(time.Minute, 1)
+	request.hiddenCost = testTimeout * 3 / 4
+	c.findBusyWorker(1)
+	chain := newTestChain("", c.stages)
+	chain.Stages[0].TimeoutUs = (100 * ms).Microseconds()
+	c.scheduler.Stage(0).UpdateChain(chain)
+	c.drain()
+	require.Empty(t, request.code)
 }

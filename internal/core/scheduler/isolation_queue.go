@@ -30,22 +30,24 @@ const (
 // One of them may be the cause, so they run in ever smaller batches, on a limited
 // share of the workers, by rank and deadline, and ahead of other requests.
 //
-// An entry counts as a live attempt. It becomes stale, and is then skipped, if
-// an overdue batch completes after all.
+// A hedge becomes stale, and is then skipped, once its request is in no batch.
 type isolationQueue struct {
 	ranks [rankCount]isolationHeap
 }
 
 type isolatedRequest struct {
-	request *Request
-	visit   visitID
+	request      *Request
+	visit        visitID
+	requeueCount int32
 	// deadline is a copy, because the request of a stale entry may have been reused.
 	deadline time.Duration
 	// isHedge means that the request is counted as running, not as queued.
 	isHedge bool
 }
 
-func (e *isolatedRequest) isStale() bool { return e.request.visit != e.visit }
+func (e *isolatedRequest) isStale() bool {
+	return e.request.visit != e.visit || e.request.requeueCount != e.requeueCount
+}
 
 // computeRetryAt returns the time from which the request may run on a worker that is not healthy.
 func (e *isolatedRequest) computeRetryAt() time.Duration {
@@ -60,8 +62,7 @@ func (p *Pool) isolate(now time.Duration, request *Request, isHedge bool) {
 	} else if account.isRestricted || account.isFailing(now) {
 		rank = rankQuarantinedStream
 	}
-	request.liveAttempts++
-	heap.Push(&account.isolation.ranks[rank], isolatedRequest{request, request.visit, request.Deadline, isHedge})
+	heap.Push(&account.isolation.ranks[rank], isolatedRequest{request, request.visit, request.requeueCount, request.Deadline, isHedge})
 }
 
 // findFirstRank returns the lowest rank with a request, which is then its first entry, or rankCount.
@@ -94,15 +95,13 @@ func (q *isolationQueue) deleteFunc(matches func(*Request) bool) {
 	}
 }
 
-// takeAll empties the queue, and returns the requests that have no other live attempt.
+// takeAll empties the queue, and returns the requests that are in no batch.
 func (q *isolationQueue) takeAll() (requests []*Request) {
 	for rank := q.findFirstRank(); rank < rankCount; rank = q.findFirstRank() {
-		request := q.ranks[rank][0].request
-		heap.Pop(&q.ranks[rank])
-		request.liveAttempts--
-		if request.liveAttempts == 0 {
-			requests = append(requests, request)
+		if entry := q.ranks[rank][0]; !entry.isHedge {
+			requests = append(requests, entry.request)
 		}
+		heap.Pop(&q.ranks[rank])
 	}
 	return requests
 }
@@ -129,7 +128,7 @@ func (h *isolationHeap) fillBatch(builder *BatchBuilder) {
 		}
 		heap.Pop(h)
 		builder.Add(entry.request)
-		if entry.request.liveAttempts--; !entry.isHedge {
+		if !entry.isHedge {
 			stage.recordDequeue(entry.request)
 		}
 	}

@@ -47,8 +47,11 @@ const (
 
 // nextEscalationAt returns the time of the next step for a worker's running batch.
 func nextEscalationAt(batch *Batch) time.Duration {
+	if batch.isHeld {
+		return Never
+	}
 	stage := batch.Worker.pool.stage
-	abandonAt := batch.expectedAt - batch.Predicted + stage.timeout + timeoutGrace
+	abandonAt := batch.expectedAt - batch.Predicted + batch.timeout + timeoutGrace
 	switch batch.escalation {
 	case escalationNone:
 		delay := overdueDeviations*(batch.deviation+stage.dispatchLatency.deviation()) + minOverdueDelay
@@ -153,13 +156,17 @@ func hedgeBatch(now time.Duration, batch *Batch) {
 	stage := batch.Worker.pool.stage
 	for i := range batch.Items {
 		item := &batch.Items[i]
-		if !batch.isReleased && item.isCurrent() && (len(batch.Items) > 1 || item.Request.liveAttempts < maxLiveAttempts) {
-			item.Request.hedgeCount++
-			target := stage.assignPool(now, item.Request)
-			target.isolate(now, item.Request, true)
-			target.requestDispatch()
+		if !batch.isReleased && item.isCurrent() && stage.canRetry(item.Request) && (len(batch.Items) > 1 || item.Request.liveAttempts < maxLiveAttempts) {
+			stage.queueHedge(now, item.Request)
 		}
 	}
+}
+
+func (s *Stage) queueHedge(now time.Duration, request *Request) {
+	request.hedgeCount++
+	target := s.assignPool(now, request)
+	target.isolate(now, request, true)
+	target.requestDispatch()
 }
 
 func (p *Pool) takeHedgeCredit() bool {

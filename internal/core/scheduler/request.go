@@ -28,7 +28,7 @@ type Request struct {
 	// History comes from the previous stage, and is ready for the next one once the request is in a batch.
 	History History
 
-	// visit is the zero value between stages.
+	// visit has no stage between stages.
 	visit visitID
 	// lastWorker ran the batch that ended the last visit; it is nil during a visit.
 	lastWorker *Worker
@@ -36,6 +36,8 @@ type Request struct {
 	// attempts counts the dispatches of this visit, liveAttempts those that can
 	// still end it, and hedgeCount those that became overdue.
 	attempts, liveAttempts, hedgeCount int32
+	// requeueCount counts the times that the request was left without a live attempt.
+	requeueCount int32
 	// class is the deadline class.
 	class uint8
 

@@ -24,5 +24,5 @@ func (s *Stage) requeueWithoutFailure(now time.Duration, request *Request) {
 	// An unfinished batch gives the predictor no sample, so the worker's next ones must be small enough to finish.
 	request.lastWorker.health.rampStep = 0
 	s.resumeVisit(now, request)
-	s.pushRequest(now, request)
+	s.requeueUnlessLive(now, request)
 }

@@ -17,6 +17,7 @@ func (s *Stage) Retry(now time.Duration, request *Request) {
 		request.FailedAttempts++
 	}
 	s.retryOrFail(now, request)
+	s.replaceHedge(now, request, failures.batch)
 }
 
 // MarkInDoubt reports, after CompleteBatch, that the attempt of request is in doubt
@@ -30,6 +31,15 @@ func (s *Stage) MarkInDoubt(now time.Duration, request *Request) {
 		failures.batch.Worker.pool.attributeRecurrence(now, failures.batch)
 	}
 	s.loseAttempt(now, request, kind, len(failures.batch.Items) == 1 && !isWorkerAtFault)
+	s.replaceHedge(now, request, failures.batch)
+}
+
+// replaceHedge hedges request again if failed was its latest attempt, since the overdue ones may never
+// return. It leaves one of Stage.max_attempts for each of them.
+func (s *Stage) replaceHedge(now time.Duration, request *Request, failed *Batch) {
+	if request.liveAttempts > 0 && failed.escalation < escalationHedged && request.FailedAttempts+int(request.liveAttempts) < s.maxAttempts {
+		s.queueHedge(now, request)
+	}
 }
 
 // resumeVisit reopens the visit of a request whose item has failed, and returns the
@@ -38,7 +48,11 @@ func (s *Stage) MarkInDoubt(now time.Duration, request *Request) {
 func (s *Stage) resumeVisit(now time.Duration, request *Request) (failures *workerFailures, isWorkerAtFault bool) {
 	worker := request.lastWorker
 	s.recordItemFailure(now, worker)
-	s.beginVisit(request)
+	if request.liveAttempts > 0 {
+		request.visit.stage, request.lastWorker = s, nil // the items of its other batches are current again
+	} else {
+		s.beginVisit(request)
+	}
 	hasOtherHealthyWorker := worker.pool.healthyWorkers > 1 || (worker.pool.healthyWorkers == 1 && !worker.isHealthy)
 	return &worker.failures, worker.failures.isWorkerInDoubt() && hasOtherHealthyWorker && request.LostAttempts+request.FailedAttempts == 0
 }
@@ -68,7 +82,7 @@ func (s *Stage) abandonBatches(now time.Duration, worker *Worker) {
 	for position, batch := range worker.batches {
 		s.withdrawAttempts(batch, func(request *Request) {
 			// A prefetched batch did not cause the loss, but it may have started.
-			if position == 0 || isAtMostOnce {
+			if !batch.isHeld && (position == 0 || isAtMostOnce) {
 				s.loseAttempt(now, request, batch.kind, batch.isLossAttributable())
 			} else {
 				s.requeueUnlessLive(now, request)
@@ -115,12 +129,17 @@ func (s *Stage) canRetry(request *Request) bool {
 	return !s.isAtMostOnce() && request.FailedAttempts < s.maxAttempts
 }
 
+// retryOrFail fails no request that another live attempt may still finish.
 func (s *Stage) retryOrFail(now time.Duration, request *Request) {
-	if s.canRetry(request) {
+	if s.canRetry(request) || request.liveAttempts > 0 {
 		s.pending.Retried = append(s.pending.Retried, request)
 		s.requeueUnlessLive(now, request)
 		return
 	}
+	s.failRequest(request)
+}
+
+func (s *Stage) failRequest(request *Request) {
 	code := pb.CodeAttemptsExhausted
 	if s.isAtMostOnce() || s.effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT {
 		code = pb.CodeEffectUnknown
@@ -131,6 +150,7 @@ func (s *Stage) retryOrFail(now time.Duration, request *Request) {
 
 func (s *Stage) requeueUnlessLive(now time.Duration, request *Request) {
 	if request.liveAttempts == 0 {
+		request.requeueCount++
 		s.pushRequest(now, request)
 	}
 }

@@ -29,6 +29,9 @@ type Stage struct {
 	pools []*Pool
 	// poolOfStream covers the streams that existed at NewStage. Later ones use pool 0.
 	poolOfStream []int
+	// servingPools maps each pool of the policy to itself or, if it has no linked worker, to one that has.
+	servingPools  []int
+	linkedWorkers []WorkerOptions
 	// canary is nil unless the chain gives the stage one. isCanaryChanged means that the pools do not reflect that yet.
 	canary          *canary
 	isCanaryChanged bool
@@ -86,6 +89,7 @@ func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
 	}
 	s.poolOfStream = s.policy.AssignPools(chain)
+	s.servingPools = s.computeServingPools()
 	s.UpdateChain(chain)
 	s.plan.initialize(1 + s.order.After(route.NewSet(chain, nil), index).Len())
 	s.updateBatchCost()
@@ -109,9 +113,9 @@ func (s *Stage) Index() int { return s.index }
 // SelectPool returns the index of the worker pool that serves stream.
 func (s *Stage) SelectPool(stream int) int {
 	if stream < len(s.poolOfStream) {
-		return s.poolOfStream[stream]
+		return s.servingPools[s.poolOfStream[stream]]
 	}
-	return 0
+	return s.servingPools[0]
 }
 
 // profile returns the learned cost of the stage.

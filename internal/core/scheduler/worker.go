@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// maxPoolIndex bounds the memory that a worker's hello can make the scheduler allocate.
-	maxPoolIndex = 4095
 	// maxPrefetchDeviation is in dispatch latencies. Behind a batch whose end is
 	// less certain than that, a prefetched batch loses more than the worker gains.
 	maxPrefetchDeviation = 2
@@ -100,7 +98,9 @@ func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 }
 
 // getWorkerPool accepts any index that a worker's hello names.
-func (s *Stage) getWorkerPool(index int) *Pool { return s.getPool(min(max(index, 0), maxPoolIndex)) }
+func (s *Stage) getWorkerPool(index int) *Pool {
+	return s.getPool(resolvePoolIndex(index, len(s.servingPools)))
+}
 
 // DrainWorker stops dispatch to worker. Its batches complete as usual.
 func (s *Stage) DrainWorker(now time.Duration, worker *Worker) {

@@ -1,0 +1,116 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/planning/baseline"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// startIdleDispatcher hosts the first unit of chain. Its workers have the links from testWorkerLink on.
+func startIdleDispatcher(t *testing.T, chain *pb.Chain, hellos ...*wire.WorkerHello) *testDispatcher {
+	encoded, err := proto.Marshal(chain)
+	require.NoError(t, err)
+	d := &testDispatcher{Dispatcher: NewDispatcher(DispatcherConfig{Name: "x", Address: "x", ParsePolicy: baseline.ParsePolicy, FirstNonce: 1})}
+	d.receiveProbe(&wire.Probe{Chain: encoded, Assignment: &wire.Assignment{ActiveStages: []uint32{0}}, Roster: newTestRoster("x")})
+	for index, hello := range hellos {
+		d.HandleWorkerMessage(0, testWorkerLink+LinkID(index), &wire.FromWorker{Hello: hello})
+		d.HandleWorkerMessage(0, testWorkerLink+LinkID(index), &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
+	}
+	return d
+}
+
+func (d *testDispatcher) receiveProbe(probe *wire.Probe) {
+	probe.ClockUs = d.now.Microseconds()
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: probe})
+}
+
+// runWithProbes keeps the host's lease.
+func (d *testDispatcher) runWithProbes(duration time.Duration) {
+	for end := d.now + duration; d.now < end; d.runFor(min(idleProbeInterval, end-d.now)) {
+		d.receiveProbe(&wire.Probe{})
+	}
+}
+
+// grantIntents grants every intent that the host has requested since the last call, and acknowledges its reports.
+func (d *testDispatcher) grantIntents() {
+	message := &wire.DispatchMessage{Term: 1, CommittedSequence: d.cells[0].reports.lastSequence}
+	for _, report := range d.reports {
+		if report.Kind == wire.ItemKind_ITEM_KIND_INTENT {
+			message.Verdicts = append(message.Verdicts, &wire.IntentVerdict{Nonce: report.Nonce, Sequence: report.Sequence, IsGranted: true})
+		}
+	}
+	d.reports = nil
+	d.HandleMessage(d.now, testLeaderLink, message)
+}
+
+func TestStreamRunsWhateverThePoolOfTheWorkers(t *testing.T) {
+	for _, policy := range []string{"deadline", "silo", "tiers"} {
+		for poolIndex := range uint32(3) {
+			for stream := range uint32(2) {
+				chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+				chain.Policy, chain.Streams = policy, append(chain.Streams, &pb.Stream{Name: "bulk", DeadlineUs: time.Hour.Microseconds()})
+				d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a", Pool: poolIndex})
+				d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Stream: stream}})
+				d.runFor(time.Second)
+				require.Len(t, d.batches, 1, "policy %s, pool %d, stream %d", policy, poolIndex, stream)
+			}
+		}
+	}
+}
+
+func TestIntentTimeoutFollowsSlowCommits(t *testing.T) {
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	for range 2 {
+		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
+		d.runWithProbes(4 * intentTimeout)
+		d.grantIntents()
+	}
+	d.runFor(time.Millisecond)
+	require.Len(t, d.batches, 1)
+}
+
+func TestShardThatLosesTheActiveRolePassesItsQueueOn(t *testing.T) {
+	const peerLink LinkID = 9
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a"})
+	d.receive(d.now, 0, []*wire.Item{{Sequence: 1, Route: []uint32{0}}, {Sequence: 2, Route: []uint32{0}}})
+	d.AddPeerLink(peerLink, "y")
+	d.receiveProbe(&wire.Probe{Assignment: &wire.Assignment{StandbyStages: []uint32{0}}, Roster: newTestRoster("y")})
+	for d.now < time.Second {
+		d.runFor(time.Millisecond)
+		d.HandleMessage(d.now, peerLink, &wire.DispatchMessage{Answer: &wire.HostLoad{}})
+	}
+	require.Len(t, d.reports, 1)
+	require.Equal(t, wire.ItemKind_ITEM_KIND_WORK, d.reports[0].Kind)
+}
+
+func TestCancellationWaitsForTheSupersededAttemptOfAGroup(t *testing.T) {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Stages[0].Group, chain.Stages[1].Group = "group", "group"
+	hello := &wire.WorkerHello{Stage: "group", Members: []string{"a", "b"}}
+	d := startIdleDispatcher(t, chain, hello, hello, hello)
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0, 1}}})
+	d.runWithProbes(20 * time.Second)
+	require.Len(t, d.batches, 2, "the batch is hedged")
+
+	l := startLeader("x")
+	request := &Request{Route: []uint32{0, 1}, LoggedState: LoggedState{Step: 1}}
+	l.Recover(l.now, request)
+	l.Cancel(request)
+	for index, sent := range d.batches {
+		result := wire.NewGroupResult(1, 2)
+		result.Epoch, result.Id, result.Statuses[0], result.EnteredStages[0] = 1, sent.Id, wire.ItemStatus_ITEM_STATUS_FORWARDED, 2
+		for link := range d.workerByLink {
+			d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Result: result})
+		}
+		for end := l.now + time.Second; l.now < end; l.runFor(time.Millisecond) {
+			l.handleInventory(l.now, l.findHost("x"), d.takeInventory(d.cells[0], l.inventory.round))
+		}
+		require.Equal(t, index == 1, request.state == stateEnded, "after result %d", index)
+	}
+}

@@ -1,0 +1,93 @@
+package dispatch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+func (l *testLeader) editChain(edit func(*pb.Chain)) {
+	chain := proto.CloneOf(l.table.Chain)
+	chain.Version++
+	edit(chain)
+	l.UpdateChain(chain)
+}
+
+// runWithEmptyInventories returns the error code of the first outcome, or "" if there is none after duration.
+func (l *testLeader) runWithEmptyInventories(duration time.Duration) string {
+	for end := l.now + duration; l.now < end; l.runFor(time.Millisecond) {
+		for _, h := range l.hosts {
+			if !l.scripted[h.Name].isSilent {
+				l.handleInventory(l.now, h, &wire.Inventory{Round: l.inventory.round})
+			}
+		}
+	}
+	if index := slices.IndexFunc(l.records, func(record Record) bool { return record.Kind == RecordCompletion }); index >= 0 {
+		return l.records[index].Item.Failure.GetCode()
+	}
+	return ""
+}
+
+func TestRequestWithACheckpointInsideAGroupFails(t *testing.T) {
+	l := startLeader("x")
+	l.editChain(func(chain *pb.Chain) {
+		chain.Stages = append(chain.Stages, &pb.Stage{Name: "c", Group: "group"}, &pb.Stage{Name: "d", Group: "group"})
+	})
+	l.Recover(l.now, &Request{Route: []uint32{2, 3}, LoggedState: LoggedState{Step: 1}})
+	require.Equal(t, pb.CodeStageError, l.runWithEmptyInventories(2*time.Second))
+}
+
+func TestRequestForAStageWithoutAShardCanBeAborted(t *testing.T) {
+	for _, code := range []string{pb.CodeCancelled, pb.CodeDeadlineExceeded} {
+		l := startLeader("x")
+		l.editChain(func(chain *pb.Chain) {
+			chain.Stages = append(chain.Stages, &pb.Stage{Name: "removed", Inactive: true})
+			chain.Streams[0].FailLate = code == pb.CodeDeadlineExceeded
+		})
+		request := &Request{Route: []uint32{2}, Deadline: l.now + 2*time.Second}
+		l.Accept(l.now, request)
+		require.Empty(t, l.runWithEmptyInventories(2*time.Second))
+		if code == pb.CodeCancelled {
+			l.Cancel(request)
+		}
+		require.Equal(t, code, l.runWithEmptyInventories(2*time.Second))
+	}
+}
+
+func TestProbesListEveryCancellationInTurn(t *testing.T) {
+	l := startLeader("x")
+	for sequence := range uint64(2*maxProbeCancellations + 1) {
+		l.Cancel(&Request{ID: RequestID{1, sequence}})
+	}
+	isListed := make([]bool, len(l.cancelled))
+	for range 3 {
+		l.updateCancellations()
+		for _, sequence := range l.cancellations.Sequences {
+			isListed[sequence] = true
+		}
+	}
+	require.Equal(t, -1, slices.Index(isListed, false))
+}
+
+func TestIntentOfASilentHostLastsForTheTimeoutOfItsStage(t *testing.T) {
+	const timeout = 10 * time.Second
+	for isSilent, expectedCode := range map[bool]string{false: pb.CodeEffectUnknown, true: ""} {
+		l := startLeader("x", "y")
+		l.editChain(func(chain *pb.Chain) { chain.Stages[0].TimeoutUs = timeout.Microseconds() })
+		l.Accept(l.now, &Request{Route: []uint32{0}, Deadline: l.now + time.Minute})
+		l.runFor(100 * time.Millisecond)
+		holder := l.scripted["x"]
+		l.handleReport(l.now, l.findHost("x"), &wire.Item{Kind: wire.ItemKind_ITEM_KIND_INTENT, Nonce: 1})
+		holder.isSilent = isSilent
+		l.runFor(time.Second)
+		l.CloseLink(l.now, holder.link)
+		require.Equal(t, expectedCode, l.runWithEmptyInventories(timeout))
+		require.Equal(t, pb.CodeEffectUnknown, l.runWithEmptyInventories(2*intentLossDelay))
+	}
+}
