@@ -43,6 +43,9 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 func (w *workerLink) handleProgress(message *wire.FromWorker) {
 	if message.IsPingAnswer {
 		w.clearPing()
+		for _, session := range w.sessions {
+			session.scheduled.MarkResponsive()
+		}
 	}
 	if started := w.findBatch(message.StartedBatch); started != nil {
 		started.scheduled.MarkStarted()

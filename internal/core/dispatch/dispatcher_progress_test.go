@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -112,5 +113,45 @@ func TestCancellationWaitsForTheSupersededAttemptOfAGroup(t *testing.T) {
 			l.handleInventory(l.now, l.findHost("x"), d.takeInventory(d.cells[0], l.inventory.round))
 		}
 		require.Equal(t, index == 1, request.state == stateEnded, "after result %d", index)
+	}
+}
+
+func TestSlowDocumentGetsNeitherTheLastWorkerNorAThird(t *testing.T) {
+	for _, test := range []struct {
+		workerCount      int
+		answersPings     bool
+		expectedRunCount int
+	}{{2, true, 1}, {2, false, 2}, {12, true, 2}} {
+		hellos := slices.Repeat([]*wire.WorkerHello{{Stage: "a", ReportsProgress: test.answersPings}}, test.workerCount)
+		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), hellos...)
+		d.answersPings = test.answersPings
+		const warmUpCount = 100
+		for sequence := range uint64(warmUpCount) {
+			d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}}})
+			d.runWithProbes(10 * time.Millisecond)
+			result := wire.NewBatchResult(1)
+			result.Epoch, result.Id, result.RunUs = 1, d.batches[sequence].Id, 10_000
+			for link := range d.workerByLink {
+				d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Result: result})
+			}
+		}
+		d.receive(d.now, 0, []*wire.Item{{Sequence: warmUpCount, Route: []uint32{0}}})
+		d.runWithProbes(5 * time.Second)
+		require.Len(t, d.batches[warmUpCount:], test.expectedRunCount, "%+v", test)
+	}
+}
+
+func TestPostponedRequestLeavesTheCanary(t *testing.T) {
+	l := startLeader("x")
+	l.Accept(l.now, &Request{Route: []uint32{0}, Deadline: l.now + time.Minute})
+	l.handleReport(l.now, nil, &wire.Item{Kind: wire.ItemKind_ITEM_KIND_POSTPONEMENT})
+	l.runWithEmptyInventories(2 * time.Second)
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Stages[0].Canary = &pb.Canary{Version: "new", Share: 1}
+	for index, sent := range l.scripted["x"].items[:2] {
+		d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a", Version: "new"}, &wire.WorkerHello{Stage: "a"})
+		d.receive(d.now, 0, []*wire.Item{sent})
+		d.runFor(10 * time.Millisecond)
+		require.Len(t, d.workerByLink[testWorkerLink+LinkID(index)].joined.batches, 1, "copy %d", index)
 	}
 }

@@ -167,7 +167,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	request := &added.scheduled
 	request.Owner, request.SizeBytes, request.Type, request.History = added, message.SizeBytes, message.Type, readHistory(message)
 	request.Bytes, request.Tier = len(message.Accept)+len(message.Input), scheduler.NewTier(message.Tier)
-	request.Hash = key.computeSampleHash()
+	request.Hash, request.WasPostponed = key.computeSampleHash(), message.Retry.GetWasPostponed()
 	// A new stream's first requests may overtake the chain that has it.
 	request.Stream = min(int(message.Stream), len(d.table.Chain.Streams)-1)
 	if cell := d.getCell(message.Cell); cell.term != 0 {
@@ -207,6 +207,11 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 	for _, scheduled := range decisions.Batches {
 		if !d.startBatch(now, stage, scheduled) {
 			wakeAt = now
+		}
+	}
+	for _, overdue := range decisions.Overdue {
+		if worker := getSession(overdue).worker; worker.hello.ReportsProgress {
+			d.sendToWorker(worker, &wire.ToWorker{IsPing: true})
 		}
 	}
 	for _, retried := range decisions.Retried {

@@ -19,7 +19,8 @@ const testLeaderLink, testWorkerLink LinkID = 1, 2
 // testDispatcher hosts a chain's only stage, with one worker and one request.
 type testDispatcher struct {
 	*Dispatcher
-	now time.Duration
+	now          time.Duration
+	answersPings bool
 	// reports and batches hold all that it has sent.
 	reports []*wire.Item
 	batches []*wire.Batch
@@ -60,6 +61,9 @@ func (d *testDispatcher) runFor(duration time.Duration) {
 			d.reports = append(d.reports, send.Message.Transfer.GetItems()...)
 		}
 		for _, send := range output.WorkerSends {
+			if send.Message.IsPing && d.answersPings {
+				d.HandleWorkerMessage(d.now, send.Link, &wire.FromWorker{IsPingAnswer: true})
+			}
 			d.directory = cmp.Or(send.Message.Directory, d.directory)
 			if send.Message.Batch != nil {
 				d.batches = append(d.batches, send.Message.Batch)

@@ -184,6 +184,9 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 		Tier: uint32(admission.SelectTier(r.AdmissionKind)),
 	}
 	writeHistory(work, history)
+	if r.postponedCount > 0 {
+		work.Retry = &wire.Retry{Step: r.Retry.GetStep(), LostAttempts: r.Retry.GetLostAttempts(), FailedAttempts: r.Retry.GetFailedAttempts(), WasPostponed: true}
+	}
 	if l.table.Chain.Streams[r.Stream].FailLate {
 		work.TransitUs = r.Transit.Microseconds()
 	}

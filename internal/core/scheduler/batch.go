@@ -30,6 +30,9 @@ type Batch struct {
 	isHeld     bool
 	escalation escalation
 	hedgeAt    time.Duration
+	// The batch became overdue at overdueAt. isWorkerResponsive means that its worker has answered a ping since.
+	overdueAt          time.Duration
+	isWorkerResponsive bool
 	// isSilent means that the batch has waited too long for hedge credit to count on its worker.
 	isSilent bool
 	// The batch does not escalate before graceDeadline, which is 0 unless the caller has stalled.

@@ -108,7 +108,7 @@ func (c *canary) assignPool(now time.Duration, request *Request, stable *Pool) *
 	if !c.isSelected(request) {
 		return stable
 	}
-	isFirstAttempt, waitLimit := request.attempts == 0, computeCanaryWaitLimit(request)
+	isFirstAttempt, waitLimit := request.attempts == 0 && !request.WasPostponed, computeCanaryWaitLimit(request)
 	// Diverting at half of the limit lets one review serve the requests of that long a period.
 	mayWait := isFirstAttempt && now-request.enqueuedAt < waitLimit/2 && !stable.isQuarantined(now, request.Stream)
 	switch {

@@ -16,6 +16,8 @@ type Decisions struct {
 	// Revocations are to be sent to their workers, which answer with either a
 	// confirmation or a result.
 	Revocations []*Batch
+	// Overdue holds the workers to ping, for Worker.MarkResponsive.
+	Overdue []*Worker
 	// Retried holds the requests whose attempt counts changed.
 	Retried  []*Request
 	Failures []Failure
@@ -35,9 +37,10 @@ type Failure struct {
 func (d *Decisions) reset() {
 	clear(d.Batches)
 	clear(d.Revocations)
+	clear(d.Overdue)
 	clear(d.Retried)
 	clear(d.Failures)
-	*d = Decisions{d.Batches[:0], d.Revocations[:0], d.Retried[:0], d.Failures[:0], Never}
+	*d = Decisions{d.Batches[:0], d.Revocations[:0], d.Overdue[:0], d.Retried[:0], d.Failures[:0], Never}
 }
 
 // Schedule returns the decisions that follow from the events so far. Call it

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"container/heap"
 	"slices"
 	"time"
 )
@@ -46,6 +47,16 @@ func (s *Stage) dispatchIsolated(now time.Duration, pool *Pool) (retryAt time.Du
 				return Never, false
 			}
 			if retryAt := (*entries)[0].computeRetryAt(); now < retryAt {
+				return retryAt, false
+			}
+		}
+		if first := &(*entries)[0]; pool.needsSilentWorker(first) {
+			overdue := first.request.hedgedBatch
+			if overdue.isWorkerResponsive {
+				heap.Pop(entries)
+				continue
+			}
+			if retryAt := overdue.overdueAt + hedgePingTimeout; now < retryAt {
 				return retryAt, false
 			}
 		}

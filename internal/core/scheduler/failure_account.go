@@ -150,7 +150,7 @@ func (a *failureAccount) canStartBatch(now time.Duration, kind batchKind) bool {
 	runningCount, lostCount := a.countRunningBatches(), pool.countLosses(a)
 	isPoolExhausted := restrictedWorkers >= pool.computeRestrictedLimit()
 	switch {
-	case runningCount == 0 && !a.isConfirmed && lostCount <= toleratedLosses+pool.countWorkerFaults() && !isPoolExhausted:
+	case runningCount == 0 && !a.isConfirmed && lostCount-pool.countRunningHedges(a) <= toleratedLosses+pool.countWorkerFaults() && !isPoolExhausted:
 		return true // only a further batch can show that the losses were a coincidence
 	case runningCount == 0 && a.isTrialDue(now, kind):
 		return true

@@ -166,6 +166,19 @@ func (p *Pool) countLosses(account *failureAccount) int {
 	return p.countMatchingLosses(func(loss *workerLoss) bool { return loss.account == account })
 }
 
+// countRunningHedges returns how many losses of account only repeat a request that the worker of an earlier one still runs.
+func (p *Pool) countRunningHedges(account *failureAccount) int {
+	var running []visitID
+	return p.countMatchingLosses(func(loss *workerLoss) bool {
+		if loss.account != account || loss.exitedAt != Never {
+			return false
+		}
+		isHedge := slices.ContainsFunc(loss.suspects, func(visit visitID) bool { return slices.Contains(running, visit) })
+		running = append(running, loss.suspects...)
+		return isHedge
+	})
+}
+
 // countWorkerFaults returns the number of losses that no document has caused.
 func (p *Pool) countWorkerFaults() int {
 	return p.countMatchingLosses(func(loss *workerLoss) bool { return len(loss.suspects) == 0 })

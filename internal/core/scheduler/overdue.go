@@ -28,6 +28,8 @@ const (
 	// maxLastWorkerHedge is the longest batch that is hedged on a stage's last
 	// usable worker. A longer one may be a large document that would block it too.
 	maxLastWorkerHedge = 250 * time.Millisecond
+	// hedgePingTimeout is how long a hedge waits for the overdue worker's answer, if that decides whether it runs.
+	hedgePingTimeout = 50 * time.Millisecond
 	// maxLiveAttempts bounds the workers that one request can occupy while it runs alone.
 	maxLiveAttempts = 3
 	// maxStallAllowance bounds the time that the caller gets to catch up after a stall.
@@ -88,6 +90,7 @@ func (s *Stage) escalate(now time.Duration, worker *Worker) {
 	switch batch.escalation {
 	case escalationNone:
 		batch.escalation, batch.hedgeAt = escalationRevoked, planHedge(batch)
+		batch.overdueAt, s.pending.Overdue = now, append(s.pending.Overdue, worker)
 		if batch.kind != batchRegular {
 			pool.recordLoss(now, worker) // its stream is already suspect
 		}
@@ -157,6 +160,7 @@ func hedgeBatch(now time.Duration, batch *Batch) {
 	for i := range batch.Items {
 		item := &batch.Items[i]
 		if !batch.isReleased && item.isCurrent() && stage.canRetry(item.Request) && (len(batch.Items) > 1 || item.Request.liveAttempts < maxLiveAttempts) {
+			item.Request.hedgedBatch = batch
 			stage.queueHedge(now, item.Request)
 		}
 	}
@@ -167,6 +171,30 @@ func (s *Stage) queueHedge(now time.Duration, request *Request) {
 	target := s.assignPool(now, request)
 	target.isolate(now, request, true)
 	target.requestDispatch()
+}
+
+// MarkResponsive reports that the worker has answered a ping.
+func (w *Worker) MarkResponsive() {
+	if len(w.batches) > 0 && w.batches[0].escalation != escalationNone {
+		w.batches[0].isWorkerResponsive = true
+		w.pool.requestDispatch()
+	}
+}
+
+// needsSilentWorker reports whether entry is a hedge that may run only if the overdue worker does not answer. If it does, a
+// document is probably the cause, and must get neither the pool's last worker nor, once it runs alone, a third.
+func (p *Pool) needsSilentWorker(entry *isolatedRequest) bool {
+	overdue := entry.request.hedgedBatch
+	if !entry.isHedge || overdue.Worker.pool != p {
+		return false
+	}
+	availableCount := 0
+	for _, worker := range p.workers {
+		if worker.isUsable && (len(worker.batches) == 0 || worker.batches[0].escalation == escalationNone) {
+			availableCount++
+		}
+	}
+	return availableCount <= 1 || (len(overdue.Items) == 1 && entry.request.liveAttempts > 1)
 }
 
 func (p *Pool) takeHedgeCredit() bool {

@@ -25,6 +25,8 @@ type Request struct {
 	// crash or a timeout, and FailedAttempts those that count against
 	// Stage.max_attempts. The caller sets both before each Enqueue.
 	LostAttempts, FailedAttempts int
+	// WasPostponed means that a worker could not reach the object store for the request. A canary treats it as a retry.
+	WasPostponed bool
 	// History comes from the previous stage, and is ready for the next one once the request is in a batch.
 	History History
 
@@ -38,6 +40,8 @@ type Request struct {
 	attempts, liveAttempts, hedgeCount int32
 	// requeueCount counts the times that the request was left without a live attempt.
 	requeueCount int32
+	// hedgedBatch is the overdue batch of the latest hedge.
+	hedgedBatch *Batch
 	// class is the deadline class.
 	class uint8
 

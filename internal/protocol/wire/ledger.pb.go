@@ -680,8 +680,10 @@ type Retry struct {
 	LostAttempts uint32 `protobuf:"varint,3,opt,name=lost_attempts,json=lostAttempts,proto3" json:"lost_attempts,omitempty"`
 	// Attempts that count against Stage.max_attempts.
 	FailedAttempts uint32 `protobuf:"varint,4,opt,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in a work item, and never logged: a worker has postponed the request in this term.
+	WasPostponed  bool `protobuf:"varint,15,opt,name=was_postponed,json=wasPostponed,proto3" json:"was_postponed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Retry) Reset() {
@@ -740,6 +742,13 @@ func (x *Retry) GetFailedAttempts() uint32 {
 		return x.FailedAttempts
 	}
 	return 0
+}
+
+func (x *Retry) GetWasPostponed() bool {
+	if x != nil {
+		return x.WasPostponed
+	}
+	return false
 }
 
 // Completion is ignored unless the request is unfinished.
@@ -1034,12 +1043,13 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12%\n" +
 	"\x03ids\x18\x03 \x03(\v2\x13.vireo.v1.RequestIDR\x03ids\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonceJ\x04\b\x02\x10\x03\"\x8e\x01\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonceJ\x04\b\x02\x10\x03\"\xb3\x01\n" +
 	"\x05Retry\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12#\n" +
 	"\rlost_attempts\x18\x03 \x01(\rR\flostAttempts\x12'\n" +
-	"\x0ffailed_attempts\x18\x04 \x01(\rR\x0efailedAttempts\"\x99\x01\n" +
+	"\x0ffailed_attempts\x18\x04 \x01(\rR\x0efailedAttempts\x12#\n" +
+	"\rwas_postponed\x18\x0f \x01(\bR\fwasPostponed\"\x99\x01\n" +
 	"\n" +
 	"Completion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +

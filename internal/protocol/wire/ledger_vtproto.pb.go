@@ -694,6 +694,16 @@ func (m *Retry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasPostponed {
+		i--
+		if m.WasPostponed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.FailedAttempts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedAttempts))
 		i--
@@ -1322,6 +1332,9 @@ func (m *Retry) SizeVT() (n int) {
 	}
 	if m.FailedAttempts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedAttempts))
+	}
+	if m.WasPostponed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3092,6 +3105,26 @@ func (m *Retry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasPostponed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasPostponed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -103,7 +103,7 @@ func (w *world) startElection() {
 // changePolicy also changes the routes.
 func (w *world) changePolicy() {
 	chain := proto.CloneOf(w.table.Chain)
-	chain.Policy = drawElement(w, []string{"", "fifo", "slack"})
+	chain.Policy = drawElement(w, []string{"", "fifo", "slack", "silo", "tiers"})
 	w.drawRoutes(chain)
 	if w.hasCanaries {
 		w.drawCanaries(chain)

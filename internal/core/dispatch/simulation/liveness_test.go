@@ -1,0 +1,31 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// Later traffic wakes a queue that has missed an event, so these runs drain workers and change the policy after the last request.
+func TestEveryRequestEndsAfterTrafficStops(t *testing.T) {
+	run := func(w *world) error {
+		w.level = levelAll // hedges repeat executions
+		if w.drawChance(0.5) {
+			w.addCanaries()
+		}
+		return w.runScenario(w.disturbFinalRequests)
+	}
+	runSeeds(t, (*seedCount+4)/5, run, map[string]uint64{"repeated executions": 60, "executions by a canary": 60, "skips": 60})
+}
+
+func (w *world) disturbFinalRequests() {
+	const changeTime = 200 * time.Millisecond
+	w.runUntil(startTime + loadTime)
+	for range 6 {
+		for _, b := range []behavior{behaviorSlow, behaviorSkip, behaviorRandom, behaviorSuccess} {
+			w.submit(b)
+		}
+		w.faultCount++
+		w.schedule(w.drawDuration(0, changeTime), drawElement(w, []func(){w.stopWorkerGracefully, w.stopWorkerGracefully, w.changePolicy}))
+	}
+	w.runUntil(w.now + changeTime)
+}
