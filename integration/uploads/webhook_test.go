@@ -50,6 +50,7 @@ func TestUnreadableResultIsParkedWithoutBlockingOtherWebhooks(t *testing.T) {
 				"--url", strings.Join(c.ListGatewayURLs(), ","), "--token", c.AdminToken).CombinedOutput()
 			require.NoError(t, err, "%s", listing)
 
+			require.NoError(t, os.RemoveAll(path)) // a node creates the local store when it first opens it
 			require.NoError(t, os.Rename(hiddenPath, path))
 			result := receiveMessage().Result
 			require.True(t, isResultOf(newDocument("large", largeBytes), result))
