@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"strings"
 	"time"
 
@@ -10,11 +13,14 @@ import (
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
+	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
 const recoverRisk = `Everything that the cell committed and this node's log lacks is lost: accepted
 requests can disappear, and a resent one can run again, with its side effects,
-and get a different result. A sink can hold effects that the cell has lost.`
+and get a different result. A sink can hold effects that the cell has lost.
+Changes of settings and tokens, including revocations, are lost too, unless
+another cell has them.`
 
 func newRecoverCommand() *cobra.Command {
 	var dataDirectory string
@@ -32,12 +38,17 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
      Choose the highest last term, and among those the highest last index.
   3. Run it with --accept-data-loss on that node only, and start that node.
   4. Start the others with empty data directories, and use "vireo member replace"
-     for those that are gone. Until they join, the cell has a single copy.`,
+     for those that are gone. Until they join, the cell has a single copy.
+  5. Run "vireo config apply", and check "vireo token list".`,
 		Example: "  vireo recover --data-dir /var/lib/vireo\n  vireo recover --data-dir /var/lib/vireo --accept-data-loss",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			directory, output := datadir.GetLogDirectory(dataDirectory), command.OutOrStdout()
-			summary, err := raftlog.InspectLog(directory)
+			applied, err := readAppliedPosition(dataDirectory)
+			if err != nil {
+				return err
+			}
+			summary, err := raftlog.InspectLog(directory, applied)
 			if err != nil {
 				return err
 			}
@@ -54,7 +65,7 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
 			if err != nil {
 				return err
 			}
-			if err := raftlog.ForceRecovery(directory, entry); err != nil {
+			if err := raftlog.ForceRecovery(directory, applied, entry); err != nil {
 				return err
 			}
 			fmt.Fprintf(output, "%s is now the only voter. Start it, then the other members with empty data directories.\n", summary.Name)
@@ -65,4 +76,18 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "make this node the cell's only voter")
 	requireFlags(command, "data-dir")
 	return command
+}
+
+// readAppliedPosition returns the last entry in the ledger of a stopped log node.
+func readAppliedPosition(dataDirectory string) (*logpb.Position, error) {
+	directory := datadir.GetLedgerDirectory(dataDirectory)
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return &logpb.Position{}, nil // Open would create it
+	}
+	store, err := ledger.Open(directory, ledger.Options{})
+	if err != nil {
+		return nil, err
+	}
+	index, term := store.DurablePosition()
+	return &logpb.Position{Index: index, Term: term}, store.Close()
 }

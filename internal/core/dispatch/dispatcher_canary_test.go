@@ -19,7 +19,7 @@ func (d *testDispatcher) addCanary(t *testing.T, canary *pb.Canary, workerCount 
 	chain.Version, chain.Stages[0].Canary = 2, canary
 	encoded, err := proto.Marshal(chain)
 	require.NoError(t, err)
-	d.updateChain(d.now, encoded)
+	d.updateChain(d.now, d.getCell(0), encoded)
 	for index := range workerCount {
 		link := firstCanaryLink + LinkID(index)
 		d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a", Version: "new", Incarnation: uint64(link)}})

@@ -31,6 +31,8 @@ const (
 type cellSession struct {
 	index uint32
 	term  uint64
+	// chain is nil or the last one that a leader of the cell has sent.
+	chain *pb.Chain
 	// link leads to the leader of term, or is 0.
 	link    LinkID
 	reports outbox
@@ -110,12 +112,12 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 	if probe.Cell >= maxCellCount {
 		return false
 	}
-	if !d.updateChain(now, probe.Chain) {
-		d.pending.FaultyLinks = append(d.pending.FaultyLinks, link)
-		return false
-	}
 	cell := d.getCell(probe.Cell)
 	if term < cell.term && cell.isHeard(now) {
+		return false
+	}
+	if !d.updateChain(now, cell, probe.Chain) {
+		d.pending.FaultyLinks = append(d.pending.FaultyLinks, link)
 		return false
 	}
 	offset := wire.FromMicroseconds(probe.ClockUs+probe.MinRoundTripUs/2) - now
@@ -181,9 +183,9 @@ func (d *Dispatcher) updateView(now time.Duration) {
 	d.pending.PeerAddresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == d.config.Address })
 }
 
-// updateChain ignores a chain that is empty, invalid or not newer. It returns false for one that gives
+// updateChain follows the newest of the cells' current chains. It returns false for one that gives
 // a known ID to another stage, which a cell can do after it has lost the end of its log.
-func (d *Dispatcher) updateChain(now time.Duration, encoded []byte) (isCompatible bool) {
+func (d *Dispatcher) updateChain(now time.Duration, cell *cellSession, encoded []byte) (isCompatible bool) {
 	if len(encoded) == 0 {
 		return true
 	}
@@ -193,8 +195,20 @@ func (d *Dispatcher) updateChain(now time.Duration, encoded []byte) (isCompatibl
 		return true
 	case previous != nil && route.FindConflict(chain, previous.Chain) >= 0:
 		return false
-	case previous != nil && !route.IsNewer(chain, previous.Chain):
-		return true
+	}
+	cell.chain = chain
+	var chains []*pb.Chain
+	for _, other := range d.cells {
+		chains = append(chains, other.chain)
+	}
+	chain = proto.CloneOf(route.FindNewest(chains))
+	if previous != nil {
+		// Queued requests and workers may use the IDs that a forced recovery has lost.
+		chain.Stages = append(chain.Stages, previous.Chain.Stages[min(len(chain.Stages), len(previous.Chain.Stages)):]...)
+		chain.Streams = append(chain.Streams, previous.Chain.Streams[min(len(chain.Streams), len(previous.Chain.Streams)):]...)
+		if proto.Equal(chain, previous.Chain) {
+			return true
+		}
 	}
 	d.table, d.isViewStale = route.NewTable(chain), true
 	d.pending.FeatureLevel = chain.FeatureLevel

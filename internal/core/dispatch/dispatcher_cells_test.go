@@ -25,3 +25,15 @@ func TestHostTakesNewStagesFromAnyCellButNoSecondMeaningOfAnID(t *testing.T) {
 	require.Equal(t, []LinkID{otherLeaderLink}, announceStage("c", 1))
 	require.Equal(t, "b", d.table.GetStage(1).GetName())
 }
+
+func TestHostFollowsAChainWhoseVersionHasFallen(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	for index, version := range []uint64{9, 2} {
+		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+		chain.Version, chain.Streams[0].FailLate = version, index == 0
+		encoded, err := proto.Marshal(chain)
+		require.NoError(t, err)
+		d.HandleMessage(d.now, LinkID(10+index), &wire.DispatchMessage{Term: uint64(100 + index), Probe: &wire.Probe{Chain: encoded}})
+		require.Equal(t, index == 0, d.table.HasFailLate)
+	}
+}

@@ -28,7 +28,7 @@ func TestWorkerMayForwardOnlyToAnotherStageThatNeedsNoCheckpoint(t *testing.T) {
 		"from an at_most_once stage":  {atMostOnce, second, 0},
 	} {
 		d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
-		d.updateChain(d.now, encoded)
+		d.updateChain(d.now, d.getCell(0), encoded)
 		target := d.openStage(d.now, d.findPool(test.target))
 		previousCount := target.items.Len()
 		hello := &wire.WorkerHello{Stage: chain.Stages[test.source].Name, Incarnation: 1}

@@ -21,7 +21,7 @@ func startSharedDispatcher(t *testing.T) *testDispatcher {
 	chain.Version, chain.Streams = 2, append(chain.Streams, &pb.Stream{Name: "other", DeadlineUs: 1e6, ReservedRate: 1000})
 	encoded, err := proto.Marshal(chain)
 	require.NoError(t, err)
-	d.updateChain(d.now, encoded)
+	d.updateChain(d.now, d.getCell(0), encoded)
 	return d
 }
 

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -123,12 +122,6 @@ func ListOriginalStages(chain *pb.Chain) (ids []uint32) {
 		}
 	}
 	return ids
-}
-
-// IsNewer compares chains from any cells of one cluster. A cell that has missed a change gives
-// later ones a lower version than the others do, so the number of stages comes first.
-func IsNewer(chain, other *pb.Chain) bool {
-	return cmp.Or(len(chain.GetStages())-len(other.GetStages()), cmp.Compare(chain.GetVersion(), other.GetVersion())) > 0
 }
 
 // FindConflict returns the lowest ID that names different stages in two chains, or -1.

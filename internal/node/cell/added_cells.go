@@ -8,6 +8,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
 )
 
 // The fence is a part of the chain. A leader obeys it from the moment that it sees its commit, and announces it only then.
@@ -18,6 +19,33 @@ const movedKeysPollInterval = 500 * time.Millisecond
 
 func (i identity) getFence(chain *pb.Chain) slot.Fence {
 	return slot.Fence{Cell: i.Cell, OriginalCellCount: i.OriginalCellCount, CellCount: i.countCells(chain)}
+}
+
+// getPossibleFence returns the widest fence that the cell may have logged, including entries that a forced recovery has lost.
+// An added cell logs its own activation after all others, so its word decides.
+func (l *leader) getPossibleFence() slot.Fence {
+	active, heardCount := l.node.host.AddedCells.GetActiveCells()
+	addedCount := len(active)
+	if heardCount < l.knownAddedCellCount && l.node.getLastGapEnd() > 0 {
+		addedCount = max(addedCount, l.knownAddedCellCount)
+	}
+	fence := l.node.identity.getFence(l.chain)
+	fence.CellCount = max(fence.CellCount, fence.OriginalCellCount+addedCount)
+	return fence
+}
+
+func (l *leader) describeLostFence() string {
+	return fmt.Sprintf(`cell %d may have lost the addition of cell %d in a recovery; start that cell's log nodes, and run "vireo cell add" again`,
+		l.node.identity.Cell, l.node.identity.countCells(l.chain))
+}
+
+// getLastGapEnd returns 0, or an offset that each restore and each forced recovery of the cell raises.
+func (n *Node) getLastGapEnd() uint64 {
+	gaps := n.ledger.GetFeedStatus(ledger.EffectFeed).Gaps
+	if len(gaps) == 0 {
+		return 0
+	}
+	return gaps[len(gaps)-1].EndOffset
 }
 
 // checkNewCell tests the addresses of the cell that next adds, because they cannot be corrected later.

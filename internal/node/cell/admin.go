@@ -36,7 +36,7 @@ func (s *adminService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	cellStatus.Gateways = s.node.peers.listGateways()
+	cellStatus.Gateways = s.node.peers.listServingGateways()
 	for _, member := range s.node.log.Status().Members {
 		cellStatus.Members = append(cellStatus.Members, &pb.MemberStatus{
 			Name: member.Name, Address: member.Address, Voter: member.Voter, Active: member.Active, LagEntries: member.LagEntries,
@@ -112,6 +112,9 @@ func (l *leader) checkChainChange(current, next *pb.Chain, isCopy bool) error {
 	}
 	if isCopy {
 		return nil
+	}
+	if l.getPossibleFence().CellCount > l.node.identity.countCells(next) {
+		return status.Error(codes.Unavailable, l.describeLostFence()) // the added cell's chain would replace next
 	}
 	if err := l.core.CheckReservations(next); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())

@@ -25,6 +25,9 @@ func (n *Node) serveDispatcher(link *transport.Link) error {
 		if err := link.Receive(message); err != nil {
 			return err
 		}
+		if message.Leadership != nil {
+			n.host.AddedCells.RecordActiveCells(message.Leadership.AddedCells)
+		}
 		l := n.leader.Load()
 		if l == nil || l.term != message.Term {
 			continue

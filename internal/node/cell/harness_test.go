@@ -37,6 +37,7 @@ type testCell struct {
 	layout        provision.Layout
 	name, address string
 	stop          func()
+	node          *cell.Node
 }
 
 // startCell starts a cell of one member.
@@ -80,6 +81,7 @@ func (c *testCell) start() {
 		Dialer: transport.Dialer{Credentials: cluster.Credentials}, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
 	})
 	require.NoError(c.t, err)
+	c.node = node
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- node.Run(ctx) }()

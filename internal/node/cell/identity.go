@@ -17,6 +17,8 @@ type identity struct {
 	// OriginalCellCount is the number of cells that the cluster was created with.
 	OriginalCellCount int
 	Members           []config.Member
+	// ListedAddedCellCount is the number of added cells in the node's topology.
+	ListedAddedCellCount int
 }
 
 // findIdentity locates the log node called name in the cluster.
@@ -26,6 +28,7 @@ func findIdentity(cluster *config.Node, name string) (identity, config.Member, e
 		return identity{}, member, fmt.Errorf("the cluster directory lists no log node named %q", name)
 	}
 	id := identity{ClusterID: cluster.ClusterID, Cell: cell, OriginalCellCount: cluster.CountOriginalCells(), Members: cluster.Cells[cell].Members}
+	id.ListedAddedCellCount = cluster.AddedCellCount
 	return id, member, nil
 }
 

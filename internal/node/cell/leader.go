@@ -52,6 +52,9 @@ type leader struct {
 	// clockLostTerm is the last term that began after an outage of unknown length, or 0.
 	clockLostTerm uint64
 
+	// knownAddedCellCount counts the added cells that the chain or the topology had when the term began.
+	knownAddedCellCount int
+
 	// The remaining fields belong to the event loop.
 	eventLoop
 	startedAt time.Duration
@@ -97,6 +100,7 @@ func newLeader(node *Node, term uint64) *leader {
 	l.movedKeys.Store(node.ledger.GetMovedKeys())
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
+	l.knownAddedCellCount = max(len(l.chain.AddedCells), node.identity.ListedAddedCellCount)
 	l.ctx, l.cancel = context.WithCancel(node.running)
 	l.startClock(&node.anchor, node.ledger.Clock())
 	l.core = dispatch.NewLeader(l.now, dispatch.LeaderConfig{

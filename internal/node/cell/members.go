@@ -5,14 +5,18 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/raftlog"
 )
+
+const greetingTimeout = time.Second
 
 // membersService serves pb.Members to gateways, which have checked the admin token.
 type membersService struct {
@@ -35,8 +39,48 @@ func (s *membersService) ReplaceMember(ctx context.Context, request *pb.ReplaceM
 	if err := s.node.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.node.checkNewAddress(ctx, request); err != nil {
+		return nil, err
+	}
 	err := s.node.log.ReplaceMember(request.OldName, raftlog.Member{Name: request.NewName, Address: request.NewAddress})
 	return describeReplacement(s.node.log.Status().Members, request.NewName), convertChangeError(err)
+}
+
+// fetchGreeting returns nil if no node answers at address.
+func (n *Node) fetchGreeting(ctx context.Context, address string) *wire.ServerGreeting {
+	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
+	greeting, _ := n.dialer.FetchGreeting(ctx, address)
+	return greeting
+}
+
+// checkNewAddress refuses an address at which another log node answers. The new node need not be running, and may take over the old one's address.
+func (n *Node) checkNewAddress(ctx context.Context, request *pb.ReplaceMemberRequest) error {
+	if slices.Contains(n.listMemberAddresses(), request.NewAddress) {
+		return nil // the log decides
+	}
+	found := n.fetchGreeting(ctx, request.NewAddress).GetLogNode()
+	if found == nil || found.Name == request.NewName && int(found.Cell) == n.identity.Cell {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "address %s belongs to log node %q of cell %d, expected %q of cell %d",
+		request.NewAddress, found.Name, found.Cell, request.NewName, n.identity.Cell)
+}
+
+// listStoppingMembers returns the members that vote only until they have drained, and those that do not say.
+func (n *Node) listStoppingMembers(ctx context.Context) []string {
+	members := n.log.Status().Members
+	names := make([]string, len(members))
+	var probes sync.WaitGroup
+	for index, member := range members {
+		probes.Go(func() {
+			if greeting := n.fetchGreeting(ctx, member.Address); greeting == nil || greeting.IsStopping {
+				names[index] = member.Name
+			}
+		})
+	}
+	probes.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 func (s *membersService) CancelReplacement(ctx context.Context, request *pb.CancelReplacementRequest) (*pb.CancellationProgress, error) {
@@ -94,7 +138,7 @@ func (s *membersService) CheckSafeToStop(ctx context.Context, request *pb.CheckS
 	if err := s.node.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.node.log.CheckSafeToStop(request.Name); errors.Is(err, raftlog.ErrNotLeader) {
+	if err := s.node.log.CheckSafeToStop(request.Name, s.node.listStoppingMembers(ctx)...); errors.Is(err, raftlog.ErrNotLeader) {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	} else if err != nil {
 		return &pb.StopSafety{Reason: err.Error()}, nil // the error is the answer
@@ -104,6 +148,9 @@ func (s *membersService) CheckSafeToStop(ctx context.Context, request *pb.CheckS
 
 // GetMemberStates answers for this node, also without a leader.
 func (s *membersService) GetMemberStates(_ context.Context, request *pb.GetMemberStatesRequest) (*pb.MemberStates, error) {
+	if cell := s.node.identity.Cell; int(request.Cell) != cell {
+		return nil, status.Errorf(codes.FailedPrecondition, "log node %q belongs to cell %d, expected cell %d", s.node.name, cell, request.Cell)
+	}
 	if request.ConfirmDisks {
 		s.node.log.ConfirmDisk()
 	}

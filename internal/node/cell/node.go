@@ -99,7 +99,8 @@ func Open(options Options) (*Node, error) {
 	if n.parsePolicy == nil {
 		n.parsePolicy = scheduler.ParsePolicy
 	}
-	n.mux, err = transport.Listen(cmp.Or(options.ListenAddress, transport.ChooseListenAddress(member.Address)), options.Cluster.Credentials, n.logger)
+	address := cmp.Or(options.ListenAddress, transport.ChooseListenAddress(member.Address))
+	n.mux, err = transport.ListenAsLogNode(&wire.LogNodeIdentity{Name: n.name, Cell: uint32(id.Cell)}, address, options.Cluster.Credentials, n.logger)
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +139,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelDispatch, n.serveDispatcher)) })
 	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelObjects, n.sendObjectSettings)) })
 	n.tasks.Go(func() { stop(n.host.Run(running)) })
+	n.tasks.Go(func() { n.announceMembers(running) })
 	n.logger.Info("the log node is listening", "address", n.mux.Addr().String(), "cell", n.identity.Cell)
 
 	var err error
@@ -145,6 +147,7 @@ func (n *Node) Run(ctx context.Context) error {
 	case <-running.Done():
 		err = context.Cause(running)
 	case <-ctx.Done():
+		n.mux.AnnounceStop()
 		n.host.Leave()
 		n.giveUpLeadership(running)
 		n.host.Drain(running)

@@ -96,6 +96,9 @@ func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := s.claimGeneration(); err != nil {
+		return err
+	}
 	readName, stopListing := iter.Pull2(s.store.List(ctx, s.store.GetOwner(node.identity.Cell)))
 	defer stopListing()
 	for {
@@ -107,7 +110,21 @@ func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 		if err := s.fenceUploads(); err != nil {
 			return err
 		}
+		if err := s.claimGeneration(); err != nil {
+			return err
+		}
 		err = cmp.Or(err, s.deleteUnreferenced(candidates))
+	}
+}
+
+// claimGeneration fails if a forced recovery has superseded this log.
+func (s *sweeper) claimGeneration() error {
+	l := s.leader
+	select {
+	case <-l.storeIsCurrent:
+		return s.store.ClaimGeneration(l.ctx, l.node.identity.Cell, l.node.getLastGapEnd())
+	case <-l.ctx.Done():
+		return l.ctx.Err()
 	}
 }
 

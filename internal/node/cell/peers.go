@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,8 @@ type peer struct {
 	name      string
 	isGateway bool
 	link      *transport.Link
+	// isDraining is known only to a leader, and only of a gateway.
+	isDraining atomic.Bool
 }
 
 // send queues message. It fails only on a closed link, which the link's reader
@@ -61,14 +64,21 @@ func (r *peerRegistry) announceLeadership(leadership *wire.Leadership, chain *pb
 	r.informAllLocked()
 }
 
-// announceMembers does nothing unless term is being led and addresses are new.
-func (r *peerRegistry) announceMembers(term uint64, addresses []string) {
+// announceMembers does nothing unless addresses are new, and previous, which was read before them, is still the last announcement.
+func (r *peerRegistry) announceMembers(addresses []string, previous *wire.Leadership) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isLeadingLocked(term) && !slices.Equal(addresses, r.leadership.MemberAddresses) {
-		r.leadership = &wire.Leadership{Term: term, Leading: true, MemberAddresses: addresses}
+	if r.leadership == previous && !slices.Equal(addresses, previous.MemberAddresses) {
+		r.leadership = proto.CloneOf(previous)
+		r.leadership.MemberAddresses = addresses
 		r.informAllLocked()
 	}
+}
+
+func (r *peerRegistry) getLeadership() *wire.Leadership {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.leadership
 }
 
 // announceChain does nothing unless term is being led.
@@ -110,11 +120,19 @@ func (r *peerRegistry) informLocked(p *peer) {
 }
 
 func (r *peerRegistry) listGateways() []string {
+	return r.listNames(func(p *peer) bool { return p.isGateway })
+}
+
+func (r *peerRegistry) listServingGateways() []string {
+	return r.listNames(func(p *peer) bool { return p.isGateway && !p.isDraining.Load() })
+}
+
+func (r *peerRegistry) listNames(isSelected func(*peer) bool) []string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var names []string
 	for _, p := range r.peers {
-		if p.isGateway {
+		if isSelected(p) {
 			names = append(names, p.name)
 		}
 	}

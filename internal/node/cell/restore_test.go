@@ -22,7 +22,7 @@ func TestRequestIDsDoNotRecurAfterARestoreFromACopy(t *testing.T) {
 				require.NoError(t, os.RemoveAll(dataDirectory))
 				require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
 				if isForced {
-					require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(dataDirectory)))
+					require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(dataDirectory), nil))
 				}
 				c.start()
 				gateway := c.connectGateway()

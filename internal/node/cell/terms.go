@@ -74,8 +74,20 @@ func (n *Node) observeCommit(entry raftlog.Entry, clock time.Duration) {
 	}
 }
 
-// watchMembers lets gateways and dispatchers follow a change of members, and ends the
-// term if another node should lead.
+// announceMembers lets gateways and dispatchers follow changes of the members, until ctx ends.
+// A follower does so too, because they may not know the leader's address.
+func (n *Node) announceMembers(ctx context.Context) {
+	for ctx.Err() == nil {
+		previous := n.peers.getLeadership()
+		n.peers.announceMembers(n.listMemberAddresses(), previous)
+		select {
+		case <-ctx.Done():
+		case <-time.After(memberPollInterval):
+		}
+	}
+}
+
+// watchMembers ends the term if another node should lead.
 func (l *leader) watchMembers() {
 	ticker := time.NewTicker(memberPollInterval)
 	defer ticker.Stop()
@@ -84,7 +96,6 @@ func (l *leader) watchMembers() {
 		case <-l.ctx.Done():
 			return
 		case <-ticker.C:
-			l.node.peers.announceMembers(l.term, l.node.listMemberAddresses())
 			if l.node.log.Status().NeedsTransfer {
 				l.leaveForReplacement()
 				return

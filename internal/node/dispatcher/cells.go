@@ -31,16 +31,16 @@ func (h *Host) connectCells(ctx context.Context) {
 }
 
 func (h *Host) connectCell(ctx context.Context, cell int, addresses []string) {
-	var members *transport.PeerSet
-	serve := func(ctx context.Context, _ string, link *transport.Link) error {
-		return h.serveLogNode(ctx, cell, members, link)
+	var members *transport.MemberSet
+	serve := func(ctx context.Context, address string, link *transport.Link) error {
+		return h.serveLogNode(ctx, cell, members, address, link)
 	}
-	members = transport.NewPeerSet(h.options.Dialer, transport.ChannelDispatch, addresses, serve, h.options.Logger)
+	members = transport.NewMemberSet(h.options.Dialer, transport.ChannelDispatch, cell, addresses, serve, h.options.Logger)
 	members.Run(ctx)
 }
 
 // serveLogNode greets the node whenever it begins to lead.
-func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.PeerSet, link *transport.Link) error {
+func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.MemberSet, address string, link *transport.Link) error {
 	id, closeLink := h.openLink(link, "")
 	defer closeLink()
 	hello := &wire.HostHello{Name: h.options.Name, Address: h.options.Address, IsDedicated: h.options.IsDedicated}
@@ -50,11 +50,18 @@ func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.Pe
 		if err := link.Receive(message); err != nil {
 			return err
 		}
+		if message.Leadership != nil {
+			members.HandleLeadership(address, message.Leadership)
+			// The node may have lost the registration of a cell that its topology lacks too.
+			if active, _ := h.AddedCells.GetActiveCells(); len(active) > 0 {
+				_ = link.Send(&wire.DispatchMessage{Leadership: &wire.Leadership{AddedCells: active}}) // an error closes the link
+			}
+		}
 		switch leadership := message.Leadership; {
 		case leadership == nil:
 			h.loop.post(event{link: id, message: message})
 		case leadership.Leading:
-			members.SetAddresses(leadership.MemberAddresses)
+			h.AddedCells.recordLeader(cell-h.countOriginalCells(), leadership.AddedCells)
 			// A cell that is not registered yet neither gets hosts nor provides any. The coordinator would find fault with those that do not hear it.
 			isRegistered := max(cell, h.options.OwnCell) < h.countOriginalCells()+len(leadership.AddedCells)
 			if isRegistered && leadership.Term != greetedTerm {

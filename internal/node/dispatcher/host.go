@@ -47,6 +47,8 @@ type Options struct {
 
 // Host is a shard of the stages that the coordinator assigns to it.
 type Host struct {
+	AddedCells AddedCellStates
+
 	options    Options
 	loop       *eventLoop
 	peers      *transport.PeerSet

@@ -30,7 +30,7 @@ func (g *Gateway) relayBackup(ctx context.Context, encoded encodedMessage, downs
 	if err != nil {
 		return err
 	}
-	conn, err := control.NewLogNodeConn(g.options.Dialer, source.Address)
+	conn, err := control.NewLogNodeConn(g.options.Dialer.RestrictToCell(request.Cell), source.Address)
 	if err != nil {
 		return err
 	}

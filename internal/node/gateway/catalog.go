@@ -28,7 +28,22 @@ type catalog struct {
 	// tokens is keyed by SHA-256, so lookup time reveals nothing about a token.
 	tokens map[string]*pb.Token
 	// replaced is closed when another version is installed.
-	replaced chan struct{}
+	replaced    chan struct{}
+	hasLiveCell func() bool
+}
+
+const staleCatalogMessage = "the gateway reaches no leader, so it may have missed a new token, stream or limit"
+
+// confirmDenial returns the error for something that the chain lacks, which is final only while a leader would have announced a change.
+func (c *catalog) confirmDenial(code, message string) *pb.Error {
+	if !c.hasLiveCell() {
+		return &pb.Error{Code: pb.CodeUnavailable, Message: staleCatalogMessage}
+	}
+	return &pb.Error{Code: code, Message: message}
+}
+
+func (g *Gateway) hasLiveCell() bool {
+	return slices.ContainsFunc(g.listActiveRoutes(), func(r *route) bool { return r.isLive.Load() })
 }
 
 type streamEntry struct {
@@ -46,7 +61,7 @@ type catalogStore struct {
 	current    atomic.Pointer[catalog] // nil until the first leader is reached
 }
 
-func (s *catalogStore) install(cell int, announced *pb.Chain) {
+func (s *catalogStore) install(cell int, announced *pb.Chain, hasLiveCell func() bool) {
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
 	for len(s.cellChains) <= cell {
@@ -58,6 +73,7 @@ func (s *catalogStore) install(cell int, announced *pb.Chain) {
 		return
 	}
 	next := &catalog{chain: chain, streams: map[string]*streamEntry{}, tokens: map[string]*pb.Token{}, replaced: make(chan struct{})}
+	next.hasLiveCell = hasLiveCell
 	for _, stage := range chain.Stages {
 		next.stageNames = append(next.stageNames, stage.Name)
 	}
@@ -98,7 +114,7 @@ func (s *catalogStore) authenticate(authorization string) (*pb.Token, *pb.Error)
 	if token := current.tokens[string(hash[:])]; token != nil {
 		return token, nil
 	}
-	return nil, &pb.Error{Code: pb.CodeUnauthenticated, Message: "the token is unknown or revoked"}
+	return nil, current.confirmDenial(pb.CodeUnauthenticated, "the token is unknown or revoked")
 }
 
 // authenticateStream is authenticate for a gRPC call.
@@ -146,7 +162,7 @@ func (c *catalog) findStream(token *pb.Token, name string) (*streamEntry, *pb.Er
 	if stream := c.streams[name]; stream != nil {
 		return stream, nil
 	}
-	return nil, &pb.Error{Code: pb.CodeUnknownStream, Message: fmt.Sprintf("stream %q does not exist", name)}
+	return nil, c.confirmDenial(pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", name))
 }
 
 func checkAdmin(token *pb.Token) *pb.Error {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +30,15 @@ func TestTokenCannotRevokeItselfInOneOfSeveralCells(t *testing.T) {
 		_, err := admin.ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: &pb.Chain{Tokens: remaining}})
 		require.Equal(t, expectedCode, status.Code(err), "the fake cell answers Aborted")
 	}
+}
+
+func TestGatewayWithoutALeaderDeniesNothingThatItMayHaveMissed(t *testing.T) {
+	cluster := startCluster(t, 1)
+	g := cluster.startGateway(Options{})
+	cluster.cell.electLeader(-1)
+	g.waitForState(pb.GatewayState_GATEWAY_STATE_NO_LEADER)
+	for _, token := range []string{"new-token", everyStreamToken} {
+		require.Equal(t, "unknown", g.send(http.MethodGet, "/v1/streams/new/requests/key", token, "", nil).Status)
+	}
+	require.Equal(t, "refused", g.post("", "key", strings.Repeat("x", pb.MaxPayloadBytes+1)).Status)
 }

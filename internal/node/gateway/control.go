@@ -46,8 +46,8 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 		return err
 	}
 	method, _ := grpc.MethodFromServerStream(downstream)
-	if cause := checkAdmin(token); cause != nil && !g.mayReadOutcomes(token, method, request) {
-		return status.Error(codes.PermissionDenied, cause.Message)
+	if err := g.authorizeControlCall(token, method, request); err != nil {
+		return err
 	}
 	if method == pb.Members_GetMemberStates_FullMethodName {
 		return g.serveMemberStates(request, downstream)
@@ -114,8 +114,12 @@ func (g *Gateway) findControlConn(cell uint64) (*grpc.ClientConn, error) {
 	return nil, status.Errorf(codes.Unavailable, "the gateway has no link to a leader of cell %d", cell)
 }
 
-// mayReadOutcomes reports whether the call only reads the outcome feed of one of token's streams.
-func (g *Gateway) mayReadOutcomes(token *pb.Token, method string, request []byte) bool {
+// authorizeControlCall returns nil for an admin token, and for a call that only reads the outcome feed of one of token's streams.
+func (g *Gateway) authorizeControlCall(token *pb.Token, method string, request []byte) error {
+	denial := checkAdmin(token)
+	if denial == nil {
+		return nil
+	}
 	var decoded interface {
 		proto.Message
 		GetStream() string
@@ -126,12 +130,15 @@ func (g *Gateway) mayReadOutcomes(token *pb.Token, method string, request []byte
 	case pb.Feed_GetFeedStatus_FullMethodName:
 		decoded = &pb.GetFeedStatusRequest{}
 	}
-	if decoded == nil || proto.Unmarshal(request, decoded) != nil {
-		return false
+	// The empty name selects the effects of all streams.
+	if decoded != nil && proto.Unmarshal(request, decoded) == nil && decoded.GetStream() != "" {
+		if _, cause := g.catalogs.current.Load().findStream(token, decoded.GetStream()); cause == nil {
+			return nil
+		} else if cause.Code == pb.CodeUnavailable {
+			return status.Error(codes.Unavailable, cause.Message)
+		}
 	}
-	// No stream has the empty name, which selects the effects of all streams.
-	_, cause := g.catalogs.current.Load().findStream(token, decoded.GetStream())
-	return cause == nil
+	return status.Error(codes.PermissionDenied, denial.Message)
 }
 
 // readCellField decodes request by the descriptor of method, "/SERVICE/NAME".

@@ -31,7 +31,7 @@ func connectMember(r *route) *scriptedMember {
 	gatewayEnd, memberEnd := net.Pipe()
 	gatewayLink, member := transport.NewLink(gatewayEnd), &scriptedMember{link: transport.NewLink(memberEnd)}
 	go func() {
-		_ = r.serveLink("member", gatewayLink, transport.NewPeerSet(transport.Dialer{}, transport.ChannelGateway, nil, nil, nil))
+		_ = r.serveLink("member", gatewayLink, transport.NewMemberSet(transport.Dialer{}, transport.ChannelGateway, 0, nil, nil, nil))
 	}()
 	go func() {
 		for message := new(wire.FromGateway); member.link.Receive(message) == nil; message = new(wire.FromGateway) {

@@ -59,8 +59,8 @@ func (s *leaderSession) scheduleWrite(now, interval time.Duration) {
 // run keeps a link to every member of the cell until ctx is cancelled.
 func (r *route) run(ctx context.Context) {
 	options := r.gateway.options
-	var members *transport.PeerSet
-	members = transport.NewPeerSet(options.Dialer, transport.ChannelGateway, r.seeds.ListAddresses(),
+	var members *transport.MemberSet
+	members = transport.NewMemberSet(options.Dialer, transport.ChannelGateway, r.cell, r.seeds.ListAddresses(),
 		func(_ context.Context, address string, link *transport.Link) error {
 			return r.serveLink(address, link, members)
 		},
@@ -97,14 +97,14 @@ func (r *route) handleTick() {
 }
 
 func (r *route) sendDemandLocked(now time.Duration) {
-	message := &wire.FromGateway{Term: r.term, ClockUs: now.Microseconds(), Demand: r.gate.NextDemand(now)}
+	message := &wire.FromGateway{Term: r.term, ClockUs: now.Microseconds(), Demand: r.gate.NextDemand(now), IsDraining: r.gateway.isDraining.Load()}
 	if r.isLive.Load() {
 		message.Refusals = r.refusals.takeReports(now)
 	}
 	_ = r.leader.link.Send(message)
 }
 
-func (r *route) serveLink(address string, link *transport.Link, members *transport.PeerSet) error {
+func (r *route) serveLink(address string, link *transport.Link, members *transport.MemberSet) error {
 	defer func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -130,7 +130,7 @@ func (r *route) serveLink(address string, link *transport.Link, members *transpo
 	}
 }
 
-func (r *route) handleMessage(address string, link *transport.Link, message *wire.ToGateway, members *transport.PeerSet) error {
+func (r *route) handleMessage(address string, link *transport.Link, message *wire.ToGateway, members *transport.MemberSet) error {
 	replies, err := wire.UnpackReplies(r.cell, message.Replies)
 	if err != nil {
 		return err
@@ -141,8 +141,8 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	now := r.gateway.getTime()
 	leadership := message.Leadership
 	isCurrent := leadership != nil && leadership.Term >= r.term
+	members.HandleLeadership(address, leadership)
 	if isCurrent && leadership.Leading {
-		members.SetAddresses(leadership.MemberAddresses)
 		if len(leadership.MemberAddresses) > 0 {
 			r.memberAddresses.Store(&leadership.MemberAddresses)
 		}
@@ -161,7 +161,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	if message.Chain != nil {
 		r.gate.UpdateChain(units.FuseChain(message.Chain))
 		if r.cell < len(r.gateway.listActiveRoutes()) { // an inactive cell misses changes, such as revocations
-			r.gateway.catalogs.install(r.cell, message.Chain)
+			r.gateway.catalogs.install(r.cell, message.Chain, r.gateway.hasLiveCell)
 		}
 	}
 	if message.Grant != nil {
@@ -198,7 +198,7 @@ func (r *route) isLeaderLocked(link *transport.Link) bool {
 }
 
 func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uint64, chain *pb.Chain, now time.Duration) error {
-	conn, err := control.NewLogNodeConn(r.gateway.options.Dialer, address)
+	conn, err := control.NewLogNodeConn(r.gateway.options.Dialer.RestrictToCell(uint32(r.cell)), address)
 	if err != nil {
 		return err
 	}

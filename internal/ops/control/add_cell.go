@@ -30,11 +30,36 @@ func PlanCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config
 		return topology, nil, err
 	case len(cells) != int(feed.CellCount)+1:
 		return topology, nil, newCellCountError(len(cells), int(feed.CellCount))
-	case chain.CountActiveAddedCells() < len(chain.AddedCells):
-		return topology, nil, fmt.Errorf("cell %d exists already; complete its addition with \"vireo cell add\"", feed.CellCount)
 	}
-	topology = config.Topology{ClusterID: feed.ClusterId, Cells: cells, AddedCellCount: len(chain.AddedCells) + 1}
-	return topology, chain, checkLastCellIsNew(ctx, pb.NewAdminClient(conn), cells)
+	admin, addedIndex := pb.NewAdminClient(conn), chain.CountActiveAddedCells()
+	// A cell whose nodes were registered with empty data directories has no leader, and still needs its first ones.
+	if addedIndex < len(chain.AddedCells) {
+		registered := chain.AddedCells[addedIndex].Addresses
+		if !slices.Equal(registered, cells[feed.CellCount].ListAddresses()) || readOptionalChain(ctx, admin, feed.CellCount) != nil {
+			return topology, nil, fmt.Errorf("cell %d exists already, at %q; complete its addition with \"vireo cell add\"", feed.CellCount, registered)
+		}
+	}
+	topology = config.Topology{ClusterID: feed.ClusterId, Cells: cells, AddedCellCount: addedIndex + 1}
+	if err := checkLastCellIsNew(ctx, admin, cells); err != nil {
+		return topology, nil, err
+	}
+	return topology, chain, checkMembersAreListed(ctx, admin, cells[:feed.CellCount])
+}
+
+// checkMembersAreListed keeps a member that has been replaced out of the topology, which goes to every machine.
+func checkMembersAreListed(ctx context.Context, admin pb.AdminClient, cells []config.Cell) error {
+	for index, listed := range cells {
+		existing, err := fetchStatus(ctx, admin, uint32(index))
+		if err != nil {
+			return err
+		}
+		for _, member := range existing.Members {
+			if !slices.Contains(listed.Members, config.Member{Name: member.Name, Address: member.Address}) {
+				return fmt.Errorf("cells[%d].members lacks the cell's log node %q at %s; list the members that \"vireo status\" shows", index, member.Name, member.Address)
+			}
+		}
+	}
+	return nil
 }
 
 // checkLastCellIsNew expects that the cells before the last one are active.

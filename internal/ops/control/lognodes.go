@@ -54,7 +54,7 @@ func AskMembers(ctx context.Context, dialer transport.Dialer, members []config.M
 }
 
 func askMember(ctx context.Context, dialer transport.Dialer, address string, request *pb.GetMemberStatesRequest) (*pb.MemberState, error) {
-	conn, err := NewLogNodeConn(dialer, address)
+	conn, err := NewLogNodeConn(dialer.RestrictToCell(request.Cell), address)
 	if err != nil {
 		return nil, err
 	}

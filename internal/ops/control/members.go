@@ -92,9 +92,10 @@ func describeProgress(request *pb.ReplaceMemberRequest, progress *pb.Replacement
 
 // CheckSafeToStop returns nil if the named log node or gateway can be stopped
 // without an outage, and otherwise the reason. Any doubt counts as unsafe.
-// cells must hold every cell.
+// cells must hold every cell. A log node and a gateway can share a name, and both are checked then.
 func CheckSafeToStop(ctx context.Context, client pb.MembersClient, cells []*pb.CellStatus, name string) error {
-	if cell, isMember := FindCell(cells, name); isMember {
+	cell, isMember := FindCell(cells, name)
+	if isMember {
 		safety, err := client.CheckSafeToStop(ctx, &pb.CheckSafeToStopRequest{Cell: cell, Name: name})
 		if err != nil {
 			return fmt.Errorf("cell %d did not answer: %s", cell, status.Convert(err).Message())
@@ -102,9 +103,11 @@ func CheckSafeToStop(ctx context.Context, client pb.MembersClient, cells []*pb.C
 		if !safety.Safe {
 			return fmt.Errorf("cell %d: %s", cell, safety.Reason)
 		}
-		return nil
 	}
 	if !slices.ContainsFunc(cells, func(cell *pb.CellStatus) bool { return slices.Contains(cell.Gateways, name) }) {
+		if isMember {
+			return nil
+		}
 		return errors.New("no log node or connected gateway has that name; a worker needs no check, since SIGTERM drains it")
 	}
 	for _, cell := range cells {

@@ -98,7 +98,7 @@ func TestOnlyTheFirstEmptyVolumeOfAMemberIsBootstrapped(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, index == 0, isBootstrapped)
 	}
-	summary, err := raftlog.InspectLog(datadir.GetLogDirectory(first))
+	summary, err := raftlog.InspectLog(datadir.GetLogDirectory(first), nil)
 	require.NoError(t, err)
 	require.Equal(t, "log-1", summary.Name)
 	entries, err := os.ReadDir(filepath.Dir(second))

@@ -58,7 +58,7 @@ func TestEachMemberRestoresTheSameLogOnItsFirstVolumeOnly(t *testing.T) {
 		isBootstrapped, err := f.prepareVolume(t, name, dataDirectory, backupDirectory)
 		require.NoError(t, err)
 		require.True(t, isBootstrapped)
-		summary, err := raftlog.InspectLog(datadir.GetLogDirectory(dataDirectory))
+		summary, err := raftlog.InspectLog(datadir.GetLogDirectory(dataDirectory), nil)
 		require.NoError(t, err)
 		require.EqualValues(t, restore.Time.UnixMilli(), summary.LastTerm)
 		store, err := ledger.Open(datadir.GetLedgerDirectory(dataDirectory), ledger.Options{})

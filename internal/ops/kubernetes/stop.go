@@ -13,7 +13,7 @@ import (
 
 const (
 	safetyPollInterval = 500 * time.Millisecond
-	safetyCallTimeout  = 2 * time.Second
+	safetyCallTimeout  = 3 * time.Second
 	// leaderlessTimeout outlasts an election. A cell that has no leader for
 	// longer is not serving, so stopping a member takes nothing from it.
 	leaderlessTimeout = 10 * time.Second
@@ -62,7 +62,7 @@ func pollSafety(ctx context.Context, askLeader func() *pb.StopSafety) error {
 
 // askMember returns nil unless the member at address leads and answers.
 func askMember(ctx context.Context, dialer transport.Dialer, address string, request *pb.CheckSafeToStopRequest) *pb.StopSafety {
-	connection, err := control.NewLogNodeConn(dialer, address)
+	connection, err := control.NewLogNodeConn(dialer.RestrictToCell(request.Cell), address)
 	if err != nil {
 		return nil
 	}

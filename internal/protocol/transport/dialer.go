@@ -42,6 +42,14 @@ type Dialer struct {
 	Proxy string
 	// DialSocket, if set, replaces rawio.Dial.
 	DialSocket SocketDialFunc
+	// cell is nil unless RestrictToCell has set it.
+	cell *uint32
+}
+
+// RestrictToCell returns a dialer that refuses the log nodes of other cells, to which an address may lead by mistake or by reuse.
+func (dialer Dialer) RestrictToCell(cell uint32) Dialer {
+	dialer.cell = &cell
+	return dialer
 }
 
 // Dial returns a connection on which both sides have verified each other's
@@ -54,12 +62,20 @@ func (dialer Dialer) Dial(ctx context.Context, address string, channel Channel) 
 // FetchOldestNode returns the node with the lowest feature level among the log node or
 // dispatcher at address, for which Name is empty, and its callers.
 func (dialer Dialer) FetchOldestNode(ctx context.Context, address string) (*wire.NodeInfo, error) {
-	connection, greeting, err := dialer.openChannel(ctx, address, ChannelTransfer)
+	greeting, err := dialer.FetchGreeting(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	_ = connection.Close()
 	return cmp.Or(greeting.OldestNode, &wire.NodeInfo{}), nil
+}
+
+// FetchGreeting returns what the log node or dispatcher at address says about itself.
+func (dialer Dialer) FetchGreeting(ctx context.Context, address string) (*wire.ServerGreeting, error) {
+	connection, greeting, err := dialer.openChannel(ctx, address, ChannelTransfer)
+	if err == nil {
+		_ = connection.Close()
+	}
+	return greeting, err
 }
 
 func (dialer Dialer) openChannel(ctx context.Context, address string, channel Channel) (net.Conn, *wire.ServerGreeting, error) {
@@ -83,6 +99,9 @@ func (dialer Dialer) openChannel(ctx context.Context, address string, channel Ch
 	greeting, err := greetServer(secure, self)
 	if !stopClosing() {
 		err = ctx.Err()
+	}
+	if node := greeting.GetLogNode(); err == nil && node != nil && dialer.cell != nil && node.Cell != *dialer.cell {
+		err = fmt.Errorf("log node %q belongs to cell %d, expected cell %d", node.Name, node.Cell, *dialer.cell)
 	}
 	if err != nil {
 		_ = connection.Close()

@@ -60,8 +60,7 @@ type callerTable struct {
 }
 
 // greetCaller adds the caller of secure, which runs on socket, unless its feature level is too low.
-func (t *callerTable) greetCaller(secure *tls.Conn, socket net.Conn) error {
-	greeting := &wire.ServerGreeting{RequiredLevel: t.requiredLevel.Load(), OldestNode: t.findOldestNode()}
+func (t *callerTable) greetCaller(secure *tls.Conn, socket net.Conn, greeting *wire.ServerGreeting) error {
 	if _, err := protodelim.MarshalTo(secure, greeting); err != nil {
 		return err
 	}
@@ -95,6 +94,15 @@ func (t *callerTable) removeCaller(socket net.Conn) {
 	defer t.mutex.Unlock()
 	delete(t.callers, socket)
 }
+
+func (mux *Mux) buildGreeting() *wire.ServerGreeting {
+	return &wire.ServerGreeting{
+		RequiredLevel: mux.callers.requiredLevel.Load(), OldestNode: mux.callers.findOldestNode(), LogNode: mux.logNode, IsStopping: mux.isStopping.Load(),
+	}
+}
+
+// AnnounceStop tells every later caller that the node is about to exit.
+func (mux *Mux) AnnounceStop() { mux.isStopping.Store(true) }
 
 // ListCallers describes the caller of each open connection.
 func (mux *Mux) ListCallers() []*wire.NodeInfo {

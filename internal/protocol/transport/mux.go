@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,6 +38,9 @@ type Mux struct {
 	// listeners is keyed by ALPN identifier and immutable after Listen.
 	listeners map[string]channelListener
 	callers   callerTable
+	// logNode is nil in a dedicated dispatcher.
+	logNode    *wire.LogNodeIdentity
+	isStopping atomic.Bool
 	// warnings keeps a misconfigured fleet from flooding the log.
 	warnings   rate.Sometimes
 	cancel     context.CancelFunc
@@ -45,6 +49,11 @@ type Mux struct {
 
 // Listen starts to accept connections at address.
 func Listen(address string, credentials *pki.Credentials, logger *slog.Logger) (*Mux, error) {
+	return ListenAsLogNode(nil, address, credentials, logger)
+}
+
+// ListenAsLogNode is Listen for a node that tells each caller its identity.
+func ListenAsLogNode(identity *wire.LogNodeIdentity, address string, credentials *pki.Credentials, logger *slog.Logger) (*Mux, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
@@ -54,6 +63,7 @@ func Listen(address string, credentials *pki.Credentials, logger *slog.Logger) (
 	mux := &Mux{
 		listener:  listener,
 		logger:    logger,
+		logNode:   identity,
 		listeners: make(map[string]channelListener),
 		callers:   callerTable{callers: make(map[net.Conn]*wire.NodeInfo)},
 		warnings:  rate.Sometimes{Interval: time.Second},
@@ -152,7 +162,7 @@ func (mux *Mux) routeConnection(ctx context.Context, connection net.Conn) error 
 	secure := tls.Server(&corkedConnection{Conn: connection, onClose: mux.callers.removeCaller}, mux.tlsConfig)
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	// The first write runs the TLS handshake.
-	err := mux.callers.greetCaller(secure, connection)
+	err := mux.callers.greetCaller(secure, connection, mux.buildGreeting())
 	stopClosing()
 	if err != nil {
 		// crypto/tls has no type for this error, which lists the caller's protocols.

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -34,6 +35,8 @@ type PeerSet struct {
 	serve   ServeFunc
 	logger  *slog.Logger
 	changed chan struct{}
+	// linkedNames, if set, has the address of each linked log node by its name. It keeps a second address of a node from getting a link.
+	linkedNames *sync.Map
 
 	mutex     sync.Mutex
 	addresses []string
@@ -153,9 +156,15 @@ func (set *PeerSet) maintainLink(ctx context.Context, address string, isAddition
 }
 
 func (set *PeerSet) serveLink(ctx context.Context, address string) (isConnected bool, err error) {
-	connection, err := set.dialer.Dial(ctx, address, set.channel)
+	connection, greeting, err := set.dialer.openChannel(ctx, address, set.channel)
 	if err != nil {
 		return false, err
+	}
+	if name := greeting.LogNode.GetName(); name != "" && set.linkedNames != nil {
+		if linkedAddress, isLinked := set.linkedNames.LoadOrStore(name, address); isLinked {
+			return false, errors.Join(fmt.Errorf("log node %q is already linked at %s", name, linkedAddress), connection.Close())
+		}
+		defer set.linkedNames.Delete(name)
 	}
 	link := NewLink(connection)
 	defer link.Close()

@@ -96,6 +96,8 @@ type FromGateway struct {
 	// The gateway's monotonic clock when it built this message. Its differences
 	// between messages show how long one has waited, in a link or for a paused node.
 	ClockUs int64 `protobuf:"varint,6,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	// With demand: the gateway has begun to drain, and exits afterwards.
+	IsDraining bool `protobuf:"varint,20,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// With submissions: a lower bound of the log clock at clock_us, or 0 before the term's first grant.
 	MinLogClockUs int64 `protobuf:"varint,12,opt,name=min_log_clock_us,json=minLogClockUs,proto3" json:"min_log_clock_us,omitempty"`
 	// The submissions of this link and term whose callers no longer wait.
@@ -174,6 +176,13 @@ func (x *FromGateway) GetClockUs() int64 {
 		return x.ClockUs
 	}
 	return 0
+}
+
+func (x *FromGateway) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
 }
 
 func (x *FromGateway) GetMinLogClockUs() int64 {
@@ -683,14 +692,16 @@ var File_internal_protocol_wire_gateway_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\n" +
 	"$internal/protocol/wire/gateway.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1aapi/vireov1/timeline.proto\x1a&internal/protocol/wire/admission.proto\x1a'internal/protocol/wire/leadership.proto\"\xd9\x02\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1aapi/vireov1/timeline.proto\x1a&internal/protocol/wire/admission.proto\x1a'internal/protocol/wire/leadership.proto\"\xfa\x02\n" +
 	"\vFromGateway\x12.\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.vireo.wire.GatewayHelloR\x05hello\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x128\n" +
 	"\vsubmissions\x18\x03 \x03(\v2\x16.vireo.wire.SubmissionR\vsubmissions\x12*\n" +
 	"\x06demand\x18\x04 \x01(\v2\x12.vireo.wire.DemandR\x06demand\x125\n" +
 	"\brefusals\x18\x05 \x03(\v2\x19.vireo.wire.RefusalReportR\brefusals\x12\x19\n" +
-	"\bclock_us\x18\x06 \x01(\x03R\aclockUs\x12'\n" +
+	"\bclock_us\x18\x06 \x01(\x03R\aclockUs\x12\x1f\n" +
+	"\vis_draining\x18\x14 \x01(\bR\n" +
+	"isDraining\x12'\n" +
 	"\x10min_log_clock_us\x18\f \x01(\x03R\rminLogClockUs\x12%\n" +
 	"\x0eabandoned_tags\x18\r \x03(\x04R\rabandonedTags\"Z\n" +
 	"\rRefusalReport\x12\x15\n" +

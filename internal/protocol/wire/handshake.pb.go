@@ -30,7 +30,11 @@ type ServerGreeting struct {
 	// The server refuses callers below this feature level.
 	RequiredLevel uint32 `protobuf:"varint,1,opt,name=required_level,json=requiredLevel,proto3" json:"required_level,omitempty"`
 	// The node with the lowest feature level among the server, which has no name here, and its callers.
-	OldestNode    *NodeInfo `protobuf:"bytes,2,opt,name=oldest_node,json=oldestNode,proto3" json:"oldest_node,omitempty"`
+	OldestNode *NodeInfo `protobuf:"bytes,2,opt,name=oldest_node,json=oldestNode,proto3" json:"oldest_node,omitempty"`
+	// Absent for a dedicated dispatcher and for an older build.
+	LogNode *LogNodeIdentity `protobuf:"bytes,3,opt,name=log_node,json=logNode,proto3" json:"log_node,omitempty"`
+	// The server has begun to drain, and exits afterwards.
+	IsStopping    bool `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +83,72 @@ func (x *ServerGreeting) GetOldestNode() *NodeInfo {
 	return nil
 }
 
+func (x *ServerGreeting) GetLogNode() *LogNodeIdentity {
+	if x != nil {
+		return x.LogNode
+	}
+	return nil
+}
+
+func (x *ServerGreeting) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
+type LogNodeIdentity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cell          uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogNodeIdentity) Reset() {
+	*x = LogNodeIdentity{}
+	mi := &file_internal_protocol_wire_handshake_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogNodeIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogNodeIdentity) ProtoMessage() {}
+
+func (x *LogNodeIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_handshake_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogNodeIdentity.ProtoReflect.Descriptor instead.
+func (*LogNodeIdentity) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_handshake_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogNodeIdentity) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LogNodeIdentity) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 type NodeInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -92,7 +162,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_internal_protocol_wire_handshake_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_handshake_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -104,7 +174,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_handshake_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_handshake_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -117,7 +187,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_handshake_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_handshake_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -146,11 +216,17 @@ var File_internal_protocol_wire_handshake_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_handshake_proto_rawDesc = "" +
 	"\n" +
 	"&internal/protocol/wire/handshake.proto\x12\n" +
-	"vireo.wire\"n\n" +
+	"vireo.wire\"\xc7\x01\n" +
 	"\x0eServerGreeting\x12%\n" +
 	"\x0erequired_level\x18\x01 \x01(\rR\rrequiredLevel\x125\n" +
 	"\voldest_node\x18\x02 \x01(\v2\x14.vireo.wire.NodeInfoR\n" +
-	"oldestNode\"]\n" +
+	"oldestNode\x126\n" +
+	"\blog_node\x18\x03 \x01(\v2\x1b.vireo.wire.LogNodeIdentityR\alogNode\x12\x1f\n" +
+	"\vis_stopping\x18\x04 \x01(\bR\n" +
+	"isStopping\"9\n" +
+	"\x0fLogNodeIdentity\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\rR\x04cell\"]\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12\x18\n" +
@@ -168,18 +244,20 @@ func file_internal_protocol_wire_handshake_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_wire_handshake_proto_rawDescData
 }
 
-var file_internal_protocol_wire_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_protocol_wire_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_protocol_wire_handshake_proto_goTypes = []any{
-	(*ServerGreeting)(nil), // 0: vireo.wire.ServerGreeting
-	(*NodeInfo)(nil),       // 1: vireo.wire.NodeInfo
+	(*ServerGreeting)(nil),  // 0: vireo.wire.ServerGreeting
+	(*LogNodeIdentity)(nil), // 1: vireo.wire.LogNodeIdentity
+	(*NodeInfo)(nil),        // 2: vireo.wire.NodeInfo
 }
 var file_internal_protocol_wire_handshake_proto_depIdxs = []int32{
-	1, // 0: vireo.wire.ServerGreeting.oldest_node:type_name -> vireo.wire.NodeInfo
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: vireo.wire.ServerGreeting.oldest_node:type_name -> vireo.wire.NodeInfo
+	1, // 1: vireo.wire.ServerGreeting.log_node:type_name -> vireo.wire.LogNodeIdentity
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_handshake_proto_init() }
@@ -193,7 +271,7 @@ func file_internal_protocol_wire_handshake_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_handshake_proto_rawDesc), len(file_internal_protocol_wire_handshake_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -63,12 +63,12 @@ type LogSummary struct {
 	MemberNames  []string
 }
 
-// InspectLog describes the log in directory without changing it.
-func InspectLog(directory string) (summary LogSummary, err error) {
+// InspectLog describes the log in directory without changing it. applied is nil or the state machine's DurablePosition.
+func InspectLog(directory string, applied *logpb.Position) (summary LogSummary, err error) {
 	err = useExistingLog(directory, func(_ *wal.Log, contents *wal.Contents) error {
-		lastIndex := contents.Terms.GetLastIndex()
+		last := findLastPosition(contents, applied)
 		summary = LogSummary{
-			Name: contents.State.Name, LastTerm: contents.Terms.GetTerm(lastIndex), LastIndex: lastIndex,
+			Name: contents.State.Name, LastTerm: last.Term, LastIndex: last.Index,
 			IsIncomplete: contents.State.IsIncomplete,
 		}
 		for _, member := range contents.State.Membership.GetMembers() {
@@ -79,20 +79,30 @@ func InspectLog(directory string) (summary LogSummary, err error) {
 	return summary, err
 }
 
+// findLastPosition returns the position after which the node would continue. Entries are applied without
+// waiting for the local disk, and a starting node discards a log that lacks the applied one.
+func findLastPosition(contents *wal.Contents, applied *logpb.Position) *logpb.Position {
+	if applied.GetIndex() > contents.State.Commit && !contents.Terms.Contains(applied) {
+		return applied
+	}
+	return contents.Terms.GetPosition(contents.Terms.GetLastIndex())
+}
+
 // ForceRecovery makes a stopped node restart its cell alone. Every committed
 // entry that its log lacks is lost, and the other members must be emptied. entries
-// are appended to the log.
-func ForceRecovery(directory string, entries ...[]byte) error {
+// are appended to the log. applied is as for InspectLog.
+func ForceRecovery(directory string, applied *logpb.Position, entries ...[]byte) error {
 	return useExistingLog(directory, func(log *wal.Log, contents *wal.Contents) error {
-		lastIndex := contents.Terms.GetLastIndex()
-		if lastIndex == 0 {
+		last := findLastPosition(contents, applied)
+		if last.Index == 0 {
 			return fmt.Errorf("the log in %s has no entries", directory)
 		}
 		state, err := replica.BuildForcedState(contents.State)
 		if err != nil {
 			return err
 		}
-		frame := &logpb.Frame{State: state, Previous: contents.Terms.GetPosition(lastIndex)}
+		state.Term, state.Commit = max(state.Term, last.Term), max(state.Commit, applied.GetIndex())
+		frame := &logpb.Frame{State: state, Previous: last}
 		replica.AppendForced(frame, time.Now(), entries)
 		return log.Append(frame)
 	})

@@ -31,6 +31,7 @@ type peerLinks struct {
 
 type peerLink struct {
 	*transport.Link
+	isDialed bool
 	// The remaining fields are guarded by peerLinks.mutex.
 	roundTrip roundTripMeter
 	// compressedProbeCount counts down the probe intervals for which entries are compressed.
@@ -102,7 +103,7 @@ func (p *peerLinks) serveDialedLink(link *transport.Link, isBulk bool) error {
 	if err := link.Receive(hello); err != nil {
 		return err
 	}
-	return p.serveLink(link, hello)
+	return p.serveLink(link, hello, true)
 }
 
 func (p *peerLinks) serveAcceptedLink(link *transport.Link) error {
@@ -113,15 +114,15 @@ func (p *peerLinks) serveAcceptedLink(link *transport.Link) error {
 	if err := p.sendHello(link, hello.IsBulk); err != nil {
 		return err
 	}
-	return p.serveLink(link, hello)
+	return p.serveLink(link, hello, false)
 }
 
-func (p *peerLinks) serveLink(link *transport.Link, hello *logpb.Hello) error {
+func (p *peerLinks) serveLink(link *transport.Link, hello *logpb.Hello, isDialed bool) error {
 	if expected := p.node.options.ClusterID; hello.ClusterId != expected {
 		return fmt.Errorf("node %q belongs to cluster %q, expected %q", hello.Name, hello.ClusterId, expected)
 	}
 	key := route{strings.Clone(hello.Name), hello.IsBulk}
-	added := &peerLink{Link: link, roundTrip: roundTripMeter{origin: time.Now()}}
+	added := &peerLink{Link: link, isDialed: isDialed, roundTrip: roundTripMeter{origin: time.Now()}}
 	p.mutex.Lock()
 	p.links[key] = append(p.links[key], added)
 	p.mutex.Unlock()
@@ -139,6 +140,9 @@ func (p *peerLinks) serveLink(link *transport.Link, hello *logpb.Hello) error {
 		if err := decompressEntries(envelope.Raft); err != nil {
 			return err
 		}
+		if envelope.Report != nil && p.isUnreachedReplacement(key.name) {
+			continue
+		}
 		if envelope.Probe == nil {
 			withReplica(func(r *replica.Replica) { r.Receive(envelope) })
 			continue
@@ -147,6 +151,18 @@ func (p *peerLinks) serveLink(link *transport.Link, hello *logpb.Hello) error {
 		added.roundTrip.recordProbe(time.Now(), envelope.Probe)
 		p.mutex.Unlock()
 	}
+}
+
+// isUnreachedReplacement reports whether name is a replacement that has not answered at its recorded address. It
+// could catch up over the links that it has dialed, but a mistyped address can be corrected only until it has the vote.
+func (p *peerLinks) isUnreachedReplacement(name string) (isUnreached bool) {
+	p.mutex.Lock()
+	isReached := slices.ContainsFunc(p.links[route{name: name}], func(link *peerLink) bool { return link.isDialed })
+	p.mutex.Unlock()
+	if !isReached {
+		p.node.withReplica(func(r *replica.Replica) { isUnreached = r.IsReplacement(name) })
+	}
+	return isUnreached
 }
 
 // probeLinks sends a probe on each link for entries, and returns the known round trips by the

@@ -87,11 +87,11 @@ func TestLostMajorityNeedsForcedRecovery(t *testing.T) {
 	c.wipe(others[1])
 	c.start(c.nodes...)
 	waitForReason(t, survivor, "lost their data")
-	if err := raftlog.ForceRecovery(survivor.getLogDirectory()); err == nil || !strings.Contains(err.Error(), "lock") {
+	if err := raftlog.ForceRecovery(survivor.getLogDirectory(), nil); err == nil || !strings.Contains(err.Error(), "lock") {
 		t.Fatalf("ForceRecovery of a running node returned %v, expected a lock error", err)
 	}
 	c.stop(survivor)
-	require.NoError(t, raftlog.ForceRecovery(survivor.getLogDirectory()))
+	require.NoError(t, raftlog.ForceRecovery(survivor.getLogDirectory(), nil))
 	c.start(survivor)
 	c.waitUntilHealthy()
 	if _, term := c.waitForLeader(); term < oldTerm+1000 {
@@ -103,6 +103,18 @@ func TestLostMajorityNeedsForcedRecovery(t *testing.T) {
 	c.start(others[0])
 	if err := c.waitForExit(others[0]); !errors.Is(err, replica.ErrSuperseded) {
 		t.Fatalf("a node with data from before the recovery returned %v, expected ErrSuperseded", err)
+	}
+}
+
+func TestOldMajorityWithItsOwnLeaderStopsAfterAForcedRecovery(t *testing.T) {
+	c := startCluster(t, 3)
+	survivor, others := c.nodes[0], c.nodes[1:]
+	c.stop(survivor)
+	c.commit(1, 100)
+	require.NoError(t, raftlog.ForceRecovery(survivor.getLogDirectory(), nil))
+	c.start(survivor)
+	for _, node := range others {
+		require.ErrorIs(t, c.waitForExit(node), replica.ErrSuperseded)
 	}
 }
 

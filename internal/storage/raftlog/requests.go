@@ -94,8 +94,8 @@ func (n *Node) CancelReplacement(newName string) (err error) {
 // CheckSafeToStop returns nil if the cell keeps a working quorum when the named
 // node stops, and otherwise the reason. Only the leader can tell, and its
 // answer can be up to ActivityTimeout old.
-func (n *Node) CheckSafeToStop(name string) (err error) {
-	n.withReplica(func(r *replica.Replica) { err = r.CheckSafeToStop(name) })
+func (n *Node) CheckSafeToStop(name string, stoppingNames ...string) (err error) {
+	n.withReplica(func(r *replica.Replica) { err = r.CheckSafeToStop(name, stoppingNames...) })
 	return err
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -63,6 +64,11 @@ func (r *Replica) admitLearner(report *logpb.Report) {
 	r.proposeMembership(addLearner(r.membership, report.Name, report.Id))
 }
 
+// IsReplacement reports whether name is a member that has yet to take another one's vote.
+func (r *Replica) IsReplacement(name string) bool {
+	return findMemberByName(r.membership, name).GetReplaces() != ""
+}
+
 // ReplaceMember proposes that replacement take the vote of oldName once it has
 // started and caught up. The proposal can be lost; the call is idempotent, and
 // is to be repeated until Status shows the result.
@@ -115,8 +121,8 @@ func (r *Replica) CancelReplacement(newName string) error {
 }
 
 // CheckSafeToStop returns nil if the cell keeps a quorum of voters that are
-// active and caught up when the named node stops, and otherwise the reason.
-func (r *Replica) CheckSafeToStop(name string) error {
+// active and caught up when the named node and those in stoppingNames stop, and otherwise the reason.
+func (r *Replica) CheckSafeToStop(name string, stoppingNames ...string) error {
 	if r.leadership == nil {
 		return ErrNotLeader
 	}
@@ -133,7 +139,7 @@ func (r *Replica) CheckSafeToStop(name string) error {
 		if member.Name == name {
 			continue
 		}
-		if r.isCaughtUp(member.VoterId) {
+		if r.isCaughtUp(member.VoterId) && !slices.Contains(stoppingNames, member.Name) {
 			remainingCount++
 		} else {
 			unavailable = append(unavailable, member.Name)
@@ -144,7 +150,7 @@ func (r *Replica) CheckSafeToStop(name string) error {
 	}
 	reason := fmt.Sprintf("%d of %d voters would remain, and a quorum is %d", remainingCount, voterCount, voterCount/2+1)
 	if len(unavailable) > 0 {
-		reason += "; down or catching up: " + strings.Join(unavailable, ", ")
+		reason += "; stopping, down or catching up: " + strings.Join(unavailable, ", ")
 	}
 	return errors.New(reason)
 }

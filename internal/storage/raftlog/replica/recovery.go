@@ -69,10 +69,23 @@ func (r *Replica) tickRecovery() {
 		r.recovery.loggedReason = r.recovery.waitReason
 		r.config.Logger.Warn("still without a leader", "reason", r.recovery.waitReason)
 	}
+	if r.leadership != nil && r.ticks%reportTicks == 0 {
+		r.reportToSilentMembers()
+	}
 	if (r.raft == nil || r.ticks-r.election.contactTick > electionTicks) && r.ticks%reportTicks == 0 && r.canReport() {
 		envelope := &logpb.Envelope{Report: r.buildReport(true)}
 		for _, contact := range r.ListContacts() {
 			r.environment.Send(contact.Name, envelope)
+		}
+	}
+}
+
+// reportToSilentMembers compares generations with the members that do not follow this leader. They
+// may follow one from before or after a forced recovery, and a node with a leader sends no reports.
+func (r *Replica) reportToSilentMembers() {
+	for _, member := range r.membership.Members {
+		if !slices.ContainsFunc([]uint64{member.VoterId, member.OutgoingId, member.LearnerId}, r.isActive) {
+			r.environment.Send(member.Name, &logpb.Envelope{Report: r.buildReport(true)})
 		}
 	}
 }

@@ -151,6 +151,7 @@ func TestCheckersCatchAnOldDiskThatIsVouchedFor(t *testing.T) {
 			behind.stop()
 			w.expectCommit(time.Second)
 			forEach([]*machine{leader, rolledBack}, (*machine).cutPower)
+			w.runUntil(w.now + 100*time.Millisecond) // a heartbeat still in flight would expose the old disk
 			if rolledBack.disk = rolledBack.backups[1].disk; restoresMemory {
 				rolledBack.witnessed = rolledBack.backups[1].witnessed
 			}

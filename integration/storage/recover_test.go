@@ -1,0 +1,121 @@
+//go:build linux
+
+package storage
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/storage/datadir"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+const survivorName = "log-0-1"
+
+// saveDirectory returns a function that gives directory its present content again.
+func saveDirectory(t *testing.T, directory string) (rollBack func()) {
+	saved := filepath.Join(t.TempDir(), "saved")
+	require.NoError(t, os.CopyFS(saved, os.DirFS(directory)))
+	return func() {
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.Rename(saved, directory))
+	}
+}
+
+// recoverFirstCell starts a stopped cluster in which only the survivor has data of cell 0.
+func (c *cluster) recoverFirstCell() *cluster {
+	runCommand(c.t, c.binary, "recover", "--data-dir", c.layout.GetDataDirectory(survivorName), "--accept-data-loss")
+	for _, name := range []string{"log-0-2", "log-0-3"} {
+		require.NoError(c.t, os.RemoveAll(c.layout.GetDataDirectory(name)))
+	}
+	return startCluster(c.t, c.binary, c.layout, c.stages)
+}
+
+func TestRecoveryLeavesAGapIfTheLedgerIsAheadOfTheLog(t *testing.T) {
+	t.Parallel()
+	c, _ := startGrowingCluster(t, "24h")
+	c.kill()
+	rollBackLog := saveDirectory(t, datadir.GetLogDirectory(c.layout.GetDataDirectory(survivorName)))
+	c = startCluster(t, c.binary, c.layout, c.stages)
+	c.submit("first", true)
+	testwait.Until(t, "the survivor has caught up", func() bool {
+		return exec.CommandContext(t.Context(), c.binary, c.addAdminFlags("status", "--safe-to-stop", "log-0-2")...).Run() == nil
+	})
+	c.stop(survivorName) // it persists its ledger
+	c.kill()
+	rollBackLog()
+
+	c = c.recoverFirstCell()
+	c.submit("second", true)
+	feed, err := c.admin.Feed(0).GetStatus(c.newContext())
+	require.NoError(t, err)
+	require.Len(t, feed.Gaps, 1)
+}
+
+func TestRecoveredCellDeniesNoKeyOfACellWhoseAdditionItHasLost(t *testing.T) {
+	t.Parallel()
+	c, grownFile := startGrowingCluster(t, "24h")
+	c.kill()
+	rollBackSurvivor := saveDirectory(t, c.layout.GetDataDirectory(survivorName))
+	c = startCluster(t, c.binary, c.layout, c.stages)
+	c.addCell(grownFile)
+	key := findMovingKey("new")
+	expected := c.submit(key, true)
+	c.kill()
+	rollBackSurvivor()
+
+	c = c.recoverFirstCell()
+	token, err := c.layout.ReadToken(provision.ClientTokenName)
+	require.NoError(t, err)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.url+"/v1/streams/"+streamName+"/requests/"+key, http.NoBody)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	testwait.Until(t, "the answer names the repair", func() bool {
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NotContains(t, string(body), pb.CodeNotFound)
+		return strings.Contains(string(body), "vireo cell add")
+	})
+	c.kill()
+	c.installTopology(c.layout.GetRoleDirectory(pki.RoleLog), pki.RoleGateway)
+	c = startCluster(t, c.binary, c.layout, c.stages)
+	runCommand(t, c.binary, c.addAdminFlags("cell", "add", "--config", grownFile)...)
+	require.Equal(t, expected, c.submit(key, true))
+}
+
+func TestCellInitChecksTheMembersAndCanFollowARegistrationOfEmptyNodes(t *testing.T) {
+	t.Parallel()
+	c, grownFile := startGrowingCluster(t, "24h")
+	buildInit := func(file, output string) []string {
+		return c.addAdminFlags("cell", "init", "--config", file, "--output-dir", output)
+	}
+	expectFailure(t, `lacks the cell's log node "log-0-3"`, c.binary, buildInit(editClusterFile(t, grownFile, "log-0-3", "replaced"), t.TempDir())...)
+	output := t.TempDir()
+	runCommand(t, c.binary, buildInit(grownFile, output)...)
+	c.installTopology(output, pki.RoleLog)
+	for _, name := range []string{"log-1-1", "log-1-2", "log-1-3"} {
+		c.startNode(pki.RoleLog, name, "--data-dir", c.layout.GetDataDirectory(name))
+	}
+	testwait.Until(t, "the cell is registered", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // the command waits for a leader of the new cell
+		defer cancel()
+		require.Error(t, exec.CommandContext(ctx, c.binary, c.addAdminFlags("cell", "add", "--config", grownFile)...).Run())
+		return len(c.fetchChain(0).AddedCells) > 0
+	})
+	runCommand(t, c.binary, buildInit(grownFile, t.TempDir())...)
+}

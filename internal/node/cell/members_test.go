@@ -1,0 +1,66 @@
+package cell_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+func TestLogNodeIsNotTakenForOneOfAnotherCell(t *testing.T) {
+	c := startCell(t, "none")
+	dialer := transport.Dialer{Credentials: c.loadRole(pki.RoleDispatcher).Credentials}
+	_, err := dialer.RestrictToCell(1).Dial(t.Context(), c.address, transport.ChannelDispatch)
+	require.ErrorContains(t, err, "belongs to cell 0")
+	_, err = pb.NewMembersClient(c.connectControl()).GetMemberStates(t.Context(), &pb.GetMemberStatesRequest{Cell: 1})
+	require.ErrorContains(t, err, "belongs to cell 0")
+}
+
+func TestReplacementAtAnAliasOfAMemberIsRefused(t *testing.T) {
+	c := startCell(t, "none")
+	connectAdmin(t, c)
+	request := &pb.ReplaceMemberRequest{OldName: c.name, NewName: "new", NewAddress: strings.Replace(c.address, "127.0.0.1", "localhost", 1)}
+	_, err := pb.NewMembersClient(c.connectControl()).ReplaceMember(t.Context(), request)
+	require.ErrorContains(t, err, `belongs to log node "log-0"`)
+}
+
+func TestEveryMemberAnnouncesTheAddressesOfItsCell(t *testing.T) {
+	for _, member := range startMembers(t, 3, "none") {
+		link := member.dial(pki.RoleGateway, transport.ChannelGateway, &wire.FromGateway{Hello: &wire.GatewayHello{CellCount: 1}})
+		for message := new(wire.ToGateway); len(message.Leadership.GetMemberAddresses()) < 3; {
+			require.NoError(t, link.Receive(message))
+		}
+	}
+}
+
+func TestStatusOmitsADrainingGateway(t *testing.T) {
+	c := startCell(t, "none")
+	gateway := c.connectGateway()
+	_, admin := connectAdmin(t, c)
+	require.NoError(t, gateway.link.Write(&wire.FromGateway{Term: gateway.term, Demand: &wire.Demand{}, IsDraining: true}))
+	gateway.submit("key", "payload") // the node reads a link in order
+	status, err := admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
+	require.NoError(t, err)
+	require.Empty(t, status.Gateways)
+}
+
+func TestStoppingMemberIsNotCountedForAQuorum(t *testing.T) {
+	members := startMembers(t, 3, "none")
+	checkSafety := func(name string) (safety *pb.StopSafety) {
+		testwait.Until(t, "a leader answers", func() bool {
+			leaderIndex, _ := connectAdmin(t, members...)
+			safety, _ = pb.NewMembersClient(members[leaderIndex].connectControl()).CheckSafeToStop(t.Context(), &pb.CheckSafeToStopRequest{Name: name})
+			return safety != nil
+		})
+		return safety
+	}
+	testwait.Until(t, "a stop is safe", func() bool { return checkSafety(members[1].name).Safe })
+	members[0].node.AnnounceStop()
+	require.False(t, checkSafety(members[1].name).Safe)
+}
