@@ -75,6 +75,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			l.post(func() { current.removeWaiters(message.AbandonedTags...) })
 		}
 		if message.Demand != nil {
+			gateway.isDraining.Store(message.IsDraining)
 			l.post(func() { l.grantCredit(gateway, message.Demand) })
 		}
 		if len(message.Refusals) > 0 {

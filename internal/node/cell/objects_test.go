@@ -6,9 +6,12 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +23,10 @@ import (
 	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/storage/datadir"
+	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/objectstore"
+	"example.com/vireo/internal/storage/raftlog"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -70,6 +76,16 @@ func (c *testCell) addObjectStore(settings *pb.ObjectStore) (edited *pb.Chain) {
 	return edited
 }
 
+// writeObject stores an object of cell that no request refers to.
+func writeObject(t *testing.T, store *objectstore.Store, cell int) (isRemoved func() bool) {
+	object, err := store.Write(t.Context(), objectname.New(store.GetOwner(cell), streamName, "key"), strings.NewReader("content"), nil)
+	require.NoError(t, err)
+	return func() bool {
+		_, err := store.ReadAll(t.Context(), streamName, object)
+		return errors.Is(err, objectstore.ErrLost)
+	}
+}
+
 func TestCellThatWasNeverAddedRemovesNoObject(t *testing.T) {
 	c := startCell(t, "none")
 	chain := c.addObjectStore(&pb.ObjectStore{Url: "file://" + t.TempDir(), MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
@@ -91,17 +107,9 @@ func TestCellThatWasNeverAddedRemovesNoObject(t *testing.T) {
 
 	store, err := objectstore.NewOpener(cluster.ClusterID, "").GetStore(t.Context(), chain)
 	require.NoError(t, err)
-	writeObject := func(cell int) (isRemoved func() bool) {
-		object, err := store.Write(t.Context(), objectname.New(store.GetOwner(cell), streamName, "key"), strings.NewReader("content"), nil)
-		require.NoError(t, err)
-		return func() bool {
-			_, err := store.ReadAll(t.Context(), streamName, object)
-			return errors.Is(err, objectstore.ErrLost)
-		}
-	}
-	isRemoved := writeObject(1)
+	isRemoved := writeObject(t, store, 1)
 	for range 10 {
-		testwait.Until(t, "the active cell sweeps", writeObject(0))
+		testwait.Until(t, "the active cell sweeps", writeObject(t, store, 0))
 	}
 	require.False(t, isRemoved())
 }
@@ -129,4 +137,24 @@ func TestSweepContinuesAfterUndeletableObjects(t *testing.T) {
 	url := "s3://bucket?region=test&anonymous=true&use_path_style=true&endpoint=" + server.URL
 	c.addObjectStore(&pb.ObjectStore{Url: url, MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
 	testwait.Until(t, "the last listed object is deleted", isLastDeleted.Load)
+}
+
+func TestLogFromBeforeAForcedRecoveryRemovesNoObject(t *testing.T) {
+	c := startCell(t, "none")
+	chain := c.addObjectStore(&pb.ObjectStore{Url: "file://" + t.TempDir(), MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
+	store, err := objectstore.NewOpener(c.loadRole(pki.RoleLog).ClusterID, "").GetStore(t.Context(), chain)
+	require.NoError(t, err)
+	c.stop()
+	dataDirectory, oldDirectory := c.layout.GetDataDirectory(c.name), filepath.Join(t.TempDir(), "old")
+	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(dataDirectory)))
+	entry, err := ledger.NewDataLossEntry(time.Now()).MarshalVT()
+	require.NoError(t, errors.Join(err, raftlog.ForceRecovery(datadir.GetLogDirectory(dataDirectory), nil, entry)))
+	c.start()
+	testwait.Until(t, "the recovered log sweeps", writeObject(t, store, 0))
+
+	c.stop()
+	require.NoError(t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(oldDirectory, dataDirectory)))
+	c.start()
+	connectAdmin(t, c)
+	require.Never(t, writeObject(t, store, 0), 2*time.Second, 50*time.Millisecond)
 }

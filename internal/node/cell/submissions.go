@@ -129,7 +129,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		return
 	}
 	var absentTags, movedTags []uint64
-	fence := l.node.identity.getFence(l.chain)
+	fence, possibleFence := l.node.identity.getFence(l.chain), l.getPossibleFence()
 	for index, submission := range batch.submissions {
 		candidate := batch.candidates[index]
 		caller := waiter{gateway: batch.gateway, tag: submission.Tag, waitForOutcome: submission.WaitForOutcome}
@@ -148,6 +148,8 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 				"the key is not stored, but the first attempt may have run and expired under the retention that the stream had then")
 		case fence.Excludes(digest):
 			movedTags = append(movedTags, submission.Tag)
+		case possibleFence != fence && possibleFence.Excludes(digest):
+			l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeUnavailable, l.describeLostFence())
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT && objectRefusal != "":
 			l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeUnavailable, objectRefusal)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:

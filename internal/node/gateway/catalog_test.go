@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -35,10 +36,19 @@ func TestTokenCannotRevokeItselfInOneOfSeveralCells(t *testing.T) {
 func TestGatewayWithoutALeaderDeniesNothingThatItMayHaveMissed(t *testing.T) {
 	cluster := startCluster(t, 1)
 	g := cluster.startGateway(Options{})
+	sdk := dialClient(t, everyStreamToken, g)
 	cluster.cell.electLeader(-1)
 	g.waitForState(pb.GatewayState_GATEWAY_STATE_NO_LEADER)
 	for _, token := range []string{"new-token", everyStreamToken} {
 		require.Equal(t, "unknown", g.send(http.MethodGet, "/v1/streams/new/requests/key", token, "", nil).Status)
 	}
 	require.Equal(t, "refused", g.post("", "key", strings.Repeat("x", pb.MaxPayloadBytes+1)).Status)
+	answer, _ := sdk.Submit(t.Context(), client.Request{Stream: "new"})
+	require.Equal(t, client.StatusRefused, answer.Status)
+	_, err := pb.NewFeedClient(sdk.Conn()).GetFeedStatus(t.Context(), &pb.GetFeedStatusRequest{Stream: "new"})
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	download, err := pb.NewObjectsClient(sdk.Conn()).Download(t.Context(), &pb.DownloadRequest{Stream: "new"})
+	require.NoError(t, err)
+	_, err = download.Recv()
+	require.Equal(t, codes.Unavailable, status.Code(err))
 }

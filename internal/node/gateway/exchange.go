@@ -123,7 +123,9 @@ func (e *exchange) receiveCalls() error {
 		for _, message := range batch.Calls {
 			c, cause := e.gateway.newCall(e.token, message, receivedAt)
 			if cause != nil {
-				e.sendReply(&pb.Reply{Tag: message.Tag, Status: pb.Status_STATUS_ERROR, Error: cause}, 0, true)
+				reply := newLocalReply(message, cause)
+				reply.Tag = message.Tag
+				e.sendReply(reply, 0, true)
 				continue
 			}
 			c.responder = e

@@ -43,9 +43,9 @@ func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *
 	chain := g.catalogs.current.Load().chain
 	body.maxBytes = chain.ObjectStore.GetMaxPayloadBytes()
 	if chain.ObjectStore == nil {
-		return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewPayloadTooLargeError()}
+		return c.rejectUpload(pb.NewPayloadTooLargeError())
 	} else if body.declaredBytes > body.maxBytes {
-		return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: newTooLargeError(body.maxBytes)}
+		return c.rejectUpload(newTooLargeError(body.maxBytes))
 	}
 	if code := c.predictRefusal(); code != "" {
 		return c.route.declineUpload(c, code, c.describeRefusal(code))
@@ -66,11 +66,8 @@ func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *
 		// A client that leaves fails the next read. The store then needs a live context to drop the parts.
 		c.request.PayloadObject, err = store.Write(context.WithoutCancel(ctx), name, body, c.route.committedIndex.Load)
 	}
-	if body.failure.GetCode() == pb.CodeUnavailable {
-		return c.route.declineUpload(c, pb.CodeUnavailable, body.failure.Message)
-	}
 	if cause := cmp.Or(body.failure, g.checkAccess(body.authorization, c.stream.Name)); cause != nil {
-		return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}
+		return c.rejectUpload(cause)
 	} else if err != nil {
 		return c.route.declineUpload(c, pb.CodeUnavailable, g.reportStoreError(err).Message)
 	}
@@ -95,6 +92,17 @@ func (c *call) predictRefusal() string {
 		return pb.CodeUnavailable
 	}
 	return ""
+}
+
+// rejectUpload returns the reply to an upload that has failed with cause. A size limit is final only if the chain is current.
+func (c *call) rejectUpload(cause *pb.Error) *pb.Reply {
+	if cause.Code == pb.CodePayloadTooLarge {
+		cause = c.route.gateway.catalogs.current.Load().confirmDenial(cause.Code, cause.Message)
+	}
+	if cause.Code == pb.CodeUnavailable {
+		return c.route.declineUpload(c, cause.Code, cause.Message)
+	}
+	return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}
 }
 
 // declineUpload returns the reply to a call that will not be started.
@@ -139,7 +147,7 @@ func (g *Gateway) openResult(ctx context.Context, stream string, object *pb.Obje
 	}
 	d.release()
 	if errors.Is(err, objectstore.ErrForeign) || errors.Is(err, objectstore.ErrNotConfigured) {
-		return nil, &pb.Error{Code: pb.CodeNotFound, Message: objectstore.ErrForeign.Error()}
+		return nil, g.catalogs.current.Load().confirmDenial(pb.CodeNotFound, objectstore.ErrForeign.Error())
 	}
 	return nil, g.reportStoreError(err)
 }

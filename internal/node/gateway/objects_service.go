@@ -93,7 +93,9 @@ func (s objectsService) Download(request *pb.DownloadRequest, stream pb.Objects_
 		token = &pb.Token{Streams: []string{config.AllStreams}}
 	}
 	entry, cause := g.catalogs.current.Load().findStream(token, request.Stream)
-	if cause != nil {
+	if cause.GetCode() == pb.CodeUnavailable {
+		return convertDownloadError(cause)
+	} else if cause != nil {
 		return status.Error(codes.PermissionDenied, cause.Message)
 	}
 	result, cause := g.openResult(stream.Context(), entry.Name, request.Object)

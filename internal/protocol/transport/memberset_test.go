@@ -1,10 +1,14 @@
 package transport
 
 import (
+	"context"
+	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -17,4 +21,21 @@ func TestOnlyTheNewestLeaderRemovesAnAddress(t *testing.T) {
 	require.NotContains(t, set.peers.addresses, "old")
 	set.HandleLeadership("a", &wire.Leadership{Term: 1, Leading: true, MemberAddresses: before})
 	require.Contains(t, set.peers.addresses, "new")
+}
+
+func TestSecondAddressOfALogNodeGetsNoLink(t *testing.T) {
+	authority, logger := mustSucceed(pki.NewAuthority()), slog.New(slog.DiscardHandler)
+	mux := mustSucceed(ListenAsLogNode(&wire.LogNodeIdentity{Name: "log"}, "127.0.0.1:0", mustSucceed(authority.Issue(pki.RoleLog)), logger))
+	defer mux.Close()
+	address, dialer := mux.Addr().String(), Dialer{Credentials: mustSucceed(authority.Issue(pki.RoleGateway))}
+	var aliasError error
+	var set *MemberSet
+	set = NewMemberSet(dialer, ChannelGateway, 0, nil, func(ctx context.Context, linkedAddress string, _ *Link) error {
+		if linkedAddress == address {
+			_, aliasError = set.peers.serveLink(ctx, strings.Replace(address, "127.0.0.1", "localhost", 1))
+		}
+		return nil
+	}, logger)
+	_, _ = set.peers.serveLink(t.Context(), address)
+	require.ErrorContains(t, aliasError, "already linked at "+address)
 }

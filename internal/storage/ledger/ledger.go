@@ -86,7 +86,7 @@ func Open(directory string, options Options) (*Ledger, error) {
 	l.progress.failure, l.progress.fail = context.WithCancelCause(context.Background())
 	var err error
 	if l.lock, err = lockDirectory(l.options.FS, directory); err != nil {
-		return nil, fmt.Errorf("lock the ledger in %s: %w", directory, err)
+		return nil, fmt.Errorf("lock the ledger in %s, which another process may be using: %w", directory, err)
 	}
 	if err = l.prepareStore(); err == nil {
 		err = l.startEngine()

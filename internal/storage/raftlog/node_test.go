@@ -317,3 +317,19 @@ func TestSecondStopIsUnsafe(t *testing.T) {
 	})
 	testwait.Until(t, "stopping the stopped node is safe", func() bool { return leader.CheckSafeToStop(followers[0].Name) == nil })
 }
+
+func TestReplacementAtAMistypedAddressGetsNoVote(t *testing.T) {
+	c := startCluster(t, 3)
+	leader, _ := c.waitForLeader()
+	old, replacement, unused := c.listOthers(leader)[0], c.addNode(), c.addNode()
+	c.start(replacement)
+	waitForReason(t, replacement, "not a member")
+	replaceMember := func(address string) (members []raftlog.MemberStatus) {
+		leader, _ := c.waitForLeader()
+		_ = leader.ReplaceMember(old.Name, raftlog.Member{Name: replacement.Name, Address: address}) // the caller repeats it
+		return leader.Status().Members
+	}
+	testwait.Until(t, "the replacement is logged", func() bool { return len(replaceMember(unused.Address)) == 4 })
+	require.Never(t, func() bool { return len(leader.Status().Members) == 3 }, 2*time.Second, 10*time.Millisecond)
+	testwait.Until(t, "the corrected replacement has finished", func() bool { return len(replaceMember(replacement.Address)) == 3 })
+}
