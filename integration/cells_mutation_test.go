@@ -12,17 +12,17 @@ import (
 
 // cellMutant is a fault in the addition of a cell, with the test that must fail and a pattern of its output.
 type cellMutant struct {
-	edit
+	edits                                []edit
 	directory, testName, expectedPattern string
 }
 
 func listCellMutants() map[string]cellMutant {
 	breakModel := func(original, replacement string) cellMutant {
 		change := edit{"internal/protocol/slot/ownership.go", original, replacement}
-		return cellMutant{change, "./internal/protocol/slot", "ModelAccepts", `seed \d+, step`}
+		return cellMutant{[]edit{change}, "./internal/protocol/slot", "ModelAccepts", `seed \d+, step`}
 	}
-	breakCluster := func(testName, path, original, replacement string) cellMutant {
-		return cellMutant{edit{"internal/" + path, original, replacement}, "./integration/storage", testName, "accepted twice"}
+	breakCluster := func(testName, path, original, replacement string, otherEdits ...edit) cellMutant {
+		return cellMutant{append(otherEdits, edit{"internal/" + path, original, replacement}), "./integration/storage", testName, "accepted twice"}
 	}
 	return map[string]cellMutant{
 		"a call skips the previous owners":     breakModel("path.First = cell", "_ = cell"),
@@ -34,7 +34,9 @@ func listCellMutants() map[string]cellMutant {
 		"moved keys expire while one is unfinished": breakCluster("PreviousOwnerIsNotNeeded",
 			"storage/ledger/movedkeys.go", "err != nil || fence.Excludes", "err != nil && fence.Excludes"),
 		"a restore keeps each cell's own fence": breakCluster("KeysKeepTheirRequests",
-			"ops/backup/plan.go", "chain.Version++", "chain.Version++; chain.AddedCells = chain.AddedCells[:len(stored.AddedCells)]"),
+			"ops/backup/plan.go", "chain.Version++", "chain.Version++; chain.AddedCells = chain.AddedCells[:len(stored.AddedCells)]",
+			// The leader would notice the missing fence, and hold the keys back.
+			edit{"internal/node/cell/submissions.go", "possibleFence != fence &&", "false &&"}),
 	}
 }
 
@@ -44,7 +46,7 @@ func TestCellMutantsAreCaught(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", mutant.directory, "-run", mutant.testName)
 			// The variable also reaches the test's own build of vireo.
-			flags := "GOFLAGS=" + os.Getenv("GOFLAGS") + " -overlay=" + writeOverlay(t, t.TempDir(), []edit{mutant.edit})
+			flags := "GOFLAGS=" + os.Getenv("GOFLAGS") + " -overlay=" + writeOverlay(t, t.TempDir(), mutant.edits)
 			command.Dir, command.Env = "..", append(os.Environ(), flags)
 			output, err := command.CombinedOutput()
 			require.Error(t, err)
