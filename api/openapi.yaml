@@ -29,6 +29,11 @@ paths:
           in: header
           description: Passed on with traceparent, up to the last entry that ends within 512 bytes.
           schema: {type: string}
+        - name: Vireo-Elapsed-Ms
+          in: header
+          description: The part of the deadline that the client has used before this attempt. Unlike elapsed_ms, it does not mark a resend.
+          schema: {type: number, minimum: 0}
+        - $ref: "#/components/parameters/waitMs"
         - name: size_bytes
           in: query
           description: The size of the document that the payload refers to. The default is the length of the body.
@@ -86,6 +91,7 @@ paths:
           in: query
           description: The time since the request's first attempt. Without it, the outcome is late.
           schema: {type: number, minimum: 0}
+        - $ref: "#/components/parameters/waitMs"
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
         "202": {$ref: "#/components/responses/Accepted"}
@@ -105,6 +111,11 @@ paths:
         - $ref: "#/components/parameters/stream"
         - {name: key, in: path, required: true, description: "The idempotency key, percent-encoded.", schema: {type: string}}
         - {name: elapsed_ms, in: query, description: As for getRequest., schema: {type: number, minimum: 0}}
+        - $ref: "#/components/parameters/waitMs"
+        - name: Vireo-Request-Id
+          in: header
+          description: The request_id to cancel. If the key names another request, nothing is cancelled, and the answer is not_found.
+          schema: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
         "202": {$ref: "#/components/responses/Accepted"}
@@ -200,6 +211,11 @@ components:
       in: path
       required: true
       schema: {type: string}
+    waitMs:
+      name: Vireo-Wait-Ms
+      in: header
+      description: Ends a wait for the outcome with 202 this long after the accept.
+      schema: {type: number, minimum: 0.001}
   headers:
     RetryAfter:
       description: Seconds to wait before the next attempt. Absent where no wait helps, that is with resend_expired, a deadline below the stream's minimum, or a document predicted to take over twice its deadline.
@@ -211,7 +227,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Outcome"}
     Accepted:
-      description: Durably logged and not finished. A call that waits for the outcome gets this 30 s after the deadline, or when the gateway stops.
+      description: Durably logged and not finished. A call that waits for the outcome gets this 30 s after the deadline, after Vireo-Wait-Ms, or when the gateway stops.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Accepted"}
@@ -287,7 +303,7 @@ components:
         key: {type: string}
         request_id: {type: string}
         status: {type: string, enum: [accepted]}
-        duplicate: {type: boolean, description: "As in Outcome. Only for a payload above 262,144 bytes."}
+        duplicate: {type: boolean, description: "As in Outcome. Only with Vireo-Wait-Ms, or for a payload above 262,144 bytes."}
         error: {type: object, nullable: true, description: Always null.}
     Refused:
       type: object

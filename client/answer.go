@@ -85,7 +85,7 @@ type Answer struct {
 	// StageOrder holds the request's route as indexes of those names, unless they ascend. See pb.ListEnteredStages.
 	StageOrder []uint32
 	// StartedAt is the Request.StartedAt for a Resend or a Get that continues this call.
-	// It is zero after a Resend or a Get that had none.
+	// It is zero after a Resend or a Get that had none, and for a key that another call may have submitted.
 	StartedAt time.Time
 	// Elapsed is the time from Request.StartedAt to this answer.
 	Elapsed time.Duration

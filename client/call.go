@@ -32,7 +32,7 @@ type call struct {
 	isPayloadBorrowed bool
 	// isTimed means that request.StartedAt is known to be the key's first attempt.
 	isTimed bool
-	// firstAttemptAt is the value of Answer.StartedAt. It does not change.
+	// firstAttemptAt is zero if the call continues another at an unknown time. It does not change.
 	firstAttemptAt time.Time
 	// isInDoubt means that an attempt may have been accepted, which rules out a refusal.
 	isInDoubt    bool
@@ -49,6 +49,8 @@ type call struct {
 	lastCause      *Error
 
 	acceptedID atomic.Pointer[pb.RequestID]
+	// isAcceptedUntimed is set before acceptedID if another call may have made the first attempt.
+	isAcceptedUntimed atomic.Bool
 	// isAbandoned is set when a blocking caller has returned; it stops resends.
 	isAbandoned atomic.Bool
 }
@@ -154,15 +156,24 @@ func (c *call) recordAccepted(reply *pb.Reply) {
 	case !c.isInDoubt && !reply.Resent:
 		c.isTimed = false // another call made the first attempt, at an unknown time
 	}
+	c.isAcceptedUntimed.Store(!c.isTimed)
 	c.acceptedID.Store(reply.RequestId)
 	c.handler.HandleAccepted(reply.RequestId)
+}
+
+// getFirstAttemptTime returns the value of Answer.StartedAt. Any goroutine may call it.
+func (c *call) getFirstAttemptTime() time.Time {
+	if c.isAcceptedUntimed.Load() {
+		return time.Time{}
+	}
+	return c.firstAttemptAt
 }
 
 func (c *call) finishWithOutcome(reply *pb.Reply) {
 	answer := c.completeAnswer(convertOutcome(reply.Outcome))
 	answer.Duplicate = reply.Duplicate && (c.upload == nil || c.isDuplicate)
 	answer.Deadline = time.Duration(reply.DeadlineUs) * time.Microsecond
-	answer.Late = answer.CompletedLate || !c.isTimed || answer.Elapsed > answer.Deadline
+	answer.Late = answer.CompletedLate || reply.Overdue || !c.isTimed || answer.Elapsed > answer.Deadline
 	c.handler.HandleAnswer(answer)
 }
 
@@ -171,7 +182,7 @@ func (c *call) finish(answer Answer) { c.handler.HandleAnswer(c.completeAnswer(a
 func (c *call) completeAnswer(answer Answer) Answer {
 	answer.Key = c.request.Key
 	answer.RequestID = c.acceptedID.Load()
-	answer.StartedAt = c.firstAttemptAt
+	answer.StartedAt = c.getFirstAttemptTime()
 	answer.Elapsed = time.Since(c.request.StartedAt)
 	answer.Attempts = c.attemptCount
 	return answer

@@ -62,9 +62,11 @@ type Client struct {
 	gateways  []*gateway
 	resends   *resendQueue
 	nextIndex atomic.Uint64
-	layout    atomic.Pointer[pb.ClusterLayout]
-	cancel    context.CancelCauseFunc
-	tasks     sync.WaitGroup
+	// transferTimeout is how long an upload or a download may make no progress.
+	transferTimeout time.Duration
+	layout          atomic.Pointer[pb.ClusterLayout]
+	cancel          context.CancelCauseFunc
+	tasks           sync.WaitGroup
 }
 
 // Dial returns once a gateway has answered, and keeps connecting to all of
@@ -76,7 +78,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.ResendTimeout == 0 {
 		config.ResendTimeout = defaultResendTimeout
 	}
-	c := &Client{resends: newResendQueue(config.ResendTimeout)}
+	c := &Client{resends: newResendQueue(config.ResendTimeout), transferTimeout: defaultTransferTimeout}
 	for _, address := range config.Addresses {
 		gateway, err := newGateway(address, config)
 		if err != nil {
@@ -172,7 +174,7 @@ func (c *Client) waitForAnswer(ctx context.Context, call *call) (Answer, error) 
 	case <-ctx.Done():
 		call.isAbandoned.Store(true)
 		call.upload.release()
-		answer := Answer{Status: StatusUnknown, Key: call.request.Key, RequestID: call.acceptedID.Load(), StartedAt: call.firstAttemptAt}
+		answer := Answer{Status: StatusUnknown, Key: call.request.Key, RequestID: call.acceptedID.Load(), StartedAt: call.getFirstAttemptTime()}
 		if answer.RequestID != nil {
 			answer.Status = StatusAccepted
 		}
@@ -272,12 +274,15 @@ func (r routedConn) Invoke(ctx context.Context, method string, request, reply an
 	if session == nil {
 		return status.Error(codes.Unavailable, r.client.describeOutage().Message)
 	}
-	err := session.conn.Invoke(ctx, method, request, reply, options...)
+	return convertCallError(ctx, session.conn.Invoke(ctx, method, request, reply, options...))
+}
+
+func convertCallError(ctx context.Context, err error) error {
 	if status.Code(err) == codes.Canceled && ctx.Err() == nil {
 		// The session ended and closed its connection. Callers retry Unavailable.
 		return status.Error(codes.Unavailable, "the connection to the gateway was lost")
 	}
-	return err
+	return convertProxyError(err)
 }
 
 func (r routedConn) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -285,5 +290,18 @@ func (r routedConn) NewStream(ctx context.Context, description *grpc.StreamDesc,
 	if session == nil {
 		return nil, status.Error(codes.Unavailable, r.client.describeOutage().Message)
 	}
-	return session.conn.NewStream(ctx, description, method, options...)
+	stream, err := session.conn.NewStream(ctx, description, method, options...)
+	if err != nil {
+		return nil, convertCallError(ctx, err)
+	}
+	return routedStream{stream, func(err error) error { return convertCallError(ctx, err) }}, nil
+}
+
+type routedStream struct {
+	grpc.ClientStream
+	convertError func(error) error
+}
+
+func (s routedStream) RecvMsg(message any) error {
+	return s.convertError(s.ClientStream.RecvMsg(message))
 }

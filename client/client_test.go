@@ -22,6 +22,10 @@ import (
 // scriptedGateway answers each call with the result of respond, unless it is nil.
 type scriptedGateway struct {
 	pb.UnimplementedRequestsServer
+	pb.UnimplementedObjectsServer
+	// upload and download are set before the first call.
+	upload    func(pb.Objects_UploadServer) error
+	download  func(pb.Objects_DownloadServer) error
 	address   string
 	server    *grpc.Server
 	respond   func(*pb.Call) *pb.Reply
@@ -30,11 +34,12 @@ type scriptedGateway struct {
 	state     atomic.Int32
 }
 
-func startGateway(t *testing.T, respond func(*pb.Call) *pb.Reply) *scriptedGateway {
+func startGateway(t *testing.T, respond func(*pb.Call) *pb.Reply, options ...grpc.ServerOption) *scriptedGateway {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	g := &scriptedGateway{address: listener.Addr().String(), server: grpc.NewServer(), respond: respond}
+	g := &scriptedGateway{address: listener.Addr().String(), server: grpc.NewServer(options...), respond: respond}
 	pb.RegisterRequestsServer(g.server, g)
+	pb.RegisterObjectsServer(g.server, g)
 	go func() { _ = g.server.Serve(listener) }()
 	t.Cleanup(g.server.Stop)
 	return g

@@ -17,23 +17,23 @@ import (
 // maxPageResultBytes ends a page of a feed. Its last result may take it past this.
 const maxPageResultBytes = 16 << 20
 
-// downloadObject relies on the gateway to verify the content and to end a stalled transfer,
-// and on the session to notice a silent gateway.
+// downloadObject relies on the gateway to verify the content.
 func (s *session) downloadObject(ctx context.Context, stream string, object *pb.Object) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(s.ctx, cancel)()
-	request := &pb.DownloadRequest{Stream: stream, Object: object}
-	parts, err := pb.NewObjectsClient(s.transferConn).Download(ctx, request, grpc.ForceCodecV2(grpccodec.Codec{}))
 	var content []byte
-	for err == nil {
-		var part *pb.DownloadPart
-		part, err = parts.Recv()
-		if err == nil && content == nil {
-			content = make([]byte, 0, object.SizeBytes)
+	err := s.runTransfer(ctx, func(ctx context.Context, conn *grpc.ClientConn, recordProgress func()) error {
+		request := &pb.DownloadRequest{Stream: stream, Object: object}
+		parts, err := pb.NewObjectsClient(conn).Download(ctx, request, grpc.ForceCodecV2(grpccodec.Codec{}))
+		for err == nil {
+			var part *pb.DownloadPart
+			part, err = parts.Recv()
+			if err == nil && content == nil {
+				content = make([]byte, 0, object.SizeBytes)
+			}
+			content = append(content, part.GetData()...)
+			recordProgress()
 		}
-		content = append(content, part.GetData()...)
-	}
+		return err
+	})
 	if !errors.Is(err, io.EOF) {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (s *session) startDownload(call *call, reply *pb.Reply) {
 func (s *session) downloadResult(call *call, reply *pb.Reply) {
 	var err error
 	if !call.isAbandoned.Load() {
-		reply.Outcome.Result, err = s.downloadObject(s.ctx, call.request.Stream, reply.Outcome.ResultObject)
+		reply.Outcome.Result, err = s.downloadObject(s.transferContext, call.request.Stream, reply.Outcome.ResultObject)
 	}
 	switch status.Code(err) {
 	case codes.OK:

@@ -29,6 +29,8 @@ const minStreamBytes = 900 << 10
 type exchange struct {
 	stream pb.Requests_ExchangeClient
 	cancel context.CancelFunc
+	// signalReady is called at each pong, and at the end of the stream.
+	signalReady func()
 	// openedAt is the origin of the session's clock.
 	openedAt time.Time
 
@@ -48,7 +50,8 @@ type exchange struct {
 	sent map[uint64]*call
 }
 
-// openExchange does not wait for the gateway.
+// openExchange waits for the first pong, or the end of the stream. Without the gateway's clock, a call
+// would have no send time, and could be accepted after a delay in which its resend has run and expired.
 func (s *session) openExchange(ctx context.Context) (*exchange, error) {
 	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, pb.AcceptsObjectsKey, "true"))
 	stream, err := pb.NewRequestsClient(s.conn).Exchange(ctx, grpc.ForceCodecV2(grpccodec.Codec{}))
@@ -57,7 +60,11 @@ func (s *session) openExchange(ctx context.Context) (*exchange, error) {
 		return nil, err
 	}
 	e := &exchange{stream: stream, cancel: cancel, openedAt: s.openedAt, sent: make(map[uint64]*call), leaderlessSince: map[uint32]time.Time{}}
+	isReady := make(chan struct{})
+	e.signalReady = sync.OnceFunc(func() { close(isReady) })
 	s.tasks.Go(func() { s.serveExchange(ctx, e) })
+	_ = stream.Send(&pb.CallBatch{Ping: s.createPing()}) // a failure ends the stream
+	<-isReady
 	return e, nil
 }
 
@@ -90,6 +97,7 @@ func (e *exchange) addCalls(calls []*call, batch *pb.CallBatch, roundTripUs, max
 // serveExchange receives replies until the stream ends, and then passes its open calls on.
 // The session outlives a stream that had answered and that ended on a working connection.
 func (s *session) serveExchange(ctx context.Context, e *exchange) {
+	defer e.signalReady()
 	hasAnswered, err := s.receiveReplies(e)
 	isConnected := ctx.Err() == nil && s.conn.GetState() == connectivity.Ready
 	e.cancel()
@@ -142,6 +150,7 @@ func (s *session) receiveReplies(e *exchange) (hasAnswered bool, _ error) {
 			return true, err
 		}
 		if batch.Pong != 0 {
+			e.signalReady()
 			for _, call := range e.takeStalledCalls(batch.LeaderlessCells, s.client.resends.timeout) {
 				call.finishUnresolved(StatusUnknown, &Error{pb.CodeUnavailable, "the request's cell has had no leader for " + s.client.resends.timeout.String()})
 			}

@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// feedAttemptTimeout ends an attempt that a paused or isolated node holds.
-	feedAttemptTimeout = 5 * time.Second
-	feedRetryDelay     = 100 * time.Millisecond
+	// feedAttemptTimeout ends an attempt that a paused or isolated node holds. It doubles
+	// each time that it expires, up to maxFeedAttemptTimeout, since the cause may be a slow link.
+	feedAttemptTimeout    = 5 * time.Second
+	maxFeedAttemptTimeout = 320 * time.Second
+	feedRetryDelay        = 100 * time.Millisecond
 	// feedPollWait is how long ReadRange waits in one call for a new effect.
 	feedPollWait       = time.Second
 	feedReadAheadPages = 4
@@ -231,10 +233,13 @@ func (r *pageReader) readEffects(ctx context.Context, offset uint64) ([]*pb.Effe
 func callLeader[Request, Reply any](
 	ctx context.Context, feed Feed, wait time.Duration, method func(context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
 ) (Reply, error) {
-	for {
-		attemptContext, cancel := context.WithTimeout(ctx, wait+feedAttemptTimeout)
+	for timeout := feedAttemptTimeout; ; {
+		attemptContext, cancel := context.WithTimeout(ctx, wait+timeout)
 		reply, err := method(attemptContext, request)
 		cancel()
+		if status.Code(err) == codes.DeadlineExceeded {
+			timeout = min(2*timeout, maxFeedAttemptTimeout)
+		}
 		isGatewayStale := pb.IsUnknownCellError(err) && int(feed.cell) < feed.client.CountCells()
 		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded && !isGatewayStale {
 			return reply, err

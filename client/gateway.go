@@ -35,6 +35,7 @@ const (
 type gateway struct {
 	target      string
 	usesTLS     bool
+	credentials credentials.TransportCredentials
 	dialOptions []grpc.DialOption
 	// session is the newest open one that the gateway has answered, or nil.
 	session     atomic.Pointer[session]
@@ -55,8 +56,7 @@ func newGateway(address string, config Config) (*gateway, error) {
 	if usesTLS {
 		transportCredentials = credentials.NewTLS(config.TLS)
 	}
-	return &gateway{target: target, usesTLS: usesTLS, dialOptions: []grpc.DialOption{
-		grpc.WithTransportCredentials(transportCredentials),
+	return &gateway{target: target, usesTLS: usesTLS, credentials: transportCredentials, dialOptions: []grpc.DialOption{
 		grpc.WithPerRPCCredentials(bearerToken(config.Token)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(4 * windowBytes),
@@ -117,18 +117,14 @@ func (g *gateway) run(ctx context.Context, client *Client) {
 // runSession uses a new connection, because the previous one may lead to a
 // host that has vanished.
 func (g *gateway) runSession(ctx context.Context, client *Client, requestSuccessor func()) error {
-	conn, err := grpc.NewClient("passthrough:///"+g.target, g.dialOptions...)
+	conn, err := g.newConn()
 	if err != nil {
 		return err
 	}
 	defer func() { _ = conn.Close() }()
 	s := newSession(client, g, conn)
 	s.requestSuccessor = requestSuccessor
-	s.transferConn, err = grpc.NewClient(conn.Target(), g.dialOptions...)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = s.transferConn.Close() }()
+	defer s.transfers.close()
 	return s.run(ctx)
 }
 

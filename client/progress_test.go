@@ -60,10 +60,10 @@ func (*stalledGateway) Exchange(stream pb.Requests_ExchangeServer) error {
 	}
 }
 
-func dialStalledGateway(t *testing.T, resendTimeout time.Duration) *Client {
+func dialRequestsServer(t *testing.T, resendTimeout time.Duration, g pb.RequestsServer) *Client {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server, g := grpc.NewServer(), &stalledGateway{}
+	server := grpc.NewServer()
 	pb.RegisterRequestsServer(server, g)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
@@ -71,7 +71,72 @@ func dialStalledGateway(t *testing.T, resendTimeout time.Duration) *Client {
 }
 
 func TestAcceptedCallEndsAfterResendTimeoutWithoutALeader(t *testing.T) {
-	answer, err := dialStalledGateway(t, 100*time.Millisecond).Submit(newTimeoutContext(t), Request{Stream: "s"})
+	answer, err := dialRequestsServer(t, 100*time.Millisecond, &stalledGateway{}).Submit(newTimeoutContext(t), Request{Stream: "s"})
 	require.Equal(t, StatusAccepted, answer.Status)
 	require.ErrorContains(t, err, "no leader")
+}
+
+func TestDuplicateOfAnotherCallHasNoStartTime(t *testing.T) {
+	c := dialGateways(t, 0, startGateway(t, func(call *pb.Call) *pb.Reply {
+		return &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: &pb.RequestID{Term: 1}, Duplicate: call.Request.Key == "duplicate"}
+	}))
+	for _, key := range []string{"new", "duplicate"} {
+		answer, err := c.Submit(t.Context(), Request{Stream: "s", Key: key, NoWait: true})
+		require.NoError(t, err)
+		require.Equal(t, key == "duplicate", answer.StartedAt.IsZero())
+	}
+}
+
+func TestOverdueOutcomeIsLateWhateverTheStartTime(t *testing.T) {
+	c := dialGateways(t, 0, startGateway(t, func(call *pb.Call) *pb.Reply {
+		reply := newOutcomeReply(call)
+		reply.Overdue = true
+		return reply
+	}))
+	answer, err := c.Get(t.Context(), Request{Stream: "s", Key: "k", StartedAt: time.Now()})
+	require.NoError(t, err)
+	require.True(t, answer.Late)
+}
+
+func TestReplyForAReusedKeyReleasesItsCall(t *testing.T) {
+	open := newCall(Request{Stream: "s", Key: "k"}, true, nil)
+	open.acceptedID.Store(&pb.RequestID{Term: 1})
+	e := &exchange{sent: map[uint64]*call{1: open}}
+	laterID := &pb.RequestID{Term: 2}
+	calls, err := e.matchReplies([]*pb.Reply{
+		{Tag: 1, Status: pb.Status_STATUS_ACCEPTED, RequestId: laterID}, {Tag: 1, Status: pb.Status_STATUS_FINISHED, RequestId: laterID},
+	}, nil)
+	require.NoError(t, err)
+	require.Equal(t, []*call{open, nil}, calls)
+}
+
+// rotatingGateway ends each stream at its first call, and sends its clock with each pong.
+type rotatingGateway struct {
+	pb.UnimplementedRequestsServer
+	sendTimes chan *pb.ClockInterval
+}
+
+func (g *rotatingGateway) Exchange(stream pb.Requests_ExchangeServer) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if len(batch.Calls) > 0 {
+			select {
+			case g.sendTimes <- batch.SentAt:
+			case <-stream.Context().Done():
+			}
+			return nil
+		}
+		_ = stream.Send(&pb.ReplyBatch{Pong: batch.Ping, ClockUs: 1e9})
+	}
+}
+
+func TestFirstCallOfANewStreamHasASendTime(t *testing.T) {
+	g := &rotatingGateway{sendTimes: make(chan *pb.ClockInterval)}
+	dialRequestsServer(t, 0, g).SubmitAsync(Request{Stream: "s"}, HandlerFunc(func(Answer) {}))
+	for range 3 {
+		require.NotNil(t, <-g.sendTimes)
+	}
 }

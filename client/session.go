@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/sys/coalesce"
 )
@@ -33,7 +31,7 @@ const (
 	// That allowance falls by silenceDecay per tick, and so halves in 3 s.
 	silenceFactor, silenceDecay = 4, 0.99
 	maxFailoverTicks            = 25
-	// On a slow link, pings and pongs wait behind a large payload or result, which thus silences every gateway that
+	// On a slow link, pings wait behind a large payload, which thus silences every gateway that
 	// it moves to. Each such move gives the call silenceFactor times as long, up to maxGraceTicks.
 	maxGraceTicks = 500
 )
@@ -42,12 +40,14 @@ var errSilent = errors.New("no reply")
 
 // session is one connection to a gateway, and the calls that wait to be sent on it.
 type session struct {
-	client   *Client
-	gateway  *gateway
-	conn     *grpc.ClientConn
-	openedAt time.Time
-	// transferConn connects on first use. It keeps large content from delaying calls and pings.
-	transferConn *grpc.ClientConn
+	client    *Client
+	gateway   *gateway
+	conn      *countedConn
+	openedAt  time.Time
+	transfers transferPool
+	// transferContext ends with the session, unless its gateway drains, and so finishes the open transfers.
+	transferContext context.Context
+	cancelTransfers context.CancelFunc
 	// queue holds the calls that are certainly unsent.
 	queue *coalesce.Queue[*call]
 	// ctx ends with the session.
@@ -74,8 +74,11 @@ type session struct {
 	isClosed bool
 }
 
-func newSession(client *Client, gateway *gateway, conn *grpc.ClientConn) *session {
-	return &session{client: client, gateway: gateway, conn: conn, openedAt: time.Now(), queue: coalesce.NewQueue[*call](batchInterval)}
+func newSession(client *Client, gateway *gateway, conn *countedConn) *session {
+	return &session{
+		client: client, gateway: gateway, conn: conn, openedAt: time.Now(), queue: coalesce.NewQueue[*call](batchInterval),
+		transfers: transferPool{gateway: gateway},
+	}
 }
 
 func (s *session) isServing() bool {
@@ -124,6 +127,7 @@ func (s *session) add(call *call) bool {
 // run serves the connection until it fails, and passes its calls on.
 func (s *session) run(ctx context.Context) error {
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	s.transferContext, s.cancelTransfers = context.WithCancel(ctx)
 	s.tasks.Go(func() { s.end(s.monitorGateway(s.ctx)) })
 	unsent, err := s.sendCalls(s.ctx)
 	s.end(err)
@@ -143,6 +147,9 @@ func (s *session) end(cause error) {
 		s.isClosed = true
 		s.gateway.lastFailure.Store(s.gateway.describeFailure(context.Cause(s.ctx)))
 		s.gateway.session.CompareAndSwap(s, nil)
+		if pb.GatewayState(s.state.Load()) != pb.GatewayState_GATEWAY_STATE_DRAINING || errors.Is(cause, errSilent) {
+			s.cancelTransfers()
+		}
 	}
 }
 
@@ -168,9 +175,13 @@ func (s *session) monitorGateway(ctx context.Context) error {
 	// isolatedTicks counts how long only other gateways have reached the leaders.
 	isolatedTicks := 0
 	var silence silenceHistory
+	hasBulkData := s.conn.newBulkDataDetector()
 	for {
 		if err := s.probeUntil(ctx, ticker.C); err != nil {
 			return err
+		}
+		if hasBulkData() { // the pongs wait behind it
+			s.silentTicks.Store(0)
 		}
 		silentTicks := s.silentTicks.Add(1)
 		other, otherDelay := s.client.findFastestSession(s), time.Duration(0)
@@ -242,7 +253,7 @@ func (s *session) sendCalls(ctx context.Context) (unsent []*call, _ error) {
 			}
 		}
 		if hasPing {
-			batch.Ping = uint64(time.Since(s.openedAt)) + 1
+			batch.Ping = s.createPing()
 		}
 		_ = current.stream.Send(batch) // a failure ends the stream, whose receiver passes the calls on
 		for _, message := range batch.Calls {
@@ -251,6 +262,8 @@ func (s *session) sendCalls(ctx context.Context) (unsent []*call, _ error) {
 		}
 	}
 }
+
+func (s *session) createPing() uint64 { return uint64(time.Since(s.openedAt)) + 1 }
 
 // observeBatch records what a batch of replies says about the gateway.
 func (s *session) observeBatch(batch *pb.ReplyBatch) {

@@ -89,16 +89,11 @@ func (s *session) uploadPayload(call *call) {
 
 // sendUpload turns a failure into the reply that says what is known after it.
 func (s *session) sendUpload(call *call) *pb.Reply {
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
 	var reply *pb.Reply
-	stream, err := pb.NewObjectsClient(s.transferConn).Upload(ctx, grpc.ForceCodecV2(grpccodec.Codec{}))
-	if err == nil {
-		if err := s.sendParts(stream, call); err != nil {
-			return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: &pb.Error{Code: pb.CodeInvalidRequest, Message: err.Error()}}
-		}
-		reply, err = stream.CloseAndRecv()
-	}
+	err := s.runTransfer(s.transferContext, func(ctx context.Context, conn *grpc.ClientConn, recordProgress func()) (err error) {
+		reply, err = s.exchangeParts(ctx, conn, call, recordProgress)
+		return err
+	})
 	if err == nil && !call.matchesReply(reply) {
 		err = errWrongAnswer
 	}
@@ -111,23 +106,59 @@ func (s *session) sendUpload(call *call) *pb.Reply {
 	return reply
 }
 
+// exchangeParts sends the payload while it receives the gateway's heartbeats, and then its reply.
+func (s *session) exchangeParts(ctx context.Context, conn *grpc.ClientConn, call *call, recordProgress func()) (*pb.Reply, error) {
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	stream, err := conn.NewStream(ctx, description, pb.Objects_Upload_FullMethodName, grpc.ForceCodecV2(grpccodec.Codec{}))
+	if err != nil {
+		return nil, err
+	}
+	reply := &pb.Reply{}
+	receiver.Go(func() {
+		defer cancel()
+		for err == nil && reply.Status == pb.Status_STATUS_UNSPECIFIED {
+			err = stream.RecvMsg(reply)
+			recordProgress()
+		}
+	})
+	if err := s.sendParts(stream, call, recordProgress); err != nil {
+		return &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: &pb.Error{Code: pb.CodeInvalidRequest, Message: err.Error()}}, nil
+	}
+	_ = stream.CloseSend() // never fails
+	receiver.Wait()
+	return reply, err
+}
+
 // sendParts returns only the payload's errors. After a failed Send, the stream holds the reply or the cause.
-func (s *session) sendParts(stream pb.Objects_UploadClient, call *call) error {
+func (s *session) sendParts(stream grpc.ClientStream, call *call, recordProgress func()) error {
 	payload, message := call.upload, &pb.Call{Request: &pb.Request{}, TransitUs: s.roundTripUs.Load()}
 	now := time.Now()
 	call.encode(message, now)
-	first := &pb.UploadPart{Call: message, PayloadBytes: payload.sizeBytes}
-	if clock := s.gatewayClock.Load(); clock != nil {
-		first.SentAt = clock.convertTime(now.Sub(s.openedAt))
-	}
-	isOpen := stream.Send(first) == nil
+	first := &pb.UploadPart{Call: message, PayloadBytes: payload.sizeBytes, WantsHeartbeats: true, SentAt: s.convertTime(now)}
+	isOpen := stream.SendMsg(first) == nil
 	buffer := make([]byte, uploadPartBytes) // Send encodes before it returns
 	for offset := int64(0); isOpen && offset < payload.sizeBytes; offset += uploadPartBytes {
-		part := buffer[:min(uploadPartBytes, payload.sizeBytes-offset)]
-		if err := payload.readPart(part, offset); err != nil {
+		part := &pb.UploadPart{Data: buffer[:min(uploadPartBytes, payload.sizeBytes-offset)]}
+		if err := payload.readPart(part.Data, offset); err != nil {
 			return err
 		}
-		isOpen = stream.Send(&pb.UploadPart{Data: part}) == nil
+		if offset+uploadPartBytes >= payload.sizeBytes {
+			part.SentAt = s.convertTime(time.Now())
+		}
+		isOpen = stream.SendMsg(part) == nil
+		recordProgress()
+	}
+	return nil
+}
+
+// convertTime returns nil until a pong has carried the gateway's clock.
+func (s *session) convertTime(now time.Time) *pb.ClockInterval {
+	if clock := s.gatewayClock.Load(); clock != nil {
+		return clock.convertTime(now.Sub(s.openedAt))
 	}
 	return nil
 }

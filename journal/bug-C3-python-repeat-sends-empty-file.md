@@ -4,6 +4,6 @@
 
 **Cause.** A call left the file at its end.
 
-**Fix.** Each read restores the position. A reader thread of `AsyncClient` cannot use the file once its call has ended.
+**Fix.** A call restores the position when it ends. A reader thread of `AsyncClient` cannot use the file once its call has ended.
 
 **Test.** `test_repeat_with_the_same_file_sends_the_same_document`.

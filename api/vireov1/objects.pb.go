@@ -30,10 +30,14 @@ type UploadPart struct {
 	Call         *Call  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
 	PayloadBytes int64  `protobuf:"varint,2,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	Data         []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// With call: as CallBatch.sent_at. A gateway with another clock_id ignores it.
-	SentAt        *ClockInterval `protobuf:"bytes,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With call: as CallBatch.sent_at. In the last message: when that was sent, which bounds the age
+	// of the attempt. A gateway with another clock_id ignores it.
+	SentAt *ClockInterval `protobuf:"bytes,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	// With call: the gateway sends an empty Reply each second before the last one. The caller
+	// must then open Upload as a bidirectional stream.
+	WantsHeartbeats bool `protobuf:"varint,5,opt,name=wants_heartbeats,json=wantsHeartbeats,proto3" json:"wants_heartbeats,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UploadPart) Reset() {
@@ -92,6 +96,13 @@ func (x *UploadPart) GetSentAt() *ClockInterval {
 		return x.SentAt
 	}
 	return nil
+}
+
+func (x *UploadPart) GetWantsHeartbeats() bool {
+	if x != nil {
+		return x.WantsHeartbeats
+	}
+	return false
 }
 
 type DownloadRequest struct {
@@ -194,13 +205,14 @@ var File_api_vireov1_objects_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_objects_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/vireov1/objects.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\x9b\x01\n" +
+	"\x19api/vireov1/objects.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\xc6\x01\n" +
 	"\n" +
 	"UploadPart\x12\"\n" +
 	"\x04call\x18\x01 \x01(\v2\x0e.vireo.v1.CallR\x04call\x12#\n" +
 	"\rpayload_bytes\x18\x02 \x01(\x03R\fpayloadBytes\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x120\n" +
-	"\asent_at\x18\x04 \x01(\v2\x17.vireo.v1.ClockIntervalR\x06sentAt\"S\n" +
+	"\asent_at\x18\x04 \x01(\v2\x17.vireo.v1.ClockIntervalR\x06sentAt\x12)\n" +
+	"\x10wants_heartbeats\x18\x05 \x01(\bR\x0fwantsHeartbeats\"S\n" +
 	"\x0fDownloadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12(\n" +
 	"\x06object\x18\x02 \x01(\v2\x10.vireo.v1.ObjectR\x06object\"\"\n" +

@@ -739,7 +739,10 @@ type Reply struct {
 	Key    string `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
 	// With STATUS_FINISHED: the gateway has no proof that it sent this reply inside the deadline. It
 	// cannot see the network or the caller, so also compare deadline_us with your own clock.
-	Late          bool `protobuf:"varint,11,opt,name=late,proto3" json:"late,omitempty"`
+	// It is always set with a result_object, whose download comes later.
+	Late bool `protobuf:"varint,11,opt,name=late,proto3" json:"late,omitempty"`
+	// With STATUS_FINISHED: the deadline had passed by the leader's clock, whatever the call's elapsed_us.
+	Overdue       bool `protobuf:"varint,12,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,6 +850,13 @@ func (x *Reply) GetKey() string {
 func (x *Reply) GetLate() bool {
 	if x != nil {
 		return x.Late
+	}
+	return false
+}
+
+func (x *Reply) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
 	}
 	return false
 }
@@ -1190,7 +1200,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vstage_names\x18\x01 \x03(\tR\n" +
 	"stageNames\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xe0\x02\n" +
+	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xfa\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x122\n" +
@@ -1205,7 +1215,8 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x06stream\x18\t \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\n" +
 	" \x01(\tR\x03key\x12\x12\n" +
-	"\x04late\x18\v \x01(\bR\x04late\"O\n" +
+	"\x04late\x18\v \x01(\bR\x04late\x12\x18\n" +
+	"\aoverdue\x18\f \x01(\bR\aoverdue\"O\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +

@@ -1,6 +1,7 @@
 """Both clients against a gateway that follows a script."""
 
 import asyncio
+import io
 import json
 import socket
 import threading
@@ -78,16 +79,18 @@ def closed_url() -> Iterator[str]:
 
 @pytest.fixture(params=["blocking", "asyncio"])
 def submit(request: pytest.FixtureRequest) -> Submit:
-    async def submit_async(config: vireo.Config, **options: Any) -> vireo.Answer:
+    async def submit_async(config: vireo.Config, payload: Any, **options: Any) -> vireo.Answer:
         async with vireo.AsyncClient(config) as client:
-            return await client.submit("team", b"payload", **options)
+            return await client.submit("team", payload, **options)
 
-    def submit_once(*urls: str, timeout_s: float = 30, **options: Any) -> vireo.Answer:
+    def submit_once(
+        *urls: str, timeout_s: float = 30, payload: Any = b"payload", **options: Any
+    ) -> vireo.Answer:
         config = vireo.Config(urls, "token", call_timeout_s=timeout_s, attempt_timeout_s=1)
         if request.param == "asyncio":
-            return asyncio.run(submit_async(config, **options))
+            return asyncio.run(submit_async(config, payload, **options))
         with vireo.Client(config) as client:
-            return client.submit("team", b"payload", **options)
+            return client.submit("team", payload, **options)
 
     return submit_once
 
@@ -215,3 +218,62 @@ def test_first_attempt_states_its_elapsed_time_and_a_wait_below_its_timeout() ->
     headers = call.create_attempt().headers
     assert float(headers["Vireo-Elapsed-Ms"]) >= 20
     assert float(headers["Vireo-Wait-Ms"]) < config.attempt_timeout_s * 1000
+
+
+def test_start_time_of_another_calls_key_proves_nothing(gateway: ScriptedGateway) -> None:
+    gateway.steps = [ACCEPTED, create_outcome(duplicate=True)]
+    with vireo.Client(vireo.Config([gateway.url], "token")) as client:
+        accepted = client.submit("team", b"payload", key="k", wait="accept")
+        untimed = client.get("team", "k", started_at=accepted.started_at)
+        assert untimed.late
+        assert client.get("team", "k", started_at=untimed.started_at).late
+
+
+def test_upload_that_is_slow_to_store_gets_more_time(
+    gateway: ScriptedGateway, submit: Submit
+) -> None:
+    gateway.steps = [create_outcome(delay_s=1.2)]
+    assert submit(gateway.url, timeout_s=10, payload=bytes(1 << 20)).status == "succeeded"
+
+
+def test_refusal_ends_an_upload_that_the_gateway_does_not_read(submit: Submit) -> None:
+    body = json.dumps({"stream": "team", "key": "k"} | OVERLOADED[1]).encode()
+    has_returned = threading.Event()
+
+    def refuse_upload() -> None:
+        with listener.accept()[0] as connection:
+            connection.recv(1 << 10)
+            connection.sendall(b"HTTP/1.1 429 X\r\nContent-Length: %d\r\n\r\n" % len(body) + body)
+            has_returned.wait()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=refuse_upload, daemon=True).start()
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        answer = submit(url, timeout_s=2, payload=bytes(64 << 20), key="k")
+        has_returned.set()
+    assert answer.status == "refused"
+
+
+def test_upload_reads_its_file_forward_and_restores_the_position(
+    gateway: ScriptedGateway, submit: Submit
+) -> None:
+    class CompressedFile(io.BytesIO):
+        rewind_count = 0
+
+        def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
+            self.rewind_count += whence == io.SEEK_SET and offset < self.tell()
+            return super().seek(offset, whence)
+
+    gateway.steps, file = [create_outcome()], CompressedFile(bytes(8 << 20))
+    assert submit(gateway.url, payload=file).status == "succeeded"
+    assert file.tell() == 0
+    assert file.rewind_count < 8
+
+
+def test_file_serves_one_call_at_a_time() -> None:
+    gateways, file = Gateways(vireo.Config(["http://127.0.0.1:1"], "t")), io.BytesIO(bytes(1 << 20))
+    first = Call(gateways, "team", file, {})
+    with pytest.raises(ValueError, match="another call"):
+        Call(gateways, "other", file, {})
+    first.close()
+    Call(gateways, "other", file, {}).close()

@@ -59,9 +59,9 @@ func TestStoredOutcomeIsLateOnceTheLogClockHasPassedItsDeadline(t *testing.T) {
 		submission.RemainingUs = remainingUs
 		gateway.send(submission)
 		worker.runBatch(key, "result")
-		require.Equal(t, key == "past", gateway.receiveLastReply(submission).Late)
+		require.Equal(t, key == "past", gateway.receiveLastReply(submission).Overdue)
 	}
 	c.restart()
-	require.True(t, c.connectGateway().call(modeGet, "past", "").Late)
-	require.False(t, c.connectGateway().call(modeGet, "future", "").Late)
+	require.True(t, c.connectGateway().call(modeGet, "past", "").Overdue)
+	require.False(t, c.connectGateway().call(modeGet, "future", "").Overdue)
 }

@@ -199,7 +199,7 @@ func (e *exchange) sendReplies(ctx context.Context) error {
 func flagLateReplies(queued []queuedReply, deliveredAt time.Duration) []*pb.Reply {
 	replies := make([]*pb.Reply, len(queued))
 	for index, next := range queued {
-		next.reply.Late = next.reply.Outcome != nil && deliveredAt > next.dueAt
+		next.reply.Late = next.reply.Outcome != nil && (deliveredAt > next.dueAt || next.reply.Outcome.ResultObject != nil)
 		replies[index] = next.reply
 	}
 	return replies

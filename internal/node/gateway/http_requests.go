@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 const (
@@ -155,9 +157,9 @@ func (g *Gateway) waitForReply(ctx context.Context, c *call, authorization strin
 		select {
 		case latest = <-replies:
 			if latest.Status == pb.Status_STATUS_ACCEPTED && c.waitForOutcome {
-				if maxWait > 0 {
-					timeout.Reset(min(maxWait, c.deadline+maxOutcomeWait))
-				}
+				// The deadline of a duplicate or a read is that of the original.
+				wait := wire.FromMicroseconds(latest.DeadlineUs) + maxOutcomeWait
+				timeout.Reset(min(wait, cmp.Or(maxWait, wait)))
 				continue
 			}
 			return latest

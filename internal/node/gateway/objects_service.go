@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"io"
 	"os"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,7 +14,10 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/wire"
 )
+
+const uploadHeartbeatInterval = time.Second
 
 // objectsService serves pb.Objects. Its goroutines block in a stream, which only the
 // return of the handler interrupts, so they outlive it.
@@ -46,9 +51,14 @@ func (s objectsService) Upload(stream pb.Objects_UploadServer) error {
 	}
 	c.applySendTime(first.SentAt)
 
+	stopHeartbeats := func() {}
+	if first.WantsHeartbeats {
+		stopHeartbeats = startHeartbeats(stream)
+	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	go func() { writer.CloseWithError(receiveParts(stream, first, writer)) }()
+	var lastSentAt atomic.Pointer[pb.ClockInterval]
+	go func() { writer.CloseWithError(receiveParts(stream, first, writer, &lastSentAt)) }()
 	timer := time.AfterFunc(clientTimeout, func() { writer.CloseWithError(os.ErrDeadlineExceeded) })
 	defer timer.Stop()
 	setDeadline := func(deadline time.Time) error {
@@ -61,19 +71,45 @@ func (s objectsService) Upload(stream pb.Objects_UploadServer) error {
 	reply := g.storePayload(ctx, c, &uploadBody{
 		source: reader, authorization: getAuthorization(ctx), setDeadline: setDeadline, declaredBytes: first.PayloadBytes,
 	})
-	if reply == nil {
+	if sentAt := lastSentAt.Load(); sentAt.GetClockId() == g.clockID {
+		c.sentAt = min(c.sentAt, wire.FromMicroseconds(max(sentAt.GetEarliestUs(), 0)))
+	}
+	if reply == nil && ctx.Err() == nil { // a client that has left may have resent the request long ago
 		reply = g.waitForReply(ctx, c, getAuthorization(ctx), 0)
+	}
+	stopHeartbeats()
+	if reply == nil {
+		return ctx.Err()
 	}
 	return stream.SendAndClose(reply)
 }
 
+// startHeartbeats lets the client tell a slow link or store from a silent gateway. stop waits for a heartbeat in progress.
+func startHeartbeats(stream pb.Objects_UploadServer) (stop func()) {
+	stopped := make(chan struct{})
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(uploadHeartbeatInterval):
+				_ = stream.SendMsg(&pb.Reply{}) // a failure ends the stream
+			}
+		}
+	})
+	return func() { close(stopped); sender.Wait() }
+}
+
 // receiveParts returns io.EOF after the last part.
-func receiveParts(stream pb.Objects_UploadServer, part *pb.UploadPart, writer io.Writer) (err error) {
+func receiveParts(stream pb.Objects_UploadServer, part *pb.UploadPart, writer io.Writer, lastSentAt *atomic.Pointer[pb.ClockInterval]) (err error) {
 	for err == nil {
 		if _, err := writer.Write(part.Data); err != nil {
 			return err
 		}
-		part, err = stream.Recv()
+		if part, err = stream.Recv(); err == nil {
+			lastSentAt.Store(part.SentAt)
+		}
 	}
 	return err
 }

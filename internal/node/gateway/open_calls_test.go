@@ -51,5 +51,28 @@ func TestGRPCReplyIsLateUnlessProvenOnTime(t *testing.T) {
 	require.True(t, isLate(&call{isSubmission: true}, &pb.Reply{}, time.Hour))
 	require.True(t, isLate(&call{isSubmission: true}, &pb.Reply{Duplicate: true}, time.Second))
 	require.True(t, isLate(&call{isSubmission: true, isStartUnbounded: true}, &pb.Reply{}, time.Second))
-	require.True(t, isLate(&call{isTimed: true}, &pb.Reply{Late: true}, time.Second), "the leader's clock overrides the caller's elapsed time")
+	require.True(t, isLate(&call{isTimed: true}, &pb.Reply{Overdue: true}, time.Second), "the leader's clock overrides the caller's elapsed time")
+}
+
+func TestGRPCReplyThatPrecedesItsDownloadIsLate(t *testing.T) {
+	reply := &pb.Reply{Outcome: &pb.Outcome{ResultObject: &pb.Object{}}}
+	require.True(t, flagLateReplies([]queuedReply{{reply, time.Hour}}, time.Second)[0].Late)
+}
+
+func TestLargestElapsedTimeIsLate(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	g.post("", "k", "x").expect(t, 200, "succeeded")
+	require.True(t, g.get("k?elapsed_ms=31536000000").expect(t, 200, "succeeded").Late)
+}
+
+func TestStoppingGatewayStartsOnlyCallsWithAStoredUpload(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	for object, expected := range map[*pb.Object]pb.Status{nil: pb.Status_STATUS_REFUSED, {Name: "stored"}: pb.Status_STATUS_ACCEPTED} {
+		c, cause := g.newCall(&pb.Token{Streams: []string{"team-a"}}, &pb.Call{Request: &pb.Request{Stream: "team-a", Key: "k"}}, g.getTime())
+		require.Nil(t, cause)
+		replies := make(httpResponder, 2)
+		c.request.PayloadObject, c.responder = object, replies
+		c.route.enterCalls([]*call{c}, true)
+		require.Equal(t, expected, (<-replies).Status)
+	}
 }

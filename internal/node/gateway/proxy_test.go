@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,33 +24,69 @@ import (
 
 // startNginx runs nginx with its default limits in front of gateways, and returns a copy of the first with the proxy's URL.
 func startNginx(t *testing.T, listenOptions, location string, gateways ...*testGateway) *testGateway {
-	clustertest.RequireProgram(t, "nginx")
+	var servers strings.Builder
+	for _, g := range gateways {
+		fmt.Fprintf(&servers, "server %s max_fails=0;", strings.TrimPrefix(g.url, "http://"))
+	}
+	address := findFreeAddress(t)
+	runNginx(t, address, fmt.Sprintf("upstream gateways { %s keepalive 32; } server { listen %s %s; location / { %s } }", &servers, address, listenOptions, location))
+	return gateways[0].withAddress(address)
+}
+
+func (g testGateway) withAddress(address string) *testGateway {
+	g.url = "http://" + address
+	return &g
+}
+
+func findFreeAddress(t *testing.T) string {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
-	var settings, servers strings.Builder
+	return listener.Addr().String()
+}
+
+// runNginx returns once nginx listens on address. configuration is part of its http block.
+func runNginx(t *testing.T, address, configuration string) {
+	clustertest.RequireProgram(t, "nginx")
+	var settings strings.Builder
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		fmt.Fprintf(&settings, "%s_temp_path temp;", kind)
-	}
-	for _, g := range gateways {
-		fmt.Fprintf(&servers, "server %s max_fails=0;", strings.TrimPrefix(g.url, "http://"))
 	}
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), fmt.Appendf(nil,
 		`daemon off; master_process off; pid nginx.pid; error_log nginx.log; events {}
-		http { access_log off; %s upstream gateways { %s keepalive 32; } server { listen %s %s; location / { %s } } }`,
-		&settings, &servers, listener.Addr(), listenOptions, location), 0o600))
+		http { access_log off; %s %s }`, &settings, configuration), 0o600))
 	command := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-e", "nginx.log", "-c", "nginx.conf")
 	command.Stderr = t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // the test's context has killed it
 	testwait.Until(t, "nginx listens", func() bool {
-		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
 		return err == nil && connection.Close() == nil
 	})
-	proxy := *gateways[0]
-	proxy.url = "http://" + listener.Addr().String()
-	return &proxy
+}
+
+func TestDocumentedNginxServesBothProtocolsAndLongWaits(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/api.md")
+	require.NoError(t, err)
+	configuration := string(regexp.MustCompile("(?s)```nginx\n(.*?)```").FindSubmatch(page)[1])
+	cluster := startCluster(t, 1)
+	first, second := cluster.startGateway(Options{}), cluster.startGateway(Options{})
+	httpAddress, grpcAddress := findFreeAddress(t), findFreeAddress(t)
+	// These read timeouts replace the default of 60 s, which the configuration must override.
+	runNginx(t, grpcAddress, "proxy_read_timeout 200ms; grpc_read_timeout 200ms;"+strings.NewReplacer(
+		"gateway-1:8080", strings.TrimPrefix(first.url, "http://"), "gateway-2:8080", strings.TrimPrefix(second.url, "http://"),
+		"listen 8080", "listen "+httpAddress, "listen 8081", "listen "+grpcAddress).Replace(configuration))
+	proxy := first.withAddress(httpAddress)
+	for range 4 {
+		proxy.post("", "", "x").expect(t, 200, "succeeded")
+		proxy.post("", "", "x").expect(t, 200, "succeeded")
+		_, err := dialClient(t, teamToken, first.withAddress(grpcAddress)).Submit(t.Context(), client.Request{Stream: "team-a"})
+		require.NoError(t, err)
+	}
+	cluster.cell.update(func() { cluster.cell.holdsOutcomes = true })
+	response, _ := postOnConnection(t, dialAddress(t, httpAddress), "", "Vireo-Wait-Ms: 600\r\n")
+	require.Equal(t, 202, response.StatusCode)
 }
 
 func TestSDKLosesNoCallToTheBodyLimitOfNginx(t *testing.T) {

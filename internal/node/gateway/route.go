@@ -108,7 +108,7 @@ func (r *route) enterCalls(calls []*call, isClosing bool) (redirected callsByCel
 	now := r.gateway.getTime()
 	for _, c := range calls {
 		switch {
-		case isClosing:
+		case isClosing && c.request.GetPayloadObject() == nil: // a stored upload began before that
 			r.declineLocked(c, pb.CodeUnavailable, now)
 		case len(r.open) >= maxOpenCalls:
 			r.declineLocked(c, pb.CodeOverloaded, now)

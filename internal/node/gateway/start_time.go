@@ -29,7 +29,7 @@ func (c *call) applySendTime(sentAt *pb.ClockInterval) {
 // getMinDueTime returns the time until which a delivery of the outcome in reply is provably on time, or 0.
 func (c *call) getMinDueTime(reply *pb.Reply) time.Duration {
 	isTimed := c.isTimed || c.isSubmission && !reply.Duplicate
-	if !isTimed || c.isStartUnbounded || c.isStartUnknown || reply.Late || reply.Outcome.GetCompletedLate() {
+	if !isTimed || c.isStartUnbounded || c.isStartUnknown || reply.Overdue || reply.Outcome.GetCompletedLate() {
 		return 0
 	}
 	return c.startedAt - c.maxStartError + wire.FromMicroseconds(reply.DeadlineUs)

@@ -10,7 +10,7 @@ import (
 func PackReply(reply *pb.Reply) *Reply {
 	packed := &Reply{
 		Tag: reply.Tag, Status: reply.Status, Term: reply.RequestId.GetTerm(), Sequence: reply.RequestId.GetSequence(),
-		Error: reply.Error, DeadlineUs: reply.DeadlineUs, Duplicate: reply.Duplicate, Late: reply.Late,
+		Error: reply.Error, DeadlineUs: reply.DeadlineUs, Duplicate: reply.Duplicate, Late: reply.Overdue,
 	}
 	if reply.Outcome != nil {
 		packed.Outcome = PackOutcome(reply.Outcome).Encode()
@@ -26,7 +26,7 @@ func UnpackReplies(cell int, packed []*Reply) ([]*pb.Reply, error) {
 		reply, id := &storage[index], &ids[index]
 		reply.Tag, reply.Status, reply.Error = source.Tag, source.Status, source.Error
 		reply.DeadlineUs, reply.Duplicate = source.DeadlineUs, source.Duplicate
-		reply.Late = source.Late
+		reply.Overdue = source.Late
 		if source.Term != 0 {
 			reply.RequestId, id.Cell, id.Term, id.Sequence = id, uint32(cell), source.Term, source.Sequence
 		}

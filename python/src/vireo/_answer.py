@@ -33,7 +33,10 @@ class Answer:
     status: Status
     key: str
     started_at: float
-    """The `time.monotonic()` from which `elapsed_s` counts."""
+    """The `time.monotonic()` of the key's first attempt, for a call that continues this one.
+
+    It is NaN if another call may have made that attempt, at an unknown time.
+    """
     elapsed_s: float
     request_id: str | None = None
     result: bytes = field(default=b"", repr=False)

@@ -68,8 +68,8 @@ class AsyncClient:
             raise RuntimeError("this AsyncClient was created before a fork; create a new one")
 
     async def _run_call(self, call: Call) -> Answer:
-        self._check_process()
         with closing(call):
+            self._check_process()
             while not isinstance(step := await self._send_attempt(call), Answer):  # noqa: ASYNC110
                 await asyncio.sleep(step)
         return step

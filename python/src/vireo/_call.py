@@ -1,5 +1,6 @@
 """The resend protocol of one call, without I/O, so that both clients share it."""
 
+import math
 import random
 import secrets
 import time
@@ -19,6 +20,10 @@ MAX_BACKOFF_S = 1.0
 # The gateway answers "accepted" after this part of an attempt's timeout. An attempt that timed out
 # would not learn whether it had created the request, which decides whether its outcome is timed.
 WAIT_SHARE = 0.5
+# A gateway is silent while it stores an upload. Each upload that times out multiplies the timeout.
+UPLOAD_TIMEOUT_FACTOR = 4
+# As the elapsed time of a resend, this makes it only look its key up.
+MAX_ELAPSED_MS = 365 * 86_400_000
 
 Wait = Literal["accept", "outcome"]
 
@@ -114,20 +119,24 @@ class Call:
         self._gateways = gateways
         self._stream = stream
         self._path = f"/v1/streams/{_quote_segment(stream)}/requests"
-        self._payload = None if payload is None else prepare_payload(payload)
         self._is_cancel = is_cancel
         self._options = options
         self._key = options["key"] if "key" in options else secrets.token_hex(16)
-        self._started_at = options.get("started_at", now)
+        self._is_start_unknown = math.isnan(options.get("started_at", now))
+        self._started_at = now if self._is_start_unknown else options.get("started_at", now)
         self._ends_at = now + gateways.config.call_timeout_s
         # Whether _started_at is known to be the time of the key's first attempt.
-        self._is_timed = "started_at" in options or "key" not in options
+        self._is_timed = (
+            not self._is_start_unknown if "started_at" in options else "key" not in options
+        )
         # Whether an attempt may have been accepted, which rules out a refusal.
         self._is_in_doubt = "started_at" in options or payload is None
         self._request_id: str | None = None
         self._gateway_index = gateways.current_index
         self._attempt_count = 0
         self._failure_count = 0
+        self._upload_timeout_s = gateways.config.attempt_timeout_s
+        self._payload = None if payload is None else prepare_payload(payload)
 
     def close(self) -> None:
         """End all use of the payload."""
@@ -148,7 +157,7 @@ class Call:
             query["wait"] = "accept"
         elapsed_ms = f"{(now - self._started_at) * 1000:.3f}"
         if self._is_timed if self._is_read() else self._is_in_doubt:
-            query["elapsed_ms"] = elapsed_ms
+            query["elapsed_ms"] = MAX_ELAPSED_MS if self._is_start_unknown else elapsed_ms
         written_key = _escape_key(self._key)
         if self._is_read():
             method, path, body = "GET", f"{self._path}/{_quote_segment(written_key)}", None
@@ -164,7 +173,9 @@ class Call:
             headers["Vireo-Elapsed-Ms"] = elapsed_ms
             self._add_submit_options(headers, query)
         self._attempt_count += 1
-        timeout_s = max(min(config.attempt_timeout_s, self._ends_at - now), MIN_BACKOFF_S)
+        is_upload = isinstance(body, LargePayload)
+        timeout_s = self._upload_timeout_s if is_upload else config.attempt_timeout_s
+        timeout_s = max(min(timeout_s, self._ends_at - now), MIN_BACKOFF_S)
         headers["Vireo-Wait-Ms"] = f"{min(timeout_s * WAIT_SHARE, 86_400) * 1000:.0f}"
         target = f"{path}?{urlencode(query)}"
         return Attempt(self._gateway_index, method, target, headers, body, timeout_s)
@@ -184,6 +195,8 @@ class Call:
     def handle_transport_error(self, error: Exception, *, was_sent: bool) -> Answer | float:
         """React to an attempt that got no response."""
         self._is_in_doubt |= was_sent
+        if was_sent and isinstance(error, TimeoutError):
+            self._upload_timeout_s *= UPLOAD_TIMEOUT_FACTOR
         return self._retry(Error("unavailable", f"{type(error).__name__}: {error}"))
 
     def handle_response(self, status_code: int, body: bytes) -> Answer | float:
@@ -248,7 +261,9 @@ class Call:
 
     def _create_answer(self, status: Status, error: Error | None) -> Answer:
         elapsed_s = time.monotonic() - self._started_at
-        return Answer(status, self._key, self._started_at, elapsed_s, self._request_id, error=error)
+        is_untimed = self._is_start_unknown or (self._is_read() and not self._is_timed)
+        started_at = math.nan if is_untimed else self._started_at
+        return Answer(status, self._key, started_at, elapsed_s, self._request_id, error=error)
 
     def _convert_outcome(self, status: Status, document: _Document) -> Answer:
         elapsed_s = time.monotonic() - self._started_at
@@ -256,7 +271,7 @@ class Call:
         return Answer(
             status,
             self._key,
-            self._started_at,
+            self._started_at if is_timed else math.nan,
             elapsed_s,
             request_id=document.request_id,
             result=document.result or b"",

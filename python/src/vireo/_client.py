@@ -3,6 +3,7 @@
 import os
 import ssl
 import time
+from contextlib import closing
 from typing import Self, Unpack
 
 import urllib3
@@ -11,7 +12,8 @@ from urllib3.exceptions import ClosedPoolError, ConnectTimeoutError, HTTPError
 from vireo._answer import Answer
 from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_key
 from vireo._config import Config
-from vireo._payload import Payload
+from vireo._payload import LargePayload, Payload
+from vireo._upload import send_upload
 
 MAX_IDLE_CONNECTIONS = 64
 
@@ -69,14 +71,18 @@ class Client:
         return self._pools_by_process_id.setdefault(os.getpid(), pools)
 
     def _run_call(self, call: Call) -> Answer:
-        while not isinstance(step := self._send_attempt(call), Answer):
-            time.sleep(step)
+        with closing(call):
+            while not isinstance(step := self._send_attempt(call), Answer):
+                time.sleep(step)
         return step
 
     def _send_attempt(self, call: Call) -> Answer | float:
-        attempt = call.create_attempt()
+        attempt, pools = call.create_attempt(), self._get_pools()
+        if isinstance(attempt.body, LargePayload):
+            url = self._gateways.config.urls[attempt.gateway_index]
+            return send_upload(call, attempt, attempt.body, url, self._ssl_context)
         try:
-            response = self._get_pools()[attempt.gateway_index].urlopen(
+            response = pools[attempt.gateway_index].urlopen(
                 attempt.method,
                 attempt.target,
                 body=attempt.body,

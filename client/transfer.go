@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// defaultTransferTimeout exceeds the gateway's own limit for a stalled transfer, whose error names the cause.
+	defaultTransferTimeout = 12 * time.Second
+	// maxTransferExtensions limits the wait behind other transfers, which a gRPC proxy may have given to other gateways.
+	maxTransferExtensions = 5
+)
+
+var errTransferStalled = errors.New("the transfer made no progress")
+
+// transferPool holds a session's second connection, which keeps large content from delaying calls and pings.
+// A load balancer can give it to another gateway than the first, so the pings say nothing about it.
+type transferPool struct {
+	gateway *gateway
+	mutex   sync.Mutex
+	// current is nil before the first transfer, and after a stalled one.
+	current  *transferConn
+	isClosed bool
+}
+
+// transferConn closes once it is not its pool's current one and has no transfer.
+type transferConn struct {
+	*countedConn
+	transferCount int
+}
+
+func (p *transferPool) acquireConn() (*transferConn, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		return nil, status.Error(codes.Unavailable, "the connection to the gateway was lost")
+	}
+	if p.current == nil {
+		conn, err := p.gateway.newConn()
+		if err != nil {
+			return nil, err
+		}
+		p.current = &transferConn{countedConn: conn}
+	}
+	p.current.transferCount++
+	return p.current, nil
+}
+
+func (p *transferPool) releaseConn(conn *transferConn, isStalled bool) {
+	p.mutex.Lock()
+	conn.transferCount--
+	if isStalled && p.current == conn {
+		p.current = nil
+	}
+	isUnused := p.current != conn && conn.transferCount == 0
+	p.mutex.Unlock()
+	if isUnused {
+		_ = conn.Close()
+	}
+}
+
+// close lets the open transfers finish.
+func (p *transferPool) close() {
+	p.mutex.Lock()
+	conn := p.current
+	p.current, p.isClosed = nil, true
+	isUnused := conn != nil && conn.transferCount == 0
+	p.mutex.Unlock()
+	if isUnused {
+		_ = conn.Close()
+	}
+}
+
+// runTransfer fails transfer with Unavailable if, for the client's transferTimeout, it has not called
+// recordProgress and its connection has received no bulk data, which it could be queued behind.
+func (s *session) runTransfer(ctx context.Context, transfer func(ctx context.Context, conn *grpc.ClientConn, recordProgress func()) error) error {
+	conn, err := s.transfers.acquireConn()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.transferContext, func() { cancel(nil) })()
+	timeout := s.client.transferTimeout
+	var extensionCount atomic.Int64
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	go func() {
+		for hasBulkData := conn.newBulkDataDetector(); ; timer.Reset(timeout) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-timer.C:
+			}
+			if !hasBulkData() || extensionCount.Add(1) > maxTransferExtensions {
+				cancel(errTransferStalled)
+			}
+		}
+	}()
+	err = transfer(ctx, conn.ClientConn, func() { extensionCount.Store(0); timer.Reset(timeout) })
+	isStalled := err != nil && errors.Is(context.Cause(ctx), errTransferStalled)
+	s.transfers.releaseConn(conn, isStalled)
+	if isStalled {
+		return status.Errorf(codes.Unavailable, "%v for %v", errTransferStalled, timeout)
+	}
+	return convertProxyError(err)
+}
