@@ -1,13 +1,18 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
@@ -81,7 +86,10 @@ func newTokenRevokeCommand(connection *clientFlags) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return callAdmin(command.Context(), connection, func(ctx context.Context, admin pb.AdminClient) error {
-				_, err := control.UpdateChain(ctx, admin, false, control.RevokeToken(arguments[0]))
+				update, err := control.UpdateChain(ctx, admin, false, control.RevokeToken(arguments[0]))
+				if status.Code(err) == codes.Unauthenticated && connection.usesToken(update.Before, arguments[0]) {
+					err = nil // the revocation has ended its own call
+				}
 				if err == nil {
 					fmt.Fprintf(command.OutOrStdout(), "Revoked token %q.\n", arguments[0])
 				}
@@ -89,4 +97,13 @@ func newTokenRevokeCommand(connection *clientFlags) *cobra.Command {
 			})
 		},
 	}
+}
+
+// usesToken reports whether the command authenticates with the token of chain that is called name.
+func (connection *clientFlags) usesToken(chain *pb.Chain, name string) bool {
+	settings, err := connection.buildConfig()
+	digest := sha256.Sum256([]byte(settings.Token))
+	return err == nil && slices.ContainsFunc(chain.GetTokens(), func(token *pb.Token) bool {
+		return token.Name == name && bytes.Equal(token.Sha256, digest[:])
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
 )
@@ -117,4 +119,48 @@ func TestBackupReportsLostObjectsAndRestoresTheOthers(t *testing.T) {
 	require.ErrorContains(t, c.takeBackup(conn, pb.NewObjectsClient(conn), directory), "lacks 1 objects")
 	c.restoreElsewhere(directory)
 	c.requireResult("team", "intact")
+}
+
+func TestRestoreWithoutContentKeepsLaterObjectsInsideItsDirectory(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{store: localStore})
+	conn, directory := c.dial(c.AdminToken).Conn(), t.TempDir()
+	require.NoError(t, c.takeBackup(conn, pb.NewObjectsClient(conn), directory))
+	c.restoreElsewhere(directory)
+	c.submitLarge("team", "later")
+	c.requireResult("team", "later")
+	c.Stop()
+	require.NoDirExists(t, filepath.Join(c.options.DataDirectory, "..", "objects"))
+	moved := filepath.Join(t.TempDir(), "moved")
+	require.NoError(t, os.Rename(c.options.DataDirectory, moved))
+	c.options.DataDirectory = moved
+	c.start()
+	c.requireResult("team", "later")
+
+	chain, err := c.dial(c.AdminToken).Admin().GetChain(c.newContext(), &pb.GetChainRequest{})
+	require.NoError(t, err)
+	require.Greater(t, chain.FeatureLevel, feature.AddedCells, "an earlier release would look for the objects elsewhere")
+}
+
+func TestFailedRestoreLeavesNoObjectInTheStore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{store: localStore})
+	for index := range 24 {
+		c.submitLarge("team", strconv.Itoa(index))
+		c.requireResult("team", strconv.Itoa(index))
+	}
+	conn, directory, store := c.dial(c.AdminToken).Conn(), t.TempDir(), t.TempDir()
+	require.NoError(t, c.takeBackup(conn, pb.NewObjectsClient(conn), directory))
+	copies, err := filepath.Glob(filepath.Join(directory, "objects/*/0/0/*/*"))
+	require.NoError(t, err)
+	taken, err := backup.Open(directory)
+	require.NoError(t, err)
+	for _, damaged := range copies {
+		require.NoError(t, os.Rename(damaged, damaged+".hidden"))
+		require.Error(t, taken.RestoreObjects(t.Context(), &pb.ObjectStore{Url: "file://" + store}, "", backup.Parameters{Time: time.Now()}))
+		require.NoError(t, os.Rename(damaged+".hidden", damaged))
+	}
+	remaining, err := filepath.Glob(filepath.Join(store, "*/*/0/restored/*/0/0/*/*"))
+	require.NoError(t, err)
+	require.Empty(t, remaining)
 }

@@ -96,6 +96,9 @@ func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := s.prepareStore(); err != nil {
+		return err
+	}
 	if err := s.claimGeneration(); err != nil {
 		return err
 	}
@@ -115,6 +118,21 @@ func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 		}
 		err = cmp.Or(err, s.deleteUnreferenced(candidates))
 	}
+}
+
+// prepareStore creates the cluster's directory in the first sweep of cell 0. MinUploadIndex records
+// that, because a later leader could not tell a new store from an empty mount point.
+func (s *sweeper) prepareStore() error {
+	l := s.leader
+	isFirstSweep, err := call(l.ctx, l, func(finish func(bool, error)) { finish(l.minUploadIndex == 0, nil) })
+	if err != nil || !isFirstSweep || l.node.identity.Cell != 0 {
+		return err
+	}
+	if err := s.store.CreateClusterDirectory(); err != nil {
+		return err
+	}
+	_, err = l.commitMinUploadIndex(1)
+	return err
 }
 
 // claimGeneration fails if a forced recovery has superseded this log.

@@ -1,11 +1,14 @@
 package pgsink
 
 import (
+	"errors"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench/clustertest"
@@ -90,4 +93,27 @@ func TestSinkCopiesANewerBackupAfterAnOlderOneWasRestored(t *testing.T) {
 		s.submitAndCopy(1)
 	}
 	s.database.expectDistinctEffects(6 * effectsPerRequest)
+}
+
+func TestCellsSkipTheirFirstGapsConcurrently(t *testing.T) {
+	t.Parallel()
+	const cellCount = 4
+	d := startDatabase(t)
+	for round := range 10 {
+		table, err := openTable(t.Context(), d.url, fmt.Sprintf("effects_%d", round), cellCount)
+		require.NoError(t, err)
+		var cells errgroup.Group
+		for cell := range uint32(cellCount) {
+			from := position{clusterID: "cluster", cell: cell}
+			_, err := table.loadOffset(t.Context(), from)
+			require.NoError(t, err)
+			cells.Go(func() error {
+				_, listError := table.listSkippedRanges(t.Context(), from)
+				_, skipError := table.skipOffsets(t.Context(), from, 100)
+				return errors.Join(listError, skipError)
+			})
+		}
+		require.NoError(t, cells.Wait())
+		table.close()
+	}
 }

@@ -10,7 +10,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
-const createSkippedSQL = `CREATE TABLE %s (
+const createSkippedSQL = `CREATE TABLE IF NOT EXISTS %s (
 	cluster_id   text    NOT NULL,
 	cell         integer NOT NULL,
 	start_offset bigint  NOT NULL,

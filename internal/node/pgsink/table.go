@@ -30,7 +30,7 @@ const (
 // Lower case keeps the name usable in SQL without quotes.
 var tableNamePattern = regexp.MustCompile(`^([a-z_][a-z0-9_]{0,62}\.)?[a-z_][a-z0-9_]{0,54}$`)
 
-const createEffectsSQL = `CREATE TABLE %s (
+const createEffectsSQL = `CREATE TABLE IF NOT EXISTS %s (
 	cluster_id  text    NOT NULL,
 	cell        integer NOT NULL,
 	feed_offset bigint  NOT NULL,
@@ -41,7 +41,7 @@ const createEffectsSQL = `CREATE TABLE %s (
 	data        bytea   NOT NULL,
 	PRIMARY KEY (cluster_id, cell, feed_offset))`
 
-const createOffsetsSQL = `CREATE TABLE %s (
+const createOffsetsSQL = `CREATE TABLE IF NOT EXISTS %s (
 	cluster_id  text    NOT NULL,
 	cell        integer NOT NULL,
 	next_offset bigint  NOT NULL,
@@ -175,8 +175,8 @@ func (t *table) prepareTables(ctx context.Context, tx pgx.Tx) error {
 	return tx.QueryRow(ctx, destinationSQL, t.effects.Sanitize()).Scan(&t.destination)
 }
 
-// createTable avoids IF NOT EXISTS, which fails when two sessions race and needs
-// the CREATE privilege even if the table exists.
+// createTable does not rely on IF NOT EXISTS alone, which fails when two sessions race and needs the CREATE
+// privilege even if the table exists. It is still needed: hasTable may answer from a cache that the lock does not refresh.
 func createTable(ctx context.Context, tx pgx.Tx, name pgx.Identifier, createSQL string) error {
 	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('vireo sink'))`); err != nil {
 		return err

@@ -3,9 +3,11 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,9 +66,14 @@ func (c cellObjects) transferAll(ctx context.Context, transfer func(ctx context.
 	return cmp.Or(transfers.Wait(), context.Cause(ctx))
 }
 
+func (b *Backup) hasObjects() bool {
+	return slices.ContainsFunc(b.Cells, func(copied CellCopy) bool { return copied.ObjectCount > 0 })
+}
+
 // RestoreObjects copies the backup's objects to the store of the restored cluster. localDirectory is the store whose URL is "local".
 func (b *Backup) RestoreObjects(ctx context.Context, settings *pb.ObjectStore, localDirectory string, parameters Parameters) (err error) {
-	if parameters.SkipsObjects || !slices.ContainsFunc(b.Cells, func(copied CellCopy) bool { return copied.ObjectCount > 0 }) {
+	// A new directory needs the cluster's subdirectory even without objects.
+	if parameters.SkipsObjects || !b.hasObjects() && !strings.HasPrefix(settings.GetUrl(), "file:") {
 		return nil
 	}
 	var target *objectstore.Store
@@ -76,11 +83,32 @@ func (b *Backup) RestoreObjects(ctx context.Context, settings *pb.ObjectStore, l
 	} else {
 		target, err = objectstore.NewOpener(b.ClusterID, "").GetStore(ctx, &pb.Chain{ObjectStore: settings, RestoreId: restoreID})
 	}
+	if err == nil {
+		err = target.CreateClusterDirectory()
+	}
 	for cell := 0; err == nil && cell < len(b.Cells); cell++ {
-		err = b.restoreCellObjects(ctx, cell, target)
+		if err = b.restoreCellObjects(ctx, cell, target); err != nil {
+			err = errors.Join(err, removeRestoredObjects(context.WithoutCancel(ctx), target, cell+1))
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("restore the large payloads and results: %w", err)
+	}
+	return nil
+}
+
+// removeRestoredObjects deletes the copies of a failed restore, which no cluster would sweep.
+func removeRestoredObjects(ctx context.Context, target *objectstore.Store, cellCount int) error {
+	for cell := range cellCount {
+		owner := target.GetOwner(cell)
+		for name, err := range target.List(ctx, owner) {
+			if err == nil {
+				err = target.Delete(ctx, name.String())
+			}
+			if err != nil {
+				return fmt.Errorf("delete the partial copy below %s/%d/ yourself: %w", owner.ClusterID, owner.RestoreID, err)
+			}
+		}
 	}
 	return nil
 }

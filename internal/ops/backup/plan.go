@@ -73,6 +73,9 @@ func (b *Backup) PlanRestore(cells []config.Cell, settings *pb.Chain, parameters
 		states[index], chains[index] = state, state.Chain
 	}
 	shared := mergeChains(chains, cells[cellCount-b.AddedCellCount:])
+	if b.hasObjects() || settings.GetObjectStore().GetUrl() == pb.LocalObjectStoreURL {
+		shared.FeatureLevel = max(shared.FeatureLevel, feature.RestoredObjects)
+	}
 	for index, plan := range plans {
 		if err := plan.buildLog(states[index], shared, settings, parameters); err != nil {
 			return nil, fmt.Errorf("%s: %w", plan.directory, err)

@@ -23,7 +23,6 @@ import (
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/pki"
-	"example.com/vireo/internal/storage/objectstore"
 )
 
 const (
@@ -50,10 +49,6 @@ func findLayout(dataDirectory string) provision.Layout {
 
 func (cluster *Cluster) lockDirectory(context.Context) (err error) {
 	if err := os.MkdirAll(cluster.GetPath("logs"), 0o700); err != nil {
-		return err
-	}
-	// The nodes of a restored cluster find the local object store by its presence.
-	if err := os.MkdirAll(cluster.GetPath(objectstore.LocalDirectoryName), 0o700); err != nil {
 		return err
 	}
 	if cluster.lock, err = os.Open(cluster.options.DataDirectory); err != nil {

@@ -39,7 +39,10 @@ func openTemporaryStore(ctx context.Context, options Options, cell *stubcell.Cel
 		cell.ObjectStore.Store(settings)
 	}
 	store, err := objectstore.NewOpener(cell.ClusterID, "").GetStore(ctx, &pb.Chain{ObjectStore: settings})
-	return &temporaryStore{store: store}, err
+	if err != nil {
+		return nil, err
+	}
+	return &temporaryStore{store: store}, store.CreateClusterDirectory()
 }
 
 // storeIfLarge returns either content or its object.

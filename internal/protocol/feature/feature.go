@@ -26,11 +26,13 @@ const (
 	StageChanges uint32 = 4
 	// AddedCells lets a new cell take slots from the others.
 	AddedCells uint32 = 5
+	// RestoredObjects lets a restore put objects where earlier builds do not look. Only a restore turns it on.
+	RestoredObjects uint32 = 6
 
 	// Base is supported by every build of this wire version, so no node has to be asked.
 	Base = UniqueFeedOffsets
 	// Supported is the highest level of this build.
-	Supported = AddedCells
+	Supported = RestoredObjects
 )
 
 // setting is a part of the chain that needs a level above Base.

@@ -18,8 +18,8 @@ import (
 	"gocloud.dev/blob/fileblob"
 )
 
-// The subdirectory CLUSTER_ID distinguishes a store from an empty mount point. The first write creates it,
-// and nothing removes it. Once a process knows that it has existed, its absence is an outage.
+// The subdirectory CLUSTER_ID distinguishes a store from an empty mount point. CreateClusterDirectory makes it once,
+// nothing removes it, and its absence is an outage. In a directory that this package may create, the first write makes it.
 
 // LocalDirectoryName is the store of `vireo up`, in its data directory.
 const LocalDirectoryName = "objects"
@@ -35,7 +35,7 @@ func (s *Store) openLocalDirectory(roleDirectory string) error {
 	if _, err := os.Stat(inner); errors.Is(err, fs.ErrNotExist) {
 		return s.openDirectory(outer, true)
 	}
-	if previous := *s; previous.openDirectory(outer, false) == nil && previous.isClusterDirectoryRequired.Load() {
+	if previous := *s; previous.openDirectory(outer, false) == nil && previous.checkDirectory() == nil {
 		s.previous = &previous
 	}
 	return s.openDirectory(inner, true)
@@ -44,10 +44,23 @@ func (s *Store) openLocalDirectory(roleDirectory string) error {
 func (s *Store) openDirectory(directory string, mayCreate bool) (err error) {
 	s.directory, s.isClusterDirectoryRequired = directory, new(atomic.Bool)
 	s.bucket, err = fileblob.OpenBucket(directory, &fileblob.Options{CreateDir: mayCreate, DirFileMode: 0o700})
-	if err == nil && mayCreate {
-		err = syncDirectory(os.Open(filepath.Dir(directory)))
+	if err != nil || !mayCreate {
+		s.isClusterDirectoryRequired.Store(true)
+		return err
 	}
-	return cmp.Or(err, s.checkDirectory())
+	return cmp.Or(syncDirectory(os.Open(filepath.Dir(directory))), s.checkDirectory())
+}
+
+// CreateClusterDirectory prepares a new store for writes, and does nothing in a bucket. A later call could fill an empty mount point.
+func (s *Store) CreateClusterDirectory() error {
+	if s.directory == "" {
+		return nil
+	}
+	if err := os.Mkdir(filepath.Join(s.directory, s.clusterID), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	s.isClusterDirectoryRequired.Store(true)
+	return syncDirectory(os.Open(s.directory))
 }
 
 // useClusterDirectory calls use with a handle, which an unmount cannot redirect. It returns nil
@@ -81,10 +94,9 @@ func (s *Store) hasFile(key string) (exists bool, err error) {
 // writeFile does not use fileblob, which would fill an empty mount point, sync nothing, and let every user read the file.
 func (s *Store) writeFile(ctx context.Context, key string, content io.Reader) error {
 	if !s.isClusterDirectoryRequired.Load() {
-		if err := os.Mkdir(filepath.Join(s.directory, s.clusterID), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := s.CreateClusterDirectory(); err != nil {
 			return err
 		}
-		s.isClusterDirectoryRequired.Store(true)
 	}
 	return s.useClusterDirectory(func(root *os.Root) error {
 		name := strings.TrimPrefix(key, s.clusterID+"/")
@@ -93,7 +105,7 @@ func (s *Store) writeFile(ctx context.Context, key string, content io.Reader) er
 			name = path.Dir(name)
 			err = syncDirectory(root.Open(name))
 		}
-		return cmp.Or(err, syncDirectory(os.Open(s.directory)))
+		return err
 	})
 }
 

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,13 +47,13 @@ func OpenDirectory(directory, clusterID string, restoreID uint64) (*Store, error
 	return store, store.openDirectory(directory, true)
 }
 
-// CheckStore verifies that a proposed chain's store can be listed.
+// CheckStore prepares a proposed chain's store, and verifies that it can be listed.
 func (o *Opener) CheckStore(ctx context.Context, chain *pb.Chain) error {
 	store, err := o.open(ctx, chain)
 	if err != nil {
 		return err
 	}
-	return errors.Join(store.CheckAccess(ctx), store.bucket.Close())
+	return errors.Join(cmp.Or(store.CreateClusterDirectory(), store.CheckAccess(ctx)), store.bucket.Close())
 }
 
 func (o *Opener) open(ctx context.Context, chain *pb.Chain) (*Store, error) {

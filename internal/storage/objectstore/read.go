@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 	"gocloud.dev/blob"
@@ -51,10 +53,31 @@ func (s *Store) openAnyCopy(ctx context.Context, name objectname.Name) (*blob.Re
 	}
 	reader, err := s.openKey(ctx, s.formatKey(name))
 	if errors.Is(err, ErrLost) && !isOwn {
-		reader, err = s.openKey(ctx, name.String()) // the backup may have had no objects
+		reader, err = s.openEarlierCopy(ctx, name) // the backup may have had no objects
 	}
 	if errors.Is(err, ErrLost) && s.previous != nil {
 		return s.previous.openAnyCopy(ctx, name)
+	}
+	return reader, err
+}
+
+// openEarlierCopy tries the cluster that wrote name, and then each one that a restore may have given a copy.
+func (s *Store) openEarlierCopy(ctx context.Context, name objectname.Name) (*blob.Reader, error) {
+	reader, err := s.openKey(ctx, name.String())
+	if !errors.Is(err, ErrLost) {
+		return reader, err
+	}
+	for listing := s.bucket.List(&blob.ListOptions{Prefix: s.clusterID + "/", Delimiter: "/"}); errors.Is(err, ErrLost); {
+		listed, listError := listing.Next(ctx)
+		if errors.Is(listError, io.EOF) {
+			break
+		} else if listError != nil {
+			return nil, listError
+		}
+		if restoreID, parseError := strconv.ParseUint(path.Base(listed.Key), 10, 64); parseError == nil {
+			earlier := Store{clusterID: s.clusterID, restoreID: restoreID}
+			reader, err = s.openKey(ctx, earlier.formatKey(name))
+		}
 	}
 	return reader, err
 }

@@ -24,6 +24,7 @@ import (
 func openStore(t *testing.T) (*Store, objectname.Name) {
 	store, err := NewOpener("cluster", "").GetStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + t.TempDir()}})
 	require.NoError(t, err)
+	require.NoError(t, store.CreateClusterDirectory())
 	return store, objectname.New(store.GetOwner(1), "team", "key")
 }
 
@@ -126,6 +127,32 @@ func TestEmptyMountPointIsAnOutage(t *testing.T) {
 	require.NoError(t, errors.Join(os.Remove(store.directory), os.Rename(unmounted, store.directory)))
 	_, err := store.ReadAll(t.Context(), "team", object)
 	require.NoError(t, err)
+}
+
+func TestProcessThatStartsDuringAnOutageWritesNothingToTheMountPoint(t *testing.T) {
+	store, _ := openStore(t)
+	restored := writeObject(t, store)
+	mountPoint := t.TempDir()
+	started := openURL(t, "file://"+mountPoint, "")
+	_, err := started.Write(t.Context(), objectname.New(store.GetOwner(1), "team", "key"), strings.NewReader("content"), nil)
+	require.Error(t, err)
+	started.restoreID = 7
+	requireOutage(t, started, restored)
+	require.NoDirExists(t, filepath.Join(mountPoint, "cluster"))
+}
+
+func TestSecondRestoreFindsTheCopiesOfTheFirst(t *testing.T) {
+	original, name := openStore(t)
+	first, second := *original, *original
+	first.restoreID, second.restoreID = 10, 20
+	object, err := first.Write(t.Context(), name, strings.NewReader("content"), nil)
+	require.NoError(t, err)
+	content, err := second.ReadAll(t.Context(), "team", object)
+	require.NoError(t, err)
+	require.Equal(t, "content", string(content))
+	require.NoError(t, first.Delete(t.Context(), object.Name))
+	_, err = second.ReadAll(t.Context(), "team", object)
+	require.ErrorIs(t, err, ErrLost)
 }
 
 func TestProxyWithoutARouteIsAnOutage(t *testing.T) {
