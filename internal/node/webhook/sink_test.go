@@ -49,13 +49,15 @@ type system struct {
 	answers map[string]client.Answer
 }
 
-func startSystem(t *testing.T) *system {
+func startSystem(t *testing.T) *system { return startSystemWithFeed(t, true) }
+
+func startSystemWithFeed(t *testing.T, isEnabled bool) *system {
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}
 	t.Parallel()
 	options := clustertest.NewSimulationOptions(t, []byte(testWorkload), 1)
-	options.Chain.Streams[0].OutcomeFeed = true
+	options.Chain.Streams[0].OutcomeFeed = isEnabled
 	options.Chain.Streams[0].MinDeadlineUs = time.Second.Microseconds()
 	s := &system{t: t, cluster: clustertest.Start(t, options), answers: map[string]client.Answer{}}
 	s.admin, s.client = s.dial(s.cluster.AdminToken), s.dial(s.cluster.Token)
@@ -245,10 +247,11 @@ func (s *system) setOutcomeFeed(isEnabled bool) {
 }
 
 func TestSinkOfADisabledFeedOutlastsAnAddedCell(t *testing.T) {
-	s := startSystem(t)
+	s := startSystemWithFeed(t, false)
+	require.NoError(t, s.cluster.StartNewCell(t.Context()))
+	s.setOutcomeFeed(true)
 	s.finishRequests(1)
 	s.setOutcomeFeed(false)
-	require.NoError(t, s.cluster.StartNewCell(t.Context()))
 	require.NoError(t, s.cluster.ActivateNewCell(t.Context()))
 	testwait.Until(t, "the client knows of the added cell", func() bool { return s.admin.CountCells() == 2 })
 	server := startServer(t, func([]attempt) int { return http.StatusOK })
@@ -333,4 +336,20 @@ func TestRemovedSinkDoesNotRegisterAgain(t *testing.T) {
 	current, err := feed.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, current.Sinks)
+}
+
+func TestAddedCellKeepsOutcomesForTheSinkOfADisabledFeed(t *testing.T) {
+	s := startSystem(t)
+	_, err := s.admin.OutcomeFeed(0, "team").RegisterSink(t.Context(), "webhook")
+	require.NoError(t, err)
+	s.setOutcomeFeed(false)
+	require.NoError(t, s.cluster.StartNewCell(t.Context()))
+	require.NoError(t, s.cluster.ActivateNewCell(t.Context()))
+	testwait.Until(t, "the client knows of the added cell", func() bool { return s.admin.CountCells() == 2 })
+	added, err := s.admin.OutcomeFeed(1, "team").GetStatus(t.Context())
+	require.NoError(t, err)
+	require.NotNil(t, added.FindSink("webhook"))
+	chain, err := s.admin.Admin().GetChain(t.Context(), &pb.GetChainRequest{Cell: 1})
+	require.NoError(t, err)
+	require.False(t, chain.Streams[0].OutcomeFeed)
 }
