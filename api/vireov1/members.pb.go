@@ -424,9 +424,11 @@ type GetMemberStatesRequest struct {
 	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// States that no running member's data directory is an old copy. For 10 s, a
 	// bare majority may then restart the cell.
-	ConfirmDisks  bool `protobuf:"varint,2,opt,name=confirm_disks,json=confirmDisks,proto3" json:"confirm_disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ConfirmDisks bool `protobuf:"varint,2,opt,name=confirm_disks,json=confirmDisks,proto3" json:"confirm_disks,omitempty"`
+	// A leader answers only after a quorum has confirmed its term, so its commit_index covers every earlier answer of the cell.
+	ConfirmLeadership bool `protobuf:"varint,3,opt,name=confirm_leadership,json=confirmLeadership,proto3" json:"confirm_leadership,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetMemberStatesRequest) Reset() {
@@ -469,6 +471,13 @@ func (x *GetMemberStatesRequest) GetCell() uint32 {
 func (x *GetMemberStatesRequest) GetConfirmDisks() bool {
 	if x != nil {
 		return x.ConfirmDisks
+	}
+	return false
+}
+
+func (x *GetMemberStatesRequest) GetConfirmLeadership() bool {
+	if x != nil {
+		return x.ConfirmLeadership
 	}
 	return false
 }
@@ -666,10 +675,11 @@ const file_api_vireov1_members_proto_rawDesc = "" +
 	"\n" +
 	"StopSafety\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"Q\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x80\x01\n" +
 	"\x16GetMemberStatesRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12#\n" +
-	"\rconfirm_disks\x18\x02 \x01(\bR\fconfirmDisks\"?\n" +
+	"\rconfirm_disks\x18\x02 \x01(\bR\fconfirmDisks\x12-\n" +
+	"\x12confirm_leadership\x18\x03 \x01(\bR\x11confirmLeadership\"?\n" +
 	"\fMemberStates\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.vireo.v1.MemberStateR\amembers\"\xfb\x01\n" +
 	"\vMemberState\x12\x12\n" +

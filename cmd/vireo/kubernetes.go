@@ -57,7 +57,7 @@ func newKubernetesInitCommand() *cobra.Command {
 		}
 		if source != nil {
 			// Values that do not fit the backup are refused before any Secret exists.
-			if _, err := source.PlanRestore(options.Cells, options.Chain, *parameters); err != nil {
+			if err := source.CheckRestore(options.Cells, options.Chain, *parameters); err != nil {
 				return err
 			}
 			if err := source.RestoreObjects(command.Context(), options.Chain.ObjectStore, "", *parameters); err != nil {

@@ -18,8 +18,8 @@ func newMemberCommand() *cobra.Command {
 	return command
 }
 
-// callMembers calls run with the cell of the first of names that is a member.
-func callMembers(ctx context.Context, connection *clientFlags, names []string, run func(members pb.MembersClient, cell uint32) error) error {
+// callMembers calls run with the cell that control.FindReplacementCell returns.
+func callMembers(ctx context.Context, connection *clientFlags, oldName, newName string, run func(members pb.MembersClient, cell uint32) error) error {
 	cluster, err := connection.dial(ctx)
 	if err != nil {
 		return err
@@ -28,12 +28,11 @@ func callMembers(ctx context.Context, connection *clientFlags, names []string, r
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	cells, readError := control.ReadCells(ctx, cluster.Admin(), cluster.CountCells())
-	for _, name := range names {
-		if cell, isFound := control.FindCell(cells, name); isFound {
-			return run(pb.NewMembersClient(cluster.Conn()), cell)
-		}
+	cell, err := control.FindReplacementCell(cells, oldName, newName, readError == nil)
+	if err != nil {
+		return errors.Join(err, readError)
 	}
-	return errors.Join(fmt.Errorf("no cell with a leader has a member %q", names[len(names)-1]), readError)
+	return run(pb.NewMembersClient(cluster.Conn()), cell)
 }
 
 func newMemberReplaceCommand(connection *clientFlags) *cobra.Command {
@@ -53,8 +52,7 @@ A node that keeps its name and address needs no command, even with a new disk.`,
 		Args:    cobra.ExactArgs(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request := &pb.ReplaceMemberRequest{OldName: arguments[0], NewName: arguments[1], NewAddress: arguments[2]}
-			// If the new name is a member, the replacement may have finished. Otherwise that cell refuses.
-			return callMembers(command.Context(), connection, []string{request.NewName, request.OldName}, func(members pb.MembersClient, cell uint32) error {
+			return callMembers(command.Context(), connection, request.OldName, request.NewName, func(members pb.MembersClient, cell uint32) error {
 				request.Cell = cell
 				return control.ReplaceMember(command.Context(), members, request, func(text string) { fmt.Fprintln(command.OutOrStdout(), text) })
 			})
@@ -71,7 +69,7 @@ a member. Interrupt that command first, or it starts the replacement again.`,
 		Example: "  vireo member cancel log-0-4 --url https://gateway.example:8443",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return callMembers(command.Context(), connection, arguments, func(members pb.MembersClient, cell uint32) error {
+			return callMembers(command.Context(), connection, arguments[0], arguments[0], func(members pb.MembersClient, cell uint32) error {
 				err := control.CancelReplacement(command.Context(), members, &pb.CancelReplacementRequest{Cell: cell, NewName: arguments[0]})
 				if err == nil {
 					fmt.Fprintf(command.OutOrStdout(), "Removed %s from cell %d.\n", arguments[0], cell)

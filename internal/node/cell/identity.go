@@ -27,9 +27,30 @@ func findIdentity(cluster *config.Node, name string) (identity, config.Member, e
 	if !found {
 		return identity{}, member, fmt.Errorf("the cluster directory lists no log node named %q", name)
 	}
-	id := identity{ClusterID: cluster.ClusterID, Cell: cell, OriginalCellCount: cluster.CountOriginalCells(), Members: cluster.Cells[cell].Members}
-	id.ListedAddedCellCount = cluster.AddedCellCount
-	return id, member, nil
+	return newIdentity(cluster, cell), member, nil
+}
+
+func newIdentity(cluster *config.Node, cell int) identity {
+	return identity{
+		ClusterID: cluster.ClusterID, Cell: cell, OriginalCellCount: cluster.CountOriginalCells(),
+		Members: cluster.Cells[cell].Members, ListedAddedCellCount: cluster.AddedCellCount,
+	}
+}
+
+// loadIdentity is findIdentity that also knows a member that is being replaced. The topology
+// no longer lists it, but its cell may need its vote until the replacement has finished.
+func loadIdentity(cluster *config.Node, name, dataDirectory string) (identity, config.Member, error) {
+	id, member, unlistedError := findIdentity(cluster, name)
+	if unlistedError == nil {
+		return id, member, nil
+	}
+	stored, err := raftlog.InspectLog(datadir.GetLogDirectory(dataDirectory), nil)
+	for cell := range cluster.Cells {
+		if id = newIdentity(cluster, cell); err == nil && stored.Name == name && stored.Address != "" && stored.ClusterID == id.getGroupID() {
+			return id, config.Member{Name: name, Address: stored.Address}, nil
+		}
+	}
+	return identity{}, member, unlistedError
 }
 
 // getGroupID names the Raft group. It includes the original cell count, which decides

@@ -147,14 +147,18 @@ func (s *membersService) CheckSafeToStop(ctx context.Context, request *pb.CheckS
 }
 
 // GetMemberStates answers for this node, also without a leader.
-func (s *membersService) GetMemberStates(_ context.Context, request *pb.GetMemberStatesRequest) (*pb.MemberStates, error) {
+func (s *membersService) GetMemberStates(ctx context.Context, request *pb.GetMemberStatesRequest) (*pb.MemberStates, error) {
 	if cell := s.node.identity.Cell; int(request.Cell) != cell {
 		return nil, status.Errorf(codes.FailedPrecondition, "log node %q belongs to cell %d, expected cell %d", s.node.name, cell, request.Cell)
 	}
 	if request.ConfirmDisks {
 		s.node.log.ConfirmDisk()
 	}
+	isConfirmed := request.ConfirmLeadership && s.node.confirmLeadership(ctx) == nil
 	raft := s.node.log.Status()
+	if request.ConfirmLeadership && !isConfirmed && raft.Leader == s.node.name {
+		return nil, status.Errorf(codes.Unavailable, "no quorum has confirmed that %s leads", s.node.name)
+	}
 	return &pb.MemberStates{Members: []*pb.MemberState{{
 		Name: s.node.name, State: string(raft.State), Term: raft.Term, Leader: raft.Leader, WaitReason: raft.WaitReason,
 		CommitIndex: raft.CommitIndex, HasCaughtUp: raft.HasCaughtUp,

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
@@ -63,4 +64,34 @@ func TestStoppingMemberIsNotCountedForAQuorum(t *testing.T) {
 	testwait.Until(t, "a stop is safe", func() bool { return checkSafety(members[1].name).Safe })
 	members[0].node.AnnounceStop()
 	require.False(t, checkSafety(members[1].name).Safe)
+}
+
+func TestMemberRestartsAfterTheTopologyHasListedItsReplacement(t *testing.T) {
+	c := startCell(t, "none")
+	topology := c.loadRole(pki.RoleLog).Topology
+	topology.Cells[0].Members[0] = config.Member{Name: "new", Address: "127.0.0.1:1"}
+	require.NoError(t, c.layout.WriteTopology(topology))
+	c.restart()
+	c.connectGateway().submit("key", "payload")
+}
+
+func TestLeaderWithoutAQuorumIsNotConfirmed(t *testing.T) {
+	members := startMembers(t, 3, "none")
+	request := &pb.GetMemberStatesRequest{ConfirmLeadership: true}
+	var leader *testCell
+	isLeader := func(member *testCell) bool {
+		states, err := pb.NewMembersClient(member.connectControl()).GetMemberStates(t.Context(), request)
+		return err == nil && states.Members[0].State == "leader"
+	}
+	testwait.Until(t, "a leader is confirmed", func() bool {
+		leaderIndex, _ := connectAdmin(t, members...)
+		leader = members[leaderIndex]
+		return isLeader(leader)
+	})
+	for _, member := range members {
+		if member != leader {
+			member.node.Abort()
+		}
+	}
+	require.False(t, isLeader(leader))
 }

@@ -87,7 +87,7 @@ type Node struct {
 
 // Open opens the node's data and its listener. The caller must call Run.
 func Open(options Options) (*Node, error) {
-	id, member, err := findIdentity(options.Cluster, options.Name)
+	id, member, err := loadIdentity(options.Cluster, options.Name, options.DataDirectory)
 	if err != nil {
 		return nil, err
 	}

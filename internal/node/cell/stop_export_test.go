@@ -2,3 +2,9 @@ package cell
 
 // AnnounceStop is the first step of a planned stop.
 func (n *Node) AnnounceStop() { n.mux.AnnounceStop() }
+
+// Abort stops the node without a drain, and returns once it no longer votes.
+func (n *Node) Abort() {
+	n.stop(nil)
+	n.tasks.Wait()
+}

@@ -20,7 +20,7 @@ func (g *Gateway) relayBackup(ctx context.Context, encoded encodedMessage, downs
 	if err := proto.Unmarshal(encoded, request); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	states := control.AskMembers(ctx, g.options.Dialer, g.listMembers(request.Cell), &pb.GetMemberStatesRequest{Cell: request.Cell})
+	states := control.AskMembers(ctx, g.options.Dialer, g.listMembers(request.Cell), &pb.GetMemberStatesRequest{Cell: request.Cell, ConfirmLeadership: true})
 	source, commitIndex := chooseBackupSource(states.Members)
 	if source == nil {
 		return status.Errorf(codes.Unavailable, "cell %d has no leader, so no member is known to hold every accepted request", request.Cell)

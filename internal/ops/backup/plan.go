@@ -13,6 +13,7 @@ import (
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/control"
+	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
@@ -82,6 +83,15 @@ func (b *Backup) PlanRestore(cells []config.Cell, settings *pb.Chain, parameters
 		}
 	}
 	return plans, nil
+}
+
+// CheckRestore returns the error of PlanRestore for the chain of a cluster file, before the new tokens exist.
+func (b *Backup) CheckRestore(cells []config.Cell, file *pb.Chain, parameters Parameters) error {
+	settings := proto.CloneOf(file)
+	_, adminToken := config.GenerateToken(provision.AdminTokenName, nil, true)
+	settings.Tokens = []*pb.Token{adminToken}
+	_, err := b.PlanRestore(cells, settings, parameters)
+	return err
 }
 
 // mergeChains returns the chain that every cell continues from. It may have changed between the copies of two cells.

@@ -28,17 +28,38 @@ func FindCell(cells []*pb.CellStatus, name string) (cell uint32, isFound bool) {
 	return 0, false
 }
 
+// FindReplacementCell returns the cell of oldName, or that of newName if the replacement may have finished.
+// isComplete says that cells holds every cell.
+func FindReplacementCell(cells []*pb.CellStatus, oldName, newName string, isComplete bool) (uint32, error) {
+	oldCell, hasOld := FindCell(cells, oldName)
+	newCell, hasNew := FindCell(cells, newName)
+	switch {
+	case hasOld && hasNew && oldCell != newCell:
+		return 0, fmt.Errorf("%q is a member of cell %d, so it cannot replace %q in cell %d", newName, newCell, oldName, oldCell)
+	case hasOld:
+		return oldCell, nil
+	case hasNew && isComplete:
+		return newCell, nil
+	}
+	return 0, fmt.Errorf("no cell with a leader has a member %q", oldName)
+}
+
 // ReplaceMember returns once the replacement is done, and calls report whenever
 // its progress changes. If ctx ends first, the cell carries on by itself.
 func ReplaceMember(ctx context.Context, client pb.MembersClient, request *pb.ReplaceMemberRequest, report func(string)) error {
 	var lastText string
 	return pollLeader(ctx, func(callContext context.Context) (bool, error) {
 		progress, err := client.ReplaceMember(callContext, request)
-		if text := describeProgress(request, progress); text != lastText && ctx.Err() == nil && !isPermanent(err) {
+		isDone := progress.GetPhase() == pb.ReplacementProgress_PHASE_DONE
+		text := describeProgress(request, progress)
+		if isDone && lastText == "" { // the cell keeps no record of whom a member has replaced
+			text = fmt.Sprintf("nothing to do: %s is already a member of cell %d, and no member is called %s", request.NewName, request.Cell, request.OldName)
+		}
+		if text != lastText && ctx.Err() == nil && !isPermanent(err) {
 			lastText = text
 			report(text)
 		}
-		return progress.GetPhase() == pb.ReplacementProgress_PHASE_DONE, err
+		return isDone, err
 	})
 }
 

@@ -24,7 +24,7 @@ func WaitForWorkers(ctx context.Context, admin pb.AdminClient, file *pb.Chain, d
 		return err
 	}
 	needed := route.FindNewlyRoutedStages(route.FuseChain(current), route.FuseChain(next))
-	return waitForStages(ctx, admin, deadline, func(index int, stage *pb.StageStatus) error {
+	return waitForStages(ctx, admin, current.Version, deadline, func(index int, stage *pb.StageStatus) error {
 		if needed.Contains(index) && stage.Workers == 0 {
 			return fmt.Errorf("stage %q has no workers", stage.Name)
 		}
@@ -34,7 +34,11 @@ func WaitForWorkers(ctx context.Context, admin pb.AdminClient, file *pb.Chain, d
 
 // WaitUntilDrained returns once no unfinished request has a removed stage on its route.
 func WaitUntilDrained(ctx context.Context, admin pb.AdminClient, deadline time.Time) error {
-	return waitForStages(ctx, admin, deadline, func(_ int, stage *pb.StageStatus) error {
+	current, err := FetchChain(ctx, admin)
+	if err != nil {
+		return err
+	}
+	return waitForStages(ctx, admin, current.Version, deadline, func(_ int, stage *pb.StageStatus) error {
 		if stage.Inactive && stage.UnfinishedRequests > 0 {
 			return fmt.Errorf("%d requests of one cell still need the removed stage %q", stage.UnfinishedRequests, stage.Name)
 		}
@@ -43,12 +47,18 @@ func WaitUntilDrained(ctx context.Context, admin pb.AdminClient, deadline time.T
 }
 
 // waitForStages waits, in each cell in turn, until check accepts every stage. It returns the first error of check after deadline.
-func waitForStages(ctx context.Context, admin pb.AdminClient, deadline time.Time, check func(index int, stage *pb.StageStatus) error) error {
+// It ignores a status from before minChainVersion, which a deposed leader can still give.
+func waitForStages(
+	ctx context.Context, admin pb.AdminClient, minChainVersion uint64, deadline time.Time, check func(index int, stage *pb.StageStatus) error,
+) error {
 	for cell, cellCount := uint32(0), uint32(1); cell < cellCount; cell++ {
 		err := RetryCall(ctx, func() error {
 			cellStatus, err := admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: cell})
 			if err != nil {
 				return err
+			}
+			if cellStatus.ChainVersion < minChainVersion {
+				return status.Errorf(codes.Unavailable, "cell %d reports chain version %d, expected %d", cell, cellStatus.ChainVersion, minChainVersion)
 			}
 			cellCount = cellStatus.CellCount
 			for index, stage := range cellStatus.Stages {

@@ -114,7 +114,7 @@ func TestExistingVolumeConsumesThePermit(t *testing.T) {
 	}{{existing, true}, {existing, false}, {filepath.Join(t.TempDir(), "data"), false}} {
 		f.server.isForbidden = step.isForbidden
 		isBootstrapped, err := f.prepareVolume(t, "log-1", step.dataDirectory, "")
-		require.NoError(t, err)
+		require.Equal(t, step.isForbidden, err != nil, "a node must not start while its permit may exist")
 		require.False(t, isBootstrapped)
 	}
 }

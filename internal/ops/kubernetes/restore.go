@@ -20,14 +20,25 @@ type Restore struct {
 	backup.Parameters
 }
 
-// checkRestore keeps a restore from being ignored because the release already has a cluster.
+// checkRestore keeps a restore, or a change of its parameters, from being ignored because the release already has a cluster.
 func checkRestore(release string, logSecret object, requested *Restore) error {
-	var recorded Restore
-	if requested == nil || json.Unmarshal(logSecret.Data[restoreFileName], &recorded) == nil && recorded.BackupID == requested.BackupID {
+	if requested == nil {
 		return nil
 	}
-	return fmt.Errorf("the release %s has a cluster that was not restored from backup %s. Use another release, or uninstall this one and run:\n"+
-		"  kubectl delete pvc,secret,configmap -l %s=%s", release, requested.BackupID, instanceLabel, release)
+	recorded := Restore{Parameters: requested.Parameters} // a release that lacked a parameter has not recorded it
+	var difference string
+	switch err := json.Unmarshal(logSecret.Data[restoreFileName], &recorded); {
+	case err != nil || recorded.BackupID != requested.BackupID:
+		difference = "was not restored from backup " + requested.BackupID
+	case recorded.RerunsUnfinished != requested.RerunsUnfinished:
+		difference = fmt.Sprintf("is restored with restore.rerunUnfinished=%t, which cannot change", recorded.RerunsUnfinished)
+	case recorded.DropsTokens != requested.DropsTokens:
+		difference = fmt.Sprintf("is restored with restore.keepTokens=%t, which cannot change", !recorded.DropsTokens)
+	default:
+		return nil
+	}
+	return fmt.Errorf("the release %s has a cluster that %s. Use another release, or uninstall this one and run:\n"+
+		"  kubectl delete pvc,secret,configmap -l %s=%s", release, difference, instanceLabel, release)
 }
 
 func (v Volume) writeRestoredData(ctx context.Context, directory string, topology config.Topology, settings *pb.Chain, restore Restore) error {

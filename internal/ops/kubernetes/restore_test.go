@@ -14,6 +14,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/backup"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
@@ -24,7 +25,8 @@ import (
 func writeBackup(t *testing.T, clusterID string) (directory string, restore *Restore) {
 	directory = t.TempDir()
 	chain := loadExampleFile(t).Chain()
-	chain.Version = 1
+	_, adminToken := config.GenerateToken("admin", nil, true)
+	chain.Version, chain.Tokens = 1, []*pb.Token{adminToken}
 	accept := &wire.Accept{Id: &pb.RequestID{Term: 1, Sequence: 1}, Request: &pb.Request{Stream: chain.Streams[0].Name, Key: "key"}}
 	data, err := (&wire.LogEntry{Chain: chain, Accepts: []*wire.Accept{accept}}).MarshalVT()
 	require.NoError(t, err)
@@ -87,4 +89,27 @@ func TestRestoreIsNeverSkippedOrMixedWithAnother(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 	require.Contains(t, f.server.objects, "configmaps/log-1-bootstrap")
+}
+
+func TestChangedRestoreParameterIsRefused(t *testing.T) {
+	_, restore := writeBackup(t, "original")
+	restore.RerunsUnfinished = true
+	f := createFixture(t, restore)
+	for expected, parameters := range map[string]backup.Parameters{
+		"rerunUnfinished=true": {}, "keepTokens=true": {RerunsUnfinished: true, DropsTokens: true},
+	} {
+		require.ErrorContains(t, f.CheckCluster(t.Context(), "docs", f.options.Cells, &Restore{restore.BackupID, parameters}), expected)
+	}
+	f.server.objects["secrets/docs-log"].Data[restoreFileName] = []byte(`{"backup_id": "earlier", "reruns_unfinished": false}`)
+	require.NoError(t, f.CheckCluster(t.Context(), "docs", f.options.Cells, &Restore{"earlier", backup.Parameters{DropsTokens: true}}))
+}
+
+func TestValuesCanBeCheckedBeforeTheNewTokensExist(t *testing.T) {
+	directory, restore := writeBackup(t, "original")
+	source, err := backup.Open(directory)
+	require.NoError(t, err)
+	file := loadExampleFile(t)
+	restore.DropsTokens = true
+	require.NoError(t, source.CheckRestore(file.Cells, file.Chain(), restore.Parameters))
+	require.ErrorContains(t, source.CheckRestore(nil, file.Chain(), restore.Parameters), "has 0 cells")
 }

@@ -25,7 +25,7 @@ type Volume struct {
 	ClusterDirectory, DataDirectory string
 	// BackupDirectory is read only for the first volume of a restored cluster's member.
 	BackupDirectory string
-	// Report receives the list of the cell's requests in doubt after a restore, and warnings.
+	// Report receives the list of the cell's requests in doubt after a restore.
 	Report io.Writer
 }
 
@@ -39,9 +39,8 @@ func (api *API) PrepareVolume(ctx context.Context, volume Volume) (isBootstrappe
 	permitPath := "configmaps/" + formatPermitName(volume.MemberName)
 	if _, err := os.Stat(volume.DataDirectory); err == nil {
 		// An install over existing volumes creates permits too, with which later volumes would start a second cluster.
-		// The node starts without the API server nevertheless, and its next start repeats the call.
 		if _, err := api.call(ctx, http.MethodDelete, permitPath, nil); err != nil && !errors.Is(err, errNotFound) {
-			fmt.Fprintf(volume.Report, "Could not delete a bootstrap permit that may be left: %v\n", err)
+			return false, fmt.Errorf("delete the bootstrap permit, if it is left: %w", err)
 		}
 		return false, nil
 	} else if !errors.Is(err, fs.ErrNotExist) {

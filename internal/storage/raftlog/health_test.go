@@ -3,6 +3,7 @@ package raftlog_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -82,4 +83,52 @@ func TestTransferEndsSoonIfNoSuccessorCanBeElected(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	require.ErrorContains(t, leader.TransferLeadership(ctx), "no node was elected")
+}
+
+// narrowConnection stalls for good at the first read or write above 1400 bytes while isNarrow holds, as TCP does on a path that drops such packets.
+type narrowConnection struct {
+	net.Conn
+	isNarrow  func() bool
+	isStalled atomic.Bool
+}
+
+func (c *narrowConnection) dropsBytes(count int) bool {
+	c.isStalled.CompareAndSwap(false, count > 1400 && c.isNarrow())
+	return c.isStalled.Load()
+}
+
+func (c *narrowConnection) Read(buffer []byte) (int, error) {
+	for {
+		if count, err := c.Conn.Read(buffer); err != nil || !c.dropsBytes(count) {
+			return count, err
+		}
+	}
+}
+
+func (c *narrowConnection) Write(data []byte) (int, error) {
+	if c.dropsBytes(len(data)) {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestLeaderWithSmallEntriesResignsIfLargePacketsAreDropped(t *testing.T) {
+	c := newCluster(t, 3)
+	var narrowNode atomic.Pointer[testNode]
+	c.configure = func(options *raftlog.Options) {
+		options.Dialer.DialSocket = func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := new(net.Dialer).DialContext(ctx, network, address)
+			return &narrowConnection{Conn: connection, isNarrow: func() bool {
+				node := narrowNode.Load()
+				return node != nil && (node.Name == options.Name || node.Address == address)
+			}}, err
+		}
+	}
+	c.start(c.nodes...)
+	leader := c.waitUntilHealthy()
+	narrowNode.Store(leader)
+	testwait.Until(t, "another node leads", func() bool {
+		leader.Propose(leader.Status().Term, []byte("small"))
+		return slices.ContainsFunc(c.listOthers(leader), func(node *testNode) bool { return node.machine.getLeadingTerm() != 0 })
+	})
 }

@@ -54,7 +54,9 @@ func createLog(directory string, frame *logpb.Frame) error {
 
 // LogSummary describes the log of a stopped node.
 type LogSummary struct {
-	Name string
+	Name, ClusterID string
+	// Address is the node's own, or empty if it is no member.
+	Address string
 	// Of two logs, the one with the higher LastTerm is more advanced, and at equal
 	// terms the one with the higher LastIndex.
 	LastTerm, LastIndex uint64
@@ -68,11 +70,14 @@ func InspectLog(directory string, applied *logpb.Position) (summary LogSummary, 
 	err = useExistingLog(directory, func(_ *wal.Log, contents *wal.Contents) error {
 		last := findLastPosition(contents, applied)
 		summary = LogSummary{
-			Name: contents.State.Name, LastTerm: last.Term, LastIndex: last.Index,
+			Name: contents.State.Name, ClusterID: contents.State.ClusterId, LastTerm: last.Term, LastIndex: last.Index,
 			IsIncomplete: contents.State.IsIncomplete,
 		}
 		for _, member := range contents.State.Membership.GetMembers() {
 			summary.MemberNames = append(summary.MemberNames, member.Name)
+			if member.Name == summary.Name {
+				summary.Address = member.Address
+			}
 		}
 		return nil
 	})

@@ -13,7 +13,13 @@ const (
 	roundTripSampleCount = 11
 	// probeTimeout without a probe makes a link's round trip unknown.
 	probeTimeout = time.Second
+	// paddedProbePeriod is the number of probes per one that has probePadding.
+	paddedProbePeriod = 10
 )
+
+// probePadding exceeds a jumbo frame. On a path that drops full-size packets, it stalls the link even if
+// the entries are small. A leader that can serve no other traffic then fails to commit, and resigns.
+var probePadding = make([]byte, 9216)
 
 // roundTripMeter measures one link's round trip, including the time behind queued entries.
 type roundTripMeter struct {
@@ -24,10 +30,15 @@ type roundTripMeter struct {
 	incomingDelayUs *int64
 	samples         [roundTripSampleCount]time.Duration
 	sampleCount     int
+	sentCount       int
 }
 
 func (m *roundTripMeter) buildProbe(now time.Time) *logpb.Probe {
-	return &logpb.Probe{SentUs: now.Sub(m.origin).Microseconds(), ReverseDelayUs: m.incomingDelayUs}
+	probe := &logpb.Probe{SentUs: now.Sub(m.origin).Microseconds(), ReverseDelayUs: m.incomingDelayUs}
+	if m.sentCount++; m.sentCount%paddedProbePeriod == 0 {
+		probe.Padding = probePadding
+	}
+	return probe
 }
 
 func (m *roundTripMeter) recordProbe(now time.Time, probe *logpb.Probe) {

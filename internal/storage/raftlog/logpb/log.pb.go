@@ -647,8 +647,10 @@ type Probe struct {
 	SentUs int64 `protobuf:"varint,1,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
 	// The sender's clock when it last received a probe on this link, minus that probe's sent_us.
 	ReverseDelayUs *int64 `protobuf:"zigzag64,2,opt,name=reverse_delay_us,json=reverseDelayUs,proto3,oneof" json:"reverse_delay_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Ignored. It makes some probes larger than a packet.
+	Padding       []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -693,6 +695,13 @@ func (x *Probe) GetReverseDelayUs() int64 {
 		return *x.ReverseDelayUs
 	}
 	return 0
+}
+
+func (x *Probe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 // RaftMessage is a raftpb.Message that can be decoded without copying entries.
@@ -1420,10 +1429,11 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\bEnvelope\x12.\n" +
 	"\x04raft\x18\x01 \x01(\v2\x1a.vireo.raftlog.RaftMessageR\x04raft\x12-\n" +
 	"\x06report\x18\x02 \x01(\v2\x15.vireo.raftlog.ReportR\x06report\x12*\n" +
-	"\x05probe\x18\x03 \x01(\v2\x14.vireo.raftlog.ProbeR\x05probe\"d\n" +
+	"\x05probe\x18\x03 \x01(\v2\x14.vireo.raftlog.ProbeR\x05probe\"~\n" +
 	"\x05Probe\x12\x17\n" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12-\n" +
-	"\x10reverse_delay_us\x18\x02 \x01(\x12H\x00R\x0ereverseDelayUs\x88\x01\x01B\x13\n" +
+	"\x10reverse_delay_us\x18\x02 \x01(\x12H\x00R\x0ereverseDelayUs\x88\x01\x01\x12\x18\n" +
+	"\apadding\x18\x03 \x01(\fR\apaddingB\x13\n" +
 	"\x11_reverse_delay_us\"\xef\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
