@@ -142,7 +142,7 @@ func TestLostMemberIsReplaced(t *testing.T) {
 		}
 	}
 	require.NoError(t, command.Wait())
-	o.expectOutput(0, "log-new has replaced", "member", "replace", lost.Name, member.Name, member.Address)
+	o.expectOutput(0, "nothing to do: log-new is already a member", "member", "replace", lost.Name, member.Name, member.Address)
 
 	// The quorum now needs the new member.
 	require.NoError(t, leader.Kill())

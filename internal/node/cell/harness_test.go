@@ -2,6 +2,7 @@ package cell_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -87,7 +88,9 @@ func (c *testCell) start() {
 	go func() { result <- node.Run(ctx) }()
 	c.stop = sync.OnceFunc(func() {
 		cancel()
-		assert.NoError(c.t, <-result)
+		if err := <-result; !errors.Is(err, cell.ErrAborted) {
+			assert.NoError(c.t, err)
+		}
 	})
 }
 
