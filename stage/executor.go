@@ -80,6 +80,9 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		}
 		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items)
 		replicaError = errors.Join(replicaError, cmp.Or(e.observeErrors(items, results), err))
+		if index < len(e.members)-1 {
+			e.failOversizeOutputs(ctx, results)
+		}
 		for position, item := range remaining {
 			e.encodeResult(encoded, item, index, &results[position])
 		}

@@ -156,3 +156,23 @@ func TestExpiredItemEntersNoFurtherMember(t *testing.T) {
 	require.Equal(t, pb.CodeDeadlineExceeded, result.GetItemError(1).GetCode())
 	require.Equal(t, ":a", string(slices.Concat(result.Effects[3:]...)))
 }
+
+func TestOutputLimitAppliesBetweenMembers(t *testing.T) {
+	for name, expected := range map[string]wire.ItemStatus{"without a store": failed, "with a store": succeeded} {
+		t.Run(name, func(t *testing.T) {
+			f := startGroup(t, func(member string) stage.Handler {
+				return stage.PerItem(1, func(_ context.Context, item stage.Item) stage.Result {
+					if member == "a" && string(item.Payload) == "large" {
+						return stage.Result{Output: make([]byte, pb.MaxPayloadBytes+1)}
+					}
+					return stage.Result{}
+				})
+			})
+			if expected == succeeded {
+				f.cell.ObjectStore.Store(&pb.ObjectStore{Url: "file://" + t.TempDir()})
+			}
+			f.send(0, newBatch(1, 1, "large", "small"))
+			require.Equal(t, []wire.ItemStatus{expected, succeeded}, f.expectResult(0, 1).Statuses)
+		})
+	}
+}

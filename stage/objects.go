@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -148,6 +149,20 @@ func (e *executor) classifyStoreError(ctx context.Context, err error) error {
 	return errPostponed
 }
 
+// failOversizeOutputs applies the limit of a cluster without an object store to outputs that may stay in a group.
+func (e *executor) failOversizeOutputs(ctx context.Context, results []Result) {
+	mayStoreOutputs := sync.OnceValue(func() bool { return e.objects.MayStoreOutputs(ctx) })
+	for index := range results {
+		if result := &results[index]; result.Err == nil && len(result.Output) > pb.MaxPayloadBytes && !mayStoreOutputs() {
+			result.Err = newOversizeError(result.Output)
+		}
+	}
+}
+
+func newOversizeError(output []byte) error {
+	return fmt.Errorf("output has %d bytes, limit is %d without object_store in the cluster file", len(output), pb.MaxPayloadBytes)
+}
+
 // encodeOutputs gives the outputs of encoded the form in which they travel.
 func (e *executor) encodeOutputs(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult) {
 	var largeItems []int
@@ -189,7 +204,7 @@ func (e *executor) storeOutput(ctx context.Context, batch *wire.Batch, item int,
 	for {
 		object, err := e.writeOutput(context.WithoutCancel(ctx), batch, item, output)
 		if errors.Is(err, objectstore.ErrNotConfigured) {
-			return nil, fmt.Errorf("output has %d bytes, limit is %d without object_store in the cluster file", len(output), pb.MaxPayloadBytes)
+			return nil, newOversizeError(output)
 		}
 		err = e.classifyStoreError(context.WithoutCancel(ctx), err)
 		if !errors.Is(err, errPostponed) || e.objects.CanRunTwice() {

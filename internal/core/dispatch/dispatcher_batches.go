@@ -25,6 +25,8 @@ type batch struct {
 	// sentCount is the number of items that the worker was sent. They are all of them,
 	// unless verdicts is set.
 	sentCount int
+	// mayStartStages means that the worker runs further members of a group, or sends outputs straight to the next stage.
+	mayStartStages bool
 
 	// verdicts has an element per item at an at_most_once stage, and wherever an item is omitted.
 	verdicts []verdict
@@ -61,6 +63,7 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 
 func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	stage := b.session.stage
+	isGroup := d.getUnit(stage).Count > 1
 	prefetchMessages(b.scheduled.Items)
 	message := wire.NewBatch(b.session.epoch, b.id, wire.FromMicroseconds(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
 	for index := range b.scheduled.Items {
@@ -70,12 +73,18 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 			if source.Step == 0 {
 				message.MarkFirstStage()
 			}
+			if isGroup {
+				if lateAt := d.computeFailLateTime(getItem(scheduled.Request)); lateAt != Never {
+					message.SetFailLate(lateAt - now)
+				}
+			}
 		}
 	}
 	if chain := d.table.Chain; chain.ObjectStore != nil {
 		message.Store = &wire.StoreSettings{Url: chain.ObjectStore.Url, RestoreId: chain.RestoreId, IsAtMostOnce: d.isAtMostOnce(stage)}
 	}
 	message.Forwardings, message.IsTransactional = d.prepareForwardings(b), stage.isTransactional
+	b.mayStartStages = isGroup || slices.ContainsFunc(message.Forwardings, func(forwarding *wire.Forwarding) bool { return !forwarding.IsToLeader })
 	message.NeedsStartReport = b.scheduled.NeedsStartReport()
 	if !b.session.worker.hello.ReportsProgress {
 		b.scheduled.MarkStarted()
@@ -151,6 +160,9 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 	costSample := max(runTime, 1)
 	if !result.IsComplete() || b.sentCount < len(b.scheduled.Items) {
 		costSample = 0 // the handler did not finish the batch that was predicted
+	}
+	if result.IsServiceLost {
+		b.scheduled.MarkServiceLost()
 	}
 	prefetchVisits(b.scheduled.Items)
 	stage.scheduler.CompleteBatch(now, b.scheduled, costSample, wire.FromMicroseconds(result.WaitUs))

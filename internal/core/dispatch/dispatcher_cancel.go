@@ -55,17 +55,20 @@ func (d *Dispatcher) abortVisit(now time.Duration, stage *hostedStage, visit *it
 	case visit.message == nil:
 	case d.cancellations.contains(visit.message):
 		stage.removeItem(visit)
-	case d.mustFailLate(now, visit):
+	case now > d.computeFailLateTime(visit):
 		visit.lastError = &pb.Error{Message: failLateCause}
 		d.failItem(now, stage, scheduler.Failure{Request: &visit.scheduled, Code: pb.CodeDeadlineExceeded})
 	}
 }
 
-// mustFailLate allows for the estimate of the cell's clock, which is up to half of a round trip ahead.
-func (d *Dispatcher) mustFailLate(now time.Duration, visit *item) bool {
+// computeFailLateTime returns the time after which visit must start no stage, or Never. It allows
+// for the estimate of the cell's clock, which is up to half of a round trip ahead.
+func (d *Dispatcher) computeFailLateTime(visit *item) time.Duration {
 	request, message := &visit.scheduled, visit.message
-	lateAt := request.Deadline + wire.FromMicroseconds(message.TransitUs) + d.getCell(message.Cell).roundTrip/2
-	return now > lateAt && int(message.Stream) == request.Stream && d.table.Chain.Streams[request.Stream].FailLate
+	if int(message.Stream) != request.Stream || !d.table.Chain.Streams[request.Stream].FailLate {
+		return Never
+	}
+	return request.Deadline + wire.FromMicroseconds(message.TransitUs) + d.getCell(message.Cell).roundTrip/2
 }
 
 // abortQueuedVisits covers the requests that wait for a worker. Like an inventory, it takes time for each request.
@@ -106,15 +109,14 @@ func (b *batch) omitEndedVisits() bool {
 	return b.verdicts == nil || slices.Contains(b.verdicts, verdictGranted)
 }
 
-// listSupersededAttempts returns the requests that have left a group's queue while a batch, which may start further members, still has them.
+// listSupersededAttempts returns the requests that have left a queue while a batch that may start further stages still has them.
 func (d *Dispatcher) listSupersededAttempts(pool *workerPool) (ids []cellRequestID) {
-	if d.table.Units[pool.unitIndex].Count == 1 {
-		return nil
-	}
 	for _, worker := range pool.workers {
 		for _, session := range worker.sessions {
 			for _, open := range session.batches {
-				ids = open.appendEndedVisits(ids)
+				if open.mayStartStages {
+					ids = open.appendEndedVisits(ids)
+				}
 			}
 		}
 	}

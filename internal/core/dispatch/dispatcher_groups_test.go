@@ -75,3 +75,11 @@ func TestHostsLearnWhetherThereIsAnObjectStore(t *testing.T) {
 	// This chain lacks the field, like that of an earlier build's leader.
 	require.Nil(t, startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil).batches[0].Store)
 }
+
+func TestGroupLearnsWhenAnItemFailsLate(t *testing.T) {
+	for _, failLate := range []bool{false, true} {
+		d := startGroupDispatcher(t, 0, failLate)
+		require.False(t, d.batches[0].HasExpired(0, time.Second-d.now))
+		require.Equal(t, failLate, d.batches[0].HasExpired(0, time.Second+time.Millisecond))
+	}
+}

@@ -85,6 +85,10 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 			d.withdrawBatch(now, revoked)
 			d.closeEndedSessions(now, worker)
 		}
+	case message.StoringBatch != 0:
+		if storing := worker.findBatch(message.StoringBatch); storing != nil {
+			storing.session.stage.scheduler.ExtendTimeout(now, storing.scheduled)
+		}
 	case message.Leave != nil:
 		if message.Leave.IsFinal {
 			d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_DEPLOY, "drained")

@@ -12,6 +12,7 @@ type attemptEvidence struct {
 	// lostAttempts and failedAttempts are the request's counts when the batch was sent.
 	lostAttempts, failedAttempts int
 	hasStarted, hasTimedOut      bool
+	isServiceLost                bool
 }
 
 func newAttemptEvidence(request *Request) attemptEvidence {
@@ -26,6 +27,15 @@ func (b *Batch) MarkStarted() { b.evidence.hasStarted = true }
 
 // MarkTimedOut reports that the worker exits because the batch's handler has not returned.
 func (b *Batch) MarkTimedOut() { b.evidence.hasTimedOut = true }
+
+// MarkServiceLost reports that the worker has lost the connection to the handler's service during the
+// batch. An item in doubt then counts like one whose worker was lost.
+func (b *Batch) MarkServiceLost() { b.evidence.hasStarted, b.evidence.isServiceLost = true, true }
+
+// isDoubtAttributable reports whether an item that the worker reports as in doubt counts against Stage.max_attempts.
+func (b *Batch) isDoubtAttributable() bool {
+	return len(b.Items) == 1 && (!b.evidence.isServiceLost || b.isLossAttributable())
+}
 
 // isLossAttributable reports whether the loss of the batch counts against Stage.max_attempts.
 func (b *Batch) isLossAttributable() bool {

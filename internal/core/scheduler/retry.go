@@ -30,7 +30,7 @@ func (s *Stage) MarkInDoubt(now time.Duration, request *Request) {
 	} else if failures.unreportedItems == 0 {
 		failures.batch.Worker.pool.attributeRecurrence(now, failures.batch)
 	}
-	s.loseAttempt(now, request, kind, len(failures.batch.Items) == 1 && !isWorkerAtFault)
+	s.loseAttempt(now, request, kind, failures.batch.isDoubtAttributable() && !isWorkerAtFault)
 	s.replaceHedge(now, request, failures.batch)
 }
 
@@ -67,6 +67,13 @@ func (s *Stage) ConfirmRevocation(now time.Duration, batch *Batch) {
 		request.attempts--
 		s.requeueUnlessLive(now, request)
 	})
+	s.updateWorker(now, batch.Worker)
+}
+
+// ExtendTimeout reports that the handler of batch has returned, and that the worker is still storing its
+// outputs. The batch is not abandoned within timeoutGrace of this call.
+func (s *Stage) ExtendTimeout(now time.Duration, batch *Batch) {
+	batch.timeout = max(batch.timeout, now-(batch.expectedAt-batch.Predicted))
 	s.updateWorker(now, batch.Worker)
 }
 

@@ -120,7 +120,7 @@ func (c *ObjectClient) fetchChain(ctx context.Context) (*pb.Chain, error) {
 			return nil, objectstore.ErrNotConfigured
 		}
 	}
-	if c.hasSettings.Load() {
+	if c.hasSettings.Load() && ctx.Err() == nil {
 		return nil, objectstore.ErrNotConfigured
 	}
 	c.Logger.Warn("no log node named the object store; large items wait", "addresses", c.Addresses)

@@ -1,0 +1,72 @@
+package dispatch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+func (d *testDispatcher) findCompletion() *wire.Item {
+	if index := slices.IndexFunc(d.reports, func(item *wire.Item) bool { return item.Kind == wire.ItemKind_ITEM_KIND_COMPLETION }); index >= 0 {
+		return d.reports[index]
+	}
+	return nil
+}
+
+func TestBatchOutlastsItsTimeoutWhileItsOutputsAreStored(t *testing.T) {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE)
+	chain.Stages[0].TimeoutUs = time.Second.Microseconds()
+	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
+	d.runFor(10 * time.Millisecond)
+	d.grantIntents()
+	for range 50 {
+		d.runWithProbes(200 * time.Millisecond)
+		d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{StoringBatch: d.batches[0].Id})
+	}
+	require.Nil(t, d.findCompletion())
+	d.runWithProbes(2 * time.Second)
+	require.Equal(t, pb.CodeEffectUnknown, d.findCompletion().GetFailure().GetCode(), "the reports have stopped")
+}
+
+func TestOnlyTheFirstLossOfAServiceUsesNoAttempt(t *testing.T) {
+	for isServiceLost, expectedRunCount := range map[bool]int{false: 1, true: 2} {
+		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+		chain.Stages[0].MaxAttempts = 1
+		d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
+		d.runFor(10 * time.Millisecond)
+		for index := 0; index < min(len(d.batches), 5); index++ {
+			result := wire.NewBatchResult(1)
+			result.Epoch, result.Id, result.Statuses[0], result.IsServiceLost = 1, d.batches[index].Id, wire.ItemStatus_ITEM_STATUS_IN_DOUBT, isServiceLost
+			d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{Result: result})
+			d.runWithProbes(time.Second)
+		}
+		require.Len(t, d.batches, expectedRunCount)
+		require.Equal(t, pb.CodeAttemptsExhausted, d.findCompletion().GetFailure().GetCode())
+	}
+}
+
+func TestInventoryListsASupersededAttemptThatItsWorkerWouldForward(t *testing.T) {
+	for nextAddress, expectedBases := range map[string][]uint32{"x": nil, "y": {supersededBase}} {
+		hello := &wire.WorkerHello{Stage: "a"}
+		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_NONE), hello, hello, hello)
+		roster := newTestRoster("x")
+		roster.Shards = append(roster.Shards, &wire.Shard{Stage: 1, Address: nextAddress, Rank: rankActive})
+		d.receiveProbe(&wire.Probe{Roster: roster})
+		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0, 1}}})
+		d.runWithProbes(20 * time.Second)
+		require.Len(t, d.batches, 2, "the batch is hedged")
+		result := wire.NewBatchResult(1)
+		result.Epoch, result.Id, result.Statuses[0] = 1, d.batches[1].Id, wire.ItemStatus_ITEM_STATUS_FORWARDED
+		for link := range d.workerByLink {
+			d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Result: result})
+		}
+		require.Equal(t, expectedBases, d.takeInventory(d.cells[0], 1).Bases)
+	}
+}
