@@ -145,7 +145,7 @@ func runCluster(ctx context.Context, options localcluster.Options, output io.Wri
 	} else if err != nil {
 		return err
 	}
-	defer cluster.Stop()
+	defer cluster.Drain()
 	fmt.Fprintf(output, `Serving at %s with %d log nodes and %d workers. Press Ctrl-C to stop.
 The tokens are in %s. In another terminal:
 

@@ -19,6 +19,7 @@ package localcluster
 import (
 	"context"
 	"crypto/x509"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,7 +60,7 @@ type Cluster struct {
 	state       localState
 	topology    config.Topology
 	roots       *x509.CertPool
-	group       *processGroup
+	groups      processGroups
 	adminClient *client.Client
 	members     pb.MembersClient
 	manifest    manifestWriter
@@ -136,8 +137,14 @@ func (cluster *Cluster) ListGatewayURLs() []string {
 	return urls
 }
 
-// Stop drains the nodes from the clients inward, then kills what remains.
-func (cluster *Cluster) Stop() {
+// Stop drains the nodes from the clients inward, each role for stopTimeout, then kills what remains.
+func (cluster *Cluster) Stop() { cluster.stopNodes(stopTimeout) }
+
+// Drain is Stop without a limit for the workers, whose batches end by their stage's timeout. Killing
+// one would fail its at_most_once batch.
+func (cluster *Cluster) Drain() { cluster.stopNodes(math.MaxInt64) }
+
+func (cluster *Cluster) stopNodes(workerTimeout time.Duration) {
 	cluster.stopOnce.Do(func() {
 		cluster.closeClients()
 		for _, node := range cluster.ListNodes() {
@@ -145,7 +152,11 @@ func (cluster *Cluster) Stop() {
 			_ = node.Resume() // a node that stays paused is killed below
 		}
 		for _, role := range []Role{RoleGateway, RoleWorker, RoleDispatcher, RoleLog, RoleService} {
-			ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+			timeout := stopTimeout
+			if role == RoleWorker {
+				timeout = workerTimeout
+			}
+			ctx, cancel := context.WithTimeout(context.Background(), timeout)
 			var stopping sync.WaitGroup
 			for _, node := range cluster.ListNodes(role) {
 				// A node that does not drain in time is killed, which loses no data.
@@ -172,9 +183,7 @@ func (cluster *Cluster) releaseResources() {
 	for _, node := range cluster.ListNodes() {
 		node.disableRestart()
 	}
-	if cluster.group != nil {
-		cluster.group.killAll()
-	}
+	cluster.groups.killAll()
 	for _, node := range cluster.ListNodes() {
 		_ = node.Kill() // waits until the process has been reaped
 	}

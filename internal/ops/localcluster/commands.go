@@ -16,11 +16,8 @@ import (
 )
 
 // startPlatform starts every process that is not a worker or its handler.
-func (cluster *Cluster) startPlatform(context.Context) (err error) {
+func (cluster *Cluster) startPlatform(context.Context) error {
 	if err := errors.Join(cluster.ServiceToken.Save(cluster.getServiceTokenPath()), cluster.HandlerToken.Save(cluster.getHandlerTokenPath())); err != nil {
-		return err
-	}
-	if cluster.group, err = newProcessGroup(); err != nil {
 		return err
 	}
 	// Every port is reserved before the first fork, so that no child briefly

@@ -136,7 +136,7 @@ func (node *Node) startLocked() error {
 	command := exec.Command(node.Command[0], node.Command[1:]...)
 	command.Stdout, command.Stderr = output, output
 	command.Env = append(command.Environ(), node.Environment...)
-	if err := node.cluster.group.startMember(command); err != nil {
+	if err := node.cluster.groups.startChild(command); err != nil {
 		return fmt.Errorf("start %s: %w", node.Name, err)
 	}
 	node.process = &process{command: command, exited: make(chan struct{})}
@@ -148,7 +148,7 @@ func (node *Node) startLocked() error {
 
 func (node *Node) superviseProcess(process *process) {
 	defer close(process.exited)
-	_ = process.command.Wait() // ProcessState has the status
+	node.cluster.groups.waitForChild(process.command)
 	state := process.command.ProcessState
 	node.mutex.Lock()
 	node.process = nil

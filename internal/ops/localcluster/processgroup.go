@@ -3,7 +3,6 @@ package localcluster
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os/exec"
 	"sync"
 	"syscall"
@@ -16,43 +15,71 @@ const watchdogScript = `trap '' HUP INT TERM; read -r line; kill -s KILL 0`
 
 var errStopped = errors.New("the cluster has stopped")
 
-// processGroup holds every child. Being a separate group also keeps the
-// terminal's Ctrl-C from the children, so that Stop decides their order.
-type processGroup struct {
-	watchdog *exec.Cmd
-
-	mutex sync.RWMutex
-	pipe  io.Closer // nil after killAll
+// processGroups gives each child a process group of its own, with a watchdog. That also keeps
+// the terminal's Ctrl-C from the children, so that Stop decides their order.
+type processGroups struct {
+	mutex sync.Mutex
+	// watchdogs holds, by child, the leader of its group. It has not been reaped, so its ID still names that group.
+	watchdogs map[*exec.Cmd]*exec.Cmd
+	isStopped bool
 }
 
-func newProcessGroup() (*processGroup, error) {
+func startWatchdog() (*exec.Cmd, error) {
 	watchdog := exec.Command("/bin/sh", "-c", watchdogScript)
 	watchdog.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	pipe, err := watchdog.StdinPipe()
-	if err != nil {
+	// watchdog keeps the pipe open until its Wait.
+	if _, err := watchdog.StdinPipe(); err != nil {
 		return nil, err
 	}
 	if err := watchdog.Start(); err != nil {
 		return nil, fmt.Errorf("start the watchdog process: %w", err)
 	}
-	return &processGroup{watchdog: watchdog, pipe: pipe}, nil
+	return watchdog, nil
 }
 
-func (group *processGroup) startMember(command *exec.Cmd) error {
-	group.mutex.RLock()
-	defer group.mutex.RUnlock()
-	if group.pipe == nil {
+func killGroup(watchdog *exec.Cmd) {
+	_ = syscall.Kill(-watchdog.Process.Pid, syscall.SIGKILL)
+	_ = watchdog.Wait() // reports the SIGKILL, and closes the pipe
+}
+
+func (groups *processGroups) startChild(child *exec.Cmd) error {
+	groups.mutex.Lock()
+	defer groups.mutex.Unlock()
+	if groups.isStopped {
 		return errStopped
 	}
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group.watchdog.Process.Pid}
-	return command.Start()
+	watchdog, err := startWatchdog()
+	if err != nil {
+		return err
+	}
+	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: watchdog.Process.Pid}
+	if err := child.Start(); err != nil {
+		killGroup(watchdog)
+		return err
+	}
+	if groups.watchdogs == nil {
+		groups.watchdogs = map[*exec.Cmd]*exec.Cmd{}
+	}
+	groups.watchdogs[child] = watchdog
+	return nil
 }
 
-func (group *processGroup) killAll() {
-	group.mutex.Lock()
-	defer group.mutex.Unlock()
-	// The watchdog has not been reaped, so its ID still names this group.
-	_ = syscall.Kill(-group.watchdog.Process.Pid, syscall.SIGKILL)
-	_ = group.watchdog.Wait() // reports the SIGKILL, and closes the pipe
-	group.pipe = nil
+// waitForChild then kills the child's descendants, which may have inherited its listening socket.
+func (groups *processGroups) waitForChild(child *exec.Cmd) {
+	_ = child.Wait() // ProcessState has the status
+	groups.mutex.Lock()
+	defer groups.mutex.Unlock()
+	if watchdog := groups.watchdogs[child]; watchdog != nil {
+		killGroup(watchdog)
+		delete(groups.watchdogs, child)
+	}
+}
+
+func (groups *processGroups) killAll() {
+	groups.mutex.Lock()
+	defer groups.mutex.Unlock()
+	for _, watchdog := range groups.watchdogs {
+		killGroup(watchdog)
+	}
+	groups.watchdogs, groups.isStopped = nil, true
 }

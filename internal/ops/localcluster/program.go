@@ -16,17 +16,14 @@ type Program struct {
 	// Service is the stage's, with $PORT replaced.
 	Service config.Service
 
-	group *processGroup
-	ports PortSet
+	groups processGroups
+	ports  PortSet
 }
 
 // StartProgram runs stage.Command in directory, with PORT and environment added
 // to this process's variables. It calls onExit when the command ends.
-func StartProgram(stage config.Stage, directory string, environment []string, output io.Writer, onExit func(error)) (_ *Program, err error) {
+func StartProgram(stage config.Stage, directory string, environment []string, output io.Writer, onExit func(error)) (*Program, error) {
 	program := new(Program)
-	if program.group, err = newProcessGroup(); err != nil {
-		return nil, err
-	}
 	arguments, port, err := program.ports.assignPort(stage.Command, environment...)
 	if err != nil {
 		program.Stop()
@@ -35,12 +32,12 @@ func StartProgram(stage config.Stage, directory string, environment []string, ou
 	program.Service = stage.ExpandPort(port)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir, command.Stdout, command.Stderr, command.WaitDelay = directory, output, output, time.Second
-	if err := program.group.startMember(command); err != nil {
+	if err := program.groups.startChild(command); err != nil {
 		program.Stop()
 		return nil, err
 	}
 	go func() {
-		_ = command.Wait() // ProcessState describes a success too
+		program.groups.waitForChild(command)
 		onExit(fmt.Errorf("command %q ended: %s", stage.Command, command.ProcessState))
 	}()
 	return program, nil
@@ -48,7 +45,7 @@ func StartProgram(stage config.Stage, directory string, environment []string, ou
 
 // Stop kills the command and its children.
 func (program *Program) Stop() {
-	program.group.killAll()
+	program.groups.killAll()
 	program.ports.ReleaseAll()
 }
 
