@@ -1,7 +1,6 @@
 package stage
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,7 +12,6 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/node/worker"
-	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/objectstore"
 )
@@ -114,24 +112,15 @@ func (e *executor) loadObjects(ctx context.Context, batch *wire.Batch, items []I
 	_ = loads.Wait() // the loads return no error
 }
 
-func (e *executor) loadItem(ctx context.Context, batch *wire.Batch, item *Item, objects *itemObjects) error {
-	store, err := e.getStore(ctx, batch)
-	if err == nil && objects.payload != nil {
-		item.Payload, err = store.ReadAll(ctx, item.Stream, objects.payload)
+func (e *executor) loadItem(ctx context.Context, batch *wire.Batch, item *Item, objects *itemObjects) (err error) {
+	stallTimeout := wire.FromMicroseconds(batch.TimeoutUs) / 4 // a stall is reported before the batch times out
+	if objects.payload != nil {
+		item.Payload, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.payload)
 	}
 	if err == nil && objects.input != nil {
-		item.Input, err = store.ReadAll(ctx, item.Stream, objects.input)
+		item.Input, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.input)
 	}
 	return err
-}
-
-// getStore returns a store that reports a stall before the batch times out.
-func (e *executor) getStore(ctx context.Context, batch *wire.Batch) (*objectstore.Store, error) {
-	store, err := e.objects.GetStore(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return store.LimitStallTimeout(wire.FromMicroseconds(batch.TimeoutUs) / 4), nil
 }
 
 // classifyStoreError returns the item's error after a transfer.
@@ -145,7 +134,6 @@ func (e *executor) classifyStoreError(ctx context.Context, err error) error {
 	case ctx.Err() != nil:
 		return errTransferTimeout
 	}
-	e.objects.ReportFailure(err)
 	return errPostponed
 }
 
@@ -218,15 +206,9 @@ func (e *executor) storeOutput(ctx context.Context, batch *wire.Batch, item int,
 }
 
 func (e *executor) writeOutput(ctx context.Context, batch *wire.Batch, item int, output []byte) (*pb.Object, error) {
-	store, err := e.getStore(ctx, batch)
-	if err != nil {
-		return nil, err
-	}
 	accept, err := new(wire.AcceptDecoder).Decode(batch.Accepts[item])
 	if err != nil {
 		return nil, err
 	}
-	name := objectname.New(store.GetOwner(int(accept.Id.Cell)), accept.Request.Stream, accept.Request.Key)
-	name.Term, name.Sequence = accept.Id.Term, accept.Id.Sequence
-	return store.Write(ctx, name, bytes.NewReader(output), nil)
+	return e.objects.WriteOutput(ctx, accept.Id, accept.Request, output)
 }

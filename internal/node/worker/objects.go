@@ -17,12 +17,7 @@ import (
 	"example.com/vireo/internal/storage/objectstore"
 )
 
-const (
-	settingsTimeout    = 2 * time.Second
-	storeProbeInterval = 250 * time.Millisecond
-)
-
-var errStoreUnavailable = errors.New("the object store is unavailable")
+const settingsTimeout = 2 * time.Second
 
 // ObjectClient is a worker's access to the object store. It contacts nobody until an item
 // needs the store. It is safe for concurrent use.
@@ -40,9 +35,8 @@ type ObjectClient struct {
 	// chain is nil until a dispatcher or a log node has named a store.
 	chain atomic.Pointer[pb.Chain]
 	// hasSettings is set once a dispatcher has said whether there is a store.
-	hasSettings atomic.Bool
-	// isUnavailable keeps an outage from delaying every batch that has a large item.
-	isUnavailable atomic.Bool
+	hasSettings             atomic.Bool
+	readOutage, writeOutage outage
 }
 
 // ApplySettings takes the settings of a batch. The log nodes at Addresses may all have been replaced.
@@ -59,11 +53,8 @@ func (c *ObjectClient) ApplySettings(settings *wire.StoreSettings) {
 	c.chain.Store(&pb.Chain{Stages: []*pb.Stage{stage}, ObjectStore: &pb.ObjectStore{Url: strings.Clone(settings.Url)}, RestoreId: settings.RestoreId})
 }
 
-// GetStore fails at once from ReportFailure until the store answers again.
-func (c *ObjectClient) GetStore(ctx context.Context) (*objectstore.Store, error) {
-	if c.isUnavailable.Load() {
-		return nil, errStoreUnavailable
-	}
+// loadChain returns a chain that names the store, or else an error.
+func (c *ObjectClient) loadChain(ctx context.Context) (*pb.Chain, error) {
 	c.settingsMutex.Lock()
 	defer c.settingsMutex.Unlock()
 	if c.chain.Load() == nil {
@@ -73,7 +64,7 @@ func (c *ObjectClient) GetStore(ctx context.Context) (*objectstore.Store, error)
 		}
 		c.chain.Store(chain)
 	}
-	return c.Opener.GetStore(ctx, c.chain.Load())
+	return c.chain.Load(), nil
 }
 
 // CanRunTwice reports whether the worker's stage is known not to be at_most_once.
@@ -81,28 +72,6 @@ func (c *ObjectClient) CanRunTwice() bool {
 	return slices.ContainsFunc(c.chain.Load().GetStages(), func(stage *pb.Stage) bool {
 		return (stage.Name == c.Stage || stage.Group == c.Stage) && stage.Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
 	})
-}
-
-// ReportFailure takes an error that may be an outage of the store.
-func (c *ObjectClient) ReportFailure(cause error) {
-	if c.chain.Load() == nil || errors.Is(cause, errStoreUnavailable) || c.isUnavailable.Swap(true) {
-		return
-	}
-	c.Logger.Warn("the object store failed; large items wait until it answers", "error", cause)
-	go func() {
-		defer c.isUnavailable.Store(false)
-		for err := cause; err != nil && c.Lifetime.Err() == nil; err = c.probeStore() {
-			time.Sleep(storeProbeInterval)
-		}
-	}()
-}
-
-func (c *ObjectClient) probeStore() error {
-	store, err := c.Opener.GetStore(c.Lifetime, c.chain.Load())
-	if err != nil {
-		return err
-	}
-	return store.CheckAccess(c.Lifetime)
 }
 
 // fetchChain believes any log node that there is a store, and a leader that there is none.
@@ -145,7 +114,7 @@ func (c *ObjectClient) askLogNode(ctx context.Context, address string) *wire.Obj
 
 // MayStoreOutputs is false if the cluster has no object store. It may ask the log nodes.
 func (c *ObjectClient) MayStoreOutputs(ctx context.Context) bool {
-	_, err := c.GetStore(ctx)
+	_, err := c.loadChain(ctx)
 	return !errors.Is(err, objectstore.ErrNotConfigured)
 }
 

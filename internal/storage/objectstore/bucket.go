@@ -2,12 +2,19 @@ package objectstore
 
 import (
 	"context"
+	"io"
+	"net"
 	"net/http"
+	"syscall"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"gocloud.dev/blob"
+	"golang.org/x/sys/unix"
 )
+
+// maxUnsentBytes keeps a socket from taking megabytes at once, whose progress no watchdog would see.
+const maxUnsentBytes = 64 << 10
 
 // openBucket restricts S3 to HTTP/1.1, where cancelling a stalled transfer closes its connection.
 // HTTP/2 would keep sending every call over a dead one.
@@ -17,11 +24,38 @@ func openBucket(ctx context.Context, address string) (*blob.Bucket, error) {
 	if err == nil && bucket.As(&client) {
 		// A bucket's URL has no parameter for the transport.
 		options := client.Options()
-		options.HTTPClient = options.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(func(transport *http.Transport) {
+		options.HTTPClient = progressClient{options.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(func(transport *http.Transport) {
 			transport.Protocols, transport.TLSClientConfig.NextProtos = new(http.Protocols), nil
 			transport.Protocols.SetHTTP1(true)
-		})
+		}).WithDialerOptions(func(dialer *net.Dialer) { dialer.Control = limitUnsentBytes })}
 		*client = *s3.New(options)
 	}
 	return bucket, err
+}
+
+func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // a sandbox may lack the option
+	})
+}
+
+// progressClient reports the sending of each request's body to the watchdog of its context. The
+// driver's reads of the content show no progress, since it buffers up to MaxBufferBytes.
+type progressClient struct{ s3.HTTPClient }
+
+func (c progressClient) Do(request *http.Request) (*http.Response, error) {
+	if w, hasWatchdog := request.Context().Value(watchdogKey{}).(*watchdog); hasWatchdog && request.Body != nil && request.Body != http.NoBody {
+		request.Body = progressBody{request.Body, w}
+	}
+	return c.HTTPClient.Do(request)
+}
+
+type progressBody struct {
+	io.ReadCloser
+	watchdog *watchdog
+}
+
+func (b progressBody) Read(buffer []byte) (int, error) {
+	b.watchdog.recordProgress()
+	return b.ReadCloser.Read(buffer)
 }

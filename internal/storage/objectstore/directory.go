@@ -28,10 +28,27 @@ const LocalDirectoryName = "objects"
 // nevertheless fails, so a wrong clock loses nothing.
 const abandonedFileAge = 10 * time.Minute
 
-// openLocalDirectory takes DATA/cluster/ROLE, or DATA/ROLE if DATA is the output of a restore.
+const (
+	minSyncBytes, maxSyncBytes = 1 << 20, 64 << 20
+	targetSyncTime             = MaxStallTimeout / 20
+)
+
+// listLocalDirectories takes DATA/cluster/ROLE, whose store is outer, or DATA/ROLE if DATA is the output of a restore.
 // A path in the chain would tie a copy of DATA to the original's objects.
+func listLocalDirectories(roleDirectory string) (inner, outer string) {
+	return filepath.Join(roleDirectory, "..", LocalDirectoryName), filepath.Join(roleDirectory, "..", "..", LocalDirectoryName)
+}
+
+// hasLocalDirectory recognizes a node of `vireo up`, which creates that directory at each start.
+func hasLocalDirectory(roleDirectory string) bool {
+	inner, outer := listLocalDirectories(roleDirectory)
+	_, innerError := os.Stat(inner)
+	_, outerError := os.Stat(outer)
+	return innerError == nil || outerError == nil
+}
+
 func (s *Store) openLocalDirectory(roleDirectory string) error {
-	inner, outer := filepath.Join(roleDirectory, "..", LocalDirectoryName), filepath.Join(roleDirectory, "..", "..", LocalDirectoryName)
+	inner, outer := listLocalDirectories(roleDirectory)
 	if _, err := os.Stat(inner); errors.Is(err, fs.ErrNotExist) {
 		return s.openDirectory(outer, true)
 	}
@@ -118,13 +135,34 @@ func createAtomically(ctx context.Context, root *os.Root, name string, content i
 	if err != nil {
 		return err
 	}
-	if _, err = io.Copy(file, content); err == nil {
-		err = file.Sync()
-	}
-	if err := cmp.Or(err, file.Close(), ctx.Err()); err != nil {
+	if err := cmp.Or(copyAndSync(file, content), file.Close(), ctx.Err()); err != nil {
 		return errors.Join(err, root.Remove(partialName))
 	}
 	return root.Rename(partialName, name)
+}
+
+// copyAndSync syncs in parts that take about targetSyncTime, since a single long call would look like a stall.
+func copyAndSync(file syncWriter, content io.Reader) error {
+	for sizeBytes := int64(minSyncBytes); ; {
+		_, copyError := io.CopyN(file, content, sizeBytes)
+		if copyError != nil && copyError != io.EOF { //nolint:errorlint // a failure that wraps io.EOF is not the end of the content
+			return copyError
+		}
+		startTime := time.Now()
+		if err := file.Sync(); err != nil || copyError != nil {
+			return err
+		}
+		if time.Since(startTime) < targetSyncTime {
+			sizeBytes = min(2*sizeBytes, maxSyncBytes)
+		} else {
+			sizeBytes = max(sizeBytes/2, minSyncBytes)
+		}
+	}
+}
+
+type syncWriter interface {
+	io.Writer
+	Sync() error
 }
 
 // syncDirectory takes the results of an Open.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"sync"
 
@@ -35,20 +36,22 @@ func (o *Opener) GetStore(ctx context.Context, chain *pb.Chain) (_ *Store, err e
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.store == nil {
-		// A driver may keep the context for refreshing its credentials.
-		o.store, err = o.open(context.WithoutCancel(ctx), chain)
+		o.store, err = o.open(ctx, chain)
 	}
 	return o.store, err
 }
 
-// OpenDirectory opens the store in directory, which it creates if necessary.
+// OpenDirectory opens the store in directory, which it creates if necessary. It waits for that disk without limit.
 func OpenDirectory(directory, clusterID string, restoreID uint64) (*Store, error) {
-	store := &Store{clusterID: clusterID, restoreID: restoreID, stallTimeout: maxStallTimeout}
+	store := &Store{clusterID: clusterID, restoreID: restoreID, stallTimeout: math.MaxInt64}
 	return store, store.openDirectory(directory, true)
 }
 
 // CheckStore prepares a proposed chain's store, and verifies that it can be listed.
 func (o *Opener) CheckStore(ctx context.Context, chain *pb.Chain) error {
+	if chain.GetObjectStore().GetUrl() == pb.LocalObjectStoreURL && !hasLocalDirectory(o.roleDirectory) {
+		return fmt.Errorf(`the url %q is only for "vireo up"; name a bucket or a directory that all nodes share`, pb.LocalObjectStoreURL)
+	}
 	store, err := o.open(ctx, chain)
 	if err != nil {
 		return err
@@ -60,18 +63,21 @@ func (o *Opener) open(ctx context.Context, chain *pb.Chain) (*Store, error) {
 	if chain.GetObjectStore() == nil {
 		return nil, ErrNotConfigured
 	}
-	store, address := &Store{clusterID: o.clusterID, restoreID: chain.RestoreId, stallTimeout: maxStallTimeout}, chain.ObjectStore.Url
+	store, address := &Store{clusterID: o.clusterID, restoreID: chain.RestoreId, stallTimeout: MaxStallTimeout}, chain.ObjectStore.Url
+	w := store.startWatchdog(ctx)
+	defer w.stop()
 	parsed, err := url.Parse(address)
 	switch {
 	case err != nil:
 	case address == pb.LocalObjectStoreURL:
-		err = store.openLocalDirectory(o.roleDirectory)
+		err = callFileSystem(w.ctx, func() error { return store.openLocalDirectory(o.roleDirectory) })
 	case parsed.Scheme == "file":
-		err = store.openDirectory(parsed.Path, false)
+		err = callFileSystem(w.ctx, func() error { return store.openDirectory(parsed.Path, false) })
 	case !blob.DefaultURLMux().ValidBucketScheme(parsed.Scheme):
 		err = fmt.Errorf("this program has no driver for %s://; build it with -tags gcs or -tags azure", parsed.Scheme)
 	default:
-		store.bucket, err = openBucket(ctx, address)
+		// A driver may keep the context for refreshing its credentials.
+		store.bucket, err = openBucket(context.WithoutCancel(ctx), address)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the object store: %w", err)

@@ -32,17 +32,31 @@ func (s *Store) Open(ctx context.Context, stream string, object *pb.Object) (io.
 	}
 	r := &verifyingReader{object: object, remainingBytes: object.SizeBytes, hasher: xxh3.New(), watchdog: s.startWatchdog(ctx)}
 	defer r.watchdog.pause()
+	sizeBytes := object.SizeBytes
+	open := func() (io.ReadCloser, error) { return s.openWithSize(r.watchdog.ctx, name, sizeBytes) }
 	var err error
-	r.source, err = s.openAnyCopy(r.watchdog.ctx, name)
+	if s.directory != "" {
+		r.source, err = pipeFile(r.watchdog.ctx, open)
+	} else {
+		r.source, err = open()
+	}
 	if err != nil {
 		defer r.watchdog.stop()
 		return nil, fmt.Errorf("open an object: %w", r.watchdog.explainError(err))
 	}
-	if r.source.Size() != object.SizeBytes {
-		defer r.Close()
-		return nil, fmt.Errorf("%w: %s has %d bytes, expected %d", ErrLost, object.Name, r.source.Size(), object.SizeBytes)
-	}
 	return r, nil
+}
+
+func (s *Store) openWithSize(ctx context.Context, name objectname.Name, sizeBytes int64) (io.ReadCloser, error) {
+	reader, err := s.openAnyCopy(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if reader.Size() != sizeBytes {
+		defer reader.Close()
+		return nil, fmt.Errorf("%w: %s has %d bytes, expected %d", ErrLost, name, reader.Size(), sizeBytes)
+	}
+	return reader, nil
 }
 
 // openAnyCopy returns ErrLost only if every location of name is known to lack it.
@@ -114,7 +128,7 @@ func (s *Store) ReadAll(ctx context.Context, stream string, object *pb.Object) (
 }
 
 type verifyingReader struct {
-	source         *blob.Reader
+	source         io.ReadCloser
 	object         *pb.Object
 	remainingBytes int64
 	hasher         *xxh3.Hasher

@@ -27,7 +27,8 @@ import (
 )
 
 const (
-	maxStallTimeout = 10 * time.Second
+	// MaxStallTimeout is the time without progress after which a call fails, unless LimitStallTimeout has lowered it.
+	MaxStallTimeout = 10 * time.Second
 	// restoredInfix is between an owner's prefix and the name of an object that a restore has copied from a backup.
 	restoredInfix = "restored/"
 )
@@ -70,7 +71,9 @@ func (s *Store) LimitStallTimeout(timeout time.Duration) *Store {
 // CheckAccess returns nil if the store answers a listing.
 func (s *Store) CheckAccess(ctx context.Context) error {
 	if s.directory != "" {
-		return s.checkDirectory()
+		w := s.startWatchdog(ctx)
+		defer w.stop()
+		return callFileSystem(w.ctx, s.checkDirectory)
 	}
 	_, err := s.hasKeyWithPrefix(ctx, s.clusterID+"/")
 	return err
@@ -135,36 +138,4 @@ func (s *Store) Delete(ctx context.Context, name string) error {
 		return s.previous.Delete(ctx, name)
 	}
 	return nil
-}
-
-// watchdog cancels a transfer that waits for the store for too long. It is paused while the
-// transfer waits for its other end.
-type watchdog struct {
-	ctx     context.Context // the transfer is the scope of this context
-	cancel  context.CancelCauseFunc
-	timer   *time.Timer
-	timeout time.Duration
-}
-
-func (s *Store) startWatchdog(ctx context.Context) *watchdog {
-	w := &watchdog{timeout: s.stallTimeout}
-	w.ctx, w.cancel = context.WithCancelCause(ctx)
-	w.timer = time.AfterFunc(w.timeout, func() { w.cancel(fmt.Errorf("the object store made no progress for %v", w.timeout)) })
-	return w
-}
-
-func (w *watchdog) pause()  { w.timer.Stop() }
-func (w *watchdog) resume() { w.timer.Reset(w.timeout) }
-
-func (w *watchdog) stop() {
-	w.pause()
-	w.cancel(nil)
-}
-
-// explainError replaces the error of a cancelled transfer by the cause.
-func (w *watchdog) explainError(err error) error {
-	if w.ctx.Err() != nil {
-		return context.Cause(w.ctx)
-	}
-	return err
 }

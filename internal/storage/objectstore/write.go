@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 	"gocloud.dev/blob"
@@ -26,12 +27,14 @@ func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reade
 	defer content.watchdog.stop()
 	var err error
 	if key := s.formatKey(name); s.directory != "" {
-		err = s.writeFile(ctx, key, content)
+		err = callFileSystem(content.watchdog.ctx, func() error { return s.writeFile(content.watchdog.ctx, key, content) })
 	} else {
 		err = s.bucket.Upload(content.watchdog.ctx, key, content, &blob.WriterOptions{
 			ContentType: "application/octet-stream", BufferSize: partBytes, MaxConcurrency: concurrentParts,
 		})
 	}
+	content.mutex.Lock()
+	defer content.mutex.Unlock()
 	if content.err != nil && !content.isComplete() {
 		return nil, content.err
 	}
@@ -48,6 +51,8 @@ type contentSource struct {
 	watchdog    *watchdog
 	getLogIndex func() uint64
 
+	// mutex keeps an abandoned write from using source after Write has returned.
+	mutex     sync.Mutex
 	hasher    *xxh3.Hasher
 	sizeBytes int64
 	logIndex  uint64
@@ -57,6 +62,11 @@ type contentSource struct {
 
 // Read never returns data together with an error, so the driver has everything when getLogIndex is called.
 func (c *contentSource) Read(buffer []byte) (count int, _ error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := context.Cause(c.watchdog.ctx); err != nil {
+		return 0, err
+	}
 	c.watchdog.pause()
 	defer c.watchdog.resume()
 	if c.err == nil {

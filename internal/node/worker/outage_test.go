@@ -1,0 +1,97 @@
+package worker
+
+import (
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/objectstore"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+// mockStore is an S3 server whose listings always succeed.
+type mockStore struct {
+	*ObjectClient
+	objects sync.Map
+	// deniedCalls is the prefix of "METHOD NAME" in the calls that fail, of which there have been deniedCount.
+	deniedCalls atomic.Value
+	deniedCount atomic.Int64
+}
+
+func startMockStore(t *testing.T) *mockStore {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	s := &mockStore{ObjectClient: &ObjectClient{Lifetime: t.Context(), Opener: objectstore.NewOpener("cluster", ""), Logger: slog.New(slog.DiscardHandler)}}
+	s.deniedCalls.Store("none")
+	server := httptest.NewServer(s)
+	t.Cleanup(server.Close)
+	s.ApplySettings(&wire.StoreSettings{Url: "s3://bucket?region=test&use_path_style=true&endpoint=" + server.URL})
+	return s
+}
+
+func (s *mockStore) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	switch name, isObject := strings.CutPrefix(request.URL.Path, "/bucket/"); {
+	case !isObject:
+		_, _ = io.WriteString(response, "<ListBucketResult></ListBucketResult>")
+	case strings.HasPrefix(request.Method+" "+name, s.deniedCalls.Load().(string)):
+		s.deniedCount.Add(1)
+		response.WriteHeader(http.StatusForbidden)
+	case request.Method == http.MethodPut:
+		s.objects.Store(name, body)
+	default:
+		content, _ := s.objects.Load(name)
+		_, _ = response.Write(content.([]byte))
+	}
+}
+
+func (s *mockStore) writeObject() (*pb.Object, error) {
+	return s.WriteOutput(s.Lifetime, &pb.RequestID{Term: 1}, &pb.Request{Stream: "team"}, []byte("content"))
+}
+
+func (s *mockStore) readObject(object *pb.Object) error {
+	_, err := s.ReadObject(s.Lifetime, time.Minute, "team", object)
+	return err
+}
+
+func TestOutageLastsUntilItsKindOfTransferWorks(t *testing.T) {
+	for deniedMethod, otherMethod := range map[string]string{http.MethodGet: http.MethodPut, http.MethodPut: http.MethodGet} {
+		s := startMockStore(t)
+		object, err := s.writeObject()
+		require.NoError(t, err)
+		transfers := map[string]func() error{
+			http.MethodGet: func() error { return s.readObject(object) },
+			http.MethodPut: func() error { _, err := s.writeObject(); return err },
+		}
+		s.deniedCalls.Store(deniedMethod)
+		require.Error(t, transfers[deniedMethod]())
+		testwait.Until(t, "the other kind works", func() bool { return transfers[otherMethod]() == nil })
+		require.ErrorIs(t, transfers[deniedMethod](), errStoreUnavailable)
+		testwait.Until(t, "two probes have failed", func() bool { return s.deniedCount.Load() > 2 })
+		require.ErrorIs(t, transfers[deniedMethod](), errStoreUnavailable)
+		s.deniedCalls.Store("none")
+		testwait.Until(t, "the outage ends", func() bool { return transfers[deniedMethod]() == nil })
+	}
+}
+
+func TestUnreadableObjectDoesNotStopOtherReads(t *testing.T) {
+	s := startMockStore(t)
+	unreadable, err := s.writeObject()
+	require.NoError(t, err)
+	readable, err := s.writeObject()
+	require.NoError(t, err)
+	s.deniedCalls.Store("GET " + unreadable.Name)
+	require.Error(t, s.readObject(unreadable))
+	testwait.Until(t, "the other object is read", func() bool { return s.readObject(readable) == nil })
+}

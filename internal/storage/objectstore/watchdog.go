@@ -1,0 +1,63 @@
+package objectstore
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// watchdog cancels a transfer that waits for the store for too long. It is paused while the
+// transfer waits for its other end.
+type watchdog struct {
+	ctx     context.Context // the transfer is the scope of this context
+	cancel  context.CancelCauseFunc
+	timeout time.Duration
+
+	mutex sync.Mutex
+	timer *time.Timer
+}
+
+// watchdogKey has the watchdog in its own context.
+type watchdogKey struct{}
+
+func (s *Store) startWatchdog(ctx context.Context) *watchdog {
+	w := &watchdog{timeout: s.stallTimeout}
+	w.ctx, w.cancel = context.WithCancelCause(context.WithValue(ctx, watchdogKey{}, w))
+	w.timer = time.AfterFunc(w.timeout, func() { w.cancel(fmt.Errorf("the object store made no progress for %v", w.timeout)) })
+	return w
+}
+
+func (w *watchdog) pause() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timer.Stop()
+}
+
+func (w *watchdog) resume() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timer.Reset(w.timeout)
+}
+
+// recordProgress restarts the timeout, unless the watchdog is paused.
+func (w *watchdog) recordProgress() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.timer.Stop() {
+		w.timer.Reset(w.timeout)
+	}
+}
+
+func (w *watchdog) stop() {
+	w.pause()
+	w.cancel(nil)
+}
+
+// explainError replaces the error of a cancelled transfer by the cause.
+func (w *watchdog) explainError(err error) error {
+	if w.ctx.Err() != nil {
+		return context.Cause(w.ctx)
+	}
+	return err
+}

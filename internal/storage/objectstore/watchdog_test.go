@@ -1,0 +1,98 @@
+package objectstore
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/objectname"
+)
+
+func TestSlowUploadIsNoStall(t *testing.T) {
+	const stallTimeout, chunkBytes, chunkCount = 2 * time.Second, 64 << 10, 192
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		// The end is read at once, since the client cannot see it leave this side's buffer.
+		for range chunkCount / 4 {
+			time.Sleep(8 * stallTimeout / chunkCount)
+			_, _ = io.CopyN(io.Discard, request.Body, chunkBytes)
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+	}))
+	defer server.Close()
+	store := openEndpoint(t, server.URL).LimitStallTimeout(stallTimeout)
+	_, err := store.Write(t.Context(), objectname.New(store.GetOwner(0), "team", "key"), bytes.NewReader(make([]byte, chunkCount*chunkBytes)), nil)
+	require.NoError(t, err)
+}
+
+// replaceWithFIFO makes each open of path block until the test ends, as on a hard mount whose server is down.
+func replaceWithFIFO(t *testing.T, path string) {
+	require.NoError(t, os.RemoveAll(path))
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	t.Cleanup(func() {
+		writer, err := os.OpenFile(path, os.O_RDWR, 0)
+		require.NoError(t, err)
+		require.NoError(t, writer.Close())
+	})
+}
+
+func TestSilentDirectoryFailsAtTheStallTimeout(t *testing.T) {
+	store, name := openStore(t)
+	object := writeObject(t, store)
+	store = store.LimitStallTimeout(50 * time.Millisecond)
+	replaceWithFIFO(t, filepath.Join(store.directory, object.Name))
+	_, err := store.ReadAll(t.Context(), "team", object)
+	require.ErrorContains(t, err, "no progress")
+
+	store, _ = openStore(t)
+	store = store.LimitStallTimeout(50 * time.Millisecond)
+	replaceWithFIFO(t, filepath.Join(store.directory, store.clusterID))
+	_, err = store.Write(t.Context(), name, strings.NewReader("content"), nil)
+	require.ErrorContains(t, err, "no progress")
+	require.Error(t, store.CheckAccess(t.Context()))
+}
+
+func TestLocalStoreIsAddedOnlyToALocalCluster(t *testing.T) {
+	directory, chain := t.TempDir(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: pb.LocalObjectStoreURL}}
+	opener := NewOpener("cluster", filepath.Join(directory, "cluster", "log"))
+	require.ErrorContains(t, opener.CheckStore(t.Context(), chain), "vireo up")
+	require.NoError(t, os.Mkdir(filepath.Join(directory, LocalDirectoryName), 0o700))
+	require.NoError(t, opener.CheckStore(t.Context(), chain))
+}
+
+// slowFile syncs at 10 Mbit/s.
+type slowFile struct {
+	dirtyBytes, syncedBytes int
+	longestSyncTime         time.Duration
+}
+
+func (f *slowFile) Write(data []byte) (int, error) {
+	f.dirtyBytes += len(data)
+	return len(data), nil
+}
+
+func (f *slowFile) Sync() error {
+	syncTime := time.Duration(f.dirtyBytes) * 800 * time.Nanosecond
+	time.Sleep(syncTime)
+	f.dirtyBytes, f.syncedBytes, f.longestSyncTime = 0, f.syncedBytes+f.dirtyBytes, max(f.longestSyncTime, syncTime)
+	return nil
+}
+
+func TestSlowSyncIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, content := new(slowFile), make([]byte, 32<<20+1)
+		require.NoError(t, copyAndSync(file, bytes.NewReader(content)))
+		require.Equal(t, len(content), file.syncedBytes)
+		require.Less(t, file.longestSyncTime, MaxStallTimeout/2)
+	})
+}
