@@ -2,7 +2,9 @@ package cell_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -120,4 +122,23 @@ func TestTwoStoppingMembersDoNotKeepHandingOverToEachOther(t *testing.T) {
 	}
 	// Each makes two handovers at most. The rest is for the restart and for unplanned elections.
 	require.Less(t, waitForLeader(members).connectGateway().term, firstTerm+20)
+}
+
+func TestStoppingMajorityAwaitsAnAtMostOnceBatch(t *testing.T) {
+	members := startMembers(t, 3, "at_most_once")
+	leader := waitForLeader(members)
+	leader.connectGateway().submit("slow", "payload")
+	worker := waitForDispatcher(members, leader).connectWorker("stage-0")
+	batch := worker.receiveBatch("slow")
+	var stops sync.WaitGroup
+	for _, member := range members {
+		stops.Go(member.stop)
+	}
+	time.Sleep(3 * time.Second) // the batch outlasts the stop of a member that hosts no stage
+	worker.sendResult(batch, "", "result")
+	stops.Wait()
+	for _, member := range members {
+		member.start()
+	}
+	requireResult(t, "result", waitForLeader(members).connectGateway().call(modeGet, "slow", ""))
 }

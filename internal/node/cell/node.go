@@ -149,6 +149,7 @@ func (n *Node) Run(ctx context.Context) error {
 	case <-ctx.Done():
 		n.mux.AnnounceStop()
 		n.host.Leave()
+		n.waitForOpenIntents(running)
 		n.giveUpLeadership(running)
 		n.host.Drain(running)
 		stop(nil)
