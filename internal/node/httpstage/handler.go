@@ -67,8 +67,8 @@ type Handler struct {
 	protocol  protocol
 	header    http.Header
 	transport *http.Transport
-	// isLoopback is true if both URLs are on this machine.
-	isLoopback bool
+	// isHandlerLoopback is true if HandlerURL is on this machine. The token then never leaves it.
+	isHandlerLoopback bool
 	// The last readiness check read token. The service may have created its file after
 	// this process started.
 	token secret.Token
@@ -82,7 +82,7 @@ func NewHandler(options Options) (_ *Handler, err error) {
 		return nil, err
 	}
 	options.Concurrency, options.Method = max(options.Concurrency, 1), cmp.Or(options.Method, http.MethodPost)
-	h := &Handler{options: options, isLoopback: true, transport: &http.Transport{
+	h := &Handler{options: options, transport: &http.Transport{
 		DialContext:         dialService,
 		TLSHandshakeTimeout: handshakeTimeout,
 		MaxIdleConnsPerHost: options.Concurrency,
@@ -101,12 +101,13 @@ func NewHandler(options Options) (_ *Handler, err error) {
 	default:
 		h.protocol = &batchProtocol{encoding: mediaTypeJSON}
 	}
-	for _, address := range []string{options.HandlerURL, cmp.Or(options.ReadyURL, options.HandlerURL)} {
-		host, err := parseHost(address, options.AllowPlaintext)
-		if err != nil {
-			return nil, err
-		}
-		h.isLoopback = h.isLoopback && pki.IsLoopbackHost(host)
+	host, err := parseHost(options.HandlerURL, options.AllowPlaintext)
+	if err != nil {
+		return nil, err
+	}
+	h.isHandlerLoopback = pki.IsLoopbackHost(host)
+	if _, err := parseHost(h.getProbeURL(), options.AllowPlaintext); err != nil {
+		return nil, err
 	}
 	if h.header, err = expandHeaders(options.Headers); err != nil {
 		return nil, err

@@ -20,6 +20,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/stage"
 )
 
@@ -76,7 +77,7 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, c cal
 	}
 	maps.Copy(request.Header, c.header)
 	maps.Copy(request.Header, h.header)
-	if h.token != "" {
+	if h.token != "" && (!h.isHandlerLoopback || pki.IsLoopbackHost(request.URL.Hostname())) {
 		request.Header.Set(TokenHeader, string(h.token))
 	}
 	if user := request.URL.User; user != nil {

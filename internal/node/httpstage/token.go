@@ -28,7 +28,7 @@ func (h *Handler) loadToken() (secret.Token, error) {
 	}
 	// Another kind of service is not ours, and gets no token that opens other stages.
 	path := os.Getenv(TokenFileVariable)
-	if !h.options.IsBatchProtocol() || (!h.isLoopback && h.isClusterToken(path)) {
+	if !h.options.IsBatchProtocol() || (!h.isHandlerLoopback && h.isClusterToken(path)) {
 		return "", nil
 	}
 	if path != "" {
@@ -36,7 +36,7 @@ func (h *Handler) loadToken() (secret.Token, error) {
 	}
 	// The user's token opens all of that user's stages, so it never leaves the machine.
 	home, _ := os.UserHomeDir() // a service account may have none
-	if home == "" || !h.isLoopback {
+	if home == "" || !h.isHandlerLoopback {
 		return "", nil
 	}
 	token, err := secret.Load(filepath.Join(home, UserTokenFile))

@@ -1,7 +1,10 @@
 package httpstage
 
 import (
+	"context"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -55,7 +58,7 @@ func TestTokenFileIsChosenByFlagThenVariableThenHome(t *testing.T) {
 		"beside credentials":   {Options{Service: config.Service{HandlerURL: remote}}, clusterPath, ""},
 		"home":                 {Options{Service: config.Service{HandlerURL: local}}, "", userToken},
 		"remote handler":       {Options{Service: config.Service{HandlerURL: remote}}, "", ""},
-		"remote readiness URL": {Options{Service: config.Service{HandlerURL: local, ReadyURL: remote}}, "", ""},
+		"remote readiness URL": {Options{Service: config.Service{HandlerURL: local, ReadyURL: remote}}, "", userToken},
 	} {
 		t.Setenv(TokenFileVariable, c.variable)
 		c.options.Concurrency = 1
@@ -69,4 +72,24 @@ func TestTokenFileIsChosenByFlagThenVariableThenHome(t *testing.T) {
 	require.NoError(t, err, "a service account's home need not be a directory")
 	_, err = NewHandler(Options{Service: config.Service{HandlerURL: local}, TokenPath: filepath.Join(home, "absent")})
 	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestTokenOfALocalServiceIsNotSentToARemoteReadinessURL(t *testing.T) {
+	tokenPath := filepath.Join(t.TempDir(), "token")
+	token, receivedTokens := saveToken(t, tokenPath), make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { receivedTokens <- request.Header.Get(TokenHeader) }))
+	defer server.Close()
+	for urls, expected := range map[[2]string]secret.Token{
+		{"http://127.0.0.1/", "http://ready.invalid/"}:     "",
+		{"http://127.0.0.1/", "http://localhost:1/"}:       token,
+		{"http://stage.invalid/", "http://ready.invalid/"}: token,
+	} {
+		handler, err := NewHandler(Options{Service: config.Service{HandlerURL: urls[0], ReadyURL: urls[1]}, TokenPath: tokenPath, AllowPlaintext: true})
+		require.NoError(t, err)
+		handler.transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return dialService(ctx, network, server.Listener.Addr().String())
+		}
+		require.NoError(t, handler.CheckReadiness(t.Context()))
+		require.EqualValues(t, expected, <-receivedTokens, urls)
+	}
 }
