@@ -153,6 +153,30 @@ func TestValuesThatCannotWorkAreRefused(t *testing.T) {
 	}
 }
 
+// Helm reads such text as a number or a boolean, and would write another name into the cluster file.
+func TestUnquotedNameIsRefused(t *testing.T) {
+	for _, template := range []string{
+		"stages: [{name: %s}]", "stages: [{name: a, group: %s}]", "stages: [{name: a, canary: {version: %s}}]",
+		"stages: [{name: a, canary: {streams: [%s]}}]", "streams: [{name: %s}]", "streams: [{name: s, route: [%s]}]",
+	} {
+		for _, text := range []string{"2027.10", "010", "no"} {
+			output, err := renderChart(t, fmt.Sprintf(template, text))
+			require.Error(t, err, template)
+			require.Contains(t, output, "string")
+		}
+		output, err := renderChart(t, fmt.Sprintf(template, `"010"`))
+		require.NoError(t, err, output)
+		require.Contains(t, output, `"010"`)
+	}
+}
+
+func TestHostsOfStagesOutlastEveryWorker(t *testing.T) {
+	objects := renderObjects(t, "{dispatcher: {replicas: 1}, workers: {redact: {terminationGracePeriodSeconds: 4000}}}")
+	for _, name := range []string{"Deployment/vireo-dispatcher", "StatefulSet/vireo-log-0"} {
+		require.Contains(t, objects[name], "terminationGracePeriodSeconds: 4015", name)
+	}
+}
+
 // startAPIServer returns the kubeconfig of a mock cluster whose log nodes have volumes of 1Ti.
 func startAPIServer(t *testing.T) (kubeconfigPath string) {
 	routes := http.NewServeMux()

@@ -4,7 +4,8 @@ imagePullSecrets: []
 clusterDomain: cluster.local
 
 # Required: the keys of these names in a cluster file; see docs/configuration.md.
-# `helm upgrade` applies a change to the running cluster.
+# `helm upgrade` applies a change to the running cluster. Quote a name or a version that
+# looks like a number or a boolean, such as "2027.10" or "no".
 stages: []
 streams: []
 # The cluster file's object_store; see docs/uploads.md. The log nodes, the gateways
@@ -44,7 +45,8 @@ log:
   resources:
     requests: {cpu: "2", memory: 8Gi}
     limits: {memory: 8Gi}
-  # The longest that a stopping pod waits for its cell to be able to spare it.
+  # The longest that a stopping pod waits for its cell to be able to spare it. The chart
+  # raises it to 15 s above that of any worker.
   terminationGracePeriodSeconds: 1800
   args: []
   env: []

@@ -69,6 +69,16 @@ livenessProbe:
   failureThreshold: 6
 {{- end }}
 
+{{/* A stopping dispatcher or log node waits for the workers' at_most_once batches, and then passes their results on. Takes ($ MIN_SECONDS). */}}
+{{- define "vireo.hostGracePeriod" -}}
+{{- $values := (index . 0).Values }}
+{{- $seconds := $values.workerDefaults.terminationGracePeriodSeconds }}
+{{- range $values.workers }}
+{{- $seconds = max $seconds (.terminationGracePeriodSeconds | default 0) }}
+{{- end }}
+{{- add $seconds 15 | max (index . 1) }}
+{{- end }}
+
 {{/* The volume with a role's credentials. Takes ($ ROLE). */}}
 {{- define "vireo.credentials" -}}
 - name: {{ index . 1 }}-credentials

@@ -23,8 +23,7 @@ spec:
 
 {{- define "vireo.dispatcherPod" }}
 {{ include "vireo.spread" (include "vireo.labels" (list $ "dispatcher")) }}
-{{- /* A stopping dispatcher waits for the workers' at_most_once batches, and then passes their results on. */}}
-terminationGracePeriodSeconds: {{ max 30 (add .Values.workerDefaults.terminationGracePeriodSeconds 15) }}
+terminationGracePeriodSeconds: {{ include "vireo.hostGracePeriod" (list $ 30) }}
 containers:
   - name: dispatcher
     {{- include "vireo.nodeContainer" (list $ .Values.dispatcher) | nindent 4 }}

@@ -56,7 +56,7 @@ spec:
 {{- $labels := index . 1 }}
 {{- $ := index . 0 }}
 serviceAccountName: {{ $.Release.Name }}-log
-terminationGracePeriodSeconds: {{ $.Values.log.terminationGracePeriodSeconds }}
+terminationGracePeriodSeconds: {{ include "vireo.hostGracePeriod" (list $ $.Values.log.terminationGracePeriodSeconds) }}
 {{ include "vireo.spread" $labels }}
 {{- if $.Values.log.requireSeparateNodes }}
 affinity:
