@@ -5,6 +5,7 @@
 - **Cause:** No context interrupts a call of the file system.
 - **Fix:** Opening, reading and writing run on a goroutine that the caller abandons at the stall timeout. With 256 calls blocked, further
   ones fail at once. A file is synced in parts, or the one long call for a large file would look like a stall.
+- **Failed attempt:** Abandoning a write when its caller cancels it. Its file then appeared after the cleanup of a failed restore.
 - **Cost:** A read from a directory is copied once more, and a write is synced up to once per MiB on a slow disk and once per 64 MiB on a
   fast one.
 - **Test:** `TestSilentDirectoryFailsAtTheStallTimeout`, `TestSlowSyncIsNoStall`.

@@ -41,7 +41,8 @@ func TestOnlyTheFirstLossOfAServiceUsesNoAttempt(t *testing.T) {
 		d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
 		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 		d.runFor(10 * time.Millisecond)
-		for index := 0; index < min(len(d.batches), 5); index++ {
+		for index := range expectedRunCount {
+			require.Len(t, d.batches, index+1)
 			result := wire.NewBatchResult(1)
 			result.Epoch, result.Id, result.Statuses[0], result.IsServiceLost = 1, d.batches[index].Id, wire.ItemStatus_ITEM_STATUS_IN_DOUBT, isServiceLost
 			d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{Result: result})

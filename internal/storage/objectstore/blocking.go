@@ -36,7 +36,7 @@ func callFileSystem(ctx context.Context, call func() error) error {
 	time.AfterFunc(blockedCallDelay, func() {
 		if len(result) == 0 {
 			blockedCallCount.Add(1)
-			<-result
+			<-result //nolint:errcheck // no caller is left for the error
 			blockedCallCount.Add(-1)
 		}
 	})

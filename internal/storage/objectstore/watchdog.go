@@ -13,6 +13,8 @@ type watchdog struct {
 	ctx     context.Context // the transfer is the scope of this context
 	cancel  context.CancelCauseFunc
 	timeout time.Duration
+	// stall ends at the timeout only, and not when the caller cancels the transfer.
+	stall context.Context
 
 	mutex sync.Mutex
 	timer *time.Timer
@@ -24,7 +26,13 @@ type watchdogKey struct{}
 func (s *Store) startWatchdog(ctx context.Context) *watchdog {
 	w := &watchdog{timeout: s.stallTimeout}
 	w.ctx, w.cancel = context.WithCancelCause(context.WithValue(ctx, watchdogKey{}, w))
-	w.timer = time.AfterFunc(w.timeout, func() { w.cancel(fmt.Errorf("the object store made no progress for %v", w.timeout)) })
+	var reportStall context.CancelCauseFunc
+	w.stall, reportStall = context.WithCancelCause(context.WithoutCancel(ctx))
+	w.timer = time.AfterFunc(w.timeout, func() {
+		cause := fmt.Errorf("the object store made no progress for %v", w.timeout)
+		w.cancel(cause)
+		reportStall(cause)
+	})
 	return w
 }
 

@@ -27,7 +27,8 @@ func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reade
 	defer content.watchdog.stop()
 	var err error
 	if key := s.formatKey(name); s.directory != "" {
-		err = callFileSystem(content.watchdog.ctx, func() error { return s.writeFile(content.watchdog.ctx, key, content) })
+		// A write that is only cancelled is awaited, so that it creates no file after this call.
+		err = callFileSystem(content.watchdog.stall, func() error { return s.writeFile(content.watchdog.ctx, key, content) })
 	} else {
 		err = s.bucket.Upload(content.watchdog.ctx, key, content, &blob.WriterOptions{
 			ContentType: "application/octet-stream", BufferSize: partBytes, MaxConcurrency: concurrentParts,
