@@ -19,6 +19,7 @@ func TestOnlyTheNewestLeaderRemovesAnAddress(t *testing.T) {
 	require.Subset(t, set.peers.addresses, []string{"old", "new"})
 	set.HandleLeadership("new", &wire.Leadership{Term: 2, Leading: true, MemberAddresses: after})
 	require.NotContains(t, set.peers.addresses, "old")
+	set.HandleLeadership("b", &wire.Leadership{MemberAddresses: before})
 	set.HandleLeadership("a", &wire.Leadership{Term: 1, Leading: true, MemberAddresses: before})
 	require.Contains(t, set.peers.addresses, "new")
 }
