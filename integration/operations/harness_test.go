@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 }
 
 // serveUppercase fails an item whose payload starts with "fail", quoting the
-// payload as a careless handler would.
+// payload as a careless handler would. The payload "crash" blocks until the file "crash" exists, and then ends the process.
 func serveUppercase(response http.ResponseWriter, request *http.Request) {
 	var batch struct{ Items []struct{ Payload []byte } }
 	_ = json.NewDecoder(request.Body).Decode(&batch) // a readiness probe has no body
@@ -45,6 +45,12 @@ func serveUppercase(response http.ResponseWriter, request *http.Request) {
 		result := map[string]any{"output": bytes.ToUpper(item.Payload)}
 		if bytes.HasPrefix(item.Payload, []byte("fail")) {
 			result = map[string]any{"error": map[string]any{"message": "cannot read " + string(item.Payload)}}
+		}
+		for string(item.Payload) == "crash" {
+			if _, err := os.Stat("crash"); err == nil {
+				os.Exit(1)
+			}
+			time.Sleep(10 * time.Millisecond)
 		}
 		results = append(results, result)
 		time.Sleep(time.Millisecond)

@@ -3,6 +3,7 @@ package operations
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -58,6 +59,38 @@ func TestUpAppliesChangedStages(t *testing.T) {
 	require.Contains(t, d.submit(d.Token, "alpha", "new", "hello").body, `"capitals"`)
 	require.Contains(t, d.get(d.Token, "alpha", "old").body, `"upper"`)
 	require.NotContains(t, d.run(0, "capitals", "status"), "upper")
+}
+
+// appendSlowStage adds a stage whose service starts only after delaySeconds.
+func (d *deployment) appendSlowStage(name string, delaySeconds int) {
+	content, err := os.ReadFile(filepath.Join(d.directory, "vireo.yaml"))
+	require.NoError(d.t, err)
+	executable, err := os.Executable()
+	require.NoError(d.t, err)
+	stage := fmt.Sprintf(`  - {name: %s, effect: none, handler_url: "http://127.0.0.1:$PORT/", command: [sh, -c, 'sleep %d; exec "$0" serve-stage "$1"', %q, $PORT]}`,
+		name, delaySeconds, executable)
+	d.writeFile("vireo.yaml", strings.Replace(string(content), "streams:", stage+"\nstreams:", 1))
+}
+
+func TestUpReopensDataWithADocumentThatCrashesItsService(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	d.appendSlowStage("slow", 3)
+	d.start()
+	require.Equal(t, http.StatusAccepted, d.call(http.MethodPost, "/v1/streams/alpha/requests?wait=accept", d.Token, "poison", "crash").code)
+	d.stop(syscall.SIGKILL)
+	d.writeFile("crash", "")
+
+	d.start()
+	testwait.Until(t, "the request has failed", func() bool { return strings.Contains(d.get(d.Token, "alpha", "poison").body, `"failed"`) })
+}
+
+func TestUpNamesAServiceThatCannotStart(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	d.writeFile("vireo.yaml", `stages: [{name: a, effect: none, handler_url: "http://127.0.0.1:$PORT/", command: [sh, -c, 'echo no model; exit 1', $PORT]}]
+streams:`+twoStreams)
+	d.run(1, "no model", listUpArguments()...)
 }
 
 func requirePrivate(t *testing.T, directory string) {

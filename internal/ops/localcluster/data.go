@@ -179,6 +179,12 @@ func (cluster *Cluster) registerNewStages(ctx context.Context) error {
 	if proto.Equal(cluster.state.Chain, cluster.options.Chain) {
 		return nil
 	}
+	// Every log node has to confirm a new feature level.
+	for _, cell := range cluster.topology.Cells {
+		if err := cluster.pollDuringStart(ctx, func(ctx context.Context) error { return CheckListening(ctx, cell) }); err != nil {
+			return err
+		}
+	}
 	if _, err := control.UpdateChain(ctx, cluster.Admin, false, control.RegisterStages(cluster.options.Chain)); err != nil {
 		return fmt.Errorf("apply the changed chain: %w", err)
 	}

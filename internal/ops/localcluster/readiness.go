@@ -24,7 +24,7 @@ const (
 	minProbeTimeout = time.Second
 	maxProbeTimeout = 8 * time.Second
 	reportInterval  = 5 * time.Second
-	// maxStartupExits lets a worker survive a poison document in reopened data.
+	// maxStartupExits applies to a worker of a stage that has had no request.
 	maxStartupExits = 3
 )
 
@@ -56,7 +56,7 @@ func (cluster *Cluster) pollDuringStart(ctx context.Context, check func(context.
 	var fatal error
 	err := cluster.poll(ctx, func(ctx context.Context) error {
 		err := check(ctx)
-		if fatal = cluster.findStartFailure(err); fatal != nil {
+		if fatal = cluster.findStartFailure(ctx, err); fatal != nil {
 			return nil
 		}
 		return err
@@ -65,18 +65,37 @@ func (cluster *Cluster) pollDuringStart(ctx context.Context, check func(context.
 }
 
 // findStartFailure returns a cause that no amount of waiting will remove.
-func (cluster *Cluster) findStartFailure(checkErr error) error {
+func (cluster *Cluster) findStartFailure(ctx context.Context, checkErr error) error {
 	if cause, isClientError := errors.AsType[*client.Error](checkErr); isClientError && cause.Code == pb.CodeUnauthenticated {
 		return fmt.Errorf("%w; if the admin token was revoked, write its replacement to %s", cause, cluster.Layout.GetTokenPath(provision.AdminTokenName))
 	}
 	exitCounts := map[*Node]int{}
 	for _, exit := range cluster.ListUnexpectedExits() {
 		node := exit.Node
-		if exitCounts[node]++; node.Role != RoleWorker || cluster.options.NoRestart || exitCounts[node] == maxStartupExits {
+		exitCounts[node]++
+		isSuspect := node.Role == RoleService && exitCounts[node] == 1 || exitCounts[node] == maxStartupExits
+		if node.Stage == "" || cluster.options.NoRestart || isSuspect && !cluster.mayHaveRunRequests(ctx, node.Stage) {
 			return fmt.Errorf("%s ended during startup (%s); %s ends with:\n%s", node.Name, exit.Status, node.GetLogPath(), node.ReadLogTail(10))
 		}
 	}
 	return nil
+}
+
+// mayHaveRunRequests reports whether a document, such as one in reopened data, may have crashed a process of the stage called name.
+func (cluster *Cluster) mayHaveRunRequests(ctx context.Context, name string) bool {
+	for cell, cellCount := uint32(0), uint32(1); cell < cellCount; cell++ {
+		status, err := cluster.Admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: cell})
+		if err != nil || slices.ContainsFunc(status.Streams, func(stream *pb.StreamStatus) bool { return stream.Failed > 0 }) {
+			return true
+		}
+		for _, stage := range status.Stages {
+			if stage.Name == name && stage.UnfinishedRequests+stage.Batches > 0 {
+				return true
+			}
+		}
+		cellCount = status.CellCount
+	}
+	return false
 }
 
 // poll returns once check succeeds, or with check's last error when ctx ends.
