@@ -1,0 +1,17 @@
+# O10: two old members ran on as a second cell after a recovery
+
+**Found by.** The operator tester (`operator/recover_leaves_old_majority_running`).
+
+**Symptom.** There were two leaders for good, and accepted requests vanished.
+
+**Cause.** Generations were compared only in reports, which only a node without a leader sent.
+
+**Fix.** A leader sends its report to each member that does not follow it, so the older generation stops as soon as the two meet.
+
+**Failed attempts.** A check of the generation in the handshake would block the very report that stops the old members. The further messages also made
+`TestCheckersCatchAnOldDiskThatIsVouchedFor` fail. It had depended on its seed: for 10 of 60, with and without the fix, a heartbeat in flight exposed the
+old disk. It now lets those arrive first, and then detects the loss for all 60.
+
+**Cost and limits.** An old majority still serves while it cannot reach any recovered node.
+
+**Test.** `TestOldMajorityWithItsOwnLeaderStopsAfterAForcedRecovery`.
