@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
 	"time"
@@ -51,11 +53,16 @@ func (h *harness) sendHTTP(a attempt, query string) attempt {
 
 // receiveResponse leaves a body that is not JSON for the rules to report.
 func (h *harness) receiveResponse(request *http.Request, a *attempt) error {
-	received, err := h.httpClient.Do(request)
+	var connection *timedConnection
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn.(*timedConnection) }}
+	received, err := h.httpClient.Do(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	if err != nil {
+		a.writtenAt = h.getTime()
 		return err
 	}
 	defer received.Body.Close()
+	writtenAt, roundTrip := connection.getExchange()
+	a.writtenAt, a.roundTrip = writtenAt.Sub(h.startedAt), roundTrip
 	body, err := io.ReadAll(received.Body)
 	a.httpCode, a.hasRetryAfter = received.StatusCode, received.Header.Get("Retry-After") != ""
 	if json.Unmarshal(body, &a.response) == nil && a.Status == "" {
@@ -65,7 +72,7 @@ func (h *harness) receiveResponse(request *http.Request, a *attempt) error {
 }
 
 func (h *harness) recordAttempt(a attempt) attempt {
-	a.receivedAt = h.getTime()
+	a.receivedAt = cmp.Or(a.receivedAt, h.getTime())
 	h.update(func(r *record) { r.attempts = append(r.attempts, a) })
 	return a
 }
@@ -76,9 +83,13 @@ func (h *harness) submitHTTP(ctx context.Context, name keyName, payload, query s
 	last := h.sendHTTP(attempt{keyName: name, payload: payload}, query)
 	for backoff := 25 * time.Millisecond; last.isInDoubt() && ctx.Err() == nil; backoff = min(2*backoff, time.Second) {
 		time.Sleep(backoff)
-		last = h.sendHTTP(attempt{keyName: name, payload: payload, isMarked: true, elapsed: h.getTime() - startedAt}, query)
+		last = h.resendHTTP(name, payload, query, startedAt)
 	}
 	return last
+}
+
+func (h *harness) resendHTTP(name keyName, payload, query string, firstSentAt time.Duration) attempt {
+	return h.sendHTTP(attempt{keyName: name, payload: payload, isMarked: true, firstSentAt: firstSentAt, elapsed: h.getTime() - firstSentAt}, query)
 }
 
 // submitUntilAccepted also tries again after a refusal.
@@ -106,6 +117,7 @@ func (h *harness) submitSDK(sdk *client.Client, name keyName, payload string) {
 	answer, _ := sdk.Submit(h.t.Context(), client.Request{
 		Stream: name.stream, Key: name.key, Payload: []byte(payload), Traceparent: a.traceparent, StartedAt: h.startedAt.Add(a.sentAt),
 	})
+	a.receivedAt = h.getTime()
 	a.response = response{Status: string(answer.Status), Result: answer.Result, CompletedLate: answer.CompletedLate, Late: answer.Late}
 	if answer.RequestID != nil {
 		a.RequestID = answer.RequestID.Format()

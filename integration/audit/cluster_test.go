@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,7 +42,9 @@ func getDeadline(stream string) time.Duration {
 	return bulkDeadline
 }
 
-func getRetention(stream string) time.Duration {
+func hasFailLate(stream string) bool { return stream == streamUrgent || stream == streamBulk }
+
+func getInitialRetention(stream string) time.Duration {
 	if stream == streamExpiring {
 		return shortRetention
 	}
@@ -78,6 +81,8 @@ type harness struct {
 	handlerURLs  []string
 	httpClient   *http.Client
 	attemptCount atomic.Uint64
+	// idleMutex is locked while sessions must begin no call.
+	idleMutex sync.RWMutex
 }
 
 func startHarness(t *testing.T, s setup) *harness {
@@ -86,8 +91,10 @@ func startHarness(t *testing.T, s setup) *harness {
 	if initial.stages == nil {
 		initial.stages = all.stages
 	}
-	h := &harness{t: t, setup: s, recorder: &recorder{startedAt: time.Now(), record: record{chains: []chainVersion{initial}, hasAborts: s.hasAborts}}}
-	h.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxSessions}, Timeout: 2 * bulkDeadline}
+	h := &harness{t: t, setup: s, recorder: &recorder{startedAt: time.Now(), record: record{
+		chains: []chainVersion{initial}, hasAborts: s.hasAborts, hasOlderBuild: s.binary != "", stageTimeout: s.stageTimeout,
+	}}}
+	h.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxSessions, DialContext: dialTimedConnection}, Timeout: 2 * bulkDeadline}
 	t.Cleanup(h.httpClient.CloseIdleConnections)
 	for index, mode := range s.modes {
 		server := httptest.NewServer(&stageService{index: index, mode: mode, recorder: h.recorder, intercept: s.intercept})
@@ -119,13 +126,13 @@ func (h *harness) buildFile(chain chainVersion) *config.File {
 	}
 	content.WriteString("streams:\n")
 	for stream, extra := range map[string]string{streamBulk: "", streamUrgent: "", streamExpiring: "", streamCapped: ", max_rate: 1"} {
-		if s.hasAborts && stream == streamUrgent {
+		if s.hasAborts && hasFailLate(stream) {
 			extra += ", fail_late: true"
 		}
 		if route := chain.routes[stream]; route != nil {
 			extra += ", route: [" + strings.Join(formatStageNames(route), ", ") + "]"
 		}
-		fmt.Fprintf(&content, "  - {name: %s, deadline: %v, retention: %v%s}\n", stream, getDeadline(stream), getRetention(stream), extra)
+		fmt.Fprintf(&content, "  - {name: %s, deadline: %v, retention: %v%s}\n", stream, getDeadline(stream), getInitialRetention(stream), extra)
 	}
 	file, err := config.Parse([]byte(content.String()))
 	require.NoError(h.t, err)

@@ -51,6 +51,17 @@ func checkRulesCanFail(t *testing.T, clean record, modes []string) {
 		ruleRefusal:    addAttempt(func(a *attempt) { a.response = response{Status: "refused"} }),
 		ruleProtocol:   addAttempt(func(a *attempt) { a.httpCode = 202 }),
 		ruleLateFlag:   addAttempt(func(a *attempt) { a.isGet = true }),
+		ruleLateReceipt: func(r *record) {
+			for range maxPreemptedVerdicts + 1 {
+				addAttempt(func(a *attempt) { a.roundTrip = bulkDeadline + time.Millisecond })(r)
+			}
+		},
+		ruleResend: func(r *record) {
+			addAttempt(func(a *attempt) {
+				a.RequestID, a.traceparent, a.isMarked, a.firstSentAt, a.elapsed = "9-9-9", "resend", true, 0, a.sentAt
+			})(r)
+			addExecution(modeNone, func(run *execution) { run.RequestID, run.Traceparent = "9-9-9", "resend" })(r)
+		},
 		ruleResult:     addExecution(modeNone, func(run *execution) { run.Input = []byte("other") }),
 		ruleIdempotent: addExecution(modeIdempotent, func(run *execution) { run.IdempotencyKey = "other" }),
 		ruleAtMostOnce: addExecution(modeAtMostOnce, func(*execution) {}),
@@ -59,6 +70,7 @@ func checkRulesCanFail(t *testing.T, clean record, modes []string) {
 		ruleFeed:       replaceEffect(func(e *effect) { e.stage = "other" }),
 	} {
 		corrupted := clean
+		corrupted.hasOlderBuild = false
 		corrupt(&corrupted)
 		if len(auditRecord(corrupted, modes).violations[rule]) == 0 {
 			t.Errorf("the rule %q did not notice its corruption", rule)

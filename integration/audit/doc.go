@@ -5,8 +5,8 @@
 // with internal/bench/checker, internal/bench/simstage or the stage SDK, and most of its
 // clients speak plain HTTP.
 //
-// A rule reports only what the record proves, so a slow machine cannot cause a
-// violation. For a longer run:
+// A rule reports only what the record proves, and allows for the stalls that it cannot
+// show, so that a slow machine causes no violation. For a longer run:
 //
 //	go test ./integration/audit -run TestPromisesHold -v -timeout 1h -seeds 1,2,3 -rounds 5 -rate 1000 -cells 2
 package audit

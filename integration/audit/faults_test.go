@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/internal/bench/fault"
 	"example.com/vireo/internal/ops/localcluster"
@@ -23,19 +24,22 @@ type nodeFault struct {
 	inject func(h *harness, node *localcluster.Node, hold func()) error
 }
 
-func killNode(_ *harness, node *localcluster.Node, hold func()) error {
+func killNode(h *harness, node *localcluster.Node, hold func()) error {
+	defer h.recordLoss(node)()
 	err := node.Kill()
 	hold()
 	return errors.Join(err, node.Start())
 }
 
-func pauseNode(_ *harness, node *localcluster.Node, hold func()) error {
+func pauseNode(h *harness, node *localcluster.Node, hold func()) error {
+	defer h.recordLoss(node)()
 	err := node.Pause()
 	hold()
 	return errors.Join(err, node.Resume())
 }
 
 func partitionNode(h *harness, node *localcluster.Node, hold func()) error {
+	defer h.recordLoss(node)()
 	h.relay.Partition(node)
 	hold()
 	h.relay.Heal(node)
@@ -48,13 +52,15 @@ func drainNode(h *harness, node *localcluster.Node, hold func()) error {
 	return errors.Join(err, node.Start())
 }
 
-func wipeNode(_ *harness, node *localcluster.Node, hold func()) error {
+func wipeNode(h *harness, node *localcluster.Node, hold func()) error {
+	defer h.recordLoss(node)()
 	err := fault.Wipe(node)
 	hold()
 	return errors.Join(err, node.Start())
 }
 
-func rollBackNode(_ *harness, node *localcluster.Node, hold func()) error {
+func rollBackNode(h *harness, node *localcluster.Node, hold func()) error {
+	defer h.recordLoss(node)()
 	err := fault.CopyData(node)
 	hold()
 	err = errors.Join(err, fault.Rollback(node))
@@ -79,8 +85,25 @@ func killNodes(h *harness, nodes []*localcluster.Node, hold func()) error {
 // wipeAndKillEveryNode is the worst case that must lose nothing: the one node that
 // is sure to have every commit loses its disk, and no running node can report the lost commits.
 func wipeAndKillEveryNode(h *harness, node *localcluster.Node, hold func()) error {
+	defer h.recordLoss(node)()
 	err := fault.Wipe(node)
 	return errors.Join(err, killEveryNode(h, node, hold))
+}
+
+// restartAfterFullStop follows docs/operations.md, while the clients keep sending. It calls hold while no node runs.
+func (h *harness) restartAfterFullStop(hold func()) {
+	for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleWorker, localcluster.RoleDispatcher, localcluster.RoleLog} {
+		var stops errgroup.Group
+		for _, node := range h.cluster.ListNodes(role) {
+			stops.Go(func() error { return node.Terminate(h.newTimeoutContext()) })
+		}
+		require.NoError(h.t, stops.Wait())
+	}
+	hold()
+	for _, node := range h.cluster.ListNodes() {
+		require.NoError(h.t, node.Start())
+	}
+	require.NoError(h.t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
 }
 
 func listProcessFaults() []nodeFault {

@@ -28,12 +28,16 @@ type attempt struct {
 	// isMarked means that the attempt stated elapsed, the time since the first one.
 	isMarked bool
 	elapsed  time.Duration
+	// firstSentAt is the time that the elapsed of a marked submission counts from.
+	firstSentAt time.Duration
 	// expectedCode is set for bad input.
 	expectedCode string
 
 	sentAt, receivedAt time.Duration
-	httpCode           int
-	hasRetryAfter      bool
+	// writtenAt and roundTrip are those of timedConnection.getExchange, for HTTP.
+	writtenAt, roundTrip time.Duration
+	httpCode             int
+	hasRetryAfter        bool
 	response
 }
 
@@ -99,12 +103,19 @@ type effect struct {
 
 // record is everything that crossed the cluster's boundary.
 type record struct {
-	// hasAborts means that sessions cancel requests, that documents skip stages, and that streamUrgent has fail_late.
+	// hasAborts means that sessions cancel requests, that documents skip stages, and that hasFailLate applies.
 	hasAborts bool
+	// hasOlderBuild means that nodes ran an earlier release, which breaks the rules that it turns off.
+	hasOlderBuild bool
+	stageTimeout  time.Duration
 	// chains has the cluster's first chain, and each later one.
-	chains     []chainVersion
-	attempts   []attempt
-	executions []execution
+	chains           []chainVersion
+	attempts         []attempt
+	executions       []execution
+	retentionChanges []retentionChange
+	losses           []nodeLoss
+	// poisonedItems has the items of each batch that a poison document has left in doubt.
+	poisonedItems []stageVisit
 	// followedEffects were read during the faults, and finalEffects afterwards.
 	followedEffects, finalEffects []effect
 }

@@ -33,10 +33,8 @@ func (a *auditor) getAcceptSpan(r *request) (earliest, latest time.Duration) {
 	if len(r.executions) == 0 {
 		return earliest, latest
 	}
-	for _, sent := range a.attemptsByKey[r.keyName] {
-		if sent.traceparent == r.executions[0].Traceparent {
-			earliest = sent.sentAt
-		}
+	if origin := a.findOrigin(r); origin != nil {
+		earliest = origin.sentAt
 	}
 	if startedAt, _ := r.getExecutionSpan(); !r.isProven || startedAt < latest {
 		latest = startedAt

@@ -11,19 +11,21 @@ import (
 
 // The rules, as docs/guarantees.md names them.
 const (
-	ruleOneOutcome = "one outcome"
-	ruleDurable    = "durable"
-	ruleOneRequest = "one request per key"
-	ruleConflict   = "conflict"
-	ruleRefusal    = "refusal"
-	ruleProtocol   = "protocol"
-	ruleLateFlag   = "late flag"
-	ruleResult     = "right result"
-	ruleConsistent = "one execution"
-	ruleFeed       = "transactional"
-	ruleIdempotent = "idempotent"
-	ruleAtMostOnce = "at most once"
-	ruleCanary     = "canary"
+	ruleOneOutcome  = "one outcome"
+	ruleDurable     = "durable"
+	ruleOneRequest  = "one request per key"
+	ruleConflict    = "conflict"
+	ruleRefusal     = "refusal"
+	ruleProtocol    = "protocol"
+	ruleLateFlag    = "late flag"
+	ruleLateReceipt = "late at receipt"
+	ruleResend      = "resend"
+	ruleResult      = "right result"
+	ruleConsistent  = "one execution"
+	ruleFeed        = "transactional"
+	ruleIdempotent  = "idempotent"
+	ruleAtMostOnce  = "at most once"
+	ruleCanary      = "canary"
 )
 
 // request is the evidence about one request ID.
@@ -49,12 +51,6 @@ func (r *request) addProof(at time.Duration) {
 	if !r.isProven || at < r.provenAt {
 		r.isProven, r.provenAt = true, at
 	}
-}
-
-// getExpiryBound returns a time before which the request cannot have expired.
-func (r *request) getExpiryBound() time.Duration {
-	_, endedAt := r.getExecutionSpan()
-	return max(endedAt, r.firstSentAt) + getRetention(r.keyName.stream)
 }
 
 // getExecutionSpan returns a time after the request's arrival at a gateway, and
@@ -94,6 +90,8 @@ type auditor struct {
 	attemptsByKey map[keyName][]*attempt
 	// executed holds the traceparents that reached a stage.
 	executed map[string]bool
+	// poisonedVisits is the set of record.poisonedItems.
+	poisonedVisits map[stageVisit]bool
 	// violations holds the messages of each broken rule.
 	violations map[string][]string
 }
@@ -105,7 +103,7 @@ func (a *auditor) report(rule, format string, values ...any) {
 func auditRecord(recorded record, modes []string) *auditor {
 	a := &auditor{
 		record: recorded, modes: modes, requests: map[string]*request{}, attemptsByKey: map[keyName][]*attempt{},
-		executed: map[string]bool{}, violations: map[string][]string{},
+		executed: map[string]bool{}, poisonedVisits: map[stageVisit]bool{}, violations: map[string][]string{},
 	}
 	a.indexRecord()
 	requestsByKey := map[keyName][]*request{}
@@ -122,10 +120,12 @@ func auditRecord(recorded record, modes []string) *auditor {
 	}
 	for name, attempts := range a.attemptsByKey {
 		a.checkKey(attempts, requestsByKey[name])
+		a.checkResends(requestsByKey[name])
 		for _, current := range attempts {
 			a.checkAttempt(current)
 		}
 	}
+	a.checkReceipts()
 	a.checkFeed()
 	return a
 }
@@ -142,6 +142,9 @@ func (a *auditor) getRequest(id string, name keyName) *request {
 }
 
 func (a *auditor) indexRecord() {
+	for _, visit := range a.poisonedItems {
+		a.poisonedVisits[visit] = true
+	}
 	for index := range a.attempts {
 		current := &a.attempts[index]
 		a.attemptsByKey[current.keyName] = append(a.attemptsByKey[current.keyName], current)
@@ -204,7 +207,7 @@ func (a *auditor) checkAttempt(current *attempt) {
 func (a *auditor) checkKey(attempts []*attempt, requests []*request) {
 	for index, first := range requests {
 		for _, second := range requests[:index] {
-			if second.provenAt < first.getExpiryBound() && first.provenAt < second.getExpiryBound() {
+			if second.provenAt < a.getExpiryBound(first) && first.provenAt < a.getExpiryBound(second) {
 				a.report(ruleOneRequest, "%v has the requests %s and %s inside one retention", first.keyName, first.id, second.id)
 			}
 		}
@@ -216,7 +219,7 @@ func (a *auditor) checkKey(attempts []*attempt, requests []*request) {
 				a.report(ruleDurable, "a submission lost the request that it waited for: %+v", current)
 			}
 			for _, r := range requests {
-				if r.provenAt < current.sentAt && current.receivedAt < r.getExpiryBound() {
+				if r.provenAt < current.sentAt && current.receivedAt < a.getExpiryBound(r) {
 					a.report(ruleDurable, "request %s, accepted by %v, reads as absent: %+v", r.id, r.provenAt, current)
 				}
 			}
@@ -292,13 +295,7 @@ func (a *auditor) isOutcomePossible(r *request) bool {
 		return a.isAbortPossible(r)
 	}
 	if code == "effect_unknown" || code == "attempts_exhausted" {
-		// Faults can exhaust any request's attempts, but the code must fit the stage.
-		for stage, mode := range a.modes {
-			if strings.Contains(r.outcome.Error.Message, formatStageName(stage)) {
-				return (mode == modeIdempotent || mode == modeAtMostOnce) == (code == "effect_unknown")
-			}
-		}
-		return false
+		return a.isExhaustionPossible(r)
 	}
 	return slices.ContainsFunc(r.executions, func(run *execution) bool {
 		d := decodeDocument(run.Payload)
@@ -317,7 +314,7 @@ func (a *auditor) isOutcomePossible(r *request) bool {
 func (a *auditor) isAbortPossible(r *request) bool {
 	hasCause := slices.ContainsFunc(a.attemptsByKey[r.keyName], func(other *attempt) bool { return other.isCancel && other.sentAt < r.outcome.receivedAt })
 	if r.outcome.Error.Code == "deadline_exceeded" {
-		hasCause = a.hasAborts && r.keyName.stream == streamUrgent && r.outcome.receivedAt-r.firstSentAt > urgentDeadline/2
+		hasCause = a.isDeadlineFailurePossible(r)
 	}
 	return hasCause && !slices.ContainsFunc(r.executions, func(run *execution) bool {
 		isListed := r.outcome.isSDK || slices.ContainsFunc(r.outcome.Stages, func(listed stageEntry) bool { return listed.Name == formatStageName(run.stage) && listed.BatchSize > 0 })

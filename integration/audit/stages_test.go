@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,6 +73,7 @@ func (s *stageService) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	if request.Method != http.MethodPost || json.NewDecoder(request.Body).Decode(&batch) != nil {
 		return // a readiness check, or a worker that was killed
 	}
+	s.recordPoisonedItems(batch.Items)
 	time.Sleep(batchTime)
 	results := make([]itemResult, len(batch.Items))
 	for index, current := range batch.Items {
@@ -79,6 +81,17 @@ func (s *stageService) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(writer).Encode(map[string]any{"results": results}) // the worker may be gone
+}
+
+func (s *stageService) recordPoisonedItems(items []item) {
+	if slices.ContainsFunc(items, func(current item) bool {
+		d := decodeDocument(current.Payload)
+		return d.Stage == s.index && d.Behaviour == behaviourPoison
+	}) {
+		for _, current := range items {
+			s.recorder.update(func(r *record) { r.poisonedItems = append(r.poisonedItems, stageVisit{current.RequestID, s.index}) })
+		}
+	}
 }
 
 func (s *stageService) executeItem(current item, isCanary bool) (result itemResult) {

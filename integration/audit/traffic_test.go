@@ -30,6 +30,7 @@ func (h *harness) runTraffic(ctx context.Context, sdk *client.Client, random *ra
 	ticker := time.NewTicker(time.Second / time.Duration(rate))
 	defer ticker.Stop()
 	for index := 0; ctx.Err() == nil; index++ {
+		h.waitWhileIdle()
 		s := session{harness: h, random: rand.New(rand.NewPCG(random.Uint64(), 0)), document: drawDocument(random, stageCount)}
 		if h.getRecord().hasAborts && s.document.Stage+skipDistance < stageCount && index%5 == 0 {
 			s.document.Behaviour = behaviourSkip
@@ -66,6 +67,7 @@ func drawDocument(random *rand.Rand, stageCount int) document {
 func (s session) run(ctx context.Context, sdk *client.Client) {
 	payload, other := s.document.encode(), s.document
 	other.Nonce++
+	startedAt := s.getTime()
 	if s.getRecord().hasAborts && s.random.IntN(3) == 0 {
 		s.submitHTTP(ctx, s.name, payload, "wait=accept")
 		s.sendHTTP(attempt{keyName: s.name, isGet: true, isCancel: true}, "")
@@ -91,12 +93,16 @@ func (s session) run(ctx context.Context, sdk *client.Client) {
 			return
 		case <-time.After(drawElement(s.random, 0, time.Duration(s.random.Int64N(int64(2*shortRetention))))):
 		}
+		s.waitWhileIdle()
 		if s.random.IntN(3) == 0 {
 			s.submitHTTP(ctx, s.name, drawElement(s.random, payload, other.encode()), "")
 		} else {
 			read := attempt{keyName: s.name, isGet: true, isMarked: s.random.IntN(2) == 0}
 			read.elapsed = time.Duration(s.random.Int64N(int64(2 * getDeadline(s.name.stream))))
 			s.sendHTTP(read, drawElement(s.random, "", "wait=outcome"))
+		}
+		if s.name.stream == streamExpiring {
+			s.resendHTTP(s.name, payload, "", startedAt) // as after a lost response
 		}
 	}
 }

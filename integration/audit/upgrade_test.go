@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/localcluster"
@@ -36,7 +35,8 @@ func auditUpgrade(t *testing.T, installedBinary string) {
 			if hasCurrentWireVersion(t, u.installed) {
 				u.restartInRandomOrder(h, random)
 			} else {
-				u.restartAfterFullStop(h)
+				h.restartAfterFullStop(func() { u.selectBinary(t, u.next) })
+				u.installed = u.next
 			}
 			// A crash gives the resends that the coverage check expects.
 			require.NoError(t, killEveryLogNode(h, nil, func() {}))
@@ -59,23 +59,6 @@ type upgrade struct {
 func (u *upgrade) selectBinary(t *testing.T, binary string) {
 	require.NoError(t, os.Symlink(binary, u.link+".new"))
 	require.NoError(t, os.Rename(u.link+".new", u.link))
-}
-
-// restartAfterFullStop follows docs/operations.md, while the clients keep sending.
-func (u *upgrade) restartAfterFullStop(h *harness) {
-	for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleWorker, localcluster.RoleDispatcher, localcluster.RoleLog} {
-		var stops errgroup.Group
-		for _, node := range h.cluster.ListNodes(role) {
-			stops.Go(func() error { return node.Terminate(h.newTimeoutContext()) })
-		}
-		require.NoError(h.t, stops.Wait())
-	}
-	u.selectBinary(h.t, u.next)
-	u.installed = u.next
-	for _, node := range h.cluster.ListNodes() {
-		require.NoError(h.t, node.Start())
-	}
-	require.NoError(h.t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
 }
 
 // restartInRandomOrder alternates between an upgrade and its rollback.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -113,6 +114,7 @@ type analysis struct {
 	policy                        string
 	lastSamples                   map[uint32]*history.StatusSample // by cell
 	lags, acceptDelays, overheads report.Latencies
+	laggedSteps                   map[time.Duration]bool
 }
 
 // analyzeHistories expects readers[0] to be a shard's history.
@@ -134,17 +136,38 @@ func analyzeHistories(readers []*history.Reader) (*Report, error) {
 	extended.DurationSeconds += measured.Overtime.Seconds()
 	a := &analysis{
 		workload: w, units: w.ListUnits(), measured: measured, collector: report.NewCollector(extended), lastSamples: map[uint32]*history.StatusSample{},
-		result: &Report{RunID: readers[0].Header.RunId, FailureCodes: map[string]int{}, RefusalCodes: map[string]int{}},
+		laggedSteps: map[time.Duration]bool{},
+		result:      &Report{RunID: readers[0].Header.RunId, FailureCodes: map[string]int{}, RefusalCodes: map[string]int{}},
 	}
 	// Every shard samples the same cells.
 	if err := readers[0].VisitStatuses(a.recordStatus); err != nil {
 		return nil, err
 	}
-	verdict, err := checker.Check(readers, a.recordRequest)
+	verdict, err := checker.Check(readers, a.listLosses(), a.recordRequest)
 	if err != nil {
 		return nil, err
 	}
 	return a.buildReport(verdict), nil
+}
+
+// listLosses returns the faults that can have lost a batch, and the exits, which poison documents cause.
+func (a *analysis) listLosses() (losses []checker.Loss) {
+	toTime := func(seconds float64) time.Duration {
+		return a.workload.Warmup() + time.Duration(seconds*float64(time.Second))
+	}
+	for _, fault := range a.measured.Faults {
+		loss := checker.Loss{Start: toTime(fault.Seconds), End: toTime(fault.Seconds + fault.ForSeconds)}
+		if fault.ForSeconds == 0 {
+			loss.End = workload.Never
+		}
+		if fault.Target != workload.TargetGateway {
+			losses = append(losses, slices.Repeat([]checker.Loss{loss}, max(len(fault.Nodes), 1))...)
+		}
+	}
+	for _, exit := range a.measured.Exits {
+		losses = append(losses, checker.Loss{Start: toTime(exit.Seconds), End: toTime(exit.Seconds)})
+	}
+	return losses
 }
 
 func (a *analysis) recordStatus(sample *history.StatusSample) {
@@ -184,7 +207,10 @@ func (a *analysis) recordRequest(request checker.Request) {
 	a.collector.Record(report.Result{
 		At: at, Stream: int(request.Stream), SizeBytes: request.SizeBytes, Verdict: reportVerdicts[request.Verdict], Latency: request.Latency,
 	})
-	a.lags.Add(time.Duration(request.LagUs) * time.Microsecond)
+	lag := time.Duration(request.LagUs) * time.Microsecond
+	if a.lags.Add(lag); lag > MaxLagMs*time.Millisecond {
+		a.laggedSteps[(at - a.workload.Warmup()).Truncate(report.TimelineStep)] = true
+	}
 	switch request.Verdict {
 	case checker.OnTime, checker.Late:
 		a.overheads.Add(request.Latency - request.StageTime)
@@ -228,6 +254,7 @@ func (a *analysis) buildReport(verdict *checker.Result) *Report {
 	r.ServiceTimeRatio = measured.ServiceTimeRatio
 	r.AcceptMs, r.OverheadMs = a.acceptDelays.Summarize(), a.overheads.Summarize()
 	r.Generator = Generator{LagMs: a.lags.Summarize(), Cores: measured.GeneratorCPU.Seconds() / a.workload.DurationSeconds}
+	r.Generator.LaggedSteps = slices.Sorted(maps.Keys(a.laggedSteps))
 	if measured.Usage != nil {
 		perRequest := func(role string) float64 {
 			return measured.Usage[role].Cores * r.DurationSeconds * 1e6 / float64(max(r.Offered, 1))

@@ -47,6 +47,8 @@ type Generator struct {
 	// every latency in the report.
 	LagMs report.Quantiles `json:"lag_ms"`
 	Cores float64          `json:"cores"`
+	// LaggedSteps has the start of each timeline step with a lag above MaxLagMs.
+	LaggedSteps []time.Duration `json:"-"`
 }
 
 // Election is a new term, as status polling saw it.

@@ -119,12 +119,21 @@ func (c *requestCheck) checkDelivery(reply *history.Reply) {
 	if reply.Late {
 		return
 	}
-	// The SDK cannot account for time that passes after it has decided the flag.
-	if elapsed := reply.ReceivedUs - reply.HandoverUs - c.submission.ScheduledUs; elapsed > c.submission.DeadlineUs {
+	if elapsed := c.getVerdictTime(reply) - c.submission.ScheduledUs; elapsed > c.submission.DeadlineUs {
 		c.report(ruleLateNotFlagged, "%v delivered after %v with deadline %v", reply.Kind, toDuration(elapsed), toDuration(c.submission.DeadlineUs))
 	} else if reply.CompletedLate {
 		c.report(ruleLateNotFlagged, "completed_late is true and late is false")
 	}
+}
+
+// getVerdictTime returns when the SDK decided the flag of reply, since it cannot account for a later delay.
+// The SDK's own word for that time counts only as far as the generator's clock allows.
+func (c *requestCheck) getVerdictTime(reply *history.Reply) (microseconds int64) {
+	earliest := reply.StartedUs
+	if reply.Kind == history.CallKind_CALL_KIND_SUBMIT && c.accept != reply && c.accept.Kind == reply.Kind {
+		earliest = c.accept.ReceivedUs
+	}
+	return max(reply.ReceivedUs-reply.HandoverUs, earliest)
 }
 
 func (c *requestCheck) checkRefusal(reply *history.Reply) {
@@ -164,7 +173,7 @@ func (c *requestCheck) checkOutcome() {
 			c.report(ruleWrongFailure, "failed with %q although no stage returns an error for it", code)
 		}
 	case pb.CodeAttemptsExhausted, pb.CodeEffectUnknown:
-		// Lost workers can cause these for any document.
+		c.checkExhaustion()
 	default:
 		c.report(ruleWrongFailure, "failed with undocumented code %q", code)
 	}

@@ -47,15 +47,17 @@ type run struct {
 	complete []bool
 	// stageLists has one element unless the run changed the stages.
 	stageLists []*history.StageList
+	losses     []Loss
 }
 
 // Check verifies the files of one run. It passes the verdict on each request
 // to visit, one call at a time and in no particular order.
-func Check(files []*history.Reader, visit func(Request)) (*Result, error) {
+func Check(files []*history.Reader, losses []Loss, visit func(Request)) (*Result, error) {
 	run, err := newRun(files)
 	if err != nil {
 		return nil, err
 	}
+	run.losses = losses
 	var (
 		mutex    sync.Mutex
 		total    findings

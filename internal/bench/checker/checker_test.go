@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,9 @@ import (
 const (
 	payloadBytes = 256
 	deadlineUs   = 1000
+	stageTimeout = 10 * time.Second
+	// lossTime is when the only fault of a test history occurs.
+	lossTime = time.Minute
 
 	submit    = history.CallKind_CALL_KIND_SUBMIT
 	resend    = history.CallKind_CALL_KIND_RESEND
@@ -38,12 +42,16 @@ const (
 var allSources = []history.Source{history.Source_SOURCE_FEED, history.Source_SOURCE_INDEX, history.Source_SOURCE_SINK}
 
 func newHeader() *history.Header {
-	return &history.Header{RunId: "run", ShardCount: 1, PayloadBytes: payloadBytes, PoisonKnown: true, Stages: []*pb.Stage{
+	header := &history.Header{RunId: "run", ShardCount: 1, PayloadBytes: payloadBytes, PoisonKnown: true, Stages: []*pb.Stage{
 		{Name: "decode", Effect: pb.EffectMode_EFFECT_MODE_NONE},
 		{Name: "scan", Effect: pb.EffectMode_EFFECT_MODE_TRANSACTIONAL},
 		{Name: "redact", Effect: pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE},
 		{Name: "index", Effect: pb.EffectMode_EFFECT_MODE_IDEMPOTENT},
 	}}
+	for _, stage := range header.Stages {
+		stage.TimeoutUs, stage.MaxAttempts = stageTimeout.Microseconds(), 3
+	}
+	return header
 }
 
 // script is the records of one document, which a test then edits.
@@ -110,6 +118,15 @@ func (s *script) failAt(stage int, code string) {
 	s.effects = s.effects[:max(stage-1, 0)]
 }
 
+// failAtLoss is failAt for a request that is sent at lossTime.
+func (s *script) failAtLoss(stage int, code string) {
+	s.failAt(stage, code)
+	s.submissions[0].ScheduledUs = lossTime.Microseconds()
+	for _, reply := range s.replies {
+		reply.StartedUs, reply.ReceivedUs = reply.StartedUs+lossTime.Microseconds(), reply.ReceivedUs+lossTime.Microseconds()
+	}
+}
+
 // restart removes every answer and effect, and answers the first attempt with status.
 func (s *script) restart(status pb.Status) {
 	s.replies, s.effects = nil, nil
@@ -140,7 +157,7 @@ func writeFile(t testing.TB, header *history.Header, sources []history.Source, s
 func checkFiles(t testing.TB, files ...*history.Reader) (*Result, map[uint64]Verdict) {
 	t.Helper()
 	verdicts := map[uint64]Verdict{}
-	result, err := Check(files, func(request Request) { verdicts[request.DocumentId] = request.Verdict })
+	result, err := Check(files, []Loss{{lossTime, lossTime}}, func(request Request) { verdicts[request.DocumentId] = request.Verdict })
 	require.NoError(t, err)
 	return result, verdicts
 }
@@ -173,10 +190,14 @@ func TestLegalHistoriesPass(t *testing.T) {
 			s.recompute(stageIdempotent)
 			s.addEffect(stageIdempotent).Discarded = true
 		}, OnTime},
-		"effect in doubt did not happen": {func(s *script) { s.failAt(stageAtMostOnce, pb.CodeEffectUnknown) }, Failed},
+		"effect in doubt did not happen": {func(s *script) { s.failAtLoss(stageAtMostOnce, pb.CodeEffectUnknown) }, Failed},
 		"effect in doubt happened": {func(s *script) {
-			s.failAt(stageAtMostOnce, pb.CodeEffectUnknown)
+			s.failAtLoss(stageAtMostOnce, pb.CodeEffectUnknown)
 			s.addEffect(stageAtMostOnce)
+		}, Failed},
+		"attempts time out": {func(s *script) {
+			s.failAt(stageNone, pb.CodeAttemptsExhausted)
+			s.replies[1].ReceivedUs, s.replies[1].Late = stageTimeout.Microseconds(), true
 		}, Failed},
 		"poison fails": {func(s *script) {
 			s.submissions[0].PoisonStage = new(uint32(stageAtMostOnce))
@@ -219,15 +240,23 @@ var corruptions = map[string]struct {
 	"poison succeeds": {ruleWrongResult, func(s *script) {
 		s.submissions[0].PoisonStage, s.effects = new(uint32(stageIdempotent)), s.effects[:2]
 	}},
-	"another item's error spreads": {ruleWrongFailure, func(s *script) { s.failAt(stageNone, pb.CodeStageError) }},
-	"undocumented failure":         {ruleWrongFailure, func(s *script) { s.failAt(stageNone, "oops") }},
-	"same content conflicts":       {ruleUnexpectedError, func(s *script) { s.addReply(resend, pb.Status_STATUS_ERROR, 600, 700).Code = pb.CodeConflict }},
-	"effect of no request":         {ruleNotSubmittedOnce, func(s *script) { s.submissions, s.replies = nil, nil }},
+	"another item's error spreads":      {ruleWrongFailure, func(s *script) { s.failAt(stageNone, pb.CodeStageError) }},
+	"attempts end without a fault":      {ruleWrongFailure, func(s *script) { s.failAt(stageNone, pb.CodeAttemptsExhausted) }},
+	"one fault ends the attempts":       {ruleWrongFailure, func(s *script) { s.failAtLoss(stageIdempotent, pb.CodeEffectUnknown) }},
+	"effect is unknown without a fault": {ruleWrongFailure, func(s *script) { s.failAt(stageAtMostOnce, pb.CodeEffectUnknown) }},
+	"code of another effect mode":       {ruleWrongFailure, func(s *script) { s.failAtLoss(stageAtMostOnce, pb.CodeAttemptsExhausted) }},
+	"SDK dates its verdict before the accept": {ruleLateNotFlagged, func(s *script) {
+		s.replies[0].ReceivedUs, s.replies[1].ReceivedUs, s.replies[1].HandoverUs = deadlineUs+1, 2*deadlineUs, deadlineUs
+	}},
+	"undocumented failure":   {ruleWrongFailure, func(s *script) { s.failAt(stageNone, "oops") }},
+	"same content conflicts": {ruleUnexpectedError, func(s *script) { s.addReply(resend, pb.Status_STATUS_ERROR, 600, 700).Code = pb.CodeConflict }},
+	"effect of no request":   {ruleNotSubmittedOnce, func(s *script) { s.submissions, s.replies = nil, nil }},
 	"refused request has an effect": {ruleRefusedButRan, func(s *script) {
 		s.restart(pb.Status_STATUS_REFUSED)
 		s.addEffect(stageTransactional)
 	}},
 	"refused request is found": {ruleRefusedButRan, func(s *script) {
+		s.submissions[0].PoisonStage = new(uint32(stageNone))
 		s.failAt(stageNone, pb.CodeAttemptsExhausted)
 		s.replies[0], s.replies[1].Kind = &history.Reply{DocumentId: s.id, Status: pb.Status_STATUS_REFUSED}, get
 	}},
@@ -243,7 +272,7 @@ var corruptions = map[string]struct {
 	"at_most_once runs again":         {ruleEffectTwice, func(s *script) { s.recompute(stageAtMostOnce); s.addEffect(stageAtMostOnce) }},
 	"index applies a second write":    {ruleEffectTwice, func(s *script) { s.addEffect(stageIdempotent) }},
 	"success lacks an effect":         {ruleEffectMissing, func(s *script) { s.effects = s.effects[1:] }},
-	"failure drops earlier effect":    {ruleEffectMissing, func(s *script) { s.failAt(stageAtMostOnce, pb.CodeEffectUnknown); s.effects = nil }},
+	"failure drops earlier effect":    {ruleEffectMissing, func(s *script) { s.failAtLoss(stageAtMostOnce, pb.CodeEffectUnknown); s.effects = nil }},
 	"damaged effect":                  {ruleWrongEffect, func(s *script) { s.addEffect(stageTransactional).Header[0]++ }},
 	"effect under another request ID": {ruleWrongEffect, func(s *script) { s.addEffect(stageIdempotent).RequestId = &pb.RequestID{Term: 7} }},
 	"effect in the wrong source":      {ruleWrongEffect, func(s *script) { s.addEffect(stageIdempotent).Source = history.Source_SOURCE_FEED }},
@@ -257,7 +286,7 @@ var corruptions = map[string]struct {
 		s.addEffect(stageIdempotent).Discarded = true
 	}},
 	"failed request's effects disagree": {ruleMixedExecutions, func(s *script) {
-		s.failAt(stageAtMostOnce, pb.CodeEffectUnknown)
+		s.failAtLoss(stageAtMostOnce, pb.CodeEffectUnknown)
 		s.recompute(stageNone)
 		s.addEffect(stageAtMostOnce)
 	}},
@@ -312,7 +341,7 @@ func TestFilesOfDifferentRunsAreRefused(t *testing.T) {
 	other := newHeader()
 	other.RunId = "other"
 	for expected, header := range map[string]*history.Header{`from run "other"`: other, "both hold shard 0": newHeader()} {
-		_, err := Check([]*history.Reader{writeFile(t, newHeader(), nil), writeFile(t, header, nil)}, func(Request) {})
+		_, err := Check([]*history.Reader{writeFile(t, newHeader(), nil), writeFile(t, header, nil)}, nil, func(Request) {})
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected %q", err, expected)
 		}
@@ -351,7 +380,7 @@ func BenchmarkCheck(b *testing.B) {
 	files := []*history.Reader{writeFile(b, newHeader(), allSources, scripts...)}
 	count := len(scripts)
 	for b.Loop() {
-		if _, err := Check(files, func(Request) {}); err != nil {
+		if _, err := Check(files, nil, func(Request) {}); err != nil {
 			b.Fatal(err)
 		}
 	}

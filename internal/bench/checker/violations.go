@@ -23,7 +23,7 @@ var (
 	ruleReadAsAbsent     = Rule{"P1", "read_as_absent", "an accepted key reads as absent"}
 	ruleReadAsUnfinished = Rule{"P1", "read_as_unfinished", "a finished request reads as unfinished"}
 	ruleWrongResult      = Rule{"P1", "wrong_result", "a result is not the chain's output for its payload"}
-	ruleWrongFailure     = Rule{"P1", "wrong_failure", "a request has a failure that its document cannot cause"}
+	ruleWrongFailure     = Rule{"P1", "wrong_failure", "a request has a failure that neither its document nor a fault can cause"}
 	ruleUnexpectedError  = Rule{"P1", "unexpected_error", "a valid call was answered with an error"}
 	ruleNotSubmittedOnce = Rule{"P1", "not_submitted_once", "records name a document that was not submitted exactly once"}
 	ruleRefusedButRan    = Rule{"P2", "refused_but_ran", "a refused request was logged or had an effect"}

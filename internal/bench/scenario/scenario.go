@@ -108,13 +108,16 @@ func (scenario Scenario) Run(ctx context.Context, options bench.Options, local b
 		return nil, errors.New("the procedure changed nothing")
 	}
 	result := &Result{Scenario: scenario.Name, Steps: operator.steps, Report: runReport}
-	start, end := result.Steps[0].StartSeconds, result.Steps[len(result.Steps)-1].EndSeconds+settleTime.Seconds()
 	for _, entry := range runReport.Timeline {
-		if overlaps(entry, start, end) {
+		if result.isDuringChange(entry) {
 			result.DuringChange.Add(entry.Counts)
 		}
 	}
 	return result, nil
+}
+
+func (result *Result) isDuringChange(entry report.TimelineEntry) bool {
+	return overlaps(entry, result.Steps[0].StartSeconds, result.Steps[len(result.Steps)-1].EndSeconds+settleTime.Seconds())
 }
 
 func overlaps(entry report.TimelineEntry, startSeconds, endSeconds float64) bool {

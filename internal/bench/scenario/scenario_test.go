@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxStallMs is half of the lifetime of a gateway's credit.
-	maxStallMs = 100
+	// maxLagDistance is how far from a lag of the load generator the same stall of the machine can cost a request.
+	maxLagDistance = time.Second
 	// maxRefusalTime is half of the tightest deadline in testWorkload.
 	maxRefusalTime = 1500 * time.Millisecond
 )
@@ -71,17 +71,41 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 			require.Zero(t, countUnexplainedFailures(result), result.Elections)
 			requireCompleteTimeline(t, result)
 			require.NoError(t, checkRefusalsAreBrief(result.Timeline))
-			// The checks above hold at any speed. A pass also means no failure and 99% on time. Only
-			// the load generator's lag, which no change causes, can turn a miss of those into a skip.
-			share, lag := result.DuringChange.OnTimeShare(), result.Generator.LagMs
-			isOverloaded := lag.P99 > bench.MaxLagMs || lag.Max > maxStallMs
-			if isOverloaded && (result.Failed > 0 || share < report.RequiredOnTime) {
-				t.Skipf("%.4f were on time on an overloaded machine: the generator's lag was %.0f ms at p99 and %.0f ms at most", share, lag.P99, lag.Max)
+			// The checks above hold at any speed. A pass also means no failure and 99% on time. A lag of
+			// the load generator, which no change causes, turns only the misses around it into a skip.
+			missed, share := countMissesWithoutLag(result), result.DuringChange.OnTimeShare()
+			require.Zero(t, missed.Failed)
+			require.GreaterOrEqual(t, missed.OnTimeShare(), report.RequiredOnTime)
+			if result.Failed > 0 || share < report.RequiredOnTime {
+				t.Skipf("%.4f were on time and %d failed on an overloaded machine: the generator lagged at %v", share, result.Failed, result.Generator.LaggedSteps)
 			}
-			require.Zero(t, result.Failed)
-			require.GreaterOrEqual(t, share, report.RequiredOnTime)
 		})
 	}
+}
+
+// countMissesWithoutLag returns the failures of the run and the on-time share of the change, as if
+// every request within maxLagDistance of a lag had been on time.
+func countMissesWithoutLag(result *Result) report.Counts {
+	counts := report.Counts{Offered: result.DuringChange.Offered, OnTime: result.DuringChange.OnTime, Failed: result.Failed}
+	for _, entry := range result.Timeline {
+		if slices.ContainsFunc(result.Generator.LaggedSteps, func(step time.Duration) bool {
+			return overlaps(entry, (step - maxLagDistance).Seconds(), (step + report.TimelineStep + maxLagDistance).Seconds())
+		}) {
+			counts.Failed -= entry.Failed
+			if result.isDuringChange(entry) {
+				counts.OnTime += entry.Offered - entry.OnTime
+			}
+		}
+	}
+	return counts
+}
+
+func TestLagExplainsOnlyTheMissesAroundIt(t *testing.T) {
+	missed := report.Counts{Offered: 10, OnTime: 4, Failed: 1}
+	result := &Result{Steps: []Step{{2, 3, "restart"}}, DuringChange: report.Counts{Offered: 100, OnTime: 88}, Report: &bench.Report{Report: &report.Report{}}}
+	result.Timeline = []report.TimelineEntry{{Seconds: 1, Counts: missed}, {Seconds: 2, Counts: missed}, {Seconds: 4, Counts: missed}}
+	result.Failed, result.Generator.LaggedSteps = 3, []time.Duration{1500 * time.Millisecond}
+	require.Equal(t, report.Counts{Offered: 100, OnTime: 94, Failed: 1}, countMissesWithoutLag(result))
 }
 
 // requireCompleteTimeline keeps checkRefusalsAreBrief from passing on a timeline that omits requests.
