@@ -218,9 +218,9 @@ func reserveAddresses(t *testing.T, count int) (addresses []string) {
 	return addresses
 }
 
-func (c *cluster) startWorker(stage string, cell int) {
-	c.startNode(pki.RoleWorker, fmt.Sprintf("%s-%d", stage, cell), "--stage", stage, "--cell", strconv.Itoa(cell), "--handler-url", c.stages.URL+"/"+stage,
-		"--handler-token-file", filepath.Join(c.layout.GetRoleDirectory(pki.RoleWorker), config.HandlerTokenFileName))
+func (c *cluster) startWorker(stage string, cell int, flags ...string) {
+	c.startNode(pki.RoleWorker, fmt.Sprintf("%s-%d", stage, cell), append(flags, "--stage", stage, "--cell", strconv.Itoa(cell), "--handler-url", c.stages.URL+"/"+stage,
+		"--handler-token-file", filepath.Join(c.layout.GetRoleDirectory(pki.RoleWorker), config.HandlerTokenFileName))...)
 }
 
 func (c *cluster) startNode(role pki.Role, name string, flags ...string) {

@@ -92,6 +92,11 @@ func (c *cluster) leaveUnfinished() map[string]outcome {
 	const keysPerCell = 4
 	unfinished := map[string]outcome{}
 	for index, stage := range slices.Backward(stageNames) {
+		// With a cost profile, a blocked worker soon counts as unusable, and its streams are refused. A new version has none.
+		c.stop(stage + "-")
+		for cell := range c.CountCells() {
+			c.startWorker(stage, cell, "--version", "blocked")
+		}
 		c.stages.setBlocked(stage, true)
 		keys := listKeys(stage, keysPerCell, c.CountCells())
 		for _, key := range keys {
