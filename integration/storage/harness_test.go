@@ -291,11 +291,17 @@ func selectStream(key string) string {
 // submit repeats the call until key is accepted, and waits for its outcome if shouldWait.
 func (c *cluster) submit(key string, shouldWait bool) outcome {
 	c.t.Helper()
+	return c.submitUnless(key, shouldWait, func(client.Answer) bool { return false })
+}
+
+// submitUnless is submit, but also returns an answer for which isFinal holds.
+func (c *cluster) submitUnless(key string, shouldWait bool, isFinal func(client.Answer) bool) outcome {
+	c.t.Helper()
 	request := client.Request{Stream: selectStream(key), Key: key, Payload: []byte("s3://inbox/" + key), NoWait: !shouldWait}
 	var answer client.Answer
 	testwait.Until(c.t, key+" is accepted", func() bool {
 		answer, _ = c.Submit(c.newContext(), request)
-		return answer.RequestID != nil
+		return answer.RequestID != nil || isFinal(answer)
 	})
 	return describeAnswer(answer)
 }

@@ -87,10 +87,9 @@ func listKeys(prefix string, count, cellCount int) (keys []string) {
 }
 
 // leaveUnfinished blocks the stages from the last to the first, and leaves requests
-// running and queued at each.
-func (c *cluster) leaveUnfinished() map[string]outcome {
+// running and queued at each. It reports the result of submitWhileBlocked.
+func (c *cluster) leaveUnfinished(unfinished map[string]outcome) (areAccepted bool) {
 	const keysPerCell = 4
-	unfinished := map[string]outcome{}
 	for index, stage := range slices.Backward(stageNames) {
 		// With a cost profile, a blocked worker soon counts as unusable, and its streams are refused. A new version has none.
 		c.stop(stage + "-")
@@ -99,8 +98,8 @@ func (c *cluster) leaveUnfinished() map[string]outcome {
 		}
 		c.stages.setBlocked(stage, true)
 		keys := listKeys(stage, keysPerCell, c.CountCells())
-		for _, key := range keys {
-			unfinished[key] = c.submit(key, false)
+		if !c.submitWhileBlocked(keys, unfinished) {
+			return false
 		}
 		testwait.Until(c.t, "the requests have reached "+stage, func() bool {
 			executions, passedCount, runningCount := c.stages.listExecutions(), 0, 0
@@ -114,7 +113,23 @@ func (c *cluster) leaveUnfinished() map[string]outcome {
 		})
 		time.Sleep(100 * time.Millisecond) // for the last results to arrive and commit
 	}
-	return unfinished
+	return true
+}
+
+// submitWhileBlocked adds keys to accepted, unless the cluster keeps refusing one as unavailable. A blocked
+// stage that moves to another dispatcher, as it can on a busy machine, has no worker there until it is unblocked.
+func (c *cluster) submitWhileBlocked(keys []string, accepted map[string]outcome) (areAccepted bool) {
+	const unavailableTimeout = 5 * time.Second
+	for _, key := range keys {
+		deadline := time.Now().Add(unavailableTimeout)
+		accepted[key] = c.submitUnless(key, false, func(answer client.Answer) bool {
+			return answer.Status == client.StatusRefused && answer.Error.Code == pb.CodeUnavailable && time.Now().After(deadline)
+		})
+		if accepted[key].ErrorCode == pb.CodeUnavailable {
+			return false
+		}
+	}
+	return true
 }
 
 // extractArchive returns the cluster's directory, with new certificates.
@@ -155,21 +170,35 @@ type releasedRun struct {
 }
 
 func runPreviousRelease(t *testing.T, release string, cellCount int) releasedRun {
+	const maxSetupCount = 5
+	for range maxSetupCount {
+		r, isComplete := setUpPreviousRelease(t, release, cellCount)
+		if isComplete {
+			return r
+		}
+		t.Log("a blocked stage became unavailable, so the set-up starts again with a new cluster")
+		r.kill()
+	}
+	require.FailNow(t, "every set-up was refused", "%d attempts", maxSetupCount)
+	return releasedRun{}
+}
+
+func setUpPreviousRelease(t *testing.T, release string, cellCount int) (r releasedRun, isComplete bool) {
 	binary, layout := clustertest.BuildPreviousRelease(t, release), provision.Layout(filepath.Join(t.TempDir(), "cluster"))
-	r := releasedRun{clusterFile: writeClusterFile(t, reserveAddresses(t, 3*cellCount)), unfinished: map[string]outcome{}}
+	r = releasedRun{clusterFile: writeClusterFile(t, reserveAddresses(t, 3*cellCount)), unfinished: map[string]outcome{}}
 	runCommand(t, binary, "init", "--config", r.clusterFile, "--output-dir", string(layout))
 	r.cluster = startCluster(t, binary, layout, startStageService(t))
 	r.seen.Finished = r.submitAll(append(listKeys("finished", 5, cellCount), poisonKey))
 	r.finished = r.submitAll(listKeys(routedStreamName+"-finished", 5, cellCount))
-	r.seen.Unfinished = r.leaveUnfinished()
-	for _, key := range listKeys(routedStreamName+"-unfinished", 2, cellCount) {
-		r.unfinished[key] = r.submit(key, false)
+	r.seen.Unfinished = map[string]outcome{}
+	if !r.leaveUnfinished(r.seen.Unfinished) || !r.submitWhileBlocked(listKeys(routedStreamName+"-unfinished", 2, cellCount), r.unfinished) {
+		return r, false
 	}
 	for cell := range cellCount {
 		r.seen.Feeds = append(r.seen.Feeds, r.readAsSink(r.admin.Feed(cell)))
 		r.outcomeFeeds = append(r.outcomeFeeds, r.readAsSink(r.admin.OutcomeFeed(cell, routedStreamName)))
 	}
-	return r
+	return r, true
 }
 
 // readAsSink returns the whole feed, and leaves a sink at acknowledgedOffset.
