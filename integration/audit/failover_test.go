@@ -220,6 +220,16 @@ func TestLeaderWithoutAMajorityNeitherAcceptsNorDeniesAKey(t *testing.T) {
 	})
 }
 
+// Another leader may have finished the request meanwhile.
+func TestLeaderWithoutAMajorityDoesNotReadARequestAsUnfinished(t *testing.T) {
+	t.Parallel()
+	h, g := startGatedCluster(t, []string{modeNone, modeNone}, streamBulk, document{}.encode(), 1)
+	readStatus := func() string { return h.sendHTTP(attempt{keyName: g.name, isGet: true}, "").Status }
+	h.waitUntil("the request reads as accepted", func() bool { return readStatus() == "accepted" })
+	defer h.pauseFollowers()()
+	require.Equal(t, "unknown", readStatus())
+}
+
 func TestDrainOfADispatcherFailsNoAtMostOnceBatch(t *testing.T) {
 	t.Parallel()
 	modes := []string{modeTransactional, modeAtMostOnce}

@@ -128,7 +128,8 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		l.node.tasks.Go(func() { l.receiveSubmissions(batch) })
 		return
 	}
-	var absentTags, movedTags []uint64
+	var movedTags []uint64
+	var reads []unconfirmedRead
 	fence, possibleFence := l.node.identity.getFence(l.chain), l.getPossibleFence()
 	for index, submission := range batch.submissions {
 		candidate := batch.candidates[index]
@@ -139,6 +140,9 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		switch original := l.index.find(digest); {
 		case !isKnown:
 			l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", submission.Request.Stream))
+		case original != nil && original.state == stateAccepted && submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET && !caller.waitForOutcome:
+			caller.isDuplicate = true
+			reads = append(reads, unconfirmedRead{caller, original})
 		case original != nil:
 			l.attachDuplicate(caller, submission, original)
 		case batch.records[index] != nil:
@@ -159,7 +163,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.index.insert(candidate)
 			l.core.Accept(l.now, &candidate.Request)
 		case !hasContent(submission):
-			absentTags = append(absentTags, submission.Tag)
+			reads = append(reads, unconfirmedRead{caller: caller})
 		default:
 			l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeOverloaded, "the key is not accepted yet and there is no room; resend it")
 		}
@@ -167,8 +171,8 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 	if len(movedTags) > 0 {
 		l.send(batch.gateway.peer, &wire.ToGateway{MovedTags: movedTags})
 	}
-	if len(absentTags) > 0 {
-		l.node.tasks.Go(func() { l.confirmAbsence(batch.gateway, absentTags) })
+	if len(reads) > 0 {
+		l.node.tasks.Go(func() { l.confirmReads(reads) })
 	}
 }
 
@@ -200,16 +204,25 @@ func hasConflict(submission *wire.Submission, original ledger.ContentHash) bool 
 	return hasContent(submission) && ledger.HashContent(submission.Request) != original
 }
 
-// confirmAbsence answers not_found once a quorum has confirmed that this node
-// still led after it missed the keys. Otherwise a newer leader might hold them.
-func (l *leader) confirmAbsence(gateway *gatewaySession, tags []uint64) {
+// unconfirmedRead has found its request unfinished, or else its key absent.
+type unconfirmedRead struct {
+	caller     waiter
+	unfinished *request
+}
+
+// confirmReads answers once a quorum has confirmed that this node still led after
+// the reads. Otherwise a newer leader might have accepted or finished their requests.
+func (l *leader) confirmReads(reads []unconfirmedRead) {
 	err := l.node.log.ReadBarrier(l.ctx, l.term)
 	l.post(func() {
-		for _, tag := range tags {
-			if caller := (waiter{gateway: gateway, tag: tag}); err == nil {
-				l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeNotFound, "no request has this key, or its retention period has ended")
-			} else {
-				l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeUnavailable, "the leader could not reach a quorum")
+		for _, read := range reads {
+			switch {
+			case err != nil:
+				l.replyError(read.caller, pb.Status_STATUS_UNKNOWN, pb.CodeUnavailable, "the leader could not reach a quorum")
+			case read.unfinished != nil:
+				l.answerWaiter(read.caller, read.unfinished)
+			default:
+				l.replyError(read.caller, pb.Status_STATUS_ERROR, pb.CodeNotFound, "no request has this key, or its retention period has ended")
 			}
 		}
 	})
