@@ -76,7 +76,7 @@ paths:
     get:
       operationId: getRequest
       summary: Read a request's state or outcome
-      description: The error not_found is linearizable; an accepted request never reads as absent inside its retention period.
+      description: The error not_found, and accepted under wait=accept, are linearizable; an accepted request never reads as absent inside its retention period.
       parameters:
         - $ref: "#/components/parameters/stream"
         - name: key
@@ -218,7 +218,7 @@ components:
       schema: {type: number, minimum: 0.001}
   headers:
     RetryAfter:
-      description: Seconds to wait before the next attempt. Absent where no wait helps, that is with resend_expired, a deadline below the stream's minimum, or a document predicted to take over twice its deadline.
+      description: Seconds to wait before the next attempt. Absent where no wait helps, that is with resend_expired or a deadline below the stream's minimum.
       schema: {type: integer}
   responses:
     Outcome:
@@ -265,7 +265,7 @@ components:
         key: {type: string}
         request_id: {type: string, example: 0-2-1187}
         status: {type: string, enum: [succeeded, failed]}
-        completed_late: {type: boolean, description: The cluster finished the request after its deadline.}
+        completed_late: {type: boolean, description: "By the leader's estimate, the cluster finished the request after its deadline."}
         late: {type: boolean, description: True unless this delivery is proven to be inside the deadline.}
         deadline_ms: {type: number, description: "The request's whole deadline, for a client that judges lateness on its own clock."}
         duplicate: {type: boolean, description: The key was accepted before this call.}
@@ -281,7 +281,7 @@ components:
             message: {type: string}
         stages:
           type: array
-          description: One entry per stage reached, in chain order.
+          description: One entry per stage reached, in chain order. After a cancellation, only those up to the last checkpoint.
           items: {$ref: "#/components/schemas/StageTiming"}
     StageTiming:
       type: object

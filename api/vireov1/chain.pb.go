@@ -318,7 +318,7 @@ type Stage struct {
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Effect   EffectMode             `protobuf:"varint,2,opt,name=effect,proto3,enum=vireo.v1.EffectMode" json:"effect,omitempty"`
 	MaxBatch uint32                 `protobuf:"varint,3,opt,name=max_batch,json=maxBatch,proto3" json:"max_batch,omitempty"`
-	// A worker exits when one batch runs longer than this.
+	// A worker gives up a batch that runs longer than this.
 	TimeoutUs   int64  `protobuf:"varint,4,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
 	MaxAttempts uint32 `protobuf:"varint,5,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
 	// Adjacent stages with the same non-empty group are scheduled as one unit, which

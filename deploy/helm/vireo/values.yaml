@@ -72,7 +72,7 @@ gateway:
   podAnnotations: {}
 
 dispatcher:
-  # With 0, the log nodes dispatch the stages. At high load, run one for each stage and a spare.
+  # With 0, the log nodes dispatch the stages. At high load, run one for each stage and a spare, or on shared hosts at least two for each.
   replicas: 0
   resources:
     requests: {cpu: "2", memory: 2Gi}
