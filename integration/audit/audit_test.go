@@ -165,7 +165,7 @@ func checkCoverage(t *testing.T, result *auditor) {
 		if current.isOutcome() {
 			counts["late="+strconv.FormatBool(current.Late)]++
 		}
-		if current.isMarked && !current.isGet && current.RequestID != "" {
+		if current.isMarked && !current.isGet && !current.followsAnswer && current.RequestID != "" {
 			counts["resolved resend"]++
 		}
 	}

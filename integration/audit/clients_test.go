@@ -83,13 +83,14 @@ func (h *harness) submitHTTP(ctx context.Context, name keyName, payload, query s
 	last := h.sendHTTP(attempt{keyName: name, payload: payload}, query)
 	for backoff := 25 * time.Millisecond; last.isInDoubt() && ctx.Err() == nil; backoff = min(2*backoff, time.Second) {
 		time.Sleep(backoff)
-		last = h.resendHTTP(name, payload, query, startedAt)
+		last = h.resendHTTP(attempt{keyName: name, payload: payload, firstSentAt: startedAt}, query)
 	}
 	return last
 }
 
-func (h *harness) resendHTTP(name keyName, payload, query string, firstSentAt time.Duration) attempt {
-	return h.sendHTTP(attempt{keyName: name, payload: payload, isMarked: true, firstSentAt: firstSentAt, elapsed: h.getTime() - firstSentAt}, query)
+func (h *harness) resendHTTP(a attempt, query string) attempt {
+	a.isMarked, a.elapsed = true, h.getTime()-a.firstSentAt
+	return h.sendHTTP(a, query)
 }
 
 // submitUntilAccepted also tries again after a refusal.

@@ -30,6 +30,8 @@ type attempt struct {
 	elapsed  time.Duration
 	// firstSentAt is the time that the elapsed of a marked submission counts from.
 	firstSentAt time.Duration
+	// followsAnswer marks a resend that the client sent although it was not in doubt.
+	followsAnswer bool
 	// expectedCode is set for bad input.
 	expectedCode string
 

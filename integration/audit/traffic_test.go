@@ -102,7 +102,7 @@ func (s session) run(ctx context.Context, sdk *client.Client) {
 			s.sendHTTP(read, drawElement(s.random, "", "wait=outcome"))
 		}
 		if s.name.stream == streamExpiring {
-			s.resendHTTP(s.name, payload, "", startedAt) // as after a lost response
+			s.resendHTTP(attempt{keyName: s.name, payload: payload, firstSentAt: startedAt, followsAnswer: true}, "")
 		}
 	}
 }
