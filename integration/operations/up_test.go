@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -178,4 +179,30 @@ func TestUpAddsACellAndReopensIt(t *testing.T) {
 	d.run(0, "Cell 1 is active", "cell", "add")
 	d.stop(syscall.SIGKILL)
 	d.start().run(0, "Cell 1 of 2", "status")
+}
+
+func TestUpAcceptsNoRequestUnderTheChainOfItsLastRun(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t).start()
+	d.stop(syscall.SIGTERM)
+	d.appendSlowStage("added", 3)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, d.URL+"/v1/streams/alpha/requests", http.NoBody)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+d.Token)
+	firstResult := make(chan string, 1)
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			if response, err := http.DefaultClient.Do(request); err == nil {
+				body, _ := io.ReadAll(response.Body)
+				if response.Body.Close() == nil && response.StatusCode == http.StatusOK {
+					firstResult <- string(body)
+					return
+				}
+			}
+		}
+	}()
+	d.start()
+	testwait.Until(t, "a request has finished", func() bool { return len(firstResult) > 0 })
+	require.Contains(t, <-firstResult, `"added"`)
+	require.Len(t, d.GatewayURLs, 2)
 }

@@ -65,6 +65,8 @@ type Cluster struct {
 	members     pb.MembersClient
 	manifest    manifestWriter
 	stopOnce    sync.Once
+	// deferredGateways start once a changed chain has been applied.
+	deferredGateways []*Node
 
 	mutex sync.Mutex
 	nodes []*Node
@@ -100,6 +102,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		cluster.completeCellAddition,
 		cluster.waitForStart,
 		cluster.applyChangedChain,
+		cluster.startDeferredGateways,
 		cluster.publishManifest,
 	} {
 		if err := step(ctx); err != nil {

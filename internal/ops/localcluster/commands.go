@@ -24,7 +24,7 @@ func (cluster *Cluster) startPlatform(context.Context) error {
 	// inherits the socket that probes another's port.
 	var nodes []*Node
 	describeServices := func() ([]*Node, error) { return cluster.options.Stages.DescribeServices(cluster) }
-	for _, describe := range []func() ([]*Node, error){cluster.describeLogNodes, cluster.describeDispatchers, cluster.describeGateways, describeServices} {
+	for _, describe := range []func() ([]*Node, error){cluster.describeLogNodes, cluster.describeDispatchers, cluster.describeFirstGateways, describeServices} {
 		described, err := describe()
 		if err != nil {
 			return err
