@@ -79,3 +79,22 @@ func TestRetryAfterIsObservedAndUsesNoAttempt(t *testing.T) {
 	require.Equal(t, client.StatusSucceeded, answer.Status, answer.Error)
 	require.EqualValues(t, 2, callCount.Load())
 }
+
+func TestBytesAfterAResponseAreNotLogged(t *testing.T) {
+	t.Parallel()
+	closed := make(chan struct{}, 1)
+	c := startDocumentStage(t, "effect: at_most_once", func(response http.ResponseWriter, _ *http.Request) {
+		connection, _, err := http.NewResponseController(response).Hijack()
+		if err != nil {
+			return
+		}
+		defer connection.Close()
+		_, _ = io.WriteString(connection, "HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\nthe confidential result")
+		_, _ = io.Copy(io.Discard, connection) // net/http closes it after it has seen the excess
+		closed <- struct{}{}
+	})
+	c.submit(t, client.Request{Stream: "team"})
+	<-closed
+	c.Stop()
+	require.NotContains(t, c.ListNodes(localcluster.RoleWorker)[0].ReadLogTail(1000), "confidential")
+}

@@ -6,4 +6,4 @@
 - **Fix:** The server's text is added after the error is logged. net/http had two such leaks: its errors quote a malformed response, and it
   logs the bytes that follow a response. The worker now drops both.
 - **Cost:** None.
-- **Test:** `TestServersErrorIsNotLogged`, `TestMalformedResponseIsNotQuoted`.
+- **Test:** `TestServersErrorIsNotLogged`, `TestMalformedResponseIsNotQuoted`, `TestBytesAfterAResponseAreNotLogged`.
