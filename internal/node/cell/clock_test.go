@@ -1,10 +1,20 @@
 package cell
 
 import (
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/datadir"
+	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/storage/raftlog"
 )
 
 func TestClockAnchor(t *testing.T) {
@@ -76,24 +86,157 @@ func TestDelayEstimator(t *testing.T) {
 	}
 }
 
+// startTestTerm returns a leader whose term begins at the local time now.
+func startTestTerm(term uint64, now time.Duration, anchors *clockAnchors, logged ledger.ClockState) *leader {
+	l := &leader{term: term, retentionTolerance: time.Minute}
+	l.init(now)
+	l.startClock(anchors, logged)
+	return l
+}
+
 func TestNewTermOmitsTheWaitForACommitFromTheLogClock(t *testing.T) {
 	const second = time.Second
 	startTerm := func(committedAt time.Duration) *leader {
-		var anchor clockAnchor
-		anchor.observe(0, 1, 100*second, true)
-		anchor.observe(committedAt, 1, 101*second, false)
-		anchor.observe(max(committedAt, 2*second), 1, 102*second, false)
-		l := &leader{term: 2, retentionTolerance: time.Minute}
-		l.init(60 * second)
-		l.startClock(&anchor, 102*second)
-		return l
+		var anchors clockAnchors
+		anchors.observe(0, 1, 100*second, true)
+		anchors.observe(committedAt, 1, 101*second, false)
+		anchors.observe(max(committedAt, 2*second), 1, 102*second, false)
+		return startTestTerm(2, 60*second, &anchors, ledger.ClockState{LastClock: 102 * second})
 	}
 	delayed := startTerm(60 * second)
 	require.Equal(t, 101*second, delayed.now+delayed.clockOffset, "the clock of the first delayed entry")
-	require.InDelta(t, 59, delayed.clockRewind.Seconds(), 0.1)
+	require.InDelta(t, 59, delayed.clockLags.find(1).Seconds(), 0.1)
 	require.True(t, delayed.proposals.uncommitted[0].entry.ClockLost)
 
 	timely := startTerm(second)
 	require.InDelta(t, 160, (timely.now + timely.clockOffset).Seconds(), 0.1)
 	require.Empty(t, timely.proposals.uncommitted)
+}
+
+func TestTermIsNotTakenAsOnTimeIfAllEntriesOfTheLastOneArrivedLate(t *testing.T) {
+	var anchors clockAnchors
+	anchors.observe(0, 1, 100*time.Second, true)
+	anchors.observe(1400*time.Millisecond, 2, 101*time.Second, true)
+	l := startTestTerm(3, 2*time.Second, &anchors, ledger.ClockState{LastClock: 101 * time.Second})
+	require.EqualValues(t, 3, l.clockLostTerm)
+	require.InDelta(t, 102, (l.now + l.clockOffset + l.clockLags.find(1)).Seconds(), 0.01)
+}
+
+// clockMember is the part of a member that the log clock depends on. Its local time is the true time.
+type clockMember struct {
+	store   *ledger.Ledger
+	anchors clockAnchors
+}
+
+// clockCluster passes the entries of each term to all members.
+type clockCluster struct {
+	t       *testing.T
+	members []*clockMember
+	index   uint64
+	now     time.Duration
+	// leaders holds each term's leader.
+	leaders []*leader
+}
+
+func newClockCluster(t *testing.T) *clockCluster {
+	c := &clockCluster{t: t}
+	for range 3 {
+		store, err := ledger.Open("/ledger", ledger.Options{FS: vfs.NewMem(), Synchronous: true})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, store.Close()) })
+		c.members = append(c.members, &clockMember{store: store})
+	}
+	return c
+}
+
+// runTerm proposes entryCount entries, 100 ms apart. All but the first commit outage after the last proposal, if that is not 0.
+func (c *clockCluster) runTerm(member *clockMember, entryCount int, outage time.Duration) *leader {
+	const interval = 100 * time.Millisecond
+	l := startTestTerm(uint64(len(c.leaders)+1), c.now, &member.anchors, member.store.GetClockState())
+	c.leaders = append(c.leaders, l)
+	for index := range entryCount {
+		entry, proposedAt := &wire.LogEntry{}, l.now+time.Duration(index+1)*interval
+		if c.now = proposedAt; index == 0 {
+			entry = l.proposals.open(l.now, 0).entry
+		} else if outage > 0 {
+			c.now = l.now + time.Duration(entryCount)*interval + outage
+		}
+		entry.ClockUs = (proposedAt + l.clockOffset).Microseconds()
+		data, err := entry.MarshalVT()
+		require.NoError(c.t, err)
+		c.index++
+		for _, follower := range c.members {
+			require.NoError(c.t, follower.store.Apply([]raftlog.Entry{{Index: c.index, Term: l.term, Data: data}}))
+			follower.anchors.observe(c.now, l.term, wire.FromMicroseconds(entry.ClockUs), true)
+		}
+	}
+	return l
+}
+
+// measureError returns how much earlier than its true due time l fails a request that accepting has accepted.
+func measureError(accepting, l *leader) time.Duration {
+	return l.clockOffset + l.clockLags.find(accepting.term) - accepting.clockOffset
+}
+
+func TestDueTimesAreNeitherEarlyNorExtendedAfterOutages(t *testing.T) {
+	for seed := range uint64(20) {
+		random, c := rand.New(rand.NewPCG(seed, 0)), newClockCluster(t)
+		// With odd seeds, members also lose their anchors, and only the bound towards an early failure remains.
+		hasReboots := seed%2 == 1
+		for range 12 {
+			if random.IntN(4) == 0 {
+				c.now += 7 * time.Second
+				for _, member := range c.members {
+					if member.anchors = (clockAnchors{previous: member.anchors.current}); hasReboots && random.IntN(2) == 0 {
+						member.anchors = clockAnchors{}
+					}
+				}
+			}
+			l := c.runTerm(c.members[random.IntN(3)], 1+random.IntN(12), time.Duration(random.IntN(2))*5*time.Second)
+			for _, accepting := range c.leaders {
+				require.LessOrEqual(t, measureError(accepting, l), time.Millisecond, "seed %d, terms %d and %d", seed, accepting.term, l.term)
+				require.True(t, hasReboots || measureError(accepting, l) > -50*time.Millisecond,
+					"seed %d: term %d extends the deadlines of term %d by %v", seed, l.term, accepting.term, -measureError(accepting, l))
+			}
+		}
+	}
+}
+
+func TestOutageThatTwoMembersMeasureCountsOnce(t *testing.T) {
+	logged := ledger.ClockState{LostTerm: 3, Lags: []*wire.ClockLag{{MaxTerm: 1, LagUs: 10_000_000}}}
+	lags := computeClockLags(logged, 100*time.Second, 0, clockAnchor{term: 2, clock: 115 * time.Second})
+	require.Equal(t, []time.Duration{15 * time.Second, 15 * time.Second, 0}, []time.Duration{lags.find(1), lags.find(2), lags.find(3)})
+}
+
+func TestClockLagsAreBounded(t *testing.T) {
+	var logged ledger.ClockState
+	for term := uint64(1); term <= 2*maxClockLagCount; term++ {
+		logged.Lags, logged.LostTerm = computeClockLags(logged, 0, 0, clockAnchor{term: term, clock: time.Second}), term+1
+	}
+	require.Len(t, logged.Lags, maxClockLagCount)
+	require.Equal(t, 2*maxClockLagCount*time.Second, clockLags(logged.Lags).find(0))
+}
+
+func TestSavedAnchorLastsUntilAReboot(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has a boot ID")
+	}
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(datadir.GetLedgerDirectory(directory), 0o700))
+	openNode := func() *Node {
+		n := &Node{openedAt: time.Now(), logger: slog.New(slog.DiscardHandler)}
+		n.loadAnchor(directory)
+		return n
+	}
+	first := openNode()
+	require.NoError(t, first.saveAnchor(clockAnchor{term: 4, clock: time.Hour}))
+	second := openNode()
+	estimate, _ := second.anchors.previous.estimate(second.getTime())
+	require.EqualValues(t, 4, second.anchors.previous.term)
+	require.Greater(t, estimate, time.Hour)
+	require.LessOrEqual(t, estimate, time.Hour+first.getTime())
+	for _, content := range []string{`{"boot_id": "another", "term": 4}`, `{"boot_id`} {
+		require.NoError(t, os.WriteFile(first.anchors.path, []byte(content), 0o600))
+		require.Zero(t, openNode().anchors.previous)
+	}
 }

@@ -47,8 +47,7 @@ type leader struct {
 	movedKeys atomic.Pointer[wire.MovedKeys]
 	// clockOffset converts the node's clock to the log clock. It does not change.
 	clockOffset time.Duration
-	// clockRewind is how far the term's log clock is behind that of the previous term.
-	clockRewind time.Duration
+	clockLags   clockLags
 	// clockLostTerm is the last term that began after an outage of unknown length, or 0.
 	clockLostTerm uint64
 
@@ -69,6 +68,8 @@ type leader struct {
 
 	retentionIncreases []*wire.RetentionIncrease
 	retentionTolerance time.Duration
+	// minCommitDelay is the shortest of the term, or 0 before its first commit.
+	minCommitDelay time.Duration
 	// isResigning stops further proposals.
 	isResigning bool
 
@@ -93,7 +94,7 @@ func newLeader(node *Node, term uint64) *leader {
 	l := &leader{
 		node: node, term: term, submissionSlots: make(chan struct{}, maxQueuedSubmissions), startedAt: node.getTime(),
 		hostLinks: map[dispatch.LinkID]*peer{}, index: requestIndex{seed: maphash.MakeSeed()},
-		proposals: newProposals(), clockLostTerm: node.ledger.ClockLostTerm(), storeIsCurrent: make(chan struct{}),
+		proposals: newProposals(), storeIsCurrent: make(chan struct{}),
 	}
 	l.lastSequence.Store(ledger.DrawFirstSequence())
 	l.minUploadIndex = node.ledger.MinUploadIndex()
@@ -102,10 +103,12 @@ func newLeader(node *Node, term uint64) *leader {
 	l.setChain(node.ledger.Chain())
 	l.knownAddedCellCount = max(len(l.chain.AddedCells), node.identity.ListedAddedCellCount)
 	l.ctx, l.cancel = context.WithCancel(node.running)
-	l.startClock(&node.anchor, node.ledger.Clock())
+	l.startClock(&node.anchors, node.ledger.GetClockState())
 	l.core = dispatch.NewLeader(l.now, dispatch.LeaderConfig{
 		Name: node.name, Cell: node.identity.Cell, CellCount: node.identity.countSharingCells(l.chain), Term: term, Chain: l.chain,
-		Model: node.ledger.Model(), ParsePolicy: node.parsePolicy, ClockOffset: l.clockOffset,
+		Model: node.ledger.Model(), ParsePolicy: node.parsePolicy,
+		// Dispatchers keep due times across terms, so theirs is the clock of the first term, which omits no known outage.
+		ClockOffset: l.clockOffset + l.clockLags.find(0),
 	})
 	return l
 }

@@ -81,7 +81,7 @@ type Node struct {
 	tasks sync.WaitGroup
 
 	// These belong to the apply goroutine. recovery is nil unless the node prepares to lead.
-	anchor   clockAnchor
+	anchors  clockAnchors
 	recovery *recovery
 }
 
@@ -111,6 +111,7 @@ func Open(options Options) (*Node, error) {
 		return nil, errors.Join(err, n.mux.Close())
 	}
 	n.enforceFeatureLevel()
+	n.loadAnchor(options.DataDirectory)
 	n.log, err = raftlog.Open(raftlog.Options{
 		Directory: datadir.GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
 		Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Logger: n.logger,
@@ -140,6 +141,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelObjects, n.sendObjectSettings)) })
 	n.tasks.Go(func() { stop(n.host.Run(running)) })
 	n.tasks.Go(func() { n.announceMembers(running) })
+	n.tasks.Go(func() { n.saveAnchors(running) })
 	n.logger.Info("the log node is listening", "address", n.mux.Addr().String(), "cell", n.identity.Cell)
 
 	var err error

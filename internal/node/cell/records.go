@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"cmp"
+
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -27,7 +29,9 @@ func (l *leader) logRecord(record dispatch.Record) {
 func (l *leader) handleCommit(index uint64) {
 	l.checkCommitDelay()
 	committed := l.proposals.takeOldest(index)
-	l.core.RecordCommitDelay(l.now, l.now-committed.proposedAt)
+	delay := l.now - committed.proposedAt
+	l.minCommitDelay = min(cmp.Or(l.minCommitDelay, delay), delay)
+	l.core.RecordCommitDelay(l.now, delay)
 	prefetchRecords(committed.records)
 	l.core.CommitRecords(l.now, committed.records)
 	for _, record := range committed.records {

@@ -45,7 +45,7 @@ func (l *leader) replyStored(caller waiter, submission *wire.Submission, record 
 	caller.isDuplicate = true
 	l.reply(caller, wire.PackReply(&pb.Reply{
 		Status: pb.Status_STATUS_FINISHED, RequestId: record.ID, Outcome: record.Outcome, DeadlineUs: record.Deadline.Microseconds(),
-		Overdue: record.DueClock != 0 && l.now+l.clockOffset > record.DueClock,
+		Overdue: record.DueClock != 0 && l.now+l.clockOffset+l.clockLags.find(record.ID.GetTerm()) > record.DueClock,
 	}))
 }
 

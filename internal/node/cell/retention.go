@@ -27,28 +27,35 @@ func computeRetentionTolerance(chain *pb.Chain) time.Duration {
 	return shortest / retentionToleranceDivisor
 }
 
-// startClock sets the term's log clock. loggedClock is that of the last entry.
-func (l *leader) startClock(anchor *clockAnchor, loggedClock time.Duration) {
-	estimate, isKnown := anchor.estimate(l.now)
-	clock := max(estimate, loggedClock)
-	if anchor.commitDelay > min(l.retentionTolerance, maxElectionDelay) {
-		l.clockRewind = min(anchor.commitDelay, clock-loggedClock+maxElectionDelay)
+// startClock sets the term's log clock, and logs how far that is behind the clocks of earlier terms.
+func (l *leader) startClock(anchors *clockAnchors, logged ledger.ClockState) {
+	estimate, isKnown := anchors.current.estimate(l.now)
+	clock, isRewound := max(estimate, logged.LastClock), anchors.current.commitDelay > min(l.retentionTolerance, maxElectionDelay)
+	// An earlier term's anchor shows whether the entries behind estimate had waited unnoticed.
+	previousEstimate, _ := anchors.previous.estimate(l.now)
+	isBehind := anchors.previous.term > 0 && previousEstimate-clockLags(logged.Lags).find(anchors.previous.term)-clock > normalCommitDelay
+	if isRewound {
+		clock = max(clock-anchors.current.commitDelay, logged.LastClock-maxElectionDelay)
 	}
-	l.clockOffset = clock - l.clockRewind - l.now
-	if !isKnown {
+	l.clockOffset, l.clockLostTerm, l.clockLags = clock-l.now, logged.LostTerm, logged.Lags
+	if !isKnown || isBehind {
 		l.clockLostTerm = l.term
 	}
-	if !isKnown || l.clockRewind > 0 { // later terms do not know clockRewind
-		l.proposals.open(l.now, 0).entry.ClockLost = true
+	if !isKnown || isBehind || isRewound {
+		l.clockLags = computeClockLags(logged, clock, l.now, anchors.previous, anchors.current)
+		entry := l.proposals.open(l.now, 0).entry
+		entry.ClockLost, entry.ClockLags = true, l.clockLags
 	}
 }
 
 // checkCommitDelay ends the term, without a further entry, if the oldest proposal has waited too long. That happens if the whole cell is paused.
+// A delay that all commits have does not count: it delays the expiry too, and the next term would have it again.
 func (l *leader) checkCommitDelay() {
-	if l.proposals.proposedCount == 0 || l.isResigning {
+	if l.proposals.proposedCount == 0 || l.isResigning || l.minCommitDelay == 0 {
 		return
 	}
-	if delay := l.now - l.proposals.uncommitted[0].proposedAt; delay > max(l.retentionTolerance, maxElectionDelay) {
+	// An entry may wait for the sync of the previous one before its own.
+	if delay := l.now - l.proposals.uncommitted[0].proposedAt; delay > max(l.retentionTolerance, maxElectionDelay)+2*l.minCommitDelay {
 		l.isResigning = true
 		l.node.logger.Warn("resigning, so that the delay of a commit shortens no retention", "term", l.term, "delay", delay)
 		l.node.tasks.Go(func() { l.node.log.Resign(l.term) })

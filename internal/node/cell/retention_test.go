@@ -1,6 +1,7 @@
 package cell_test
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -52,6 +53,42 @@ func TestRestartFailsNoRequestBeforeItsDeadline(t *testing.T) {
 	reply := c.connectGateway().call(modeGet, "k", "")
 	requireResult(t, "result", reply)
 	require.True(t, reply.Outcome.CompletedLate, "the length of the outage is unknown")
+}
+
+func TestDeadlineThatPassesDuringARestartFailsTheRequest(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has a boot ID")
+	}
+	const shortDeadline = 3 * time.Second
+	c := startCell(t, "none")
+	c.changeStream(func(stream *pb.Stream) { stream.FailLate = true })
+	gateway := c.connectGateway()
+	submission := gateway.newSubmission(modeAccept, "k", "")
+	submission.RemainingUs = shortDeadline.Microseconds()
+	gateway.send(submission)
+	require.Equal(t, pb.Status_STATUS_ACCEPTED, gateway.receiveReply(submission).Status)
+	c.stop()
+	time.Sleep(shortDeadline)
+	for range 2 {
+		c.restart()
+		c.connectGateway()
+	}
+	worker := c.connectWorker("stage-0")
+	c.connectGateway().submit("later", "")
+	worker.runBatch("later", "result")
+	require.Equal(t, pb.CodeDeadlineExceeded, c.connectGateway().call(modeGet, "k", "").Outcome.Error.GetCode())
+}
+
+func TestLeaderResignsAfterAnUnusualCommitDelayOnly(t *testing.T) {
+	c := startCell(t, "none")
+	c.setRetention(time.Minute)
+	gateway := c.connectGateway()
+	require.True(t, c.node.ResignsAfter(time.Millisecond, 3*time.Second), "a pause")
+	for firstTerm := gateway.term; gateway.term == firstTerm; {
+		gateway.receiveMessage()
+	}
+	require.False(t, c.node.ResignsAfter(0, time.Minute), "the first commit of a term")
+	require.False(t, c.node.ResignsAfter(3*time.Second, 6*time.Second), "a slow disk")
 }
 
 func TestResendFromBeforeARetentionIncreaseGetsThePreviousRetention(t *testing.T) {

@@ -68,7 +68,7 @@ func (n *Node) observeCommit(entry raftlog.Entry, clock time.Duration) {
 	n.enforceFeatureLevel()
 	l := n.leader.Load()
 	isOwn := l != nil && l.term == entry.Term
-	n.anchor.observe(n.getTime(), entry.Term, clock, entry.Live || isOwn)
+	n.anchors.observe(n.getTime(), entry.Term, clock, entry.Live || isOwn)
 	if isOwn {
 		l.post(func() { l.handleCommit(entry.Index) })
 	}

@@ -80,13 +80,13 @@ func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkChange_Kind.Descriptor instead.
 func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // LogEntry is applied field by field, in the order of the field numbers.
 type LogEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The log clock: monotonic across leaders and never ahead of elapsed time.
+	// The log clock, which is never ahead of elapsed time. A new term may set it back; the ledger keeps the highest.
 	ClockUs int64 `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	// Applied if its version is the current version + 1.
 	Chain       *vireov1.Chain `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
@@ -100,7 +100,7 @@ type LogEntry struct {
 	SinkChanges []*SinkChange    `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
 	History     []*HistoryRecord `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	// Set in the first entry of a leader that could not tell how much time had passed
-	// since the last one. Every deadline of an earlier term then counts as passed.
+	// since the last one, or that set the clock back. Every request of an earlier term then completes late.
 	ClockLost bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
 	// If not 0, the Unix time in microseconds at which the cell lost the end of its log. Each
 	// feed skips at least to this offset, after chain and before the other fields.
@@ -108,7 +108,9 @@ type LogEntry struct {
 	// No later entry accepts a request whose payload_object has a lower log_index.
 	MinUploadIndex uint64 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
 	// Replaces the previous one.
-	MovedKeys     *MovedKeys `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
+	MovedKeys *MovedKeys `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
+	// If not empty, these replace the previous ones. The entry also has clock_lost.
+	ClockLags     []*ClockLag `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,66 @@ func (x *LogEntry) GetMovedKeys() *MovedKeys {
 	return nil
 }
 
+func (x *LogEntry) GetClockLags() []*ClockLag {
+	if x != nil {
+		return x.ClockLags
+	}
+	return nil
+}
+
+// ClockLag says that the log clock is at least lag_us behind the clocks of max_term and of all earlier terms.
+type ClockLag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MaxTerm       uint64                 `protobuf:"varint,1,opt,name=max_term,json=maxTerm,proto3" json:"max_term,omitempty"`
+	LagUs         int64                  `protobuf:"varint,2,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockLag) Reset() {
+	*x = ClockLag{}
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockLag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockLag) ProtoMessage() {}
+
+func (x *ClockLag) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockLag.ProtoReflect.Descriptor instead.
+func (*ClockLag) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockLag) GetMaxTerm() uint64 {
+	if x != nil {
+		return x.MaxTerm
+	}
+	return 0
+}
+
+func (x *ClockLag) GetLagUs() int64 {
+	if x != nil {
+		return x.LagUs
+	}
+	return 0
+}
+
 // MovedKeys describes the requests that a cell still holds in the slots that added cells have taken from it.
 type MovedKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -255,7 +317,7 @@ type MovedKeys struct {
 
 func (x *MovedKeys) Reset() {
 	*x = MovedKeys{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +329,7 @@ func (x *MovedKeys) String() string {
 func (*MovedKeys) ProtoMessage() {}
 
 func (x *MovedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +342,7 @@ func (x *MovedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedKeys.ProtoReflect.Descriptor instead.
 func (*MovedKeys) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MovedKeys) GetFinishedCellCount() uint32 {
@@ -316,7 +378,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +390,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +403,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistoryRecord) GetUnixSecond() int64 {
@@ -378,7 +440,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +452,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +465,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Accept) GetId() *vireov1.RequestID {
@@ -475,7 +537,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +549,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +562,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Checkpoint) GetId() *vireov1.RequestID {
@@ -556,7 +618,7 @@ type StageEffect struct {
 
 func (x *StageEffect) Reset() {
 	*x = StageEffect{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +630,7 @@ func (x *StageEffect) String() string {
 func (*StageEffect) ProtoMessage() {}
 
 func (x *StageEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +643,7 @@ func (x *StageEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageEffect.ProtoReflect.Descriptor instead.
 func (*StageEffect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageEffect) GetStage() uint32 {
@@ -613,7 +675,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +687,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +700,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Intent) GetStep() uint32 {
@@ -688,7 +750,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +762,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +775,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retry) GetId() *vireov1.RequestID {
@@ -764,7 +826,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +838,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +851,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Completion) GetId() *vireov1.RequestID {
@@ -828,7 +890,7 @@ type PackedOutcome struct {
 
 func (x *PackedOutcome) Reset() {
 	*x = PackedOutcome{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +902,7 @@ func (x *PackedOutcome) String() string {
 func (*PackedOutcome) ProtoMessage() {}
 
 func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +915,7 @@ func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedOutcome.ProtoReflect.Descriptor instead.
 func (*PackedOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PackedOutcome) GetResult() []byte {
@@ -914,7 +976,7 @@ type SinkChange struct {
 
 func (x *SinkChange) Reset() {
 	*x = SinkChange{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +988,7 @@ func (x *SinkChange) String() string {
 func (*SinkChange) ProtoMessage() {}
 
 func (x *SinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1001,7 @@ func (x *SinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
 func (*SinkChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SinkChange) GetKind() SinkChange_Kind {
@@ -989,7 +1051,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\"\xfc\x04\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\"\xb1\x05\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -1007,7 +1069,12 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffset\x12(\n" +
 	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\x124\n" +
 	"\n" +
-	"moved_keys\x18) \x01(\v2\x15.vireo.wire.MovedKeysR\tmovedKeysJ\x04\b\f\x10\r\"\x91\x01\n" +
+	"moved_keys\x18) \x01(\v2\x15.vireo.wire.MovedKeysR\tmovedKeys\x123\n" +
+	"\n" +
+	"clock_lags\x18* \x03(\v2\x14.vireo.wire.ClockLagR\tclockLagsJ\x04\b\f\x10\r\"<\n" +
+	"\bClockLag\x12\x19\n" +
+	"\bmax_term\x18\x01 \x01(\x04R\amaxTerm\x12\x15\n" +
+	"\x06lag_us\x18\x02 \x01(\x03R\x05lagUs\"\x91\x01\n" +
 	"\tMovedKeys\x12.\n" +
 	"\x13finished_cell_count\x18\x01 \x01(\rR\x11finishedCellCount\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12,\n" +
@@ -1091,56 +1158,58 @@ func file_internal_protocol_wire_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(SinkChange_Kind)(0),      // 0: vireo.wire.SinkChange.Kind
 	(*LogEntry)(nil),          // 1: vireo.wire.LogEntry
-	(*MovedKeys)(nil),         // 2: vireo.wire.MovedKeys
-	(*HistoryRecord)(nil),     // 3: vireo.wire.HistoryRecord
-	(*Accept)(nil),            // 4: vireo.wire.Accept
-	(*Checkpoint)(nil),        // 5: vireo.wire.Checkpoint
-	(*StageEffect)(nil),       // 6: vireo.wire.StageEffect
-	(*Intent)(nil),            // 7: vireo.wire.Intent
-	(*Retry)(nil),             // 8: vireo.wire.Retry
-	(*Completion)(nil),        // 9: vireo.wire.Completion
-	(*PackedOutcome)(nil),     // 10: vireo.wire.PackedOutcome
-	(*SinkChange)(nil),        // 11: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),     // 12: vireo.v1.Chain
-	(*vireov1.RequestID)(nil), // 13: vireo.v1.RequestID
-	(*vireov1.Request)(nil),   // 14: vireo.v1.Request
-	(*vireov1.Object)(nil),    // 15: vireo.v1.Object
-	(*vireov1.Error)(nil),     // 16: vireo.v1.Error
-	(*vireov1.Effect)(nil),    // 17: vireo.v1.Effect
+	(*ClockLag)(nil),          // 2: vireo.wire.ClockLag
+	(*MovedKeys)(nil),         // 3: vireo.wire.MovedKeys
+	(*HistoryRecord)(nil),     // 4: vireo.wire.HistoryRecord
+	(*Accept)(nil),            // 5: vireo.wire.Accept
+	(*Checkpoint)(nil),        // 6: vireo.wire.Checkpoint
+	(*StageEffect)(nil),       // 7: vireo.wire.StageEffect
+	(*Intent)(nil),            // 8: vireo.wire.Intent
+	(*Retry)(nil),             // 9: vireo.wire.Retry
+	(*Completion)(nil),        // 10: vireo.wire.Completion
+	(*PackedOutcome)(nil),     // 11: vireo.wire.PackedOutcome
+	(*SinkChange)(nil),        // 12: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),     // 13: vireo.v1.Chain
+	(*vireov1.RequestID)(nil), // 14: vireo.v1.RequestID
+	(*vireov1.Request)(nil),   // 15: vireo.v1.Request
+	(*vireov1.Object)(nil),    // 16: vireo.v1.Object
+	(*vireov1.Error)(nil),     // 17: vireo.v1.Error
+	(*vireov1.Effect)(nil),    // 18: vireo.v1.Effect
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
-	12, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
-	4,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
-	5,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
-	7,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
-	8,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
-	9,  // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	11, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	3,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
-	2,  // 8: vireo.wire.LogEntry.moved_keys:type_name -> vireo.wire.MovedKeys
-	13, // 9: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	14, // 10: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	13, // 11: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	6,  // 12: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	15, // 13: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
-	13, // 14: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	13, // 15: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	13, // 16: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	10, // 17: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	6,  // 18: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	16, // 19: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	15, // 20: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
-	0,  // 21: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	17, // 22: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	5,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
+	6,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
+	8,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
+	9,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
+	10, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
+	12, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	4,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
+	3,  // 8: vireo.wire.LogEntry.moved_keys:type_name -> vireo.wire.MovedKeys
+	2,  // 9: vireo.wire.LogEntry.clock_lags:type_name -> vireo.wire.ClockLag
+	14, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	15, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	14, // 12: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	7,  // 13: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	16, // 14: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
+	14, // 15: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	14, // 16: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	14, // 17: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	11, // 18: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	7,  // 19: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	17, // 20: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	16, // 21: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
+	0,  // 22: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	18, // 23: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }
@@ -1154,7 +1223,7 @@ func file_internal_protocol_wire_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_ledger_proto_rawDesc), len(file_internal_protocol_wire_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

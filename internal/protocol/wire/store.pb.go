@@ -52,8 +52,12 @@ type LedgerState struct {
 	MovedKeys      *MovedKeys         `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
 	// Oldest first. Applying an entry does not depend on them.
 	RetentionIncreases []*RetentionIncrease `protobuf:"bytes,42,rep,name=retention_increases,json=retentionIncreases,proto3" json:"retention_increases,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Applying an entry does not depend on the following fields either.
+	ClockLags []*ClockLag `protobuf:"bytes,43,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
+	// clock_us minus the clock of the last entry that had one.
+	ClockDeficitUs int64 `protobuf:"varint,44,opt,name=clock_deficit_us,json=clockDeficitUs,proto3" json:"clock_deficit_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -210,6 +214,20 @@ func (x *LedgerState) GetRetentionIncreases() []*RetentionIncrease {
 		return x.RetentionIncreases
 	}
 	return nil
+}
+
+func (x *LedgerState) GetClockLags() []*ClockLag {
+	if x != nil {
+		return x.ClockLags
+	}
+	return nil
+}
+
+func (x *LedgerState) GetClockDeficitUs() int64 {
+	if x != nil {
+		return x.ClockDeficitUs
+	}
+	return 0
 }
 
 // RetentionIncrease records that outcomes of stream up to clock_us may have a shorter retention than the chain's.
@@ -932,6 +950,7 @@ type RawEntry struct {
 	MinFeedOffset  uint64                 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
 	MinUploadIndex uint64                 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
 	MovedKeys      []byte                 `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
+	ClockLags      [][]byte               `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1060,6 +1079,13 @@ func (x *RawEntry) GetMinUploadIndex() uint64 {
 func (x *RawEntry) GetMovedKeys() []byte {
 	if x != nil {
 		return x.MovedKeys
+	}
+	return nil
+}
+
+func (x *RawEntry) GetClockLags() [][]byte {
+	if x != nil {
+		return x.ClockLags
 	}
 	return nil
 }
@@ -1213,7 +1239,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\x8a\x06\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xe9\x06\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1237,7 +1263,10 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\x124\n" +
 	"\n" +
 	"moved_keys\x18) \x01(\v2\x15.vireo.wire.MovedKeysR\tmovedKeys\x12N\n" +
-	"\x13retention_increases\x18* \x03(\v2\x1d.vireo.wire.RetentionIncreaseR\x12retentionIncreases\"z\n" +
+	"\x13retention_increases\x18* \x03(\v2\x1d.vireo.wire.RetentionIncreaseR\x12retentionIncreases\x123\n" +
+	"\n" +
+	"clock_lags\x18+ \x03(\v2\x14.vireo.wire.ClockLagR\tclockLags\x12(\n" +
+	"\x10clock_deficit_us\x18, \x01(\x03R\x0eclockDeficitUs\"z\n" +
 	"\x11RetentionIncrease\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x122\n" +
 	"\x15previous_retention_us\x18\x02 \x01(\x03R\x13previousRetentionUs\x12\x19\n" +
@@ -1299,7 +1328,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\fdue_clock_us\x18\a \x01(\x12R\n" +
 	"dueClockUs\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\x90\x04\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xaf\x04\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1317,7 +1346,9 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffset\x12(\n" +
 	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\x12\x1d\n" +
 	"\n" +
-	"moved_keys\x18) \x01(\fR\tmovedKeysJ\x04\b\f\x10\r\"\xb5\x01\n" +
+	"moved_keys\x18) \x01(\fR\tmovedKeys\x12\x1d\n" +
+	"\n" +
+	"clock_lags\x18* \x03(\fR\tclockLagsJ\x04\b\f\x10\r\"\xb5\x01\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -1362,12 +1393,13 @@ var file_internal_protocol_wire_store_proto_goTypes = []any{
 	(*vireov1.Sink)(nil),      // 15: vireo.v1.Sink
 	(*vireov1.FeedGap)(nil),   // 16: vireo.v1.FeedGap
 	(*MovedKeys)(nil),         // 17: vireo.wire.MovedKeys
-	(*Retry)(nil),             // 18: vireo.wire.Retry
-	(*vireov1.Effect)(nil),    // 19: vireo.v1.Effect
-	(*Intent)(nil),            // 20: vireo.wire.Intent
-	(*SinkChange)(nil),        // 21: vireo.wire.SinkChange
-	(*HistoryRecord)(nil),     // 22: vireo.wire.HistoryRecord
-	(*vireov1.RequestID)(nil), // 23: vireo.v1.RequestID
+	(*ClockLag)(nil),          // 18: vireo.wire.ClockLag
+	(*Retry)(nil),             // 19: vireo.wire.Retry
+	(*vireov1.Effect)(nil),    // 20: vireo.v1.Effect
+	(*Intent)(nil),            // 21: vireo.wire.Intent
+	(*SinkChange)(nil),        // 22: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 23: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 24: vireo.v1.RequestID
 }
 var file_internal_protocol_wire_store_proto_depIdxs = []int32{
 	14, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
@@ -1379,25 +1411,26 @@ var file_internal_protocol_wire_store_proto_depIdxs = []int32{
 	16, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
 	17, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
 	1,  // 8: vireo.wire.LedgerState.retention_increases:type_name -> vireo.wire.RetentionIncrease
-	4,  // 9: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
-	15, // 10: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
-	16, // 11: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
-	18, // 12: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	6,  // 13: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
-	7,  // 14: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
-	8,  // 15: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	19, // 16: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	20, // 17: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
-	18, // 18: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
-	21, // 19: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	22, // 20: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
-	23, // 21: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
-	23, // 22: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 9: vireo.wire.LedgerState.clock_lags:type_name -> vireo.wire.ClockLag
+	4,  // 10: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
+	15, // 11: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
+	16, // 12: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
+	19, // 13: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
+	6,  // 14: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	7,  // 15: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	8,  // 16: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	20, // 17: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	21, // 18: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	19, // 19: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	22, // 20: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	23, // 21: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	24, // 22: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	24, // 23: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_store_proto_init() }

@@ -17,6 +17,7 @@ const (
 
 	minUploadIndexField = 40
 	movedKeysField      = 41
+	clockLagsField      = 42
 )
 
 // decodeHeader decodes the fields of an entry that a position depends on. Skipping
@@ -30,7 +31,7 @@ func decodeHeader(data []byte) (*wire.LogEntry, error) {
 			return nil, protowire.ParseError(length)
 		}
 		switch number {
-		case clockField, chainField, modelField, minUploadIndexField, movedKeysField, clockLostField:
+		case clockField, chainField, modelField, minUploadIndexField, movedKeysField, clockLostField, clockLagsField:
 			// A copy, because a chain would keep its whole entry in memory.
 			if err := header.UnmarshalVTUnsafe(bytes.Clone(data[:length])); err != nil {
 				return nil, err

@@ -20,7 +20,7 @@ var ErrClosed = errors.New("the ledger is closed")
 
 // Ledger implements raftlog.StateMachine.
 //
-// Apply, SetLeading, Restore, Clock, ClockLostTerm, MinUploadIndex, GetMovedKeys, Model,
+// Apply, SetLeading, Restore, Clock, GetClockState, MinUploadIndex, GetMovedKeys, Model,
 // HashState and Close must be called by one goroutine at a time. The other methods
 // are safe for concurrent use.
 type Ledger struct {
@@ -52,6 +52,10 @@ type position struct {
 	model   []byte
 	// clockLostTerm is the term of the last entry with ClockLost.
 	clockLostTerm uint64
+	// clockDeficitUS is clockUS minus the clock of the last entry that had one.
+	clockDeficitUS int64
+	// clockLags is immutable.
+	clockLags []*wire.ClockLag
 	// minUploadIndex is the highest MinUploadIndex of any entry.
 	minUploadIndex uint64
 	// movedKeys is nil or that of the last entry that had one.
@@ -62,7 +66,13 @@ type position struct {
 
 func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	p.index, p.term = index, term
-	p.clockUS = max(p.clockUS, entry.ClockUs)
+	if entry.ClockUs != 0 {
+		p.clockUS = max(p.clockUS, entry.ClockUs)
+		p.clockDeficitUS = p.clockUS - entry.ClockUs
+	}
+	if len(entry.ClockLags) > 0 {
+		p.clockLags = entry.ClockLags
+	}
 	p.minUploadIndex = max(p.minUploadIndex, entry.MinUploadIndex)
 	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1 {
 		p.retentionIncreases = p.listIncreasesAfter(entry.Chain)
@@ -189,14 +199,24 @@ func (l *Ledger) Flush() error {
 	return l.read(func(e *engine) error { return e.flush(func() error { return nil }) })
 }
 
-// Clock returns the log clock of the last applied entry.
+// Clock returns the highest log clock of any applied entry.
 func (l *Ledger) Clock() time.Duration {
 	return wire.FromMicroseconds(l.head.clockUS)
 }
 
-// ClockLostTerm returns the last term that began after an outage of unknown length, or 0.
-func (l *Ledger) ClockLostTerm() uint64 {
-	return l.head.clockLostTerm
+// ClockState is what a new term continues from.
+type ClockState struct {
+	// LastClock is that of the last entry. It is below Ledger.Clock until a term that set the clock back has caught up.
+	LastClock time.Duration
+	// LostTerm is the term of the last entry with ClockLost, or 0.
+	LostTerm uint64
+	// Lags are the last logged ones, which the caller must not modify.
+	Lags []*wire.ClockLag
+}
+
+// GetClockState returns the state as of the last applied entry.
+func (l *Ledger) GetClockState() ClockState {
+	return ClockState{LastClock: wire.FromMicroseconds(l.head.clockUS - l.head.clockDeficitUS), LostTerm: l.head.clockLostTerm, Lags: l.head.clockLags}
 }
 
 // Model returns the last logged cost model, or nil.

@@ -198,10 +198,18 @@ func TestFullMemoryIsSignalledUntilOutcomesExpire(t *testing.T) {
 
 func TestClockLossSurvivesARestart(t *testing.T) {
 	f := newMemoryFixture(t)
-	f.commit(&wire.LogEntry{ClockLost: true})
+	f.advanceClock(time.Minute)
+	f.clock -= time.Second
+	rewoundClock := f.clock
+	f.commit(&wire.LogEntry{ClockLost: true, ClockLags: []*wire.ClockLag{{MaxTerm: 1, LagUs: 7}}})
+	f.clock = 0 // like Raft's own entries
+	f.commit(&wire.LogEntry{})
 	require.NoError(t, f.Flush())
 	f.restart()
-	require.NotZero(t, f.ClockLostTerm())
+	state := f.GetClockState()
+	require.NotZero(t, state.LostTerm)
+	require.Equal(t, rewoundClock, state.LastClock)
+	require.EqualValues(t, 7, state.Lags[0].LagUs)
 }
 
 func TestFeedIsNeverTrimmedPastASink(t *testing.T) {

@@ -19,7 +19,9 @@ func (e *engine) runScrubber(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if err := e.scrubFiles(ctx); ctx.Err() == nil {
+		if err := e.scrubFiles(ctx); isResourceShortage(err) {
+			e.options.Logger.Warn("the scan for damaged files is incomplete until its next pass", "error", err)
+		} else if ctx.Err() == nil {
 			e.report("scrub the files", err)
 		}
 	}

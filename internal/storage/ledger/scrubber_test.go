@@ -3,9 +3,12 @@ package ledger
 import (
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/sys/testwait"
@@ -72,4 +75,33 @@ func TestDamagedSnapshotFailsOnlyItsSender(t *testing.T) {
 		require.Error(t, f.NewSnapshotVerifier(directory, true)(t.Context(), name))
 		require.ErrorContains(t, f.Apply(nil), name)
 	})
+}
+
+// exhaustedFS fails each Open, and counts those failures, once isExhausted is set.
+type exhaustedFS struct {
+	vfs.FS
+	isExhausted  atomic.Bool
+	failureCount atomic.Int64
+}
+
+func (fs *exhaustedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if fs.isExhausted.Load() {
+		fs.failureCount.Add(1)
+		return nil, &os.PathError{Op: "open", Path: name, Err: syscall.EMFILE}
+	}
+	return fs.FS.Open(name, options...)
+}
+
+func TestLackOfFileDescriptorsIsNotTakenForDamage(t *testing.T) {
+	fs := &exhaustedFS{FS: vfs.NewMem()}
+	f := newFixture(t, testDirectory, Options{FS: fs, ScrubInterval: time.Millisecond})
+	f.finish("long", "result", "key")
+	_, err := f.Snapshot("/snapshot")
+	require.NoError(t, err)
+	fs.isExhausted.Store(true)
+	defer fs.isExhausted.Store(false)
+	require.ErrorIs(t, f.NewSnapshotVerifier("/snapshot", true)(t.Context(), stateFileName), syscall.EMFILE)
+	require.NoError(t, f.Apply(nil))
+	testwait.Until(t, "several passes of the scrubber have failed", func() bool { return fs.failureCount.Load() > 10 || f.Apply(nil) != nil })
+	require.NoError(t, f.Apply(nil))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,11 +22,16 @@ func (l *Ledger) NewSnapshotVerifier(directory string, isLocal bool) snapshot.Ve
 	verify := newVerifier(l.options.FS, directory)
 	return func(ctx context.Context, name string) error {
 		err := verify(ctx, name)
-		if err != nil && isLocal && ctx.Err() == nil {
+		if err != nil && isLocal && ctx.Err() == nil && !isResourceShortage(err) {
 			l.progress.fail(fmt.Errorf("verify a snapshot of %s: %w", l.directory, err))
 		}
 		return err
 	}
+}
+
+// isResourceShortage reports whether err concerns the process, and says nothing about a file.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 // VerifySnapshot verifies the checksums inside the files of the snapshot in directory, without changing any.

@@ -1,0 +1,106 @@
+package cell
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/vireo/internal/storage/datadir"
+)
+
+const (
+	bootIDPath = "/proc/sys/kernel/random/boot_id"
+	// maxSavedAnchorError is how far the estimate from the file may fall behind before it is written again.
+	maxSavedAnchorError = 10 * time.Millisecond
+)
+
+// clockAnchors holds the anchor of the last entry's term, and the one before it. That
+// one may be from an earlier process, so a restart of the whole cell has a measured length.
+type clockAnchors struct {
+	current, previous clockAnchor
+	// saved is the last anchor that was sent to saveRequests.
+	saved        clockAnchor
+	saveRequests chan clockAnchor
+	path         string
+}
+
+// anchorFile is a clockAnchor on the machine's monotonic clock, which lasts until a reboot. The file therefore needs no sync.
+type anchorFile struct {
+	BootID      string        `json:"boot_id"`
+	Term        uint64        `json:"term"`
+	Clock       time.Duration `json:"clock_ns"`
+	MachineTime time.Duration `json:"machine_time_ns"`
+}
+
+// observe is clockAnchor.observe. It runs on the apply goroutine.
+func (a *clockAnchors) observe(now time.Duration, term uint64, clock time.Duration, isLive bool) {
+	if a.current.term != 0 && a.current.term != term {
+		a.previous = a.current
+	}
+	a.current.observe(now, term, clock, isLive)
+	estimate, isKnown := a.current.estimate(now)
+	if savedEstimate, _ := a.saved.estimate(now); isKnown && (a.saved.term != term || estimate-savedEstimate > maxSavedAnchorError) {
+		select {
+		case a.saveRequests <- a.current:
+			a.saved = a.current
+		default: // the next entry tries again
+		}
+	}
+}
+
+func readMachineClock() (bootID string, machineTime time.Duration, err error) {
+	content, err := os.ReadFile(bootIDPath)
+	var reading unix.Timespec
+	err = errors.Join(err, unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading))
+	return string(content), time.Duration(reading.Nano()), err
+}
+
+// loadAnchor must precede the first entry. Without a file of this boot, the time since the last entry is unknown.
+func (n *Node) loadAnchor(dataDirectory string) {
+	n.anchors = clockAnchors{path: filepath.Join(datadir.GetLedgerDirectory(dataDirectory), "CLOCK"), saveRequests: make(chan clockAnchor, 1)}
+	var saved anchorFile
+	content, err := os.ReadFile(n.anchors.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	bootID, machineTime, clockError := readMachineClock()
+	if err := errors.Join(err, clockError, json.Unmarshal(content, &saved)); err != nil {
+		n.logger.Warn("ignoring the saved log clock", "path", n.anchors.path, "error", err)
+	} else if saved.BootID == bootID {
+		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock, anchoredAt: n.getTime() - (machineTime - saved.MachineTime)}
+	}
+}
+
+// saveAnchors writes the file until ctx ends, and then once more if an anchor waits.
+func (n *Node) saveAnchors(ctx context.Context) {
+	for hasFailed := false; ctx.Err() == nil || len(n.anchors.saveRequests) > 0; {
+		select {
+		case anchor := <-n.anchors.saveRequests:
+			err := n.saveAnchor(anchor)
+			if err != nil && !hasFailed {
+				n.logger.Warn("cannot save the log clock, so fail_late may not count a restart of the whole cell", "error", err)
+			}
+			hasFailed = err != nil
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *Node) saveAnchor(anchor clockAnchor) error {
+	clock, _ := anchor.estimate(n.getTime())
+	bootID, machineTime, err := readMachineClock() // read after clock, which therefore is a lower bound
+	if err != nil {
+		return err
+	}
+	content, err := json.Marshal(anchorFile{BootID: bootID, Term: anchor.term, Clock: clock, MachineTime: machineTime})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(n.anchors.path, content, 0o600)
+}

@@ -1,0 +1,18 @@
+# HB4: an outage extended the deadlines of `fail_late` requests
+
+**Found.** By the core tester. After a restart of the cell, or a loss of the quorum and two leader changes, an `at_most_once` stage started up to 4.9 s after the deadline.
+
+**Cause.** Due times are on the log clock, which omits outages for the sake of retention. Only the first leader after a rewind knew of it, and nobody measured a restart.
+Dispatchers also read the due times that they held against the rewound clock.
+
+**Fix.** A leader logs a lower bound of how far its clock is behind that of each earlier term, and adds it to that term's requests. Dispatchers get the first term's clock.
+Each member saves its estimate against the machine's monotonic clock and boot ID, so the bound covers a restart.
+
+The previous term's estimate also shows when all entries of the last term arrived late, as at a follower that was paused during the election. The unfinished requests then
+get `completed_late`. This may explain the tester's two requests that were 0.4 s late without it; that run was not repeated.
+
+**Rejected.** The wall clock, which proves nothing. A sum of outages, which counts one twice if members measure it from different terms.
+
+**Cost.** New fields `clock_lags`, and the file `ledger/CLOCK`, written at each term and about once a minute. An outage does not count if the new leader's machine has rebooted.
+
+**Tests.** `TestDueTimesAreNeitherEarlyNorExtendedAfterOutages`, `TestDeadlineThatPassesDuringARestartFailsTheRequest`, `TestTermIsNotTakenAsOnTimeIfAllEntriesOfTheLastOneArrivedLate`.
