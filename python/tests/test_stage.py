@@ -166,6 +166,31 @@ def test_cancelled_error_affects_only_its_item(is_async: bool) -> None:
     ]
 
 
+@pytest.mark.parametrize("is_per_item", [False, True])
+def test_error_after_a_failed_task_group_reaches_its_item(is_per_item: bool) -> None:
+    async def process_page(payload: bytes) -> None:
+        await asyncio.sleep(0)
+        if payload:
+            raise ValueError
+
+    async def handle_item(item: stage.Item) -> bytes:
+        try:
+            async with asyncio.TaskGroup() as pages:
+                pages.create_task(process_page(item.payload))
+        except ExceptionGroup:
+            raise stage.StageError("invalid page") from None
+        return b""
+
+    async def handle_batch(items: list[stage.Item]) -> list[bytes]:
+        return [await handle_item(item) for item in items]
+
+    if is_per_item:
+        results = post_batch(stage.per_item(handle_item), b"x", b"")
+        assert results == [describe_error("invalid page"), {"output": ""}]
+    else:
+        assert post_batch(handle_batch, b"x") == [describe_error("invalid page")]
+
+
 @pytest.mark.parametrize("fields", [{"final": 1}, {"skip_to": b"index"}, {"skip_to": "\udcff"}])
 def test_invalid_result_field_affects_only_its_item(fields: dict[str, Any]) -> None:
     results: list[stage.ItemResult] = [stage.Result(b"", **fields), b""]

@@ -168,11 +168,10 @@ async def _await_items(
         try:
             results[index] = await pending[index]
         except (Exception, asyncio.CancelledError) as error:
-            if _is_task_cancelling():
-                raise
             results[index] = _convert_exception(error)
 
-    await asyncio.gather(*map(await_item, pending))
+    # Each item has a task of its own, whose cancellation must not end the wait for the others.
+    await asyncio.gather(*map(await_item, pending), return_exceptions=True)
     return results
 
 
@@ -183,12 +182,6 @@ def per_item(handle_item: Callable[[Item], ItemResult | Awaitable[ItemResult]]) 
     Those that have not started after half of the stage's timeout go back to the queue.
     """
     return _ItemHandler(handle_item)
-
-
-def _is_task_cancelling() -> bool:
-    """Distinguish the current task's cancellation from that of something that it awaited."""
-    task = asyncio.current_task()
-    return task is not None and task.cancelling() > 0
 
 
 def _convert_exception(error: BaseException, item_count: int = 1) -> StageError:
@@ -341,8 +334,6 @@ class _BatchRunner:
             results = await loop.run_in_executor(self._threads, call_in_thread)
             return list(await results if inspect.isawaitable(results) else results)
         except (Exception, asyncio.CancelledError) as error:
-            if _is_task_cancelling():
-                raise
             return [_convert_exception(error, item_count)] * item_count
 
 
