@@ -27,7 +27,7 @@ var dispatchMutants = map[string]struct {
 	"a lost intent is ignored":          {edit{"dispatch/leader_requests.go", "if !r.HasIntent {", "if r.HasIntent = false; true {"}, "effect_twice"},
 	"a denied intent counts as granted": {edit{"dispatch/dispatcher_intents.go", "; received.IsGranted {", "; true {"}, "effect_twice"},
 	"a revoked batch stays queued": {
-		edit{"replica/session.go", "RevokedBatch: batch.Id})\n\t\treturn true", "RevokedBatch: batch.Id})\n\t\treturn false"}, "effect_twice"},
+		edit{"replica/session.go", "RevokedBatch: batch.Id})\n\t\treturn true", "RevokedBatch: batch.Id})\n\t\treturn false"}, "revoked_batch_runs"},
 	"effects are lost between stages":  {edit{"dispatch/dispatcher_batches.go", "slices.Clip(source.Effects)", "nil"}, "wrong_effects"},
 	"lost requests are not sent again": {edit{"dispatch/leader_inventory.go", "\t\tl.resend(now, r)", "_ = r"}, "no_outcome"},
 	"inventories omit the stages":      {edit{"dispatch/dispatcher_cells.go", "add(visit.message)", "_ = visit"}, "repeated_execution"},
@@ -45,7 +45,7 @@ var dispatchMutants = map[string]struct {
 	"items wait for an unreachable shard":     {edit{"dispatch/dispatcher.go", "if len(box.queue) == 0 ||", "if true ||"}, "no_outcome"},
 	"bytes of reports stay counted":           {edit{"dispatch/outbox.go", "o.outputBytes-transfer.outputBytes", "o.outputBytes"}, "leak"},
 	"a host runs a route with a stage that it does not know": {
-		edit{"dispatch/dispatcher_stages.go", "d.table.GetStage(slices.Max(message.Route)) == nil", "false"}, "uncommitted_input"},
+		edit{"dispatch/dispatcher_stages.go", "d.table.GetStage(slices.Max(message.Route)) == nil", "false && slices.Max(message.Route) == 0"}, "uncommitted_input"},
 	"a resend follows the stream's new route": {
 		edit{"dispatch/leader_requests.go", "	r.state, r.missingAt = stateDispatched, Never\n",
 			"r.state, r.missingAt = stateDispatched, Never\nif r.Step == 0 {\nr.Route = l.table.GetRoute(l.table.Chain.Streams[r.Stream].Name)\n}\n"},

@@ -98,3 +98,24 @@ func TestBytesAfterAResponseAreNotLogged(t *testing.T) {
 	c.Stop()
 	require.NotContains(t, c.ListNodes(localcluster.RoleWorker)[0].ReadLogTail(1000), "confidential")
 }
+
+func TestPauseOfAWorkerBeyondTheTimeoutUsesNoAttempt(t *testing.T) {
+	t.Parallel()
+	var callCount atomic.Int32
+	firstCallStarted := make(chan struct{})
+	c := startDocumentStage(t, "effect: none, timeout: 2s, max_attempts: 1", func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.ReadAll(request.Body)
+		if callCount.Add(1) == 1 {
+			close(firstCallStarted)
+			<-request.Context().Done()
+		}
+	})
+	c.submit(t, client.Request{Stream: "team", Key: "paused", NoWait: true})
+	<-firstCallStarted
+	paused := c.ListNodes(localcluster.RoleWorker)[0]
+	require.NoError(t, paused.Pause())
+	time.Sleep(3100 * time.Millisecond) // past the worker's watchdog, but not the dispatcher's limit
+	require.NoError(t, paused.Resume())
+	answer, err := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: "paused"})
+	require.NoError(t, err, answer.Error)
+}

@@ -6,4 +6,4 @@
   had forgotten the cancellation when the output came.
 - **Fix:** An inventory lists such an attempt, as it does that of a group, so the outcome waits for it.
 - **Cost:** A cancel waits for the slow attempt, up to the stage's timeout.
-- **Test:** `TestInventoryListsASupersededAttemptThatItsWorkerWouldForward`.
+- **Test:** `TestInventoryListsASupersededAttempt`.

@@ -3,6 +3,7 @@
 Found by the known-issues tester. `at_most_once` requests that never ran ended as `effect_unknown`.
 
 - **Cause.** A lost worker's prefetched batch was in doubt, and a cut-off host had only 2 s.
-- **Fix (partial).** A silent host gets the stage's timeout too. A prefetched batch and a 429 stay in doubt; so do the intents of a crashed host.
-- **Cost.** `effect_unknown` after a power loss comes one timeout later.
-- **Tests.** `TestIntentOfASilentHostLastsForTheTimeoutOfItsStage`.
+- **Fix (partial).** Only intents are prefetched, and a silent host gets the stage's timeout too. A 429 stays in doubt, since the call reached the service; so do the intents of a crashed host.
+- **First attempt.** It was reverted for two failed checks. The mutant "a revoked batch stays queued" could no longer repeat an effect, so the simulation now forbids any revoked batch to run. And the workload varied-1001 just held on three replicas, so the isolation test moved to four, whose second stage has no spare capacity. The flood violates isolation there with and without this fix.
+- **Cost.** A worker idles for one round trip per batch. `effect_unknown` after a power loss comes one timeout later.
+- **Tests.** `TestWorkerHasOneAtMostOnceBatchAtATime`, `TestIntentOfASilentHostLastsForTheTimeoutOfItsStage`.

@@ -92,8 +92,11 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		}
 	}
 	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
-	if replicaError != nil && !slices.ContainsFunc(encoded.Statuses, hasStarted) {
-		return nil, replicaError
+	if !slices.ContainsFunc(encoded.Statuses, hasStarted) {
+		if replicaError != nil {
+			return nil, replicaError
+		}
+		encoded.IsDeclined = ctx.Err() == nil && e.backoff.endTime.Before(arrivalTime)
 	}
 	e.encodeOutputs(ctx, batch, encoded)
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {
@@ -101,6 +104,9 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 	}
 	if replicaError == nil {
 		e.backoff.holdResult(ctx, encoded, batch.BudgetsUs, arrivalTime)
+	}
+	if e.backoff.isActive() {
+		encoded.BackoffUs = time.Until(e.backoff.endTime).Microseconds()
 	}
 	return encoded, replicaError
 }
@@ -163,7 +169,7 @@ func (e *executor) runMember(ctx context.Context, member member, items []Item) (
 		}
 		results = slices.Repeat([]Result{{Err: InDoubt(err)}}, len(items))
 	}
-	if !slices.ContainsFunc(results, wasStarted) && !isServiceError(results[0].Err) {
+	if ctx.Err() != nil && !slices.ContainsFunc(results, wasStarted) && !isServiceError(results[0].Err) {
 		return results, results[0].Err
 	}
 	return results, nil

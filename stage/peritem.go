@@ -32,14 +32,14 @@ func PerItem(concurrency int, handleItem func(ctx context.Context, item Item) Re
 	return HandlerFunc(func(ctx context.Context, items []Item) ([]Result, error) {
 		deadline, hasDeadline := ctx.Deadline()
 		lastStartTime := deadline.Add(-time.Until(deadline) / 2)
-		var graceEnded <-chan time.Time
+		var timedOut, graceEnded <-chan time.Time
 		if hasDeadline {
-			graceEnded = time.After(time.Until(deadline) + itemTimeoutGrace)
+			timedOut = time.After(time.Until(deadline))
 		}
 		results := slices.Repeat([]Result{{Err: ErrNotStarted}}, len(items))
 		finished := make(chan indexedResult, len(items))
 		startedCount, mayStart := 0, true
-		for finishedCount := 0; ; finishedCount++ {
+		for finishedCount := 0; ; {
 			for ; mayStart && startedCount < min(len(items), finishedCount+min(max(concurrency, 1), len(items))); startedCount++ {
 				index := startedCount
 				results[index].Err = errItemStillRunning
@@ -50,8 +50,11 @@ func PerItem(concurrency int, handleItem func(ctx context.Context, item Item) Re
 			}
 			select {
 			case result := <-finished:
+				finishedCount++
 				results[result.index] = result.Result
 				mayStart = mayStart && !isServiceError(result.Err) && (!hasDeadline || time.Now().Before(lastStartTime))
+			case <-timedOut:
+				graceEnded = time.After(itemTimeoutGrace) // in full also after a pause of the process
 			case <-graceEnded:
 				return results, nil
 			}

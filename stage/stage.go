@@ -99,7 +99,8 @@ type ReadinessChecker interface {
 var ErrUnavailable = errors.New("handler is unavailable")
 
 // ErrNotStarted in an item's error promises that the item was not started. It is
-// queued again without using up an attempt, even at an at_most_once stage.
+// queued again without using up an attempt, even at an at_most_once stage. If a ready
+// handler keeps starting no item of its batch, it uses up attempts after its deadline.
 var ErrNotStarted = errors.New("the item was not started")
 
 // ErrItemTimeout in an item's error says that the item was running when ctx ended, which

@@ -34,6 +34,8 @@ func handleScriptedItem(ctx context.Context, item Item) Result {
 		return Result{Err: ErrNotStarted}
 	case "postpone":
 		return Result{Err: RetryAfter(ErrNotStarted, duration)}
+	case "decline":
+		return Result{Err: ErrNotStarted}
 	case "refuse":
 		return Result{Err: errors.Join(ErrNotStarted, ErrUnavailable)}
 	}
@@ -80,7 +82,7 @@ func TestTimeoutOrServiceErrorAffectsOnlyItsOwnItem(t *testing.T) {
 	doubtLast := HandlerFunc(func(_ context.Context, items []Item) ([]Result, error) {
 		return append(make([]Result, len(items)-1), Result{Err: InDoubt(errors.New("lost"))}), nil
 	})
-	refuseAll := PerItem(1, func(context.Context, Item) Result { return Result{Err: ErrNotStarted} })
+	refuseAll := PerItem(1, func(context.Context, Item) Result { return Result{Err: errors.Join(ErrNotStarted, ErrUnavailable)} })
 	for name, test := range map[string]struct {
 		handlers []Handler
 		payloads string
@@ -93,7 +95,7 @@ func TestTimeoutOrServiceErrorAffectsOnlyItsOwnItem(t *testing.T) {
 		"concurrent items": {[]Handler{PerItem(2, handleScriptedItem)}, "wait ok ok",
 			batchOutcome{"in_doubt succeeded succeeded", stageTimeout, nil}},
 		"group":                    {[]Handler{perItem[0], perItem[0]}, "ok wait", batchOutcome{"unstarted in_doubt", stageTimeout, nil}},
-		"later member is down":     {[]Handler{doubtLast, refuseAll}, "ok lost", batchOutcome{"unstarted in_doubt", 0, ErrNotStarted}},
+		"later member is down":     {[]Handler{doubtLast, refuseAll}, "ok lost", batchOutcome{"unstarted in_doubt", 0, ErrUnavailable}},
 		"timeout before the start": {perItem, "ok connect", batchOutcome{"succeeded unstarted", stageTimeout, nil}},
 		"delay without a start":    {perItem, "postpone:2s", batchOutcome{"unstarted", 2 * time.Second, nil}},
 		"interrupted batch":        {interrupted, "ok ok", batchOutcome{"in_doubt in_doubt", stageTimeout, ErrBatchTimeout}},
@@ -124,5 +126,23 @@ func TestReplicaStartsNothingDuringItsBackoff(t *testing.T) {
 		require.Equal(t, batchOutcome{"succeeded", 0, nil}, executePayloads(t, e, time.Minute, "ok"))
 		// The second attempt backs off for 200 ms, plus up to 100 ms of jitter.
 		require.InDelta(t, 0.25, executePayloads(t, e, time.Minute, "limit").elapsed.Seconds(), 0.05)
+	})
+}
+
+func TestResultTellsADeclinedBatchFromABackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newTestExecutor(PerItem(1, handleScriptedItem))
+		for _, test := range []struct {
+			payload    string
+			isDeclined bool
+			backoff    time.Duration
+		}{{"decline", true, 0}, {"postpone:3s", false, 2 * time.Second}, {"decline", false, time.Second}, {"decline", false, 0}, {"ok", false, 0}} {
+			batch := wire.NewBatch(1, 1, stageTimeout, 0)
+			batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte(test.payload)}}), nil, 2*time.Second, 1)
+			result, err := e.ExecuteBatch(t.Context(), batch, time.Now())
+			require.NoError(t, err, "the replica stays")
+			require.Equal(t, test.isDeclined, result.IsDeclined, "%+v", test)
+			require.Equal(t, test.backoff.Microseconds(), result.BackoffUs, "%+v", test)
+		}
 	})
 }

@@ -181,6 +181,9 @@ func (d *Dispatcher) SumReservedRates() (rate float64, isKnown bool) {
 // is ready to take. It waits for a silent leader as long as a leader waits for a silent host,
 // because the result of an at_most_once batch cannot be recomputed.
 func (d *Dispatcher) IsDrained(now time.Duration) bool {
+	if d.HasAtMostOnceBatch() {
+		return false
+	}
 	hasLease := now < d.getLeaseEnd()
 	hasItems := len(d.stages) > 0 || slices.ContainsFunc(d.router.outboxes, func(box *outbox) bool { return !box.isEmpty() })
 	return now-d.receivedAt >= closingTime && (!hasLease || !hasItems) &&
@@ -190,6 +193,11 @@ func (d *Dispatcher) IsDrained(now time.Duration) bool {
 // HasAtMostOnceBatch reports whether a stopping host awaits a result that cannot be recomputed. The batch's timeout ends that.
 func (d *Dispatcher) HasAtMostOnceBatch() bool {
 	return slices.ContainsFunc(d.stages, func(stage *hostedStage) bool { return d.isAtMostOnce(stage) && stage.items.Len() > 0 })
+}
+
+// HasBatch reports whether a stopping host awaits any result. The batch's timeout ends that.
+func (d *Dispatcher) HasBatch() bool {
+	return slices.ContainsFunc(d.stages, func(stage *hostedStage) bool { return stage.items.Len() > 0 })
 }
 
 // TakeOutput returns what follows from the events so far. Call it after each group of

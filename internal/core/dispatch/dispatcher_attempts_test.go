@@ -53,8 +53,8 @@ func TestOnlyTheFirstLossOfAServiceUsesNoAttempt(t *testing.T) {
 	}
 }
 
-func TestInventoryListsASupersededAttemptThatItsWorkerWouldForward(t *testing.T) {
-	for nextAddress, expectedBases := range map[string][]uint32{"x": nil, "y": {supersededBase}} {
+func TestInventoryListsASupersededAttempt(t *testing.T) {
+	for _, nextAddress := range []string{"x", "y"} {
 		hello := &wire.WorkerHello{Stage: "a"}
 		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_NONE), hello, hello, hello)
 		roster := newTestRoster("x")
@@ -68,6 +68,16 @@ func TestInventoryListsASupersededAttemptThatItsWorkerWouldForward(t *testing.T)
 		for link := range d.workerByLink {
 			d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Result: result})
 		}
-		require.Equal(t, expectedBases, d.takeInventory(d.cells[0], 1).Bases)
+		require.Equal(t, []uint32{supersededBase}, d.takeInventory(d.cells[0], 1).Bases)
 	}
+}
+
+func TestQueuedHedgeOfACancelledRequestDoesNotStart(t *testing.T) {
+	hello := &wire.WorkerHello{Stage: "a"}
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), hello, hello, hello)
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
+	d.runWithProbes(time.Millisecond)
+	d.receiveProbe(&wire.Probe{InventoryRound: 1, Cancellations: &wire.Cancellations{Terms: []uint64{0}, Sequences: []uint64{0}}})
+	d.runWithProbes(20 * time.Second)
+	require.Len(t, d.batches, 1)
 }

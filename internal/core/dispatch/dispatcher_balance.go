@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -21,6 +22,8 @@ const (
 	minExcessWorkers, excessShare = 0.75, 0.03
 	// moveInterval spaces the attempts to move one worker, which may not reach its target.
 	moveInterval = 100 * time.Millisecond
+	// maxClaimDelay bounds the effect of a commit delay that was measured during an outage.
+	maxClaimDelay = 2 * time.Second
 	// claimInterval spaces a shard's searches for workers.
 	claimInterval = 2 * time.Millisecond
 	// A shard claims claimFactor times its need, which lags behind the traffic of a silent sibling.
@@ -118,6 +121,18 @@ func (d *Dispatcher) claimWorkers(now time.Duration, stage *hostedStage) (wakeAt
 		return now + moveInterval/4
 	}
 	return Never
+}
+
+// computeClaimDelay returns the time that another shard needs to give a worker of pool its first batch. At an
+// at_most_once stage that includes a commit, or two shards could take a worker from each other for ever.
+func (d *Dispatcher) computeClaimDelay(pool *workerPool) time.Duration {
+	var commitDelay time.Duration
+	if d.table.Units[pool.unitIndex].Stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE {
+		for _, cell := range d.cells {
+			commitDelay = max(commitDelay, cell.reports.acknowledgementDelay)
+		}
+	}
+	return moveInterval + min(intentDelayFactor*commitDelay, maxClaimDelay)
 }
 
 // planClaims returns how many of the workers that have not joined stage should have an open claim.

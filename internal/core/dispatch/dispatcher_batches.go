@@ -25,8 +25,6 @@ type batch struct {
 	// sentCount is the number of items that the worker was sent. They are all of them,
 	// unless verdicts is set.
 	sentCount int
-	// mayStartStages means that the worker runs further members of a group, or sends outputs straight to the next stage.
-	mayStartStages bool
 
 	// verdicts has an element per item at an at_most_once stage, and wherever an item is omitted.
 	verdicts []verdict
@@ -84,7 +82,6 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 		message.Store = &wire.StoreSettings{Url: chain.ObjectStore.Url, RestoreId: chain.RestoreId, IsAtMostOnce: d.isAtMostOnce(stage)}
 	}
 	message.Forwardings, message.IsTransactional = d.prepareForwardings(b), stage.isTransactional
-	b.mayStartStages = isGroup || slices.ContainsFunc(message.Forwardings, func(forwarding *wire.Forwarding) bool { return !forwarding.IsToLeader })
 	message.NeedsStartReport = b.scheduled.NeedsStartReport()
 	if !b.session.worker.hello.ReportsProgress {
 		b.scheduled.MarkStarted()
@@ -187,18 +184,14 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 			visit.lastError = result.GetItemError(resultIndex)
 			stage.scheduler.Defer(now, scheduled.Request)
 		case status == wire.ItemStatus_ITEM_STATUS_UNSTARTED || status == wire.ItemStatus_ITEM_STATUS_POSTPONED:
-			if d.isAtMostOnce(stage) {
-				d.report(now, wire.ItemKind_ITEM_KIND_REVOCATION, visit.message).Nonce = b.nonce
-			}
-			if status == wire.ItemStatus_ITEM_STATUS_POSTPONED {
-				d.report(now, wire.ItemKind_ITEM_KIND_POSTPONEMENT, stage.removeItem(visit))
-			} else {
-				stage.scheduler.Requeue(now, scheduled.Request)
-			}
+			d.handleUnstartedItem(now, b, visit, result, resultIndex)
 		default:
 			timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(scheduled.Budget), toMicroseconds(scheduled.QueueTime), uint32(scheduled.Attempt)
 			d.advance(now, b.session, visit, result, resultIndex, &timing)
 		}
+	}
+	if result.BackoffUs > 0 {
+		stage.scheduler.PauseWorker(now, b.session.scheduled, wire.FromMicroseconds(result.BackoffUs), b.listDeferredRequests(result))
 	}
 }
 
@@ -209,7 +202,7 @@ func copyWork(target, source *wire.Item, history scheduler.History) *wire.Item {
 	target.Input, target.Effects, target.Timings = source.Input, slices.Clip(source.Effects), slices.Clip(source.Timings)
 	target.Route, target.Accept, target.Stream, target.SizeBytes, target.Type = source.Route, source.Accept, source.Stream, source.SizeBytes, source.Type
 	target.DueClockUs, target.Retry, target.Tier = source.DueClockUs, source.Retry, source.Tier
-	target.Capability, target.TransitUs = source.Capability, source.TransitUs
+	target.Capability, target.TransitUs, target.IsResent = source.Capability, source.TransitUs, source.IsResent
 	writeHistory(target, history)
 	return target
 }

@@ -77,6 +77,9 @@ func (d *Dispatcher) abortQueuedVisits(now time.Duration) {
 		return
 	}
 	for _, stage := range d.stages {
+		for visit := range stage.items.All() {
+			visit.scheduled.IsCancelled = d.cancellations.contains(visit.message)
+		}
 		stage.scheduler.DeleteQueued(func(request *scheduler.Request) bool {
 			visit := getItem(request)
 			d.abortVisit(now, stage, visit)
@@ -109,14 +112,13 @@ func (b *batch) omitEndedVisits() bool {
 	return b.verdicts == nil || slices.Contains(b.verdicts, verdictGranted)
 }
 
-// listSupersededAttempts returns the requests that have left a queue while a batch that may start further stages still has them.
+// listSupersededAttempts returns the requests that have left a queue while a batch still has them. Its worker may
+// yet start the handler, as after loading a large document, or further stages.
 func (d *Dispatcher) listSupersededAttempts(pool *workerPool) (ids []cellRequestID) {
 	for _, worker := range pool.workers {
 		for _, session := range worker.sessions {
 			for _, open := range session.batches {
-				if open.mayStartStages {
-					ids = open.appendEndedVisits(ids)
-				}
+				ids = open.appendEndedVisits(ids)
 			}
 		}
 	}

@@ -85,7 +85,7 @@ func (d *Dispatcher) prepareForwardings(b *batch) (forwardings []*wire.Forwardin
 		source := getItem(request).message
 		next := d.findDestination(stage.pool.unitIndex, source.Route[len(stage.isTransactional):])
 		isToLeader := next.kind != wire.ItemKind_ITEM_KIND_WORK
-		if isToLeader && !stage.scheduler.IsAtRisk(request) {
+		if source.IsResent || (isToLeader && !stage.scheduler.IsAtRisk(request)) {
 			continue
 		}
 		position := slices.IndexFunc(forwardings, func(other *wire.Forwarding) bool {

@@ -11,8 +11,8 @@ import (
 // is sent once, with only the items that their leaders have granted to its nonce. The
 // others are dropped, and their leaders send them again if no other copy runs.
 
-// A stalled cell holds up a batch and its worker for intentTimeout plus intentDelayFactor times its last
-// measured commit delay. A cell that commits slowly thus gets the time that it needs.
+// A stalled cell holds up a batch and its worker for intentTimeout plus intentDelayFactor times its
+// recent commit delay. A cell that commits slowly thus gets the time that it needs.
 const intentTimeout, intentDelayFactor = 500 * time.Millisecond, 2
 
 type verdict uint8
@@ -74,10 +74,9 @@ func (b *batch) recordVerdict(cell uint32, received *wire.IntentVerdict) {
 	}
 }
 
-// isNext reports whether the worker has been sent all earlier batches, which it runs in the order of their dispatch.
-func (b *batch) isNext() bool {
-	return slices.IndexFunc(b.session.batches, func(other *batch) bool { return !other.isSent }) == slices.Index(b.session.batches, b)
-}
+// isNext reports whether the worker has answered all earlier batches. A batch that is sent
+// before that is in doubt if the worker is lost, although it probably never started.
+func (b *batch) isNext() bool { return b.session.batches[0] == b }
 
 // releaseBatches releases each worker's next batch, if that has all its verdicts or has expired.
 func (d *Dispatcher) releaseBatches(now time.Duration, stage *hostedStage) {

@@ -76,6 +76,43 @@ func TestIntentTimeoutFollowsSlowCommits(t *testing.T) {
 	require.Len(t, d.batches, 1)
 }
 
+func TestIntentTimeoutOutlastsOneFastAcknowledgement(t *testing.T) {
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	for _, delay := range []time.Duration{4 * intentTimeout, time.Millisecond} {
+		d.report(d.now, wire.ItemKind_ITEM_KIND_POSTPONEMENT, &wire.Item{})
+		d.runWithProbes(delay)
+		d.grantIntents()
+	}
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
+	d.runWithProbes(4 * intentTimeout)
+	d.grantIntents()
+	d.runFor(time.Millisecond)
+	require.Len(t, d.batches, 1)
+}
+
+func TestWorkerHasOneAtMostOnceBatchAtATime(t *testing.T) {
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	for sequence := range uint64(200) {
+		d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}}})
+	}
+	for index := range 100 {
+		if index > 0 {
+			result := wire.NewBatchResult(1)
+			result.Epoch, result.Id, result.RunUs = 1, d.batches[index-1].Id, 100
+			d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{Result: result})
+		}
+		for range 4 {
+			d.runWithProbes(time.Millisecond)
+			d.grantIntents()
+		}
+		require.Len(t, d.batches[index:], 1)
+	}
+	require.Len(t, d.workerByLink[testWorkerLink].joined.batches, 2, "the intents of the next batch are prefetched")
+	d.CloseLink(d.now, testWorkerLink)
+	d.runFor(time.Millisecond)
+	require.Equal(t, 100, d.stages[0].items.Len(), "only the running batch fails")
+}
+
 func TestShardThatLosesTheActiveRolePassesItsQueueOn(t *testing.T) {
 	const peerLink LinkID = 9
 	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a"})
@@ -116,18 +153,20 @@ func TestCancellationWaitsForTheSupersededAttemptOfAGroup(t *testing.T) {
 	}
 }
 
+// A worker also answers pings while its service is frozen, so only a large document is kept off the second of two.
 func TestSlowDocumentGetsNeitherTheLastWorkerNorAThird(t *testing.T) {
 	for _, test := range []struct {
 		workerCount      int
 		answersPings     bool
+		sizeBytes        int64
 		expectedRunCount int
-	}{{2, true, 1}, {2, false, 2}, {12, true, 2}} {
+	}{{2, true, 1e6, 1}, {2, true, 1000, 2}, {2, false, 1e6, 2}, {12, true, 1e6, 2}} {
 		hellos := slices.Repeat([]*wire.WorkerHello{{Stage: "a", ReportsProgress: test.answersPings}}, test.workerCount)
 		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), hellos...)
 		d.answersPings = test.answersPings
 		const warmUpCount = 100
 		for sequence := range uint64(warmUpCount) {
-			d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}}})
+			d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}, SizeBytes: 1000}})
 			d.runWithProbes(10 * time.Millisecond)
 			result := wire.NewBatchResult(1)
 			result.Epoch, result.Id, result.RunUs = 1, d.batches[sequence].Id, 10_000
@@ -135,7 +174,7 @@ func TestSlowDocumentGetsNeitherTheLastWorkerNorAThird(t *testing.T) {
 				d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Result: result})
 			}
 		}
-		d.receive(d.now, 0, []*wire.Item{{Sequence: warmUpCount, Route: []uint32{0}}})
+		d.receive(d.now, 0, []*wire.Item{{Sequence: warmUpCount, Route: []uint32{0}, SizeBytes: test.sizeBytes}})
 		d.runWithProbes(5 * time.Second)
 		require.Len(t, d.batches[warmUpCount:], test.expectedRunCount, "%+v", test)
 	}

@@ -14,7 +14,7 @@ import (
 // This file opens, runs and retires a Dispatcher's queues.
 
 const (
-	// A host that is stopping waits maxLeavingTime for its batches, and then passes their items on.
+	// A host that is stopping waits maxLeavingTime for the batches of a silent worker, and then passes their items on.
 	maxLeavingTime = time.Second
 	// A shard that is not active closes its queue after maxIdleTime without items or workers. The
 	// next one then starts from the latest plan, and not from what this one has measured.
@@ -258,8 +258,11 @@ func (d *Dispatcher) drainStage(now time.Duration, stage *hostedStage) (wakeAt t
 		wakeAt = Never
 	}
 	if now >= wakeAt {
-		for _, visit := range slices.Collect(stage.items.All()) {
-			d.passOn(now, stage, visit)
+		wakeAt = d.pingWorkers(now, stage)
+		for _, worker := range stage.pool.workers {
+			if worker.isSilent {
+				d.passOnBatches(now, stage, worker)
+			}
 		}
 	}
 	if stage.items.Len() > 0 {
@@ -291,6 +294,19 @@ func (d *Dispatcher) handOverQueue(now time.Duration, stage *hostedStage) (wakeA
 func (d *Dispatcher) passOnQueue(now time.Duration, stage *hostedStage) {
 	for _, request := range stage.scheduler.TakeQueued(now) {
 		d.passOn(now, stage, getItem(request))
+	}
+}
+
+func (d *Dispatcher) passOnBatches(now time.Duration, stage *hostedStage, worker *workerLink) {
+	for _, session := range worker.sessions {
+		if session.stage != stage {
+			continue
+		}
+		for _, open := range session.batches {
+			for index := range open.scheduled.Items {
+				d.passOn(now, stage, getItem(open.scheduled.Items[index].Request))
+			}
+		}
 	}
 }
 

@@ -93,7 +93,7 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 		if message.Leave.IsFinal {
 			d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_DEPLOY, "drained")
 		}
-		worker.claimableAt = now + moveInterval // its new shard needs the time to give it a batch
+		worker.claimableAt = now + d.computeClaimDelay(worker.pool)
 		d.endSession(now, worker)
 	case message.Join != nil:
 		d.joinWorker(now, worker, message.Join)

@@ -66,6 +66,8 @@ type host struct {
 	needsAcknowledgement bool
 	verdicts             []*wire.IntentVerdict
 	inventoryState       inventoryState
+	// answeredRound is the last inventory that the host has answered.
+	answeredRound uint64
 }
 
 func (h *host) isResponsive() bool { return h.status != nil && !h.isSilent }

@@ -84,7 +84,7 @@ func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventor
 	if held.Round != l.inventory.round || h.inventoryState != inventoryRequested {
 		return
 	}
-	h.inventoryState = inventoryAnswered
+	h.inventoryState, h.answeredRound = inventoryAnswered, held.Round
 	itemCount := min(len(held.Terms), len(held.Sequences), len(held.Bases))
 	for index := range itemCount {
 		if ahead := index + inventoryPrefetchDistance; ahead < itemCount {
@@ -111,7 +111,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 		delay := lossDelay
 		if r.HasIntent {
 			delay = l.computeIntentLossDelay(r)
-		} else if r.isPostponed && !r.isCancelled {
+		} else if r.isPostponed && !r.isCancelled && !l.mustFailLate(now, r) {
 			delay <<= r.postponedCount
 		}
 		if r.missingAt = min(r.missingAt, now); now >= r.missingAt+delay {
@@ -129,10 +129,14 @@ func (l *Leader) finishInventory(now time.Duration) {
 	}
 }
 
-// computeIntentLossDelay adds the stage's timeout if the host that has the intent of r fell silent, and has not
-// connected again. Unlike one whose link was reset, it may still report a result, or that the request never started.
+// computeIntentLossDelay adds the stage's timeout if a host that may have the intent of r fell silent, and had no part in
+// the last inventory. Unlike one whose link was reset, it may still report a result, or that the request never started.
 func (l *Leader) computeIntentLossDelay(r *Request) time.Duration {
-	if h := r.intentHost; h != nil && h.isSilent && cmp.Or(l.findHost(h.Address), h) == h {
+	mayHoldIntent := func(h *host) bool {
+		return h.answeredRound != l.inventory.round && (r.intentHost == nil || h.Address == r.intentHost.Address)
+	}
+	hasTimedOut := r.intentHost != nil && r.intentHost.isSilent && l.findHost(r.intentHost.Address) == nil
+	if hasTimedOut || slices.ContainsFunc(l.hosts, mayHoldIntent) {
 		return intentLossDelay + wire.FromMicroseconds(l.table.GetStage(r.Route[r.Step]).GetTimeoutUs())
 	}
 	return intentLossDelay

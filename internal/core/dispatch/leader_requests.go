@@ -47,6 +47,8 @@ type Request struct {
 	// isContended means that a copy was dropped because another had the intent.
 	isContended bool
 	isCancelled bool
+	// isResent means that a copy was lost in this term.
+	isResent bool
 	// isPostponed means that a shard has dropped the last copy that was sent, for the postponedCount-th time in this term.
 	isPostponed    bool
 	postponedCount uint8
@@ -181,7 +183,7 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: r.Step, Input: r.Input, Timings: r.Timings,
 		Route: r.Route[r.Step:], Accept: r.Accept, Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
 		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry, Capability: r.Capability,
-		Tier: uint32(admission.SelectTier(r.AdmissionKind)),
+		Tier: uint32(admission.SelectTier(r.AdmissionKind)), IsResent: r.isResent,
 	}
 	writeHistory(work, history)
 	if r.postponedCount > 0 {
@@ -202,6 +204,7 @@ func (l *Leader) resend(now time.Duration, r *Request) {
 		case l.mustFailLate(now, r):
 			l.failAtCheckpoint(r, pb.CodeDeadlineExceeded, "stage %q: "+failLateCause)
 		default:
+			r.isResent = true
 			l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
 		}
 		return

@@ -91,3 +91,24 @@ func TestIntentOfASilentHostLastsForTheTimeoutOfItsStage(t *testing.T) {
 		require.Equal(t, pb.CodeEffectUnknown, l.runWithEmptyInventories(2*intentLossDelay))
 	}
 }
+
+func TestIntentOutlastsAnInventoryThatDidNotAskItsHost(t *testing.T) {
+	for _, isOfEarlierTerm := range []bool{false, true} {
+		l := startLeader("x", "y")
+		l.editChain(func(chain *pb.Chain) { chain.Stages[0].TimeoutUs = time.Minute.Microseconds() })
+		if isOfEarlierTerm {
+			l.Recover(l.now, &Request{Route: []uint32{0}, LoggedState: LoggedState{HasIntent: true}})
+		} else {
+			l.Accept(l.now, &Request{Route: []uint32{0}, Deadline: l.now + time.Minute})
+			l.handleReport(l.now, l.findHost("x"), &wire.Item{Kind: wire.ItemKind_ITEM_KIND_INTENT, Nonce: 1})
+		}
+		l.scripted["x"].isSilent = true
+		require.Empty(t, l.runWithEmptyInventories(2*intentLossDelay))
+		l.runFor(2 * inventoryInterval)
+		l.scripted["x"].isSilent = false
+		l.runFor(idleProbeInterval)
+		l.handleInventory(l.now, l.findHost("y"), &wire.Inventory{Round: l.inventory.round})
+		require.Equal(t, stateDispatched, l.findRequest(RequestID{}).state)
+		require.Equal(t, pb.CodeEffectUnknown, l.runWithEmptyInventories(2*intentLossDelay), "the host does not list it")
+	}
+}

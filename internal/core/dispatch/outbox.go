@@ -17,6 +17,9 @@ const (
 	itemOverheadBytes = 256
 )
 
+// outbox.acknowledgementDelay falls by at most 1/delayDecayDivisor with each acknowledgement.
+const delayDecayDivisor = 8
+
 // outbox keeps the items for one stage or one cell until they are acknowledged. Its size is
 // bounded by admission's byte budget.
 type outbox struct {
@@ -31,7 +34,7 @@ type outbox struct {
 	sentAt       time.Duration
 	// progressAt is when the outbox was last empty or acknowledged.
 	progressAt time.Duration
-	// acknowledgementDelay is the longest time that a transfer waited for the last acknowledgement.
+	// acknowledgementDelay is the longest time that a transfer has lately waited for its acknowledgement.
 	acknowledgementDelay time.Duration
 	// outputBytes sums CountOutputBytes over all items.
 	outputBytes int
@@ -81,7 +84,7 @@ func (o *outbox) markPinged(link LinkID) {
 
 func (o *outbox) acknowledge(now time.Duration, matches func(sentTransfer) bool) {
 	if index := slices.IndexFunc(o.sent, matches); index >= 0 {
-		o.acknowledgementDelay = now - o.sent[index].sentAt
+		o.acknowledgementDelay = max(now-o.sent[index].sentAt, o.acknowledgementDelay-o.acknowledgementDelay/delayDecayDivisor)
 	}
 	o.sent = slices.DeleteFunc(o.sent, func(transfer sentTransfer) bool {
 		if !matches(transfer) {

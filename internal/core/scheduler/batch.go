@@ -29,7 +29,8 @@ type Batch struct {
 	// isHeld means that the worker has not been sent the batch.
 	isHeld     bool
 	escalation escalation
-	hedgeAt    time.Duration
+	// hedgeAt is the time of the next hedges, or of their renewal.
+	hedgeAt time.Duration
 	// The batch became overdue at overdueAt. isWorkerResponsive means that its worker has answered a ping since.
 	overdueAt          time.Duration
 	isWorkerResponsive bool

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 )
@@ -50,18 +49,15 @@ func (s *Stage) dispatchIsolated(now time.Duration, pool *Pool) (retryAt time.Du
 				return retryAt, false
 			}
 		}
-		if first := &(*entries)[0]; pool.needsSilentWorker(first) {
-			overdue := first.request.hedgedBatch
-			if overdue.isWorkerResponsive {
-				heap.Pop(entries)
-				continue
-			}
-			if retryAt := overdue.overdueAt + hedgePingTimeout; now < retryAt {
-				return retryAt, false
-			}
+		if startAt := pool.computeStartTime(&(*entries)[0]); startAt == Never {
+			(*entries)[0].request.hedgeCount--
+			entries.removeFirst() // renewHedges queues it again
+			continue
+		} else if now < startAt {
+			return startAt, false
 		}
 		s.builder.Begin(now, pool.idle[index])
-		entries.fillBatch(&s.builder)
+		entries.fillBatch(now, &s.builder)
 		s.sendBatch(now, batchIsolated, account)
 	}
 }
@@ -195,6 +191,9 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 	worker := batch.Worker
 	if runTime > 0 && (batch.kind == batchIsolated || batch.escalation != escalationNone) {
 		worker.pool.clearSuspects(batch)
+	}
+	if runTime > 0 {
+		worker.pool.clearPauses(now, batch)
 	}
 	isLive, currentItems := s.releaseBatch(batch), 0
 	for i := range batch.Items {

@@ -15,7 +15,7 @@ const (
 	maxRecurrenceInterval = 10 * time.Second
 )
 
-// workerLoss is a worker that has exited, or whose batch is overdue enough to be hedged.
+// workerLoss is a worker that has exited, is paused, or whose batch is overdue enough to be hedged.
 type workerLoss struct {
 	worker *Worker
 	// batch is nil if the worker was idle.
@@ -26,7 +26,11 @@ type workerLoss struct {
 	account *failureAccount
 	// exitedAt is Never while the worker is connected.
 	exitedAt time.Duration
+	// deferred is the first request whose result paused the worker, or nil if the loss is no pause.
+	deferred *Request
 }
+
+func (l *workerLoss) isPause() bool { return l.deferred != nil }
 
 // isMachineFault reports whether the worker was paused, cut off or powered off, which no document causes.
 func (l *workerLoss) isMachineFault() bool {
@@ -44,7 +48,7 @@ type failedBatch struct {
 
 // recordLoss must precede the retries of the worker's requests. It may be repeated.
 func (p *Pool) recordLoss(now time.Duration, worker *Worker) {
-	index := slices.IndexFunc(p.losses, func(loss workerLoss) bool { return loss.worker == worker })
+	index := slices.IndexFunc(p.losses, func(loss workerLoss) bool { return loss.worker == worker && !loss.isPause() })
 	if index < 0 {
 		if worker.isDraining && len(worker.batches) == 0 {
 			return
@@ -102,7 +106,7 @@ func (p *Pool) clearSuspects(finished *Batch) {
 	for index := range p.losses {
 		loss := &p.losses[index]
 		loss.suspects = slices.DeleteFunc(loss.suspects, func(visit visitID) bool { return slices.Contains(visits, visit) })
-		if len(loss.suspects) == 0 {
+		if len(loss.suspects) == 0 && !loss.isPause() {
 			loss.account = nil
 		}
 	}
@@ -110,7 +114,7 @@ func (p *Pool) clearSuspects(finished *Batch) {
 
 // recordAnswer ends the loss of a worker that has answered after all.
 func (p *Pool) recordAnswer(worker *Worker) {
-	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool { return loss.worker == worker })
+	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool { return loss.worker == worker && !loss.isPause() })
 }
 
 // ReplaceExitedWorker reports that a worker of a pool has connected, also if it joins another shard. It
@@ -128,7 +132,9 @@ func (s *Stage) ReplaceExitedWorker(options WorkerOptions) {
 }
 
 func (p *Pool) reviewLosses(now time.Duration) {
-	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool { return now-loss.exitedAt >= maxRestartTime })
+	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool {
+		return now-loss.exitedAt >= maxRestartTime || (loss.isPause() && now >= loss.worker.pausedUntil)
+	})
 	for index := range p.losses {
 		loss := &p.losses[index]
 		if loss.isMachineFault() {
@@ -181,7 +187,7 @@ func (p *Pool) countRunningHedges(account *failureAccount) int {
 
 // countWorkerFaults returns the number of losses that no document has caused.
 func (p *Pool) countWorkerFaults() int {
-	return p.countMatchingLosses(func(loss *workerLoss) bool { return len(loss.suspects) == 0 })
+	return p.countMatchingLosses(func(loss *workerLoss) bool { return len(loss.suspects) == 0 && !loss.isPause() })
 }
 
 // countNominalWorkers includes the workers that are expected to restart.

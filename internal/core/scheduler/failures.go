@@ -29,6 +29,8 @@ type workerFailures struct {
 	unreportedItems int
 	previousStreak  int
 	hadFailed       bool
+	// hasRequeuedItem means that the batch has failed without cost to a request.
+	hasRequeuedItem bool
 }
 
 // isHealthy reports whether the worker's last batch had any success.
@@ -62,7 +64,7 @@ func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
 	}
 	if excess := failures.streak - toleratedFailures; excess > 0 && failures.batch.isWorkerTest {
 		limit := maxFailureBackoff
-		if s.isAtMostOnce() {
+		if s.isAtMostOnce() && !failures.hasRequeuedItem {
 			limit = maxAtMostOnceBackoff
 		}
 		failures.suspendedUntil, worker.health.rampStep = now+min(minFailureBackoff<<min(excess-1, fullRamp), limit), 0

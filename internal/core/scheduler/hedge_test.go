@@ -79,3 +79,49 @@ func TestRequestWhoseHedgeOutlivesItsBatchCanBeDeleted(t *testing.T) {
 	require.False(t, stage.HasQueued())
 	require.Zero(t, stage.queuedCount)
 }
+
+func TestWorkerWithAnOverdueBatchCountsWhileItAnswers(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(1))
+	c.enqueue(time.Second, 1).poison = poisonHang
+	c.advance(2 * time.Second)
+	require.Zero(t, c.scheduler.Stage(0).Summarize(c.now).record.Queue.Workers)
+	c.workers[0].handle.MarkResponsive()
+	require.EqualValues(t, 1, c.scheduler.Stage(0).Summarize(c.now).record.Queue.Workers)
+}
+
+func TestHedgeThatEndsWithoutAResultIsReplaced(t *testing.T) {
+	afterCompletion := func(report func(*Stage, time.Duration, *Request)) func(*Stage, time.Duration, *Batch) {
+		return func(stage *Stage, now time.Duration, hedge *Batch) {
+			stage.CompleteBatch(now, hedge, 0, 0)
+			report(stage, now, hedge.Items[0].Request)
+		}
+	}
+	for name, endHedge := range map[string]func(*Stage, time.Duration, *Batch){
+		"deferred": afterCompletion((*Stage).Defer), "not started": afterCompletion((*Stage).Requeue), "revoked": (*Stage).ConfirmRevocation,
+		"lost": func(stage *Stage, now time.Duration, hedge *Batch) { stage.RemoveWorker(now, hedge.Worker) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newWarmCell(t, "", newTestStage(5))
+			request := c.enqueue(time.Second, 1)
+			c.scheduleNextBatch()
+			hedge := c.scheduleNextBatch()
+			endHedge(c.scheduler.Stage(0), c.now, hedge)
+			c.scheduleNextBatch()
+			require.Less(t, c.now, request.Deadline)
+		})
+	}
+}
+
+func TestWithheldHedgeRunsOnceAFurtherWorkerJoins(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(2))
+	stage := c.scheduler.Stage(0)
+	c.enqueue(time.Second, 1).isLarge = true
+	first := c.scheduleNextBatch()
+	for end := c.now + time.Second; c.now < end; c.now += ms {
+		require.Empty(t, stage.Schedule(c.now).Batches)
+		first.Worker.MarkResponsive()
+	}
+	c.addWorker(WorkerOptions{})
+	c.scheduleNextBatch()
+	require.True(t, first.IsLive())
+}

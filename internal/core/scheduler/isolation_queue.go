@@ -101,7 +101,7 @@ func (q *isolationQueue) takeAll() (requests []*Request) {
 		if entry := q.ranks[rank][0]; !entry.isHedge {
 			requests = append(requests, entry.request)
 		}
-		heap.Pop(&q.ranks[rank])
+		q.ranks[rank].removeFirst()
 	}
 	return requests
 }
@@ -117,16 +117,22 @@ func (h *isolationHeap) dropStale() bool {
 	return len(*h) > 0
 }
 
-func (h *isolationHeap) fillBatch(builder *BatchBuilder) {
+// removeFirst removes an entry that is not stale.
+func (h *isolationHeap) removeFirst() {
+	(*h)[0].request.hasQueuedHedge = false
+	heap.Pop(h)
+}
+
+func (h *isolationHeap) fillBatch(now time.Duration, builder *BatchBuilder) {
 	stage := builder.worker.pool.stage
 	for h.dropStale() {
 		entry := (*h)[0]
 		splits := entry.request.LostAttempts + int(entry.request.hedgeCount)
 		builder.LimitCount(max(stage.maxBatch>>(isolationSplitBits*splits), 1))
-		if !builder.HasRoomFor(entry.request) {
+		if !builder.HasRoomFor(entry.request) || now < builder.worker.pool.computeStartTime(&entry) {
 			return
 		}
-		heap.Pop(h)
+		h.removeFirst()
 		builder.Add(entry.request)
 		if !entry.isHedge {
 			stage.recordDequeue(entry.request)

@@ -111,6 +111,8 @@ type stageMeters struct {
 	workSum, deadlineWorkSum float64
 	streamWork               streamWork
 	classes                  [classCount]classActivity
+	// sizeSum covers the documents of totals.Requests.
+	sizeSum float64
 	// arrivedAt is the time of the last Enqueue. Classes expire by it, so a plan outlasts a time without traffic.
 	arrivedAt time.Duration
 

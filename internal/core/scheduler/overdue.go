@@ -28,10 +28,6 @@ const (
 	// maxLastWorkerHedge is the longest batch that is hedged on a stage's last
 	// usable worker. A longer one may be a large document that would block it too.
 	maxLastWorkerHedge = 250 * time.Millisecond
-	// hedgePingTimeout is how long a hedge waits for the overdue worker's answer, if that decides whether it runs.
-	hedgePingTimeout = 50 * time.Millisecond
-	// maxLiveAttempts bounds the workers that one request can occupy while it runs alone.
-	maxLiveAttempts = 3
 	// maxStallAllowance bounds the time that the caller gets to catch up after a stall.
 	maxStallAllowance = 50 * time.Millisecond
 	// A batch that is overdue by minSilentDelay and by silentRunTimes of its predicted
@@ -53,7 +49,7 @@ func nextEscalationAt(batch *Batch) time.Duration {
 		return Never
 	}
 	stage := batch.Worker.pool.stage
-	abandonAt := batch.expectedAt - batch.Predicted + batch.timeout + timeoutGrace
+	abandonAt := batch.computeAbandonTime()
 	switch batch.escalation {
 	case escalationNone:
 		delay := overdueDeviations*(batch.deviation+stage.dispatchLatency.deviation()) + minOverdueDelay
@@ -61,10 +57,14 @@ func nextEscalationAt(batch *Batch) time.Duration {
 	case escalationRevoked:
 		return max(min(batch.hedgeAt, abandonAt), batch.graceDeadline)
 	case escalationHedged:
-		return abandonAt
+		return min(batch.hedgeAt, abandonAt)
 	default:
 		return Never
 	}
+}
+
+func (b *Batch) computeAbandonTime() time.Duration {
+	return b.expectedAt - b.Predicted + b.timeout + timeoutGrace
 }
 
 // allowForStall postpones the escalation of every running batch if Schedule comes
@@ -104,7 +104,7 @@ func (s *Stage) escalate(now time.Duration, worker *Worker) {
 		pool.recordLoss(now, worker)
 		switch {
 		case pool.stage.isAtMostOnce() || batch.hedgeAt > now || couldBlockLastWorker(batch):
-			batch.escalation = escalationHedged
+			batch.escalation, batch.hedgeAt = escalationHedged, Never
 		case batch.kind != batchRegular || (worker.IsCanary() && s.canary.hasStableWorkers) || pool.takeHedgeCredit():
 			// The other kinds are charged to their stream, and a canary's selection bounds its hedges.
 			batch.escalation = escalationHedged
@@ -115,6 +115,10 @@ func (s *Stage) escalate(now time.Duration, worker *Worker) {
 			batch.isSilent = batch.isLongOverdue(now)
 		}
 	default:
+		if now < batch.computeAbandonTime() {
+			renewHedges(now, batch)
+			return
+		}
 		batch.escalation = escalationAbandoned
 		s.abandonBatches(now, worker)
 	}
@@ -153,48 +157,6 @@ func (s *Stage) requeuePrefetched(now time.Duration, worker *Worker) {
 	for _, batch := range worker.batches[1:] {
 		s.withdrawAttempts(batch, func(request *Request) { s.requeueUnlessLive(now, request) })
 	}
-}
-
-func hedgeBatch(now time.Duration, batch *Batch) {
-	stage := batch.Worker.pool.stage
-	for i := range batch.Items {
-		item := &batch.Items[i]
-		if !batch.isReleased && item.isCurrent() && stage.canRetry(item.Request) && (len(batch.Items) > 1 || item.Request.liveAttempts < maxLiveAttempts) {
-			item.Request.hedgedBatch = batch
-			stage.queueHedge(now, item.Request)
-		}
-	}
-}
-
-func (s *Stage) queueHedge(now time.Duration, request *Request) {
-	request.hedgeCount++
-	target := s.assignPool(now, request)
-	target.isolate(now, request, true)
-	target.requestDispatch()
-}
-
-// MarkResponsive reports that the worker has answered a ping.
-func (w *Worker) MarkResponsive() {
-	if len(w.batches) > 0 && w.batches[0].escalation != escalationNone {
-		w.batches[0].isWorkerResponsive = true
-		w.pool.requestDispatch()
-	}
-}
-
-// needsSilentWorker reports whether entry is a hedge that may run only if the overdue worker does not answer. If it does, a
-// document is probably the cause, and must get neither the pool's last worker nor, once it runs alone, a third.
-func (p *Pool) needsSilentWorker(entry *isolatedRequest) bool {
-	overdue := entry.request.hedgedBatch
-	if !entry.isHedge || overdue.Worker.pool != p {
-		return false
-	}
-	availableCount := 0
-	for _, worker := range p.workers {
-		if worker.isUsable && (len(worker.batches) == 0 || worker.batches[0].escalation == escalationNone) {
-			availableCount++
-		}
-	}
-	return availableCount <= 1 || (len(overdue.Items) == 1 && entry.request.liveAttempts > 1)
 }
 
 func (p *Pool) takeHedgeCredit() bool {

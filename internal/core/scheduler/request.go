@@ -27,6 +27,8 @@ type Request struct {
 	LostAttempts, FailedAttempts int
 	// WasPostponed means that a worker could not reach the object store for the request. A canary treats it as a retry.
 	WasPostponed bool
+	// IsCancelled means that the request only waits for its running attempts, so no hedge of it starts.
+	IsCancelled bool
 	// History comes from the previous stage, and is ready for the next one once the request is in a batch.
 	History History
 
@@ -40,8 +42,14 @@ type Request struct {
 	attempts, liveAttempts, hedgeCount int32
 	// requeueCount counts the times that the request was left without a live attempt.
 	requeueCount int32
+	// declinedCount counts the calls of Decline since Enqueue.
+	declinedCount int32
 	// hedgedBatch is the overdue batch of the latest hedge.
 	hedgedBatch *Batch
+	// hasQueuedHedge means that an isolation queue has a hedge that is not stale.
+	hasQueuedHedge bool
+	// isLarge means that the document is far larger than those before it.
+	isLarge bool
 	// class is the deadline class.
 	class uint8
 
@@ -107,7 +115,8 @@ func (s *Stage) Enqueue(now time.Duration, request *Request) {
 	request.costVariance, request.modeCost = prediction.Variance, prediction.ModeCost
 	request.class = computeClassIndex(getNominalDeadline(s.chain, request.Stream, request.History.TotalTime))
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
-	request.enqueuedAt, request.stageDeadline = now, request.Deadline
+	request.enqueuedAt, request.stageDeadline, request.declinedCount = now, request.Deadline, 0
+	s.classifySize(request)
 	s.beginVisit(request)
 	s.pushRequest(now, request)
 	s.measureArrival(now, request)
@@ -153,7 +162,7 @@ func (s *Stage) DeleteQueued(matches func(*Request) bool) {
 func (s *Stage) beginVisit(request *Request) {
 	s.lastVisit++
 	request.visit = visitID{s, s.lastVisit}
-	request.liveAttempts, request.hedgeCount = 0, 0
+	request.liveAttempts, request.hedgeCount, request.hasQueuedHedge = 0, 0, false
 	request.lastWorker = nil
 }
 
@@ -172,7 +181,7 @@ func (p *Pool) isQuarantined(now time.Duration, stream int) bool {
 // push puts request in the queue that its attempt counts call for.
 func (p *Pool) push(now time.Duration, request *Request) {
 	switch {
-	case request.LostAttempts > 0:
+	case request.LostAttempts > 0 || request.declinedCount > 0:
 		p.isolate(now, request, false)
 	case p.isQuarantined(now, request.Stream):
 		account := p.accountOfStream[request.Stream]

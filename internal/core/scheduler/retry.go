@@ -17,7 +17,6 @@ func (s *Stage) Retry(now time.Duration, request *Request) {
 		request.FailedAttempts++
 	}
 	s.retryOrFail(now, request)
-	s.replaceHedge(now, request, failures.batch)
 }
 
 // MarkInDoubt reports, after CompleteBatch, that the attempt of request is in doubt
@@ -31,15 +30,6 @@ func (s *Stage) MarkInDoubt(now time.Duration, request *Request) {
 		failures.batch.Worker.pool.attributeRecurrence(now, failures.batch)
 	}
 	s.loseAttempt(now, request, kind, failures.batch.isDoubtAttributable() && !isWorkerAtFault)
-	s.replaceHedge(now, request, failures.batch)
-}
-
-// replaceHedge hedges request again if failed was its latest attempt, since the overdue ones may never
-// return. It leaves one of Stage.max_attempts for each of them.
-func (s *Stage) replaceHedge(now time.Duration, request *Request, failed *Batch) {
-	if request.liveAttempts > 0 && failed.escalation < escalationHedged && request.FailedAttempts+int(request.liveAttempts) < s.maxAttempts {
-		s.queueHedge(now, request)
-	}
 }
 
 // resumeVisit reopens the visit of a request whose item has failed, and returns the
@@ -158,6 +148,7 @@ func (s *Stage) failRequest(request *Request) {
 func (s *Stage) requeueUnlessLive(now time.Duration, request *Request) {
 	if request.liveAttempts == 0 {
 		request.requeueCount++
+		request.hasQueuedHedge = false
 		s.pushRequest(now, request)
 	}
 }

@@ -71,8 +71,7 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 	}
 	queue.Burst, queue.Surplus = s.surplus.tiers[TierBurst], s.surplus.tiers[TierSurplus]
 	for _, pool := range s.pools {
-		// Only admitted requests can show that a broken worker has recovered.
-		if queue.Workers == 0 && slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.failures.isBroken() }) {
+		if queue.Workers == 0 && slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.isExpectedBack(now) }) {
 			queue.Workers = 1
 		}
 		late, shed := pool.queue.SumLateWork(now)
@@ -87,6 +86,12 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 		Measured: s.takeMeasurements(), Queue: queue, Totals: s.totals,
 		LogPrice: s.plan.LogPrice, OutcomeDelays: s.plan.chain.OutcomeDelays,
 	}}
+}
+
+// isExpectedBack reports whether an unusable worker keeps its stage available. Only admitted requests can show
+// that a broken one has recovered. One that is paused, or that answers during an overdue batch, is only busy.
+func (w *Worker) isExpectedBack(now time.Duration) bool {
+	return w.failures.isBroken() || now < w.pausedUntil || (!w.isDraining && len(w.batches) > 0 && w.batches[0].isWorkerResponsive)
 }
 
 // MarshalBinary encodes a version byte, a fixed-size record and the cost model.

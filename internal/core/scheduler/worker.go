@@ -45,6 +45,8 @@ type Worker struct {
 	batches               []*Batch
 	isDraining, isRemoved bool
 	isUnreachable         bool
+	// The worker's service takes no calls before pausedUntil.
+	pausedUntil time.Duration
 	// isUsable means that the worker is expected to take further batches.
 	isUsable bool
 	// isHealthy means that it is usable and that its last batch had any success.
@@ -86,7 +88,7 @@ func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 	options.Stage = s.index
 	pool := s.selectWorkerPool(options)
 	worker := &Worker{
-		WorkerOptions: options, pool: pool, timerIndex: -1, versionFactor: 1,
+		WorkerOptions: options, pool: pool, timerIndex: -1, versionFactor: 1, pausedUntil: -Never,
 		profile: s.model.ProfileOf(options.Version),
 	}
 	worker.health = newWorkerHealth(now, pool, worker.profile)
@@ -141,7 +143,7 @@ func (s *Stage) updateWorker(now time.Duration, worker *Worker) {
 }
 
 func (w *Worker) updateAvailability(now time.Duration) {
-	isUsable := !w.isRemoved && !w.isDraining && !w.failures.isBroken() &&
+	isUsable := !w.isRemoved && !w.isDraining && !w.failures.isBroken() && now >= w.pausedUntil &&
 		(len(w.batches) == 0 || w.batches[0].escalation < escalationHedged && !w.batches[0].isSilent)
 	updateCount(&w.pool.stage.usableWorkers, &w.isUsable, isUsable)
 	if isHealthy := isUsable && w.failures.isHealthy(); isHealthy != w.isHealthy {
@@ -175,6 +177,8 @@ func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Du
 	switch {
 	case w.isRemoved || w.isDraining:
 		return nil, Never
+	case now < w.pausedUntil:
+		return nil, w.pausedUntil
 	case now < w.failures.suspendedUntil:
 		return nil, w.failures.suspendedUntil
 	case len(w.batches) == 0 && health.isStraggler && now < health.probeAt:
@@ -195,7 +199,7 @@ func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Du
 func (w *Worker) canPrefetch() bool {
 	stage, running, depth := w.pool.stage, w.batches[0], maxBatchesInFlight
 	if stage.isAtMostOnce() {
-		depth = 2 // every batch in flight is in doubt if the worker is lost
+		depth = 2 // the caller holds the second batch, and only requests its intents
 	}
 	return len(w.batches) < depth && running.escalation == escalationNone && running.kind == batchRegular &&
 		w.startDeviation() <= maxPrefetchDeviation*stage.medianLatency.value() && w.takesFullBatches()

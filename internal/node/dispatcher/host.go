@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// drainTimeout bounds the wait for other nodes, from the end of the last at_most_once batch.
+	// drainTimeout bounds the wait for other nodes, from the end of the last batch.
 	drainTimeout = 15 * time.Second
 	pollInterval = 5 * time.Millisecond
 )
@@ -90,7 +90,7 @@ func (h *Host) Leave() {
 // nodes have the results. Call it after Leave.
 func (h *Host) Drain(ctx context.Context) {
 	h.waitUntil(ctx, dispatch.Never, func(now time.Duration, core *dispatch.Dispatcher) bool {
-		return core.IsDrained(now) || !core.HasAtMostOnceBatch()
+		return core.IsDrained(now) || !core.HasBatch()
 	})
 	h.waitUntil(ctx, drainTimeout, func(now time.Duration, core *dispatch.Dispatcher) bool { return core.IsDrained(now) })
 }

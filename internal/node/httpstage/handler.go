@@ -143,6 +143,13 @@ func (h *Handler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.
 	if model, isModel := h.protocol.(*inferenceProtocol); isModel {
 		model.confirmMisfits(ctx, h, results)
 	}
+	// A response can coincide with the timeout. Without ErrItemTimeout, the worker would then exit.
+	hasTimedOut := func(result stage.Result) bool {
+		return errors.Is(result.Err, stage.ErrItemTimeout) || errors.Is(result.Err, context.DeadlineExceeded)
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) && !slices.ContainsFunc(results, hasTimedOut) {
+		return slices.Repeat([]stage.Result{{Err: h.markInDoubt(stage.ErrItemTimeout)}}, len(items)), nil
+	}
 	return results, err
 }
 

@@ -240,3 +240,24 @@ func TestOversizeOutputLeavesTheOtherResults(t *testing.T) {
 	handler, _ := startService(t, 1, respondWith(`{"results": [{"output": "`+strings.Repeat("A", 4<<20)+`"}, {"output": "b3V0"}]}`))
 	require.Equal(t, "out", describeResults(t, handler, "", "")[1])
 }
+
+// expiringProtocol decodes a response until ctx has expired.
+type expiringProtocol struct {
+	protocol
+	expired <-chan struct{}
+}
+
+func (p expiringProtocol) decodeResponse(received *response, results []*stage.Result) error {
+	<-p.expired
+	return p.protocol.decodeResponse(received, results)
+}
+
+func TestResponseAtTheTimeoutIsAnItemTimeout(t *testing.T) {
+	handler, _ := startService(t, 1, respondWith(`{"results": [{"output": ""}]}`))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	handler.protocol = expiringProtocol{handler.protocol, ctx.Done()}
+	results, err := handler.HandleBatch(ctx, make([]stage.Item, 1))
+	require.NoError(t, err)
+	require.ErrorIs(t, results[0].Err, stage.ErrItemTimeout)
+}

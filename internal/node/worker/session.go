@@ -24,6 +24,7 @@ type session struct {
 	peers     *transport.PeerSet
 	stop      context.CancelCauseFunc
 	startTime time.Time
+	pauses    pauseDetector
 
 	mutex sync.Mutex
 	// changed is signalled when the runner may have something to do.

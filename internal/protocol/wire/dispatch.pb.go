@@ -743,7 +743,9 @@ type Item struct {
 	// That of the Accept. A leader drops a report with another.
 	Capability uint64 `protobuf:"fixed64,23,opt,name=capability,proto3" json:"capability,omitempty"`
 	// Only in a stream with fail_late: how long after due_clock_us the deadline passes.
-	TransitUs     int64 `protobuf:"varint,24,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
+	TransitUs int64 `protobuf:"varint,24,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
+	// An earlier copy was lost, perhaps on a link that drops packets. So workers do not forward this one, which nothing would acknowledge.
+	IsResent      bool `protobuf:"varint,41,opt,name=is_resent,json=isResent,proto3" json:"is_resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -951,6 +953,13 @@ func (x *Item) GetTransitUs() int64 {
 		return x.TransitUs
 	}
 	return 0
+}
+
+func (x *Item) GetIsResent() bool {
+	if x != nil {
+		return x.IsResent
+	}
+	return false
 }
 
 // IntentVerdict answers one ITEM_KIND_INTENT. It grants only once the intent has committed.
@@ -1579,7 +1588,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\x123\n" +
-	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"\xf5\x05\n" +
+	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"\x92\x06\n" +
 	"\x04Item\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.vireo.wire.ItemKindR\x04kind\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -1611,7 +1620,8 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"capability\x18\x17 \x01(\x06R\n" +
 	"capability\x12\x1d\n" +
 	"\n" +
-	"transit_us\x18\x18 \x01(\x03R\ttransitUs\"t\n" +
+	"transit_us\x18\x18 \x01(\x03R\ttransitUs\x12\x1b\n" +
+	"\tis_resent\x18) \x01(\bR\bisResent\"t\n" +
 	"\rIntentVerdict\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +

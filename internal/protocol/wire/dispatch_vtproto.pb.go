@@ -584,6 +584,18 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsResent {
+		i--
+		if m.IsResent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Tier != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tier))
 		i--
@@ -1658,6 +1670,9 @@ func (m *Item) SizeVT() (n int) {
 	}
 	if m.Tier != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Tier))
+	}
+	if m.IsResent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3932,6 +3947,26 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsResent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsResent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

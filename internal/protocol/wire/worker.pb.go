@@ -1066,8 +1066,12 @@ type BatchResult struct {
 	SkipTargets []string `protobuf:"bytes,15,rep,name=skip_targets,json=skipTargets,proto3" json:"skip_targets,omitempty"`
 	// The indexes of the items that failed because of Batch.fail_late_us.
 	ExpiredItems []uint32 `protobuf:"varint,16,rep,packed,name=expired_items,json=expiredItems,proto3" json:"expired_items,omitempty"`
-	// An item is in doubt because the connection to the handler's service broke, as in a crash.
+	// An item is in doubt because the connection to the handler's service broke, as in a crash, or the worker was paused.
 	IsServiceLost bool `protobuf:"varint,17,opt,name=is_service_lost,json=isServiceLost,proto3" json:"is_service_lost,omitempty"`
+	// The handler was called and started no item, although it is ready and asked for no delay.
+	IsDeclined bool `protobuf:"varint,18,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	// The time for which the worker will start no item, because its service has asked for a delay.
+	BackoffUs     int64 `protobuf:"varint,19,opt,name=backoff_us,json=backoffUs,proto3" json:"backoff_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,6 +1190,20 @@ func (x *BatchResult) GetIsServiceLost() bool {
 	return false
 }
 
+func (x *BatchResult) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
+}
+
+func (x *BatchResult) GetBackoffUs() int64 {
+	if x != nil {
+		return x.BackoffUs
+	}
+	return 0
+}
+
 var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
@@ -1274,7 +1292,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"isToLeader\x12\x18\n" +
 	"\aindexes\x18\x04 \x03(\rR\aindexes\x12&\n" +
 	"\x05items\x18\x05 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12\x19\n" +
-	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\x84\x03\n" +
+	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\xc4\x03\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
@@ -1288,7 +1306,11 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0eentered_stages\x18\t \x03(\rR\renteredStages\x12!\n" +
 	"\fskip_targets\x18\x0f \x03(\tR\vskipTargets\x12#\n" +
 	"\rexpired_items\x18\x10 \x03(\rR\fexpiredItems\x12&\n" +
-	"\x0fis_service_lost\x18\x11 \x01(\bR\risServiceLost*\x90\x02\n" +
+	"\x0fis_service_lost\x18\x11 \x01(\bR\risServiceLost\x12\x1f\n" +
+	"\vis_declined\x18\x12 \x01(\bR\n" +
+	"isDeclined\x12\x1d\n" +
+	"\n" +
+	"backoff_us\x18\x13 \x01(\x03R\tbackoffUs*\x90\x02\n" +
 	"\n" +
 	"ItemStatus\x12\x19\n" +
 	"\x15ITEM_STATUS_SUCCEEDED\x10\x00\x12\x15\n" +

@@ -982,6 +982,25 @@ func (m *BatchResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackoffUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackoffUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.IsDeclined {
+		i--
+		if m.IsDeclined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsServiceLost {
 		i--
 		if m.IsServiceLost {
@@ -1549,6 +1568,12 @@ func (m *BatchResult) SizeVT() (n int) {
 	}
 	if m.IsServiceLost {
 		n += 3
+	}
+	if m.IsDeclined {
+		n += 3
+	}
+	if m.BackoffUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackoffUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4620,6 +4645,45 @@ func (m *BatchResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsServiceLost = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeclined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeclined = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackoffUs", wireType)
+			}
+			m.BackoffUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackoffUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

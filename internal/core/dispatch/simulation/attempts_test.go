@@ -15,6 +15,11 @@ type batchKey struct {
 	epoch, id uint64
 }
 
+type sentBatchKey struct {
+	sender *machine
+	id     uint64
+}
+
 // singleItemBatch is kept until its result reaches its shard within the stage's timeout.
 type singleItemBatch struct {
 	sentAt time.Duration
@@ -25,20 +30,34 @@ type singleItemBatch struct {
 
 // observeBatch accepts a nil link and a nil batch.
 func (w *world) observeBatch(link *endpoint, sent *wire.Batch) {
-	if link != nil && len(sent.GetAccepts()) == 1 {
+	if link == nil || sent == nil {
+		return
+	}
+	w.unansweredBatches[sentBatchKey{link.process.machine, sent.Id}] = sent.Accepts
+	if len(sent.Accepts) == 1 {
 		w.singleItemBatches[batchKey{link.peer.process, sent.Epoch, sent.Id}] = &singleItemBatch{sentAt: w.now}
 	}
 }
 
+func (w *world) isInUnansweredBatch(r *request, sender *machine) bool {
+	for key, accepts := range w.unansweredBatches {
+		if key.sender == sender && slices.ContainsFunc(accepts, func(accept []byte) bool { return w.findRequest(accept) == r }) {
+			return true
+		}
+	}
+	return false
+}
+
 func (w *world) observeStart(s *session, started *wire.Batch) {
-	s.worker.batchStartedAt = w.now
 	if batch := w.singleItemBatches[batchKey{s.process, started.Epoch, started.Id}]; batch != nil {
 		batch.request, batch.unitIndex = w.findRequest(started.Accepts[0]), s.worker.unitIndex
 	}
 }
 
-// observeResult accepts a nil result.
-func (w *world) observeResult(link *endpoint, result *wire.BatchResult) {
+// observeAnswer takes any message that a host receives from a worker.
+func (w *world) observeAnswer(link *endpoint, received *wire.FromWorker) {
+	result := received.Result
+	delete(w.unansweredBatches, sentBatchKey{link.process.machine, max(result.GetId(), received.RevokedBatch)})
 	key := batchKey{link.peer.process, result.GetEpoch(), result.GetId()}
 	if batch := w.singleItemBatches[key]; batch != nil && w.now-batch.sentAt < stageTimeout {
 		delete(w.singleItemBatches, key)

@@ -32,7 +32,7 @@ func (w *world) checkAbort(r *request, outcome *wire.Item, step int) {
 
 // checkRunAfterAbort allows only a copy that a fault had hidden to run, and no at_most_once stage.
 func (w *world) checkRunAfterAbort(r *request, stage *pb.Stage) {
-	if r.abortCode != "" && (w.level != levelAll || isAtMostOnce(stage)) {
+	if r.abortCode != "" && (w.level != levelAll || w.hasOnlySlowHandlers || isAtMostOnce(stage)) {
 		w.reportViolation("run_after_abort", "%s runs %s after the outcome %q", stage.Name, r.name, r.abortCode)
 	}
 }

@@ -92,7 +92,7 @@ func (h *host) serveLink(end *endpoint) {
 
 func (h *host) serveWorker(end *endpoint) {
 	listen(end, func(received *wire.FromWorker) {
-		h.world.observeResult(end, received.Result)
+		h.world.observeAnswer(end, received)
 		h.core.HandleWorkerMessage(h.getTime(), end.id, received)
 		for _, m := range h.members {
 			if m.leader != nil {

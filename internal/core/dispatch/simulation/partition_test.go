@@ -11,9 +11,7 @@ const (
 	linkTimeout = 5 * time.Second
 	// maxPartitionLatency bounds the time that a request takes once the cluster has adapted to a partition.
 	maxPartitionLatency = 2 * time.Second
-	// maxBacklogGap is the longest time between two batches of a worker whose stage has a backlog.
-	maxBacklogGap = 250 * time.Millisecond
-	partitionTime = loadTime + linkTimeout + maxRecoveryTime + 3*maxPartitionLatency
+	partitionTime       = loadTime + linkTimeout + maxRecoveryTime + 3*maxPartitionLatency
 )
 
 // checkProgressInPartition cuts any of the links of some nodes, in either direction, and requires
@@ -76,23 +74,23 @@ func runOnDedicatedHosts(t *testing.T, run func(*world) error) {
 	}
 }
 
-// checkProgressWithoutWorkers cuts one host off from all workers, in one or both directions. Its
+// checkProgressWithoutWorkers cuts one host off from the workers that match, in one or both directions. Its
 // requests must not wait for the timeout of those links.
-func (w *world) checkProgressWithoutWorkers() {
+func (w *world) checkProgressWithoutWorkers(matches func(*worker) bool) {
 	w.runUntil(w.now + w.drawDuration(loadTime/2, loadTime))
 	w.faultCount++
 	isolated, direction := drawElement(w, w.nodes), w.random.IntN(3)
 	isolated.recordOutage(partitionTime + maxRedialDelay)
 	for _, k := range w.workers {
-		w.blockLinks(isolated.machine, k.machine, direction, partitionTime)
+		if matches(k) {
+			w.blockLinks(isolated.machine, k.machine, direction, partitionTime)
+		}
 	}
 	w.runUntil(w.now + maxPartitionLatency)
-	// A backlog may take longer. The links stay open meanwhile.
-	w.waitUntil(w.now+maxRecoveryTime, func() bool {
-		return !slices.ContainsFunc(w.workers, func(k *worker) bool { return w.now-k.batchStartedAt < maxBacklogGap })
-	})
-	// A request with an intent or a cancellation waits for a batch that may be running.
-	isOverdue := func(r *request) bool { return isUnfinished(r) && !r.logged.HasIntent && !r.isCancelRequested }
+	// Only the answer to a batch shows whether it has started, which an intent and a cancellation wait for.
+	isOverdue := func(r *request) bool {
+		return isUnfinished(r) && (!w.isInUnansweredBatch(r, isolated.machine) || (!r.logged.HasIntent && !r.isCancelRequested))
+	}
 	if index := slices.IndexFunc(w.requests, isOverdue); index >= 0 {
 		w.reportViolation("no_progress", "%s is still at step %d", w.requests[index].name, w.requests[index].logged.Step)
 	}
@@ -100,13 +98,23 @@ func (w *world) checkProgressWithoutWorkers() {
 }
 
 func TestHostWithoutWorkers(t *testing.T) {
+	runWithoutWorkers(t, func(*worker) bool { return true })
+}
+
+// The host may still reach the workers of the next stage, so the outputs that are forwarded to it are lost.
+func TestHostWithoutTheWorkersOfTheFirstStage(t *testing.T) {
+	runWithoutWorkers(t, func(k *worker) bool { return k.unitIndex == 0 })
+}
+
+func runWithoutWorkers(t *testing.T, matches func(*worker) bool) {
+	t.Helper()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/10; seed++ {
 		w := newWorld(seed)
 		w.level = levelAll
 		if *traceEvents {
 			w.traceOutput = t.Output()
 		}
-		err := w.runScenario(w.checkProgressWithoutWorkers)
+		err := w.runScenario(func() { w.checkProgressWithoutWorkers(matches) })
 		if err != nil {
 			t.Errorf("seed %d violates %v", seed, err)
 		}

@@ -25,6 +25,9 @@ const (
 	behaviorCrash
 	// behaviorSkip skips to skipTarget at oddStep, every time.
 	behaviorSkip
+	// behaviorDeclined never starts at the unit of oddStep. behaviorDelayed does once it has paused three workers.
+	behaviorDeclined
+	behaviorDelayed
 )
 
 var oddStatuses = []wire.ItemStatus{
@@ -122,7 +125,7 @@ func (w *world) drawBehavior() behavior {
 		return behaviorRandom
 	case isFaulty && w.drawChance(0.01):
 		return behaviorSlow
-	case isFaulty && w.drawChance(0.002):
+	case isFaulty && !w.hasOnlySlowHandlers && w.drawChance(0.002):
 		return behaviorCrash
 	}
 	return behaviorSuccess

@@ -18,9 +18,8 @@ const forgedOutput = "forged"
 // worker is a machine that runs one unit of the chain.
 type worker struct {
 	*machine
-	unitIndex      int
-	batchStartedAt time.Duration
-	version        string
+	unitIndex int
+	version   string
 	// session is nil while the process is down.
 	session *session
 }
@@ -34,6 +33,8 @@ type session struct {
 	isRunning bool
 	// refusesBatch means that the handler is unavailable for the next batch.
 	refusesBatch bool
+	// revokedBatches holds the IDs that the worker has reported as revoked on each link.
+	revokedBatches map[*endpoint][]uint64
 }
 
 func (k *worker) start() {
@@ -43,7 +44,7 @@ func (k *worker) start() {
 	if unit.Count > 1 {
 		hello.Members = unit.ListMemberNames(w.table.Chain)
 	}
-	s := &session{worker: k, core: replica.NewSession[*endpoint](hello, w.listLogAddresses(), nil)}
+	s := &session{worker: k, revokedBatches: map[*endpoint][]uint64{}, core: replica.NewSession[*endpoint](hello, w.listLogAddresses(), nil)}
 	s.process, k.session = k.newProcess(s.takeOutput), s
 	s.peers = &peerSet{process: s.process, serve: func(target *node, local, remote *endpoint) {
 		target.host.serveWorker(remote)
@@ -112,6 +113,9 @@ func (s *session) sendMessages() {
 		w.counters["forwarded items"] += len(send.Message.Transfer.GetItems())
 		w.counters["reports from workers"] += len(send.Message.Reports.GetItems())
 		send.Link.send(send.Message)
+		if id := send.Message.RevokedBatch; id != 0 {
+			s.revokedBatches[send.Link] = append(s.revokedBatches[send.Link], id)
+		}
 		if w.level == levelAll && (send.Message.Transfer != nil || send.Message.Reports != nil) && w.drawChance(0.2) {
 			s.forgeReport(send.Link, cmp.Or(send.Message.Transfer, send.Message.Reports).Items[0])
 		}
@@ -133,10 +137,16 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 	runTime := w.drawDuration(2000*time.Microsecond, 2200*time.Microsecond) + time.Duration(len(batch.Accepts))*500*time.Microsecond
 	crashes := false
 	w.observeStart(s, batch.Batch)
+	if slices.Contains(s.revokedBatches[batch.GetLink()], batch.Id) {
+		w.reportViolation("revoked_batch_runs", "%s runs batch %d, which it has reported as revoked", s.name, batch.Id)
+	}
 	for index, accept := range batch.Accepts {
 		r, data := w.findRequest(accept), string(batch.Inputs[index])
 		w.trace("%s runs attempt %d of %s on %q", s.name, batch.Attempts[index], r.name, data)
 		w.checkCanaryExecution(s.worker, r)
+		if w.declineItem(r, s.worker.unitIndex, result, index) {
+			continue
+		}
 		for member := range unit.Count {
 			step := slices.Index(r.route, uint32(unit.First+member))
 			if step < 0 || r.isSkipped(step) {
@@ -164,6 +174,8 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 		}
 		result.Outputs[index] = []byte(data)
 	}
+	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
+	result.IsDeclined = result.BackoffUs == 0 && !slices.ContainsFunc(result.Statuses, hasStarted)
 	s.isRunning = true
 	s.post(runTime, func() {
 		if s.isRunning = false; crashes {
@@ -175,6 +187,24 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 		s.core.FinishBatch(s.getTime(), startedAt, batch, result)
 		s.sendMessages()
 	})
+}
+
+// declineItem reports whether the unit does not start r, and then sets the item of result at index.
+func (w *world) declineItem(r *request, unitIndex int, result *wire.BatchResult, index int) bool {
+	isDelayed := r.behavior == behaviorDelayed && r.failedCounts[unitIndex] < 3
+	if (r.behavior != behaviorDeclined && !isDelayed) || w.findUnitIndex(r, r.oddStep) != unitIndex {
+		return false
+	}
+	w.counters["declined items"]++
+	r.failedCounts[unitIndex]++
+	result.Statuses[index] = wire.ItemStatus_ITEM_STATUS_UNSTARTED
+	if len(result.EnteredStages) > 0 {
+		result.EnteredStages[index] = 1
+	}
+	if isDelayed {
+		result.BackoffUs = w.drawDuration(time.Millisecond, 100*time.Millisecond).Microseconds()
+	}
+	return true
 }
 
 // runHandler runs the stage at step. Its output extends input by a number that no other

@@ -63,6 +63,8 @@ type world struct {
 	level          faultLevel
 	cancelledShare float64
 	hasCanaries    bool
+	// hasOnlySlowHandlers means that the run has levelAll only because hedges repeat executions.
+	hasOnlySlowHandlers bool
 	// networkDelay and commitDelay are the least ones.
 	networkDelay, commitDelay time.Duration
 	// table is that of the latest chain, which the cells may not have yet.
@@ -86,6 +88,8 @@ type world struct {
 	connections       []*endpoint
 	requests          []*request
 	singleItemBatches map[batchKey]*singleItemBatch
+	// unansweredBatches holds the accepts of each batch.
+	unansweredBatches map[sentBatchKey][][]byte
 
 	// healedAt is the end of the last fault, and movedAt the time of the last move of a stage.
 	healedAt, movedAt time.Duration
@@ -102,6 +106,7 @@ type world struct {
 
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), counters: map[string]int{}, singleItemBatches: map[batchKey]*singleItemBatch{}}
+	w.unansweredBatches = map[sentBatchKey][][]byte{}
 	w.level = drawElement(w, []faultLevel{levelNone, levelPlanned, levelPlanned, levelAll, levelAll, levelAll, levelAll, levelAll})
 	w.networkDelay, w.commitDelay = w.drawDuration(50*time.Microsecond, 1500*time.Microsecond), w.drawDuration(time.Millisecond, 8*time.Millisecond)
 	chain := w.drawChain()

@@ -1,0 +1,37 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+func TestStoppingHostRepeatsABatchOnlyIfItsWorkerIsSilent(t *testing.T) {
+	for _, answersPings := range []bool{true, false} {
+		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a", ReportsProgress: true})
+		d.answersPings = true
+		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
+		d.runFor(10 * time.Millisecond)
+		d.answersPings = answersPings
+		d.Leave(d.now)
+		d.runWithProbes(2 * time.Second)
+		require.Equal(t, answersPings, len(d.stages) > 0, "the host has the batch")
+	}
+}
+
+func TestStoppingHostWithoutALeaderWaitsForItsAtMostOnceBatch(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE, nil)
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{
+		Term: 1, CommittedSequence: 1, Verdicts: []*wire.IntentVerdict{{Nonce: 2, Term: 1, Sequence: 1, IsGranted: true}},
+	})
+	d.Leave(d.now)
+	d.runFor(2 * leaseTimeout)
+	require.False(t, d.IsDrained(d.now), "a leader may be elected before the batch ends")
+	d.receiveProbe(&wire.Probe{})
+	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
+	require.NotNil(t, d.findReport(wire.ItemKind_ITEM_KIND_COMPLETION))
+}

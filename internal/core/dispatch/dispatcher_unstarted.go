@@ -1,0 +1,75 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file handles the items that a worker returns without a result.
+
+// handleUnstartedItem queues the item of result at index again, or leaves it to its leader, which sends it again later.
+// An item that the handler keeps declining goes to its leader too. After its deadline, that uses an attempt.
+func (d *Dispatcher) handleUnstartedItem(now time.Duration, b *batch, visit *item, result *wire.BatchResult, index int) {
+	stage, request := b.session.stage, &visit.scheduled
+	isPostponed := result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_POSTPONED
+	switch {
+	case isPostponed:
+		if request.CountLiveAttempts() > 0 {
+			isPostponed = false
+			stage.scheduler.Requeue(now, request)
+		}
+	case result.IsDeclined:
+		isPostponed = !stage.scheduler.Decline(now, request)
+		if isPostponed && now >= request.Deadline && !d.chargeDeclinedAttempt(now, stage, visit, result.GetItemError(index)) {
+			return // the outcome closes its intent
+		}
+	default:
+		stage.scheduler.Requeue(now, request)
+	}
+	if d.isAtMostOnce(stage) {
+		d.report(now, wire.ItemKind_ITEM_KIND_REVOCATION, visit.message).Nonce = b.nonce
+	}
+	if isPostponed {
+		d.report(now, wire.ItemKind_ITEM_KIND_POSTPONEMENT, stage.removeItem(visit))
+	}
+}
+
+// chargeDeclinedAttempt fails the request of visit and returns false if it has no attempt left.
+func (d *Dispatcher) chargeDeclinedAttempt(now time.Duration, stage *hostedStage, visit *item, cause *pb.Error) (hasAttempts bool) {
+	request, config := &visit.scheduled, d.getUnit(stage).Stage
+	request.FailedAttempts++
+	if request.FailedAttempts < int(config.MaxAttempts) {
+		d.report(now, wire.ItemKind_ITEM_KIND_RETRY, visit.message).Retry = countAttempts(visit)
+		return true
+	}
+	code := pb.CodeAttemptsExhausted
+	if config.Effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT {
+		code = pb.CodeEffectUnknown // an earlier attempt may have started
+	}
+	visit.lastError = cause
+	d.failItem(now, stage, scheduler.Failure{Request: request, Code: code})
+	return false
+}
+
+// listDeferredRequests returns the requests of b whose item in result may have asked for a delay.
+func (b *batch) listDeferredRequests(result *wire.BatchResult) (requests []*scheduler.Request) {
+	status := wire.ItemStatus_ITEM_STATUS_DEFERRED
+	if !slices.Contains(result.Statuses, status) {
+		status = wire.ItemStatus_ITEM_STATUS_UNSTARTED
+	}
+	statuses := result.Statuses
+	for index := range b.scheduled.Items {
+		if b.isOmitted(index) {
+			continue
+		}
+		if statuses[0] == status {
+			requests = append(requests, b.scheduled.Items[index].Request)
+		}
+		statuses = statuses[1:]
+	}
+	return requests
+}

@@ -1,0 +1,133 @@
+package dispatch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// sendResult answers sent, whichever worker has it. edit completes a result in which the item has status.
+func (d *testDispatcher) sendResult(sent *wire.Batch, status wire.ItemStatus, edit func(*wire.BatchResult)) {
+	result := wire.NewBatchResult(1)
+	result.Epoch, result.Id, result.Statuses[0], result.RunUs = 1, sent.Id, status, 100
+	if edit != nil {
+		edit(result)
+	}
+	for link := range d.workerByLink {
+		d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Result: result})
+	}
+}
+
+func (d *testDispatcher) findReport(kind wire.ItemKind) *wire.Item {
+	if index := slices.IndexFunc(d.reports, func(report *wire.Item) bool { return report.Kind == kind }); index >= 0 {
+		return d.reports[index]
+	}
+	return nil
+}
+
+func TestDeclinedItemIsPostponedAndUsesAttemptsAfterItsDeadline(t *testing.T) {
+	for _, effect := range []pb.EffectMode{pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE} {
+		chain := newTestChain(effect)
+		chain.Stages[0].MaxAttempts = 2
+		d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+		declineUntilItemLeaves := func(deadline time.Duration, retry *wire.Retry) {
+			d.batches = nil
+			d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: deadline.Microseconds(), Retry: retry}})
+			for answeredCount := 0; d.stages[0].items.Len() > 0; d.runWithProbes(10 * time.Millisecond) {
+				require.Less(t, d.now, time.Minute)
+				d.grantIntents()
+				if len(d.batches) > answeredCount {
+					d.sendResult(d.batches[answeredCount], wire.ItemStatus_ITEM_STATUS_UNSTARTED, func(result *wire.BatchResult) { result.IsDeclined = true })
+					answeredCount++
+				}
+			}
+			require.Len(t, d.batches, 3)
+		}
+		declineUntilItemLeaves(time.Hour, nil)
+		require.NotNil(t, d.findReport(wire.ItemKind_ITEM_KIND_POSTPONEMENT))
+		require.Nil(t, d.findReport(wire.ItemKind_ITEM_KIND_RETRY))
+
+		declineUntilItemLeaves(0, nil)
+		require.NotNil(t, d.findReport(wire.ItemKind_ITEM_KIND_POSTPONEMENT))
+		declineUntilItemLeaves(0, d.findReport(wire.ItemKind_ITEM_KIND_RETRY).Retry)
+		require.Equal(t, pb.CodeAttemptsExhausted, d.findReport(wire.ItemKind_ITEM_KIND_COMPLETION).GetFailure().GetCode())
+		require.Nil(t, d.findReport(wire.ItemKind_ITEM_KIND_REVOCATION), "another copy could start before the outcome")
+	}
+}
+
+func TestPostponedHedgeLeavesTheFirstAttemptCurrent(t *testing.T) {
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, 3)...)
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
+	d.runWithProbes(20 * time.Second)
+	d.sendResult(d.batches[1], wire.ItemStatus_ITEM_STATUS_POSTPONED, nil)
+	d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_SUCCEEDED, nil)
+	d.runFor(10 * time.Millisecond)
+	require.NotNil(t, d.findReport(wire.ItemKind_ITEM_KIND_COMPLETION))
+}
+
+func TestDeferredDocumentsPauseOnlyTheShareOfTheirStream(t *testing.T) {
+	const workerCount, pause = 8, 20 * time.Second
+	for _, documentCount := range []uint64{1, 20} {
+		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+		chain.Streams = append(chain.Streams, &pb.Stream{Name: "other", DeadlineUs: 1e6, ReservedRate: 1000})
+		d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, workerCount)...)
+		answeredCount := 0
+		deferBatches := func(duration time.Duration) {
+			for end := d.now + duration; d.now < end; d.runWithProbes(time.Millisecond) {
+				for ; answeredCount < len(d.batches); answeredCount++ {
+					d.sendResult(d.batches[answeredCount], wire.ItemStatus_ITEM_STATUS_DEFERRED, func(result *wire.BatchResult) { result.BackoffUs = pause.Microseconds() })
+				}
+			}
+		}
+		for sequence := range documentCount {
+			d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}, DueClockUs: time.Hour.Microseconds()}})
+			deferBatches(100 * time.Millisecond)
+		}
+		deferBatches(pause / 2)
+		require.Len(t, d.batches, 3, "%d documents", documentCount)
+		deferBatches(pause)
+		require.Greater(t, len(d.batches), 3, "the stream runs again after the pauses")
+
+		d.batches = nil
+		d.receive(d.now, 0, []*wire.Item{{Sequence: documentCount, Route: []uint32{0}, Stream: 1, DueClockUs: time.Hour.Microseconds()}})
+		d.runFor(10 * time.Millisecond)
+		require.Len(t, d.batches, 1, "%d documents", documentCount)
+	}
+}
+
+func TestSuccessOfADeferredRequestTakesItsPausesBack(t *testing.T) {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Streams = append(chain.Streams, &pb.Stream{Name: "other", DeadlineUs: 1e6, ReservedRate: 1000})
+	d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, 8)...)
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Hour.Microseconds()}})
+	for index := range 2 {
+		d.runWithProbes(10 * time.Millisecond)
+		d.sendResult(d.batches[index], wire.ItemStatus_ITEM_STATUS_DEFERRED, func(result *wire.BatchResult) { result.BackoffUs = time.Minute.Microseconds() })
+	}
+	d.runWithProbes(10 * time.Millisecond)
+	d.sendResult(d.batches[2], wire.ItemStatus_ITEM_STATUS_SUCCEEDED, nil)
+	d.runWithProbes(100 * time.Millisecond)
+	for sequence := range uint64(8) {
+		d.receive(d.now, 0, []*wire.Item{{Sequence: 1 + sequence, Route: []uint32{0}, DueClockUs: time.Hour.Microseconds()}})
+	}
+	d.runWithProbes(5 * time.Millisecond)
+	require.GreaterOrEqual(t, len(d.batches[3:]), 6, "every worker that is not paused has a batch")
+}
+
+func TestDeclinedItemsSuspendAnAtMostOnceWorkerForASecondAtMost(t *testing.T) {
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	for sequence := range uint64(30) {
+		d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}, DueClockUs: time.Hour.Microseconds()}})
+		for end := d.now + 1100*time.Millisecond; len(d.batches) == 0; d.runWithProbes(10 * time.Millisecond) {
+			require.Less(t, d.now, end, "batch %d", sequence)
+			d.grantIntents()
+		}
+		d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_UNSTARTED, func(result *wire.BatchResult) { result.IsDeclined = true })
+		d.batches = nil
+	}
+}

@@ -1,0 +1,8 @@
+# A13: deferred document pauses pool
+
+Found by the admission tester. One document with `retry_after_ms: 20000` paused all eight workers.
+
+- **Cause.** The dispatcher did not know of the pauses, and gave the document to one worker after another.
+- **Fix.** A result states its worker's pause. The worker gets no batch in that time, and from the second pause by one stream they count against that stream's limit like lost workers. Holding only the document would not cover a tenant with many. The first version lifted the restriction with the last pause, and the stream's backlog then took every worker.
+- **Cost.** One optional field. Such a stream pauses three workers, so it can still stop a pool of three.
+- **Tests.** `TestDeferredDocumentsPauseOnlyTheShareOfTheirStream`, `TestSuccessOfADeferredRequestTakesItsPausesBack`.
