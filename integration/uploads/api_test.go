@@ -268,3 +268,17 @@ func TestStoreIsAddedToARunningCluster(t *testing.T) {
 	testwait.Until(t, "a gateway knows the store", func() bool { return isResultOf(large.Payload, c.submit(large).Result) })
 	require.True(t, isResultOf(newDocument("expand", 2<<20), c.submit(expanding).Result))
 }
+
+func TestLocalStoreIsAddedToARunningCluster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{})
+	// The harness creates the directory for its own reads.
+	c.Stop()
+	require.NoError(t, os.Remove(c.GetPath("objects")))
+	c.start()
+	_, err := control.UpdateChain(c.newContext(), c.Admin, false, func(chain *pb.Chain) error {
+		chain.ObjectStore = &pb.ObjectStore{Url: pb.LocalObjectStoreURL, MaxPayloadBytes: 1 << 20, SweepIntervalUs: time.Minute.Microseconds()}
+		return nil
+	})
+	require.NoError(t, err)
+}

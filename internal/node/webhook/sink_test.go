@@ -353,3 +353,25 @@ func TestAddedCellKeepsOutcomesForTheSinkOfADisabledFeed(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, chain.Streams[0].OutcomeFeed)
 }
+
+func TestCellThatIsInitializedAgainGetsTheDisabledFeeds(t *testing.T) {
+	s := startSystem(t)
+	s.setOutcomeFeed(false)
+	require.NoError(t, s.cluster.StartNewCell(t.Context()))
+	topology, err := config.LoadNode(s.cluster.Layout.GetRoleDirectory(pki.RoleLog))
+	require.NoError(t, err)
+	registered, err := control.UpdateChain(t.Context(), s.admin.Admin(), false, func(chain *pb.Chain) error {
+		chain.AddedCells = []*pb.AddedCell{{Addresses: topology.Cells[1].ListAddresses()}}
+		return nil
+	})
+	require.NoError(t, err)
+	for _, node := range s.cluster.ListNodes(localcluster.RoleLog) {
+		if node.Cell == 1 {
+			require.NoError(t, node.Kill())
+		}
+	}
+	_, chain, err := control.PlanCell(t.Context(), s.admin.Conn(), topology.Cells)
+	require.NoError(t, err)
+	require.True(t, chain.Streams[0].OutcomeFeed)
+	require.Less(t, chain.Version, registered.After.Version, "the copy that turns the feed off must not overtake cell 0")
+}

@@ -38,11 +38,11 @@ func PlanCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config
 		if !slices.Equal(registered, cells[feed.CellCount].ListAddresses()) || readOptionalChain(ctx, admin, feed.CellCount) != nil {
 			return topology, nil, fmt.Errorf("cell %d exists already, at %q; complete its addition with \"vireo cell add\"", feed.CellCount, registered)
 		}
-	} else {
-		// The new cell needs the feeds that are turned off too, so that it gets their sinks. The next chain turns them off again.
-		for _, stream := range chain.Streams {
-			stream.OutcomeFeed = stream.OutcomeFeed || slices.Contains(feed.OutcomeStreams, stream.Name)
-		}
+		chain.Version-- // no registration follows, so this leaves the version of cell 0 to the first copy
+	}
+	// The new cell needs the feeds that are turned off too, so that it gets their sinks. The first copy turns them off again.
+	for _, stream := range chain.Streams {
+		stream.OutcomeFeed = stream.OutcomeFeed || slices.Contains(feed.OutcomeStreams, stream.Name)
 	}
 	topology = config.Topology{ClusterID: feed.ClusterId, Cells: cells, AddedCellCount: addedIndex + 1}
 	if err := checkLastCellIsNew(ctx, admin, cells); err != nil {

@@ -23,6 +23,7 @@ import (
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/storage/objectstore"
 )
 
 const (
@@ -47,8 +48,21 @@ func findLayout(dataDirectory string) provision.Layout {
 	return provision.Layout(filepath.Join(dataDirectory, "cluster"))
 }
 
+// createLocalStore makes the directory by whose presence the nodes find the local object store. Earlier
+// releases kept that of a restored directory beside it, where it stays so that a rollback finds every object.
+func createLocalStore(dataDirectory string) error {
+	_, err := os.Stat(filepath.Join(dataDirectory, "..", objectstore.LocalDirectoryName))
+	if err == nil && provision.Layout(dataDirectory).Exists() {
+		return nil
+	}
+	return os.MkdirAll(filepath.Join(dataDirectory, objectstore.LocalDirectoryName), 0o700)
+}
+
 func (cluster *Cluster) lockDirectory(context.Context) (err error) {
 	if err := os.MkdirAll(cluster.GetPath("logs"), 0o700); err != nil {
+		return err
+	}
+	if err := createLocalStore(cluster.options.DataDirectory); err != nil {
 		return err
 	}
 	if cluster.lock, err = os.Open(cluster.options.DataDirectory); err != nil {

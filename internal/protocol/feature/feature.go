@@ -26,7 +26,7 @@ const (
 	StageChanges uint32 = 4
 	// AddedCells lets a new cell take slots from the others.
 	AddedCells uint32 = 5
-	// RestoredObjects lets a restore put objects where earlier builds do not look. Only a restore turns it on.
+	// RestoredObjects lets a restore put objects where earlier builds do not look. A restore turns it on, or a local store that follows one.
 	RestoredObjects uint32 = 6
 
 	// Base is supported by every build of this wire version, so no node has to be asked.
@@ -65,6 +65,9 @@ func hasChangedStages(chain *pb.Chain) bool {
 // ComputeLevel returns the level of next when it replaces current, which is nil in a new cell.
 func ComputeLevel(current, next *pb.Chain) uint32 {
 	level := max(Base, current.GetFeatureLevel(), next.GetFeatureLevel())
+	if current.GetRestoreId() != 0 && current.GetObjectStore() == nil && next.GetObjectStore().GetUrl() == pb.LocalObjectStoreURL {
+		level = max(level, RestoredObjects)
+	}
 	for _, s := range listSettings() {
 		if s.isUsed(next) {
 			level = max(level, s.level)

@@ -21,6 +21,13 @@ func TestLevelRisesWithASettingAndOutlastsIt(t *testing.T) {
 	require.Equal(t, AddedCells, ComputeLevel(plain, &pb.Chain{AddedCells: []*pb.AddedCell{{}}}))
 }
 
+func TestLocalStoreThatIsAddedAfterARestoreNeedsItsLevel(t *testing.T) {
+	restored := &pb.Chain{RestoreId: 1}
+	withStore := &pb.Chain{RestoreId: 1, ObjectStore: &pb.ObjectStore{Url: pb.LocalObjectStoreURL}}
+	require.Equal(t, RestoredObjects, ComputeLevel(restored, withStore))
+	require.Equal(t, Uploads, ComputeLevel(withStore, withStore), "an upgrade alone raises no level")
+}
+
 // An older member stores and ignores an unknown field of the chain, and so diverges from the others.
 func TestEveryNewFieldOfTheChainIsGivenALevel(t *testing.T) {
 	expectedCounts := map[proto.Message]int{
