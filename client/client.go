@@ -240,6 +240,15 @@ func (c *Client) describeOutage() *Error {
 	return cause
 }
 
+// newOutageError is describeOutage as a gRPC status. A rejected token is final, so callers must not retry it.
+func (c *Client) newOutageError() error {
+	cause := c.describeOutage()
+	if cause.Code == pb.CodeUnauthenticated {
+		return status.Error(codes.Unauthenticated, cause.Message)
+	}
+	return status.Error(codes.Unavailable, cause.Message)
+}
+
 // updateLayout ignores the layout of a gateway that has not heard of the newest stage or cell yet.
 func (c *Client) updateLayout(layout *pb.ClusterLayout) {
 	for {
@@ -272,7 +281,7 @@ type routedConn struct{ client *Client }
 func (r routedConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	session := r.client.pickSession()
 	if session == nil {
-		return status.Error(codes.Unavailable, r.client.describeOutage().Message)
+		return r.client.newOutageError()
 	}
 	return convertCallError(ctx, session.conn.Invoke(ctx, method, request, reply, options...))
 }
@@ -288,7 +297,7 @@ func convertCallError(ctx context.Context, err error) error {
 func (r routedConn) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	session := r.client.pickSession()
 	if session == nil {
-		return nil, status.Error(codes.Unavailable, r.client.describeOutage().Message)
+		return nil, r.client.newOutageError()
 	}
 	stream, err := session.conn.NewStream(ctx, description, method, options...)
 	if err != nil {

@@ -22,9 +22,11 @@ type countedConn struct {
 }
 
 // newConn connects on first use.
-func (g *gateway) newConn() (*countedConn, error) {
+func (g *gateway) newConn(streamWindowBytes int32) (*countedConn, error) {
 	conn := &countedConn{}
-	options := append([]grpc.DialOption{grpc.WithTransportCredentials(countingCredentials{g.credentials, &conn.receivedBytes})}, g.dialOptions...)
+	options := append([]grpc.DialOption{
+		grpc.WithTransportCredentials(countingCredentials{g.credentials, &conn.receivedBytes}), grpc.WithStaticStreamWindowSize(streamWindowBytes),
+	}, g.dialOptions...)
 	var err error
 	conn.ClientConn, err = grpc.NewClient("passthrough:///"+g.target, options...)
 	return conn, err

@@ -67,7 +67,7 @@ func (s *session) downloadResult(call *call, reply *pb.Reply) {
 func (f Feed) DownloadResult(ctx context.Context, object *pb.Object) ([]byte, error) {
 	session := f.client.pickSession()
 	if session == nil {
-		return nil, status.Error(codes.Unavailable, f.client.describeOutage().Message)
+		return nil, f.client.newOutageError()
 	}
 	stream, _ := pb.SplitFeedName(f.stream)
 	return session.downloadObject(ctx, stream, object)

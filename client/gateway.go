@@ -25,8 +25,8 @@ const (
 	reconnectDelay = 100 * time.Millisecond
 	// successorDelay allows several tries within a gateway's default drain delay.
 	successorDelay = 25 * time.Millisecond
-	// windowBytes replaces gRPC's window estimation, which costs a ping per message.
-	windowBytes = 4 << 20
+	// Fixed windows replace gRPC's window estimation, which costs a ping per message. A refusal can wait behind a full callWindowBytes.
+	callWindowBytes, transferWindowBytes = 1 << 20, 4 << 20
 	// maxMessageBytes admits control-plane replies, such as a page of effects.
 	maxMessageBytes = 64 << 20
 )
@@ -58,8 +58,7 @@ func newGateway(address string, config Config) (*gateway, error) {
 	}
 	return &gateway{target: target, usesTLS: usesTLS, credentials: transportCredentials, dialOptions: []grpc.DialOption{
 		grpc.WithPerRPCCredentials(bearerToken(config.Token)),
-		grpc.WithStaticStreamWindowSize(windowBytes),
-		grpc.WithStaticConnWindowSize(4 * windowBytes),
+		grpc.WithStaticConnWindowSize(4 * transferWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 	}}, nil
 }
@@ -117,7 +116,7 @@ func (g *gateway) run(ctx context.Context, client *Client) {
 // runSession uses a new connection, because the previous one may lead to a
 // host that has vanished.
 func (g *gateway) runSession(ctx context.Context, client *Client, requestSuccessor func()) error {
-	conn, err := g.newConn()
+	conn, err := g.newConn(callWindowBytes)
 	if err != nil {
 		return err
 	}

@@ -44,7 +44,7 @@ func (p *transferPool) acquireConn() (*transferConn, error) {
 		return nil, status.Error(codes.Unavailable, "the connection to the gateway was lost")
 	}
 	if p.current == nil {
-		conn, err := p.gateway.newConn()
+		conn, err := p.gateway.newConn(transferWindowBytes)
 		if err != nil {
 			return nil, err
 		}

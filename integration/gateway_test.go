@@ -139,3 +139,21 @@ func TestAlertRulesAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestTokenThatRevokesItselfReportsSuccess(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startCluster(t, loadWorkload(t, 1), 1)
+	run := func(token string, arguments ...string) (string, error) {
+		return runVireo(t, t.TempDir(), append(arguments, "--url", cluster.ListGatewayURLs()[0], "--token", strings.TrimSpace(token))...)
+	}
+	secret, err := run(cluster.AdminToken, "token", "create", "own", "--admin")
+	require.NoError(t, err, secret)
+	testwait.Until(t, "the new token works", func() bool {
+		_, err := run(secret, "token", "list")
+		return err == nil
+	})
+	output, err := run(secret, "token", "revoke", "own")
+	require.NoError(t, err, output)
+	output, err = run(secret, "token", "revoke", "own")
+	require.Error(t, err, output)
+}

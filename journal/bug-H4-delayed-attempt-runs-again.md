@@ -10,6 +10,12 @@ the log clock of the last grant, or before that by the start of the link or the 
 
 **Cost.** New fields `Submission.max_age_us` and `FromGateway.min_log_clock_us`.
 
-**Remains.** A gateway cannot see how long an HTTP request, or a gRPC call without `sent_at`, was in the network.
+**Over HTTP.** A request is at most as old as its connection has been idle. Beyond a quarter of the retention, the gateway writes the first bytes of the response
+and waits for their acknowledgement. A client that has given up and closed answers with a reset, and its attempt is dropped. That costs a round trip, or a delayed
+acknowledgement. The Go SDK waits for a pong before it uses a new stream, so that each of its calls has `sent_at`.
 
-**Tests.** `TestAgeOfASubmissionIncludesItsDelayInTheLink`, `TestAgeOfAFirstAttemptCountsFromItsSendTime`.
+**Remains.** An attempt that a proxy holds before it connects, or whose client resends without closing the first connection. A gRPC call without `sent_at`, if the
+retention is below the 20 s in which keepalives end a silent connection.
+
+**Tests.** `TestAgeOfASubmissionIncludesItsDelayInTheLink`, `TestAgeOfAFirstAttemptCountsFromItsSendTime`,
+`TestFirstAttemptThatMayBeStaleStartsOnlyIfItsClientWaits`, `TestFirstCallOfANewStreamHasASendTime`.

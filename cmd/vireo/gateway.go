@@ -83,6 +83,7 @@ func newGatewayCommand() *cobra.Command {
 			options.AddedCellCount = environment.AddedCellCount
 			options.Logger, options.Registerer = environment.Logger, environment.Registry
 			options.Objects = objectstore.NewOpener(environment.ClusterID, environment.Directory)
+			options.RequestThreads = tuner.RequestThreads
 			server := gateway.New(options)
 			environment.Readiness.SetCheck(server.CheckReadiness)
 			go tuner.Run(ctx, server.WaitForReservedRate, func() bool { return server.TakeRefusalCount() >= floodRefusalCount })

@@ -9,6 +9,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -77,4 +78,17 @@ func TestGRPCUploadIsDatedByItsClient(t *testing.T) {
 	heartbeat := &pb.Reply{}
 	require.NoError(t, c.beginUpload("slow", &pb.UploadPart{WantsHeartbeats: true}).RecvMsg(heartbeat))
 	require.Equal(t, pb.Status_STATUS_UNSPECIFIED, heartbeat.Status)
+}
+
+func TestHTTPUploadThatWaitedInAPausedGatewayIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{store: localStore})
+	gateway := c.ListNodes(localcluster.RoleGateway)[0]
+	require.NoError(t, gateway.Pause())
+	connection := c.beginPost("brief/requests", "paused", largeBytes)
+	go func() { _, _ = connection.Write(make([]byte, largeBytes)) }()
+	time.Sleep(1100 * time.Millisecond) // the stream's retention, in which a resend can run and expire
+	require.NoError(t, gateway.Resume())
+	_, answer := readAnswer(t, connection, func() {})
+	require.Equal(t, "refused", answer.Status)
 }

@@ -58,6 +58,8 @@ type call struct {
 	isStartUnknown bool
 	// sentAt is the earliest known time at which the client can have sent the last byte of this attempt.
 	sentAt time.Duration
+	// hasHTTPVerdict means that the response, not the reply, counts a result as on time or late.
+	hasHTTPVerdict bool
 	// trace is nil unless the call is a sampled submission.
 	trace *tracing.Submission
 

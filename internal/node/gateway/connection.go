@@ -3,100 +3,131 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/vireo/internal/sys/rawio"
 )
 
-// maxHandshakeGap is how soon after a TLS handshake a request must arrive for the
-// handshake to count as part of it. A later one uses a connection that was opened in advance.
-const maxHandshakeGap = 50 * time.Millisecond
+const (
+	// maxHandshakeGap is how soon after a TLS handshake a request must arrive for the
+	// gap to count as part of it. A later one uses a connection that was opened in advance.
+	maxHandshakeGap = 50 * time.Millisecond
+	// responsePrefix starts every response.
+	responsePrefix = "HTTP/1."
+	maxHeadBytes   = len(http.MethodDelete + " /")
+)
 
-// timedSocket is a client's connection below TLS. It records when the first bytes of
-// the current HTTP request reached this machine, which under load is long before their read.
-type timedSocket struct {
-	net.Conn
-	getTime func() time.Duration
-	// release frees the connection's slot, once.
-	release func()
-	// arrivedAt is on the gateway's clock. A request that was read together with
-	// its predecessor inherits it, which can only make that request late.
-	arrivedAt atomic.Int64
-	// While isAwaitingRequest, the next data sets arrivedAt, unless it arrives before handshakeGapEndsAt.
-	isAwaitingRequest  atomic.Bool
-	handshakeGapEndsAt time.Duration
-}
-
-func newTimedSocket(connection net.Conn, getTime func() time.Duration, release func()) *timedSocket {
-	socket := &timedSocket{Conn: rawio.Wrap(connection), getTime: getTime, release: sync.OnceFunc(release)}
-	socket.isAwaitingRequest.Store(true)
-	return socket
-}
-
-func (s *timedSocket) Read(buffer []byte) (int, error) {
-	if !s.isAwaitingRequest.Load() {
-		return s.Conn.Read(buffer)
-	}
-	count, timestamp, err := rawio.ReadTimed(s.Conn, buffer)
-	if count > 0 {
-		s.isAwaitingRequest.Store(false)
-		// In this order, a pause between the two clock readings makes the arrival earlier, never later.
-		now := s.getTime()
-		if arrivedAt := now - max(time.Since(timestamp), 0); s.handshakeGapEndsAt == 0 || arrivedAt > s.handshakeGapEndsAt {
-			s.arrivedAt.Store(int64(arrivedAt))
-		}
-		s.handshakeGapEndsAt = 0
-	}
-	return count, err
-}
-
-func (s *timedSocket) Close() error {
-	defer s.release()
-	return s.Conn.Close()
-}
-
-func (s *timedSocket) endHandshake() {
-	s.handshakeGapEndsAt = s.getTime() + maxHandshakeGap
-	s.isAwaitingRequest.Store(true)
-}
-
-// clientConn is a client's connection above TLS.
+// clientConn is a client's connection above TLS. Except in Read, only the HTTP server's goroutine for it uses it.
 type clientConn struct {
 	net.Conn
 	socket *timedSocket
 	// prefix holds the bytes that the splitter has read.
 	prefix []byte
-	// isLate, if set, judges the on-time outcome that begins in the next Write. Only
-	// the HTTP server's goroutine for this connection uses it.
-	isLate func() bool
+	// handshake is nil without TLS, and after the first response.
+	handshake *handshake
+	// idleSince is when the connection was established or last written to. A client that does not pipeline sent its request later.
+	idleSince time.Duration
+	// minPipelinedArrival precedes every byte that follows the header of the previous call.
+	minPipelinedArrival time.Duration
+	// hasSentPrefix means that the next Write must omit responsePrefix.
+	hasSentPrefix bool
+	// verdict, if set, judges the outcome whose last byte is in the next Write.
+	verdict *verdict
+
+	// mutex guards head, because the HTTP server reads in the background during a handler.
+	mutex sync.Mutex
+	// head holds the first bytes that were read since the last Write.
+	head []byte
 }
 
-func (c *clientConn) Read(buffer []byte) (int, error) {
+type handshake struct {
+	hello   arrival
+	endedAt time.Duration
+}
+
+func (c *clientConn) endHandshake() {
+	hello, _, _ := c.socket.getArrivals()
+	c.handshake = &handshake{hello, c.socket.getTime()}
+	c.socket.clearFirstArrival()
+}
+
+func (c *clientConn) Read(buffer []byte) (count int, err error) {
 	if len(c.prefix) == 0 {
-		return c.Conn.Read(buffer)
+		count, err = c.Conn.Read(buffer)
+	} else {
+		count = copy(buffer, c.prefix)
+		c.prefix = c.prefix[count:]
 	}
-	count := copy(buffer, c.prefix)
-	c.prefix = c.prefix[count:]
-	return count, nil
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.head = append(c.head, buffer[:min(count, maxHeadBytes-len(c.head))]...)
+	return count, err
 }
 
-// Write repeats the verdict on an outcome, because in a burst a goroutine that is preempted
-// after encoding waits behind thousands. The field precedes the result, so it is in
-// the first write, and both of its forms have the same length.
-func (c *clientConn) Write(data []byte) (int, error) {
-	if isLate := c.isLate; isLate != nil {
-		if c.isLate = nil; isLate() {
-			data = bytes.Replace(data, []byte(`,"late":false`), []byte(`,"late": true`), 1)
+// takeArrival returns the arrival of the first byte of request, whose header has just been read.
+func (c *clientConn) takeArrival(request *http.Request) arrival {
+	first, last, hasFirst := c.socket.getArrivals()
+	pipelined := arrival{c.minPipelinedArrival, last.latest}
+	c.minPipelinedArrival = last.earliest
+	if h := c.handshake; h != nil {
+		if !hasFirst || first.latest <= h.endedAt+maxHandshakeGap {
+			return h.hello
 		}
+		// The gap may be the round trip of a client that waited for the handshake.
+		return arrival{first.earliest - (h.endedAt - h.hello.earliest), first.latest}
 	}
-	return c.Conn.Write(data)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if hasFirst && strings.HasPrefix(string(c.head), request.Method+" ") {
+		return first
+	}
+	return pipelined // its start was read before the previous response ended
 }
 
-func (c *clientConn) getArrivalTime() time.Duration { return time.Duration(c.socket.arrivedAt.Load()) }
+// Write gives the verdict on an outcome, because in a burst a goroutine that is preempted
+// after encoding waits behind thousands. Both forms of the field have the same length.
+func (c *clientConn) Write(data []byte) (int, error) {
+	// The next request can be read before this call returns.
+	c.socket.clearFirstArrival()
+	c.mutex.Lock()
+	c.head = c.head[:0]
+	c.mutex.Unlock()
+	skippedBytes, verdict := 0, c.verdict
+	if c.hasSentPrefix {
+		skippedBytes = len(responsePrefix)
+	}
+	c.handshake, c.hasSentPrefix, c.verdict, c.idleSince = nil, false, nil, c.socket.getTime()
+	isOnTime := verdict != nil && !verdict.judge(c.idleSince)
+	if verdict != nil && !isOnTime {
+		data = bytes.Replace(data, []byte(onTimeField), []byte(lateField), 1)
+	}
+	count, err := c.Conn.Write(data[skippedBytes:])
+	if isOnTime {
+		c.socket.guard.addResponse(verdict.dueAt, verdict.margin)
+	}
+	return skippedBytes + count, err
+}
+
+// sendResponsePrefix starts the response to the current request, whose body must have been read.
+func (c *clientConn) sendResponsePrefix() {
+	_ = c.SetWriteDeadline(time.Now().Add(clientTimeout))
+	_, _ = io.WriteString(c.Conn, responsePrefix) // an error recurs
+	c.hasSentPrefix = true
+}
+
+// isClientWaiting follows sendResponsePrefix. The kernel of a client that has closed the connection answers that with a reset.
+func (c *clientConn) isClientWaiting() bool {
+	endOffset, expiresAt := c.socket.writtenBytes.Load(), time.Now().Add(clientTimeout)
+	state, isKnown := c.socket.waitForState(func(state rawio.TCPState) bool {
+		return state.AckedBytes >= endOffset || time.Now().After(expiresAt)
+	})
+	return !isKnown || state.IsEstablished && state.AckedBytes >= endOffset
+}
 
 type connectionKey struct{}
 
@@ -106,10 +137,4 @@ func addConnection(ctx context.Context, connection net.Conn) context.Context {
 
 func getConnection(request *http.Request) *clientConn {
 	return request.Context().Value(connectionKey{}).(*clientConn)
-}
-
-func observeConnectionState(connection net.Conn, state http.ConnState) {
-	if state == http.StateIdle {
-		connection.(*clientConn).socket.isAwaitingRequest.Store(true)
-	}
 }

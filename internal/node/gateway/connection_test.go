@@ -80,7 +80,7 @@ func TestArrivalTimeIncludesTheWaitInTheListenQueueAndTheSocket(t *testing.T) {
 				accepted, err := listener.Accept()
 				require.NoError(t, err)
 				t.Cleanup(func() { _ = accepted.Close() })
-				socket := newTimedSocket(accepted, func() time.Duration { time.Sleep(test.pause); return time.Since(startedAt) }, func() {})
+				socket := newTimedSocket(accepted, startMonitor(t), func() time.Duration { time.Sleep(test.pause); return time.Since(startedAt) }, func() {})
 				return &clientConn{Conn: socket, socket: socket}
 			})
 			for _, location := range []string{"listen queue", "socket"} {
@@ -93,10 +93,11 @@ func TestArrivalTimeIncludesTheWaitInTheListenQueueAndTheSocket(t *testing.T) {
 				receiver := accept()
 				_, err = receiver.Read(make([]byte, 1))
 				require.NoError(t, err)
-				if arrivedAt := receiver.getArrivalTime(); arrivedAt < sentAfter-tolerance || arrivedAt > sentBefore+wait/2 {
+				first, _, _ := receiver.socket.getArrivals()
+				if arrivedAt := first.latest; arrivedAt < sentAfter-tolerance || arrivedAt > sentBefore+wait/2 {
 					t.Errorf("%s: the arrival time is %v, expected %v to %v", location, arrivedAt, sentAfter, sentBefore)
 				}
-				observeConnectionState(receiver, http.StateIdle)
+				receiver.socket.clearFirstArrival()
 				tolerance = time.Millisecond // every connection has timestamps after its first read
 			}
 		})
@@ -104,12 +105,7 @@ func TestArrivalTimeIncludesTheWaitInTheListenQueueAndTheSocket(t *testing.T) {
 }
 
 func TestIdleTimeOfAConnectionIsNotPartOfItsRequest(t *testing.T) {
-	cluster := startCluster(t, 1)
-	bundle, err := cluster.authority.IssueServer([]string{"127.0.0.1"})
-	require.NoError(t, err)
-	certificate, err := tls.X509KeyPair(bundle, bundle)
-	require.NoError(t, err)
-	g := cluster.startGateway(Options{GetCertificate: func() *tls.Certificate { return &certificate }})
+	g := startTLSGateway(t)
 	connection := tls.Client(dialAddress(t, g.url), &tls.Config{InsecureSkipVerify: true})
 	require.NoError(t, connection.HandshakeContext(t.Context()))
 	for range 2 {
@@ -125,8 +121,9 @@ func TestOutcomeThatBecomesLateBeforeItsWriteIsFlagged(t *testing.T) {
 	const key = `,"late":false`
 	body := encodeJSON(answerjson.NewDocument("team-a", key, reply, nil))
 	near, far := net.Pipe()
+	socket := newTimedSocket(near, startMonitor(t), func() time.Duration { return time.Hour }, func() {})
 	go func() {
-		_, _ = (&clientConn{Conn: near, isLate: func() bool { return true }}).Write(body)
+		_, _ = (&clientConn{Conn: near, socket: socket, verdict: &verdict{dueAt: time.Second}}).Write(body)
 		_ = near.Close()
 	}()
 	received, err := io.ReadAll(far)

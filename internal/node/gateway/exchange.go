@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxReplyBatchBytes = 512 << 10
+	maxReplyBatchBytes = 128 << 10
 	replyOverheadBytes = 256
 	// A client with more unread replies than maxUnreadBytes is disconnected, and
 	// so is one with more than minUnreadBytes while the gateway's buffers are full.
@@ -42,6 +42,8 @@ type exchange struct {
 	token   *pb.Token
 	cancel  context.CancelCauseFunc
 	replies *coalesce.Queue[queuedReply]
+	// refusals overtake a backlog of replies. Each is the only reply of its call.
+	refusals *coalesce.Queue[queuedReply]
 	// openCount counts the calls whose last reply is not queued yet.
 	openCount atomic.Int64
 	ping      atomic.Uint64
@@ -65,6 +67,7 @@ func (s requestsService) Exchange(stream pb.Requests_ExchangeServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[queuedReply](g.getWriteInterval())}
+	e.refusals = coalesce.NewQueue[queuedReply](0)
 	go func() { cancel(g.catalogs.watchToken(ctx, token)) }()
 	go func() { cancel(e.sendReplies(ctx)) }()
 	go e.serveCalls(ctx)
@@ -108,7 +111,7 @@ func (e *exchange) serveCalls(ctx context.Context) {
 			e.gateway.listRoutes()[cell].abandonCalls(e)
 		}
 	}
-	e.releaseReplies(e.replies.TakeAll())
+	e.releaseReplies(append(e.replies.TakeAll(), e.refusals.TakeAll()...))
 }
 
 func (e *exchange) receiveCalls() error {
@@ -148,7 +151,13 @@ func (e *exchange) sendReply(reply *pb.Reply, dueAt time.Duration, isLast bool) 
 	reply = e.hideResultObject(reply)
 	sizeBytes := estimateReplyBytes(reply)
 	totalBytes := e.gateway.bufferedBytes.Add(int64(sizeBytes))
-	unreadBytes := e.replies.Push(queuedReply{reply, dueAt}, sizeBytes)
+	var unreadBytes int
+	if reply.Status == pb.Status_STATUS_REFUSED && e.replies.GetByteCount() > maxReplyBatchBytes {
+		unreadBytes = e.refusals.Push(queuedReply{reply, dueAt}, sizeBytes)
+		e.replies.Wake()
+	} else {
+		unreadBytes = e.replies.Push(queuedReply{reply, dueAt}, sizeBytes)
+	}
 	if unreadBytes > maxUnreadBytes || unreadBytes > minUnreadBytes && totalBytes > maxBufferedBytes {
 		e.cancel(status.Error(codes.ResourceExhausted, "the client is not reading its replies"))
 	}
@@ -165,11 +174,18 @@ func (e *exchange) releaseReplies(replies []queuedReply) {
 	e.gateway.bufferedBytes.Add(-int64(sizeBytes))
 }
 
+func (e *exchange) takeReplies(ctx context.Context) ([]queuedReply, error) {
+	if e.refusals.GetByteCount() > 0 {
+		return e.refusals.Take(ctx, maxReplyBatchBytes)
+	}
+	return e.replies.Take(ctx, maxReplyBatchBytes)
+}
+
 // sendReplies returns io.EOF after the last reply of an exchange that is ending.
 func (e *exchange) sendReplies(ctx context.Context) error {
 	sentNameCount, sentCellCount := -1, 0
 	for {
-		replies, err := e.replies.Take(ctx, maxReplyBatchBytes)
+		replies, err := e.takeReplies(ctx)
 		if err != nil {
 			return err
 		}
@@ -190,7 +206,7 @@ func (e *exchange) sendReplies(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if e.isEnding.Load() && e.openCount.Load() == 0 && e.replies.GetByteCount() == 0 {
+		if e.isEnding.Load() && e.openCount.Load() == 0 && e.replies.GetByteCount() == 0 && e.refusals.GetByteCount() == 0 {
 			return io.EOF
 		}
 	}

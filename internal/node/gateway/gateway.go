@@ -91,6 +91,8 @@ type Options struct {
 	Objects *objectstore.Opener
 	// UploadBufferBytes bounds the memory of all open uploads; 0 selects the default.
 	UploadBufferBytes int64
+	// RequestThreads is optional. It is called during work that would delay refusals on a single thread.
+	RequestThreads func()
 }
 
 // Gateway is one gateway node.
@@ -122,6 +124,9 @@ func New(options Options) *Gateway {
 	options.LateMargin = cmp.Or(options.LateMargin, DefaultLateMargin)
 	options.DrainDelay = cmp.Or(options.DrainDelay, DefaultDrainDelay)
 	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
+	if options.RequestThreads == nil {
+		options.RequestThreads = func() {}
+	}
 	g := &Gateway{options: options, closing: make(chan struct{}), expired: make(chan struct{})}
 	g.clockID = rand.Uint64()
 	startedAt := time.Now()
@@ -160,8 +165,13 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	if err := rawio.EnableTimestamps(listener); err != nil {
 		g.options.Logger.Warn("the late flag of HTTP responses will omit the time that requests wait in their sockets", "error", err)
 	}
+	monitor, err := rawio.NewSocketMonitor()
+	if err != nil {
+		return err
+	}
+	tasks.Go(func() { monitor.Run(linkContext) })
 	g.waitForLeaders(ctx)
-	splitter := g.newSplitter(linkContext, listener)
+	splitter := g.newSplitter(linkContext, listener, monitor)
 	httpServer, grpcServer := g.newHTTPServer(), g.newGRPCServer()
 	tasks.Go(func() { _ = httpServer.Serve(splitter.http) })
 	tasks.Go(func() { _ = grpcServer.Serve(splitter.grpc) })
@@ -187,7 +197,6 @@ func (g *Gateway) newHTTPServer() *http.Server {
 	return &http.Server{
 		Handler:           g.newHTTPHandler(),
 		ConnContext:       addConnection,
-		ConnState:         observeConnectionState,
 		ReadHeaderTimeout: clientTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    16 << 10,

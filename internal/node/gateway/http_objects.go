@@ -19,6 +19,9 @@ func (g *Gateway) storeHTTPPayload(response http.ResponseWriter, request *http.R
 		source: io.MultiReader(bytes.NewReader(parsed.head), request.Body), declaredBytes: request.ContentLength,
 		setDeadline: http.NewResponseController(response).SetReadDeadline, authorization: request.Header.Get("Authorization"),
 	})
+	if reply == nil { // during a wait in the socket, the client may have sent its last byte and given up
+		c.sentAt -= getConnection(request).socket.getMaxReadDelay()
+	}
 	if reply == nil && !parsed.hasSizeBytes {
 		c.request.SizeBytes = c.request.PayloadObject.SizeBytes
 	}
@@ -55,9 +58,9 @@ func (g *Gateway) writeLargeResult(response http.ResponseWriter, request *http.R
 	}
 	document := answerjson.NewDocument(name.Stream, name.Key, reply, g.catalogs.current.Load().stageNames)
 	document.Late = false
-	before, after, _ := bytes.Cut(encodeJSON(document), []byte(`,"late":false,"result":""`))
-	head, tail := string(before)+`,"result":"`, `","late":false`+string(after)
-	g.writeHeader(response, http.StatusOK, len(head)+base64.StdEncoding.EncodedLen(int(object.SizeBytes))+len(tail))
+	before, after, _ := bytes.Cut(cutVerdict(encodeJSON(document)), []byte(`,"result":""`))
+	head, tail := string(before)+`,"result":"`, `"`+string(after)
+	g.writeHeader(response, http.StatusOK, len(head)+base64.StdEncoding.EncodedLen(int(object.SizeBytes))+len(tail)+len(verdictTail))
 
 	controller := http.NewResponseController(response)
 	buffered := bufio.NewWriterSize(response, downloadPartBytes)
@@ -71,9 +74,9 @@ func (g *Gateway) writeLargeResult(response http.ResponseWriter, request *http.R
 		_, err := encoder.Write(part)
 		return err
 	})
-	if cause != nil || errors.Join(encoder.Close(), buffered.Flush(), controller.Flush()) != nil {
+	if cause != nil || errors.Join(encoder.Close(), buffered.Flush()) != nil {
 		return // the server closes a connection whose response is shorter than declared
 	}
-	delivery.connection.isLate = func() bool { return reply.Outcome.CompletedLate || delivery.isLate() }
 	_, _ = io.WriteString(response, tail)
+	g.writeVerdictTail(response, delivery)
 }

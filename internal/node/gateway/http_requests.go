@@ -8,6 +8,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
 )
 
 const (
@@ -32,10 +33,11 @@ func (g *Gateway) serveGet(response http.ResponseWriter, request *http.Request) 
 
 func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request, isGet bool) {
 	connection := getConnection(request)
-	arrivedAt := connection.getArrivalTime()
+	arrived := connection.takeArrival(request)
 	parsed, parseError := parseHTTPCall(request, isGet)
 	message := parsed.message
-	message.TransitUs = g.options.LateMargin.Microseconds()
+	// The outcome is needed this much before the deadline, which counts from arrived.latest.
+	message.TransitUs = (g.options.LateMargin + arrived.latest - arrived.earliest).Microseconds()
 
 	authorization := request.Header.Get("Authorization")
 	token, cause := g.catalogs.authenticate(authorization)
@@ -50,7 +52,7 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	}
 	var c *call
 	if cause == nil {
-		c, cause = g.newCall(token, message, arrivedAt)
+		c, cause = g.newCall(token, message, arrived.latest)
 	}
 	if cause != nil && parsed.isLarge {
 		g.writeEarlyReply(response, request, message.Request, newLocalReply(message, cause), delivery{})
@@ -68,21 +70,40 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	}
 
 	name := &pb.Request{Stream: message.Request.Stream, Key: message.Request.Key}
-	c.isTimed = parsed.isTimed
+	c.isTimed, c.maxStartError, c.hasHTTPVerdict = parsed.isTimed, arrived.latest-arrived.earliest, true
+	if hasOwnKey := c.isSubmission && !parsed.isTimed; hasOwnKey && !g.confirmFirstAttempt(connection, c) {
+		g.writeReply(response, name, newLocalReply(message, &pb.Error{Code: pb.CodeUnavailable, Message: "the client has closed the connection"}), delivery{})
+		return
+	}
 	reply := g.waitForReply(request.Context(), c, authorization, parsed.maxWait)
 	if cause := g.checkAccess(authorization, name.Stream); cause != nil && reply.Outcome != nil {
 		reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause} // revoked while the call waited
 	}
-	dueAt := c.getMinDueTime(reply) - g.options.LateMargin
 	timedDelivery := delivery{
 		connection: connection, isRetryFutile: c.isRetryFutile, reportsDuplicate: parsed.isLarge || parsed.maxWait > 0,
-		isLate: func() bool { return g.getTime() > dueAt },
+		verdict: &verdict{dueAt: c.getMinDueTime(reply), margin: g.options.LateMargin},
+	}
+	if c.isSubmission && isOwnResult(reply) {
+		timedDelivery.verdict.metrics = c.stream.metrics
 	}
 	if reply.Outcome.GetResultObject() != nil {
 		g.writeLargeResult(response, request, name, reply, timedDelivery)
 	} else {
 		g.writeReply(response, name, reply, timedDelivery)
 	}
+}
+
+// confirmFirstAttempt precedes the start of c, an unmarked submission with its client's key. It reports whether c may start.
+//
+// HTTP libraries repeat a request by themselves if a pooled connection fails before the first byte of the response.
+// Such a repeat is unmarked too, so it could be refused although c runs. An early first byte rules it out.
+//
+// c is also at most as old as its connection has been idle. If that is long enough for a resend to have run and
+// expired, c starts only if its client still waits for it, and so has not resent it.
+func (g *Gateway) confirmFirstAttempt(connection *clientConn, c *call) bool {
+	connection.sendResponsePrefix()
+	mayBeStale := g.getTime()-connection.idleSince >= ledger.GetRetention(c.stream.Stream)/4
+	return !mayBeStale || connection.isClientWaiting()
 }
 
 func (g *Gateway) checkAccess(authorization, stream string) *pb.Error {
@@ -172,6 +193,9 @@ func (g *Gateway) waitForReply(ctx context.Context, c *call, authorization strin
 			latest = newLocalReply(&pb.Call{Resend: true}, cause)
 		case <-ctx.Done():
 		case <-timeout.C:
+			if c.isSubmission {
+				c.stream.metrics.recordAnswer(c, latest, g.getTime())
+			}
 		case <-g.expired:
 		}
 		c.route.abandonCall(c)

@@ -20,9 +20,8 @@ type errorDocument struct {
 
 // delivery is what a response says beyond its reply. It is zero for a call that did not reach its route.
 type delivery struct {
-	connection *clientConn
-	// isLate judges an outcome by the time at which it is called.
-	isLate           func() bool
+	connection       *clientConn
+	verdict          *verdict
 	isRetryFutile    bool
 	reportsDuplicate bool
 }
@@ -45,12 +44,19 @@ func (g *Gateway) writeReply(response http.ResponseWriter, name *pb.Request, rep
 	if delivery.reportsDuplicate && reply.Status == pb.Status_STATUS_ACCEPTED {
 		document.Duplicate = &reply.Duplicate // the client needs it to judge the outcome that it reads next
 	}
-	if document.Outcome != nil && !document.Late {
-		if document.Late = delivery.isLate(); !document.Late {
-			delivery.connection.isLate = delivery.isLate
-		}
+	if now := g.getTime(); document.Outcome != nil && delivery.verdict.isLate(now) {
+		document.Late = delivery.verdict.judge(now)
 	}
-	g.writeBody(response, statusCode, encodeJSON(document))
+	switch body := encodeJSON(document); {
+	case document.Outcome == nil || document.Late:
+		g.writeBody(response, statusCode, body)
+	case len(body) <= maxSingleWriteBytes:
+		delivery.connection.verdict = delivery.verdict
+		g.writeBody(response, statusCode, body)
+	default:
+		g.writeBodyStart(response, statusCode, cutVerdict(body), len(verdictTail))
+		g.writeVerdictTail(response, delivery)
+	}
 }
 
 func getStatusCode(reply *pb.Reply) int {
@@ -110,15 +116,19 @@ func encodeJSON(document any) []byte {
 	return body.Bytes()
 }
 
-// writeBody counts body against the gateway's buffers while a client reads it.
 func (g *Gateway) writeBody(response http.ResponseWriter, statusCode int, body []byte) {
+	g.writeBodyStart(response, statusCode, body, 0)
+}
+
+// writeBodyStart counts body against the gateway's buffers while a client reads it. The caller writes tailBytes more.
+func (g *Gateway) writeBodyStart(response http.ResponseWriter, statusCode int, body []byte, tailBytes int) {
 	timeout := clientTimeout
 	defer g.bufferedBytes.Add(-int64(len(body)))
 	if g.bufferedBytes.Add(int64(len(body))) > maxBufferedBytes {
 		timeout = congestedWriteTimeout
 	}
 	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(timeout))
-	g.writeHeader(response, statusCode, len(body))
+	g.writeHeader(response, statusCode, len(body)+tailBytes)
 	_, _ = response.Write(body)
 }
 

@@ -9,6 +9,9 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
+// A scrape of more streams than maxQuickScrapeStreams takes several milliseconds.
+const maxQuickScrapeStreams = 100
+
 // gatewayMetrics has labels from the chain and from fixed sets only, never from a call.
 type gatewayMetrics struct {
 	answers     *prometheus.CounterVec
@@ -41,6 +44,11 @@ func (m *gatewayMetrics) register(registerer prometheus.Registerer, g *Gateway) 
 	registerer.MustRegister(m.answers, m.refusals, m.acceptTimes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vireo_gateway_buffered_bytes", Help: "Bytes held for clients that are sending or reading.",
 	}, func() float64 { return float64(g.bufferedBytes.Load()) }))
+	registerer.MustRegister(prometheus.CollectorFunc(func(chan<- prometheus.Metric) {
+		if current := g.catalogs.current.Load(); current != nil && len(current.streams) > maxQuickScrapeStreams {
+			g.options.RequestThreads()
+		}
+	}))
 }
 
 func registerRouteMetrics(registerer prometheus.Registerer, route *route) {
@@ -75,6 +83,10 @@ func (m *gatewayMetrics) newStreamMetrics(stream string) *streamMetrics {
 // recordAnswer counts the last reply of a submission.
 func (m *streamMetrics) recordAnswer(c *call, reply *pb.Reply, now time.Duration) {
 	switch {
+	case isOwnResult(reply):
+		if !c.hasHTTPVerdict {
+			m.recordVerdict(reply.Outcome.GetCompletedLate() || now-c.startedAt > c.deadline)
+		}
 	case reply.Status == pb.Status_STATUS_REFUSED:
 		if counter := m.refusals[reply.Error.GetCode()]; counter != nil {
 			counter.Inc()
@@ -87,11 +99,20 @@ func (m *streamMetrics) recordAnswer(c *call, reply *pb.Reply, now time.Duration
 		m.duplicate.Inc()
 	case reply.Status == pb.Status_STATUS_ACCEPTED:
 		m.accepted.Inc()
-	case reply.Outcome.GetError() != nil:
-		m.failed.Inc()
-	case reply.Outcome.GetCompletedLate() || now-c.startedAt > c.deadline:
-		m.late.Inc()
 	default:
+		m.failed.Inc()
+	}
+}
+
+// isOwnResult reports whether reply is the success of a request that its submission may have created.
+func isOwnResult(reply *pb.Reply) bool {
+	return reply.Status == pb.Status_STATUS_FINISHED && reply.Outcome.GetError() == nil && (!reply.Duplicate || reply.Resent)
+}
+
+func (m *streamMetrics) recordVerdict(isLate bool) {
+	if isLate {
+		m.late.Inc()
+	} else {
 		m.onTime.Inc()
 	}
 }

@@ -59,6 +59,7 @@ func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *
 		return c.route.declineUpload(c, pb.CodeOverloaded, "the gateway has too many open uploads")
 	}
 	defer release()
+	body.source = busyReader{body.source, g.options.RequestThreads}
 
 	store, err := g.options.Objects.GetStore(ctx, chain)
 	if err == nil {
@@ -74,6 +75,17 @@ func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *
 	c.receivedAt = g.getTime() // the deadline still counts from startedAt
 	c.sentAt = c.receivedAt - time.Since(body.lastReadAt) - body.lag
 	return nil
+}
+
+// busyReader is a source that need not block between its reads.
+type busyReader struct {
+	source         io.Reader
+	requestThreads func()
+}
+
+func (r busyReader) Read(buffer []byte) (int, error) {
+	r.requestThreads()
+	return r.source.Read(buffer)
 }
 
 // predictRefusal returns the code with which c would be refused whatever its payload, or "".
@@ -157,6 +169,7 @@ func (d *download) sendParts(send func(part []byte) error) *pb.Error {
 	defer d.release()
 	defer d.content.Close()
 	for buffer := make([]byte, downloadPartBytes); ; {
+		d.gateway.options.RequestThreads()
 		count, err := d.content.Read(buffer)
 		if err == io.EOF {
 			return nil

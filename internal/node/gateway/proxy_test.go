@@ -78,8 +78,8 @@ func TestDocumentedNginxServesBothProtocolsAndLongWaits(t *testing.T) {
 		"gateway-1:8080", strings.TrimPrefix(first.url, "http://"), "gateway-2:8080", strings.TrimPrefix(second.url, "http://"),
 		"listen 8080", "listen "+httpAddress, "listen 8081", "listen "+grpcAddress).Replace(configuration))
 	proxy := first.withAddress(httpAddress)
-	for range 4 {
-		proxy.post("", "", "x").expect(t, 200, "succeeded")
+	for index := range 4 {
+		proxy.post("", strconv.Itoa(index), "x").expect(t, 200, "succeeded")
 		proxy.post("", "", "x").expect(t, 200, "succeeded")
 		_, err := dialClient(t, teamToken, first.withAddress(grpcAddress)).Submit(t.Context(), client.Request{Stream: "team-a"})
 		require.NoError(t, err)

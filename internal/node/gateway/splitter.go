@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/sys/rawio"
 )
 
 const (
@@ -25,13 +26,14 @@ const (
 type splitter struct {
 	listener   net.Listener
 	tlsConfig  *tls.Config // nil for plaintext
+	monitor    *rawio.SocketMonitor
 	getTime    func() time.Duration
 	http, grpc *transport.QueueListener
 }
 
-func (g *Gateway) newSplitter(ctx context.Context, listener net.Listener) *splitter {
+func (g *Gateway) newSplitter(ctx context.Context, listener net.Listener, monitor *rawio.SocketMonitor) *splitter {
 	s := &splitter{
-		listener: listener, getTime: g.getTime,
+		listener: listener, monitor: monitor, getTime: g.getTime,
 		http: transport.NewQueueListener(ctx, listener.Addr()), grpc: transport.NewQueueListener(ctx, listener.Addr()),
 	}
 	if getCertificate := g.options.GetCertificate; getCertificate != nil {
@@ -65,7 +67,7 @@ func (s *splitter) run(ctx context.Context) {
 			time.Sleep(acceptRetryDelay) // for example, out of file descriptors
 			continue
 		}
-		tasks.Go(func() { s.routeConnection(ctx, newTimedSocket(connection, s.getTime, func() { <-slots })) })
+		tasks.Go(func() { s.routeConnection(ctx, newTimedSocket(connection, s.monitor, s.getTime, func() { <-slots })) })
 	}
 }
 
@@ -80,6 +82,7 @@ func (s *splitter) routeConnection(ctx context.Context, socket *timedSocket) {
 	destination := s.http
 	if string(connection.prefix) == http2Prefix {
 		destination = s.grpc
+		socket.stopTiming()
 	}
 	if !destination.Offer(ctx, connection) {
 		_ = connection.Close()
@@ -87,19 +90,21 @@ func (s *splitter) routeConnection(ctx context.Context, socket *timedSocket) {
 }
 
 func (s *splitter) readPrefix(ctx context.Context, socket *timedSocket) (*clientConn, error) {
-	connection := &clientConn{Conn: socket, socket: socket, prefix: make([]byte, len(http2Prefix))}
+	connection := &clientConn{Conn: socket, socket: socket, prefix: make([]byte, len(http2Prefix)), idleSince: s.getTime()}
 	_ = socket.SetDeadline(time.Now().Add(clientTimeout))
 	if s.tlsConfig != nil {
 		secured := tls.Server(socket, s.tlsConfig)
 		if err := secured.HandshakeContext(ctx); err != nil {
 			return nil, err
 		}
-		socket.endHandshake()
+		connection.endHandshake()
 		connection.Conn = secured
 	}
 	if _, err := io.ReadFull(connection.Conn, connection.prefix); err != nil {
 		return nil, err
 	}
+	_, last, _ := socket.getArrivals()
+	connection.minPipelinedArrival = last.earliest
 	return connection, socket.SetDeadline(time.Time{})
 }
 

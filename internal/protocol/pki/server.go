@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/pem"
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -57,6 +60,29 @@ func (c *ServerCertificate) reload() (hasChanged bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if now := time.Now(); c.Get() != nil {
+		if leaf := certificate.Leaf; now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+			if now.Before(leaf.NotBefore) {
+				c.content = nil // the next reload may succeed
+			}
+			return false, fmt.Errorf("the new certificate is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+		}
+		if hasDamagedBlock(content) {
+			return false, errors.New("the file has an incomplete or damaged PEM block")
+		}
+	}
 	c.current.Store(&certificate)
 	return true, nil
+}
+
+// hasDamagedBlock finds what tls.X509KeyPair skips, such as the start of an intermediate certificate.
+func hasDamagedBlock(content []byte) bool {
+	expectedCount := bytes.Count(content, []byte("-----BEGIN"))
+	for {
+		block, rest := pem.Decode(content)
+		if block == nil {
+			return expectedCount > 0 || bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-"))
+		}
+		content, expectedCount = rest, expectedCount-1
+	}
 }

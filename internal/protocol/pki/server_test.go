@@ -2,11 +2,18 @@ package pki
 
 import (
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -34,4 +41,31 @@ func TestServerCertificateFollowsItsFileWhileThatIsValid(t *testing.T) {
 	expectHost("first.example")
 	writeCertificate("second.example")
 	expectHost("second.example")
+}
+
+func TestServerCertificateIsNotReplacedByAnExpiredOrTruncatedOne(t *testing.T) {
+	authority, path := newAuthority(t), filepath.Join(t.TempDir(), "server.pem")
+	valid, err := authority.IssueServer([]string{"vireo.example"})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, valid, 0o600))
+	certificate, err := LoadServerCertificate(path)
+	require.NoError(t, err)
+
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	template := &x509.Certificate{NotAfter: time.Now().Add(-time.Hour)}
+	leaf, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	require.NoError(t, err)
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	require.NoError(t, err)
+	expired := slices.Concat(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: leaf}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}))
+
+	for expectedError, content := range map[string][]byte{"valid only": expired, "incomplete": slices.Concat(valid, authority.EncodeCertificate()[:100])} {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		_, err = certificate.reload()
+		require.ErrorContains(t, err, expectedError)
+	}
+	require.NoError(t, os.WriteFile(path, slices.Concat(valid, []byte("a comment\n")), 0o600))
+	_, err = certificate.reload()
+	require.NoError(t, err)
 }

@@ -86,7 +86,12 @@ func (p Profile) selectBudget(memory memoryStatus) budget {
 type Tuner struct {
 	budget       budget
 	hasFixedHeap bool
+	request      *threadRequest
 }
+
+// RequestThreads precedes work that does not block, which on one thread delays all other work by up to 20 ms.
+// The process then has all of its threads for at least a second.
+func (t *Tuner) RequestThreads() { t.request.send() }
 
 // Apply is called before the node serves. It reserves heapBytes at once, or leaves the default heap to Run if that is nil.
 func (p Profile) Apply(ctx context.Context, heapBytes *int) *Tuner {
@@ -94,7 +99,7 @@ func (p Profile) Apply(ctx context.Context, heapBytes *int) *Tuner {
 	if heapBytes != nil && *heapBytes > 0 {
 		reserveHeap(ctx, *heapBytes, func() bool { return true })
 	}
-	return &Tuner{budget: p.selectBudget(readMemoryStatus(ctx)), hasFixedHeap: heapBytes != nil}
+	return &Tuner{budget: p.selectBudget(readMemoryStatus(ctx)), hasFixedHeap: heapBytes != nil, request: newThreadRequest()}
 }
 
 // Run reserves the default heap once the reserved rate is known, and sets the thread count until
@@ -102,7 +107,7 @@ func (p Profile) Apply(ctx context.Context, heapBytes *int) *Tuner {
 func (t *Tuner) Run(ctx context.Context, waitForReservedRate func(context.Context) float64, isUrgent func() bool) {
 	// The page faults of a reservation occupy a thread for up to 4 s per GiB.
 	var isReserving atomic.Bool
-	go followLoad(ctx, t.budget.minThreads, func() bool { return isUrgent != nil && isUrgent() || isReserving.Load() })
+	go followLoad(ctx, t.budget.minThreads, func() bool { return isUrgent != nil && isUrgent() || isReserving.Load() }, t.request)
 	if t.hasFixedHeap {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -27,6 +28,25 @@ const (
 	maxTrialDelay   = time.Minute
 )
 
+// threadRequest makes followLoad treat its next sample as urgent, and take it at once if the threads are reduced.
+type threadRequest struct {
+	isPending, isReduced atomic.Bool
+	wake                 chan struct{}
+}
+
+func newThreadRequest() *threadRequest { return &threadRequest{wake: make(chan struct{}, 1)} }
+
+func (r *threadRequest) send() {
+	if r.isPending.Store(true); !r.isReduced.Load() {
+		return
+	}
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+	runtime.Gosched()
+}
+
 // followLoad runs the process on minThreads while those are enough, and otherwise
 // on as many as it has now, until ctx ends. With an idle thread, each hand-off
 // between goroutines wakes it, which costs as much as the work that is handed off;
@@ -35,7 +55,7 @@ const (
 //
 // On one thread a collection delays other work by several milliseconds. isUrgent
 // is called every 20 ms, and reports whether the present work cannot afford that.
-func followLoad(ctx context.Context, minThreads int, isUrgent func() bool) {
+func followLoad(ctx context.Context, minThreads int, isUrgent func() bool, request *threadRequest) {
 	if os.Getenv("GOMAXPROCS") != "" || minThreads >= runtime.GOMAXPROCS(0) {
 		return
 	}
@@ -50,12 +70,13 @@ func followLoad(ctx context.Context, minThreads int, isUrgent func() bool) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+		case <-request.wake:
 		}
 		metrics.Read(queue)
-		if !governor.observe(sample{time.Since(startedAt), ReadCPUTime(), queue[0].Value.Uint64(), isUrgent()}) {
+		if !governor.observe(sample{time.Since(startedAt), ReadCPUTime(), queue[0].Value.Uint64(), request.isPending.Swap(false) || isUrgent()}) {
 			continue
 		}
-		if governor.isReduced {
+		if request.isReduced.Store(governor.isReduced); governor.isReduced {
 			runtime.GOMAXPROCS(minThreads)
 		} else {
 			runtime.GOMAXPROCS(maxThreads)

@@ -85,8 +85,13 @@ func TestFollowLoadSetsTheThreadCount(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var isUrgent atomic.Bool
-	goroutines.Go(func() { followLoad(ctx, 1, isUrgent.Load) })
+	request := newThreadRequest()
+	goroutines.Go(func() { followLoad(ctx, 1, isUrgent.Load, request) })
 	testwait.Until(t, "the idle process has one thread", func() bool { return runtime.GOMAXPROCS(0) == 1 })
 	isUrgent.Store(true)
 	testwait.Until(t, "it has both again", func() bool { return runtime.GOMAXPROCS(0) == 2 })
+	isUrgent.Store(false)
+	testwait.Until(t, "it has one thread again", func() bool { return runtime.GOMAXPROCS(0) == 1 })
+	request.send()
+	testwait.Until(t, "a request restores both", func() bool { return runtime.GOMAXPROCS(0) == 2 })
 }

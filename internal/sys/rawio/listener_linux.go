@@ -1,15 +1,11 @@
 package rawio
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
 	"math"
 	"net"
 	"syscall"
-	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -55,58 +51,6 @@ func setOption(raw syscall.RawConn, option, value int) error {
 		optionError = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, option, value)
 	})
 	return errors.Join(err, optionError)
-}
-
-// timestampMessage is the argument of one recvmsg call, with the buffers that it points to.
-type timestampMessage struct {
-	header  unix.Msghdr
-	vector  unix.Iovec
-	control struct {
-		header    unix.Cmsghdr
-		arrivedAt unix.Timespec
-	}
-}
-
-// ReadTimed is connection.Read, and also returns when the data reached this machine. For data
-// that waited in several segments, the kernel may give the time of the last one. Unless
-// connection comes from Wrap, arrivedAt is the time of the read.
-func ReadTimed(connection net.Conn, buffer []byte) (count int, arrivedAt time.Time, err error) {
-	socket, isRaw := connection.(*rawConnection)
-	if !isRaw || len(buffer) == 0 {
-		count, err = connection.Read(buffer)
-		return count, time.Now(), err
-	}
-	message := &timestampMessage{vector: unix.Iovec{Base: &buffer[0]}}
-	message.vector.SetLen(len(buffer))
-	message.header.Iov, message.header.Control = &message.vector, (*byte)(unsafe.Pointer(&message.control))
-	message.header.SetIovlen(1)
-	message.header.SetControllen(int(unsafe.Sizeof(message.control)))
-	count, err = transferBytes(socket.raw.Read, unix.SYS_RECVMSG, unsafe.Pointer(&message.header), 0)
-	switch {
-	case count == 0:
-		return 0, time.Now(), cmp.Or(err, io.EOF)
-	case message.control.header.Type == unix.SCM_TIMESTAMPNS:
-		// The kernel offers only the system time, so a step of it distorts the reads that span the step.
-		return count, time.Unix(message.control.arrivedAt.Unix()), nil
-	default:
-		return count, socket.estimateArrivalTime(), nil
-	}
-}
-
-// estimateArrivalTime dates data that has no timestamp, at most two kernel ticks too early, and
-// enables timestamps for the next read. Data has none if its connection was established before
-// EnableTimestamps, or if it arrived before the kernel had started to record them.
-func (connection *rawConnection) estimateArrivalTime() time.Time {
-	arrivedAt := time.Now() // a pause after this line makes the result earlier
-	_ = connection.raw.Control(func(descriptor uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		var tick unix.Timespec
-		if err == nil && unix.ClockGetres(unix.CLOCK_MONOTONIC_COARSE, &tick) == nil {
-			arrivedAt = arrivedAt.Add(-time.Duration(info.Last_data_recv)*time.Millisecond - time.Duration(tick.Nano()))
-		}
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
-	})
-	return arrivedAt
 }
 
 // ReserveDescriptors grows the process's descriptor table to count entries, if its limit allows.

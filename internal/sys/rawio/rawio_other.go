@@ -48,11 +48,40 @@ func EnableTimestamps(net.Listener) error { return errors.ErrUnsupported }
 // RefuseConnections is not supported.
 func RefuseConnections(net.Listener) error { return errors.ErrUnsupported }
 
+// SocketMonitor records nothing.
+type SocketMonitor struct{}
+
+// NewSocketMonitor never fails.
+func NewSocketMonitor() (*SocketMonitor, error) { return &SocketMonitor{}, nil }
+
+// Run returns at once.
+func (*SocketMonitor) Run(context.Context) {}
+
+// TimedReader dates data by its read.
+type TimedReader struct{ connection net.Conn }
+
+// NewTimedReader returns a reader of connection.
+func (*SocketMonitor) NewTimedReader(connection net.Conn) *TimedReader {
+	return &TimedReader{connection}
+}
+
+// Release does nothing.
+func (*TimedReader) Release() {}
+
+// Read is that of the connection.
+func (r *TimedReader) Read(buffer []byte) (count int, arrival Arrival, err error) {
+	count, arrivedAt, err := ReadTimed(r.connection, buffer)
+	return count, Arrival{arrivedAt, arrivedAt}, err
+}
+
 // ReadTimed is connection.Read, with the time of the read.
 func ReadTimed(connection net.Conn, buffer []byte) (count int, arrivedAt time.Time, err error) {
 	count, err = connection.Read(buffer)
 	return count, time.Now(), err
 }
+
+// ReadTCPState knows no state.
+func ReadTCPState(net.Conn) (_ TCPState, isKnown bool) { return TCPState{}, false }
 
 // ReserveDescriptors does nothing.
 func ReserveDescriptors(int) {}

@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/vireo/internal/sys/rawio"
+)
+
+// arrival bounds the time at which data reached this machine, on the gateway's clock. Under load that is long before its read.
+type arrival struct {
+	earliest, latest time.Duration
+}
+
+// timedSocket is a client's connection below TLS.
+type timedSocket struct {
+	net.Conn
+	// raw is the same connection, for the methods of *net.TCPConn.
+	raw     net.Conn
+	getTime func() time.Duration
+	// release frees the connection's slot, once.
+	release func()
+	// reader is nil for gRPC. It and segmentCount belong to the goroutine that reads.
+	reader *rawio.TimedReader
+	// segmentCount is the number of segments received by the time that firstArrival was last set.
+	segmentCount uint32
+	writtenBytes atomic.Int64
+	guard        deliveryGuard
+
+	mutex sync.Mutex
+	// firstArrival is that of the first read since clearFirstArrival, if hasFirstArrival.
+	firstArrival, lastArrival arrival
+	hasFirstArrival           bool
+	// maxReadDelay is the longest that data has waited for its read, from the first one on.
+	maxReadDelay time.Duration
+}
+
+func newTimedSocket(connection net.Conn, monitor *rawio.SocketMonitor, getTime func() time.Duration, release func()) *timedSocket {
+	s := &timedSocket{Conn: rawio.Wrap(connection), raw: connection, getTime: getTime, release: sync.OnceFunc(release)}
+	s.reader, s.guard.socket = monitor.NewTimedReader(s.Conn), s
+	return s
+}
+
+// stopTiming must not run during a Read.
+func (s *timedSocket) stopTiming() {
+	s.reader.Release()
+	s.reader = nil
+}
+
+func (s *timedSocket) Read(buffer []byte) (int, error) {
+	if s.reader == nil {
+		return s.Conn.Read(buffer)
+	}
+	count, bounds, err := s.reader.Read(buffer)
+	if count == 0 {
+		return count, err
+	}
+	// In this order, a pause between the clock readings makes the arrival earlier, never later.
+	now := s.getTime()
+	latest := now - max(time.Since(bounds.Latest), 0)
+	earliest := min(now-time.Since(bounds.Earliest), latest)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.hasFirstArrival {
+		if state, isKnown := rawio.ReadTCPState(s.Conn); isKnown {
+			if state.ReceivedSegmentCount == s.segmentCount+1 {
+				earliest = latest
+			}
+			s.segmentCount = state.ReceivedSegmentCount
+		}
+		s.firstArrival, s.hasFirstArrival, s.maxReadDelay = arrival{earliest, latest}, true, 0
+	}
+	s.lastArrival, s.maxReadDelay = arrival{earliest, latest}, max(s.maxReadDelay, now-latest)
+	return count, err
+}
+
+func (s *timedSocket) getArrivals() (first, last arrival, hasFirst bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.firstArrival, s.lastArrival, s.hasFirstArrival
+}
+
+func (s *timedSocket) getMaxReadDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.maxReadDelay
+}
+
+func (s *timedSocket) clearFirstArrival() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasFirstArrival = false
+}
+
+func (s *timedSocket) Write(data []byte) (int, error) {
+	count, err := s.Conn.Write(data)
+	s.writtenBytes.Add(int64(count))
+	return count, err
+}
+
+// Close leaves the descriptor to the guard while that has a response to watch.
+func (s *timedSocket) Close() error {
+	if s.guard.deferClose() {
+		return nil
+	}
+	return s.closeNow()
+}
+
+func (s *timedSocket) closeNow() error {
+	defer s.release()
+	return s.Conn.Close()
+}
+
+// waitForState returns the first state for which isDone holds. It returns at once if the state is not known.
+func (s *timedSocket) waitForState(isDone func(rawio.TCPState) bool) (_ rawio.TCPState, isKnown bool) {
+	const minPollDelay, maxPollDelay = 100 * time.Microsecond, 5 * time.Millisecond
+	for delay := minPollDelay; ; delay = min(2*delay, maxPollDelay) {
+		if state, isKnown := rawio.ReadTCPState(s.Conn); !isKnown || state.IsClosed || isDone(state) {
+			return state, isKnown
+		}
+		time.Sleep(delay)
+	}
+}

@@ -1,0 +1,16 @@
+# T10: in the Go SDK, a refusal waited behind other calls' results
+
+**Found.** By the lateness tester: 7% of the refusals took over 10 ms while the client read 100 MB/s.
+
+**Cause.** All replies shared one queue, and a stream with a window of 4 MiB.
+
+**Fix.** Refusals overtake a backlog in the gateway. The window is 1 MiB, and a batch 128 KiB.
+
+**Failed attempt.** The priority alone changed little on a busy machine, since the results waited in the window.
+
+**Cost.** One connection receives at most 1 MiB of small results, or of one page of a feed, per round trip.
+
+**Remains.** A refusal still waits for that 1 MiB: about 2% took over 10 ms on an overloaded machine, against 0.5% with a second client. Only a stream
+of its own would remove that.
+
+**Tests.** `TestRefusalOvertakesABacklogOfResults`.
