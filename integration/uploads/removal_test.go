@@ -96,8 +96,9 @@ func (c *testCluster) startWebhookSink(sinkName, stream string) (receiveMessage 
 // Sweeps run as often as is allowed, so they race with uploads, accepts and outputs.
 func TestCrashesAndPausesLoseNoAcceptedDocument(t *testing.T) {
 	t.Parallel()
+	// The second replica keeps the stage available, so that documents are accepted during a fault of the first.
 	c := startCluster(t, settings{
-		store: "{url: local, sweep_interval: 100ms}", first: "max_attempts: 100", second: "effect: idempotent, max_attempts: 100",
+		store: "{url: local, sweep_interval: 100ms}", first: "max_attempts: 100, replicas: 2", second: "effect: idempotent, max_attempts: 100",
 	})
 	var statuses sync.Map
 	var acceptedCount atomic.Int64
