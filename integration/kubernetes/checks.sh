@@ -48,15 +48,14 @@ start_load() {
   done
 }
 
-# stop_load fails if a request failed, had a wrong result or had no answer, or if fewer
-# than the share $1 (default 0.99) were on time.
+# stop_load fails if a request failed, had a wrong result or had no answer, or if over 1% were not on time.
 stop_load() {
   rm "$state/loading"
   wait "${load_pids[@]}"
   jq -c 'select(.status == "succeeded")' "$state/load.json" >>"$state/succeeded.json"
   jq -sr 'group_by(.status, .reason, .late) | map("\(length) \(.[0] | [.status, .reason, (select(.late) | "late")] | map(values) | join(" "))") | "    " + join(", ")' "$state/load.json"
-  jq -se --arg result "$expected_result" --argjson share "${1:-0.99}" 'all(.status == "refused" or (.status == "succeeded" and (.result | @base64d) == $result))
-    and (map(select(.status == "succeeded" and (.late | not))) | length) >= $share * length' "$state/load.json" >/dev/null || fail "the load was disturbed"
+  jq -se --arg result "$expected_result" 'all(.status == "refused" or (.status == "succeeded" and (.result | @base64d) == $result))
+    and (map(select(.status == "succeeded" and (.late | not))) | length) >= 0.99 * length' "$state/load.json" >/dev/null || fail "the load was disturbed"
 }
 
 # check_outcomes_are_kept reads back an even sample of the requests that have succeeded.
@@ -174,7 +173,7 @@ check_workers_follow_desired_replicas() {
     --set 'workers.uppercase.container.args={-item-time=80ms}' || fail "helm upgrade: $(cat "$state/logs/helm.log")"
   start_load 8
   wait_until 120 has_ready_replicas -ge 5
-  stop_load 0 # the stage was short of replicas on purpose
+  stop_load # two replicas serve eight clients well inside the deadline
   start_load 4
   sleep 10
   stop_load
