@@ -1,0 +1,9 @@
+# Q8: the scale-up check of the chart allowed every request to miss
+
+**Found.** By reading the history: f5ec614 lowered it from 99% to 0% on time after admission had refused 12 to 32% of its requests.
+
+**Cause.** The check was right. Eight closed-loop clients on two workers at 80 ms an item need at most 0.7 s of their 2 s, so the refusals were bug K14.
+
+**Fix.** It requires 99% again.
+
+**Test.** `scripts/test-kubernetes` has not run since. The same load on plain processes had no refusal in two runs of 680 requests. While K14 is open, the check can fail.
