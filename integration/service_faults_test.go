@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -118,4 +119,50 @@ func TestPauseOfAWorkerBeyondTheTimeoutUsesNoAttempt(t *testing.T) {
 	require.NoError(t, paused.Resume())
 	answer, err := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: "paused"})
 	require.NoError(t, err, answer.Error)
+}
+
+func TestStageThatMovesToTheFrontIsSentTheOutputsOfAcceptedRequests(t *testing.T) {
+	t.Parallel()
+	var isRateLimited atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		switch {
+		case request.Method != http.MethodPost:
+		case request.URL.Path == "/redact":
+			_, _ = response.Write(bytes.ReplaceAll(body, []byte("secret"), nil))
+		case isRateLimited.Load():
+			response.WriteHeader(http.StatusTooManyRequests)
+		default:
+			_, _ = fmt.Fprintf(response, "<%s>", bytes.ToUpper(body))
+		}
+	}))
+	t.Cleanup(server.Close)
+	directory := t.TempDir()
+	startChain := func(names ...string) *letterChain {
+		content := "streams: [{name: team, deadline: 10m}]\nstages:\n"
+		for _, name := range names {
+			content += fmt.Sprintf("- {name: %s, effect: none, protocol: document, handler_url: %q}\n", name, server.URL+"/"+name)
+		}
+		file, err := config.Parse([]byte(content))
+		require.NoError(t, err)
+		options, err := localcluster.NewFileOptions(file, 1)
+		require.NoError(t, err)
+		options.DataDirectory = directory
+		cluster := clustertest.Start(t, options)
+		return &letterChain{Cluster: cluster, sdk: dialCluster(t, cluster)}
+	}
+	isRateLimited.Store(true)
+	c, expectedResults := startChain("redact", "translate"), map[string]string{"a secret": "<A >", "secret": "<>"}
+	for payload := range expectedResults {
+		c.submit(t, client.Request{Stream: "team", Key: payload, Payload: []byte(payload), NoWait: true})
+	}
+	c.Stop()
+	isRateLimited.Store(false)
+	c = startChain("translate", "redact")
+	for key, expected := range expectedResults {
+		answer, err := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: key})
+		require.NoError(t, err)
+		require.Equal(t, expected, string(answer.Result))
+	}
+	require.Equal(t, "<NEW>", string(c.submit(t, client.Request{Stream: "team", Payload: []byte("new")}).Result))
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/vireo/internal/planning/profile/stubcell"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/testwait"
 	"example.com/vireo/stage"
 )
 
@@ -433,4 +434,25 @@ func TestIdleReplicaLeavesWhenItsServiceStops(t *testing.T) {
 	f := startReplica(t, handler)
 	handler.isStopped.Store(true)
 	f.expectDrain(0)
+}
+
+// rateLimitedHandler fails its second readiness check, which is the first of an idle replica.
+type rateLimitedHandler struct {
+	stage.Handler
+	checkCount atomic.Int32
+}
+
+func (h *rateLimitedHandler) CheckReadiness(context.Context) error {
+	if h.checkCount.Add(1) == 2 {
+		return errors.New("status 429")
+	}
+	return nil
+}
+
+func TestIdleReplicaStaysAfterOneFailedCheck(t *testing.T) {
+	handler := &rateLimitedHandler{Handler: stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{} })}
+	f := startReplica(t, handler)
+	testwait.Until(t, "the check is repeated", func() bool { return handler.checkCount.Load() > 2 || f.state.Load() != stage.StateServing })
+	f.send(0, newBatch(1, 1, "x"))
+	f.expectResult(0, 1)
 }

@@ -40,7 +40,7 @@ func addServiceFlags(command *cobra.Command) *serviceFlags {
 		func(o *httpstage.Options) *string { return &o.ReadyURL })
 	addText("protocol", "`name` of the service's protocol: batch, document (one document per call) or inference (Open Inference Protocol) (default batch)",
 		func(o *httpstage.Options) *string { return &o.Protocol })
-	addText("send", "`part` that the protocols document and inference send: payload, or input for the previous stage's output",
+	addText("send", "`part` that the protocols document and inference send: payload, input for the previous stage's output, or auto",
 		func(o *httpstage.Options) *string { return &o.Send })
 	addText("method", "HTTP `method` of the protocol document: POST or PUT (default POST)", func(o *httpstage.Options) *string { return &o.Method })
 	addText("model-metadata", "`JSON` with the inputs, outputs or parameters of a model whose server does not declare them",

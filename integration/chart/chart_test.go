@@ -213,3 +213,8 @@ func TestChangedStorageIsRefusedBeforeAnythingIsApplied(t *testing.T) {
 		require.Contains(t, output, expected, storage)
 	}
 }
+
+func TestFirstStageChoosesItsContentByEachRequestsRoute(t *testing.T) {
+	objects := renderObjects(t, "workers: {redact: {handlerURL: 'http://127.0.0.1:1/', protocol: document}}")
+	require.Contains(t, objects["Deployment/vireo-worker-redact"], "--send=auto")
+}

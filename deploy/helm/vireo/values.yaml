@@ -114,7 +114,7 @@ workerDefaults:
   handlerURL: ""
   # batch, document or inference; see docs/stages.md. Empty means batch.
   protocol: ""
-  # What document and inference send: payload or input. Empty means payload at the first stage, and input at the others.
+  # What document and inference send: payload or input. Empty means the payload at the first stage of a request's route, and the input at the others.
   send: ""
   # Added to every call. ${NAME} is replaced from env or envFrom, which can read a Secret.
   headers: {}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/stage"
 )
@@ -25,13 +26,13 @@ type documentProtocol struct {
 
 // UsesPayload implements stage.PayloadUser.
 func (h *Handler) UsesPayload() bool {
-	return h.options.IsBatchProtocol() || h.options.Send == config.SendPayload
+	return h.options.IsBatchProtocol() || h.options.Send != config.SendInput
 }
 
 // selectContent returns the part of item that config.Service.Send names. A request that was
 // accepted before a stage was added in front of this one has no input.
-func selectContent(item *stage.Item, send string) []byte {
-	if send == config.SendPayload || item.IsFirstStage {
+func selectContent(ctx context.Context, item *stage.Item, send string) []byte {
+	if send == config.SendPayload || item.IsFirstStage || (send == config.SendAuto && len(item.Input) == 0 && !worker.HasFirstStageMarks(ctx)) {
 		return item.Payload
 	}
 	return item.Input
@@ -39,13 +40,13 @@ func selectContent(item *stage.Item, send string) []byte {
 
 func (documentProtocol) configure(context.Context, *Handler, *response) error { return nil }
 
-func (p documentProtocol) encodeCalls(_ context.Context, items []stage.Item, results []stage.Result) (calls []call, _ error) {
+func (p documentProtocol) encodeCalls(ctx context.Context, items []stage.Item, results []stage.Result) (calls []call, _ error) {
 	for index := range items {
 		item := &items[index]
 		// net/http replays a request by itself if it finds this header in its canonical spelling.
 		header := http.Header{"Content-Type": {"application/octet-stream"}, "idempotency-key": {item.IdempotencyKey}}
 		setTraceContext(header, item)
-		calls = append(calls, call{header: header, body: selectContent(item, p.send), results: []*stage.Result{&results[index]}})
+		calls = append(calls, call{header: header, body: selectContent(ctx, item, p.send), results: []*stage.Result{&results[index]}})
 	}
 	return calls, nil
 }

@@ -69,10 +69,10 @@ func (p *inferenceProtocol) configure(ctx context.Context, h *Handler, readiness
 
 // encodeCalls returns one call for each combination of shapes among the items. An item that
 // does not fit the model's inputs fails without a call.
-func (p *inferenceProtocol) encodeCalls(_ context.Context, items []stage.Item, results []stage.Result) (calls []call, err error) {
+func (p *inferenceProtocol) encodeCalls(ctx context.Context, items []stage.Item, results []stage.Result) (calls []call, err error) {
 	var batches [][]tensor
 	for index := range items {
-		row, err := p.parseRow(selectContent(&items[index], p.send))
+		row, err := p.parseRow(selectContent(ctx, &items[index], p.send))
 		if err != nil {
 			results[index].Err = misfitError{err}
 			continue

@@ -115,7 +115,7 @@ func (file *File) fillDefaults() {
 		stage.MaxAttempts = cmp.Or(stage.MaxAttempts, DefaultMaxAttempts)
 		stage.Replicas = cmp.Or(stage.Replicas, file.findGroupReplicas(stage.Group), defaultReplicas)
 		if !stage.IsBatchProtocol() && index == 0 {
-			stage.Send = cmp.Or(stage.Send, SendPayload)
+			stage.Send = cmp.Or(stage.Send, SendAuto)
 		} else if !stage.IsBatchProtocol() {
 			stage.Send = cmp.Or(stage.Send, SendInput)
 		}

@@ -19,7 +19,7 @@ func TestGroupSharesItsReplicasAndServicesGetThePreviousOutput(t *testing.T) {
 	file, err := Parse([]byte(groupedFile))
 	require.NoError(t, err)
 	require.Equal(t, []int{4, 4, 1}, []int{file.Stages[0].Replicas, file.Stages[1].Replicas, file.Stages[2].Replicas})
-	require.Equal(t, []string{SendPayload, SendInput}, []string{file.Stages[0].Send, file.Stages[2].Send})
+	require.Equal(t, []string{SendAuto, SendInput}, []string{file.Stages[0].Send, file.Stages[2].Send})
 	require.Equal(t, map[string]string{"Accept": "text/plain"}, file.Stages[0].Headers)
 
 	unfused := file.Chain()

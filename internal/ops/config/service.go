@@ -22,6 +22,9 @@ const (
 const (
 	SendPayload = "payload"
 	SendInput   = "input"
+	// SendAuto is SendInput for a stage that is usually the first. They differ only behind the dispatcher
+	// of an earlier build, which does not mark a route's first stage: an empty input then stands for that mark.
+	SendAuto = "auto"
 )
 
 // Service describes how a worker calls the HTTP service of a stage. Each key is also a
@@ -74,8 +77,8 @@ func (v *validator) validateService(prefix string, service *Service) {
 	if service.IsBatchProtocol() {
 		v.require(service.Send == "", prefix+"send", "applies only to the protocols document and inference")
 	} else {
-		v.require(service.Send == SendPayload || service.Send == SendInput, prefix+"send",
-			"is %q, expected payload (the request's own) or input (the previous stage's output)", service.Send)
+		v.require(slices.Contains([]string{SendPayload, SendInput, SendAuto}, service.Send), prefix+"send",
+			"is %q, expected payload (the request's own) or input (the previous stage's output), or auto", service.Send)
 	}
 	v.require(service.Method == "" || service.Protocol == ProtocolDocument, prefix+"method", "applies only to the protocol document")
 	v.require(slices.Contains([]string{"", http.MethodPost, http.MethodPut}, service.Method), prefix+"method", "is %q, expected POST or PUT", service.Method)

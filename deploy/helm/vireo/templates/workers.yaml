@@ -154,7 +154,7 @@ volumes:
 {{- $values := (index . 0).Values }}
 {{- $stage := index . 1 }}
 {{- $firstStage := (first $values.stages).name }}
-{{- $send := index . 2 | default (eq $stage $firstStage | ternary "payload" "input") }}
+{{- $send := index . 2 | default (eq $stage $firstStage | ternary "auto" "input") }}
 {{- range $values.streams }}
 {{- if and (eq $send "input") (eq $stage (.route | default (list $firstStage) | first)) }}
 {{- fail (printf "stream %s starts at stage %s, which has no input there; give its workers send: payload" .name $stage) }}
