@@ -9,7 +9,6 @@
 **Fix.** Each log node hears from the leaders of added cells whether they are active. A leader that may lack a fence answers `unknown` for the keys behind
 it, and refuses changes, until `cell add` has been repeated.
 
-**Cost and limits.** A cell that was ever recovered or restored holds those keys back until it has heard each registered or listed cell. It misses an
-addition that neither its log nor its topology mentions until a node of the new cell connects.
+**Cost and limits.** See [RB1](bug-RB1-unlisted-cell-keys-run-twice.md) and [RB7](bug-RB7-restored-cell-holds-keys-back.md), which corrected this fix.
 
 **Test.** `TestRecoveredCellDeniesNoKeyOfACellWhoseAdditionItHasLost`.

@@ -8,6 +8,6 @@
 
 **Fix.** `recover` reads the ledger's position, and continues from it if the log lacks it. Its listing shows that position too.
 
-**Cost and limits.** `recover` opens the ledger, also when it only lists.
+**Cost and limits.** None, since [RB2](bug-RB2-inspection-rewrites-ledger.md).
 
 **Test.** `TestRecoveryLeavesAGapIfTheLedgerIsAheadOfTheLog`.

@@ -1,10 +1,7 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"strings"
 	"time"
 
@@ -44,10 +41,11 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			directory, output := datadir.GetLogDirectory(dataDirectory), command.OutOrStdout()
-			applied, err := readAppliedPosition(dataDirectory)
+			index, term, err := ledger.ReadDurablePosition(datadir.GetLedgerDirectory(dataDirectory))
 			if err != nil {
 				return err
 			}
+			applied := &logpb.Position{Index: index, Term: term}
 			summary, err := raftlog.InspectLog(directory, applied)
 			if err != nil {
 				return err
@@ -76,18 +74,4 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "make this node the cell's only voter")
 	requireFlags(command, "data-dir")
 	return command
-}
-
-// readAppliedPosition returns the last entry in the ledger of a stopped log node.
-func readAppliedPosition(dataDirectory string) (*logpb.Position, error) {
-	directory := datadir.GetLedgerDirectory(dataDirectory)
-	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
-		return &logpb.Position{}, nil // Open would create it
-	}
-	store, err := ledger.Open(directory, ledger.Options{})
-	if err != nil {
-		return nil, err
-	}
-	index, term := store.DurablePosition()
-	return &logpb.Position{Index: index, Term: term}, store.Close()
 }

@@ -119,3 +119,33 @@ func TestCellInitChecksTheMembersAndCanFollowARegistrationOfEmptyNodes(t *testin
 	})
 	runCommand(t, c.binary, buildInit(grownFile, t.TempDir())...)
 }
+
+func TestRecoverWithoutItsFlagChangesNoLedgerFile(t *testing.T) {
+	t.Parallel()
+	c, _ := startGrowingCluster(t, "24h")
+	c.kill()
+	dataDirectory := c.layout.GetDataDirectory(survivorName)
+	listFiles := func() []string {
+		paths, err := filepath.Glob(filepath.Join(datadir.GetLedgerDirectory(dataDirectory), "*", "*"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		return paths
+	}
+	expected := listFiles()
+	runCommand(t, c.binary, "recover", "--data-dir", dataDirectory)
+	require.Equal(t, expected, listFiles())
+}
+
+func TestRestoredCellServesEveryKeyBesideACellThatWasNeverAdded(t *testing.T) {
+	t.Parallel()
+	c, _ := startGrowingCluster(t, "24h")
+	addresses, output := reserveAddresses(t, 6), t.TempDir()
+	c, _ = c.restoreBackup(c.takeBackup(), writeClusterFile(t, addresses[:3]))
+	runCommand(t, c.binary, c.addAdminFlags("cell", "init", "--config", writeClusterFile(t, addresses), "--output-dir", output)...)
+	c.installTopology(output, pki.RoleLog)
+	for _, name := range []string{"log-0-1", "log-0-2", "log-0-3"} {
+		c.stop(name)
+		c.startNode(pki.RoleLog, name, "--data-dir", c.layout.GetDataDirectory(name))
+	}
+	c.submit(findMovingKey("new"), true)
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
@@ -15,7 +16,11 @@ import (
 // Its index and the store hold every key that it or an earlier leader has accepted, and every later leader starts with the
 // fence. So an excluded key that is in neither is absent for ever, and even a deposed leader may say so without a quorum.
 
-const movedKeysPollInterval = 500 * time.Millisecond
+const (
+	movedKeysPollInterval = 500 * time.Millisecond
+	// addedCellConnectTimeout is how long after its start a node expects the running nodes of other cells to have dialed it.
+	addedCellConnectTimeout = 5 * time.Second
+)
 
 func (i identity) getFence(chain *pb.Chain) slot.Fence {
 	return slot.Fence{Cell: i.Cell, OriginalCellCount: i.OriginalCellCount, CellCount: i.countCells(chain)}
@@ -26,7 +31,9 @@ func (i identity) getFence(chain *pb.Chain) slot.Fence {
 func (l *leader) getPossibleFence() slot.Fence {
 	active, heardCount := l.node.host.AddedCells.GetActiveCells()
 	addedCount := len(active)
-	if heardCount < l.knownAddedCellCount && l.node.getLastGapEnd() > 0 {
+	if l.isAwaitingAddedCells() {
+		addedCount = config.MaxAddedCellCount
+	} else if heardCount < l.knownAddedCellCount && l.wasRecoveredByForce() {
 		addedCount = max(addedCount, l.knownAddedCellCount)
 	}
 	fence := l.node.identity.getFence(l.chain)
@@ -34,7 +41,18 @@ func (l *leader) getPossibleFence() slot.Fence {
 	return fence
 }
 
+// isAwaitingAddedCells holds while a cell that neither the log nor the topology mentions may not have connected yet.
+func (l *leader) isAwaitingAddedCells() bool {
+	return l.now < addedCellConnectTimeout && l.wasRecoveredByForce()
+}
+
+// wasRecoveredByForce ignores the gap of a restore, which gives every cell its fence, and anything before it.
+func (l *leader) wasRecoveredByForce() bool { return l.node.getLastGapEnd() > l.chain.RestoreId }
+
 func (l *leader) describeLostFence() string {
+	if l.isAwaitingAddedCells() {
+		return fmt.Sprintf("cell %d was recovered by force, and waits %v after a start for cells that it may have lost", l.node.identity.Cell, addedCellConnectTimeout)
+	}
 	return fmt.Sprintf(`cell %d may have lost the addition of cell %d in a recovery; start that cell's log nodes, and run "vireo cell add" again`,
 		l.node.identity.Cell, l.node.identity.countCells(l.chain))
 }

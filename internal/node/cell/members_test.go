@@ -8,6 +8,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
@@ -94,4 +95,22 @@ func TestLeaderWithoutAQuorumIsNotConfirmed(t *testing.T) {
 		}
 	}
 	require.False(t, isLeader(leader))
+}
+
+func TestDispatchersHearOfTheActivationOfACell(t *testing.T) {
+	c := startCell(t, "none")
+	_, admin := connectAdmin(t, c)
+	link := c.dial(pki.RoleDispatcher, transport.ChannelDispatch, &wire.DispatchMessage{})
+	for _, isActive := range []bool{false, true} {
+		chain, err := admin.GetChain(t.Context(), &pb.GetChainRequest{})
+		require.NoError(t, err)
+		chain.Version, chain.FeatureLevel = chain.Version+1, feature.Supported
+		chain.AddedCells = []*pb.AddedCell{{Addresses: []string{"127.0.0.1:1"}, Active: isActive}}
+		_, err = admin.ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: chain, IsCopy: true})
+		require.NoError(t, err)
+		for message := new(wire.DispatchMessage); len(message.Leadership.GetAddedCells()) == 0 || message.Leadership.AddedCells[0].Active != isActive; {
+			message = new(wire.DispatchMessage)
+			require.NoError(t, link.Receive(message))
+		}
+	}
 }

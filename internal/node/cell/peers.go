@@ -88,12 +88,12 @@ func (r *peerRegistry) announceChain(term uint64, chain *pb.Chain) {
 	if !r.isLeadingLocked(term) {
 		return
 	}
-	hasNewCell := len(chain.AddedCells) > len(r.chain.AddedCells)
+	hasCellChange := len(chain.AddedCells) > len(r.chain.AddedCells) || chain.CountActiveAddedCells() > r.chain.CountActiveAddedCells()
 	r.chain = chain
 	for _, p := range r.peers {
 		if p.isGateway {
 			p.send(&wire.ToGateway{Chain: chain})
-		} else if hasNewCell {
+		} else if hasCellChange {
 			r.informLocked(p)
 		}
 	}

@@ -3,11 +3,15 @@ package cell_test
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/storage/datadir"
+	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestRequestIDsDoNotRecurAfterARestoreFromACopy(t *testing.T) {
@@ -34,4 +38,18 @@ func TestRequestIDsDoNotRecurAfterARestoreFromACopy(t *testing.T) {
 			require.NotEqual(t, ids[0], ids[1])
 		})
 	}
+}
+
+func TestRecoveredCellWaitsForAddedCellsToConnect(t *testing.T) {
+	c := startCell(t, "none")
+	c.connectGateway()
+	c.stop()
+	entry, err := ledger.NewDataLossEntry(time.Now()).MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(c.layout.GetDataDirectory(c.name)), nil, entry))
+	startedAt := time.Now()
+	c.start()
+	gateway := c.connectGateway()
+	testwait.Until(t, "the key is absent", func() bool { return gateway.call(modeGet, "key", "").Error.GetCode() == pb.CodeNotFound })
+	require.Greater(t, time.Since(startedAt), 3*time.Second, "a node of another cell needs over 1 s to dial again")
 }

@@ -122,3 +122,14 @@ func (l *Ledger) createEmptyStore(directory string) error {
 	}
 	return writeStateFile(l.options.FS, directory, content)
 }
+
+// ReadDurablePosition returns the DurablePosition that Open would give the ledger in directory. It changes no file.
+func ReadDurablePosition(directory string) (index, term uint64, err error) {
+	for _, name := range []string{incomingName, storeName} {
+		saved, err := readStateFile(vfs.Default, vfs.Default.PathJoin(directory, name))
+		if !errors.Is(err, os.ErrNotExist) {
+			return saved.GetIndex(), saved.GetTerm(), err
+		}
+	}
+	return 0, 0, nil
+}

@@ -1,0 +1,14 @@
+# RB7: a restored cluster held keys back for a cell that was never added
+
+**Found by.** The tester of the recovery fixes (`restored_cell_blocked_by_failed_addition`).
+
+**Symptom.** With a prepared cell down, half of the new requests and `token revoke` failed after an election.
+
+**Cause.** The fix of K1 took any feed gap for a possibly lost fence, but a restore sets every cell's fence itself.
+
+**Fix.** Only a gap after `restore_id` counts.
+
+**Cost and limits.** A cell that was recovered by force still holds those keys back until the listed cell answers. It cannot tell whether that cell
+was prepared before or after the recovery.
+
+**Test.** `TestRestoredCellServesEveryKeyBesideACellThatWasNeverAdded`.
