@@ -6,7 +6,7 @@ At 05b570c the documents disagreed in 24 places. This is what the code does, and
 | --- | --- | --- |
 | X1 | A crashing document fails alone, as `effect_unknown` at `idempotent`. At `at_most_once` nothing may run again, so the culprit cannot be isolated | text |
 | X2 | `max_attempts` counts failed attempts. A first loss does not count, or one crash would use an attempt | text |
-| X3 | A quoted key is read before a refusal, so that a request stored with its quotes does not run twice | text. A refusal would not need that read, but the gate cannot test a request without spending credit: not done |
+| X3 | A quoted key was read before a refusal | [fixed](bug-X3-quoted-key-is-read-before-a-refusal.md) |
 | X4 | `unknown` also comes at once, wherever a resend or a read cannot be served | text |
 | X5 | A transfer refuses only if the successor grants no credit within 300 ms | text |
 | X6 | A marked resend of an upload gets `unknown`, never a refusal | text of the uploads page |

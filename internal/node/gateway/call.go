@@ -73,6 +73,8 @@ type call struct {
 	isAccepted, isDuplicate bool
 	holdsLookupSlot         bool
 	isFinished              bool
+	// refusalCode is set if admitAhead has refused the call.
+	refusalCode string
 	// isRetryFutile means that the same call would get the same refusal, or unknown, at any later time.
 	isRetryFutile bool
 	// acceptedID is set with isAccepted, or by the client of a cancel.

@@ -47,12 +47,9 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	if cause == nil && !isGet {
 		cause = g.receivePayload(response, request, &parsed)
 	}
-	if cause == nil {
-		cause = g.findStoredKey(request, token, parsed)
-	}
 	var c *call
 	if cause == nil {
-		c, cause = g.newCall(token, message, arrived.latest)
+		c, cause = g.newHTTPCall(request, token, parsed, arrived.latest)
 	}
 	if cause != nil && parsed.isLarge {
 		g.writeEarlyReply(response, request, message.Request, newLocalReply(message, cause), delivery{})

@@ -221,6 +221,15 @@ func TestQuotedKeyNamesTheSameRequestAsTheBareOne(t *testing.T) {
 	g.post("", `"new"`, "x").expect(t, 503, "refused")
 }
 
+func TestQuotedKeyIsRefusedWithoutARead(t *testing.T) {
+	cluster := startCluster(t, 1)
+	g := cluster.startGateway(Options{})
+	require.Equal(t, pb.CodeDeadlineInfeasible, g.post("deadline_ms=1", `"k"`, "x").expect(t, 429, "refused").Reason)
+	g.setRefusal(cluster.cell, pb.CodeOverloaded)
+	require.Equal(t, pb.CodeOverloaded, g.post("", `"k"`, "x").expect(t, 429, "refused").Reason)
+	require.Zero(t, cluster.cell.countSubmissions())
+}
+
 func TestResendIsNotAcceptedOnceItsFirstAttemptMayHaveExpired(t *testing.T) {
 	const retention = time.Second
 	cluster := startCluster(t, 1)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"regexp"
+	"time"
 
 	pb "example.com/vireo/api/vireov1"
 )
@@ -24,27 +25,39 @@ func unquoteKey(key string) string {
 	return key
 }
 
-// findStoredKey changes the key of message back to parsed.writtenKey if a request is
-// stored under that, quotes included. Without the lookup, such a request would run a
-// second time. The result is nil unless it is the call's answer.
-func (g *Gateway) findStoredKey(request *http.Request, token *pb.Token, parsed httpCall) *pb.Error {
+// newHTTPCall is newCall, but changes the key back to parsed.writtenKey if a request is stored under that,
+// quotes included. Without the lookup, such a request would run a second time. A refusal needs no lookup.
+func (g *Gateway) newHTTPCall(request *http.Request, token *pb.Token, parsed httpCall, receivedAt time.Duration) (*call, *pb.Error) {
 	message := parsed.message
+	c, unquotedCause := g.newCall(token, message, receivedAt)
 	if parsed.writtenKey == message.Request.Key || len(parsed.writtenKey) > pb.MaxKeyBytes {
-		return nil
+		return c, unquotedCause
+	}
+	if unquotedCause == nil && c.canBeRefused() && !parsed.isLarge && !c.owner.admitAhead(c) {
+		return c, nil
 	}
 	lookup, cause := g.newCall(token, &pb.Call{Get: true, Request: &pb.Request{Stream: message.Request.Stream, Key: parsed.writtenKey}}, g.getTime())
 	if cause != nil {
-		return cause
+		return nil, cause
 	}
 	if !message.Get && !message.Resend && !lookup.route.isLive.Load() {
-		return &pb.Error{Code: pb.CodeUnavailable, Message: lookup.describeRefusal(pb.CodeUnavailable)}
+		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: lookup.describeRefusal(pb.CodeUnavailable)}
 	}
 	reply := g.waitForReply(request.Context(), lookup, request.Header.Get("Authorization"), 0)
 	switch {
 	case reply.RequestId != nil:
 		message.Request.Key = parsed.writtenKey
+		return g.newCall(token, message, receivedAt)
 	case reply.Error.GetCode() != pb.CodeNotFound:
-		return reply.Error
+		return nil, reply.Error
 	}
-	return nil
+	return c, unquotedCause
+}
+
+// admitAhead takes the decision on c before it starts.
+func (r *route) admitAhead(c *call) (isAdmitted bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	c.refusalCode = r.admitLocked(c, r.gateway.getTime())
+	return c.isAdmitted
 }

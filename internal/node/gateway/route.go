@@ -122,9 +122,9 @@ func (r *route) enterCalls(calls []*call, isClosing bool) (redirected callsByCel
 }
 
 func (r *route) startLocked(c *call, now time.Duration, redirected *callsByCell) {
-	refusalCode := ""
+	refusalCode := c.refusalCode
 	switch {
-	case !c.isSubmission:
+	case !c.isSubmission, refusalCode != "":
 	case r == c.owner && !c.isAdmitted:
 		refusalCode = r.admitLocked(c, now)
 	case r.leader == nil || r != c.owner && r.isLeaderSilentLocked(now):
