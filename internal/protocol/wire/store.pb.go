@@ -56,8 +56,10 @@ type LedgerState struct {
 	ClockLags []*ClockLag `protobuf:"bytes,43,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
 	// clock_us minus the clock of the last entry that had one.
 	ClockDeficitUs int64 `protobuf:"varint,44,opt,name=clock_deficit_us,json=clockDeficitUs,proto3" json:"clock_deficit_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Ordered by stream.
+	OutputSizes   []*OutputSizes `protobuf:"bytes,45,rep,name=output_sizes,json=outputSizes,proto3" json:"output_sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -230,6 +232,74 @@ func (x *LedgerState) GetClockDeficitUs() int64 {
 	return 0
 }
 
+func (x *LedgerState) GetOutputSizes() []*OutputSizes {
+	if x != nil {
+		return x.OutputSizes
+	}
+	return nil
+}
+
+// OutputSizes sums the last checkpoints and the completions of a stream's recent successes.
+type OutputSizes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	SampleBytes   int64                  `protobuf:"varint,2,opt,name=sample_bytes,json=sampleBytes,proto3" json:"sample_bytes,omitempty"`
+	SampleCount   int64                  `protobuf:"varint,3,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputSizes) Reset() {
+	*x = OutputSizes{}
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputSizes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputSizes) ProtoMessage() {}
+
+func (x *OutputSizes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputSizes.ProtoReflect.Descriptor instead.
+func (*OutputSizes) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OutputSizes) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *OutputSizes) GetSampleBytes() int64 {
+	if x != nil {
+		return x.SampleBytes
+	}
+	return 0
+}
+
+func (x *OutputSizes) GetSampleCount() int64 {
+	if x != nil {
+		return x.SampleCount
+	}
+	return 0
+}
+
 // RetentionIncrease records that outcomes of stream up to clock_us may have a shorter retention than the chain's.
 type RetentionIncrease struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -242,7 +312,7 @@ type RetentionIncrease struct {
 
 func (x *RetentionIncrease) Reset() {
 	*x = RetentionIncrease{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +324,7 @@ func (x *RetentionIncrease) String() string {
 func (*RetentionIncrease) ProtoMessage() {}
 
 func (x *RetentionIncrease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +337,7 @@ func (x *RetentionIncrease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionIncrease.ProtoReflect.Descriptor instead.
 func (*RetentionIncrease) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RetentionIncrease) GetStream() string {
@@ -307,7 +377,7 @@ type OutcomeFeed struct {
 
 func (x *OutcomeFeed) Reset() {
 	*x = OutcomeFeed{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +389,7 @@ func (x *OutcomeFeed) String() string {
 func (*OutcomeFeed) ProtoMessage() {}
 
 func (x *OutcomeFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +402,7 @@ func (x *OutcomeFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeFeed.ProtoReflect.Descriptor instead.
 func (*OutcomeFeed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OutcomeFeed) GetStream() string {
@@ -399,7 +469,7 @@ type UnfinishedRequest struct {
 
 func (x *UnfinishedRequest) Reset() {
 	*x = UnfinishedRequest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +481,7 @@ func (x *UnfinishedRequest) String() string {
 func (*UnfinishedRequest) ProtoMessage() {}
 
 func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +494,7 @@ func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedRequest.ProtoReflect.Descriptor instead.
 func (*UnfinishedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UnfinishedRequest) GetAccept() []byte {
@@ -481,7 +551,7 @@ type FeedExpiry struct {
 
 func (x *FeedExpiry) Reset() {
 	*x = FeedExpiry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +563,7 @@ func (x *FeedExpiry) String() string {
 func (*FeedExpiry) ProtoMessage() {}
 
 func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +576,7 @@ func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedExpiry.ProtoReflect.Descriptor instead.
 func (*FeedExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedExpiry) GetEndOffset() uint64 {
@@ -534,7 +604,7 @@ type RecordManifest struct {
 
 func (x *RecordManifest) Reset() {
 	*x = RecordManifest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +616,7 @@ func (x *RecordManifest) String() string {
 func (*RecordManifest) ProtoMessage() {}
 
 func (x *RecordManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +629,7 @@ func (x *RecordManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordManifest.ProtoReflect.Descriptor instead.
 func (*RecordManifest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordManifest) GetNextNumber() uint32 {
@@ -590,7 +660,7 @@ type RecordClass struct {
 
 func (x *RecordClass) Reset() {
 	*x = RecordClass{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +672,7 @@ func (x *RecordClass) String() string {
 func (*RecordClass) ProtoMessage() {}
 
 func (x *RecordClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +685,7 @@ func (x *RecordClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordClass.ProtoReflect.Descriptor instead.
 func (*RecordClass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordClass) GetRetentionBits() uint32 {
@@ -660,7 +730,7 @@ type RecordSegment struct {
 
 func (x *RecordSegment) Reset() {
 	*x = RecordSegment{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +742,7 @@ func (x *RecordSegment) String() string {
 func (*RecordSegment) ProtoMessage() {}
 
 func (x *RecordSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +755,7 @@ func (x *RecordSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSegment.ProtoReflect.Descriptor instead.
 func (*RecordSegment) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordSegment) GetNumber() uint32 {
@@ -728,7 +798,7 @@ type IndexRun struct {
 
 func (x *IndexRun) Reset() {
 	*x = IndexRun{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +810,7 @@ func (x *IndexRun) String() string {
 func (*IndexRun) ProtoMessage() {}
 
 func (x *IndexRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +823,7 @@ func (x *IndexRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRun.ProtoReflect.Descriptor instead.
 func (*IndexRun) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexRun) GetNumber() uint32 {
@@ -804,7 +874,7 @@ type StoredRecord struct {
 
 func (x *StoredRecord) Reset() {
 	*x = StoredRecord{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +886,7 @@ func (x *StoredRecord) String() string {
 func (*StoredRecord) ProtoMessage() {}
 
 func (x *StoredRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +899,7 @@ func (x *StoredRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRecord.ProtoReflect.Descriptor instead.
 func (*StoredRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredRecord) GetContentHash() []byte {
@@ -899,7 +969,7 @@ type FeedBlock struct {
 
 func (x *FeedBlock) Reset() {
 	*x = FeedBlock{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +981,7 @@ func (x *FeedBlock) String() string {
 func (*FeedBlock) ProtoMessage() {}
 
 func (x *FeedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +994,7 @@ func (x *FeedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBlock.ProtoReflect.Descriptor instead.
 func (*FeedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedBlock) GetEffects() []*vireov1.Effect {
@@ -957,7 +1027,7 @@ type RawEntry struct {
 
 func (x *RawEntry) Reset() {
 	*x = RawEntry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1039,7 @@ func (x *RawEntry) String() string {
 func (*RawEntry) ProtoMessage() {}
 
 func (x *RawEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1052,7 @@ func (x *RawEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawEntry.ProtoReflect.Descriptor instead.
 func (*RawEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RawEntry) GetClockUs() int64 {
@@ -1104,7 +1174,7 @@ type RawCheckpoint struct {
 
 func (x *RawCheckpoint) Reset() {
 	*x = RawCheckpoint{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1186,7 @@ func (x *RawCheckpoint) String() string {
 func (*RawCheckpoint) ProtoMessage() {}
 
 func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1199,7 @@ func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCheckpoint.ProtoReflect.Descriptor instead.
 func (*RawCheckpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RawCheckpoint) GetId() *vireov1.RequestID {
@@ -1185,7 +1255,7 @@ type RawCompletion struct {
 
 func (x *RawCompletion) Reset() {
 	*x = RawCompletion{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1267,7 @@ func (x *RawCompletion) String() string {
 func (*RawCompletion) ProtoMessage() {}
 
 func (x *RawCompletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1280,7 @@ func (x *RawCompletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCompletion.ProtoReflect.Descriptor instead.
 func (*RawCompletion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RawCompletion) GetId() *vireov1.RequestID {
@@ -1239,7 +1309,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xe9\x06\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xa5\a\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1266,7 +1336,12 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x13retention_increases\x18* \x03(\v2\x1d.vireo.wire.RetentionIncreaseR\x12retentionIncreases\x123\n" +
 	"\n" +
 	"clock_lags\x18+ \x03(\v2\x14.vireo.wire.ClockLagR\tclockLags\x12(\n" +
-	"\x10clock_deficit_us\x18, \x01(\x03R\x0eclockDeficitUs\"z\n" +
+	"\x10clock_deficit_us\x18, \x01(\x03R\x0eclockDeficitUs\x12:\n" +
+	"\foutput_sizes\x18- \x03(\v2\x17.vireo.wire.OutputSizesR\voutputSizes\"k\n" +
+	"\vOutputSizes\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
+	"\fsample_bytes\x18\x02 \x01(\x03R\vsampleBytes\x12!\n" +
+	"\fsample_count\x18\x03 \x01(\x03R\vsampleCount\"z\n" +
 	"\x11RetentionIncrease\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x122\n" +
 	"\x15previous_retention_us\x18\x02 \x01(\x03R\x13previousRetentionUs\x12\x19\n" +
@@ -1373,64 +1448,66 @@ func file_internal_protocol_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_wire_store_proto_rawDescData
 }
 
-var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_wire_store_proto_goTypes = []any{
 	(*LedgerState)(nil),       // 0: vireo.wire.LedgerState
-	(*RetentionIncrease)(nil), // 1: vireo.wire.RetentionIncrease
-	(*OutcomeFeed)(nil),       // 2: vireo.wire.OutcomeFeed
-	(*UnfinishedRequest)(nil), // 3: vireo.wire.UnfinishedRequest
-	(*FeedExpiry)(nil),        // 4: vireo.wire.FeedExpiry
-	(*RecordManifest)(nil),    // 5: vireo.wire.RecordManifest
-	(*RecordClass)(nil),       // 6: vireo.wire.RecordClass
-	(*RecordSegment)(nil),     // 7: vireo.wire.RecordSegment
-	(*IndexRun)(nil),          // 8: vireo.wire.IndexRun
-	(*StoredRecord)(nil),      // 9: vireo.wire.StoredRecord
-	(*FeedBlock)(nil),         // 10: vireo.wire.FeedBlock
-	(*RawEntry)(nil),          // 11: vireo.wire.RawEntry
-	(*RawCheckpoint)(nil),     // 12: vireo.wire.RawCheckpoint
-	(*RawCompletion)(nil),     // 13: vireo.wire.RawCompletion
-	(*vireov1.Chain)(nil),     // 14: vireo.v1.Chain
-	(*vireov1.Sink)(nil),      // 15: vireo.v1.Sink
-	(*vireov1.FeedGap)(nil),   // 16: vireo.v1.FeedGap
-	(*MovedKeys)(nil),         // 17: vireo.wire.MovedKeys
-	(*ClockLag)(nil),          // 18: vireo.wire.ClockLag
-	(*Retry)(nil),             // 19: vireo.wire.Retry
-	(*vireov1.Effect)(nil),    // 20: vireo.v1.Effect
-	(*Intent)(nil),            // 21: vireo.wire.Intent
-	(*SinkChange)(nil),        // 22: vireo.wire.SinkChange
-	(*HistoryRecord)(nil),     // 23: vireo.wire.HistoryRecord
-	(*vireov1.RequestID)(nil), // 24: vireo.v1.RequestID
+	(*OutputSizes)(nil),       // 1: vireo.wire.OutputSizes
+	(*RetentionIncrease)(nil), // 2: vireo.wire.RetentionIncrease
+	(*OutcomeFeed)(nil),       // 3: vireo.wire.OutcomeFeed
+	(*UnfinishedRequest)(nil), // 4: vireo.wire.UnfinishedRequest
+	(*FeedExpiry)(nil),        // 5: vireo.wire.FeedExpiry
+	(*RecordManifest)(nil),    // 6: vireo.wire.RecordManifest
+	(*RecordClass)(nil),       // 7: vireo.wire.RecordClass
+	(*RecordSegment)(nil),     // 8: vireo.wire.RecordSegment
+	(*IndexRun)(nil),          // 9: vireo.wire.IndexRun
+	(*StoredRecord)(nil),      // 10: vireo.wire.StoredRecord
+	(*FeedBlock)(nil),         // 11: vireo.wire.FeedBlock
+	(*RawEntry)(nil),          // 12: vireo.wire.RawEntry
+	(*RawCheckpoint)(nil),     // 13: vireo.wire.RawCheckpoint
+	(*RawCompletion)(nil),     // 14: vireo.wire.RawCompletion
+	(*vireov1.Chain)(nil),     // 15: vireo.v1.Chain
+	(*vireov1.Sink)(nil),      // 16: vireo.v1.Sink
+	(*vireov1.FeedGap)(nil),   // 17: vireo.v1.FeedGap
+	(*MovedKeys)(nil),         // 18: vireo.wire.MovedKeys
+	(*ClockLag)(nil),          // 19: vireo.wire.ClockLag
+	(*Retry)(nil),             // 20: vireo.wire.Retry
+	(*vireov1.Effect)(nil),    // 21: vireo.v1.Effect
+	(*Intent)(nil),            // 22: vireo.wire.Intent
+	(*SinkChange)(nil),        // 23: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 24: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 25: vireo.v1.RequestID
 }
 var file_internal_protocol_wire_store_proto_depIdxs = []int32{
-	14, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
-	3,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
-	5,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
-	4,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
-	15, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
-	2,  // 5: vireo.wire.LedgerState.outcome_feeds:type_name -> vireo.wire.OutcomeFeed
-	16, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
-	17, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
-	1,  // 8: vireo.wire.LedgerState.retention_increases:type_name -> vireo.wire.RetentionIncrease
-	18, // 9: vireo.wire.LedgerState.clock_lags:type_name -> vireo.wire.ClockLag
-	4,  // 10: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
-	15, // 11: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
-	16, // 12: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
-	19, // 13: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	6,  // 14: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
-	7,  // 15: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
-	8,  // 16: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	20, // 17: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	21, // 18: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
-	19, // 19: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
-	22, // 20: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	23, // 21: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
-	24, // 22: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
-	24, // 23: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
+	4,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
+	6,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
+	5,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
+	16, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
+	3,  // 5: vireo.wire.LedgerState.outcome_feeds:type_name -> vireo.wire.OutcomeFeed
+	17, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
+	18, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
+	2,  // 8: vireo.wire.LedgerState.retention_increases:type_name -> vireo.wire.RetentionIncrease
+	19, // 9: vireo.wire.LedgerState.clock_lags:type_name -> vireo.wire.ClockLag
+	1,  // 10: vireo.wire.LedgerState.output_sizes:type_name -> vireo.wire.OutputSizes
+	5,  // 11: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
+	16, // 12: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
+	17, // 13: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
+	20, // 14: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
+	7,  // 15: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	8,  // 16: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	9,  // 17: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	21, // 18: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	22, // 19: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	20, // 20: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	23, // 21: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	24, // 22: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	25, // 23: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	25, // 24: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_store_proto_init() }
@@ -1439,14 +1516,14 @@ func file_internal_protocol_wire_store_proto_init() {
 		return
 	}
 	file_internal_protocol_wire_ledger_proto_init()
-	file_internal_protocol_wire_store_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_protocol_wire_store_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_store_proto_rawDesc), len(file_internal_protocol_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,8 +12,9 @@ type view struct {
 	term    uint64
 	clockUS int64
 	// feeds has the effect feed, and each outcome feed under its stream's name.
-	feeds           map[string]FeedStatus
-	unfinishedBytes int
+	feeds map[string]FeedStatus
+	// backlogBytes is the disk space that finishing the unfinished requests is expected to take.
+	backlogBytes uint64
 	// superseded is closed when a newer view replaces this one as progress.stored.
 	superseded chan struct{}
 }

@@ -48,7 +48,7 @@ func (e *engine) runSpaceTicker(ctx context.Context) {
 // checkFreeSpace keeps the previous answer if the file system gives none.
 func (e *engine) checkFreeSpace() {
 	if usage, err := e.options.FS.GetDiskUsage(e.directory); err == nil {
-		backlogBytes := reservedBytesPerUnfinishedByte * uint64(e.progress.stored.Load().unfinishedBytes)
+		backlogBytes := e.progress.stored.Load().backlogBytes
 		e.progress.isDiskFull.Store(usage.AvailBytes < min(usage.TotalBytes/10, maxReservedBytes)+backlogBytes)
 	}
 	if e.options.MemoryLimitBytes == 0 {

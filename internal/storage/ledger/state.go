@@ -44,6 +44,7 @@ type state struct {
 	unfinished requestTable
 	// unfinishedBytes is the size of the accepts and checkpoints in unfinished.
 	unfinishedBytes int
+	backlogs        streamBacklogs
 	feed            feedState
 	// outcomeFeeds holds a feed for each stream that has ever had OutcomeFeed, and for each sink that has ever parked a record.
 	outcomeFeeds map[string]*feedState
@@ -54,7 +55,7 @@ type state struct {
 func newState(saved *wire.LedgerState) (*state, error) {
 	s := &state{
 		position:   position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model, clockLostTerm: saved.ClockLostTerm},
-		unfinished: requestTable{},
+		unfinished: requestTable{}, backlogs: loadBacklogs(saved.OutputSizes),
 		feed: feedState{
 			start: saved.FeedStart, end: saved.FeedEnd, expired: saved.FeedExpired,
 			expiries: saved.FeedExpiries, sinks: saved.Sinks, gaps: saved.FeedGaps,
@@ -90,7 +91,7 @@ func (s *state) capture() *wire.LedgerState {
 		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired, MinUploadIndex: s.minUploadIndex,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
 		OutcomeFeeds: s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys, RetentionIncreases: s.retentionIncreases,
-		ClockLags: s.clockLags, ClockDeficitUs: s.clockDeficitUS,
+		ClockLags: s.clockLags, ClockDeficitUs: s.clockDeficitUS, OutputSizes: s.backlogs.saveSizes(),
 	}
 }
 
@@ -99,7 +100,8 @@ func (s *state) getView() *view {
 	for stream, feed := range s.outcomeFeeds {
 		feeds[stream] = feed.getStatus()
 	}
-	return &view{index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds, unfinishedBytes: s.unfinishedBytes}
+	backlogBytes := max(reservedBytesPerUnfinishedByte*int64(s.unfinishedBytes), s.backlogs.estimateOutputBytes())
+	return &view{index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds, backlogBytes: uint64(backlogBytes)}
 }
 
 func (s *state) setChain(chain *pb.Chain) {
@@ -172,6 +174,7 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 	if stream := s.streams[r.stream]; stream != nil {
 		r.stream = stream.Name
 	}
+	s.backlogs.getBacklog(r.stream).unfinishedCount++
 	return r
 }
 
@@ -217,6 +220,7 @@ func (s *state) applyCompletion(completion *decodedCompletion, out *output) {
 		payloadNameHash: r.payloadNameHash, dueClockUS: r.dueClockUS,
 	})
 	s.unfinishedBytes -= len(r.accept) + len(r.checkpoint)
+	s.backlogs.getBacklog(r.stream).recordCompletion(r, &completion.message)
 	s.unfinished.remove(ref)
 }
 

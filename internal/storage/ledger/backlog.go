@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	// reservedBytesPerOutputByte covers the log, a record or the effect feed, and an outcome feed.
+	reservedBytesPerOutputByte = 3
+	// maxOutputSampleCount bounds the number of outcomes that a changed size takes to dominate the mean.
+	maxOutputSampleCount = 256
+	// outcomeErrorField is the number of wire.PackedOutcome.Error.
+	outcomeErrorField = 2
+)
+
+// streamBacklog predicts what the unfinished requests of a stream will write. Outputs may be far larger than payloads.
+type streamBacklog struct {
+	unfinishedCount int64
+	// sampleBytes is the sum of the outputs of sampleCount requests that succeeded recently.
+	sampleBytes, sampleCount int64
+}
+
+// streamBacklogs is indexed by the stream's name.
+type streamBacklogs map[string]*streamBacklog
+
+func loadBacklogs(saved []*wire.OutputSizes) streamBacklogs {
+	backlogs := streamBacklogs{}
+	for _, sizes := range saved {
+		*backlogs.getBacklog(sizes.Stream) = streamBacklog{sampleBytes: sizes.SampleBytes, sampleCount: sizes.SampleCount}
+	}
+	return backlogs
+}
+
+func (b streamBacklogs) saveSizes() (saved []*wire.OutputSizes) {
+	for _, stream := range slices.Sorted(maps.Keys(b)) {
+		if backlog := b[stream]; backlog.sampleCount > 0 {
+			saved = append(saved, &wire.OutputSizes{Stream: stream, SampleBytes: backlog.sampleBytes, SampleCount: backlog.sampleCount})
+		}
+	}
+	return saved
+}
+
+func (b streamBacklogs) getBacklog(stream string) *streamBacklog {
+	backlog := b[stream]
+	if backlog == nil {
+		backlog = &streamBacklog{}
+		b[strings.Clone(stream)] = backlog // stream may alias a whole entry
+	}
+	return backlog
+}
+
+// recordCompletion takes no sample of a failure, which says nothing about the size of a result.
+func (b *streamBacklog) recordCompletion(r *request, completion *wire.RawCompletion) {
+	b.unfinishedCount--
+	// A failure has no result, so its error is the first field.
+	if firstField, _, _ := protowire.ConsumeTag(completion.Outcome); firstField == outcomeErrorField {
+		return
+	}
+	if b.sampleCount >= maxOutputSampleCount {
+		b.sampleBytes, b.sampleCount = b.sampleBytes/2, b.sampleCount/2
+	}
+	b.sampleBytes += int64(len(r.checkpoint) + completion.SizeVT())
+	b.sampleCount++
+}
+
+// estimateOutputBytes returns the disk space that the outputs of all unfinished requests will take.
+// A stream without a sample is taken to have the largest results, but that guess is limited to maxReservedBytes.
+func (b streamBacklogs) estimateOutputBytes() int64 {
+	var measuredBytes, guessedBytes int64
+	for _, backlog := range b {
+		if backlog.sampleCount > 0 {
+			measuredBytes += backlog.unfinishedCount * (backlog.sampleBytes / backlog.sampleCount)
+		} else {
+			guessedBytes += backlog.unfinishedCount * pb.MaxPayloadBytes
+		}
+	}
+	return reservedBytesPerOutputByte*measuredBytes + min(reservedBytesPerOutputByte*guessedBytes, maxReservedBytes)
+}
