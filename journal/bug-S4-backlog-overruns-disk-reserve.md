@@ -8,7 +8,7 @@
 
 **Fix.** The ledger counts the bytes of its unfinished requests, and reserves six times as many.
 
-**Cost and limits.** `storage_full` comes earlier: by up to 6 GiB at the full byte budget. Results far larger than their payloads are covered only by
-the fixed reserve.
+**Cost and limits.** `storage_full` comes earlier: by up to 6 GiB at the full byte budget. For results far larger than their payloads, see
+[HB1](bug-HB1-results-overrun-disk-reserve.md).
 
 **Test.** `TestDiskIsFullWithoutRoomToFinishTheBacklog`.

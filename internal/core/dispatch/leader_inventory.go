@@ -108,6 +108,9 @@ func (l *Leader) finishInventory(now time.Duration) {
 		if r.state != stateDispatched || r.seenRound == l.inventory.round {
 			continue
 		}
+		if l.isDiskExhausted && !r.HasIntent && !r.isCancelled && !l.mustFailLate(now, r) {
+			continue // a host would drop it again
+		}
 		delay := lossDelay
 		if r.HasIntent {
 			delay = l.computeIntentLossDelay(r)

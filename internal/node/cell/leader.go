@@ -127,6 +127,7 @@ func (l *leader) start() {
 func (l *leader) getTime() time.Duration { return l.node.getTime() }
 
 func (l *leader) finishPass() (wakeAt time.Duration) {
+	l.checkDiskSpace()
 	wakeAt = l.carryOut(l.core.TakeOutput(l.now))
 	wakeAt = min(wakeAt, l.propose())
 	l.sendReplies()
@@ -135,6 +136,14 @@ func (l *leader) finishPass() (wakeAt time.Duration) {
 	}
 	l.index.evict(l.now, l.node.ledger.StoredIndex)
 	return min(wakeAt, l.now+evictionDelay)
+}
+
+// checkDiskSpace pauses the stages before the members run out of space. While a quorum has room, the leadership moves instead.
+func (l *leader) checkDiskSpace() {
+	if isExhausted := l.node.ledger.IsDiskExhausted() && l.node.log.IsStorageFull(); l.core.SetDiskExhausted(isExhausted) && isExhausted {
+		l.node.logger.Warn("accepted requests wait until the disk has room for their results; enlarge it, or let outcomes expire",
+			"unfinished_requests", l.core.CountUnfinishedRequests())
+	}
 }
 
 func (l *leader) carryOut(output *dispatch.LeaderOutput) (wakeAt time.Duration) {

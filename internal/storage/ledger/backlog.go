@@ -71,9 +71,8 @@ func (b *streamBacklog) recordCompletion(r *request, completion *wire.RawComplet
 }
 
 // estimateOutputBytes returns the disk space that the outputs of all unfinished requests will take.
-// A stream without a sample is taken to have the largest results, but that guess is limited to maxReservedBytes.
-func (b streamBacklogs) estimateOutputBytes() int64 {
-	var measuredBytes, guessedBytes int64
+// guessedBytes takes the streams without a sample to have the largest results, up to maxReservedBytes.
+func (b streamBacklogs) estimateOutputBytes() (measuredBytes, guessedBytes int64) {
 	for _, backlog := range b {
 		if backlog.sampleCount > 0 {
 			measuredBytes += backlog.unfinishedCount * (backlog.sampleBytes / backlog.sampleCount)
@@ -81,5 +80,5 @@ func (b streamBacklogs) estimateOutputBytes() int64 {
 			guessedBytes += backlog.unfinishedCount * pb.MaxPayloadBytes
 		}
 	}
-	return reservedBytesPerOutputByte*measuredBytes + min(reservedBytesPerOutputByte*guessedBytes, maxReservedBytes)
+	return reservedBytesPerOutputByte * measuredBytes, min(reservedBytesPerOutputByte*guessedBytes, maxReservedBytes)
 }

@@ -14,16 +14,18 @@ type view struct {
 	// feeds has the effect feed, and each outcome feed under its stream's name.
 	feeds map[string]FeedStatus
 	// backlogBytes is the disk space that finishing the unfinished requests is expected to take.
-	backlogBytes uint64
+	// guessedBytes adds the outputs of streams that have had none yet.
+	backlogBytes, guessedBytes uint64
 	// superseded is closed when a newer view replaces this one as progress.stored.
 	superseded chan struct{}
 }
 
 // progress is what the storage goroutines publish. It outlives an engine.
 type progress struct {
-	stored     atomic.Pointer[view]
-	durable    atomic.Pointer[view]
-	isDiskFull atomic.Bool
+	stored          atomic.Pointer[view]
+	durable         atomic.Pointer[view]
+	isDiskFull      atomic.Bool
+	isDiskExhausted atomic.Bool
 	// indexMemoryRatioBits holds a float64.
 	indexMemoryRatioBits atomic.Uint64
 	// failure is cancelled with the first storage error, or with ErrClosed.

@@ -10,6 +10,8 @@ const (
 	spaceCheckInterval = 50 * time.Millisecond
 	// maxReservedBytes caps the free space that is kept for the Raft log between truncations.
 	maxReservedBytes = 8 << 30
+	// maxLastReserveBytes caps the free space that is kept for the running batches, and for the entries that let outcomes expire.
+	maxLastReserveBytes = 1 << 30
 	// reservedBytesPerUnfinishedByte adds room to finish the accepted requests. Content of about their size
 	// is still written to two state files, the log, a record, the effect feed and an outcome feed.
 	reservedBytesPerUnfinishedByte = 6
@@ -25,6 +27,10 @@ const (
 func (l *Ledger) IsStorageFull() bool {
 	return l.progress.isDiskFull.Load() || l.GetIndexMemoryRatio() >= 1
 }
+
+// IsDiskExhausted reports whether the unfinished requests would use up the last of the disk. That
+// happens if their outputs are larger than those before them, or if other files have taken the reserve.
+func (l *Ledger) IsDiskExhausted() bool { return l.progress.isDiskExhausted.Load() }
 
 // GetIndexMemoryRatio returns the memory that the index of the retained outcomes
 // needs, divided by what it may take. It is 0 without Options.MemoryLimitBytes.
@@ -48,8 +54,9 @@ func (e *engine) runSpaceTicker(ctx context.Context) {
 // checkFreeSpace keeps the previous answer if the file system gives none.
 func (e *engine) checkFreeSpace() {
 	if usage, err := e.options.FS.GetDiskUsage(e.directory); err == nil {
-		backlogBytes := e.progress.stored.Load().backlogBytes
-		e.progress.isDiskFull.Store(usage.AvailBytes < min(usage.TotalBytes/10, maxReservedBytes)+backlogBytes)
+		stored := e.progress.stored.Load()
+		e.progress.isDiskFull.Store(usage.AvailBytes < min(usage.TotalBytes/10, maxReservedBytes)+stored.backlogBytes+stored.guessedBytes)
+		e.progress.isDiskExhausted.Store(usage.AvailBytes < min(usage.TotalBytes/5, maxLastReserveBytes, stored.backlogBytes))
 	}
 	if e.options.MemoryLimitBytes == 0 {
 		return

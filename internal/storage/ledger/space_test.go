@@ -69,3 +69,18 @@ func TestDiskIsFullWithoutRoomForTheResultsOfTheBacklog(t *testing.T) {
 	f.acceptBacklog("long", 100)
 	expectFull(true, "failures do not lower the expected size")
 }
+
+func TestDiskIsExhaustedOnlyIfTheBacklogIsKnownNotToFit(t *testing.T) {
+	disk := diskUsageFS{vfs.NewMem(), &atomic.Uint64{}}
+	f := newFixture(t, testDirectory, Options{FS: disk, Synchronous: true})
+	isExhaustedAt := func(availableBytes uint64) bool {
+		disk.availableBytes.Store(availableBytes)
+		f.engine.checkFreeSpace()
+		return f.IsDiskExhausted()
+	}
+	f.acceptBacklog("long", 10_000)
+	require.False(t, isExhaustedAt(10_000_000), "no request has run yet")
+	f.finish("long", strings.Repeat("x", 100_000), "sample")
+	require.True(t, isExhaustedAt(maxLastReserveBytes-1))
+	require.False(t, isExhaustedAt(maxLastReserveBytes))
+}

@@ -100,8 +100,9 @@ func (s *state) getView() *view {
 	for stream, feed := range s.outcomeFeeds {
 		feeds[stream] = feed.getStatus()
 	}
-	backlogBytes := max(reservedBytesPerUnfinishedByte*int64(s.unfinishedBytes), s.backlogs.estimateOutputBytes())
-	return &view{index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds, backlogBytes: uint64(backlogBytes)}
+	outputBytes, guessedBytes := s.backlogs.estimateOutputBytes()
+	backlogBytes := max(reservedBytesPerUnfinishedByte*int64(s.unfinishedBytes), outputBytes)
+	return &view{index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds, backlogBytes: uint64(backlogBytes), guessedBytes: uint64(guessedBytes)}
 }
 
 func (s *state) setChain(chain *pb.Chain) {
