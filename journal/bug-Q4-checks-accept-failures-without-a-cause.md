@@ -14,3 +14,5 @@ has its outcome. Two deliveries of a run may pass their deadline between the ver
 
 **Tests.** `TestPromisesHoldThroughRestartsIdlePeriodsAndRetentionChanges`, which on 05b570c reports H1 three times and H2 nine times. `TestFailureNeedsACause`, two
 corruptions in `checkRulesCanFail`, and five in `TestEachCorruptionBreaksExactlyItsRule`.
+A gateway that was built to sleep for 80 ms after its verdict gave 50 deliveries that break *late at receipt*. A first run of that build, on cores that it shared
+with other tests, passed: the rule needs requests that the cluster finishes inside 100 ms.
