@@ -4,9 +4,9 @@
 
 **Cause.** After F11's fix, any process that had not seen the subdirectory `CLUSTER_ID` created it at its first write, or took its absence for an empty store.
 
-**Fix.** In a `file://` store its absence is always an outage. Only `config apply`, a restore and the first sweep of cell 0 create it. That sweep commits `MinUploadIndex` 1, so no later
-leader creates it again, and no format changes.
+**Fix.** A leader logs that the directory exists and tells every gateway and worker; see RB4. A read of any reference requires it too.
+The first attempt let only the leader create it, which caused RB4 and RB6.
 
-**Cost.** After `restore --without-objects` into a new directory, the operator creates the subdirectory. A store that 05b570c never wrote to takes uploads only once the leader of cell 0 is upgraded.
+**Cost.** After `restore --without-objects` into a new directory, the operator creates the subdirectory.
 
-**Test.** `TestProcessThatStartsDuringAnOutageWritesNothingToTheMountPoint` and `TestOnlyTheFirstLeaderCreatesTheClusterDirectory`.
+**Test.** `TestProcessThatStartsDuringAnOutageWritesNothingToTheMountPoint` and `TestClusterThatRestartsWithoutItsMountWritesNothingToTheMountPoint`.

@@ -2,8 +2,6 @@ package stage_test
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,9 +15,7 @@ func TestObjectStoreOfTheBatchNeedsNoLogNode(t *testing.T) {
 	output := make([]byte, pb.MaxPayloadBytes+1)
 	f := startReplica(t, stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: output} }))
 	message := newBatch(1, 1, "x")
-	store := t.TempDir()
-	require.NoError(t, os.Mkdir(filepath.Join(store, f.cell.ClusterID), 0o700))
-	message.Batch.Store = &wire.StoreSettings{Url: "file://" + store}
+	message.Batch.Store = &wire.StoreSettings{Url: "file://" + t.TempDir()}
 	f.send(0, message)
 	_, object := wire.DecodeOutput(f.expectResult(0, 1).Outputs[0])
 	require.EqualValues(t, len(output), object.GetSizeBytes())

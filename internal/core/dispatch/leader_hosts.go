@@ -165,6 +165,7 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 		Cell: uint32(l.config.Cell), LeaderAddress: l.ownAddress, ClockUs: (now + l.config.ClockOffset).Microseconds(), Assignment: assignment,
 		IsDiskExhausted: l.isDiskExhausted,
 	}
+	probe.IsStoreInUse = l.IsStoreInUse
 	if !h.isSilent {
 		probe.Plan, probe.Cancellations = plan, l.cancellations
 	}

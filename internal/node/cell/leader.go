@@ -110,6 +110,7 @@ func newLeader(node *Node, term uint64) *leader {
 		// Dispatchers keep due times across terms, so theirs is the clock of the first term, which omits no known outage.
 		ClockOffset: l.clockOffset + l.clockLags.find(0),
 	})
+	l.core.IsStoreInUse = l.minUploadIndex > 0
 	return l
 }
 

@@ -70,6 +70,9 @@ func (l *leader) sweepObjects() {
 			l.node.logger.Warn("could not remove expired objects; retrying after sweep_interval", "error", err)
 		}
 		pause = max(s.interval, pausePerListingTime*s.listingTime) - s.waitedTime
+		if err == nil && !s.isStoreInUse {
+			pause = min(pause, time.Second)
+		}
 	}
 }
 
@@ -88,6 +91,7 @@ type sweeper struct {
 	store                   *objectstore.Store
 	interval                time.Duration
 	listingTime, waitedTime time.Duration
+	isStoreInUse            bool
 }
 
 func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
@@ -96,7 +100,7 @@ func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := s.prepareStore(); err != nil {
+	if s.isStoreInUse, err = s.recordStoreUse(); err != nil {
 		return err
 	}
 	if err := s.claimGeneration(); err != nil {
@@ -120,19 +124,19 @@ func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 	}
 }
 
-// prepareStore creates the cluster's directory in the first sweep of cell 0. MinUploadIndex records
-// that, because a later leader could not tell a new store from an empty mount point.
-func (s *sweeper) prepareStore() error {
+// recordStoreUse logs that the cluster's directory exists, as a MinUploadIndex above 0. From then
+// on no node creates it, since none could tell a new store from an empty mount point.
+func (s *sweeper) recordStoreUse() (isInUse bool, err error) {
 	l := s.leader
-	isFirstSweep, err := call(l.ctx, l, func(finish func(bool, error)) { finish(l.minUploadIndex == 0, nil) })
-	if err != nil || !isFirstSweep || l.node.identity.Cell != 0 {
-		return err
+	isInUse, err = call(l.ctx, l, func(finish func(bool, error)) { finish(l.core.IsStoreInUse, nil) })
+	if err == nil && !isInUse && s.store.CheckAccess(l.ctx) == nil && s.store.IsInUse() {
+		_, err = l.commitMinUploadIndex(1)
+		isInUse = true
 	}
-	if err := s.store.CreateClusterDirectory(); err != nil {
-		return err
+	if isInUse {
+		l.node.objects.MarkInUse()
 	}
-	_, err = l.commitMinUploadIndex(1)
-	return err
+	return isInUse, err
 }
 
 // claimGeneration fails if a forced recovery has superseded this log.
@@ -186,6 +190,7 @@ func (s *sweeper) fenceUploads() error {
 func (l *leader) commitMinUploadIndex(minUploadIndex uint64) (uint64, error) {
 	return call(l.ctx, l, func(finish func(uint64, error)) {
 		l.minUploadIndex = max(l.minUploadIndex, minUploadIndex)
+		l.core.IsStoreInUse = l.minUploadIndex > 0
 		l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) }).MinUploadIndex = l.minUploadIndex
 	})
 }

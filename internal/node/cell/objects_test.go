@@ -37,7 +37,6 @@ func TestRemovedPayloadIsNeverAccepted(t *testing.T) {
 	role := c.loadRole(pki.RoleGateway)
 	store, err := objectstore.NewOpener(role.ClusterID, "").GetStore(t.Context(), &pb.Chain{ObjectStore: settings})
 	require.NoError(t, err)
-	require.NoError(t, store.CreateClusterDirectory())
 	payload, err := store.Write(t.Context(), objectname.New(store.GetOwner(0), streamName, "key"), strings.NewReader("content"), nil)
 	require.NoError(t, err)
 	requireRefusal := func(expectedCause string) {
@@ -158,19 +157,4 @@ func TestLogFromBeforeAForcedRecoveryRemovesNoObject(t *testing.T) {
 	c.start()
 	connectAdmin(t, c)
 	require.Never(t, writeObject(t, store, 0), 2*time.Second, 50*time.Millisecond)
-}
-
-func TestOnlyTheFirstLeaderCreatesTheClusterDirectory(t *testing.T) {
-	c, store := startCell(t, "none"), t.TempDir()
-	directory := filepath.Join(store, c.loadRole(pki.RoleLog).ClusterID)
-	c.addObjectStore(&pb.ObjectStore{Url: "file://" + store, MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
-	require.DirExists(t, directory)
-	opened, err := objectstore.NewOpener(filepath.Base(directory), "").GetStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + store}})
-	require.NoError(t, err)
-	testwait.Until(t, "the leader has swept", writeObject(t, opened, 0))
-	c.stop()
-	require.NoError(t, os.RemoveAll(directory))
-	c.start()
-	c.updateChainAt(c.address, func(*pb.Chain) error { return nil }) // waits for its election
-	require.Never(t, func() bool { _, err := os.Stat(directory); return err == nil }, time.Second, 50*time.Millisecond)
 }

@@ -166,6 +166,9 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	}
 	if message.Grant != nil {
 		r.committedIndex.Store(message.CommittedIndex)
+		if objects := r.gateway.options.Objects; message.IsStoreInUse && objects != nil {
+			objects.MarkInUse()
+		}
 		r.installGrantLocked(message.Grant, now)
 		r.leader.minClockOffset = wire.FromMicroseconds(message.LogClockUs) - now
 	}

@@ -42,6 +42,9 @@ type ObjectClient struct {
 // ApplySettings takes the settings of a batch. The log nodes at Addresses may all have been replaced.
 func (c *ObjectClient) ApplySettings(settings *wire.StoreSettings) {
 	c.hasSettings.Store(true)
+	if settings.IsInUse {
+		c.Opener.MarkInUse()
+	}
 	if settings.Url == "" || c.chain.Load() != nil {
 		return
 	}

@@ -39,10 +39,7 @@ func openTemporaryStore(ctx context.Context, options Options, cell *stubcell.Cel
 		cell.ObjectStore.Store(settings)
 	}
 	store, err := objectstore.NewOpener(cell.ClusterID, "").GetStore(ctx, &pb.Chain{ObjectStore: settings})
-	if err != nil {
-		return nil, err
-	}
-	return &temporaryStore{store: store}, store.CreateClusterDirectory()
+	return &temporaryStore{store: store}, err
 }
 
 // storeIfLarge returns either content or its object.

@@ -18,8 +18,8 @@ import (
 	"gocloud.dev/blob/fileblob"
 )
 
-// The subdirectory CLUSTER_ID distinguishes a store from an empty mount point. CreateClusterDirectory makes it once,
-// nothing removes it, and its absence is an outage. In a directory that this package may create, the first write makes it.
+// The subdirectory CLUSTER_ID distinguishes a store from an empty mount point. The first write creates it, and nothing removes it.
+// Its absence is an outage once a process has seen it, has read a reference, or has been told so by a leader.
 
 // LocalDirectoryName is the store of `vireo up`, in its data directory.
 const LocalDirectoryName = "objects"
@@ -52,21 +52,25 @@ func (s *Store) openLocalDirectory(roleDirectory string) error {
 	if _, err := os.Stat(inner); errors.Is(err, fs.ErrNotExist) {
 		return s.openDirectory(outer, true)
 	}
-	if previous := *s; previous.openDirectory(outer, false) == nil && previous.checkDirectory() == nil {
+	previous := *s
+	previous.isClusterDirectoryRequired = new(atomic.Bool)
+	if previous.openDirectory(outer, false) == nil && previous.IsInUse() {
 		s.previous = &previous
 	}
 	return s.openDirectory(inner, true)
 }
 
 func (s *Store) openDirectory(directory string, mayCreate bool) (err error) {
-	s.directory, s.isClusterDirectoryRequired = directory, new(atomic.Bool)
+	s.directory, s.isLocal = directory, mayCreate
 	s.bucket, err = fileblob.OpenBucket(directory, &fileblob.Options{CreateDir: mayCreate, DirFileMode: 0o700})
-	if err != nil || !mayCreate {
-		s.isClusterDirectoryRequired.Store(true)
-		return err
+	if err == nil && mayCreate {
+		err = syncDirectory(os.Open(filepath.Dir(directory)))
 	}
-	return cmp.Or(syncDirectory(os.Open(filepath.Dir(directory))), s.checkDirectory())
+	return cmp.Or(err, s.checkDirectory())
 }
+
+// IsInUse is false for a directory in which this process has found no sign of a write.
+func (s *Store) IsInUse() bool { return s.directory == "" || s.isClusterDirectoryRequired.Load() }
 
 // CreateClusterDirectory prepares a new store for writes, and does nothing in a bucket. A later call could fill an empty mount point.
 func (s *Store) CreateClusterDirectory() error {

@@ -1,13 +1,13 @@
 package objectstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"net/url"
 	"sync"
+	"sync/atomic"
 
 	"gocloud.dev/blob"
 	_ "gocloud.dev/blob/s3blob" // registers its URL scheme
@@ -22,6 +22,9 @@ var ErrNotConfigured = errors.New("the cluster file has no object_store")
 type Opener struct {
 	clusterID, roleDirectory string
 
+	// isInUse is the store's isClusterDirectoryRequired.
+	isInUse atomic.Bool
+
 	mutex sync.Mutex
 	store *Store
 }
@@ -31,45 +34,50 @@ func NewOpener(clusterID, roleDirectory string) *Opener {
 	return &Opener{clusterID: clusterID, roleDirectory: roleDirectory}
 }
 
+// MarkInUse makes the absence of the cluster's directory an outage, also before the store is open.
+func (o *Opener) MarkInUse() { o.isInUse.Store(true) }
+
 // GetStore opens the store of a committed chain on the first call. No later chain names another one.
 func (o *Opener) GetStore(ctx context.Context, chain *pb.Chain) (_ *Store, err error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.store == nil {
-		o.store, err = o.open(ctx, chain)
+		o.store, err = o.open(ctx, chain, &o.isInUse)
 	}
 	return o.store, err
 }
 
 // OpenDirectory opens the store in directory, which it creates if necessary. It waits for that disk without limit.
 func OpenDirectory(directory, clusterID string, restoreID uint64) (*Store, error) {
-	store := &Store{clusterID: clusterID, restoreID: restoreID, stallTimeout: math.MaxInt64}
+	store := &Store{clusterID: clusterID, restoreID: restoreID, stallTimeout: math.MaxInt64, isClusterDirectoryRequired: new(atomic.Bool)}
 	return store, store.openDirectory(directory, true)
 }
 
-// CheckStore prepares a proposed chain's store, and verifies that it can be listed.
+// CheckStore verifies that a proposed chain's store can be listed.
 func (o *Opener) CheckStore(ctx context.Context, chain *pb.Chain) error {
 	if chain.GetObjectStore().GetUrl() == pb.LocalObjectStoreURL && !hasLocalDirectory(o.roleDirectory) {
 		return fmt.Errorf(`the url %q is only for "vireo up"; name a bucket or a directory that all nodes share`, pb.LocalObjectStoreURL)
 	}
-	store, err := o.open(ctx, chain)
+	store, err := o.open(ctx, chain, new(atomic.Bool))
 	if err != nil {
 		return err
 	}
-	return errors.Join(cmp.Or(store.CreateClusterDirectory(), store.CheckAccess(ctx)), store.bucket.Close())
+	return errors.Join(store.CheckAccess(ctx), store.bucket.Close())
 }
 
-func (o *Opener) open(ctx context.Context, chain *pb.Chain) (*Store, error) {
+func (o *Opener) open(ctx context.Context, chain *pb.Chain, isInUse *atomic.Bool) (*Store, error) {
 	if chain.GetObjectStore() == nil {
 		return nil, ErrNotConfigured
 	}
 	store, address := &Store{clusterID: o.clusterID, restoreID: chain.RestoreId, stallTimeout: MaxStallTimeout}, chain.ObjectStore.Url
+	store.isClusterDirectoryRequired = isInUse
 	w := store.startWatchdog(ctx)
 	defer w.stop()
 	parsed, err := url.Parse(address)
 	switch {
 	case err != nil:
 	case address == pb.LocalObjectStoreURL:
+		store.isClusterDirectoryRequired = new(atomic.Bool) // it is no mount point, and a restore may have left it empty
 		err = callFileSystem(w.ctx, func() error { return store.openLocalDirectory(o.roleDirectory) })
 	case parsed.Scheme == "file":
 		err = callFileSystem(w.ctx, func() error { return store.openDirectory(parsed.Path, false) })

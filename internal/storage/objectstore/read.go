@@ -62,7 +62,7 @@ func (s *Store) openWithSize(ctx context.Context, name objectname.Name, sizeByte
 // openAnyCopy returns ErrLost only if every location of name is known to lack it.
 func (s *Store) openAnyCopy(ctx context.Context, name objectname.Name) (*blob.Reader, error) {
 	isOwn := name.RestoreID == s.restoreID
-	if s.directory != "" && isOwn && s.previous == nil {
+	if s.directory != "" && (isOwn || !s.isLocal) && s.previous == nil {
 		s.isClusterDirectoryRequired.Store(true) // the reference proves a write
 	}
 	reader, err := s.openKey(ctx, s.formatKey(name))

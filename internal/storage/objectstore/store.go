@@ -41,7 +41,9 @@ type Store struct {
 	clusterID    string
 	restoreID    uint64
 	stallTimeout time.Duration
-	// isClusterDirectoryRequired is nil unless the bucket is a directory.
+	// isLocal means that the directory is part of a data directory or a backup, and so no mount point.
+	isLocal bool
+	// isClusterDirectoryRequired matters only in a directory.
 	isClusterDirectoryRequired *atomic.Bool
 	// previous is nil, or the directory beside a restored data directory in which earlier releases kept its objects.
 	previous *Store

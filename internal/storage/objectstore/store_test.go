@@ -24,7 +24,6 @@ import (
 func openStore(t *testing.T) (*Store, objectname.Name) {
 	store, err := NewOpener("cluster", "").GetStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + t.TempDir()}})
 	require.NoError(t, err)
-	require.NoError(t, store.CreateClusterDirectory())
 	return store, objectname.New(store.GetOwner(1), "team", "key")
 }
 
@@ -133,9 +132,13 @@ func TestProcessThatStartsDuringAnOutageWritesNothingToTheMountPoint(t *testing.
 	store, _ := openStore(t)
 	restored := writeObject(t, store)
 	mountPoint := t.TempDir()
-	started := openURL(t, "file://"+mountPoint, "")
-	_, err := started.Write(t.Context(), objectname.New(store.GetOwner(1), "team", "key"), strings.NewReader("content"), nil)
+	opener := NewOpener("cluster", "")
+	started, err := opener.GetStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + mountPoint}})
+	require.NoError(t, err)
+	opener.MarkInUse()
+	_, err = started.Write(t.Context(), objectname.New(store.GetOwner(1), "team", "key"), strings.NewReader("content"), nil)
 	require.Error(t, err)
+	started = openURL(t, "file://"+mountPoint, "")
 	started.restoreID = 7
 	requireOutage(t, started, restored)
 	require.NoDirExists(t, filepath.Join(mountPoint, "cluster"))
