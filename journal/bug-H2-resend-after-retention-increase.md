@@ -9,9 +9,11 @@
 retention that its first attempt may have met. An added cell lacks that history, so the previous owner makes the test too, and is asked until the increase is
 one retention old.
 
-**Rejected.** A field in `Stream`, which older builds refuse; and a feature level, which is not needed, because applying an entry does not depend on the new
-state.
+**Rejected.** A field in `Stream`, which older builds refuse.
 
-**Cost.** New fields `LedgerState.retention_increases` and `Submission.max_age_us`. A member does not know an increase that it applied under an older build.
+**Failed attempt.** The first fix had no feature level, because applying an entry does not depend on the new state. Members do not diverge, but an older gateway sends no age and
+an older leader tests none, so the request still ran twice. An increase now needs level 7.
 
-**Tests.** `TestResendFromBeforeARetentionIncreaseGetsThePreviousRetention`, `TestMovedKeysAreHeldWhileAResendCanPrecedeARetentionIncrease`.
+**Cost.** New fields `LedgerState.retention_increases` and `Submission.max_age_us`. An increase needs every node upgraded, and rules out a rollback. One that an older leader logged is not protected.
+
+**Tests.** `TestOnlyAnIncreaseOfARetentionNeedsALevel`, `TestResendFromBeforeARetentionIncreaseGetsThePreviousRetention`, `TestMovedKeysAreHeldWhileAResendCanPrecedeARetentionIncrease`.

@@ -28,11 +28,13 @@ const (
 	AddedCells uint32 = 5
 	// RestoredObjects lets a restore put objects where earlier builds do not look. A restore turns it on, or a local store that follows one.
 	RestoredObjects uint32 = 6
+	// RetentionIncreases makes gateways and leaders test a resend against the retention before an increase. An increase turns it on.
+	RetentionIncreases uint32 = 7
 
 	// Base is supported by every build of this wire version, so no node has to be asked.
 	Base = UniqueFeedOffsets
 	// Supported is the highest level of this build.
-	Supported = RestoredObjects
+	Supported = RetentionIncreases
 )
 
 // setting is a part of the chain that needs a level above Base.
@@ -62,11 +64,25 @@ func hasChangedStages(chain *pb.Chain) bool {
 	})
 }
 
+func raisesRetention(current, next *pb.Chain) bool {
+	previousRetentions := map[string]int64{}
+	for _, stream := range current.GetStreams() {
+		previousRetentions[stream.GetName()] = stream.GetRetentionUs()
+	}
+	return slices.ContainsFunc(next.GetStreams(), func(stream *pb.Stream) bool {
+		previous, exists := previousRetentions[stream.GetName()]
+		return exists && stream.GetRetentionUs() > previous
+	})
+}
+
 // ComputeLevel returns the level of next when it replaces current, which is nil in a new cell.
 func ComputeLevel(current, next *pb.Chain) uint32 {
 	level := max(Base, current.GetFeatureLevel(), next.GetFeatureLevel())
 	if current.GetRestoreId() != 0 && current.GetObjectStore() == nil && next.GetObjectStore().GetUrl() == pb.LocalObjectStoreURL {
 		level = max(level, RestoredObjects)
+	}
+	if raisesRetention(current, next) {
+		level = max(level, RetentionIncreases)
 	}
 	for _, s := range listSettings() {
 		if s.isUsed(next) {

@@ -38,3 +38,12 @@ func TestEveryNewFieldOfTheChainIsGivenALevel(t *testing.T) {
 		require.Equal(t, expectedCount, descriptor.Fields().Len(), "add the new field of %s to listSettings, and then count it here", descriptor.Name())
 	}
 }
+
+func TestOnlyAnIncreaseOfARetentionNeedsALevel(t *testing.T) {
+	current := &pb.Chain{Streams: []*pb.Stream{{Name: "a", RetentionUs: 10}}}
+	for retentionUS, expected := range map[int64]uint32{9: Base, 10: Base, 11: RetentionIncreases} {
+		next := &pb.Chain{Streams: []*pb.Stream{{Name: "added", RetentionUs: 20}, {Name: "a", RetentionUs: retentionUS}}}
+		require.Equal(t, expected, ComputeLevel(current, next))
+		require.Equal(t, Base, ComputeLevel(nil, next))
+	}
+}
