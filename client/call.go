@@ -30,6 +30,8 @@ type call struct {
 	isCancel bool
 	// isPayloadBorrowed means that the caller may return, and reuse the payload, before the call ends.
 	isPayloadBorrowed bool
+	// canBeAbandoned means that a blocking caller has a context that can end.
+	canBeAbandoned bool
 	// isTimed means that request.StartedAt is known to be the key's first attempt.
 	isTimed bool
 	// firstAttemptAt is zero if the call continues another at an unknown time. It does not change.

@@ -158,7 +158,8 @@ func (c *Client) GetAsync(request Request, handler Handler) {
 func (c *Client) waitForAnswer(ctx context.Context, call *call) (Answer, error) {
 	answers := make(chan Answer, 1)
 	call.handler = HandlerFunc(func(answer Answer) { answers <- answer })
-	call.isPayloadBorrowed = ctx.Done() != nil
+	call.canBeAbandoned = ctx.Done() != nil
+	call.isPayloadBorrowed = call.canBeAbandoned
 	startedAt := call.request.StartedAt
 	c.start(call)
 	select {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -25,6 +26,9 @@ import (
 // and at minStreamBytes at the earliest.
 const minStreamBytes = 900 << 10
 
+// sweepInterval is how often a stream looks for abandoned calls, and a retired one is pinged.
+const sweepInterval = 200 * time.Millisecond
+
 // exchange is one gRPC stream of a session, and the calls that are open on it.
 type exchange struct {
 	stream pb.Requests_ExchangeClient
@@ -34,6 +38,8 @@ type exchange struct {
 	// openedAt is the origin of the session's clock.
 	openedAt time.Time
 
+	// hasBatch is set by each batch of replies.
+	hasBatch atomic.Bool
 	// leaderlessSince holds, by cell, when the gateway lost its leader. It belongs to the receiver.
 	leaderlessSince map[uint32]time.Time
 
@@ -41,13 +47,16 @@ type exchange struct {
 	// isEnded means that the receiver has taken the open calls.
 	isEnded bool
 	// isRetired means that the stream gets no more calls, and ends after its open ones.
-	isRetired bool
+	isRetired atomic.Bool
 	sentBytes int64
 	lastTag   uint64
 	// A proxy can connect each stream to another gateway.
 	gatewayClock gatewayClock
 	// sent holds the calls that the gateway may have received.
 	sent map[uint64]*call
+	// joinedTags lists the calls that wait for another call's request and can be abandoned. Some may have ended.
+	joinedTags []uint64
+	sweptAt    time.Time
 }
 
 // openExchange waits for the first pong, or the end of the stream. Without the gateway's clock, a call
@@ -78,7 +87,7 @@ func (e *exchange) addCalls(calls []*call, batch *pb.CallBatch, roundTripUs, max
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isEnded || e.sentBytes > 0 && e.sentBytes+sizeBytes > maxBytes {
-		e.isRetired = true
+		e.isRetired.Store(true)
 		return false
 	}
 	e.sentBytes += sizeBytes
@@ -94,6 +103,53 @@ func (e *exchange) addCalls(calls []*call, batch *pb.CallBatch, roundTripUs, max
 	return true
 }
 
+// takeAbandonedTags releases the joined calls whose callers have returned. The leader limits the waits for one request.
+func (e *exchange) takeAbandonedTags() (tags []uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isEnded || time.Since(e.sweptAt) < sweepInterval {
+		return nil
+	}
+	e.sweptAt = time.Now()
+	e.joinedTags = slices.DeleteFunc(e.joinedTags, func(tag uint64) bool {
+		if call := e.sent[tag]; call != nil && call.isAbandoned.Load() {
+			tags = append(tags, tag)
+			delete(e.sent, tag)
+		}
+		return e.sent[tag] == nil
+	})
+	return tags
+}
+
+// monitorRetiredStream is the only sender on a stream that gets no more calls. It closes the stream after its last call,
+// and cancels it if its gateway is silent, which the session cannot notice if a proxy has given the new stream to another.
+func (e *exchange) monitorRetiredStream(createPing func() uint64) {
+	const timeout = closeTicks * pingInterval
+	timer := time.AfterFunc(timeout, e.cancel) // also ends a blocked Send
+	defer timer.Stop()
+	for e.countOpenCalls() > 0 {
+		select {
+		case <-e.stream.Context().Done():
+			return
+		case <-time.After(sweepInterval):
+		}
+		if e.hasBatch.Swap(false) {
+			timer.Reset(timeout)
+		}
+		_ = e.stream.Send(&pb.CallBatch{Ping: createPing(), AbandonedTags: e.takeAbandonedTags()}) // a failure ends the stream
+	}
+	_ = e.stream.CloseSend() // never fails
+}
+
+func (e *exchange) countOpenCalls() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isEnded {
+		return 0
+	}
+	return len(e.sent)
+}
+
 // serveExchange receives replies until the stream ends, and then passes its open calls on.
 // The session outlives a stream that had answered and that ended on a working connection.
 func (s *session) serveExchange(ctx context.Context, e *exchange) {
@@ -103,11 +159,11 @@ func (s *session) serveExchange(ctx context.Context, e *exchange) {
 	e.cancel()
 	e.mutex.Lock()
 	e.isEnded = true
-	open, sentBytes, isRetired := e.sent, e.sentBytes, e.isRetired
+	open, sentBytes, isRetired := e.sent, e.sentBytes, e.isRetired.Load()
 	e.mutex.Unlock()
 
 	switch code := status.Code(err); {
-	case isRetired && errors.Is(err, io.EOF):
+	case isRetired && (errors.Is(err, io.EOF) || code == codes.Canceled):
 	case !hasAnswered || !isConnected || code == codes.Unauthenticated || errors.Is(err, errWrongAnswer):
 		s.end(err)
 	case code == codes.Internal && !isRetired && sentBytes >= minStreamBytes:
@@ -136,10 +192,12 @@ func (s *session) receiveReplies(e *exchange) (hasAnswered bool, _ error) {
 		if err != nil {
 			return hasAnswered, err
 		}
-		if batch.Pong != 0 && batch.ClockUs != 0 {
-			s.gatewayClock.Store(new(e.observePong(batch)))
+		if e.hasBatch.Store(true); batch.Pong == 0 || !e.isRetired.Load() { // the pongs of a retired stream may be another gateway's
+			if batch.Pong != 0 && batch.ClockUs != 0 {
+				s.gatewayClock.Store(new(e.observePong(batch)))
+			}
+			s.observeBatch(batch)
 		}
-		s.observeBatch(batch)
 		calls, err = e.matchReplies(batch.Replies, calls[:0])
 		for index, call := range calls {
 			if call != nil {
@@ -203,6 +261,8 @@ func (e *exchange) matchReplies(replies []*pb.Reply, calls []*call) ([]*call, er
 		}
 		if call != nil && (reply.Status != pb.Status_STATUS_ACCEPTED || !call.waitsForOutcome()) {
 			delete(e.sent, reply.Tag)
+		} else if call != nil && call.canBeAbandoned && reply.Duplicate {
+			e.joinedTags = append(e.joinedTags, reply.Tag)
 		}
 		calls = append(calls, call)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -139,4 +140,38 @@ func TestFirstCallOfANewStreamHasASendTime(t *testing.T) {
 	for range 3 {
 		require.NotNil(t, <-g.sendTimes)
 	}
+}
+
+// stallingGateway falls silent on the stream that gets the first call with the key "slow". It finishes every other call.
+type stallingGateway struct {
+	pb.UnimplementedRequestsServer
+	hasStalled atomic.Bool
+}
+
+func (g *stallingGateway) Exchange(stream pb.Requests_ExchangeServer) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return nil //nolint:nilerr // the client has closed the stream
+		}
+		replies := &pb.ReplyBatch{Pong: batch.Ping}
+		for _, call := range batch.Calls {
+			if call.Request.Key == "slow" && !g.hasStalled.Swap(true) {
+				<-stream.Context().Done()
+				return nil
+			}
+			reply := newOutcomeReply(call)
+			reply.Tag = call.Tag
+			replies.Replies = append(replies.Replies, reply)
+		}
+		_ = stream.Send(replies)
+	}
+}
+
+func TestCallLeavesARetiredStreamWhoseGatewayIsSilent(t *testing.T) {
+	g := &stallingGateway{}
+	c := dialRequestsServer(t, 0, g)
+	c.gateways[0].maxStreamBytes.Store(100 << 10)
+	_, err := c.Submit(newTimeoutContext(t), Request{Stream: "s", Key: "slow", Payload: make([]byte, 101<<10)})
+	require.NoError(t, err)
 }

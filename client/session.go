@@ -246,14 +246,15 @@ func (s *session) sendCalls(ctx context.Context) (unsent []*call, _ error) {
 		batch := &pb.CallBatch{Calls: messages[:len(calls)]}
 		for current == nil || !current.addCalls(calls, batch, s.roundTripUs.Load(), cmp.Or(s.gateway.maxStreamBytes.Load(), math.MaxInt64)) {
 			if current != nil {
-				_ = current.stream.CloseSend() // never fails
+				retired := current
+				s.tasks.Go(func() { retired.monitorRetiredStream(s.createPing) })
 			}
 			if current, err = s.openExchange(ctx); err != nil {
 				return calls, err
 			}
 		}
 		if hasPing {
-			batch.Ping = s.createPing()
+			batch.Ping, batch.AbandonedTags = s.createPing(), current.takeAbandonedTags()
 		}
 		_ = current.stream.Send(batch) // a failure ends the stream, whose receiver passes the calls on
 		for _, message := range batch.Calls {

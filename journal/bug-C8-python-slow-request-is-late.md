@@ -10,4 +10,4 @@
 
 **Also.** The wait of a read ended 30 s after the stream's deadline. It now uses the request's.
 
-**Tests.** As for T12.
+**Tests.** As for T12, and `TestWaitOfAReadUsesTheDeadlineOfItsRequest`.

@@ -324,7 +324,10 @@ type CallBatch struct {
 	// The gateway's clock when the caller measured elapsed_us of the calls. The caller derives it
 	// from a pong of this Exchange: its clock_us was read between the ping and the pong's arrival.
 	// Without it, the deadlines omit the batch's wait for the gateway, and webhooks say "late": true.
-	SentAt        *ClockInterval `protobuf:"bytes,3,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	SentAt *ClockInterval `protobuf:"bytes,3,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	// Calls that no longer wait, after a STATUS_ACCEPTED with duplicate. The leader limits the waits for
+	// one request. Each of these that is still open ends with a second STATUS_ACCEPTED.
+	AbandonedTags []uint64 `protobuf:"varint,4,rep,packed,name=abandoned_tags,json=abandonedTags,proto3" json:"abandoned_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +379,13 @@ func (x *CallBatch) GetPing() uint64 {
 func (x *CallBatch) GetSentAt() *ClockInterval {
 	if x != nil {
 		return x.SentAt
+	}
+	return nil
+}
+
+func (x *CallBatch) GetAbandonedTags() []uint64 {
+	if x != nil {
+		return x.AbandonedTags
 	}
 	return nil
 }
@@ -1161,11 +1171,12 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"w\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x9e\x01\n" +
 	"\tCallBatch\x12$\n" +
 	"\x05calls\x18\x01 \x03(\v2\x0e.vireo.v1.CallR\x05calls\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\x04R\x04ping\x120\n" +
-	"\asent_at\x18\x03 \x01(\v2\x17.vireo.v1.ClockIntervalR\x06sentAt\"h\n" +
+	"\asent_at\x18\x03 \x01(\v2\x17.vireo.v1.ClockIntervalR\x06sentAt\x12%\n" +
+	"\x0eabandoned_tags\x18\x04 \x03(\x04R\rabandonedTags\"h\n" +
 	"\rClockInterval\x12\x1f\n" +
 	"\vearliest_us\x18\x01 \x01(\x03R\n" +
 	"earliestUs\x12\x1b\n" +

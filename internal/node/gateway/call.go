@@ -21,6 +21,8 @@ type responder interface {
 	// sendReply is called with the route's mutex held, so it must not block.
 	// An outcome is late after dueAt.
 	sendReply(reply *pb.Reply, dueAt time.Duration, isLast bool)
+	// addJoinedCall precedes the accept of a call that waits for a request which it has not created.
+	addJoinedCall(c *call)
 }
 
 // call is one validated submission or read. Once it is passed to a route, that

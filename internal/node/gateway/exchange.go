@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,10 @@ type exchange struct {
 	ping      atomic.Uint64
 	// isEnding makes the exchange end once its open calls have.
 	isEnding atomic.Bool
+
+	mutex sync.Mutex
+	// joinedCalls holds, by the client's tag, the open calls that the client can abandon.
+	joinedCalls map[uint64]*call
 }
 
 // Exchange implements pb.RequestsServer. Its goroutines block in the stream,
@@ -67,7 +72,7 @@ func (s requestsService) Exchange(stream pb.Requests_ExchangeServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[queuedReply](g.getWriteInterval())}
-	e.refusals = coalesce.NewQueue[queuedReply](0)
+	e.refusals, e.joinedCalls = coalesce.NewQueue[queuedReply](0), map[uint64]*call{}
 	go func() { cancel(g.catalogs.watchToken(ctx, token)) }()
 	go func() { cancel(e.sendReplies(ctx)) }()
 	go e.serveCalls(ctx)
@@ -136,6 +141,11 @@ func (e *exchange) receiveCalls() error {
 			pending.addCall(c)
 		}
 		pending.startCalls()
+		for _, tag := range batch.AbandonedTags {
+			if c := e.takeJoinedCall(tag); c != nil {
+				c.route.endWait(c)
+			}
+		}
 		if batch.Ping != 0 {
 			e.ping.CompareAndSwap(0, batch.Ping) // the oldest one shows how long the gateway was slow
 			e.replies.Wake()
@@ -143,11 +153,28 @@ func (e *exchange) receiveCalls() error {
 	}
 }
 
+func (e *exchange) addJoinedCall(c *call) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.joinedCalls[c.clientTag] = c
+}
+
+func (e *exchange) takeJoinedCall(tag uint64) *call {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	c := e.joinedCalls[tag]
+	delete(e.joinedCalls, tag)
+	return c
+}
+
 func estimateReplyBytes(reply *pb.Reply) int {
 	return replyOverheadBytes + len(reply.GetOutcome().GetResult())
 }
 
 func (e *exchange) sendReply(reply *pb.Reply, dueAt time.Duration, isLast bool) {
+	if isLast && reply.Duplicate {
+		e.takeJoinedCall(reply.Tag)
+	}
 	reply = e.hideResultObject(reply)
 	sizeBytes := estimateReplyBytes(reply)
 	totalBytes := e.gateway.bufferedBytes.Add(int64(sizeBytes))

@@ -23,6 +23,8 @@ type httpResponder chan *pb.Reply
 
 func (r httpResponder) sendReply(reply *pb.Reply, _ time.Duration, _ bool) { r <- reply }
 
+func (httpResponder) addJoinedCall(*call) {}
+
 func (g *Gateway) serveSubmit(response http.ResponseWriter, request *http.Request) {
 	g.serveCall(response, request, false)
 }
@@ -74,7 +76,7 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	}
 	reply := g.waitForReply(request.Context(), c, authorization, parsed.maxWait)
 	if cause := g.checkAccess(authorization, name.Stream); cause != nil && reply.Outcome != nil {
-		reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause} // revoked while the call waited
+		reply = newRevokedReply(c, reply, cause)
 	}
 	timedDelivery := delivery{
 		connection: connection, isRetryFutile: c.isRetryFutile, reportsDuplicate: parsed.isLarge || parsed.maxWait > 0,
@@ -109,6 +111,18 @@ func (g *Gateway) checkAccess(authorization, stream string) *pb.Error {
 		_, cause = g.catalogs.current.Load().findStream(token, stream)
 	}
 	return cause
+}
+
+// newRevokedReply replaces latest for a started call that has lost its access. A submission gets no error, which would say that it added nothing.
+func newRevokedReply(c *call, latest *pb.Reply, cause *pb.Error) *pb.Reply {
+	switch {
+	case !c.isSubmission:
+		return newLocalReply(&pb.Call{Get: true}, cause)
+	case latest.RequestId != nil:
+		return &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: latest.RequestId, Duplicate: latest.Duplicate, Stream: latest.Stream, Key: latest.Key}
+	default:
+		return &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: pb.CodeUnavailable, Message: cause.Message}}
+	}
 }
 
 // newLocalReply answers a call that did not reach its route.
@@ -187,7 +201,7 @@ func (g *Gateway) waitForReply(ctx context.Context, c *call, authorization strin
 			if cause == nil {
 				continue
 			}
-			latest = newLocalReply(&pb.Call{Resend: true}, cause)
+			latest = newRevokedReply(c, latest, cause)
 		case <-ctx.Done():
 		case <-timeout.C:
 			if c.isSubmission {

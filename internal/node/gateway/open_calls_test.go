@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
 )
 
 func TestRevocationEndsAnHTTPWaitBeforeTheOutcome(t *testing.T) {
@@ -18,9 +20,37 @@ func TestRevocationEndsAnHTTPWaitBeforeTheOutcome(t *testing.T) {
 	cell.update(func() { cell.holdsOutcomes = true })
 	waitForAnswer := g.postAsync("", "k", "x")
 	g.waitForOpenCalls(1)
+	read := make(chan httpAnswer)
+	go func() { read <- g.get("k?wait=outcome") }()
+	g.waitForOpenCalls(2)
 	cell.changeChain(func(chain *pb.Chain) { chain.Tokens = chain.Tokens[:2] })
-	waitForAnswer().expect(t, 401, "")
+	(<-read).expect(t, 401, "")
+	require.Contains(t, []string{"accepted", "unknown"}, waitForAnswer().Status, "an error would say that the submission added nothing")
 	g.waitForOpenCalls(0)
+}
+
+func TestWaitOfTheSDKEndsWithItsContext(t *testing.T) {
+	cluster := startCluster(t, 1)
+	cell, g := cluster.cell, cluster.startGateway(Options{})
+	cell.update(func() { cell.holdsOutcomes = true })
+	g.post("wait=accept", "k", "x").expect(t, 202, "accepted")
+	sdk := dialClient(t, teamToken, g)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { _, _ = sdk.Get(ctx, client.Request{Stream: "team-a", Key: "k"}) }()
+	g.waitForOpenCalls(1)
+	cancel()
+	g.waitForOpenCalls(0)
+}
+
+func TestWaitOfAReadUsesTheDeadlineOfItsRequest(t *testing.T) {
+	cluster := startCluster(t, 1)
+	cell, g := cluster.cell, cluster.startGateway(Options{})
+	cell.update(func() { cell.holdsOutcomes = true })
+	g.post("wait=accept", "k", "x").expect(t, 202, "accepted")
+	// This stands for a deadline that differs from the stream's, without a wait of maxOutcomeWait.
+	cell.update(func() { cell.requests[[2]string{"team-a", "k"}].submission.DeadlineUs = -maxOutcomeWait.Microseconds() })
+	g.get("k?wait=outcome").expect(t, 202, "accepted")
 }
 
 func TestWaitHeaderEndsAWaitWithTheDuplicateFlag(t *testing.T) {

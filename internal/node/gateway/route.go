@@ -336,7 +336,9 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 		if reply.Status != pb.Status_STATUS_ACCEPTED || !c.waitForOutcome {
 			r.finishLocked(c, reply, now)
 		} else if isFirstProof {
-			reply.Tag = c.clientTag
+			if reply.Tag = c.clientTag; c.isDuplicate {
+				c.responder.addJoinedCall(c)
+			}
 			c.responder.sendReply(reply, 0, false)
 		}
 	}
@@ -393,6 +395,17 @@ func (r *route) abandonLocked(c *call) {
 		r.abandonedTags = append(r.abandonedTags, c.tag)
 	}
 	r.removeLocked(c)
+}
+
+// endWait gives the accepted call c its last reply now.
+func (r *route) endWait(c *call) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !c.isFinished {
+		r.abandonedTags = append(r.abandonedTags, c.tag)
+		reply := &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: c.acceptedID, Duplicate: true, Stream: c.stream.Name, Key: c.key}
+		r.finishLocked(c, reply, r.gateway.getTime())
+	}
 }
 
 // abandonCalls is abandonCall for every call of one client.

@@ -45,7 +45,10 @@ func TestRevocationTakesEffectOnOpenCalls(t *testing.T) {
 		t.Errorf("the open call got %+v, expected accepted and unauthenticated", answer)
 	}
 	cell.finishRequests()
-	waitForHTTP().expect(t, 401, "")
+	if answer := waitForHTTP(); answer.Outcome != nil || answer.Status != "accepted" && answer.Status != "unknown" {
+		t.Errorf("the open submission got %s, expected accepted or unknown", answer.body)
+	}
+	g.get("http").expect(t, 401, "")
 	if answer, _ := sdk.Submit(t.Context(), client.Request{Stream: "team-a"}); answer.Status != client.StatusError {
 		t.Errorf("a new call got %+v, expected an error", answer)
 	}
