@@ -73,6 +73,7 @@ type streamState struct {
 	route       route.Set
 	load        streamLoad
 	corrections [scheduler.TierCount]correction
+	lateness    latenessLimit
 	// isModelPessimistic means that the stream's last probe was on time.
 	isModelPessimistic bool
 	unfinished         heldBytes
@@ -127,6 +128,8 @@ type Ticket struct {
 	sample               correctionSample
 	// isRecovered marks a request of an earlier leader.
 	isRecovered bool
+	// isTrialSample marks a request whose outcome its stream's latenessLimit awaits.
+	isTrialSample bool
 }
 
 // Track counts an accepted request until its Ticket is released. Its outcome
@@ -139,12 +142,15 @@ func (c *Controller) Track(now time.Duration, streamIndex int, dueAt time.Durati
 	for stage := range stream.route.All() {
 		fill = max(fill, c.queues[stage].accounts[tier][class].fill)
 	}
+	// Gateways admit nothing before the first grant.
+	isRecovered := c.updatedAt < 0
+	isTrialSample := !isRecovered && kind != wire.AdmissionKind_ADMISSION_KIND_PROBE &&
+		stream.lateness.recordAdmission(now, dueAt, wire.FromMicroseconds(deadlineUs))
 	return Ticket{
 		addedAt: now, dueAt: dueAt, stream: int32(streamIndex), payloadBytes: int32(payloadBytes), kind: kind,
-		payload: c.payloads.add(max(dueAt-now, wire.FromMicroseconds(deadlineUs)), payloadBytes),
-		sample:  stream.corrections[tier].takeSample(fill),
-		// Gateways admit nothing before the first grant.
-		isRecovered: c.updatedAt < 0,
+		payload:     c.payloads.add(max(dueAt-now, wire.FromMicroseconds(deadlineUs)), payloadBytes),
+		sample:      stream.corrections[tier].takeSample(fill),
+		isRecovered: isRecovered, isTrialSample: isTrialSample,
 	}
 }
 
@@ -164,6 +170,9 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 		// A shorter backlog at the stages would not have shortened platformDelay.
 		stream.corrections[SelectTier(ticket.kind)].recordOutcome(ticket.sample, now-platformDelay > ticket.dueAt)
 	}
+	if ticket.isTrialSample {
+		stream.lateness.recordOutcome(ticket.addedAt, now > ticket.dueAt)
+	}
 	c.unfinishedCount--
 	stream.unfinished.add(-1, int(ticket.payloadBytes))
 	c.payloads.remove(platformDelay, ticket.payload)
@@ -174,7 +183,7 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand, state State) *wire.Grant {
 	grant := &wire.Grant{Sequence: demand.Sequence}
 	gateway := c.findGateway(now, gatewayID)
-	share := c.recordOffers(gateway, demand, grant)
+	share := c.recordOffers(now, gateway, demand, grant)
 	c.recordAdmissions(demand)
 	c.advanceQueues(now, state)
 	c.updateStreams(now)
@@ -292,8 +301,9 @@ func (c *Controller) updateStreams(now time.Duration) {
 		stream := &c.streams[index]
 		timeUnit := max(feedbackDeadlines*convertToSeconds(settings.DeadlineUs), minFeedbackSeconds)
 		stream.load.update(elapsed, timeUnit)
+		stream.lateness.update(now)
 		for tier := range stream.corrections {
-			stream.corrections[tier].update(elapsed / timeUnit)
+			stream.corrections[tier].update(elapsed/timeUnit, stream.lateness.rate > 0)
 			stream.corrections[tier].level = max(stream.corrections[tier].level, stream.corrections[max(tier-1, 0)].level)
 		}
 	}

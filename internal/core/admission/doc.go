@@ -10,6 +10,7 @@
 //   - capacity.go derives each class's work and slack from the cost model.
 //   - queue.go estimates a stage's backlogs, and backlog.go tests a request against them.
 //   - correction.go corrects a stream's predicted waits by its own outcomes.
+//   - lateness.go limits the rate of a stream whose requests keep ending late, whatever the backlogs say.
 //   - bytes.go, payload_window.go and platform.go limit what the cost model cannot see.
 //
 // Both types are pure: the caller passes the time, on its own monotonic clock.

@@ -125,7 +125,7 @@ func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
 	}
 	for _, listed := range grant.Streams {
 		if int(listed.Stream) < len(g.streams) {
-			g.streams[listed.Stream].grant = listed
+			g.streams[listed.Stream].grant, g.streams[listed.Stream].latenessRate = listed, float64(listed.LatenessRate)
 		}
 	}
 	g.backlogs.reset(grant, mark.createdAt)
@@ -186,11 +186,15 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	if isProbe && !stream.grant.GetIsModelPessimistic() && !stream.isProbeDue(now) {
 		return 0, pb.CodeDeadlineInfeasible
 	}
+	stream.forgetIdleLimit(now)
 	settings := stream.getSettings(g.chain.Streams[request.Stream], float64(g.grant.DefaultShare))
 	stream.drain(now, settings)
 	amount := stream.recordOffer(request.Stream, &cost, g.next)
 	if stream.isRateLimited(settings) {
 		return 0, pb.CodeRateLimited
+	}
+	if stream.isLimitedByLateness(settings) {
+		return 0, pb.CodeOverloaded
 	}
 	kind = stream.selectKind(settings, amount)
 	if isProbe {

@@ -56,6 +56,8 @@ type testCell struct {
 	// isStuck stops the stage, and isUnreported removes it from Load.
 	isStuck, isUnreported bool
 	outputBytes           int
+	// hiddenDelay is added to every latency, and no queue or backlog shows it.
+	hiddenDelay time.Duration
 
 	// transit holds the requests in front of the stage, of which transitRate a second arrive. 0 means no limit.
 	transit, queue []testRequest
@@ -102,7 +104,7 @@ func (c *testCell) submit(gateway int, request Request) (refusalCode string) {
 		c.refusedCounts[request.Stream]++
 		return refusalCode
 	}
-	dueAt := c.now + request.Remaining
+	dueAt := c.now + request.Remaining - c.hiddenDelay
 	c.transit = append(c.transit, testRequest{stream: request.Stream, dueAt: dueAt, ticket: c.controller.Track(c.now, request.Stream, dueAt, request.PayloadBytes, kind)})
 	return ""
 }

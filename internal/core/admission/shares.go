@@ -44,7 +44,7 @@ func (c *Controller) updateShare(gateway *gatewayTraffic, index int, requests ui
 
 // recordOffers sets grant.Streams, and returns the gateway's share of the cell's capacity.
 // That is at least an even one, because clients move to a gateway before its Demands show it.
-func (c *Controller) recordOffers(gateway *gatewayTraffic, demand *wire.Demand, grant *wire.Grant) float64 {
+func (c *Controller) recordOffers(now time.Duration, gateway *gatewayTraffic, demand *wire.Demand, grant *wire.Grant) float64 {
 	var requests uint32
 	listed := make([]wire.StreamGrant, len(demand.Streams))
 	corrections := make([]float32, scheduler.TierCount*len(listed))
@@ -56,8 +56,10 @@ func (c *Controller) recordOffers(gateway *gatewayTraffic, demand *wire.Demand, 
 		requests += offered.Requests
 		stream, entry := &c.streams[offered.Stream], &listed[index]
 		stream.load.recordOffer(offered)
+		stream.lateness.restoreRate(now, float64(offered.LatenessRate)/float64(c.cellCount))
 		entry.Stream, entry.Share = offered.Stream, float32(c.updateShare(gateway, 1+int(offered.Stream), offered.Requests)/float64(c.cellCount))
 		entry.ReservationShortfall, entry.IsModelPessimistic = float32(stream.load.shortfall), stream.isModelPessimistic
+		entry.LatenessRate = float32(stream.lateness.rate * float64(c.cellCount))
 		entry.Corrections = corrections[index*scheduler.TierCount:][:scheduler.TierCount]
 		for tier := range stream.corrections {
 			entry.Corrections[tier] = float32(stream.corrections[tier].level)

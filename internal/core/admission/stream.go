@@ -29,6 +29,8 @@ type streamAccount struct {
 
 	// limitUsed is a leaky bucket of requests that drains at max_rate.
 	limitUsed float64
+	// latenessUsed is one that drains at this gateway's share of latenessRate, the last that a Grant listed.
+	latenessUsed, latenessRate float64
 	// The next fields count multiples of usualWork. reservedUsed drains at the guaranteed rate, and burstUsed at what that leaves.
 	reservedUsed, burstUsed float64
 	// admitted is the recent admitted traffic, and surplus, over a longer time, its part beyond scheduler.TierReserved.
@@ -47,7 +49,7 @@ type streamAccount struct {
 // streamSettings holds one gateway's part of a stream's rates, per second, and its deadline in seconds.
 // guaranteedRate is the part of reservedRate that the fleet can serve.
 type streamSettings struct {
-	reservedRate, guaranteedRate, maxRate, deadline float64
+	reservedRate, guaranteedRate, maxRate, latenessRate, deadline float64
 }
 
 // getTimeUnit returns the seconds over which the reserved rate is a mean.
@@ -58,14 +60,26 @@ func (s streamSettings) getReservedBucketSize() float64 {
 	return s.guaranteedRate*s.deadline + randomRequests
 }
 
+// getLatenessBucketSize returns the limit of streamAccount.latenessUsed.
+func (s streamSettings) getLatenessBucketSize() float64 {
+	return s.latenessRate * trialDuration.Seconds()
+}
+
 // getSurplusSeconds returns the time constant of streamAccount.surplus.
 func (s streamSettings) getSurplusSeconds() float64 { return surplusDeadlines * s.getTimeUnit() }
+
+// forgetIdleLimit drops a latenessRate that the leader has dropped too. No Grant lists an idle stream.
+func (a *streamAccount) forgetIdleLimit(now time.Duration) {
+	if now-a.drainedAt > latenessIdleTimeout {
+		a.latenessRate = 0
+	}
+}
 
 func (a *streamAccount) getSettings(stream *pb.Stream, defaultShare float64) streamSettings {
 	share := cmp.Or(float64(a.grant.GetShare()), defaultShare)
 	return streamSettings{
 		reservedRate: share * stream.ReservedRate, guaranteedRate: share * stream.ReservedRate * float64(1-a.grant.GetReservationShortfall()),
-		maxRate: share * stream.MaxRate, deadline: convertToSeconds(max(stream.DeadlineUs, 1)),
+		maxRate: share * stream.MaxRate, latenessRate: share * a.latenessRate, deadline: convertToSeconds(max(stream.DeadlineUs, 1)),
 	}
 }
 
@@ -74,6 +88,7 @@ func (a *streamAccount) drain(now time.Duration, settings streamSettings) {
 	used := a.reservedUsed - settings.guaranteedRate*elapsed
 	a.reservedUsed, a.burstUsed = max(used, 0), max(a.burstUsed+min(used, 0)-burstRefill*settings.guaranteedRate*elapsed, 0)
 	a.limitUsed = max(a.limitUsed-settings.maxRate*elapsed, 0)
+	a.latenessUsed = max(min(a.latenessUsed, settings.getLatenessBucketSize()+1)-settings.latenessRate*elapsed, 0)
 	a.surplus *= computeDecay(elapsed, settings.getSurplusSeconds())
 	a.admitted *= computeDecay(elapsed, settings.getTimeUnit())
 	a.drainedAt = max(now, a.drainedAt)
@@ -82,7 +97,7 @@ func (a *streamAccount) drain(now time.Duration, settings streamSettings) {
 // recordOffer adds a request of the stream at index to demand, and returns its work in multiples of usualWork.
 func (a *streamAccount) recordOffer(index int, cost *prediction, demand *wire.Demand) (amount float64) {
 	if a.offerSequence != demand.Sequence {
-		a.offer = &wire.StreamDemand{Stream: uint32(index), StageWork: make([]float32, cost.route.Last()+1)}
+		a.offer = &wire.StreamDemand{Stream: uint32(index), LatenessRate: float32(a.latenessRate), StageWork: make([]float32, cost.route.Last()+1)}
 		a.offerSequence, demand.Streams = demand.Sequence, append(demand.Streams, a.offer)
 	}
 	a.offer.Requests++
@@ -119,6 +134,10 @@ func (a *streamAccount) isRateLimited(settings streamSettings) bool {
 	return settings.maxRate > 0 && a.limitUsed >= settings.maxRate*rateLimitSeconds+randomRequests
 }
 
+func (a *streamAccount) isLimitedByLateness(settings streamSettings) bool {
+	return settings.latenessRate > 0 && a.latenessUsed > settings.getLatenessBucketSize()
+}
+
 // describeClaim ranks surplus relative to the reservation. Streams that compete for a
 // full queue therefore end up with surpluses in proportion to their reservations.
 func (a *streamAccount) describeClaim(settings streamSettings, tier scheduler.Tier, amount float64) claim {
@@ -145,6 +164,9 @@ func (a *streamAccount) charge(settings streamSettings, tier scheduler.Tier, cos
 	}
 	if settings.maxRate > 0 {
 		a.limitUsed++
+	}
+	if settings.latenessRate > 0 {
+		a.latenessUsed++
 	}
 	a.admitted += amount
 	if tier == scheduler.TierReserved {

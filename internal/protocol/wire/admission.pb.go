@@ -231,6 +231,8 @@ type StreamDemand struct {
 	// Their work by stage, and in multiples of the stream's usual request. Both are 0 while the cost model is cold.
 	StageWork     []float32 `protobuf:"fixed32,5,rep,packed,name=stage_work,json=stageWork,proto3" json:"stage_work,omitempty"`
 	UsualRequests float32   `protobuf:"fixed32,6,opt,name=usual_requests,json=usualRequests,proto3" json:"usual_requests,omitempty"`
+	// The last StreamGrant.lateness_rate, from which a new leader starts.
+	LatenessRate  float32 `protobuf:"fixed32,7,opt,name=lateness_rate,json=latenessRate,proto3" json:"lateness_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +291,13 @@ func (x *StreamDemand) GetStageWork() []float32 {
 func (x *StreamDemand) GetUsualRequests() float32 {
 	if x != nil {
 		return x.UsualRequests
+	}
+	return 0
+}
+
+func (x *StreamDemand) GetLatenessRate() float32 {
+	if x != nil {
+		return x.LatenessRate
 	}
 	return 0
 }
@@ -581,8 +590,14 @@ type StreamGrant struct {
 	Corrections []float32 `protobuf:"fixed32,4,rep,packed,name=corrections,proto3" json:"corrections,omitempty"`
 	// The stream's last probe was on time.
 	IsModelPessimistic bool `protobuf:"varint,5,opt,name=is_model_pessimistic,json=isModelPessimistic,proto3" json:"is_model_pessimistic,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// While the stream's accepted requests end late: the requests per second that the cell admits, times the cells. 0 means no limit.
+	LatenessRate float32 `protobuf:"fixed32,6,opt,name=lateness_rate,json=latenessRate,proto3" json:"lateness_rate,omitempty"`
+	// The least seconds that the stream's recent requests spent outside the stages, in hops and commits.
+	TransitTime float32 `protobuf:"fixed32,7,opt,name=transit_time,json=transitTime,proto3" json:"transit_time,omitempty"`
+	// The bytes that a request of the stream is expected to grow to. 0 means Grant.expected_bytes.
+	ExpectedBytes int64 `protobuf:"varint,8,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamGrant) Reset() {
@@ -650,6 +665,27 @@ func (x *StreamGrant) GetIsModelPessimistic() bool {
 	return false
 }
 
+func (x *StreamGrant) GetLatenessRate() float32 {
+	if x != nil {
+		return x.LatenessRate
+	}
+	return 0
+}
+
+func (x *StreamGrant) GetTransitTime() float32 {
+	if x != nil {
+		return x.TransitTime
+	}
+	return 0
+}
+
+func (x *StreamGrant) GetExpectedBytes() int64 {
+	if x != nil {
+		return x.ExpectedBytes
+	}
+	return 0
+}
+
 var File_internal_protocol_wire_admission_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_admission_proto_rawDesc = "" +
@@ -666,13 +702,14 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\baccounts\x18\f \x03(\v2\x19.vireo.wire.AccountDemandR\baccounts\"W\n" +
 	"\rAccountDemand\x12#\n" +
 	"\radmitted_work\x18\x01 \x03(\x02R\fadmittedWork\x12!\n" +
-	"\fblocked_work\x18\x02 \x03(\x02R\vblockedWork\"\x88\x01\n" +
+	"\fblocked_work\x18\x02 \x03(\x02R\vblockedWork\"\xad\x01\n" +
 	"\fStreamDemand\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\rR\brequests\x12\x1d\n" +
 	"\n" +
 	"stage_work\x18\x05 \x03(\x02R\tstageWork\x12%\n" +
-	"\x0eusual_requests\x18\x06 \x01(\x02R\rusualRequests\"\x92\x06\n" +
+	"\x0eusual_requests\x18\x06 \x01(\x02R\rusualRequests\x12#\n" +
+	"\rlateness_rate\x18\a \x01(\x02R\flatenessRate\"\x92\x06\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\frefusal_code\x18\x02 \x01(\tR\vrefusalCode\x12-\n" +
@@ -698,13 +735,16 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\bbacklogs\x18\x01 \x03(\x02R\bbacklogs\x12%\n" +
 	"\x0ebacklog_limits\x18\x02 \x03(\x02R\rbacklogLimits\x12\x18\n" +
 	"\aworkers\x18\x03 \x03(\x02R\aworkers\x12\x1c\n" +
-	"\toverloads\x18\x04 \x03(\x02R\toverloads\"\xc4\x01\n" +
+	"\toverloads\x18\x04 \x03(\x02R\toverloads\"\xb3\x02\n" +
 	"\vStreamGrant\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x02R\x05share\x123\n" +
 	"\x15reservation_shortfall\x18\x03 \x01(\x02R\x14reservationShortfall\x12 \n" +
 	"\vcorrections\x18\x04 \x03(\x02R\vcorrections\x120\n" +
-	"\x14is_model_pessimistic\x18\x05 \x01(\bR\x12isModelPessimistic*|\n" +
+	"\x14is_model_pessimistic\x18\x05 \x01(\bR\x12isModelPessimistic\x12#\n" +
+	"\rlateness_rate\x18\x06 \x01(\x02R\flatenessRate\x12!\n" +
+	"\ftransit_time\x18\a \x01(\x02R\vtransitTime\x12%\n" +
+	"\x0eexpected_bytes\x18\b \x01(\x03R\rexpectedBytes*|\n" +
 	"\rAdmissionKind\x12\x1b\n" +
 	"\x17ADMISSION_KIND_RESERVED\x10\x00\x12\x18\n" +
 	"\x14ADMISSION_KIND_BURST\x10\x01\x12\x1a\n" +

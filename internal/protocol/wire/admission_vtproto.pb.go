@@ -196,6 +196,12 @@ func (m *StreamDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatenessRate != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.LatenessRate))))
+		i--
+		dAtA[i] = 0x3d
+	}
 	if m.UsualRequests != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.UsualRequests))))
@@ -550,6 +556,23 @@ func (m *StreamGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedBytes))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.TransitTime != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.TransitTime))))
+		i--
+		dAtA[i] = 0x3d
+	}
+	if m.LatenessRate != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.LatenessRate))))
+		i--
+		dAtA[i] = 0x35
+	}
 	if m.IsModelPessimistic {
 		i--
 		if m.IsModelPessimistic {
@@ -656,6 +679,9 @@ func (m *StreamDemand) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StageWork)*4)) + len(m.StageWork)*4
 	}
 	if m.UsualRequests != 0 {
+		n += 5
+	}
+	if m.LatenessRate != 0 {
 		n += 5
 	}
 	n += len(m.unknownFields)
@@ -791,6 +817,15 @@ func (m *StreamGrant) SizeVT() (n int) {
 	}
 	if m.IsModelPessimistic {
 		n += 2
+	}
+	if m.LatenessRate != 0 {
+		n += 5
+	}
+	if m.TransitTime != 0 {
+		n += 5
+	}
+	if m.ExpectedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1387,6 +1422,17 @@ func (m *StreamDemand) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.UsualRequests = float32(math.Float32frombits(v))
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatenessRate", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.LatenessRate = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2473,6 +2519,47 @@ func (m *StreamGrant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsModelPessimistic = bool(v != 0)
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatenessRate", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.LatenessRate = float32(math.Float32frombits(v))
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransitTime", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.TransitTime = float32(math.Float32frombits(v))
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedBytes", wireType)
+			}
+			m.ExpectedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

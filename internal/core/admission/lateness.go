@@ -1,0 +1,141 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A trial samples the requests that are admitted during trialDuration. It fails if over toleratedLateShare of them are late.
+	trialDuration      = 250 * time.Millisecond
+	toleratedLateShare = 0.05
+	// A limit starts once lateness has lasted for minLateDuration, with maxExcessLateCount late requests beyond that share.
+	minLateDuration    = time.Second
+	maxExcessLateCount = 10
+	// A failed trial lowers the rate to backoffFactor times its rate of on-time requests, counting at least minOnTimeShare as on time.
+	backoffFactor  = 0.7
+	minOnTimeShare = 0.2
+	// minLatenessRate, per second, keeps the trials going.
+	minLatenessRate = 0.5
+	// Any other trial multiplies it by recoveryFactor, up to a ceiling that grows e-fold in its first growth time, and then ever faster.
+	// That time is growthTimeFactor times the interval between the last two relapses, so a lasting limit is exceeded rarely.
+	recoveryFactor               = 3
+	growthTimeFactor             = 3
+	minGrowthTime, maxGrowthTime = 10 * time.Second, 30 * time.Second
+	// The ceiling also grows by ceilingIncrement requests/s per growth time, which matters only at the rate of probes.
+	ceilingIncrement = 10
+	// A stream that has had no trial for latenessIdleTimeout starts without a limit.
+	latenessIdleTimeout = 5 * time.Second
+)
+
+// latenessLimit limits the rate of a stream whose accepted requests keep ending late, whatever the cause. It runs one trial
+// at a time, so each change of the rate is judged only by requests that were admitted after it.
+type latenessLimit struct {
+	// rate is in requests per second, and 0 without a limit.
+	rate  float64
+	trial latenessTrial
+	// excessLateCount sums the late requests beyond toleratedLateShare, since the trial that began at lateSince.
+	excessLateCount float64
+	lateSince       time.Duration
+	// ceiling is below the rate at which lateness returned at relapsedAt. It is 0 until then, so the limit that a pause causes ends quickly.
+	ceiling                          float64
+	relapsedAt, growthTime, judgedAt time.Duration
+	hasLastTrialFailed               bool
+	// isStarted means that a gateway has reported the stream in this term.
+	isStarted bool
+}
+
+// latenessTrial has not begun while admittedCount is 0.
+type latenessTrial struct {
+	// startedAt identifies the trial. All of its samples are due by dueAt.
+	startedAt, dueAt time.Duration
+	// admittedCount includes the requests that are no samples.
+	admittedCount, sampleCount, onTimeCount, lateCount float64
+}
+
+// restoreRate continues the limit of an earlier leader, once per term.
+func (l *latenessLimit) restoreRate(now time.Duration, rate float64) {
+	if !l.isStarted {
+		l.rate, l.judgedAt, l.isStarted = rate, now, true
+	}
+}
+
+// recordAdmission reports whether the request is a sample. One with more time than the stream's deadline is none, since it would delay the verdict.
+func (l *latenessLimit) recordAdmission(now, dueAt, streamDeadline time.Duration) (isSample bool) {
+	trial := &l.trial
+	if trial.admittedCount++; trial.admittedCount == 1 {
+		trial.startedAt = now
+	}
+	if now-trial.startedAt >= trialDuration || dueAt-now > streamDeadline {
+		return false
+	}
+	trial.sampleCount, trial.dueAt = trial.sampleCount+1, max(trial.dueAt, dueAt)
+	return true
+}
+
+// recordOutcome takes the outcome of a sample that was admitted at addedAt.
+func (l *latenessLimit) recordOutcome(addedAt time.Duration, isLate bool) {
+	switch trial := &l.trial; {
+	case trial.admittedCount == 0 || addedAt < trial.startedAt:
+	case isLate:
+		trial.lateCount++
+	default:
+		trial.onTimeCount++
+	}
+}
+
+// update ends the trial once its verdict is known. A sample that is overdue counts as late without an outcome.
+func (l *latenessLimit) update(now time.Duration) {
+	trial := l.trial
+	if trial.admittedCount == 0 {
+		if now-l.judgedAt > latenessIdleTimeout {
+			*l = latenessLimit{judgedAt: now, isStarted: l.isStarted}
+		}
+		return
+	}
+	lateCount := trial.sampleCount - trial.onTimeCount
+	hasFailed := lateCount > toleratedLateShare*trial.sampleCount
+	if now-trial.startedAt < trialDuration || hasFailed && now <= trial.dueAt && trial.lateCount < lateCount {
+		return
+	}
+	if l.excessLateCount == 0 {
+		l.lateSince = trial.startedAt
+	}
+	l.excessLateCount = min(max(l.excessLateCount+lateCount-toleratedLateShare*trial.sampleCount, 0), maxExcessLateCount)
+	admittedRate := trial.admittedCount / (now - l.judgedAt).Seconds()
+	isPersistent := l.excessLateCount == maxExcessLateCount && trial.startedAt-l.lateSince >= minLateDuration
+	switch {
+	case hasFailed && (l.rate > 0 || isPersistent):
+		l.lowerRate(now, admittedRate, trial.onTimeCount/trial.sampleCount)
+	case l.rate > 0:
+		l.raiseRate(now, admittedRate)
+	}
+	l.trial, l.judgedAt, l.hasLastTrialFailed = latenessTrial{}, now, hasFailed
+}
+
+func (l *latenessLimit) lowerRate(now time.Duration, admittedRate, onTimeShare float64) {
+	if l.rate > 0 {
+		admittedRate = min(admittedRate, l.rate)
+		if !l.hasLastTrialFailed {
+			if l.growthTime = minGrowthTime; l.ceiling > 0 {
+				l.growthTime = min(max(growthTimeFactor*(now-l.relapsedAt), minGrowthTime), maxGrowthTime)
+			}
+			l.ceiling, l.relapsedAt = backoffFactor*admittedRate, now
+		}
+	}
+	l.rate = max(backoffFactor*admittedRate*max(onTimeShare, minOnTimeShare), minLatenessRate)
+}
+
+// raiseRate ends a limit that is far above the stream's traffic.
+func (l *latenessLimit) raiseRate(now time.Duration, admittedRate float64) {
+	if l.rate > recoveryFactor*admittedRate {
+		l.rate, l.ceiling = 0, 0
+		return
+	}
+	rate := recoveryFactor * l.rate
+	if l.ceiling > 0 {
+		age := float64(now-l.relapsedAt) / float64(l.growthTime)
+		rate = min(rate, (l.ceiling+age*ceilingIncrement)*math.Exp(age*age))
+	}
+	l.rate = max(l.rate, rate)
+}
