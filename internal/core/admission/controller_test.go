@@ -112,6 +112,9 @@ func TestMaxRateHoldsOverAllGateways(t *testing.T) {
 	chain := newTestChain(0)
 	chain.Streams[0].MaxRate = 100
 	c := newTestCell(chain, testWorkers)
+	c.run(time.Second, []float64{500})
+	require.InEpsilon(t, 200, 500-c.refusedCounts[0], 0.05, "the bucket and one second of max_rate")
+	c.resetCounts()
 	c.run(10*time.Second, []float64{500})
 	require.InEpsilon(t, 1000, c.onTimeCounts[0], 0.05)
 	c.submitBurst(10, Request{})

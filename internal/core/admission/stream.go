@@ -14,7 +14,7 @@ const (
 	// randomRequests is what a slow stream exceeds its rate by from randomness alone.
 	randomRequests = 4
 	// rateLimitSeconds of its max_rate is the burst that a stream may send.
-	rateLimitSeconds = 0.04
+	rateLimitSeconds = 1.0
 
 	// Of the requests that the model finds infeasible, one per probeInterval is admitted, and at most
 	// one in probeRefusals. A pessimistic model would otherwise never see the evidence that corrects it.
@@ -60,6 +60,11 @@ func (s streamSettings) getReservedBucketSize() float64 {
 	return s.guaranteedRate*s.deadline + randomRequests
 }
 
+// getMaxRateBucketSize returns the limit of streamAccount.limitUsed.
+func (s streamSettings) getMaxRateBucketSize() float64 {
+	return max(s.maxRate*rateLimitSeconds, randomRequests)
+}
+
 // getLatenessBucketSize returns the limit of streamAccount.latenessUsed.
 func (s streamSettings) getLatenessBucketSize() float64 {
 	return s.latenessRate * trialDuration.Seconds()
@@ -87,7 +92,7 @@ func (a *streamAccount) drain(now time.Duration, settings streamSettings) {
 	elapsed := max(now-a.drainedAt, 0).Seconds()
 	used := a.reservedUsed - settings.guaranteedRate*elapsed
 	a.reservedUsed, a.burstUsed = max(used, 0), max(a.burstUsed+min(used, 0)-burstRefill*settings.guaranteedRate*elapsed, 0)
-	a.limitUsed = max(a.limitUsed-settings.maxRate*elapsed, 0)
+	a.limitUsed = max(min(a.limitUsed, settings.getMaxRateBucketSize()+1)-settings.maxRate*elapsed, 0)
 	a.latenessUsed = max(min(a.latenessUsed, settings.getLatenessBucketSize()+1)-settings.latenessRate*elapsed, 0)
 	a.surplus *= computeDecay(elapsed, settings.getSurplusSeconds())
 	a.admitted *= computeDecay(elapsed, settings.getTimeUnit())
@@ -131,7 +136,7 @@ func (a *streamAccount) selectKind(settings streamSettings, amount float64) wire
 }
 
 func (a *streamAccount) isRateLimited(settings streamSettings) bool {
-	return settings.maxRate > 0 && a.limitUsed >= settings.maxRate*rateLimitSeconds+randomRequests
+	return settings.maxRate > 0 && a.limitUsed >= settings.getMaxRateBucketSize()
 }
 
 func (a *streamAccount) isLimitedByLateness(settings streamSettings) bool {
