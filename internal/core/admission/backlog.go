@@ -172,10 +172,11 @@ func (b *backlogTable) allocateTables(demand *wire.Demand) {
 // request's own work does not count, so that large documents are refused no more often than small ones.
 func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim claim) int {
 	servedAt, tables := b.servedAt[claim.tier], b.grant.Accounts[claim.tier]
-	for stage := range cost.likelyStages.All() {
+	for stage := range cost.route.All() {
+		weight := min(cost.visits[stage]/rareProbability, 1)
 		if claim.guaranteedWait > 0 && !route.Set(b.grant.SaturatedStages).Contains(stage) {
 			index := cost.class*b.stageCount + stage
-			if servedAt[index]-seconds > max(float64(tables.BacklogLimits[index])+cost.extraSlack, claim.guaranteedWait) {
+			if weight*(servedAt[index]-seconds) > max(float64(tables.BacklogLimits[index])+cost.extraSlack, claim.guaranteedWait) {
 				return index
 			}
 			continue
@@ -183,7 +184,7 @@ func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim 
 		margin, overload := overloadMargin*b.computeExposure(stage, claim), 0.0
 		for index := cost.class*b.stageCount + stage; index < len(servedAt); index += b.stageCount {
 			overload = max(overload, (float64(tables.Overloads[index])-overloadThreshold)/(1-overloadThreshold))
-			wait := max(servedAt[index]-seconds, 0) * claim.correction * (1 + margin*overload)
+			wait := weight * max(servedAt[index]-seconds, 0) * claim.correction * (1 + margin*overload)
 			if wait > float64(tables.BacklogLimits[index])+cost.extraSlack {
 				return index
 			}

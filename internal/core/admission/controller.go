@@ -262,7 +262,7 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		queue.measuredWork = measured[scheduler.TierSurplus] / cellCount
 		for tier, classes := range queue.accounts {
 			classes.updateRates(elapsed, queue.workers, costs, queue.accounts[scheduler.TierReserved])
-			classes.advance(elapsed, measured[tier]/cellCount, lag, costs.slacks)
+			classes.advance(elapsed, measured[tier]/cellCount, lag, costs, queue.load.Running >= queue.load.Workers)
 		}
 	}
 }

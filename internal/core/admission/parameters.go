@@ -21,8 +21,10 @@ const (
 	yieldBatches   = 3.0
 	minWorkerShare = 0.15
 
-	// A request is not tested at a stage that it visits with less than unlikelyProbability.
+	// A stage that a class visits with less than unlikelyProbability takes none of its time.
 	unlikelyProbability = 0.1
+	// Below rareProbability, a stage's backlog counts in proportion to the probability of a visit. Its queue is then long, but bounded.
+	rareProbability = 0.02
 )
 
 // The parameters of a reservation. Their unit of time is the stream's deadline, and at least a second.

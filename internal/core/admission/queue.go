@@ -166,14 +166,19 @@ func (q accountQueue) findLoosestClass() int {
 
 // advance serves the backlogs for elapsed seconds and corrects them by the measured work. An estimate
 // above the measurement is work that the stages have not reported yet, or an error, and decays within lag.
-func (q accountQueue) advance(elapsed, measured, lag float64, slacks []float64) {
-	kept, addedWork := computeDecay(elapsed, lag), 0.0
+// While isBusy, one batch of it may be the remainder of the running batch that frees the next worker.
+func (q accountQueue) advance(elapsed, measured, lag float64, costs *stageCosts, isBusy bool) {
+	kept, addedWork, slacks := computeDecay(elapsed, lag), 0.0, costs.slacks
 	longestSlack := slacks[q.findLoosestClass()]
 	for index := range q {
 		class := &q[index]
 		addedWork, class.addedWork = addedWork+class.addedWork, 0
 		predicted := max(class.backlog+addedWork-class.workers*elapsed, 0)
-		class.backlog = min(predicted, measured+(predicted-measured)*kept)
+		explained := measured
+		if isBusy {
+			explained += costs.runTimes[index]
+		}
+		class.backlog = min(predicted, explained+(predicted-explained)*kept)
 	}
 	// Work beyond the estimate has come back, or runs slower than predicted. It yields to requests
 	// that can still be on time, so it counts in proportion to a class's slack.

@@ -22,7 +22,9 @@ type StageLoad struct {
 	// is near 1 at moderate load too, because batches shrink to use idle workers.
 	Utilization float64
 	Queued      int
-	// Isolated counts those of them that wait for a retry in a small batch, which shares little of its setup.
+	// Running counts the requests in batches that workers hold.
+	Running int
+	// Isolated counts the queued requests that wait for a retry in a small batch, which shares little of its setup.
 	Isolated int
 	// QueuedWork is the predicted item cost of the queued requests, without setup.
 	QueuedWork time.Duration
@@ -59,7 +61,7 @@ func (p *Planner) Load(time.Duration) Load {
 		load.Stages[index] = StageLoad{
 			Workers: stage.workerCount, Utilization: stage.measured.Utilization,
 			Queued: int(stage.queue.Count), Isolated: int(stage.queue.Isolated), QueuedWork: stage.queue.Work, LateWork: stage.queue.LateWork,
-			Burst: stage.queue.Burst, Surplus: stage.queue.Surplus,
+			Running: int(stage.queue.Running), Burst: stage.queue.Burst, Surplus: stage.queue.Surplus,
 			BatchOverhead: estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun),
 			Requests:      stage.totals.Requests, InputBytes: stage.totals.InputBytes, CompletedItems: stage.totals.Items, ExtraWork: stage.totals.ExtraWork,
 			ItemWork: stage.totals.ItemWork, BlockedStreams: stage.queue.listBlockedStreams(),

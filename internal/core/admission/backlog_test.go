@@ -1,0 +1,55 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/core/scheduler"
+)
+
+// newTwoStageState returns a model in which the first stream reaches the second stage once in visitPeriod requests, or never if that is 0.
+func newTwoStageState(visitPeriod int, secondLoad scheduler.StageLoad) State {
+	costs, skips := trainModel().Stage(0), predictor.NewSkipTable(nil, 1)
+	for index := range 256 {
+		visited := route.Set(0b01)
+		if visitPeriod > 0 && index%visitPeriod == 0 {
+			visited = 0b11
+		}
+		skips.Observe(0, "", 0b11, visited)
+	}
+	state := State{Model: predictor.NewSnapshot(costs, costs), Load: scheduler.Load{Stages: []scheduler.StageLoad{{Workers: 1}, secondLoad}}}
+	state.Model.Skips = skips.TakeSnapshot()
+	return state
+}
+
+func TestBacklogOfARarelyVisitedStageCausesRefusals(t *testing.T) {
+	for visitPeriod, expected := range map[int]string{16: pb.CodeOverloaded, 0: ""} {
+		chain := newTestChain(0)
+		chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
+		gate, controller := NewGate(), NewController(chain, 1)
+		state := newTwoStageState(visitPeriod, scheduler.StageLoad{Workers: 1, Queued: 1000, QueuedWork: 10 * time.Second})
+		gate.Reset(chain)
+		gate.Install(time.Second, controller.Grant(time.Second, 0, gate.NextDemand(time.Second), state))
+		expectVerdict(t, gate, time.Second, Request{SizeBytes: 1000, Remaining: time.Second}, expected)
+	}
+}
+
+func TestRunningBatchIsABacklogWhileNoWorkerIsFree(t *testing.T) {
+	for runningCount, expected := range []string{"", pb.CodeOverloaded} {
+		chain := newTestChain(0)
+		chain.Stages[0].MaxBatch, chain.Streams[0].DeadlineUs = 1, 700_000
+		c := newTestCell(chain, 1)
+		request := Request{SizeBytes: 10e6} // about 540 ms
+		c.gates = c.gates[:1]
+		c.run(time.Second, nil)
+		require.Empty(t, c.submit(0, request))
+		c.transit, c.totals.Running = nil, runningCount
+		c.run(200*time.Millisecond, nil)
+		require.Equal(t, expected, c.submit(0, request))
+	}
+}
