@@ -74,6 +74,7 @@ type streamState struct {
 	load        streamLoad
 	corrections [scheduler.TierCount]correction
 	lateness    latenessLimit
+	transit     transitMinimum
 	// isModelPessimistic means that the stream's last probe was on time.
 	isModelPessimistic bool
 	unfinished         heldBytes
@@ -159,7 +160,9 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	stream := &c.streams[ticket.stream]
 	var platformDelay time.Duration
 	if !ticket.isRecovered { // a part of its stageTime lies before addedAt
-		platformDelay = c.transit.observeRequest(max(now-ticket.addedAt-stageTime, 0))
+		transitTime := max(now-ticket.addedAt-stageTime, 0)
+		platformDelay = c.transit.observeRequest(transitTime)
+		stream.transit.addSample(now, ticket.addedAt, transitTime)
 	}
 	switch {
 	case ticket.kind == wire.AdmissionKind_ADMISSION_KIND_PROBE:

@@ -8,6 +8,7 @@
 //
 //   - stream.go and usual_work.go assign the tier, and reservations.go shrinks reservations that exceed the fleet.
 //   - capacity.go derives each class's work and slack from the cost model.
+//   - transit.go measures the time that a stream's requests need outside the stages.
 //   - queue.go estimates a stage's backlogs, and backlog.go tests a request against them.
 //   - correction.go corrects a stream's predicted waits by its own outcomes.
 //   - lateness.go limits the rate of a stream whose requests keep ending late, whatever the backlogs say.

@@ -143,7 +143,7 @@ func (g *Gate) recordRoundTrip(sequence uint64, roundTrip time.Duration) {
 }
 
 // predictCost uses the model's prior while it is cold. It returns the time that the
-// request would take alone at the stages that it is sure to visit, or 0 if the model is cold.
+// request would take alone at the stages that it is sure to visit and between them, or 0 if the model is cold.
 func (g *Gate) predictCost(cost *prediction, request *Request) (aloneTime time.Duration) {
 	cost.route = g.routes[request.Stream]
 	for stage := range cost.route.All() {
@@ -163,7 +163,7 @@ func (g *Gate) predictCost(cost *prediction, request *Request) (aloneTime time.D
 	if !cost.isWarm {
 		return 0
 	}
-	return aloneTime
+	return aloneTime + time.Duration(float64(g.streams[request.Stream].grant.GetTransitTime())*float64(time.Second))
 }
 
 // HasUnavailableRoute reports whether grant refuses some stream for lack of workers.

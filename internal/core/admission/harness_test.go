@@ -58,6 +58,8 @@ type testCell struct {
 	outputBytes           int
 	// hiddenDelay is added to every latency, and no queue or backlog shows it.
 	hiddenDelay time.Duration
+	// hopDelay is the least time that a request spends in transit.
+	hopDelay time.Duration
 
 	// transit holds the requests in front of the stage, of which transitRate a second arrive. 0 means no limit.
 	transit, queue []testRequest
@@ -139,7 +141,7 @@ func (c *testCell) run(duration time.Duration, rates []float64) {
 
 func (c *testCell) serve(step time.Duration) {
 	c.transitCredit = min(c.transitCredit, 1) + c.transitRate*step.Seconds()
-	for ; len(c.transit) > 0 && (c.transitRate == 0 || c.transitCredit >= 1); c.transit = c.transit[1:] {
+	for ; len(c.transit) > 0 && (c.transitRate == 0 || c.transitCredit >= 1) && c.now >= c.transit[0].ticket.addedAt+c.hopDelay; c.transit = c.transit[1:] {
 		c.transit[0].queuedAt, c.transitCredit = c.now, max(c.transitCredit-1, 0)
 		c.queue = append(c.queue, c.transit[0])
 		c.totals.Requests++

@@ -60,6 +60,7 @@ func (c *Controller) recordOffers(now time.Duration, gateway *gatewayTraffic, de
 		entry.Stream, entry.Share = offered.Stream, float32(c.updateShare(gateway, 1+int(offered.Stream), offered.Requests)/float64(c.cellCount))
 		entry.ReservationShortfall, entry.IsModelPessimistic = float32(stream.load.shortfall), stream.isModelPessimistic
 		entry.LatenessRate = float32(stream.lateness.rate * float64(c.cellCount))
+		entry.TransitTime = float32(stream.transit.getValue(now).Seconds())
 		entry.Corrections = corrections[index*scheduler.TierCount:][:scheduler.TierCount]
 		for tier := range stream.corrections {
 			entry.Corrections[tier] = float32(stream.corrections[tier].level)
