@@ -155,14 +155,20 @@ func (c *Controller) Track(now time.Duration, streamIndex int, dueAt time.Durati
 	}
 }
 
+// UnknownStageTime is the stage time of a request whose timings omit some of its waits or attempts.
+const UnknownStageTime time.Duration = -1
+
 // Release reports that a request has finished, after stageTime in the queues and batches of stages.
 func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	stream := &c.streams[ticket.stream]
 	var platformDelay time.Duration
-	if !ticket.isRecovered { // a part of its stageTime lies before addedAt
-		transitTime := max(now-ticket.addedAt-stageTime, 0)
-		platformDelay = c.transit.observeRequest(transitTime)
-		stream.transit.addSample(now, ticket.addedAt, transitTime)
+	if !ticket.isRecovered && stageTime != UnknownStageTime { // a part of a recovered request's stageTime lies before addedAt
+		age := now - ticket.addedAt
+		transitTime := max(age-stageTime, 0)
+		platformDelay = c.transit.observeRequest(age, transitTime)
+		if age <= maxSampleAge {
+			stream.transit.addSample(now, ticket.addedAt, transitTime)
+		}
 	}
 	switch {
 	case ticket.kind == wire.AdmissionKind_ADMISSION_KIND_PROBE:

@@ -22,6 +22,8 @@ const (
 	rateGrowth = 1.02
 	// A limit has trialWindows to change the delay.
 	trialWindows = 10
+	// A request older than maxSampleAge does not show the present delay. It may have waited in the queue of a dispatcher that has gone.
+	maxSampleAge = 2 * time.Second
 	// baseDelayGrowth lets the minimum follow a lasting change, per window.
 	baseDelayGrowth = 100 * time.Microsecond
 )
@@ -40,9 +42,11 @@ const noDelay = time.Duration(math.MaxInt64 / 2)
 func newTransitMeter() transitMeter { return transitMeter{baseDelay: noDelay, windowDelay: noDelay} }
 
 // observeRequest returns the part of a finished request's transitTime that was spent in queues.
-func (m *transitMeter) observeRequest(transitTime time.Duration) (queueDelay time.Duration) {
+func (m *transitMeter) observeRequest(age, transitTime time.Duration) (queueDelay time.Duration) {
 	m.baseDelay = min(m.baseDelay, transitTime)
-	m.windowDelay = min(m.windowDelay, transitTime-m.baseDelay)
+	if age <= maxSampleAge {
+		m.windowDelay = min(m.windowDelay, transitTime-m.baseDelay)
+	}
 	return transitTime - m.baseDelay
 }
 
