@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -16,7 +17,11 @@ const (
 )
 
 // heldBytes describes the unfinished requests of one stream.
-type heldBytes struct{ requestCount, payloadBytes, largePayloadBytes int64 }
+type heldBytes struct {
+	requestCount, payloadBytes, largePayloadBytes int64
+	// expectedBytes is the size that each is expected to grow to.
+	expectedBytes int64
+}
 
 func (h *heldBytes) add(requestCount int64, payloadBytes int) {
 	h.requestCount += requestCount
@@ -26,38 +31,69 @@ func (h *heldBytes) add(requestCount int64, payloadBytes int) {
 	}
 }
 
-func (h *heldBytes) estimateMemory(expectedBytes int64) int64 {
-	return max(h.payloadBytes, h.requestCount*expectedBytes) + h.requestCount*requestOverheadBytes
+func (h *heldBytes) estimateMemory() int64 {
+	return max(h.payloadBytes, h.requestCount*h.expectedBytes) + h.requestCount*requestOverheadBytes
 }
 
-// grantBytes charges each unfinished request the mean size that requests have at the stage where they are
-// largest. Outputs may be far larger than payloads, and a backlog would grow to that size after its admission.
+// findLargestBytes returns the largest element of stageBytes among stages.
+func findLargestBytes(stageBytes []int64, stages route.Set) (largest int64) {
+	for stage := range (stages & route.NewFullSet(len(stageBytes))).All() {
+		largest = max(largest, stageBytes[stage])
+	}
+	return largest
+}
+
+func (c *Controller) listStageBytes() []int64 {
+	stageBytes := make([]int64, len(c.queues))
+	for stage := range c.queues {
+		stageBytes[stage] = int64(c.queues[stage].inputBytes.getValue(0))
+	}
+	return stageBytes
+}
+
+// updateExpectedBytes charges each unfinished request the mean size that requests have at the stage of its route where
+// they are largest. Outputs may be far larger than payloads, and a backlog would grow to that size after its admission.
+func (c *Controller) updateExpectedBytes() {
+	stageBytes := c.listStageBytes()
+	c.expectedBytes = 0
+	for index := range c.streams {
+		held := &c.streams[index].unfinished
+		held.expectedBytes = findLargestBytes(stageBytes, c.streams[index].route)
+		c.expectedBytes += held.requestCount * held.expectedBytes
+	}
+}
+
+// countUnfinished adds requestCount, which may be negative, to the unfinished requests of stream.
+func (c *Controller) countUnfinished(stream *streamState, requestCount int64, payloadBytes int) {
+	stream.unfinished.add(requestCount, payloadBytes)
+	c.unfinishedCount += requestCount
+	c.expectedBytes += requestCount * stream.unfinished.expectedBytes
+}
+
 func (c *Controller) grantBytes(now time.Duration, share float64, state State, grant *wire.Grant) {
 	budget := int64(maxBudgetBytes)
 	if state.MemoryBytes > 0 {
 		budget = int64(min(state.MemoryBytes/memoryDivisor/uint64(max(state.PoolCellCount, 1)), maxBudgetBytes))
 	}
-	for stage := range c.queues {
-		grant.ExpectedBytes = max(grant.ExpectedBytes, int64(c.queues[stage].inputBytes.getValue(0)))
-	}
+	grant.StageBytes = c.listStageBytes()
+	grant.ExpectedBytes = findLargestBytes(grant.StageBytes, route.NewFullSet(len(c.queues)))
 	sharedBudget := budget
 	if c.hasReservations {
 		sharedBudget -= budget / reservedMemoryDivisor
 	}
-	held := heldBytes{requestCount: int64(c.unfinishedCount), payloadBytes: state.UnfinishedBytes}
-	gatewayCount, memory := int64(len(c.gateways)), held.estimateMemory(grant.ExpectedBytes)
+	gatewayCount, memory := int64(len(c.gateways)), max(state.UnfinishedBytes, c.expectedBytes)+c.unfinishedCount*requestOverheadBytes
 	grant.Bytes, grant.ReservedBytes = (sharedBudget-memory)/gatewayCount, (budget-memory)/gatewayCount
 	grant.LargePayloadBytes = int64(c.payloads.updateAvailableBytes(now)) / gatewayCount
 	grant.ReservedLargePayloadBytes = max(grant.LargePayloadBytes, 0) + int64(c.payloads.limit)/reservedMemoryDivisor/gatewayCount
 	if min(grant.Bytes, grant.LargePayloadBytes) <= 0 {
-		grant.StreamsOverByteShare = c.listStreamsOverByteShare(sharedBudget, grant.ExpectedBytes)
+		grant.StreamsOverByteShare = c.listStreamsOverByteShare(sharedBudget)
 	}
 	grant.PlatformRate, grant.PlatformDelay = float32(share*c.platform.byteRate), float32(c.platform.reportedDelay.Seconds())
 }
 
 // listStreamsOverByteShare divides the memory budget and the payload window among the
 // streams that hold some of it, in proportion to their reserved rates.
-func (c *Controller) listStreamsOverByteShare(budget, expectedBytes int64) (indexes []uint32) {
+func (c *Controller) listStreamsOverByteShare(budget int64) (indexes []uint32) {
 	var rateSum, largePayloadRateSum float64
 	for index, settings := range c.chain.Streams {
 		held := &c.streams[index].unfinished
@@ -66,7 +102,7 @@ func (c *Controller) listStreamsOverByteShare(budget, expectedBytes int64) (inde
 	}
 	for index, settings := range c.chain.Streams {
 		held := &c.streams[index].unfinished
-		if float64(held.estimateMemory(expectedBytes))*rateSum > float64(budget)*settings.ReservedRate ||
+		if float64(held.estimateMemory())*rateSum > float64(budget)*settings.ReservedRate ||
 			float64(held.largePayloadBytes)*largePayloadRateSum > c.payloads.limit*settings.ReservedRate {
 			indexes = append(indexes, uint32(index))
 		}

@@ -62,10 +62,12 @@ type Controller struct {
 	// pausedAt is the last time at which a stage was paused.
 	pausedAt time.Duration
 
-	unfinishedCount int
-	transit         transitMeter
-	platform        platformLimit
-	payloads        payloadWindow
+	// expectedBytes is the size that the unfinishedCount requests are expected to grow to.
+	unfinishedCount, expectedBytes int64
+
+	transit  transitMeter
+	platform platformLimit
+	payloads payloadWindow
 }
 
 // streamState is what a cell's leader knows about one stream.
@@ -137,8 +139,7 @@ type Ticket struct {
 // must commit by dueAt.
 func (c *Controller) Track(now time.Duration, streamIndex int, dueAt time.Duration, payloadBytes int, kind wire.AdmissionKind) Ticket {
 	stream, deadlineUs, tier := &c.streams[streamIndex], c.chain.Streams[streamIndex].DeadlineUs, SelectTier(kind)
-	c.unfinishedCount++
-	stream.unfinished.add(1, payloadBytes)
+	c.countUnfinished(stream, 1, payloadBytes)
 	class, fill := findClass(c.capacity.deadlinesUs, deadlineUs), 0.0
 	for stage := range stream.route.All() {
 		fill = max(fill, c.queues[stage].accounts[tier][class].fill)
@@ -182,8 +183,7 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	if ticket.isTrialSample {
 		stream.lateness.recordOutcome(ticket.addedAt, now > ticket.dueAt)
 	}
-	c.unfinishedCount--
-	stream.unfinished.add(-1, int(ticket.payloadBytes))
+	c.countUnfinished(stream, -1, int(ticket.payloadBytes))
 	c.payloads.remove(platformDelay, ticket.payload)
 	c.platform.finishedBytes += float64(ticket.payloadBytes + requestOverheadBytes)
 }
@@ -317,6 +317,7 @@ func (c *Controller) updateStreams(now time.Duration) {
 		}
 	}
 	c.updateShortfalls()
+	c.updateExpectedBytes()
 }
 
 // grantBacklogs fills the tables for a gateway that has share of the cell's requests.

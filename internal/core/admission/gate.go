@@ -205,7 +205,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		return 0, pb.CodeOverloaded
 	}
 	stream.charge(settings, claim.tier, &cost, amount)
-	g.chargeBytes(now, int64(request.PayloadBytes))
+	g.chargeBytes(now, cost.route, int64(request.PayloadBytes))
 	return kind, ""
 }
 
@@ -250,8 +250,12 @@ func (g *Gate) hasPlatformCredit(now time.Duration, deadline float64, claim clai
 	return float64(g.grant.PlatformDelay) <= toleratedDelay || g.platformServedAt <= (now+DemandInterval).Seconds()
 }
 
-func (g *Gate) chargeBytes(now time.Duration, payloadBytes int64) {
-	g.usage.bytes += max(payloadBytes, g.grant.ExpectedBytes) + requestOverheadBytes
+func (g *Gate) chargeBytes(now time.Duration, stages route.Set, payloadBytes int64) {
+	expectedBytes := g.grant.ExpectedBytes
+	if len(g.grant.StageBytes) > 0 {
+		expectedBytes = findLargestBytes(g.grant.StageBytes, stages)
+	}
+	g.usage.bytes += max(payloadBytes, expectedBytes) + requestOverheadBytes
 	if payloadBytes >= largePayloadBytes {
 		g.usage.largePayloadBytes += payloadBytes
 	}

@@ -334,7 +334,9 @@ type Grant struct {
 	ReservedLargePayloadBytes int64 `protobuf:"varint,21,opt,name=reserved_large_payload_bytes,json=reservedLargePayloadBytes,proto3" json:"reserved_large_payload_bytes,omitempty"`
 	// The streams that hold more than their share of either limit, ascending. They get none of the reserved bytes.
 	StreamsOverByteShare []uint32 `protobuf:"varint,22,rep,packed,name=streams_over_byte_share,json=streamsOverByteShare,proto3" json:"streams_over_byte_share,omitempty"`
-	// The bytes that a request is expected to grow to. It is charged at least these against bytes.
+	// By stage: the mean bytes of its requests. A request is charged at least the largest on its route against bytes.
+	StageBytes []int64 `protobuf:"varint,31,rep,packed,name=stage_bytes,json=stageBytes,proto3" json:"stage_bytes,omitempty"`
+	// The largest of those. It applies to every route if stage_bytes is empty.
 	ExpectedBytes int64 `protobuf:"varint,17,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
 	// The seconds that every request waits in the log and the links beyond the usual, and the
 	// request bytes per second of this gateway that shorten that wait. A rate of 0 means no limit.
@@ -486,6 +488,13 @@ func (x *Grant) GetStreamsOverByteShare() []uint32 {
 	return nil
 }
 
+func (x *Grant) GetStageBytes() []int64 {
+	if x != nil {
+		return x.StageBytes
+	}
+	return nil
+}
+
 func (x *Grant) GetExpectedBytes() int64 {
 	if x != nil {
 		return x.ExpectedBytes
@@ -593,9 +602,7 @@ type StreamGrant struct {
 	// While the stream's accepted requests end late: the requests per second that the cell admits, times the cells. 0 means no limit.
 	LatenessRate float32 `protobuf:"fixed32,6,opt,name=lateness_rate,json=latenessRate,proto3" json:"lateness_rate,omitempty"`
 	// The least seconds that the stream's recent requests spent outside the stages, in hops and commits.
-	TransitTime float32 `protobuf:"fixed32,7,opt,name=transit_time,json=transitTime,proto3" json:"transit_time,omitempty"`
-	// The bytes that a request of the stream is expected to grow to. 0 means Grant.expected_bytes.
-	ExpectedBytes int64 `protobuf:"varint,8,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
+	TransitTime   float32 `protobuf:"fixed32,7,opt,name=transit_time,json=transitTime,proto3" json:"transit_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,13 +686,6 @@ func (x *StreamGrant) GetTransitTime() float32 {
 	return 0
 }
 
-func (x *StreamGrant) GetExpectedBytes() int64 {
-	if x != nil {
-		return x.ExpectedBytes
-	}
-	return 0
-}
-
 var File_internal_protocol_wire_admission_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_admission_proto_rawDesc = "" +
@@ -709,7 +709,7 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\n" +
 	"stage_work\x18\x05 \x03(\x02R\tstageWork\x12%\n" +
 	"\x0eusual_requests\x18\x06 \x01(\x02R\rusualRequests\x12#\n" +
-	"\rlateness_rate\x18\a \x01(\x02R\flatenessRate\"\x92\x06\n" +
+	"\rlateness_rate\x18\a \x01(\x02R\flatenessRate\"\xb3\x06\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\frefusal_code\x18\x02 \x01(\tR\vrefusalCode\x12-\n" +
@@ -727,7 +727,9 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x0ereserved_bytes\x18\x14 \x01(\x03R\rreservedBytes\x12.\n" +
 	"\x13large_payload_bytes\x18\x06 \x01(\x03R\x11largePayloadBytes\x12?\n" +
 	"\x1creserved_large_payload_bytes\x18\x15 \x01(\x03R\x19reservedLargePayloadBytes\x125\n" +
-	"\x17streams_over_byte_share\x18\x16 \x03(\rR\x14streamsOverByteShare\x12%\n" +
+	"\x17streams_over_byte_share\x18\x16 \x03(\rR\x14streamsOverByteShare\x12\x1f\n" +
+	"\vstage_bytes\x18\x1f \x03(\x03R\n" +
+	"stageBytes\x12%\n" +
 	"\x0eexpected_bytes\x18\x11 \x01(\x03R\rexpectedBytes\x12%\n" +
 	"\x0eplatform_delay\x18\x17 \x01(\x02R\rplatformDelay\x12#\n" +
 	"\rplatform_rate\x18\x18 \x01(\x02R\fplatformRate\"\x89\x01\n" +
@@ -735,7 +737,7 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\bbacklogs\x18\x01 \x03(\x02R\bbacklogs\x12%\n" +
 	"\x0ebacklog_limits\x18\x02 \x03(\x02R\rbacklogLimits\x12\x18\n" +
 	"\aworkers\x18\x03 \x03(\x02R\aworkers\x12\x1c\n" +
-	"\toverloads\x18\x04 \x03(\x02R\toverloads\"\xb3\x02\n" +
+	"\toverloads\x18\x04 \x03(\x02R\toverloads\"\x8c\x02\n" +
 	"\vStreamGrant\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x02R\x05share\x123\n" +
@@ -743,8 +745,7 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\vcorrections\x18\x04 \x03(\x02R\vcorrections\x120\n" +
 	"\x14is_model_pessimistic\x18\x05 \x01(\bR\x12isModelPessimistic\x12#\n" +
 	"\rlateness_rate\x18\x06 \x01(\x02R\flatenessRate\x12!\n" +
-	"\ftransit_time\x18\a \x01(\x02R\vtransitTime\x12%\n" +
-	"\x0eexpected_bytes\x18\b \x01(\x03R\rexpectedBytes*|\n" +
+	"\ftransit_time\x18\a \x01(\x02R\vtransitTime*|\n" +
 	"\rAdmissionKind\x12\x1b\n" +
 	"\x17ADMISSION_KIND_RESERVED\x10\x00\x12\x18\n" +
 	"\x14ADMISSION_KIND_BURST\x10\x01\x12\x1a\n" +

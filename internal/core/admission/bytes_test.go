@@ -1,0 +1,35 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+func TestRequestIsChargedTheSizesOfItsOwnRouteOnly(t *testing.T) {
+	chain := newTestChain(0, 0)
+	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
+	chain.Streams[0].Route, chain.Streams[1].Route = []string{"only"}, []string{"second"}
+	costs := trainModel().Stage(0)
+	state := State{Model: predictor.NewSnapshot(costs, costs), MemoryBytes: 60 << 20, Load: scheduler.Load{Stages: []scheduler.StageLoad{
+		{Workers: 1000}, {Workers: 1000, Requests: 1, InputBytes: 256 << 10},
+	}}}
+	for stream, expected := range []int{(10 << 20) / requestOverheadBytes, 40} {
+		gate, controller, admittedCount := NewGate(), NewController(chain, 1), 0
+		gate.Reset(chain)
+		for now := time.Second; now < 2*time.Second; now += DemandInterval {
+			gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
+			for range countAdmitted(gate, now, Request{Stream: stream, SizeBytes: 1000, Remaining: time.Second}) {
+				controller.Track(now, stream, now+time.Second, 0, wire.AdmissionKind_ADMISSION_KIND_PROBE)
+				admittedCount++
+			}
+		}
+		require.InEpsilon(t, expected, admittedCount, 0.05, "stream %d", stream)
+	}
+}
