@@ -84,16 +84,17 @@ func (c *Controller) grantBytes(now time.Duration, share float64, state State, g
 	gatewayCount, memory := int64(len(c.gateways)), max(state.UnfinishedBytes, c.expectedBytes)+c.unfinishedCount*requestOverheadBytes
 	grant.Bytes, grant.ReservedBytes = (sharedBudget-memory)/gatewayCount, (budget-memory)/gatewayCount
 	grant.LargePayloadBytes = int64(c.payloads.updateAvailableBytes(now)) / gatewayCount
-	grant.ReservedLargePayloadBytes = max(grant.LargePayloadBytes, 0) + int64(c.payloads.limit)/reservedMemoryDivisor/gatewayCount
+	reservedWindow := c.payloads.getReservedLimit(now)
+	grant.ReservedLargePayloadBytes = int64(max(reservedWindow-c.payloads.unfinishedBytes, 0)+c.payloads.limit/reservedMemoryDivisor) / gatewayCount
 	if min(grant.Bytes, grant.LargePayloadBytes) <= 0 {
-		grant.StreamsOverByteShare = c.listStreamsOverByteShare(sharedBudget)
+		grant.StreamsOverByteShare = c.listStreamsOverByteShare(sharedBudget, reservedWindow)
 	}
 	grant.PlatformRate, grant.PlatformDelay = float32(share*c.platform.byteRate), float32(c.platform.reportedDelay.Seconds())
 }
 
 // listStreamsOverByteShare divides the memory budget and the payload window among the
 // streams that hold some of it, in proportion to their reserved rates.
-func (c *Controller) listStreamsOverByteShare(budget int64) (indexes []uint32) {
+func (c *Controller) listStreamsOverByteShare(budget int64, window float64) (indexes []uint32) {
 	var rateSum, largePayloadRateSum float64
 	for index, settings := range c.chain.Streams {
 		held := &c.streams[index].unfinished
@@ -103,7 +104,7 @@ func (c *Controller) listStreamsOverByteShare(budget int64) (indexes []uint32) {
 	for index, settings := range c.chain.Streams {
 		held := &c.streams[index].unfinished
 		if float64(held.estimateMemory())*rateSum > float64(budget)*settings.ReservedRate ||
-			float64(held.largePayloadBytes)*largePayloadRateSum > c.payloads.limit*settings.ReservedRate {
+			float64(held.largePayloadBytes)*largePayloadRateSum > window*settings.ReservedRate {
 			indexes = append(indexes, uint32(index))
 		}
 	}

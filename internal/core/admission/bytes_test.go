@@ -33,3 +33,17 @@ func TestRequestIsChargedTheSizesOfItsOwnRouteOnly(t *testing.T) {
 		require.InEpsilon(t, expected, admittedCount, 0.05, "stream %d", stream)
 	}
 }
+
+func TestReservedBurstOfLargePayloadsIsAdmittedWhileTheLinksAreFree(t *testing.T) {
+	request := Request{PayloadBytes: 200_000}
+	for hopDelay, isAdmitted := range map[time.Duration]bool{0: true, time.Second: false} {
+		c := newTestCell(newTestChain(100), testWorkers)
+		c.run(time.Second, []float64{10})
+		c.hopDelay = hopDelay
+		for range 75 {
+			c.submit(0, request)
+			c.run(DemandInterval, nil)
+		}
+		require.Equal(t, isAdmitted, c.submitBurst(150, request) == 150, "with a delay of %v in the links", hopDelay)
+	}
+}

@@ -21,7 +21,10 @@ const (
 	// the platform's queues. It grows by at most maxWindowGrowth per platformWindow.
 	targetQueueShare = 0.15
 	maxWindowGrowth  = 1.2
-	// That share of a deadline below minWindowDeadline is ordinary jitter, which no window reduces.
+	// The links are congested for congestionTimeout after two periods in which requests spent congestedQueueShare of their time there.
+	congestedQueueShare = targetQueueShare / 2
+	congestionTimeout   = 5 * time.Second
+	// A share of a deadline below minWindowDeadline is ordinary jitter, which no window reduces.
 	minWindowDeadline = 100 * time.Millisecond
 )
 
@@ -38,6 +41,9 @@ type payloadWindow struct {
 	outcomes    windowOutcomes // since periodStart
 	// lastEstimate is the window that the previous period's outcomes called for.
 	lastEstimate float64
+	// lastQueueShare is the mean of that period.
+	lastQueueShare float64
+	congestedUntil time.Duration
 }
 
 // windowOutcomes holds sums over finished requests, weighted by their bytes.
@@ -78,6 +84,7 @@ func (w *payloadWindow) remove(queueDelay time.Duration, ticket *windowTicket) {
 func (w *payloadWindow) updateAvailableBytes(now time.Duration) float64 {
 	if now-w.periodStart >= platformWindow {
 		w.adjustLimit(w.outcomes)
+		w.detectCongestion(now, w.outcomes)
 		w.periodStart, w.outcomes = now, windowOutcomes{}
 	}
 	return w.limit - w.unfinishedBytes
@@ -98,4 +105,24 @@ func (w *payloadWindow) adjustLimit(outcomes windowOutcomes) {
 		w.limit = min(smaller, w.limit*maxWindowGrowth, maximumWindowBytes)
 	}
 	w.lastEstimate = estimate
+}
+
+func (w *payloadWindow) detectCongestion(now time.Duration, outcomes windowOutcomes) {
+	if outcomes.bytes == 0 {
+		return
+	}
+	queueShare := outcomes.queueShare / outcomes.bytes
+	if min(queueShare, w.lastQueueShare) > congestedQueueShare {
+		w.congestedUntil = now + congestionTimeout
+	}
+	w.lastQueueShare = queueShare
+}
+
+// getReservedLimit returns the window of reserved requests. Without congestion the unfinished
+// payloads wait in the queues of stages, so only the reservations limit them.
+func (w *payloadWindow) getReservedLimit(now time.Duration) float64 {
+	if now < w.congestedUntil {
+		return w.limit
+	}
+	return maximumWindowBytes
 }
