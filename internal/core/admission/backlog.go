@@ -29,6 +29,8 @@ type prediction struct {
 	visits, itemWork, work [pb.MaxStageIDCount]float64
 	// ownWork is the work in full batches. Unlike work, it does not depend on other streams.
 	ownWork [pb.MaxStageIDCount]float64
+	// workers is the gateway's share of each stage's workers.
+	workers [pb.MaxStageIDCount]float64
 	isWarm  bool
 	class   int
 	// extraSlack is how far the request's deadline exceeds that of the last class.
@@ -105,6 +107,7 @@ func (b *backlogTable) classify(cost *prediction, deadlineUs int64) {
 	deadlinesUs := b.grant.ClassDeadlinesUs
 	cost.class, cost.extraSlack = findClass(deadlinesUs, deadlineUs), convertToSeconds(max(deadlineUs-deadlinesUs[len(deadlinesUs)-1], 0))
 	for stage := range cost.route.All() {
+		cost.workers[stage] = float64(b.grant.Accounts[scheduler.TierSurplus].Workers[(len(deadlinesUs)-1)*b.stageCount+stage])
 		cost.work[stage] = cost.itemWork[stage] + cost.visits[stage]*float64(b.grant.SetupWork[cost.class*b.stageCount+stage])
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
 )
 
 func TestLoweredMaxRateAppliesAtOnce(t *testing.T) {
@@ -26,5 +29,23 @@ func TestMaxRateAdmitsOneSecondOfRequestsTogether(t *testing.T) {
 	for range 5 {
 		require.Equal(t, 40, c.submitBurst(40, Request{}))
 		c.run(time.Second, nil)
+	}
+}
+
+func TestRareVisitsToASkippedStageKeepTheReservation(t *testing.T) {
+	chain := newTestChain(100)
+	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
+	gate, controller, now := NewGate(), NewController(chain, 1), time.Second
+	gate.Reset(chain)
+	for _, visitPeriod := range []int{0, 50} {
+		state := newTwoStageState(visitPeriod, scheduler.StageLoad{Workers: 2})
+		state.Load.Stages[0].Workers = 4
+		for range 500 {
+			now += DemandInterval
+			gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
+			kind, refusalCode := gate.Admit(now, Request{SizeBytes: 1000, Remaining: time.Second})
+			require.Empty(t, refusalCode)
+			require.Equal(t, scheduler.TierReserved, SelectTier(kind))
+		}
 	}
 }
