@@ -41,7 +41,8 @@ type stageCosts struct {
 	itemWork, setupWork, runTimes, slacks []float64
 }
 
-func newCapacityModel(chain *pb.Chain) capacityModel {
+// newCapacityModel has the classes of the chain's streams, and one for each of addedDeadlinesUs, which any route may use.
+func newCapacityModel(chain *pb.Chain, addedDeadlinesUs []int64) capacityModel {
 	var deadlinesUs []int64
 	for _, stream := range chain.Streams {
 		deadlinesUs = append(deadlinesUs, max(stream.DeadlineUs, 1))
@@ -59,8 +60,12 @@ func newCapacityModel(chain *pb.Chain) capacityModel {
 	if len(m.deadlinesUs) == 0 { // a chain without streams
 		m.deadlinesUs = []int64{time.Second.Microseconds()}
 	}
+	m.deadlinesUs = slices.Compact(slices.Sorted(slices.Values(append(m.deadlinesUs, addedDeadlinesUs...))))
 	classCount := len(m.deadlinesUs)
 	m.classRoutes = make([][]route.Set, classCount)
+	for _, deadlineUs := range addedDeadlinesUs {
+		m.classRoutes[findClass(m.deadlinesUs, deadlineUs)] = route.ListDistinctRoutes(chain)
+	}
 	for index, stage := range chain.Stages {
 		var successors route.Set
 		if !stage.Inactive {

@@ -56,7 +56,9 @@ type Controller struct {
 	model     predictor.Snapshot
 	fixedTime time.Duration
 	capacity  capacityModel
-	queues    []stageQueue
+	// addedClasses is indexed by deadline, in microseconds.
+	addedClasses map[int64]*addedClass
+	queues       []stageQueue
 	// updatedAt is the time of the last Grant, and negative before the first.
 	updatedAt, streamsUpdatedAt time.Duration
 	// pausedAt is the last time at which a stage was paused.
@@ -85,11 +87,12 @@ type streamState struct {
 // NewController returns the controller for one of cellCount cells.
 func NewController(chain *pb.Chain, cellCount int) *Controller {
 	controller := &Controller{
-		cellCount: max(cellCount, 1),
-		updatedAt: -1,
-		transit:   newTransitMeter(),
-		platform:  newPlatformLimit(),
-		payloads:  newPayloadWindow(),
+		cellCount:    max(cellCount, 1),
+		updatedAt:    -1,
+		addedClasses: map[int64]*addedClass{},
+		transit:      newTransitMeter(),
+		platform:     newPlatformLimit(),
+		payloads:     newPayloadWindow(),
 	}
 	controller.UpdateChain(chain)
 	return controller
@@ -98,20 +101,12 @@ func NewController(chain *pb.Chain, cellCount int) *Controller {
 // SetCellCount adopts a new number of cells.
 func (c *Controller) SetCellCount(cellCount int) { c.cellCount = max(cellCount, 1) }
 
-// UpdateChain adopts a new version of the chain. If the classes change, the next Load restores the backlogs.
+// UpdateChain adopts a new version of the chain.
 func (c *Controller) UpdateChain(chain *pb.Chain) {
-	c.chain, c.routes, c.capacity = chain, route.ListDistinctRoutes(chain), newCapacityModel(chain)
+	c.chain, c.routes = chain, route.ListDistinctRoutes(chain)
 	c.hasReservations = slices.ContainsFunc(chain.Streams, func(stream *pb.Stream) bool { return stream.ReservedRate > 0 })
 	c.queues = append(c.queues, make([]stageQueue, len(chain.Stages)-len(c.queues))...)
-	for stage := range c.queues {
-		for tier, queue := range c.queues[stage].accounts {
-			if classCount := len(c.capacity.deadlinesUs); len(queue) != classCount {
-				c.queues[stage].accounts[tier] = make(accountQueue, classCount)
-				c.queues[stage].itemWork = make([]movingMean, classCount)
-				c.queues[stage].classVisits = make([]float64, classCount)
-			}
-		}
-	}
+	c.updateClasses()
 	addedCount := max(len(chain.Streams)-len(c.streams), 0)
 	c.streams = append(c.streams, make([]streamState, addedCount)...)
 	for index, stages := range route.ListStreamRoutes(chain) {
@@ -127,6 +122,7 @@ type Ticket struct {
 	addedAt, dueAt       time.Duration
 	stream, payloadBytes int32
 	payload              *windowTicket
+	addedClass           *addedClass
 	kind                 wire.AdmissionKind
 	sample               correctionSample
 	// isRecovered marks a request of an earlier leader.
@@ -140,16 +136,21 @@ type Ticket struct {
 func (c *Controller) Track(now time.Duration, streamIndex int, dueAt time.Duration, payloadBytes int, kind wire.AdmissionKind) Ticket {
 	stream, deadlineUs, tier := &c.streams[streamIndex], c.chain.Streams[streamIndex].DeadlineUs, SelectTier(kind)
 	c.countUnfinished(stream, 1, payloadBytes)
-	class, fill := findClass(c.capacity.deadlinesUs, deadlineUs), 0.0
+	added, classDeadlineUs := c.trackAddedClass(now, dueAt-now, deadlineUs), deadlineUs
+	if added != nil {
+		classDeadlineUs = added.deadlineUs
+	}
+	class, fill := findClass(c.capacity.deadlinesUs, classDeadlineUs), 0.0
 	for stage := range stream.route.All() {
-		fill = max(fill, c.queues[stage].accounts[tier][class].fill)
+		queue := &c.queues[stage]
+		fill, queue.unfinishedDeadlineUs = max(fill, queue.accounts[tier][class].fill), max(queue.unfinishedDeadlineUs, classDeadlineUs)
 	}
 	// Gateways admit nothing before the first grant.
 	isRecovered := c.updatedAt < 0
 	isTrialSample := !isRecovered && kind != wire.AdmissionKind_ADMISSION_KIND_PROBE &&
 		stream.lateness.recordAdmission(now, dueAt, wire.FromMicroseconds(deadlineUs))
 	return Ticket{
-		addedAt: now, dueAt: dueAt, stream: int32(streamIndex), payloadBytes: int32(payloadBytes), kind: kind,
+		addedAt: now, dueAt: dueAt, stream: int32(streamIndex), payloadBytes: int32(payloadBytes), kind: kind, addedClass: added,
 		payload:     c.payloads.add(max(dueAt-now, wire.FromMicroseconds(deadlineUs)), payloadBytes),
 		sample:      stream.corrections[tier].takeSample(fill),
 		isRecovered: isRecovered, isTrialSample: isTrialSample,
@@ -183,6 +184,9 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	if ticket.isTrialSample {
 		stream.lateness.recordOutcome(ticket.addedAt, now > ticket.dueAt)
 	}
+	if ticket.addedClass != nil {
+		ticket.addedClass.unfinishedCount--
+	}
 	c.countUnfinished(stream, -1, int(ticket.payloadBytes))
 	c.payloads.remove(platformDelay, ticket.payload)
 	c.platform.finishedBytes += float64(ticket.payloadBytes + requestOverheadBytes)
@@ -194,8 +198,8 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 	gateway := c.findGateway(now, gatewayID)
 	share := c.recordOffers(now, gateway, demand, grant)
 	c.recordAdmissions(demand)
-	c.advanceQueues(now, state)
 	c.updateStreams(now)
+	c.advanceQueues(now, state)
 	c.platform.observe(now, max(state.CommitDelay, c.transit.updateStandingDelay(now)), wire.FromMicroseconds(c.capacity.deadlinesUs[0]))
 	if now-gateway.modelSentAt >= modelInterval && c.model.StageCount() > 0 {
 		// A model that cannot be encoded leaves the gateway with its previous one.
@@ -267,11 +271,12 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		}
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
 		floats.Scale(kept, queue.classVisits)
+		queue.unfinishedClass = findClass(c.capacity.deadlinesUs, queue.unfinishedDeadlineUs)
 		measured, lag := c.measureBacklogs(stage)
 		queue.measuredWork = measured[scheduler.TierSurplus] / cellCount
 		for tier, classes := range queue.accounts {
 			classes.updateRates(elapsed, queue.workers, costs, queue.accounts[scheduler.TierReserved])
-			classes.advance(elapsed, measured[tier]/cellCount, lag, costs, queue.load.Running >= queue.load.Workers)
+			classes.advance(elapsed, measured[tier]/cellCount, lag, costs, queue.findLoosestClass(scheduler.Tier(tier)), queue.load.Running >= queue.load.Workers)
 		}
 	}
 }
@@ -318,6 +323,7 @@ func (c *Controller) updateStreams(now time.Duration) {
 	}
 	c.updateShortfalls()
 	c.updateExpectedBytes()
+	c.updateUnfinishedClasses(now)
 }
 
 // grantBacklogs fills the tables for a gateway that has share of the cell's requests.

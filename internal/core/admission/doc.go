@@ -7,7 +7,7 @@
 // requests that it admits to its own copy, so a refusal needs no network round trip.
 //
 //   - stream.go and usual_work.go assign the tier, and reservations.go shrinks reservations that exceed the fleet.
-//   - capacity.go derives each class's work and slack from the cost model.
+//   - capacity.go derives each class's work and slack from the cost model, and classes.go adds classes for long deadlines.
 //   - transit.go measures the time that a stream's requests need outside the stages.
 //   - queue.go estimates a stage's backlogs, and backlog.go tests a request against them.
 //   - correction.go corrects a stream's predicted waits by its own outcomes.

@@ -40,6 +40,9 @@ type stageQueue struct {
 	classVisits                []float64
 
 	accounts [scheduler.TierCount]accountQueue
+	// unfinishedDeadlineUs is the longest deadline of the unfinished requests on the routes through the stage, and unfinishedClass its class.
+	unfinishedDeadlineUs int64
+	unfinishedClass      int
 	// measuredWork is the backlog of all tiers that the dispatchers report.
 	measuredWork float64
 	// shortfall is the share by which the reservations in use exceed the workers.
@@ -113,8 +116,7 @@ func (q *stageQueue) isOverloaded() bool {
 
 // isSaturated reports whether even the loosest class in use has a backlog of half its limit, or many refusals.
 func (q *stageQueue) isSaturated() bool {
-	classes := q.accounts[scheduler.TierSurplus]
-	return classes[classes.findLoosestClass()].fill > 0.5
+	return q.accounts[scheduler.TierSurplus][q.findLoosestClass(scheduler.TierSurplus)].fill > 0.5
 }
 
 // isPaused reports whether the stage has completed nothing for longer than the gaps between batches of runTime seconds explain.
@@ -154,22 +156,24 @@ func (q accountQueue) updateRates(elapsed, workers float64, costs *stageCosts, r
 	}
 }
 
-// findLoosestClass returns the last class with recent traffic, or the last of all.
-func (q accountQueue) findLoosestClass() int {
-	for index := range slices.Backward(q) {
-		if q[index].workRate > minimumWork {
+// findLoosestClass returns the last class with recent traffic in the account of tier, or the last of all.
+// Unfinished requests count as traffic, since a new leader has not admitted them itself.
+func (q *stageQueue) findLoosestClass(tier scheduler.Tier) int {
+	classes := q.accounts[tier]
+	for index := range slices.Backward(classes) {
+		if classes[index].workRate > minimumWork || index == q.unfinishedClass && q.unfinishedDeadlineUs > 0 {
 			return index
 		}
 	}
-	return len(q) - 1
+	return len(classes) - 1
 }
 
 // advance serves the backlogs for elapsed seconds and corrects them by the measured work. An estimate
 // above the measurement is work that the stages have not reported yet, or an error, and decays within lag.
 // While isBusy, one batch of it may be the remainder of the running batch that frees the next worker.
-func (q accountQueue) advance(elapsed, measured, lag float64, costs *stageCosts, isBusy bool) {
+func (q accountQueue) advance(elapsed, measured, lag float64, costs *stageCosts, loosestClass int, isBusy bool) {
 	kept, addedWork, slacks := computeDecay(elapsed, lag), 0.0, costs.slacks
-	longestSlack := slacks[q.findLoosestClass()]
+	longestSlack := slacks[loosestClass]
 	for index := range q {
 		class := &q[index]
 		addedWork, class.addedWork = addedWork+class.addedWork, 0

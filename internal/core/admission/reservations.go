@@ -41,7 +41,7 @@ func (c *Controller) updateShortfalls() {
 	var uses []reservationUse
 	for stage := range c.queues {
 		queue := &c.queues[stage]
-		longestDeadline := convertToSeconds(c.capacity.deadlinesUs[queue.accounts[scheduler.TierSurplus].findLoosestClass()])
+		longestDeadline := convertToSeconds(c.capacity.deadlinesUs[queue.findLoosestClass(scheduler.TierSurplus)])
 		if queue.measuredWork <= shortfallDeadlineShare*longestDeadline*queue.workers && !queue.isSaturated() {
 			queue.shortfall = 0 // short queues overrule the model
 			continue
@@ -104,7 +104,7 @@ func (c *Controller) CheckReservations(next *pb.Chain) error {
 // computeReservedShare returns the utilization that the reservations of chain cause at the busiest
 // stage. A stream that has sent nothing on its route is assumed to send mean documents.
 func (c *Controller) computeReservedShare(chain *pb.Chain) (share float64) {
-	capacity := newCapacityModel(chain)
+	capacity := newCapacityModel(chain, nil)
 	capacity.update(c.model, c.fixedTime, c.queues)
 	var stageWork [pb.MaxStageIDCount]float64
 	for index, stages := range route.ListStreamRoutes(chain) {
