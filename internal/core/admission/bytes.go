@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"example.com/vireo/internal/core/route"
@@ -14,6 +15,8 @@ const (
 	memoryDivisor  = 6
 	// If any stream has a reservation, the last 1/reservedMemoryDivisor of that budget is for reserved requests.
 	reservedMemoryDivisor = 4
+	// The streams are charged anew once the mean size at a stage has changed by 1/sizeToleranceDivisor.
+	sizeToleranceDivisor = 32
 )
 
 // heldBytes describes the unfinished requests of one stream.
@@ -43,19 +46,18 @@ func findLargestBytes(stageBytes []int64, stages route.Set) (largest int64) {
 	return largest
 }
 
-func (c *Controller) listStageBytes() []int64 {
+// updateExpectedBytes charges each unfinished request the mean size that requests have at the stage of its route where
+// they are largest. Outputs may be far larger than payloads, and a backlog would grow to that size after its admission.
+func (c *Controller) updateExpectedBytes() {
 	stageBytes := make([]int64, len(c.queues))
 	for stage := range c.queues {
 		stageBytes[stage] = int64(c.queues[stage].inputBytes.getValue(0))
 	}
-	return stageBytes
-}
-
-// updateExpectedBytes charges each unfinished request the mean size that requests have at the stage of its route where
-// they are largest. Outputs may be far larger than payloads, and a backlog would grow to that size after its admission.
-func (c *Controller) updateExpectedBytes() {
-	stageBytes := c.listStageBytes()
-	c.expectedBytes = 0
+	isSimilar := func(a, b int64) bool { return max(a, b)-min(a, b) <= max(b, requestOverheadBytes)/sizeToleranceDivisor }
+	if slices.EqualFunc(stageBytes, c.stageBytes, isSimilar) {
+		return
+	}
+	c.stageBytes, c.expectedBytes = stageBytes, 0
 	for index := range c.streams {
 		held := &c.streams[index].unfinished
 		held.expectedBytes = findLargestBytes(stageBytes, c.streams[index].route)
@@ -75,7 +77,8 @@ func (c *Controller) grantBytes(now time.Duration, share float64, state State, g
 	if state.MemoryBytes > 0 {
 		budget = int64(min(state.MemoryBytes/memoryDivisor/uint64(max(state.PoolCellCount, 1)), maxBudgetBytes))
 	}
-	grant.StageBytes = c.listStageBytes()
+	c.updateExpectedBytes()
+	grant.StageBytes = c.stageBytes
 	grant.ExpectedBytes = findLargestBytes(grant.StageBytes, route.NewFullSet(len(c.queues)))
 	sharedBudget := budget
 	if c.hasReservations {

@@ -66,6 +66,8 @@ type Controller struct {
 
 	// expectedBytes is the size that the unfinishedCount requests are expected to grow to.
 	unfinishedCount, expectedBytes int64
+	// stageBytes is that of the last Grant, and is never modified.
+	stageBytes []int64
 
 	transit  transitMeter
 	platform platformLimit
@@ -107,6 +109,7 @@ func (c *Controller) UpdateChain(chain *pb.Chain) {
 	c.hasReservations = slices.ContainsFunc(chain.Streams, func(stream *pb.Stream) bool { return stream.ReservedRate > 0 })
 	c.queues = append(c.queues, make([]stageQueue, len(chain.Stages)-len(c.queues))...)
 	c.updateClasses()
+	c.stageBytes = nil
 	addedCount := max(len(chain.Streams)-len(c.streams), 0)
 	c.streams = append(c.streams, make([]streamState, addedCount)...)
 	for index, stages := range route.ListStreamRoutes(chain) {
@@ -322,7 +325,6 @@ func (c *Controller) updateStreams(now time.Duration) {
 		}
 	}
 	c.updateShortfalls()
-	c.updateExpectedBytes()
 	c.updateUnfinishedClasses(now)
 }
 
