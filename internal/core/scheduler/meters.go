@@ -252,6 +252,7 @@ func (s *Stage) takeMeasurements() Measurements {
 			break
 		}
 	}
+	s.protectIdleReservation(&measured)
 	return measured
 }
 

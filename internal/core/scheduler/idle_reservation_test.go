@@ -1,0 +1,28 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+func TestIdleReservedStreamIsOnTimeBehindBulkBatches(t *testing.T) {
+	stage := testStage{workers: 4, setup: 10 * ms, itemCost: 90 * ms, effect: effectNone}
+	chain := newTestChain("", []testStage{stage})
+	chain.Streams = []*pb.Stream{{Name: "bulk", DeadlineUs: 600e6}, {Name: "web", DeadlineUs: 1e6, ReservedRate: 10}}
+	chain.Stages[0].TimeoutUs = time.Minute.Microseconds()
+	c := newColdCell(t, chain, nil, stage)
+	for round := range 40 {
+		c.submitAll(1+round, 10*time.Minute)
+		c.drain()
+	}
+	c.submitAll(2000, 10*time.Minute)
+	var reserved []*testRequest
+	for range 8 {
+		c.offer(35, classIdleTimeout+7*time.Second, 10*time.Minute)
+		reserved = append(reserved, c.enqueueOnStream(1, time.Second, 100<<10))
+	}
+	c.drain()
+	expectOnTime(t, reserved, 0.85)
+}
