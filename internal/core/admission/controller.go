@@ -184,6 +184,11 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 		// A shorter backlog at the stages would not have shortened platformDelay.
 		stream.corrections[SelectTier(ticket.kind)].recordOutcome(ticket.sample, now-platformDelay > ticket.dueAt)
 	}
+	if usedShare := float64(now-ticket.addedAt) / float64(max(ticket.dueAt-ticket.addedAt, 1)); usedShare > slowOutcomeShare && usedShare < staleOutcomeShare {
+		for stage := range stream.route.All() {
+			c.queues[stage].recentSlowCount++
+		}
+	}
 	if ticket.isTrialSample {
 		stream.lateness.recordOutcome(ticket.addedAt, now > ticket.dueAt)
 	}
@@ -273,12 +278,13 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 			queue.observeLoad(now, state.Load.Stages[stage], cellCount)
 		}
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
+		queue.recentSlowCount *= kept
 		floats.Scale(kept, queue.classVisits)
 		queue.unfinishedClass = findClass(c.capacity.deadlinesUs, queue.unfinishedDeadlineUs)
 		measured, lag := c.measureBacklogs(stage)
 		queue.measuredWork = measured[scheduler.TierSurplus] / cellCount
 		for tier, classes := range queue.accounts {
-			classes.updateRates(elapsed, queue.workers, costs, queue.accounts[scheduler.TierReserved])
+			classes.updateRates(elapsed, queue, costs)
 			classes.advance(elapsed, measured[tier]/cellCount, lag, costs, queue.findLoosestClass(scheduler.Tier(tier)), queue.load.Running >= queue.load.Workers)
 		}
 	}
@@ -314,15 +320,21 @@ func (c *Controller) updateStreams(now time.Duration) {
 	}
 	elapsed := (now - c.streamsUpdatedAt).Seconds()
 	c.streamsUpdatedAt = now
+	var limitedStages route.Set
 	for index, settings := range c.chain.Streams {
 		stream := &c.streams[index]
 		timeUnit := max(feedbackDeadlines*convertToSeconds(settings.DeadlineUs), minFeedbackSeconds)
 		stream.load.update(elapsed, timeUnit)
-		stream.lateness.update(now)
+		if stream.lateness.update(now); stream.lateness.rate > 0 {
+			limitedStages |= stream.route
+		}
 		for tier := range stream.corrections {
 			stream.corrections[tier].update(elapsed/timeUnit, stream.lateness.rate > 0)
 			stream.corrections[tier].level = max(stream.corrections[tier].level, stream.corrections[max(tier-1, 0)].level)
 		}
+	}
+	for stage := range c.queues {
+		c.queues[stage].hasLimitedStream = limitedStages.Contains(stage)
 	}
 	c.updateShortfalls()
 	c.updateUnfinishedClasses(now)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"gonum.org/v1/gonum/floats"
+
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -38,11 +40,15 @@ type stageQueue struct {
 	// These sums over the admitted requests decay with rateSeconds.
 	recentWork, recentItemWork float64
 	classVisits                []float64
+	// recentSlowCount decays alike, and counts the slow outcomes on the routes through the stage.
+	recentSlowCount float64
 
 	accounts [scheduler.TierCount]accountQueue
 	// unfinishedDeadlineUs is the longest deadline of the unfinished requests on the routes through the stage, and unfinishedClass its class.
 	unfinishedDeadlineUs int64
 	unfinishedClass      int
+	// hasLimitedStream means that a latenessLimit holds traffic back from the stage.
+	hasLimitedStream bool
 	// measuredWork is the backlog of all tiers that the dispatchers report.
 	measuredWork float64
 	// shortfall is the share by which the reservations in use exceed the workers.
@@ -57,8 +63,7 @@ type classQueue struct {
 	backlog, workers float64
 	// workRate is the recent admitted work of this class per second.
 	workRate float64
-	// overload, in [0, 1], rises with blockedWork. currentOverload is the same with a short memory.
-	overload, currentOverload float64
+	overloadLevel
 	// fill is the highest ratio of a backlog to its limit, over this class and the looser ones.
 	fill float64
 	// Since the last call of advance, addedWork was admitted, and blockedWork refused because of this backlog.
@@ -132,14 +137,19 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 }
 
 // updateRates finds the workers that each class can count on: all, less those that still run looser batches.
-func (q accountQueue) updateRates(elapsed, workers float64, costs *stageCosts, reserved accountQueue) {
+func (q accountQueue) updateRates(elapsed float64, stage *stageQueue, costs *stageCosts) {
+	workers, reserved := stage.workers, stage.accounts[scheduler.TierReserved]
+	var idleShare float64
+	if stage.load.Queued <= stage.load.Workers && !stage.hasLimitedStream { // a queue overrules the model
+		idleShare = max(1-stage.recentWork/rateSeconds/max(workers, minimumWork), 0)
+	}
+	hasSlowOutcomes := stage.hasLimitedStream || stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
 	for index := range q {
 		class, slack := &q[index], costs.slacks[index]
 		timeConstant := max(slack, rateSeconds)
 		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
 		rise, elapsedSlacks := class.blockedWork/(overloadShare*slack*max(workers, minimumWork)), elapsed/max(slack, minOverloadSeconds)
-		class.overload = min(class.overload*computeDecay(elapsedSlacks, overloadSlacks)+rise, 1)
-		class.currentOverload = min(class.currentOverload*computeDecay(elapsedSlacks, currentOverloadSlacks)+rise, 1)
+		class.overloadLevel.update(elapsedSlacks, rise, idleShare, hasSlowOutcomes)
 		class.blockedWork = 0
 	}
 	var ownRate float64
