@@ -331,9 +331,13 @@ func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 	l.requests.Remove(&r.entry)
 	l.unfinishedBytes -= int64(r.PayloadBytes + len(r.Input))
 	l.countRoute(r, -1)
+	stageTime := wire.FromMicroseconds(wire.SumStageMicroseconds(outcome.Timings))
+	if outcome.Failure != nil || r.Retry != nil || r.postponedCount > 0 {
+		stageTime = admission.UnknownStageTime
+	}
 	r.LoggedState = LoggedState{} // its input keeps a whole message in memory
 	if history := readHistory(outcome); history != (scheduler.History{}) {
 		l.planner.ObserveOutcome(now, r.Stream, r.Deadline, history)
 	}
-	l.admission.Release(now, wire.FromMicroseconds(wire.SumStageMicroseconds(outcome.Timings)), r.ticket)
+	l.admission.Release(now, stageTime, r.ticket)
 }
