@@ -8,7 +8,7 @@ import (
 )
 
 func TestClosedLoopThatFitsStopsBeingRefusedAfterABurst(t *testing.T) {
-	const clientCount = 1000 // a second of work
+	const clientCount = 800 // 0.8 s of work
 	chain := newTestChain(0)
 	chain.Streams[0].DeadlineUs = 2e6
 	c := newTestCell(chain, testWorkers)

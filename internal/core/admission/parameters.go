@@ -9,12 +9,14 @@ const (
 	maxKeptSetups = 5.0
 	// minSlackShare of its deadline is the slack of a class that a mean request barely fits.
 	minSlackShare = 0.1
-	// lastingRateShare of the tighter classes' recent rate is expected to continue. A backlog means a peak, and peaks end.
-	// overloadRateShare replaces it in an overload. It exceeds 1 because the recent rate lags behind.
-	lastingRateShare  = 0.6
+	// The tighter classes' recent rate is expected to continue. In an overload it lags behind, and counts overloadRateShare times.
 	overloadRateShare = 1.3
-	// rateSeconds is the shortest time over which rates are averaged.
-	rateSeconds = 1.0
+	// A backlog may fill limitShare of the time that a class can wait. The rest covers the errors of the model and the aging of accepted
+	// requests. Queues are ordered by deadline, so a class that runs out of time makes all tighter ones late with it.
+	limitShare = 0.7
+	// rateSeconds is the time over which a stage's traffic is averaged. A class's rate is averaged over its slack, and at least minClassRateSeconds.
+	rateSeconds         = 1.0
+	minClassRateSeconds = 0.2
 
 	// Batches are not preempted, so a looser class gives up half of its workers within yieldBatches of
 	// its batch times. A tighter class keeps the workers that its reserved requests use, and minWorkerShare of all.
@@ -54,7 +56,7 @@ const (
 	// After its first overloadStartSlacks, it also decays within unneededOverloadSlacks while under targetLateShare of the
 	// outcomes are slow, which means that they have used over slowOutcomeShare of their time.
 	// From staleOutcomeShare on, an outcome tells nothing about the present backlog.
-	slowOutcomeShare, staleOutcomeShare = 0.7, 2.0
+	slowOutcomeShare, staleOutcomeShare = 0.5, 2.0
 	overloadStartSlacks                 = 3.0
 	unneededOverloadSlacks              = 10.0
 	// The stages defer bursts by an overload that decays within currentOverloadSlacks. A later peak that fits is then not deferred.

@@ -146,7 +146,7 @@ func (q accountQueue) updateRates(elapsed float64, stage *stageQueue, costs *sta
 	hasSlowOutcomes := stage.hasLimitedStream || stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
 	for index := range q {
 		class, slack := &q[index], costs.slacks[index]
-		timeConstant := max(slack, rateSeconds)
+		timeConstant := max(slack, minClassRateSeconds)
 		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
 		rise, elapsedSlacks := class.blockedWork/(overloadShare*slack*max(workers, minimumWork)), elapsed/max(slack, minOverloadSeconds)
 		class.overloadLevel.update(elapsedSlacks, rise, idleShare, hasSlowOutcomes)
@@ -208,11 +208,11 @@ func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks []f
 	stageCount, fill := len(grant.Backlogs)/len(q), 0.0
 	for last := len(q) - 1; last >= 0; last-- {
 		class, index := &q[last], last*stageCount+stage
-		lastingShare := lastingRateShare + class.overload*(overloadRateShare-lastingRateShare)
+		lastingShare := 1 + class.overload*(overloadRateShare-1)
 		var limit, previousSlack, tighterRate float64
 		for tighter, slack := range slacks[:last+1] {
 			slack = max(min(slack, slacks[last]), previousSlack)
-			limit += (slack - previousSlack) * max(1-lastingShare*tighterRate/workers, 0)
+			limit += limitShare * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers, 0)
 			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
 		}
 		wait := class.backlog/class.workers + stallTime
