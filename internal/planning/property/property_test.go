@@ -41,12 +41,41 @@ func TestPropertiesOnThreeWorkloads(t *testing.T) {
 	for seed, names := range map[uint64][]string{
 		11: {"free", "on-time", "goodput", "isolated", "monotonic"},
 		16: {"free", "on-time", "goodput", "isolated", "monotonic"},
-		// This workload violates "monotonic": its fourth replica adds no capacity, and only changes which streams are refused.
-		55: {"free", "on-time", "goodput", "isolated"},
+		39: {"free", "on-time", "goodput", "isolated", "monotonic"},
 	} {
 		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
 			t.Parallel()
 			require.Empty(t, listViolations(t, seed, names))
+		})
+	}
+}
+
+// The spikes of this workload need over 70% of their slack, so admission costs it two replicas, and "free" allows one.
+// It also violates "monotonic": its fourth replica adds no capacity, and only changes which streams are refused.
+func TestCostOfAdmissionIsBoundedForSpikesThatBarelyFit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes about 20 s of CPU")
+	}
+	t.Parallel()
+	s := newSubject(t, workload.GenerateVaried(55))
+	s.findMinimum()
+	require.Positive(t, s.findAdmittedMinimum(s.minimum+2))
+	for _, name := range []string{"on-time", "goodput", "isolated"} {
+		require.Empty(t, properties[name](s), name)
+	}
+}
+
+// Without a reserve in the backlog limits, 2% to 5% of the accepted requests of these workloads are late on a small fleet.
+func TestSmallFleetsRefuseSpikesInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes about 20 s of CPU")
+	}
+	for seed, replicas := range map[uint64]int{5: 14, 9: 31, 15: 14} {
+		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
+			t.Parallel()
+			result := newSubject(t, workload.GenerateVaried(seed)).getReport(replicas)
+			require.LessOrEqual(t, result.Late, result.Accepted/100)
+			require.Greater(t, result.OnTimeShare(), 0.85)
 		})
 	}
 }

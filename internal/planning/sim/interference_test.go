@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -19,12 +20,12 @@ func TestInterferenceCostsOnlyTightDeadlines(t *testing.T) {
 		config.Platform.InterferenceInterval = time.Second
 		interfere(&config.Platform)
 		result := runAndCheck(t, config)
-		if result.Late < calm.Late+50 {
-			t.Errorf("%s: %d requests are late, expected well above the %d of a calm run", name, result.Late, calm.Late)
+		if missCount := result.Late + result.Refused; missCount < calm.Late+50 {
+			t.Errorf("%s: %d requests are late or refused, expected well above the %d of a calm run", name, missCount, calm.Late)
 		}
 		for _, stream := range result.Streams {
-			if stream.DeadlineMs >= 500 && stream.Late > stream.Accepted/100 {
-				t.Errorf("%s: stream %s with %v ms has %+v, expected at most 1%% late", name, stream.Name, stream.DeadlineMs, stream.Counts)
+			if stream.DeadlineMs >= 500 && stream.Late+stream.Refused > stream.Offered/100 {
+				t.Errorf("%s: stream %s with %v ms has %+v, expected at most 1%% late or refused", name, stream.Name, stream.DeadlineMs, stream.Counts)
 			}
 		}
 	}
@@ -39,9 +40,19 @@ func TestHeavyTailedDelaysDoNotOverloadTheFleet(t *testing.T) {
 	}
 	config := Config{Workload: w, Fleet: workload.Fleet{{{22, 28, 39, 27, 27, 23}}}, Platform: NewLocalPlatform()}
 	config.Platform.Jitter = 1.1
-	if result := runAndCheck(t, config); result.Refused > result.Offered/100 {
-		t.Errorf("counts are %+v, expected at most 1%% refused", result.Counts)
+	result := runAndCheck(t, config)
+	var tightest, loose report.Counts
+	for _, stream := range result.Streams {
+		if stream.DeadlineMs <= 150 {
+			tightest.Add(stream.Counts)
+		} else {
+			loose.Add(stream.Counts)
+		}
 	}
+	t.Logf("streams of 150 ms: %+v; others: %+v", tightest, loose)
+	require.LessOrEqual(t, loose.Refused, loose.Offered/100, "refusals of the streams that can be on time")
+	require.LessOrEqual(t, result.Late, result.Accepted/50, "late requests")
+	require.Greater(t, tightest.OnTimeShare(), 0.4, "on-time share of the streams that the delays make late")
 }
 
 // Probes wait behind the items on a saturated link. Its host must not be taken for dead,
