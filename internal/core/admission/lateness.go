@@ -6,7 +6,9 @@ import (
 )
 
 const (
-	// A trial samples the requests that are admitted during trialDuration. It fails if over toleratedLateShare of them are late.
+	// A trial samples the requests that are admitted during trialDuration. It fails if over toleratedLateShare of them are late,
+	// by more than chanceDeviations standard deviations.
+	chanceDeviations   = 2
 	trialDuration      = 250 * time.Millisecond
 	toleratedLateShare = 0.05
 	// A limit starts once lateness has lasted for minLateDuration, with maxExcessLateCount late requests beyond that share.
@@ -94,14 +96,15 @@ func (l *latenessLimit) update(now time.Duration) {
 		return
 	}
 	lateCount := trial.sampleCount - trial.onTimeCount
-	hasFailed := lateCount > toleratedLateShare*trial.sampleCount
+	toleratedCount := toleratedLateShare * trial.sampleCount
+	hasFailed := lateCount > toleratedCount+chanceDeviations*math.Sqrt(toleratedCount)
 	if now-trial.startedAt < trialDuration || hasFailed && now <= trial.dueAt && trial.lateCount < lateCount {
 		return
 	}
 	if l.excessLateCount == 0 {
 		l.lateSince = trial.startedAt
 	}
-	l.excessLateCount = min(max(l.excessLateCount+lateCount-toleratedLateShare*trial.sampleCount, 0), maxExcessLateCount)
+	l.excessLateCount = min(max(l.excessLateCount+lateCount-toleratedCount, 0), maxExcessLateCount)
 	admittedRate := trial.admittedCount / (now - l.judgedAt).Seconds()
 	isPersistent := l.excessLateCount == maxExcessLateCount && trial.startedAt-l.lateSince >= minLateDuration
 	switch {
