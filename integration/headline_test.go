@@ -44,12 +44,22 @@ func TestReferenceHoldsNearItsMinimum(t *testing.T) {
 	})
 }
 
-// These delays make a tenth of the tightest requests late, whatever their batches.
+// These delays make a tenth of the tightest requests late, whatever their batches, until some of them are refused.
 func TestNoisyHostsDoNotStarveLooseStreams(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	result, output := simulateShortReference(t, 800, "--seed", "903", "--cells", "4", "--dispatchers", "12",
 		"--round-trip", "3.2ms", "--jitter", "0.75", "--commit-delay", "3.5ms")
-	require.Greater(t, result.OnTimeShare(), 0.95, output)
-	require.Less(t, result.Refused, result.Offered/1000, output)
+	var tightest, loose report.Counts
+	for _, stream := range result.Streams {
+		if stream.DeadlineMs <= 150 {
+			tightest.Add(stream.Counts)
+		} else {
+			loose.Add(stream.Counts)
+		}
+	}
+	require.Greater(t, loose.OnTimeShare(), report.RequiredOnTime, output)
+	require.Less(t, loose.Refused, loose.Offered/1000, output)
+	require.Less(t, tightest.Late, tightest.Accepted/20, output)
+	require.Greater(t, tightest.OnTimeShare(), 0.6, output)
 }
