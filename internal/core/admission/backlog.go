@@ -122,10 +122,8 @@ func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, 
 			for _, tables := range demand.Accounts[claim.tier:] {
 				tables.BlockedWork[index] += float32(cost.work[index%b.stageCount])
 			}
-			for stage := range cost.route.All() {
-				demand.RefusedWork[stage] += float32(cost.work[stage])
-			}
 		}
+		b.recordRefusedWork(cost, demand)
 		return false
 	}
 	for stage := range cost.route.All() {
@@ -142,6 +140,17 @@ func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, 
 		}
 	}
 	return true
+}
+
+// recordRefusedWork counts a refused request as demand for replicas, unless the model is cold.
+func (b *backlogTable) recordRefusedWork(cost *prediction, demand *wire.Demand) {
+	if !cost.isWarm {
+		return
+	}
+	b.allocateTables(demand)
+	for stage := range cost.route.All() {
+		demand.RefusedWork[stage] += float32(cost.work[stage])
+	}
 }
 
 // recordRank counts refused requests too. A flood then determines the mean rank even while little of it is admitted.

@@ -327,6 +327,7 @@ func (c *Controller) updateStreams(now time.Duration) {
 		stream.load.update(elapsed, timeUnit)
 		if stream.lateness.update(now); stream.lateness.rate > 0 {
 			limitedStages |= stream.route
+			stream.lateness.observeWorkers(c.sumWorkers(stream.route))
 		}
 		for tier := range stream.corrections {
 			stream.corrections[tier].update(elapsed/timeUnit, stream.lateness.rate > 0)
@@ -338,6 +339,13 @@ func (c *Controller) updateStreams(now time.Duration) {
 	}
 	c.updateShortfalls()
 	c.updateUnfinishedClasses(now)
+}
+
+func (c *Controller) sumWorkers(stages route.Set) (workers float64) {
+	for stage := range stages.All() {
+		workers += c.queues[stage].workers
+	}
+	return workers
 }
 
 // grantBacklogs fills the tables for a gateway that has share of the cell's requests.

@@ -194,6 +194,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		return 0, pb.CodeRateLimited
 	}
 	if stream.isLimitedByLateness(settings) {
+		g.backlogs.recordRefusedWork(&cost, g.next)
 		return 0, pb.CodeOverloaded
 	}
 	kind = stream.selectKind(settings, amount)

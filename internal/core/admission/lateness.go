@@ -14,6 +14,9 @@ const (
 	// A limit starts once lateness has lasted for minLateDuration, with maxExcessLateCount late requests beyond that share.
 	minLateDuration    = time.Second
 	maxExcessLateCount = 10
+	// Below severeLateShare it must last for minMildLateDuration, in which the backlog test can refuse a neighbour that causes it.
+	severeLateShare     = 1.0 / 3
+	minMildLateDuration = 3 * time.Second
 	// A failed trial lowers the rate to backoffFactor times its rate of on-time requests, counting at least minOnTimeShare as on time.
 	backoffFactor  = 0.7
 	minOnTimeShare = 0.2
@@ -43,6 +46,8 @@ type latenessLimit struct {
 	ceiling                          float64
 	relapsedAt, growthTime, judgedAt time.Duration
 	hasLastTrialFailed               bool
+	// workers is the last value of observeWorkers.
+	workers float64
 	// isStarted means that a gateway has reported the stream in this term.
 	isStarted bool
 }
@@ -106,7 +111,11 @@ func (l *latenessLimit) update(now time.Duration) {
 	}
 	l.excessLateCount = min(max(l.excessLateCount+lateCount-toleratedCount, 0), maxExcessLateCount)
 	admittedRate := trial.admittedCount / (now - l.judgedAt).Seconds()
-	isPersistent := l.excessLateCount == maxExcessLateCount && trial.startedAt-l.lateSince >= minLateDuration
+	minDuration := minMildLateDuration
+	if lateCount >= severeLateShare*trial.sampleCount {
+		minDuration = minLateDuration
+	}
+	isPersistent := l.excessLateCount == maxExcessLateCount && trial.startedAt-l.lateSince >= minDuration
 	switch {
 	case hasFailed && (l.rate > 0 || isPersistent):
 		l.lowerRate(now, admittedRate, trial.onTimeCount/trial.sampleCount)
@@ -127,6 +136,14 @@ func (l *latenessLimit) lowerRate(now time.Duration, admittedRate, onTimeShare f
 		}
 	}
 	l.rate = max(backoffFactor*admittedRate*max(onTimeShare, minOnTimeShare), minLatenessRate)
+}
+
+// observeWorkers takes the workers on the stream's route. A ceiling ends once they have increased.
+func (l *latenessLimit) observeWorkers(workers float64) {
+	if workers > l.workers {
+		l.ceiling = 0
+	}
+	l.workers = workers
 }
 
 // raiseRate ends a limit that is far above the stream's traffic.

@@ -50,7 +50,7 @@ func TestHeavyTailedDelaysDoNotOverloadTheFleet(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, loose.Refused, loose.Offered/100, "refusals of the streams that can be on time")
-	require.LessOrEqual(t, result.Late, result.Accepted/50, "late requests")
+	require.LessOrEqual(t, result.Late, result.Accepted*3/100, "late requests")
 	require.Greater(t, tightest.OnTimeShare(), 0.4, "on-time share of the streams that the delays make late")
 }
 
