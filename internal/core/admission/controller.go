@@ -368,9 +368,13 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 		if queue.isSaturated() {
 			grant.SaturatedStages |= 1 << stage
 		}
+		usableShare := limitShare
+		if !c.model.IsWarmOn(1 << stage) { // guessed costs justify no further refusals
+			usableShare = 1
+		}
 		stallTime := queue.getStallTime(now, slices.Max(costs.runTimes))
 		for tier, classes := range queue.accounts {
-			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, queue.workers, share, stallTime)
+			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, queue.workers, share, stallTime, usableShare)
 		}
 	}
 }

@@ -203,8 +203,8 @@ func (q accountQueue) advance(elapsed, measured, lag float64, costs *stageCosts,
 }
 
 // fillColumn sets the column of stage in grant, for a gateway that has share of the cell's requests.
-// Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
-func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks []float64, workers, share, stallTime float64) {
+// A backlog may take usableShare of the time that its class can wait. Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
+func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks []float64, workers, share, stallTime, usableShare float64) {
 	stageCount, fill := len(grant.Backlogs)/len(q), 0.0
 	for last := len(q) - 1; last >= 0; last-- {
 		class, index := &q[last], last*stageCount+stage
@@ -212,7 +212,7 @@ func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks []f
 		var limit, previousSlack, tighterRate float64
 		for tighter, slack := range slacks[:last+1] {
 			slack = max(min(slack, slacks[last]), previousSlack)
-			limit += limitShare * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers, 0)
+			limit += usableShare * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers, 0)
 			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
 		}
 		wait := class.backlog/class.workers + stallTime
