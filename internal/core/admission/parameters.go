@@ -14,9 +14,8 @@ const (
 	// A backlog may fill limitShare of the time that a class can wait. The rest covers the errors of the model and the aging of accepted
 	// requests. Queues are ordered by deadline, so a class that runs out of time makes all tighter ones late with it.
 	limitShare = 0.7
-	// rateSeconds is the time over which a stage's traffic is averaged. A class's rate is averaged over its slack, and at least minClassRateSeconds.
-	rateSeconds         = 1.0
-	minClassRateSeconds = 0.2
+	// rateSeconds is the shortest time over which rates are averaged.
+	rateSeconds = 1.0
 
 	// Batches are not preempted, so a looser class gives up half of its workers within yieldBatches of
 	// its batch times. A tighter class keeps the workers that its reserved requests use, and minWorkerShare of all.

@@ -146,7 +146,7 @@ func (q accountQueue) updateRates(elapsed float64, stage *stageQueue, costs *sta
 	hasSlowOutcomes := stage.hasLimitedStream || stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
 	for index := range q {
 		class, slack := &q[index], costs.slacks[index]
-		timeConstant := max(slack, minClassRateSeconds)
+		timeConstant := max(slack, rateSeconds)
 		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
 		rise, elapsedSlacks := class.blockedWork/(overloadShare*slack*max(workers, minimumWork)), elapsed/max(slack, minOverloadSeconds)
 		class.overloadLevel.update(elapsedSlacks, rise, idleShare, hasSlowOutcomes)
