@@ -149,7 +149,7 @@ func (q accountQueue) updateRates(elapsed float64, stage *stageQueue, costs *sta
 		timeConstant := max(slack, rateSeconds)
 		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
 		rise, elapsedSlacks := class.blockedWork/(overloadShare*slack*max(workers, minimumWork)), elapsed/max(slack, minOverloadSeconds)
-		class.overloadLevel.update(elapsedSlacks, rise, idleShare, hasSlowOutcomes)
+		class.update(elapsedSlacks, rise, idleShare, hasSlowOutcomes)
 		class.blockedWork = 0
 	}
 	var ownRate float64
