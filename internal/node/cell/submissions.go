@@ -147,13 +147,13 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.attachDuplicate(caller, submission, original)
 		case batch.records[index] != nil:
 			l.replyStored(caller, submission, batch.records[index])
-		case l.mayHaveExpired(batch, submission, l.chain.Streams[stream]):
+		case possibleFence != fence && possibleFence.Excludes(digest) && !fence.Excludes(digest):
+			l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeUnavailable, l.describeLostFence())
+		case l.mayHaveExpired(batch, submission, l.chain.Streams[stream]): // the gateway still reads a moved key at its owner
 			l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeResendExpired,
 				"the key is not stored, but the first attempt may have run and expired under the retention that the stream had then")
 		case fence.Excludes(digest):
 			movedTags = append(movedTags, submission.Tag)
-		case possibleFence != fence && possibleFence.Excludes(digest):
-			l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeUnavailable, l.describeLostFence())
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT && objectRefusal != "":
 			l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeUnavailable, objectRefusal)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -58,6 +59,8 @@ type call struct {
 	isTimed bool
 	// isStartUnknown marks a resend whose client does not know the time of the first attempt.
 	isStartUnknown bool
+	// expiryError is set once a leader has said that an earlier attempt may have run and expired. The call then only reads.
+	expiryError *pb.Error
 	// sentAt is the earliest known time at which the client can have sent the last byte of this attempt.
 	sentAt time.Duration
 	// hasHTTPVerdict means that the response, not the reply, counts a result as on time or late.
@@ -157,7 +160,7 @@ func (c *call) isTighterThanAllowed() bool {
 // by the time that this one reaches the leader. Accepting it then would run the request
 // twice. Half of the retention is the margin for the way to the leader.
 func (c *call) mayHaveExpired(now time.Duration) bool {
-	return c.isStartUnknown || !c.canBeRefused() && c.getMaxAge(now) >= ledger.GetRetention(c.stream.Stream)/2
+	return c.isStartUnknown || c.expiryError != nil || !c.canBeRefused() && c.getMaxAge(now) >= ledger.GetRetention(c.stream.Stream)/2
 }
 
 // getMaxAge returns the value of wire.Submission.MaxAgeUs. A client resends only after it has given up on its first attempt,
@@ -171,14 +174,12 @@ func (c *call) getMaxAge(now time.Duration) time.Duration {
 
 // explainExpiry names the cause in a reply that has not found the key of the submission c.
 func (c *call) explainExpiry(reply *pb.Reply, now time.Duration) {
-	isExpired := reply.Error.GetCode() == pb.CodeResendExpired
 	switch {
+	case reply.Error.GetCode() == pb.CodeUnavailable: // another cell may hold the key
 	case reply.Status == pb.Status_STATUS_UNKNOWN && c.mayHaveExpired(now):
-		reply.Error, c.isRetryFutile = c.describeExpiry(), true
-	case isExpired && reply.Status == pb.Status_STATUS_REFUSED:
+		reply.Error, c.isRetryFutile = cmp.Or(c.expiryError, c.describeExpiry()), true
+	case reply.Error.GetCode() == pb.CodeResendExpired && reply.Status == pb.Status_STATUS_REFUSED:
 		reply.Error = &pb.Error{Code: pb.CodeUnavailable, Message: "this attempt reached the leader so late that a resend of it may have run and expired"}
-	case isExpired:
-		c.isRetryFutile = true
 	}
 }
 

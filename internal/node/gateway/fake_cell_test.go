@@ -62,7 +62,10 @@ type fakeCell struct {
 	term        uint64
 	leaderIndex int // -1 without a leader
 	links       map[*transport.Link]int
-	requests    map[[2]string]*fakeRequest
+	// absenceError, if set, is the reply for an absent key that fence excludes.
+	absenceError  *pb.Error
+	absenceStatus pb.Status
+	requests      map[[2]string]*fakeRequest
 	// submissionCount counts every submission and read that reached the leader.
 	submissionCount int
 	refusalCode     string
@@ -202,7 +205,11 @@ func (c *fakeCell) handleMessageLocked(link *transport.Link, message *wire.FromG
 		c.payloadBytes += len(submission.Request.Payload)
 		stream, key := submission.Request.Stream, submission.Request.Key
 		if !c.dropsSubmissions && c.requests[[2]string{stream, key}] == nil && c.fence.Excludes(slot.Hash(stream, key)) {
-			_ = link.Send(&wire.ToGateway{Chain: c.chain, MovedTags: []uint64{submission.Tag}})
+			answer := &wire.ToGateway{Chain: c.chain, MovedTags: []uint64{submission.Tag}}
+			if c.absenceError != nil {
+				answer.MovedTags, answer.Replies = nil, []*wire.Reply{{Tag: submission.Tag, Status: c.absenceStatus, Error: c.absenceError}}
+			}
+			_ = link.Send(answer)
 		} else if !c.dropsSubmissions {
 			c.handleSubmissionLocked(submission, func(reply *pb.Reply) {
 				if reply.Tag = submission.Tag; !c.dropsReplies {

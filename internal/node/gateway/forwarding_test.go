@@ -61,6 +61,25 @@ func TestMovedKeyIsAcceptedOnlyIfItsPreviousOwnerLacksIt(t *testing.T) {
 	original.update(func() { require.Zero(t, original.payloadBytes) })
 }
 
+func TestResendThatAPreviousOwnerTakesForExpiredOnlyReadsAtTheOwner(t *testing.T) {
+	g, original, added := startGrowingCluster(t)
+	original.activateAddedCell()
+	storedKey, absentKey := findMovingKey("stored"), findMovingKey("absent")
+	first := g.post("", storedKey, "document").expect(t, http.StatusOK, "succeeded")
+	original.update(func() {
+		original.absenceStatus, original.absenceError = pb.Status_STATUS_REFUSED, &pb.Error{Code: pb.CodeResendExpired}
+	})
+	require.Equal(t, first.RequestID, g.post("elapsed_ms=1000", storedKey, "document").RequestID)
+	require.Equal(t, pb.CodeResendExpired, g.post("elapsed_ms=1000", absentKey, "document").Error.Code)
+	require.Equal(t, "refused", g.post("", absentKey, "document").Status)
+	require.Equal(t, 1, added.countRequests())
+
+	original.update(func() {
+		original.absenceStatus, original.absenceError = pb.Status_STATUS_UNKNOWN, &pb.Error{Code: pb.CodeUnavailable}
+	})
+	require.Equal(t, pb.CodeUnavailable, g.post("elapsed_ms=31536000000", storedKey, "document").Error.Code, "no cell has said that the key is absent")
+}
+
 func TestMovedKeyIsRefusedWithoutARoundTrip(t *testing.T) {
 	g, original, added := startGrowingCluster(t)
 	original.activateAddedCell()

@@ -311,6 +311,13 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 			continue
 		}
 		r.releaseLookupSlotLocked(c)
+		if reply.Error.GetCode() == pb.CodeResendExpired && (c.isResend || c.isResent) {
+			// If the key has moved, its owner may still hold it.
+			c.expiryError = reply.Error
+			if r.forwardCallsLocked([]uint64{c.tag}); c.isFinished {
+				continue
+			}
+		}
 		if c.acceptedID != nil && reply.RequestId != nil && !reply.RequestId.IsSame(c.acceptedID) {
 			r.abandonedTags = append(r.abandonedTags, c.tag)
 			reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewKeyReusedError()}
