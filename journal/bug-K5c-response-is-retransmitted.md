@@ -15,4 +15,7 @@ would trigger on healthy connections.
 **Remains.** A packet in flight, or in a proxy, cannot be recalled, and its sender sees the same acknowledgements whether it is delayed or they are.
 The same holds for a fast retransmission within those 150 ms, and for a gateway that is paused or has exited.
 
-**Tests.** `TestOnTimeResponseThatHasNotLeftAtItsDeadlineIsReset`, `TestAcknowledgedResponseKeepsItsConnection`.
+**Tests.** `TestOnTimeResponseThatHasNotLeftAtItsDeadlineIsReset`, `TestAcknowledgedResponseKeepsItsConnection`,
+`TestDistantClientGetsTimeToAcknowledge`.
+
+**Failed attempt.** Adding only `--late-margin` to the 150 ms would have reset healthy distant clients. The kernel's measured round trip now counts.

@@ -17,6 +17,8 @@ const (
 	// maxHandshakeGap is how soon after a TLS handshake a request must arrive for the
 	// gap to count as part of it. A later one uses a connection that was opened in advance.
 	maxHandshakeGap = 50 * time.Millisecond
+	// usualAckDelay is how long isClientWaiting takes beyond a round trip.
+	usualAckDelay = 40 * time.Millisecond
 	// responsePrefix starts every response.
 	responsePrefix = "HTTP/1."
 	maxHeadBytes   = len(http.MethodDelete + " /")

@@ -36,7 +36,9 @@ type pendingResponse struct {
 func (r pendingResponse) getResetTime(state rawio.TCPState) time.Duration {
 	resetAt := r.dueAt
 	if state.UnsentBytes == 0 {
-		resetAt = max(resetAt, r.writtenAt+r.roundTrip+maxAckDelay)
+		// On a long link, Linux can delay an acknowledgement by a round trip.
+		roundTrip := max(r.roundTrip, state.RoundTrip)
+		resetAt = max(resetAt, r.writtenAt+roundTrip+max(maxAckDelay, state.RoundTrip*5/4))
 	}
 	return min(resetAt, r.writtenAt+clientTimeout)
 }

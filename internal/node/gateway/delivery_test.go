@@ -129,3 +129,20 @@ func TestFirstAttemptThatMayBeStaleStartsOnlyIfItsClientWaits(t *testing.T) {
 	g.waitForDuration(200 * time.Millisecond)
 	require.Equal(t, 3, cluster.cell.countRequests())
 }
+
+func TestFirstAttemptThatMayBeStaleIsRefusedWithoutWaitingForItsClient(t *testing.T) {
+	cluster := startCluster(t, 1)
+	g := cluster.startGateway(Options{})
+	g.setRefusal(cluster.cell, pb.CodeOverloaded)
+	p := newSocketPair(t, func(p *socketPair) { p.sendText(requestText) })
+	p.server.idleSince = -24 * time.Hour
+	p.server.socket.writtenBytes.Add(1) // is never acknowledged
+	c, cause := g.newCall(&pb.Token{Streams: []string{"team-a"}}, &pb.Call{Request: &pb.Request{Stream: "team-a", Key: "k"}}, g.getTime())
+	require.Nil(t, cause)
+	require.Equal(t, pb.CodeOverloaded, g.confirmFirstAttempt(p.server, c).GetError().GetCode())
+}
+
+func TestDistantClientGetsTimeToAcknowledge(t *testing.T) {
+	const roundTrip = 300 * time.Millisecond
+	require.Greater(t, pendingResponse{}.getResetTime(rawio.TCPState{RoundTrip: roundTrip}), 2*roundTrip)
+}

@@ -70,9 +70,11 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 
 	name := &pb.Request{Stream: message.Request.Stream, Key: message.Request.Key}
 	c.isTimed, c.maxStartError, c.hasHTTPVerdict = parsed.isTimed, arrived.latest-arrived.earliest, true
-	if hasOwnKey := c.isSubmission && !parsed.isTimed; hasOwnKey && !g.confirmFirstAttempt(connection, c) {
-		g.writeReply(response, name, newLocalReply(message, &pb.Error{Code: pb.CodeUnavailable, Message: "the client has closed the connection"}), delivery{})
-		return
+	if hasOwnKey := c.isSubmission && !parsed.isTimed; hasOwnKey {
+		if refusal := g.confirmFirstAttempt(connection, c); refusal != nil {
+			g.writeReply(response, name, refusal, delivery{isRetryFutile: c.isRetryFutile})
+			return
+		}
 	}
 	reply := g.waitForReply(request.Context(), c, authorization, parsed.maxWait)
 	if cause := g.checkAccess(authorization, name.Stream); cause != nil && reply.Outcome != nil {
@@ -92,17 +94,25 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	}
 }
 
-// confirmFirstAttempt precedes the start of c, an unmarked submission with its client's key. It reports whether c may start.
+// confirmFirstAttempt precedes the start of c, an unmarked submission with its client's key. It returns nil, or the refusal of c.
 //
 // HTTP libraries repeat a request by themselves if a pooled connection fails before the first byte of the response.
 // Such a repeat is unmarked too, so it could be refused although c runs. An early first byte rules it out.
 //
 // c is also at most as old as its connection has been idle. If that is long enough for a resend to have run and
 // expired, c starts only if its client still waits for it, and so has not resent it.
-func (g *Gateway) confirmFirstAttempt(connection *clientConn, c *call) bool {
+func (g *Gateway) confirmFirstAttempt(connection *clientConn, c *call) *pb.Reply {
 	connection.sendResponsePrefix()
-	mayBeStale := g.getTime()-connection.idleSince >= ledger.GetRetention(c.stream.Stream)/4
-	return !mayBeStale || connection.isClientWaiting()
+	if g.getTime()-connection.idleSince < ledger.GetRetention(c.stream.Stream)/4 {
+		return nil
+	}
+	if code := c.route.admitBeforeDelay(c, usualAckDelay+g.options.LateMargin); code != "" {
+		return c.route.declineUpload(c, code, c.describeRefusal(code))
+	}
+	if !connection.isClientWaiting() {
+		return c.route.declineUpload(c, pb.CodeUnavailable, "the client has closed the connection")
+	}
+	return nil
 }
 
 func (g *Gateway) checkAccess(authorization, stream string) *pb.Error {

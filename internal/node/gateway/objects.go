@@ -120,7 +120,7 @@ func (c *call) rejectUpload(cause *pb.Error) *pb.Reply {
 // declineUpload returns the reply to a call that will not be started.
 func (r *route) declineUpload(c *call, code, message string) *pb.Reply {
 	replies := make(httpResponder, 1)
-	c.responder, c.isRetryFutile = replies, code == pb.CodeDeadlineInfeasible
+	c.responder, c.isRetryFutile = replies, code == pb.CodeDeadlineInfeasible && c.isTighterThanAllowed()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.declineLocked(c, code, r.gateway.getTime())

@@ -176,6 +176,15 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 	return refusalCode
 }
 
+// admitBeforeDelay admits a submission that starts only after delay, so that its refusal does not wait.
+func (r *route) admitBeforeDelay(c *call, delay time.Duration) (refusalCode string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	c.transit += delay
+	defer func() { c.transit -= delay }()
+	return r.admitLocked(c, r.gateway.getTime())
+}
+
 // declineLocked answers a call that this gateway will not send.
 func (r *route) declineLocked(c *call, code string, now time.Duration) {
 	reply := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: code, Message: c.describeRefusal(code)}}
