@@ -174,6 +174,9 @@ func (g *Gate) HasUnavailableRoute(grant *wire.Grant) bool {
 // RoundTrip returns the 75th percentile of recent times from Demand to Grant.
 func (g *Gate) RoundTrip() time.Duration { return g.roundTrip }
 
+// resendBacklogFactor is how many times as long a backlog a resend may join as a new request.
+const resendBacklogFactor = 2
+
 // Admit charges the request to the gate's credit and returns its kind, or returns the code of the refusal.
 func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKind, refusalCode string) {
 	refusalCode = g.checkAvailability(now, request.Stream)
@@ -202,6 +205,9 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		kind = wire.AdmissionKind_ADMISSION_KIND_PROBE
 	}
 	claim := stream.describeClaim(settings, SelectTier(kind), amount)
+	if request.IsResend { // it cannot be refused, so new requests must not keep it in doubt
+		claim.correction /= resendBacklogFactor
+	}
 	if !g.hasByteCredit(&request, claim) || !g.hasPlatformCredit(now, settings.deadline, claim) || !g.backlogs.tryAdd(now, &cost, claim, g.next) {
 		return 0, pb.CodeOverloaded
 	}

@@ -161,3 +161,11 @@ func TestResendOverdrawsAFullPayloadWindow(t *testing.T) {
 	request.IsResend = true
 	require.Equal(t, resendOverdraftBytes/request.PayloadBytes, countAdmitted(gate, 0, request))
 }
+
+func TestResendJoinsALongerBacklogThanANewRequest(t *testing.T) {
+	gate, request := newTestGate(), Request{SizeBytes: 1000, Remaining: time.Second}
+	installGrant(gate, 0, func(grant *wire.Grant) { grant.Bytes = 1 << 40 })
+	newCount := countAdmitted(gate, 0, request)
+	request.IsResend = true
+	require.InEpsilon(t, newCount, countAdmitted(gate, 0, request), 0.5)
+}
