@@ -142,3 +142,9 @@ func TestStoppingMajorityAwaitsAnAtMostOnceBatch(t *testing.T) {
 	}
 	requireResult(t, "result", waitForLeader(members).connectGateway().call(modeGet, "slow", ""))
 }
+
+func TestReadIsLeftToTheNextLeaderOnceTheTermHasEnded(t *testing.T) {
+	c := startCell(t, "none")
+	c.connectGateway()
+	require.False(t, c.node.AnswersReadOfEndedTerm())
+}

@@ -213,15 +213,14 @@ type unconfirmedRead struct {
 // confirmReads answers once a quorum has confirmed that this node still led after
 // the reads. Otherwise a newer leader might have accepted or finished their requests.
 func (l *leader) confirmReads(reads []unconfirmedRead) {
-	err := l.node.log.ReadBarrier(l.ctx, l.term)
+	if l.node.log.ReadBarrier(l.ctx, l.term) != nil {
+		return // the term has ended, and the gateway resends the reads to the next leader
+	}
 	l.post(func() {
 		for _, read := range reads {
-			switch {
-			case err != nil:
-				l.replyError(read.caller, pb.Status_STATUS_UNKNOWN, pb.CodeUnavailable, "the leader could not reach a quorum")
-			case read.unfinished != nil:
+			if read.unfinished != nil {
 				l.answerWaiter(read.caller, read.unfinished)
-			default:
+			} else {
 				l.replyError(read.caller, pb.Status_STATUS_ERROR, pb.CodeNotFound, "no request has this key, or its retention period has ended")
 			}
 		}
