@@ -6,7 +6,7 @@
 // The leader's Controller keeps the accounts and sends them to the gateways. Each Gate adds the
 // requests that it admits to its own copy, so a refusal needs no network round trip.
 //
-//   - stream.go and usual_work.go assign the tier, and reservations.go shrinks reservations that exceed the fleet.
+//   - stream.go, usual_work.go and shared_costs.go assign the tier, and reservations.go shrinks reservations that exceed the fleet.
 //   - capacity.go derives each class's work and slack from the cost model, and classes.go adds classes for long deadlines.
 //   - transit.go measures the time that a stream's requests need outside the stages.
 //   - queue.go estimates a stage's backlogs, and backlog.go tests a request against them.

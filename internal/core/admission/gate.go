@@ -38,6 +38,8 @@ type Gate struct {
 	streams []streamAccount
 	routes  []route.Set // by stream
 	model   predictor.Snapshot
+	// modelVersion counts the models that have been installed.
+	modelVersion uint64
 
 	grant     *wire.Grant // nil until the first grant of a term
 	grantBase demandMark  // of the Demand that grant answers
@@ -122,6 +124,7 @@ func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
 	g.installedAt = now
 	if len(grant.Model) > 0 {
 		_ = g.model.UnmarshalBinary(grant.Model) // an error keeps the previous model
+		g.modelVersion++
 	}
 	for _, listed := range grant.Streams {
 		if int(listed.Stream) < len(g.streams) {
@@ -149,8 +152,7 @@ func (g *Gate) predictCost(cost *prediction, request *Request) (aloneTime time.D
 	for stage := range cost.route.All() {
 		itemCost, probability := g.model.ItemCost(stage, request.Stream, request.SizeBytes, request.Type), g.model.VisitProbability(stage, request.Stream, request.Type)
 		cost.visits[stage], cost.itemWork[stage] = probability, probability*itemCost.Seconds()
-		setupWork := g.model.SetupCost(stage).Seconds() / float64(max(g.chain.Stages[stage].MaxBatch, 1))
-		cost.ownWork[stage] = cost.itemWork[stage] + probability*setupWork + minimumWork
+		cost.ownWork[stage] = cost.itemWork[stage] + probability*g.computeSetupWork(stage) + minimumWork
 		if probability >= unlikelyProbability {
 			cost.likelyStages |= 1 << stage
 		}
@@ -163,7 +165,13 @@ func (g *Gate) predictCost(cost *prediction, request *Request) (aloneTime time.D
 	if !cost.isWarm {
 		return 0
 	}
+	g.discountSharedRise(&g.streams[request.Stream].usualWork, cost, request.SizeBytes)
 	return aloneTime + time.Duration(float64(g.streams[request.Stream].grant.GetTransitTime())*float64(time.Second))
+}
+
+// computeSetupWork returns a request's part of the setup of a full batch, in seconds.
+func (g *Gate) computeSetupWork(stage int) float64 {
+	return g.model.SetupCost(stage).Seconds() / float64(max(g.chain.Stages[stage].MaxBatch, 1))
 }
 
 // HasUnavailableRoute reports whether grant refuses some stream for lack of workers.

@@ -27,7 +27,10 @@ func newTestChain(reservedRates ...float64) *pb.Chain {
 }
 
 // trainModel returns a warm model of testSetup and testItemCost, in which a document of 10 MB costs 50 times as much.
-func trainModel() predictor.Snapshot {
+func trainModel() predictor.Snapshot { return trainScaledModel(1) }
+
+// trainScaledModel is trainModel with all costs multiplied by factor.
+func trainScaledModel(factor time.Duration) predictor.Snapshot {
 	model := predictor.NewModel()
 	for index := range 400 {
 		document, itemCost := model.DescribeDocument(0, 1000, ""), testItemCost
@@ -38,7 +41,7 @@ func trainModel() predictor.Snapshot {
 		for item := range documents {
 			documents[item] = document
 		}
-		model.Primary().Observe(documents, &predictor.Replica{}, testSetup+time.Duration(len(documents))*itemCost)
+		model.Primary().Observe(documents, &predictor.Replica{}, factor*(testSetup+time.Duration(len(documents))*itemCost))
 	}
 	return predictor.NewSnapshot(model.TakeSnapshot())
 }

@@ -49,3 +49,16 @@ func TestRareVisitsToASkippedStageKeepTheReservation(t *testing.T) {
 		}
 	}
 }
+
+// The costs that all streams share rise tenfold, as they do while a neighbour's costly documents are first seen.
+func TestRiseOfSharedCostsKeepsTheReservation(t *testing.T) {
+	c := newTestCell(newTestChain(100), 20*testWorkers)
+	c.run(2*time.Second, []float64{80})
+	c.state.Model = trainScaledModel(10)
+	for range 300 {
+		c.run(DemandInterval, nil)
+		kind, refusalCode := c.gates[0].Admit(c.now, Request{SizeBytes: 1000, Remaining: 5 * time.Second})
+		require.Empty(t, refusalCode)
+		require.Equal(t, scheduler.TierReserved, SelectTier(kind))
+	}
+}

@@ -26,6 +26,7 @@ type usualWork struct {
 	// ratios holds the recent mean ratio of a request's work to the usual work. It is highest at highestStage.
 	ratios       [pb.MaxStageIDCount]float64
 	highestStage int
+	shared       sharedCosts
 	// floors holds the least work, by stage, to which a request is compared.
 	floors [pb.MaxStageIDCount]float64
 }
