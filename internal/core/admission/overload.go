@@ -18,7 +18,11 @@ func (l *overloadLevel) update(elapsedSlacks, rise, idleShare float64, hasSlowOu
 		l.overloadedSlacks = 0
 	}
 	decayRate := 1/overloadSlacks + math.Pow(idleShare, idleDecayExponent)/idleOverloadSlacks
-	if l.overloadedSlacks > overloadStartSlacks && !hasSlowOutcomes {
+	switch {
+	case l.overloadedSlacks <= overloadStartSlacks:
+	case hasSlowOutcomes: // a short stall does not restore the whole margin
+		rise = min(rise, elapsedSlacks/neededOverloadSlacks)
+	default:
 		decayRate, rise = decayRate+1/unneededOverloadSlacks, 0
 	}
 	l.overload = min(l.overload*math.Exp(-elapsedSlacks*decayRate)+rise, 1)

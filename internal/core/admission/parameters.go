@@ -59,6 +59,8 @@ const (
 	overloadStartSlacks                 = 3.0
 	unneededOverloadSlacks              = 10.0
 	minSlowShare                        = 0.1
+	// While more are slow, it takes neededOverloadSlacks to rise from 0 to 1.
+	neededOverloadSlacks = 6.0
 	// The stages defer bursts by an overload that decays within currentOverloadSlacks. A later peak that fits is then not deferred.
 	currentOverloadSlacks = 2.0
 	// Up to overloadThreshold, an overload has no margin and changes no order. A peak that nearly fits stays below it.
