@@ -1,0 +1,9 @@
+# K14: refusals fed the overload
+
+Found by the admission tester, with closed-loop clients. 85% of their attempts were refused 30 s after one burst, and an idle pool refused 400 of 600 requests that fitted.
+
+- **Cause.** The margin of an overload causes refusals, which sustained it. It also lasted for 30 slacks at an idle stage.
+- **Fix.** After three slacks, refusals sustain it only while outcomes use over half of their time, and it decays quickly at an idle stage. A closed loop that needs more than that stays refused.
+- **Failed attempts.** Sustaining it only by late outcomes lost the proportions between floods, and made a wrong model late in cycles. Counting every slow outcome let stalls and old late requests restore it.
+- **Cost.** None measured.
+- **Tests.** `overload_test.go`.
