@@ -4,6 +4,6 @@ Found by the admission tester, with closed-loop clients. 85% of their attempts w
 
 - **Cause.** The margin of an overload causes refusals, which sustained it. It also lasted for 30 slacks at an idle stage.
 - **Fix.** After three slacks, refusals sustain it only while outcomes use over half of their time, and it decays quickly at an idle stage. A closed loop that needs more than that stays refused.
-- **Failed attempts.** Sustaining it only by late outcomes lost the proportions between floods, and made a wrong model late in cycles. Counting every slow outcome let stalls and old late requests restore it.
+- **Failed attempts.** Sustaining it only by late outcomes lost the proportions between floods, and made a wrong model late in cycles. Old late requests and short stalls restored all of it, until its rise was limited. Requiring 10% of slow outcomes cost `varied-55` its isolation.
 - **Cost.** None measured.
 - **Tests.** `overload_test.go`.

@@ -52,13 +52,12 @@ const (
 	// It also decays within idleOverloadSlacks at an idle stage, weighted by the idle share to the power of idleDecayExponent.
 	idleOverloadSlacks = 0.5
 	idleDecayExponent  = 8
-	// After its first overloadStartSlacks, it also decays within unneededOverloadSlacks while under minSlowShare of the
+	// After its first overloadStartSlacks, it also decays within unneededOverloadSlacks while under targetLateShare of the
 	// outcomes are slow, which means that they have used over slowOutcomeShare of their time.
 	// From staleOutcomeShare on, an outcome tells nothing about the present backlog.
 	slowOutcomeShare, staleOutcomeShare = 0.5, 2.0
 	overloadStartSlacks                 = 3.0
 	unneededOverloadSlacks              = 10.0
-	minSlowShare                        = 0.1
 	// While more are slow, it takes neededOverloadSlacks to rise from 0 to 1.
 	neededOverloadSlacks = 6.0
 	// The stages defer bursts by an overload that decays within currentOverloadSlacks. A later peak that fits is then not deferred.

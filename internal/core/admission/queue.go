@@ -143,7 +143,7 @@ func (q accountQueue) updateRates(elapsed float64, stage *stageQueue, costs *sta
 	if stage.load.Queued <= stage.load.Workers && !stage.hasLimitedStream { // a queue overrules the model
 		idleShare = max(1-stage.recentWork/rateSeconds/max(workers, minimumWork), 0)
 	}
-	hasSlowOutcomes := stage.hasLimitedStream || stage.recentSlowCount > minSlowShare*floats.Sum(stage.classVisits)
+	hasSlowOutcomes := stage.hasLimitedStream || stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
 	for index := range q {
 		class, slack := &q[index], costs.slacks[index]
 		timeConstant := max(slack, rateSeconds)
