@@ -10,8 +10,8 @@ If the backlog still does not fit in the last of the disk, dispatchers drop the 
 **Failed attempts.** A last reserve of a sixteenth of the disk: on 1 GiB, one member still ran out, with 8,000 requests whose results were unexpectedly large.
 With a fifth, none did in three runs. Reserving the largest result for every request would refuse long backlogs of small ones on any disk.
 
-**Cost and limits.** `storage_full` comes earlier. Paused requests wait for expiry or a larger disk, and repeat the stages since their last checkpoint. The pause follows the
-leader's disk, so it can come too late for smaller disks of its followers, and dispatchers of an older build ignore it.
+**Cost and limits.** `storage_full` comes earlier. Paused requests wait for expiry or a larger disk, and repeat the stages since their last checkpoint.
+Dispatchers of an older build ignore the pause.
 
-**Tests.** `TestDiskIsFullWithoutRoomForTheResultsOfTheBacklog`, `TestDiskIsExhaustedOnlyIfTheBacklogIsKnownNotToFit`, `TestHostStartsNoRequestOfACellWhoseDiskIsExhausted`,
+**Tests.** `TestDiskIsFullWithoutRoomForTheResultsOfTheBacklog`, `TestDiskIsExhaustedEarlierIfTheBacklogIsKnownNotToFit`, `TestHostStartsNoRequestOfACellWhoseDiskIsExhausted`,
 `TestLeaderSendsRequestsAgainOnceTheDiskHasRoom`.

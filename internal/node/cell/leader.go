@@ -139,9 +139,9 @@ func (l *leader) finishPass() (wakeAt time.Duration) {
 	return min(wakeAt, l.now+evictionDelay)
 }
 
-// checkDiskSpace pauses the stages before the members run out of space. While a quorum has room, the leadership moves instead.
+// checkDiskSpace pauses the stages before a quorum of the members runs out of space.
 func (l *leader) checkDiskSpace() {
-	if isExhausted := l.node.ledger.IsDiskExhausted() && l.node.log.IsStorageFull(); l.core.SetDiskExhausted(isExhausted) && isExhausted {
+	if isExhausted := l.node.log.IsDiskExhausted(); l.core.SetDiskExhausted(isExhausted) && isExhausted {
 		l.node.logger.Warn("accepted requests wait until the disk has room for their results; enlarge it, or let outcomes expire",
 			"unfinished_requests", l.core.CountUnfinishedRequests())
 	}

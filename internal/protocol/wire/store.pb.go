@@ -239,7 +239,7 @@ func (x *LedgerState) GetOutputSizes() []*OutputSizes {
 	return nil
 }
 
-// OutputSizes sums the last checkpoints and the completions of a stream's recent successes.
+// OutputSizes sums the outputs and effects of a stream's recent requests.
 type OutputSizes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -457,12 +457,14 @@ func (x *OutcomeFeed) GetGaps() []*vireov1.FeedGap {
 type UnfinishedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Accept and Checkpoint, as they were logged.
-	Accept        []byte `protobuf:"bytes,1,opt,name=accept,proto3" json:"accept,omitempty"`
-	Checkpoint    []byte `protobuf:"bytes,2,opt,name=checkpoint,proto3,oneof" json:"checkpoint,omitempty"`
-	HasIntent     bool   `protobuf:"varint,3,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
-	IntentStep    uint32 `protobuf:"varint,4,opt,name=intent_step,json=intentStep,proto3" json:"intent_step,omitempty"`
-	Retry         *Retry `protobuf:"bytes,5,opt,name=retry,proto3" json:"retry,omitempty"`
-	IntentNonce   uint64 `protobuf:"fixed64,6,opt,name=intent_nonce,json=intentNonce,proto3" json:"intent_nonce,omitempty"`
+	Accept      []byte `protobuf:"bytes,1,opt,name=accept,proto3" json:"accept,omitempty"`
+	Checkpoint  []byte `protobuf:"bytes,2,opt,name=checkpoint,proto3,oneof" json:"checkpoint,omitempty"`
+	HasIntent   bool   `protobuf:"varint,3,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
+	IntentStep  uint32 `protobuf:"varint,4,opt,name=intent_step,json=intentStep,proto3" json:"intent_step,omitempty"`
+	Retry       *Retry `protobuf:"bytes,5,opt,name=retry,proto3" json:"retry,omitempty"`
+	IntentNonce uint64 `protobuf:"fixed64,6,opt,name=intent_nonce,json=intentNonce,proto3" json:"intent_nonce,omitempty"`
+	// The size of the effects of all its checkpoints.
+	EffectBytes   int64 `protobuf:"varint,7,opt,name=effect_bytes,json=effectBytes,proto3" json:"effect_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +537,13 @@ func (x *UnfinishedRequest) GetRetry() *Retry {
 func (x *UnfinishedRequest) GetIntentNonce() uint64 {
 	if x != nil {
 		return x.IntentNonce
+	}
+	return 0
+}
+
+func (x *UnfinishedRequest) GetEffectBytes() int64 {
+	if x != nil {
+		return x.EffectBytes
 	}
 	return 0
 }
@@ -1353,7 +1362,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\aexpired\x18\x04 \x01(\x04R\aexpired\x122\n" +
 	"\bexpiries\x18\x05 \x03(\v2\x16.vireo.wire.FeedExpiryR\bexpiries\x12$\n" +
 	"\x05sinks\x18\x06 \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12%\n" +
-	"\x04gaps\x18\a \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\"\xeb\x01\n" +
+	"\x04gaps\x18\a \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\"\x8e\x02\n" +
 	"\x11UnfinishedRequest\x12\x16\n" +
 	"\x06accept\x18\x01 \x01(\fR\x06accept\x12#\n" +
 	"\n" +
@@ -1364,7 +1373,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\vintent_step\x18\x04 \x01(\rR\n" +
 	"intentStep\x12'\n" +
 	"\x05retry\x18\x05 \x01(\v2\x11.vireo.wire.RetryR\x05retry\x12!\n" +
-	"\fintent_nonce\x18\x06 \x01(\x06R\vintentNonceB\r\n" +
+	"\fintent_nonce\x18\x06 \x01(\x06R\vintentNonce\x12!\n" +
+	"\feffect_bytes\x18\a \x01(\x03R\veffectBytesB\r\n" +
 	"\v_checkpoint\"F\n" +
 	"\n" +
 	"FeedExpiry\x12\x1d\n" +

@@ -532,6 +532,11 @@ func (m *UnfinishedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EffectBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EffectBytes))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IntentNonce != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IntentNonce))
@@ -1556,6 +1561,9 @@ func (m *UnfinishedRequest) SizeVT() (n int) {
 	}
 	if m.IntentNonce != 0 {
 		n += 9
+	}
+	if m.EffectBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EffectBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3224,6 +3232,25 @@ func (m *UnfinishedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IntentNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EffectBytes", wireType)
+			}
+			m.EffectBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EffectBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

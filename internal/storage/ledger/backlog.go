@@ -23,7 +23,7 @@ const (
 // streamBacklog predicts what the unfinished requests of a stream will write. Outputs may be far larger than payloads.
 type streamBacklog struct {
 	unfinishedCount int64
-	// sampleBytes is the sum of the outputs of sampleCount requests that succeeded recently.
+	// sampleBytes is the sum of the outputs of sampleCount recent requests.
 	sampleBytes, sampleCount int64
 }
 
@@ -56,17 +56,18 @@ func (b streamBacklogs) getBacklog(stream string) *streamBacklog {
 	return backlog
 }
 
-// recordCompletion takes no sample of a failure, which says nothing about the size of a result.
+// recordCompletion lets no failure lower the mean, since it says nothing about the size of a result.
 func (b *streamBacklog) recordCompletion(r *request, completion *wire.RawCompletion) {
 	b.unfinishedCount--
+	outputBytes := max(int64(len(r.checkpoint)), r.effectBytes) + int64(completion.SizeVT())
 	// A failure has no result, so its error is the first field.
-	if firstField, _, _ := protowire.ConsumeTag(completion.Outcome); firstField == outcomeErrorField {
+	if firstField, _, _ := protowire.ConsumeTag(completion.Outcome); firstField == outcomeErrorField && outputBytes*b.sampleCount <= b.sampleBytes {
 		return
 	}
 	if b.sampleCount >= maxOutputSampleCount {
 		b.sampleBytes, b.sampleCount = b.sampleBytes/2, b.sampleCount/2
 	}
-	b.sampleBytes += int64(len(r.checkpoint) + completion.SizeVT())
+	b.sampleBytes += outputBytes
 	b.sampleCount++
 }
 

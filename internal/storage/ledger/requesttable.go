@@ -23,6 +23,8 @@ type request struct {
 	intent             intent
 	// checkpointStep is the checkpoint's, or 0.
 	checkpointStep uint32
+	// effectBytes is the size of the effects of all checkpoints.
+	effectBytes int64
 
 	// These are derived from accept while it is in the CPU cache.
 	stream, key string
@@ -42,6 +44,7 @@ type intent struct {
 
 func (r *request) save(saved *wire.UnfinishedRequest) {
 	saved.Accept, saved.Checkpoint, saved.Retry = r.accept, r.checkpoint, r.retry
+	saved.EffectBytes = r.effectBytes
 	saved.HasIntent, saved.IntentStep, saved.IntentNonce = r.intent.isOpen, r.intent.step, r.intent.nonce
 }
 

@@ -56,7 +56,8 @@ func (e *engine) checkFreeSpace() {
 	if usage, err := e.options.FS.GetDiskUsage(e.directory); err == nil {
 		stored := e.progress.stored.Load()
 		e.progress.isDiskFull.Store(usage.AvailBytes < min(usage.TotalBytes/10, maxReservedBytes)+stored.backlogBytes+stored.guessedBytes)
-		e.progress.isDiskExhausted.Store(usage.AvailBytes < min(usage.TotalBytes/5, maxLastReserveBytes, stored.backlogBytes))
+		floorBytes := min(usage.TotalBytes/12, maxLastReserveBytes/4) // in case backlogBytes is too low
+		e.progress.isDiskExhausted.Store(usage.AvailBytes < max(min(usage.TotalBytes/5, maxLastReserveBytes, stored.backlogBytes), floorBytes))
 	}
 	if e.options.MemoryLimitBytes == 0 {
 		return

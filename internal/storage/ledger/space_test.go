@@ -70,7 +70,7 @@ func TestDiskIsFullWithoutRoomForTheResultsOfTheBacklog(t *testing.T) {
 	expectFull(true, "failures do not lower the expected size")
 }
 
-func TestDiskIsExhaustedOnlyIfTheBacklogIsKnownNotToFit(t *testing.T) {
+func TestDiskIsExhaustedEarlierIfTheBacklogIsKnownNotToFit(t *testing.T) {
 	disk := diskUsageFS{vfs.NewMem(), &atomic.Uint64{}}
 	f := newFixture(t, testDirectory, Options{FS: disk, Synchronous: true})
 	isExhaustedAt := func(availableBytes uint64) bool {
@@ -79,8 +79,28 @@ func TestDiskIsExhaustedOnlyIfTheBacklogIsKnownNotToFit(t *testing.T) {
 		return f.IsDiskExhausted()
 	}
 	f.acceptBacklog("long", 10_000)
-	require.False(t, isExhaustedAt(10_000_000), "no request has run yet")
+	require.False(t, isExhaustedAt(maxLastReserveBytes/4), "no request has run yet")
+	require.True(t, isExhaustedAt(10_000_000), "whatever the estimate")
 	f.finish("long", strings.Repeat("x", 100_000), "sample")
 	require.True(t, isExhaustedAt(maxLastReserveBytes-1))
 	require.False(t, isExhaustedAt(maxLastReserveBytes))
+}
+
+func TestEffectsOfEarlierCheckpointsAndOfFailuresAreReserved(t *testing.T) {
+	for _, failure := range []*pb.Error{nil, {Code: pb.CodeStageError}} {
+		disk := diskUsageFS{vfs.NewMem(), &atomic.Uint64{}}
+		disk.availableBytes.Store(maxReservedBytes + 20_000_000)
+		f := newFixture(t, testDirectory, Options{FS: disk, Synchronous: true})
+		f.finish("long", "result", "sample")
+		id := f.acceptBacklog("long", 1000)[0]
+		f.commit(&wire.LogEntry{Checkpoints: []*wire.Checkpoint{
+			{Id: id, Step: 1, Effects: []*wire.StageEffect{{Data: make([]byte, 100_000)}}}, {Id: id, Step: 2},
+		}})
+		require.NoError(t, f.Flush())
+		f.restart()
+		require.False(t, f.IsStorageFull())
+		f.commit(&wire.LogEntry{Completions: []*wire.Completion{{Id: id, Outcome: &wire.PackedOutcome{Error: failure}}}})
+		f.engine.checkFreeSpace()
+		require.True(t, f.IsStorageFull(), failure)
+	}
 }

@@ -78,6 +78,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 		if r := s.addRequest(&accept); r != nil {
 			s.unfinishedBytes += len(logged.Checkpoint)
 			r.checkpoint, r.checkpointStep, r.retry = logged.Checkpoint, checkpoint.message.Step, logged.Retry
+			r.effectBytes = logged.EffectBytes
 			r.intent = intent{logged.HasIntent, logged.IntentStep, logged.IntentNonce}
 		}
 	}
@@ -186,6 +187,9 @@ func (s *state) applyCheckpoint(checkpoint *decodedCheckpoint, out *output) {
 		return
 	}
 	s.emitEffects(&checkpoint.id, r, checkpoint.effects, out)
+	for index := range checkpoint.effects {
+		r.effectBytes += int64(len(checkpoint.effects[index].Data))
+	}
 	s.unfinishedBytes += len(checkpoint.data) - len(r.checkpoint)
 	r.checkpoint, r.checkpointStep, ref.page.age = checkpoint.data, checkpoint.message.Step, 0
 	r.intent = intent{}

@@ -54,6 +54,8 @@ type Options struct {
 	// CountClients, if set, returns the number of gateways that are connected to the
 	// node. It must not block.
 	CountClients func() int
+	// IsDiskExhausted, if set, reports whether the disk has no room even for the accepted work. It must not block.
+	IsDiskExhausted func() bool
 	// FS holds Directory and the state machine's snapshots; nil is the disk.
 	FS vfs.FS
 	// Limits bounds the log's memory and disk space; zero selects the defaults.
@@ -67,10 +69,11 @@ type Node struct {
 	witness *witnessFile
 	stalls  stall.Monitor
 	steal   stall.StealMonitor
-	// isStorageFull is the replica's answer at the last tick.
-	isStorageFull atomic.Bool
-	peers         *peerLinks
-	lanes         [replica.LaneCount]chan replica.Task
+	// isStorageFull and isDiskExhausted are the replica's answers at the last tick.
+	isStorageFull   atomic.Bool
+	isDiskExhausted atomic.Bool
+	peers           *peerLinks
+	lanes           [replica.LaneCount]chan replica.Task
 	// lifetime ends when the node stops or fails.
 	lifetime   context.Context // methods outside Run must see the node stop
 	stop       context.CancelCauseFunc
@@ -258,6 +261,7 @@ func (n *Node) runTicker() {
 			r.SetHealth(health)
 			r.Tick(storedIndex)
 			n.isStorageFull.Store(r.IsStorageFull())
+			n.isDiskExhausted.Store(r.IsDiskExhausted())
 			contacts = r.ListContacts()
 		})
 		n.peers.setContacts(contacts)
@@ -269,6 +273,7 @@ func (n *Node) measureHealth(roundTrips map[string]time.Duration) replica.Health
 		IsStorageFull: n.options.StateMachine.IsStorageFull(),
 		StallRatio:    n.stalls.GetRatio(), StealRatio: n.steal.GetRatio(), RoundTrips: roundTrips,
 	}
+	health.IsDiskExhausted = n.options.IsDiskExhausted != nil && n.options.IsDiskExhausted()
 	if n.options.CountClients != nil {
 		health.ClientCount = n.options.CountClients()
 	}

@@ -106,6 +106,9 @@ func (n *Node) ConfirmDisk() { n.withReplica((*replica.Replica).ConfirmDisk) }
 // IsStorageFull reports whether this node leads, and no quorum has room for new work.
 func (n *Node) IsStorageFull() bool { return n.isStorageFull.Load() }
 
+// IsDiskExhausted reports whether this node leads, and no quorum has room for the accepted work.
+func (n *Node) IsDiskExhausted() bool { return n.isDiskExhausted.Load() }
+
 // Status returns this node's view of the cell.
 func (n *Node) Status() Status {
 	n.mutex.Lock()

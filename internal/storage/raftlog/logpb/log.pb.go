@@ -896,8 +896,10 @@ type Health struct {
 	StealRatio float32 `protobuf:"fixed32,5,opt,name=steal_ratio,json=stealRatio,proto3" json:"steal_ratio,omitempty"`
 	// The round trip to the nearest quorum, or 0 if it is unknown.
 	QuorumRoundTripMs float32 `protobuf:"fixed32,6,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorum_round_trip_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The disk has no room even for the accepted work.
+	IsDiskExhausted bool `protobuf:"varint,7,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
@@ -970,6 +972,13 @@ func (x *Health) GetQuorumRoundTripMs() float32 {
 		return x.QuorumRoundTripMs
 	}
 	return 0
+}
+
+func (x *Health) GetIsDiskExhausted() bool {
+	if x != nil {
+		return x.IsDiskExhausted
+	}
+	return false
 }
 
 // Report is the only message of the recovery protocol. A node without a leader
@@ -1455,7 +1464,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\fis_successor\x18\x0f \x01(\bR\visSuccessor\x12\x1f\n" +
 	"\vis_prepared\x18\x10 \x01(\bR\n" +
 	"isPrepared\x12#\n" +
-	"\ris_compressed\x18\x11 \x01(\bR\fisCompressed\"\xe9\x01\n" +
+	"\ris_compressed\x18\x11 \x01(\bR\fisCompressed\"\x95\x02\n" +
 	"\x06Health\x12!\n" +
 	"\fuptime_ticks\x18\x01 \x01(\x03R\vuptimeTicks\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12&\n" +
@@ -1464,7 +1473,8 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"stallRatio\x12\x1f\n" +
 	"\vsteal_ratio\x18\x05 \x01(\x02R\n" +
 	"stealRatio\x12/\n" +
-	"\x14quorum_round_trip_ms\x18\x06 \x01(\x02R\x11quorumRoundTripMs\"\x91\x03\n" +
+	"\x14quorum_round_trip_ms\x18\x06 \x01(\x02R\x11quorumRoundTripMs\x12*\n" +
+	"\x11is_disk_exhausted\x18\a \x01(\bR\x0fisDiskExhausted\"\x91\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1f\n" +

@@ -16,8 +16,8 @@ const inferiorTicks = 30
 // Health is what a node measures about itself.
 type Health struct {
 	// ClientCount is the number of gateways that are connected to the node.
-	ClientCount   int
-	IsStorageFull bool
+	ClientCount                    int
+	IsStorageFull, IsDiskExhausted bool
 	// StallRatio and StealRatio are described in logpb.Health.
 	StallRatio, StealRatio float64
 	// RoundTrips has the recent round trip to each member that answers, by name.
@@ -42,7 +42,7 @@ func (r *Replica) SetHealth(measured Health) {
 func (r *Replica) encodeMeasurements() *logpb.Health {
 	measured := &r.health.measured
 	return &logpb.Health{
-		UptimeTicks: r.ticks, ClientCount: uint32(measured.ClientCount), IsStorageFull: measured.IsStorageFull,
+		UptimeTicks: r.ticks, ClientCount: uint32(measured.ClientCount), IsStorageFull: measured.IsStorageFull, IsDiskExhausted: measured.IsDiskExhausted,
 		StallRatio: float32(measured.StallRatio), StealRatio: float32(measured.StealRatio),
 		QuorumRoundTripMs: float32(r.computeQuorumRoundTrip()) / float32(time.Millisecond),
 	}
@@ -113,6 +113,15 @@ func (r *Replica) listBetterSuccessors() []uint64 {
 // IsStorageFull reports whether this node leads, and full storage leaves no quorum of
 // active voters with room. A minority that fills up stops, and the others carry on.
 func (r *Replica) IsStorageFull() bool {
+	return r.lacksQuorumWithRoom(r.health.measured.IsStorageFull, (*logpb.Health).GetIsStorageFull)
+}
+
+// IsDiskExhausted is like IsStorageFull, for room to finish the accepted work.
+func (r *Replica) IsDiskExhausted() bool {
+	return r.lacksQuorumWithRoom(r.health.measured.IsDiskExhausted, (*logpb.Health).GetIsDiskExhausted)
+}
+
+func (r *Replica) lacksQuorumWithRoom(isLeaderFull bool, isFollowerFull func(*logpb.Health) bool) bool {
 	if r.leadership == nil {
 		return false
 	}
@@ -122,10 +131,10 @@ func (r *Replica) IsStorageFull() bool {
 			continue
 		}
 		voterCount++
-		isFull := r.health.measured.IsStorageFull
+		isFull := isLeaderFull
 		if member.VoterId != r.id {
 			follower := r.leadership.followers[member.VoterId]
-			isFull = follower != nil && follower.health.GetIsStorageFull()
+			isFull = follower != nil && isFollowerFull(follower.health)
 		}
 		if isFull {
 			fullCount++
