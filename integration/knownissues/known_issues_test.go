@@ -23,7 +23,7 @@ const (
 
 var isEnabled = flag.Bool("known-issues", false, "run the scripts of the open bugs, which need root and the programs that .ci/run installs")
 
-// Each line of expected_failures.txt has a bug's ID, its script, and "race" if timing decides whether the bug shows.
+// Each line of expected_failures.txt has a bug's ID, its script, the script's options, and "race" if timing decides whether the bug shows.
 func TestOpenBugsFailAsExpected(t *testing.T) {
 	if !*isEnabled {
 		t.Skip("runs in .ci/run known_issues")
@@ -34,7 +34,8 @@ func TestOpenBugsFailAsExpected(t *testing.T) {
 		fields := strings.Fields(line)
 		t.Run(fields[0], func(t *testing.T) {
 			t.Parallel()
-			if !runScript(t, fields[1]) && !slices.Contains(fields, "race") {
+			options := slices.DeleteFunc(slices.Clone(fields[2:]), func(field string) bool { return field == "race" })
+			if !runScript(t, fields[1], options) && !slices.Contains(fields, "race") {
 				t.Errorf("%s passes: remove it from expected_failures.txt and from the README's known issues", fields[1])
 			}
 		})
@@ -42,11 +43,12 @@ func TestOpenBugsFailAsExpected(t *testing.T) {
 }
 
 // runScript returns the script's first verdict. It repeats only a run that ended before its assertion.
-func runScript(t *testing.T, name string) (hasBug bool) {
+func runScript(t *testing.T, name string, options []string) (hasBug bool) {
 	path, err := filepath.Abs(filepath.Join("testdata", "bugs", name))
 	require.NoError(t, err)
 	for range maxSetupAttempts {
-		command := exec.CommandContext(t.Context(), "unshare", "--net", "sh", "-c", `ip link set lo up && exec timeout 600 python3 "$0"`, path)
+		command := exec.CommandContext(t.Context(), "unshare", "--net", "sh", "-c", `ip link set lo up && exec timeout 600 python3 "$0" "$@"`, path)
+		command.Args = append(command.Args, options...)
 		command.Dir = "../.."
 		command.Env = append(command.Environ(), "VIREO="+clustertest.BuildBinary(t), "PYTHONDONTWRITEBYTECODE=1", "AWS_EC2_METADATA_DISABLED=true")
 		var stderr strings.Builder
