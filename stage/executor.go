@@ -117,7 +117,7 @@ func (e *executor) failExpiredItems(batch *wire.Batch, encoded *wire.BatchResult
 		if !batch.HasExpired(item, elapsed) {
 			return false
 		}
-		e.encodeResult(encoded, item, member, &Result{Err: fmt.Errorf("stage %q: %w", e.members[member].name, errDeadlinePassed)})
+		encodeError(encoded, item, wire.ItemStatus_ITEM_STATUS_FAILED, fmt.Sprintf("stage %q: %v", e.members[member].name, errDeadlinePassed))
 		encoded.ExpiredItems = append(encoded.ExpiredItems, uint32(item))
 		return true
 	})

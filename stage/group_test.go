@@ -155,6 +155,7 @@ func TestExpiredItemEntersNoFurtherMember(t *testing.T) {
 	require.Equal(t, "abc", string(result.Outputs[0]))
 	require.Equal(t, pb.CodeDeadlineExceeded, result.GetItemError(1).GetCode())
 	require.Equal(t, ":a", string(slices.Concat(result.Effects[3:]...)))
+	require.Equal(t, 1, result.GetEnteredCount(1))
 }
 
 func TestOutputLimitAppliesBetweenMembers(t *testing.T) {

@@ -83,6 +83,7 @@ func TestTimeoutOrServiceErrorAffectsOnlyItsOwnItem(t *testing.T) {
 		return append(make([]Result, len(items)-1), Result{Err: InDoubt(errors.New("lost"))}), nil
 	})
 	refuseAll := PerItem(1, func(context.Context, Item) Result { return Result{Err: errors.Join(ErrNotStarted, ErrUnavailable)} })
+	declineAll := PerItem(1, func(context.Context, Item) Result { return Result{Err: ErrNotStarted} })
 	for name, test := range map[string]struct {
 		handlers []Handler
 		payloads string
@@ -96,6 +97,7 @@ func TestTimeoutOrServiceErrorAffectsOnlyItsOwnItem(t *testing.T) {
 			batchOutcome{"in_doubt succeeded succeeded", stageTimeout, nil}},
 		"group":                    {[]Handler{perItem[0], perItem[0]}, "ok wait", batchOutcome{"unstarted in_doubt", stageTimeout, nil}},
 		"later member is down":     {[]Handler{doubtLast, refuseAll}, "ok lost", batchOutcome{"unstarted in_doubt", 0, ErrUnavailable}},
+		"later member declines":    {[]Handler{doubtLast, declineAll}, "ok lost", batchOutcome{"unstarted in_doubt", 0, nil}},
 		"timeout before the start": {perItem, "ok connect", batchOutcome{"succeeded unstarted", stageTimeout, nil}},
 		"delay without a start":    {perItem, "postpone:2s", batchOutcome{"unstarted", 2 * time.Second, nil}},
 		"interrupted batch":        {interrupted, "ok ok", batchOutcome{"in_doubt in_doubt", stageTimeout, ErrBatchTimeout}},

@@ -234,6 +234,9 @@ func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *i
 		next.Failure = result.GetItemError(index)
 	}
 	next.Advance(result, index, timing, stage.isTransactional)
+	if next.Failure.GetCode() == pb.CodeDeadlineExceeded && len(next.Route) > 0 {
+		next.Timings = wire.SetTiming(next.Timings, next.Route[0], &pb.StageTiming{Attempts: 1}) // the member that it did not enter
+	}
 	next.Route, next.Step = next.Route[skippedCount:], next.Step+uint32(skippedCount)
 	next.Kind = d.findDestination(stage.pool.unitIndex, next.Route).kind
 	if next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL {

@@ -83,3 +83,14 @@ func TestGroupLearnsWhenAnItemFailsLate(t *testing.T) {
 		require.Equal(t, failLate, d.batches[0].HasExpired(0, time.Second+time.Millisecond))
 	}
 }
+
+func TestMemberThatAnExpiredItemDidNotEnterHasNoBatchSize(t *testing.T) {
+	completion := startGroupDispatcher(t, 0, true).completeGroup(func(result *wire.BatchResult) {
+		result.Statuses[0], result.EnteredStages[0], result.ExpiredItems = wire.ItemStatus_ITEM_STATUS_FAILED, 1, []uint32{0}
+	})
+	require.Equal(t, pb.CodeDeadlineExceeded, completion.Failure.GetCode())
+	timings := (&wire.PackedOutcome{Timings: completion.Timings}).Unpack().Stages
+	require.Len(t, timings, 2)
+	require.EqualValues(t, 1, timings[0].BatchSize)
+	require.True(t, proto.Equal(&pb.StageTiming{Attempts: 1}, timings[1]), "as without a group")
+}

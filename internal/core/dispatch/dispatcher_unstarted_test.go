@@ -131,3 +131,41 @@ func TestDeclinedItemsSuspendAnAtMostOnceWorkerForASecondAtMost(t *testing.T) {
 		d.batches = nil
 	}
 }
+
+func TestNeighboursOfADeclinedDocumentUseNoAttempt(t *testing.T) {
+	const requestCount, declinedSequence = 400, 300
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Stages[0].MaxAttempts, chain.Stages[0].MaxBatch = 1, 256
+	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	for sequence := range uint64(requestCount) {
+		work := &wire.Item{Sequence: sequence, Route: []uint32{0}}
+		if sequence == declinedSequence {
+			work.Input = []byte("declined")
+		}
+		d.receive(d.now, 0, []*wire.Item{work})
+	}
+	var declinedSizes []int
+	for ; d.stages[0].items.Len() > 0; d.runWithProbes(10 * time.Millisecond) {
+		require.Less(t, d.now, time.Minute)
+		for _, sent := range d.batches {
+			result := wire.NewBatchResult(len(sent.Inputs))
+			result.Epoch, result.Id, result.RunUs = 1, sent.Id, 10_000
+			if result.IsDeclined = len(slices.Concat(sent.Inputs...)) > 0; result.IsDeclined {
+				result.Statuses = slices.Repeat([]wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_UNSTARTED}, len(sent.Inputs))
+				declinedSizes = append(declinedSizes, len(sent.Inputs))
+			}
+			d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{Result: result})
+		}
+		d.batches = nil
+	}
+	require.Greater(t, declinedSizes[0], 8)
+	var failedSequences []uint64
+	for _, report := range d.reports {
+		require.Equal(t, wire.ItemKind_ITEM_KIND_COMPLETION, report.Kind)
+		if report.Failure != nil {
+			failedSequences = append(failedSequences, report.Sequence)
+		}
+	}
+	require.Equal(t, []uint64{declinedSequence}, failedSequences, "sizes of the declined batches: %v", declinedSizes)
+	require.Len(t, d.reports, requestCount)
+}

@@ -8,7 +8,7 @@ import (
 
 const (
 	// isolationSplitBits divides the batch size by 8 for each batch of a request
-	// that was lost or overdue: 64 requests, then 8, then 1.
+	// that was lost, overdue or declined: 64 requests, then 8, then 1.
 	isolationSplitBits = 3
 	// Without a healthy worker, a request is retried on another once per 1/retryDelayDivisor
 	// of the time that it had left, within the limits of a worker's backoff.
@@ -127,7 +127,7 @@ func (h *isolationHeap) fillBatch(now time.Duration, builder *BatchBuilder) {
 	stage := builder.worker.pool.stage
 	for h.dropStale() {
 		entry := (*h)[0]
-		splits := entry.request.LostAttempts + int(entry.request.hedgeCount)
+		splits := entry.request.LostAttempts + int(entry.request.hedgeCount+entry.request.declinedCount)
 		builder.LimitCount(max(stage.maxBatch>>(isolationSplitBits*splits), 1))
 		if !builder.HasRoomFor(entry.request) || now < builder.worker.pool.computeStartTime(&entry) {
 			return

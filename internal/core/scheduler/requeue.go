@@ -13,10 +13,10 @@ func (s *Stage) Requeue(now time.Duration, request *Request) {
 }
 
 // Decline is Requeue for an item of a batch in which a ready handler started none. The worker or the request may be the
-// cause, so the request is isolated. If that keeps recurring, Decline ends the visit and returns false.
+// cause, so the request is isolated. If that keeps recurring until it runs alone, Decline ends the visit and returns false.
 func (s *Stage) Decline(now time.Duration, request *Request) (isRequeued bool) {
 	request.declinedCount++
-	if request.declinedCount < maxDeclinedCount || request.liveAttempts > 0 {
+	if request.declinedCount < maxDeclinedCount || request.liveAttempts > 0 || len(request.lastWorker.failures.batch.Items) > 1 {
 		s.Requeue(now, request)
 		return true
 	}
