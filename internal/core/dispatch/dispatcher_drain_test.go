@@ -35,3 +35,26 @@ func TestStoppingHostWithoutALeaderWaitsForItsAtMostOnceBatch(t *testing.T) {
 	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
 	require.NotNil(t, d.findReport(wire.ItemKind_ITEM_KIND_COMPLETION))
 }
+
+func TestShortSilenceOfAWorkerCausesNoCopyOfARequestWithAFailedAttempt(t *testing.T) {
+	for name, test := range map[string]struct {
+		injectFault func(*testDispatcher)
+		duration    time.Duration
+	}{
+		"the host stops":         {func(d *testDispatcher) { d.Leave(d.now) }, 3 * time.Second},
+		"another shard is ahead": {func(d *testDispatcher) { d.receiveProbe(&wire.Probe{Roster: newTestRoster("y")}) }, 550 * time.Millisecond},
+	} {
+		for failedAttempts := range uint32(2) {
+			const peerLink LinkID = 9
+			d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a", ReportsProgress: true})
+			d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Retry: &wire.Retry{FailedAttempts: failedAttempts}}})
+			d.AddPeerLink(peerLink, "y")
+			d.receiveProbe(&wire.Probe{Roster: newTestRoster("x", "y")})
+			d.runFor(10 * time.Millisecond)
+			for test.injectFault(d); d.now < test.duration; d.runWithProbes(time.Millisecond) {
+				d.HandleMessage(d.now, peerLink, &wire.DispatchMessage{Answer: &wire.HostLoad{}})
+			}
+			require.Equal(t, failedAttempts == 0, d.findReport(wire.ItemKind_ITEM_KIND_WORK) != nil, name)
+		}
+	}
+}

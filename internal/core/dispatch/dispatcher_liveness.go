@@ -74,8 +74,10 @@ func (d *Dispatcher) isCutOffFromWorkers(pool *workerPool) bool {
 	return pool != nil && !d.reachesWorkers(pool) && d.router.shards.IsOutranked(pool.stageID)
 }
 
-// evacuateStage passes on the queued items, and copies of those in a batch if they may run twice.
+// evacuateStage passes on the queued items, and copies of those in a batch if they may run twice. Copies count their attempts
+// separately, so a request with a failed attempt waits until the other shards would have found a paused worker silent too.
 func (d *Dispatcher) evacuateStage(now time.Duration, stage *hostedStage) {
+	stage.cutOffAt = min(stage.cutOffAt, now)
 	if stage.scheduler.HasQueued() {
 		d.passOnQueue(now, stage)
 	}
@@ -83,7 +85,7 @@ func (d *Dispatcher) evacuateStage(now time.Duration, stage *hostedStage) {
 		return
 	}
 	for visit := range stage.items.All() {
-		if !visit.isCopied {
+		if !visit.isCopied && (visit.scheduled.FailedAttempts == 0 || now-stage.cutOffAt >= 2*workerPingInterval) {
 			visit.isCopied = true
 			d.router.add(now, stage.pool.stageID, copyVisit(visit))
 		}

@@ -42,6 +42,8 @@ type hostedStage struct {
 	canaryMovableAt time.Duration
 	// handoverAt is when a shard that is not active passes its queue on, or Never.
 	handoverAt time.Duration
+	// cutOffAt is the time since which isCutOffFromWorkers has held, or Never.
+	cutOffAt time.Duration
 	// usedAt is when the stage last had items or workers, or was active.
 	usedAt time.Duration
 	// isTransactional has an element for each stage of the unit.
@@ -107,7 +109,7 @@ func (d *Dispatcher) openStage(now time.Duration, pool *workerPool) *hostedStage
 		return pool.stage
 	}
 	stage := &hostedStage{
-		pool: pool, usedAt: now, claimAt: now, canaryMovableAt: now, handoverAt: Never,
+		pool: pool, usedAt: now, claimAt: now, canaryMovableAt: now, handoverAt: Never, cutOffAt: Never,
 		scheduler: scheduler.NewStage(d.table.Fused, pool.unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
 	for _, member := range d.table.ListMembers(pool.unitIndex) {
@@ -244,6 +246,8 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 	}
 	if d.isCutOffFromWorkers(stage.pool) {
 		d.evacuateStage(now, stage)
+	} else {
+		stage.cutOffAt = Never
 	}
 	wakeAt = min(wakeAt, d.handOverQueue(now, stage))
 	return min(wakeAt, d.claimWorkers(now, stage), d.pingWorkers(now, stage))
@@ -297,6 +301,7 @@ func (d *Dispatcher) passOnQueue(now time.Duration, stage *hostedStage) {
 	}
 }
 
+// passOnBatches leaves a request with a failed attempt to the timeout of the link or the batch, since its copy would not count the running one.
 func (d *Dispatcher) passOnBatches(now time.Duration, stage *hostedStage, worker *workerLink) {
 	for _, session := range worker.sessions {
 		if session.stage != stage {
@@ -304,7 +309,9 @@ func (d *Dispatcher) passOnBatches(now time.Duration, stage *hostedStage, worker
 		}
 		for _, open := range session.batches {
 			for index := range open.scheduled.Items {
-				d.passOn(now, stage, getItem(open.scheduled.Items[index].Request))
+				if visit := getItem(open.scheduled.Items[index].Request); visit.scheduled.FailedAttempts == 0 {
+					d.passOn(now, stage, visit)
+				}
 			}
 		}
 	}

@@ -23,6 +23,9 @@ const (
 	// be sent again, so a paused host gets intentLossDelay to deliver its result.
 	lossDelay       = 40 * time.Millisecond
 	intentLossDelay = 2 * time.Second
+	// Copies count their attempts separately. So a request with a failed attempt waits up to
+	// retriedLossDelay, the timeout of a link, for a host that had no part in the inventories.
+	retriedLossDelay = 5 * time.Second
 	// Each postponement doubles lossDelay, up to 10 s, so that an outage of the object store does not keep the workers busy.
 	maxPostponedCount = 8
 	// The first inventory after a loss still lists what workers are about to forward to the lost host.
@@ -103,6 +106,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 	if l.inventory.quickRoundCount > 0 {
 		l.inventory.startAt, l.inventory.quickRoundCount = now+lossDelay, l.inventory.quickRoundCount-1
 	}
+	lacksAnswer := slices.ContainsFunc(l.hosts, func(h *host) bool { return h.answeredRound != l.inventory.round })
 	var lost []*Request
 	for r := range l.requests.All() {
 		if r.state != stateDispatched || r.seenRound == l.inventory.round {
@@ -112,10 +116,14 @@ func (l *Leader) finishInventory(now time.Duration) {
 			continue // a host would drop it again
 		}
 		delay := lossDelay
-		if r.HasIntent {
+		switch {
+		case r.HasIntent:
 			delay = l.computeIntentLossDelay(r)
-		} else if r.isPostponed && !r.isCancelled && !l.mustFailLate(now, r) {
+		case r.isCancelled || l.mustFailLate(now, r):
+		case r.isPostponed:
 			delay <<= r.postponedCount
+		case r.Retry.GetFailedAttempts() > 0 && (lacksAnswer || r.seenRound == 0): // its host may not have greeted this leader yet
+			delay = retriedLossDelay
 		}
 		if r.missingAt = min(r.missingAt, now); now >= r.missingAt+delay {
 			lost = append(lost, r)

@@ -33,3 +33,29 @@ func TestOnlyPostponementsDelayAResend(t *testing.T) {
 	countResends(11 * time.Second)
 	require.Equal(t, 20, countResends(20*time.Second), "a loss after the outage")
 }
+
+func TestRequestWithAFailedAttemptOutlastsAStallOfAHost(t *testing.T) {
+	silenceHost := func(l *testLeader) { l.scripted["x"].isSilent = true }
+	for name, test := range map[string]struct {
+		wasListed      bool
+		failedAttempts uint32
+		injectFault    func(*testLeader)
+		isDelayed      bool
+	}{
+		"a silent host":                 {true, 1, silenceHost, true},
+		"a host that may yet greet":     {false, 1, func(*testLeader) {}, true},
+		"a host that has exited":        {true, 1, func(l *testLeader) { l.CloseLink(l.now, l.scripted["x"].link) }, false},
+		"a request that has not failed": {false, 0, silenceHost, false},
+	} {
+		l := startLeader("x", "y")
+		l.Recover(l.now, &Request{Route: []uint32{0}, LoggedState: LoggedState{Retry: &wire.Retry{LostAttempts: 1, FailedAttempts: test.failedAttempts}}})
+		if l.runFor(idleProbeInterval); test.wasListed {
+			l.markHeld(RequestID{}, 0)
+		}
+		test.injectFault(l)
+		l.runWithEmptyInventories(3 * time.Second)
+		require.Equal(t, test.isDelayed, l.CountResentRequests() == 0, name)
+		l.runWithEmptyInventories(3 * time.Second)
+		require.NotZero(t, l.CountResentRequests(), name)
+	}
+}
