@@ -19,23 +19,16 @@ import (
 	"example.com/vireo/stage"
 )
 
-const (
-	testTimeout = 20 * time.Second
-	// largeResultTimeout replaces testTimeout for a result of about 50 MB. The race detector needs several seconds
-	// of CPU time to track the copies of one, and a busy machine may give a test a fraction of a core.
-	largeResultTimeout = 4 * time.Minute
-)
+const testTimeout = 20 * time.Second
 
 // fixture is one replica, connected to two members that the test scripts.
 type fixture struct {
 	*testing.T
 	cell  *stubcell.Cell
 	links [2]*transport.Link
-	// watchdogs close the links of a test that hangs.
-	watchdogs [2]*time.Timer
-	drain     context.CancelFunc
-	exit      chan error
-	state     atomic.Value
+	drain context.CancelFunc
+	exit  chan error
+	state atomic.Value
 	// report is that of the last batch.
 	report atomic.Pointer[stage.BatchReport]
 }
@@ -81,14 +74,14 @@ func (f *fixture) acceptLink(member int) {
 	}
 	watchdog := time.AfterFunc(testTimeout, func() { _ = link.Close() })
 	f.Cleanup(func() { watchdog.Stop(); _ = link.Close() })
-	f.links[member], f.watchdogs[member] = link, watchdog
+	f.links[member] = link
 }
 
 // runLargeBatch returns the result of a batch of itemCount empty payloads.
 func (f *fixture) runLargeBatch(itemCount int) *wire.BatchResult {
 	f.Helper()
-	for _, watchdog := range f.watchdogs {
-		watchdog.Reset(largeResultTimeout)
+	if testing.Short() {
+		f.Skip("the race detector stalls the process for seconds on a result of 50 MB, which fails the links of all tests")
 	}
 	f.send(0, newBatch(1, 1, make([]string, itemCount)...))
 	return f.expectResult(0, 1)
@@ -319,10 +312,11 @@ func TestDrainEndsWhenTheDispatcherIsLost(t *testing.T) {
 	require.NoError(t, <-f.exit)
 }
 
+// It does not run in parallel, because a worker reports no timeout if other tests stall its process meanwhile.
 func TestBatchTimeoutEndsRunWhileTheHandlerHangs(t *testing.T) {
 	h := newGatedHandler()
 	defer close(h.released)
-	f := startReplica(t, h)
+	f := startFixture(t, nil, map[string]stage.Handler{"scan": h})
 	message := newBatch(1, 1, "hangs")
 	message.Batch.TimeoutUs, message.Batch.NeedsStartReport = 20_000, true
 	f.send(0, &wire.ToWorker{IsPing: true})
