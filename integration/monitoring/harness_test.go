@@ -2,7 +2,6 @@ package monitoring
 
 import (
 	"bytes"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,13 +28,6 @@ func startCluster(t *testing.T, cellCount int) (*localcluster.Cluster, *client.C
 	require.NoError(t, err)
 	t.Cleanup(sdk.Close)
 	return cluster, sdk
-}
-
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 // startProgram runs executable until the test ends, with configuration in the file that configFlag names.

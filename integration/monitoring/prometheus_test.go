@@ -28,6 +28,9 @@ rule_files: [%q]
 scrape_configs: [{job_name: vireo, authorization: {credentials: %q}, static_configs: [{targets: [%s]}]}]
 `
 
+// totalsAreCurrentQuery holds once the leaders' samples of each second include every outcome.
+const totalsAreCurrentQuery = `sum(vireo_request_duration_seconds_count) == sum(vireo_outcomes_total{outcome!="failed"})`
+
 func startPrometheus(t *testing.T, executable string, cluster *localcluster.Cluster) prometheusv1.API {
 	var targets []string
 	for _, node := range cluster.ListNodes(localcluster.RoleLog, localcluster.RoleGateway) {
@@ -35,7 +38,7 @@ func startPrometheus(t *testing.T, executable string, cluster *localcluster.Clus
 	}
 	rulePath, err := filepath.Abs("../../deploy/alerts.yml")
 	require.NoError(t, err)
-	address := findFreeAddress(t)
+	address := clustertest.ReserveAddress(t)
 	startProgram(t, executable, "--config.file", fmt.Sprintf(prometheusConfiguration, rulePath, string(cluster.ServiceToken), strings.Join(targets, ", ")),
 		"--web.listen-address="+address, "--storage.tsdb.path=data")
 	connection, err := api.NewClient(api.Config{Address: "http://" + address})
@@ -74,13 +77,16 @@ func TestDashboardQueriesAndAlertsWorkInPrometheus(t *testing.T) {
 	const cellCount = 2
 	cluster, sdk := startCluster(t, cellCount)
 	prometheus := startPrometheus(t, executable, cluster)
+	hasResult := func(query string) bool {
+		result, _, _, _ := prometheus.Query(t.Context(), query, time.Now())
+		samples, _ := result.(model.Vector)
+		return len(samples) > 0
+	}
 	waitForQuery := func(query string, whileWaiting func()) {
 		t.Helper()
 		testwait.Until(t, query+" has a result", func() bool {
 			whileWaiting()
-			result, _, _, _ := prometheus.Query(t.Context(), query, time.Now())
-			samples, _ := result.(model.Vector)
-			return len(samples) > 0
+			return hasResult(query)
 		})
 	}
 	for _, query := range listDashboardQueries(t) {
@@ -89,15 +95,37 @@ func TestDashboardQueriesAndAlertsWorkInPrometheus(t *testing.T) {
 	for _, query := range []string{
 		// Two cells share the stages, and count them once.
 		fmt.Sprintf("sum(vireo_stage_workers) == %d", cellCount*len(sdk.ListStageNames())),
-		`sum(vireo_request_duration_seconds_count) == sum(vireo_outcomes_total{outcome!="failed"})`,
+		totalsAreCurrentQuery,
 		// Each stage takes at least 10 ms.
 		`sum(vireo_request_duration_seconds_bucket{le="0.025"}) == 0`,
 		`sum(vireo_replica_seconds_total{stream="previews"}) == 0`,
-		// Only repeated attempts are busy time that no stream is charged for.
-		`min(sum by (stage) (vireo_replica_seconds_total) / sum by (stage) (vireo_stage_busy_seconds_total)) > 0.7 < 1.3`,
 	} {
 		waitForQuery(query, func() {})
 	}
+
+	waitForIdleScrape := func() model.Time {
+		waitForQuery(fmt.Sprintf("(%s) and min(timestamp(up)) > %d", totalsAreCurrentQuery, time.Now().Unix()+2), func() {})
+		return model.Now()
+	}
+	// A cell's counters restart with each term, and no stream is charged for a repeated attempt.
+	var startTime model.Time
+	var ratioQuery string
+	formatIncrease := func(labels, counter string) string {
+		return fmt.Sprintf("(sum by (%[1]s) (%[2]s) - sum by (%[1]s) (%[2]s @ %[3]s))", labels, counter, startTime)
+	}
+	testwait.Until(t, "requests finish without a new term or a repeated attempt", func() bool {
+		startTime = waitForIdleScrape()
+		for range 10 {
+			submitRequests(t, sdk, 8)
+		}
+		waitForIdleScrape()
+		itemCounts, outcomeCount := formatIncrease("stage", "vireo_stage_items_total"), formatIncrease("", "vireo_outcomes_total")
+		ratioQuery = fmt.Sprintf("min(%s / %s) > 0.7 < 1.3",
+			formatIncrease("stage", "vireo_replica_seconds_total"), formatIncrease("stage", "vireo_stage_busy_seconds_total"))
+		return hasResult(ratioQuery) ||
+			hasResult(fmt.Sprintf("min%[1]s == %[2]s and max%[1]s == %[2]s and %[3]s == 0", itemCounts, outcomeCount, formatIncrease("", "vireo_raft_term")))
+	})
+	waitForQuery(ratioQuery, func() {})
 
 	for _, worker := range cluster.ListNodes(localcluster.RoleWorker) {
 		if worker.Stage == "scan" {

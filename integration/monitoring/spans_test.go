@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -72,7 +73,7 @@ func startReceiver(t *testing.T) (store *spanStore, endpoint string) {
 	if *collectorPath == "" {
 		return store, server.URL
 	}
-	address := findFreeAddress(t)
+	address := clustertest.ReserveAddress(t)
 	startProgram(t, *collectorPath, "--config", fmt.Sprintf(collectorConfiguration, address, server.URL))
 	testwait.Until(t, "the collector listens", func() bool {
 		connection, err := net.Dial("tcp", address)

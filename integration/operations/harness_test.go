@@ -130,6 +130,9 @@ func (d *deployment) readManifest() bool {
 	content, err := os.ReadFile(d.getManifestPath())
 	if err == nil {
 		require.NoError(d.t, json.Unmarshal(content, &d.Manifest))
+		for _, node := range d.Nodes {
+			clustertest.PinAddresses(d.t, node.Address, node.MetricsAddress)
+		}
 	}
 	return err == nil
 }

@@ -3,6 +3,7 @@ package operations
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -80,7 +81,12 @@ func TestEveryListenerRefusesAMissingWrongOrWrongRoleCredential(t *testing.T) {
 func requireNoOtherListener(t *testing.T, expected map[string]bool) {
 	seen := map[string]bool{}
 	testwait.Until(t, "the scan finds every listener of the table", func() bool {
-		for _, address := range listListeningSockets(t, int32(os.Getpid())) {
+		addresses, err := listListeningSockets(int32(os.Getpid()))
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ESRCH) {
+			return false // a descendant exited during the scan
+		}
+		require.NoError(t, err)
+		for _, address := range addresses {
 			require.True(t, expected[address], "a process listens on %s, which the table lacks", address)
 			seen[address] = true
 		}
@@ -89,10 +95,13 @@ func requireNoOtherListener(t *testing.T, expected map[string]bool) {
 }
 
 // listListeningSockets returns the addresses on which a process and its descendants accept connections.
-func listListeningSockets(t *testing.T, pid int32) (addresses []string) {
+func listListeningSockets(pid int32) (addresses []string, _ error) {
 	process := &osprocess.Process{Pid: pid}
-	sockets, err := process.Connections()
-	require.NoError(t, err)
+	sockets, socketError := process.Connections()
+	children, childError := process.Children()
+	if err := errors.Join(socketError, childError); err != nil {
+		return nil, err
+	}
 	for _, socket := range sockets {
 		// The supervisor, which is this process, binds UDP ports as locks and never reads them.
 		isDatagramListener := socket.Family != syscall.AF_UNIX && socket.Type == syscall.SOCK_DGRAM && int(pid) != os.Getpid()
@@ -101,12 +110,14 @@ func listListeningSockets(t *testing.T, pid int32) (addresses []string) {
 			addresses = append(addresses, fmt.Sprintf("%s:%d", socket.Laddr.IP, socket.Laddr.Port))
 		}
 	}
-	children, err := process.Children()
-	require.NoError(t, err)
 	for _, child := range children {
-		addresses = append(addresses, listListeningSockets(t, child.Pid)...)
+		childAddresses, err := listListeningSockets(child.Pid)
+		if err != nil {
+			return nil, err
+		}
+		addresses = append(addresses, childAddresses...)
 	}
-	return addresses
+	return addresses, nil
 }
 
 func newListenerTable(t *testing.T, options localcluster.Options) *listenerTable {
@@ -202,7 +213,7 @@ func buildSimulationTable(t *testing.T) *listenerTable {
 	table.add("the partition relay", relayURL.Host, probeRelay, "relay")
 
 	// A node that is started by hand has no --metrics-token-file.
-	workerDirectory, address := cluster.Layout.GetRoleDirectory(pki.RoleWorker), findFreeAddress(t)
+	workerDirectory, address := cluster.Layout.GetRoleDirectory(pki.RoleWorker), clustertest.ReserveAddress(t)
 	table.loadToken("init's metrics", workerDirectory, config.MetricsTokenFileName)
 	table.loadToken("init's handler", workerDirectory, config.HandlerTokenFileName)
 	startProcess(t, append(slices.Clone(cluster.ListNodes(localcluster.RoleWorker)[0].Command), "--name", "by-hand", "--metrics-listen", address)...)
@@ -246,7 +257,7 @@ stages:
 	address, _ := takeReport()
 	table.addHandler("a stage under vireo up", address, "up's handler")
 
-	address = findFreeAddress(t)
+	address = clustertest.ReserveAddress(t)
 	startProcess(t, "env", "PORT="+parseURL(t, "//"+address).Port(), python, script)
 	waitUntilListening(t, address)
 	table.loadToken("user's handler", home, httpstage.UserTokenFile)
@@ -288,7 +299,7 @@ func requirePython(t *testing.T) string {
 // The first release wrote no metrics token.
 func TestNodeWithoutAMetricsTokenStartsAndServesNoMetrics(t *testing.T) {
 	t.Parallel()
-	directory, address := t.TempDir(), findFreeAddress(t)
+	directory, address := t.TempDir(), clustertest.ReserveAddress(t)
 	cell, err := stubcell.Start(directory, 1, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(cell.Close)
@@ -307,7 +318,7 @@ func TestReadinessFollowsEachRolesState(t *testing.T) {
 	content, err := os.ReadFile("../testdata/small.json")
 	require.NoError(t, err)
 	cluster := clustertest.Start(t, clustertest.NewSimulationOptions(t, content, 1))
-	workerAddress := findFreeAddress(t)
+	workerAddress := clustertest.ReserveAddress(t)
 	startProcess(t, append(slices.Clone(cluster.ListNodes(localcluster.RoleWorker)[0].Command), "--name", "by-hand", "--metrics-listen", workerAddress)...)
 	logNodes := cluster.ListNodes(localcluster.RoleLog)
 	expectStatus := func(request string, expected int) {

@@ -122,7 +122,7 @@ func TestLostMemberIsReplaced(t *testing.T) {
 	leader, followers := o.findLogNodes()
 	lost := followers[0]
 	require.NoError(t, fault.Wipe(lost))
-	reservation, err := net.Listen("tcp", "127.0.0.1:0")
+	reservation, err := net.Listen("tcp", clustertest.ReserveAddress(t))
 	require.NoError(t, err)
 	member := config.Member{Name: "log-new", Address: reservation.Addr().String()}
 	o.expectOutput(1, `has a member "log-typo"`, "member", "replace", "log-typo", member.Name, member.Address)
@@ -153,7 +153,7 @@ func TestUnfinishedReplacementIsCancelled(t *testing.T) {
 	t.Parallel()
 	o := startOperator(t)
 	leader, followers := o.findLogNodes()
-	command := o.buildCommand("member", "replace", followers[0].Name, "log-mistake", findFreeAddress(t))
+	command := o.buildCommand("member", "replace", followers[0].Name, "log-mistake", clustertest.ReserveAddress(t))
 	require.NoError(t, command.Start())
 	testwait.Until(t, "the new node is a member", func() bool {
 		output, _ := o.buildCommand("status").Output()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"net/http"
 	"net/url"
 	"path/filepath"
@@ -28,18 +27,26 @@ import (
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/secret"
 	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/sys/testwait"
 )
 
-var errRefused = errors.New("the credential was refused")
+var (
+	errRefused = errors.New("the credential was refused")
+	// errUnavailable is no verdict: a gateway without a leader cannot tell an unknown token from a new one.
+	errUnavailable = errors.New("the listener is unavailable")
+)
 
 // probeFunc tries each credential at address, and returns the results by the
 // credential's name: nil if it was accepted, errRefused, or any other failure.
 type probeFunc func(ctx context.Context, table *listenerTable, address string) map[string]error
 
-func tryEach[Credential any](credentials map[string]Credential, try func(Credential) error) map[string]error {
+func tryEach[Credential any](t *testing.T, credentials map[string]Credential, try func(Credential) error) map[string]error {
 	results := map[string]error{}
 	for name, credential := range credentials {
-		results[name] = try(credential)
+		testwait.Until(t, fmt.Sprintf("the credential %q is accepted or refused", name), func() bool {
+			results[name] = try(credential)
+			return !errors.Is(results[name], errUnavailable)
+		})
 	}
 	return results
 }
@@ -70,16 +77,19 @@ func fetchStatus(ctx context.Context, request, address string, header http.Heade
 
 func probeHTTP(request, headerName, prefix string) probeFunc {
 	return func(ctx context.Context, table *listenerTable, address string) map[string]error {
-		return tryEach(table.tokens, func(token string) error {
+		return tryEach(table.t, table.tokens, func(token string) error {
 			header := http.Header{}
 			if token != "" {
 				header.Set(headerName, prefix+token)
 			}
-			code, err := fetchStatus(ctx, request, address, header)
-			if code == http.StatusUnauthorized || code == http.StatusForbidden {
+			switch code, err := fetchStatus(ctx, request, address, header); code {
+			case http.StatusUnauthorized, http.StatusForbidden:
 				return errRefused
+			case http.StatusServiceUnavailable:
+				return errUnavailable
+			default:
+				return err
 			}
-			return err
 		})
 	}
 }
@@ -104,7 +114,7 @@ func probeGRPC(method string) probeFunc {
 		connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		require.NoError(table.t, err)
 		defer connection.Close()
-		return tryEach(table.tokens, func(token string) error {
+		return tryEach(table.t, table.tokens, func(token string) error {
 			ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 			defer cancel()
 			if token != "" {
@@ -114,6 +124,8 @@ func probeGRPC(method string) probeFunc {
 			switch err := connection.Invoke(ctx, method, new(emptypb.Empty), new(emptypb.Empty)); status.Code(err) {
 			case codes.Unauthenticated, codes.PermissionDenied:
 				return errRefused
+			case codes.Unavailable:
+				return errUnavailable
 			case codes.DeadlineExceeded:
 				return err
 			default:
@@ -143,7 +155,7 @@ func loadCertificates(t *testing.T, cluster *localcluster.Cluster) map[string]*p
 
 func probeChannel(channel transport.Channel) probeFunc {
 	return func(ctx context.Context, table *listenerTable, address string) map[string]error {
-		return tryEach(table.certificates, func(credentials *pki.Credentials) error {
+		return tryEach(table.t, table.certificates, func(credentials *pki.Credentials) error {
 			connection, err := transport.Dialer{Credentials: credentials}.Dial(ctx, address, channel)
 			if err != nil {
 				return classifyError(err, "remote error: tls:")
@@ -154,14 +166,14 @@ func probeChannel(channel transport.Channel) probeFunc {
 }
 
 func probeIndexService(ctx context.Context, table *listenerTable, address string) map[string]error {
-	return tryEach(table.tokens, func(token string) error {
+	return tryEach(table.t, table.tokens, func(token string) error {
 		_, err := simstage.FetchServiceTimes(ctx, simstage.Endpoint{Address: address, Token: secret.Token(token)})
 		return classifyError(err, "the token is wrong")
 	})
 }
 
 func probeRelay(ctx context.Context, table *listenerTable, address string) map[string]error {
-	return tryEach(table.tokens, func(token string) error {
+	return tryEach(table.t, table.tokens, func(token string) error {
 		proxy := url.URL{Scheme: "socks5", User: url.UserPassword("test", token), Host: address}
 		connection, err := transport.Dialer{Proxy: proxy.String()}.DialTCP(ctx, table.cluster.ListNodes(localcluster.RoleLog)[0].Address)
 		if err != nil {
@@ -169,13 +181,6 @@ func probeRelay(ctx context.Context, table *listenerTable, address string) map[s
 		}
 		return connection.Close()
 	})
-}
-
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	return listener.Addr().String()
 }
 
 func parseURL(t *testing.T, text string) *url.URL {

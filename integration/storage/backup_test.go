@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -21,8 +22,10 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -207,7 +210,7 @@ func TestRestoredClusterContinuesFromABackupAndReusesNoIDOrOffset(t *testing.T) 
 func TestUpStartsARestoredClusterWhichFinishesRequestsWithoutEffects(t *testing.T) {
 	t.Parallel()
 	binary, stages := clustertest.BuildBinary(t), startStageService(t)
-	backupDirectory, dataDirectory, layout := t.TempDir(), t.TempDir(), provision.Layout(t.TempDir())
+	backupDirectory, layout := t.TempDir(), provision.Layout(t.TempDir())
 	runCommand(t, binary, "init", "--config", writeClusterFile(t, reserveAddresses(t, 3), "route: [decode]"), "--output-dir", string(layout))
 	c := startCluster(t, binary, layout, stages)
 	stages.setBlocked("decode", true)
@@ -221,8 +224,13 @@ func TestUpStartsARestoredClusterWhichFinishesRequestsWithoutEffects(t *testing.
 	for _, stage := range stageNames {
 		clusterFile = editClusterFile(t, clusterFile, "name: "+stage, fmt.Sprintf("name: %s, handler_url: %q", stage, stages.URL+"/"+stage))
 	}
-	output := runCommand(t, binary, "restore", "--backup", backupDirectory, "--config", clusterFile, "--output-dir", dataDirectory)
-	require.Contains(t, output, "outcome_feed")
+	var dataDirectory string
+	testwait.Until(t, "no other test has taken an address that the restore chose", func() bool {
+		dataDirectory = t.TempDir()
+		output := runCommand(t, binary, "restore", "--backup", backupDirectory, "--config", clusterFile, "--output-dir", dataDirectory)
+		require.Contains(t, output, "outcome_feed")
+		return pinRestoredAddresses(t, provision.Layout(dataDirectory))
+	})
 	c.startProcess("up", "up", "--config", clusterFile, "--data-dir", dataDirectory)
 	var manifest localcluster.Manifest
 	testwait.Until(t, "vireo up serves", func() bool {
@@ -238,6 +246,21 @@ func TestUpStartsARestoredClusterWhichFinishesRequestsWithoutEffects(t *testing.
 	require.Len(t, outcomes, 1)
 	require.NotZero(t, outcomes[0].Offset, "the original may have used the first offsets")
 	c.stop("up")
+}
+
+// pinRestoredAddresses reports whether the first cell's addresses, which are unreserved once `vireo restore` ends, are still free.
+func pinRestoredAddresses(t *testing.T, layout provision.Layout) bool {
+	node, err := config.LoadNode(layout.GetRoleDirectory(pki.RoleLog))
+	require.NoError(t, err)
+	for _, address := range node.Cells[0].ListAddresses() {
+		clustertest.PinAddresses(t, address)
+		lock, err := net.ListenPacket("udp", address)
+		if err != nil {
+			return false
+		}
+		require.NoError(t, lock.Close())
+	}
+	return true
 }
 
 func expectRefusals(t *testing.T, o original) {

@@ -24,8 +24,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/config"
-	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
@@ -208,12 +208,8 @@ func (c *cluster) dial(tokenName string) (*client.Client, string) {
 }
 
 func reserveAddresses(t *testing.T, count int) (addresses []string) {
-	ports := new(localcluster.PortSet)
-	t.Cleanup(ports.ReleaseAll)
 	for range count {
-		address, err := ports.ReserveAny()
-		require.NoError(t, err)
-		addresses = append(addresses, address)
+		addresses = append(addresses, clustertest.ReserveAddress(t))
 	}
 	return addresses
 }

@@ -98,6 +98,9 @@ func Start(tb testing.TB, options localcluster.Options) *localcluster.Cluster {
 	}
 	cluster, err := localcluster.Start(tb.Context(), options)
 	require.NoError(tb, err)
+	for _, node := range cluster.ListNodes() {
+		PinAddresses(tb, node.Address, node.MetricsAddress)
+	}
 	tb.Cleanup(func() {
 		cluster.Stop()
 		for _, node := range cluster.ListNodes() {

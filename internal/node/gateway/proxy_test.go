@@ -28,7 +28,7 @@ func startNginx(t *testing.T, listenOptions, location string, gateways ...*testG
 	for _, g := range gateways {
 		fmt.Fprintf(&servers, "server %s max_fails=0;", strings.TrimPrefix(g.url, "http://"))
 	}
-	address := findFreeAddress(t)
+	address := clustertest.ReserveAddress(t)
 	runNginx(t, address, fmt.Sprintf("upstream gateways { %s keepalive 32; } server { listen %s %s; location / { %s } }", &servers, address, listenOptions, location))
 	return gateways[0].withAddress(address)
 }
@@ -36,13 +36,6 @@ func startNginx(t *testing.T, listenOptions, location string, gateways ...*testG
 func (g testGateway) withAddress(address string) *testGateway {
 	g.url = "http://" + address
 	return &g
-}
-
-func findFreeAddress(t *testing.T) string {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	return listener.Addr().String()
 }
 
 // runNginx returns once nginx listens on address. configuration is part of its http block.
@@ -72,7 +65,7 @@ func TestDocumentedNginxServesBothProtocolsAndLongWaits(t *testing.T) {
 	configuration := string(regexp.MustCompile("(?s)```nginx\n(.*?)```").FindSubmatch(page)[1])
 	cluster := startCluster(t, 1)
 	first, second := cluster.startGateway(Options{}), cluster.startGateway(Options{})
-	httpAddress, grpcAddress := findFreeAddress(t), findFreeAddress(t)
+	httpAddress, grpcAddress := clustertest.ReserveAddress(t), clustertest.ReserveAddress(t)
 	// These read timeouts replace the default of 60 s, which the configuration must override.
 	runNginx(t, grpcAddress, "proxy_read_timeout 200ms; grpc_read_timeout 200ms;"+strings.NewReplacer(
 		"gateway-1:8080", strings.TrimPrefix(first.url, "http://"), "gateway-2:8080", strings.TrimPrefix(second.url, "http://"),

@@ -26,7 +26,7 @@ func (s *system) takeBackup() (directory string) {
 	return directory
 }
 
-// restoreBackup replaces the cluster. It reserves new ports, since another test can take those of the stopped one during the restore.
+// restoreBackup replaces the cluster.
 func (s *system) restoreBackup(directory string) {
 	s.cluster.Stop()
 	options := clustertest.NewSimulationOptions(s.t, []byte(testWorkload), 1)
@@ -34,6 +34,7 @@ func (s *system) restoreBackup(directory string) {
 	var ports localcluster.PortSet
 	cells, err := ports.ReserveCells(1)
 	require.NoError(s.t, err)
+	clustertest.PinAddresses(s.t, cells[0].ListAddresses()...)
 	source, err := backup.Open(directory)
 	require.NoError(s.t, err)
 	restored := provision.Options{Chain: options.Chain, Cells: cells}

@@ -24,6 +24,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -192,6 +193,8 @@ func (cluster *Cluster) releaseResources() {
 	}
 	cluster.ports.ReleaseAll()
 	if cluster.lock != nil {
+		// Close alone leaves the lock with a child that another goroutine has forked, until its exec.
+		_ = syscall.Flock(int(cluster.lock.Fd()), syscall.LOCK_UN)
 		_ = cluster.lock.Close()
 	}
 }

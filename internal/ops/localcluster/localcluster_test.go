@@ -3,11 +3,13 @@ package localcluster
 import (
 	"fmt"
 	"net"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestReservedPortIsFreeForTheChildButNotForAnotherCluster(t *testing.T) {
@@ -24,6 +26,32 @@ func TestReservedPortIsFreeForTheChildButNotForAnotherCluster(t *testing.T) {
 	if first.ReleaseAll(); second.reserve(address) == nil {
 		t.Errorf("%s was reserved while a program listens on it", address)
 	}
+}
+
+func TestPinnedPortOfAStoppedClusterIsFreeOnlyForItsRestart(t *testing.T) {
+	var owner, other PortSet
+	defer owner.ReleaseAll()
+	defer other.ReleaseAll()
+	address, err := owner.ReserveAny()
+	require.NoError(t, err)
+	pin, err := PinAddress(address)
+	require.NoError(t, err)
+	defer pin.Close()
+	owner.ReleaseAll()
+	require.ErrorIs(t, other.reserveUnpinned(address), syscall.EADDRINUSE)
+	testwait.Until(t, "the owner holds the address again", func() bool { return owner.hold(address) == nil })
+}
+
+func TestStopUnlocksTheDirectoryWhileAForkHoldsItsDescriptor(t *testing.T) {
+	options := Options{DataDirectory: t.TempDir()}
+	stopped, restarted := &Cluster{options: options}, &Cluster{options: options}
+	require.NoError(t, stopped.lockDirectory(t.Context()))
+	inheritedDescriptor, err := syscall.Dup(int(stopped.lock.Fd()))
+	require.NoError(t, err)
+	defer func() { _ = syscall.Close(inheritedDescriptor) }()
+	stopped.Stop()
+	defer restarted.Stop()
+	require.NoError(t, restarted.lockDirectory(t.Context()))
 }
 
 func TestFileReplicasAreDistributedOverCells(t *testing.T) {

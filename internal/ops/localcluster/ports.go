@@ -2,8 +2,10 @@ package localcluster
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 
 	"example.com/vireo/internal/ops/config"
@@ -29,11 +31,34 @@ func (ports *PortSet) ReserveAny() (string, error) {
 	var err error
 	for _, offset := range rand.Perm(portCount) {
 		address := fmt.Sprintf("127.0.0.1:%d", firstPort+offset)
-		if err = ports.reserve(address); err == nil {
+		if err = ports.reserveUnpinned(address); err == nil {
 			return address, nil
 		}
 	}
 	return "", fmt.Errorf("no port from %d to %d is free: %w", firstPort, firstPort+portCount-1, err)
+}
+
+// PinAddress makes ReserveAny skip address in every process until pin is closed, also while the cluster
+// that owns address is stopped. The pin is the UDP port that is lower by portCount.
+func PinAddress(address string) (pin io.Closer, err error) {
+	parsed, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return nil, err
+	}
+	return net.ListenPacket("udp", netip.AddrPortFrom(parsed.Addr(), parsed.Port()-portCount).String())
+}
+
+// reserveUnpinned probes the pin only under the port's lock, so that the probe never makes the owner's PinAddress fail.
+func (ports *PortSet) reserveUnpinned(address string) error {
+	if err := ports.reserve(address); err != nil {
+		return err
+	}
+	pin, err := PinAddress(address)
+	if err != nil {
+		ports.release(address)
+		return err
+	}
+	return pin.Close()
 }
 
 // ReserveCells names the log nodes of a local cluster, and gives each a free loopback address.
@@ -88,6 +113,13 @@ func (ports *PortSet) reserve(address string) error {
 	}
 	ports.locks[address] = lock
 	return probe.Close()
+}
+
+func (ports *PortSet) release(address string) {
+	ports.mutex.Lock()
+	defer ports.mutex.Unlock()
+	_ = ports.locks[address].Close()
+	delete(ports.locks, address)
 }
 
 // ReleaseAll ends every reservation.
