@@ -8,3 +8,13 @@
   that vanishes without closing its connection is not detected.
 - **Cost:** A restarted worker joins only after the abandoned call has ended.
 - **Test:** `test_no_batch_starts_beside_that_of_a_disconnected_worker`.
+
+## A vanished machine
+
+- **Cause:** The connection of a machine that has lost power stays open, and the server could not tell its successor from `--concurrency`.
+- **Fix:** Calls and readiness checks carry a random `Vireo-Worker-Id`. A new ID is refused until the batches that were running at its first
+  contact have ended. A worker also changes its ID after a lost call, whose connection may be open on the server's side only.
+- **Rejected:** Excluding all batches of different workers, which would serialize a server that several share. TCP keepalives, which take
+  seconds in which the successor can start, and end at a proxy.
+- **Cost:** One header. A worker that joins a shared server waits for one batch. Both the worker and the package must be upgraded.
+- **Test:** `test_new_worker_waits_only_for_the_batches_that_precede_it`, `TestWorkerIDChangesAfterALostCall`.

@@ -243,6 +243,39 @@ def test_no_batch_starts_beside_that_of_a_disconnected_worker() -> None:
     assert keys == ["running", "served"]
 
 
+def test_new_worker_waits_only_for_the_batches_that_precede_it() -> None:
+    async def check_responses() -> None:
+        started: asyncio.Queue[asyncio.Event] = asyncio.Queue()
+
+        async def handle_item(item: stage.Item) -> bytes:
+            if item.key == "blocked":
+                started.put_nowait(may_finish := asyncio.Event())
+                await may_finish.wait()
+            return b""
+
+        app = stage.create_app(stage.per_item(handle_item), token="t")
+        async with TestClient(TestServer(app), headers={"Vireo-Handler-Token": "t"}) as client:
+
+            async def post_item(worker_id: str, key: str) -> Any:
+                batch = {"items": [{"payload": "", "key": key}]}
+                headers = {"Vireo-Worker-Id": worker_id}
+                response = await client.post("/", json=batch, headers=headers)
+                return (await response.json())["results"][0]
+
+            # In the second round, both workers are known to share the server.
+            for is_refused in (True, False):
+                call = asyncio.ensure_future(post_item("first", "blocked"))
+                may_finish = await started.get()
+                readiness = await client.get("/", headers={"Vireo-Worker-Id": "second"})
+                results = [await post_item(worker_id, "") for worker_id in ("first", "second")]
+                may_finish.set()
+                assert await call == results[0] == {"output": ""}
+                assert readiness.status == (503 if is_refused else 200)
+                assert results[1].get("error", {}).get("not_started", False) == is_refused
+
+    asyncio.run(check_responses())
+
+
 def test_timeout_includes_the_transfer_of_the_request() -> None:
     async def send_slowly() -> AsyncIterator[bytes]:
         yield b'{"timeout_ms": 60000,'

@@ -65,6 +65,9 @@ const maxResponseTime = 250 * time.Millisecond
 // timeoutHeader repeats timeout_ms as of the end of encoding, which takes long for large items.
 const timeoutHeader = "Vireo-Timeout-Ms"
 
+// workerIDHeader lets a service tell the concurrent calls of one worker from those of its successor.
+const workerIDHeader = "Vireo-Worker-Id"
+
 // batchProtocol is Vireo's own: one call carries all that is known about several items.
 type batchProtocol struct{ encoding mediaType }
 

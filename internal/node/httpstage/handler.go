@@ -13,9 +13,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/vireo/internal/node/worker"
@@ -74,6 +76,8 @@ type Handler struct {
 	token secret.Token
 	// hasSeenRoute is set once a readiness check has shown that the service knows the checked URL.
 	hasSeenRoute bool
+	// workerID is random, and changes after a lost call, which the service may still be running.
+	workerID atomic.Uint64
 }
 
 // NewHandler validates options. It does not contact the service.
@@ -89,6 +93,7 @@ func NewHandler(options Options) (_ *Handler, err error) {
 		IdleConnTimeout:     idleConnectionTimeout,
 		DisableCompression:  true,
 	}}
+	h.workerID.Store(rand.Uint64())
 	switch options.Protocol {
 	case config.ProtocolDocument:
 		h.protocol = documentProtocol{send: options.Send, allowsCloseDelimited: options.AllowCloseDelimited}
@@ -193,6 +198,7 @@ func (h *Handler) runCall(ctx context.Context, c call) (mayCall bool, _ error) {
 	case err != nil && ctx.Err() != nil:
 		return false, h.markInDoubt(stage.ErrItemTimeout)
 	case err != nil:
+		h.workerID.Store(rand.Uint64())
 		return true, h.markInDoubt(fmt.Errorf("%w: %w", worker.ErrServiceLost, err))
 	}
 	if err := h.findServiceError(ctx, received); err != nil {

@@ -261,3 +261,19 @@ func TestResponseAtTheTimeoutIsAnItemTimeout(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, results[0].Err, stage.ErrItemTimeout)
 }
+
+func TestWorkerIDChangesAfterALostCall(t *testing.T) {
+	ids := make(chan string, 3)
+	handler, _ := startService(t, 1, func(_ http.ResponseWriter, r *http.Request) {
+		if ids <- r.Header.Get("Vireo-Worker-Id"); r.Method == http.MethodPost {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	require.NoError(t, handler.CheckReadiness(t.Context()))
+	_, _ = handler.HandleBatch(t.Context(), make([]stage.Item, 1))
+	require.NoError(t, handler.CheckReadiness(t.Context()))
+	firstID := <-ids
+	require.NotEmpty(t, firstID)
+	require.Equal(t, firstID, <-ids)
+	require.NotEqual(t, firstID, <-ids)
+}

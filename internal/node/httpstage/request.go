@@ -12,6 +12,7 @@ import (
 	"net/http/httptrace"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -77,6 +78,9 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, c cal
 	}
 	maps.Copy(request.Header, c.header)
 	maps.Copy(request.Header, h.header)
+	if _, isBatch := h.protocol.(*batchProtocol); isBatch {
+		request.Header.Set(workerIDHeader, strconv.FormatUint(h.workerID.Load(), 16))
+	}
 	if h.token != "" && (!h.isHandlerLoopback || pki.IsLoopbackHost(request.URL.Hostname())) {
 		request.Header.Set(TokenHeader, string(h.token))
 	}

@@ -41,6 +41,7 @@ MAX_MESSAGE_LENGTH = 1024
 # A low estimate of the rate at which a response is encoded, sent and decoded.
 RESPONSE_BYTES_PER_S = 50e6
 _STDERR_DESCRIPTOR = 2
+_WORKER_ID_HEADER = "Vireo-Worker-Id"
 
 _logger = logging.getLogger(__name__)
 
@@ -237,6 +238,7 @@ def _exit_on_timeout() -> None:
 class _Caller(msgspec.Struct, frozen=True, eq=False):
     """The worker that waits for one batch."""
 
+    worker_id: str | None
     connection: asyncio.BaseTransport | None
     timeout_at: float
     """The batch's timeout on the clock of time.monotonic, or infinity."""
@@ -252,15 +254,21 @@ class _BatchRunner:
         # Threads are created on demand: one for whole batches, or one per unit of --concurrency.
         self._threads = ThreadPoolExecutor(MAX_THREADS, "vireo-stage")
         self._running: dict[_Caller, asyncio.Task[Sequence[ItemResult]]] = {}
+        # By worker ID, the batches that were running at its first call or readiness check.
+        self._earlier_batches: dict[str | None, set[_Caller]] = {None: set()}
         self._is_exiting = False
 
-    def find_refusal(self) -> str | None:
-        """Return the reason for which no batch may start, if there is one."""
+    def find_refusal(self, worker_id: str | None) -> str | None:
+        """Return the reason for which no batch of worker_id may start, if there is one."""
+        earlier_batches = self._earlier_batches.setdefault(worker_id, set(self._running))
         if self._is_exiting:
             return "exiting after a timeout"
         if not all(caller.is_connected() for caller in self._running):
             # A restarted worker does not know of that batch, and handlers need not be reentrant.
             return "still running the batch of a worker that has disconnected"
+        if not earlier_batches.isdisjoint(self._running):
+            # A worker whose machine has vanished leaves its connection open.
+            return "still running the batch of an earlier worker"
         return None
 
     async def run_batch(
@@ -268,7 +276,7 @@ class _BatchRunner:
     ) -> Sequence[ItemResult]:
         """Return by caller.timeout_at, with the results that exist by then."""
         is_awaited = caller.is_connected() and time.monotonic() < caller.timeout_at
-        if self.find_refusal() or not is_awaited or not items:
+        if self.find_refusal(caller.worker_id) or not is_awaited or not items:
             return [_NOT_STARTED] * len(items)
         self._running[caller] = asyncio.create_task(self._supervise_batch(handler, items, caller))
         # A server may cancel a call whose connection has closed, which stops no thread.
@@ -370,14 +378,15 @@ def create_app(
         except msgspec.DecodeError as error:
             raise web.HTTPBadRequest(text=str(error)) from None
         timeout_ms = float(request.headers.get("Vireo-Timeout-Ms", batch.timeout_ms or math.inf))
-        caller = _Caller(request.transport, arrived_at + timeout_ms / 1000)
+        worker_id = request.headers.get(_WORKER_ID_HEADER)
+        caller = _Caller(worker_id, request.transport, arrived_at + timeout_ms / 1000)
         results = await runner.run_batch(find_handler(request), batch.items, caller)
         body = encode_response({"results": [_encode_result(result) for result in results]})
         return web.Response(body=body, content_type=request.content_type)
 
     async def serve_readiness(request: web.Request) -> web.Response:
         find_handler(request)
-        if refusal := runner.find_refusal():
+        if refusal := runner.find_refusal(request.headers.get(_WORKER_ID_HEADER)):
             raise web.HTTPServiceUnavailable(text=f"{refusal}\n")
         return web.Response(text="ready\n", headers=_ACCEPT_POST)
 
