@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"strconv"
@@ -142,6 +143,14 @@ func (p *batchProtocol) decodeResponse(received *response, results []*stage.Resu
 		*results[index] = item.convert()
 	}
 	return nil
+}
+
+func (p *batchProtocol) filterResponse(target *resultBuffer, source io.Reader) error {
+	if p.encoding == mediaTypeMessagePack {
+		return filterMessagePack(target, source)
+	}
+	_, err := io.Copy(&jsonFilter{target: target, isResult: func(first byte, depth int) bool { return first == '{' && depth == batchResultDepth }}, source)
+	return err
 }
 
 func (e *responseError) getRetryDelay() time.Duration {

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -60,6 +61,12 @@ type protocol interface {
 	encodeCalls(ctx context.Context, items []stage.Item, results []stage.Result) ([]call, error)
 	// decodeResponse fills the results of one call. An error leaves them all in doubt.
 	decodeResponse(received *response, results []*stage.Result) error
+}
+
+// responseFilter is implemented by a protocol whose responses hold several results.
+type responseFilter interface {
+	// filterResponse copies a body from source to target, and marks its results there.
+	filterResponse(target *resultBuffer, source io.Reader) error
 }
 
 // Handler implements stage.Handler and stage.ReadinessChecker. A readiness check must

@@ -111,7 +111,7 @@ func TestFailedCallIsInDoubtAndIsNotRepeated(t *testing.T) {
 		"wrong count":       respondWith(`{"results": []}`),
 		"misspelled key":    respondWith(`{"results": [{"output": "", "efect": "ZQ=="}]}`),
 		"not base64":        respondWith(`{"results": [{"output": "secret text"}]}`),
-		"unbounded":         respondWith(`{"results": [{"output": "` + strings.Repeat("A", maxResponseBytesPerItem+maxOversizeOutputBytes) + `"}]}`),
+		"unbounded":         respondWith(`{"results": [{"output": ""}` + strings.Repeat(" ", maxResponseBytesPerItem+maxOversizeOutputBytes) + `]}`),
 	} {
 		t.Run(name, func(t *testing.T) {
 			var callCount atomic.Int32

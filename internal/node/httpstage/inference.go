@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"reflect"
 	"slices"
@@ -176,6 +177,13 @@ func (p *inferenceProtocol) decodeResponse(received *response, results []*stage.
 	return nil
 }
 
+// filterResponse takes each string in a tensor's data as a result. Rows of other datatypes are all of one size.
+func (p *inferenceProtocol) filterResponse(target *resultBuffer, source io.Reader) error {
+	const elementDepth = 4
+	_, err := io.Copy(&jsonFilter{target: target, isResult: func(first byte, depth int) bool { return first == '"' && depth >= elementDepth }}, source)
+	return err
+}
+
 // decodeOutputs returns the normalized tensors of a response to rowCount items.
 func decodeOutputs(received *response, rowCount int) ([]tensor, error) {
 	var decoded struct {
@@ -212,6 +220,9 @@ func decodeOutputs(received *response, rowCount int) ([]tensor, error) {
 func (p *inferenceProtocol) encodeRow(outputs []tensor, index int) ([]byte, error) {
 	values := map[string]any{}
 	for _, output := range outputs {
+		if slices.ContainsFunc(output.getElements(index), func(element any) bool { return reflect.DeepEqual(element, oversizeResult) }) {
+			return nil, errOversizeResult
+		}
 		if err := checkElements(output, index); err != nil {
 			return nil, err
 		}

@@ -51,7 +51,7 @@ type response struct {
 	status int
 	header http.Header
 	body   []byte
-	// isTruncated is set if the body exceeded maxResponseBytesPerItem for each item, and getExtraResponseBytes.
+	// isTruncated is set if the body exceeded maxResponseBytesPerItem for each item, and getExtraResponseBytes, also after a responseFilter.
 	isTruncated bool
 	// isCloseDelimited is set if only the end of the connection ended the body, as a crash would too.
 	isCloseDelimited bool
@@ -97,23 +97,39 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, c cal
 		return nil, removeQuotedText(err)
 	}
 	defer received.Body.Close()
-	maxBytes := int64(max(len(c.results), 1)) * maxResponseBytesPerItem
-	body := bytes.NewBuffer(make([]byte, 0, min(max(received.ContentLength, 0), maxBytes)+bytes.MinRead))
-	sizeBytes, err := body.ReadFrom(io.LimitReader(received.Body, maxBytes+1))
-	if err == nil && sizeBytes > maxBytes && len(c.results) > 0 && received.StatusCode/100 == 2 {
-		extraBytes := h.getExtraResponseBytes(ctx)
-		maxBytes += extraBytes
-		body.Grow(int(min(max(received.ContentLength-sizeBytes, 0), maxBytes)) + bytes.MinRead)
-		_, err = body.ReadFrom(io.LimitReader(received.Body, extraBytes))
-		sizeBytes = int64(body.Len())
-	}
+	body, isTruncated, err := h.readBody(ctx, received, len(c.results))
 	if err != nil {
 		return nil, fmt.Errorf("read the response: %w", removeQuotedText(err))
 	}
 	return &response{
-		status: received.StatusCode, header: received.Header, body: body.Bytes(), isTruncated: sizeBytes > maxBytes,
+		status: received.StatusCode, header: received.Header, body: body, isTruncated: isTruncated,
 		isCloseDelimited: received.ProtoMajor == 1 && received.ContentLength < 0 && len(received.TransferEncoding) == 0,
 	}, nil
+}
+
+// readBody returns the fields body and isTruncated of the response to a call with itemCount items.
+func (h *Handler) readBody(ctx context.Context, received *http.Response, itemCount int) (_ []byte, isTruncated bool, _ error) {
+	maxBytes := int64(max(itemCount, 1)) * maxResponseBytesPerItem
+	body := bytes.NewBuffer(make([]byte, 0, min(max(received.ContentLength, 0), maxBytes)+bytes.MinRead))
+	sizeBytes, err := body.ReadFrom(io.LimitReader(received.Body, maxBytes+1))
+	if err != nil || sizeBytes <= maxBytes || itemCount == 0 || received.StatusCode/100 != 2 {
+		return body.Bytes(), sizeBytes > maxBytes, err
+	}
+	extraBytes := h.getExtraResponseBytes(ctx)
+	maxBytes += extraBytes
+	body.Grow(int(min(max(received.ContentLength-sizeBytes, 0), maxBytes)) + bytes.MinRead)
+	_, err = body.ReadFrom(io.LimitReader(received.Body, extraBytes))
+	isTruncated = int64(body.Len()) > maxBytes
+	filter, canFilter := h.protocol.(responseFilter)
+	if err != nil || !isTruncated || !canFilter {
+		return body.Bytes(), isTruncated, err
+	}
+	filtered := &resultBuffer{maxBytes: int(maxBytes), maxResultBytes: maxResponseBytesPerItem}
+	if extraBytes == maxLargeOutputBytes {
+		filtered.maxResultBytes += maxLargeOutputBytes
+	}
+	isTruncated = filter.filterResponse(filtered, io.MultiReader(body, received.Body)) != nil
+	return filtered.body, isTruncated, nil
 }
 
 // getExtraResponseBytes returns the size by which a response may exceed maxResponseBytesPerItem for each item.
