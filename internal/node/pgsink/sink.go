@@ -76,7 +76,7 @@ type cellCopier struct {
 	name   string
 	logger *slog.Logger
 
-	// startOffset is the start of the feed at the registration, where a table without a stored offset begins.
+	// startOffset is where a table without a stored offset begins.
 	startOffset uint64
 	// position is at or behind the stored one, which another process may advance.
 	position           position
@@ -87,11 +87,19 @@ type cellCopier struct {
 
 // run returns only with an error.
 func (c *cellCopier) run(ctx context.Context) error {
+	previous, err := c.feed.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
 	feed, err := c.feed.RegisterSink(ctx, c.name)
 	if err != nil {
 		return err
 	}
 	c.position, c.startOffset = position{clusterID: feed.ClusterId, cell: feed.Cell}, feed.StartOffset
+	// The cell keeps no acknowledged effect for a new destination. A bound table without an offset has lost its rows.
+	if sink := previous.FindSink(c.name); sink.GetDestination() == "" {
+		c.startOffset = max(c.startOffset, sink.GetOffset())
+	}
 	if err := c.loadOffset(ctx); err != nil {
 		return err
 	}

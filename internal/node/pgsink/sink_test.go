@@ -236,3 +236,18 @@ func TestRunningSinkCopiesTheFeedOfAnAddedCell(t *testing.T) {
 	testwait.Until(t, "every effect is stored", func() bool { return s.database.countRows("audit") == effectsPerRequest*requestCount })
 	require.Positive(t, s.database.countRows("vireo_effects WHERE cell = 1"))
 }
+
+func TestUnboundSinkContinuesFromItsOffsetInAnEmptyDatabase(t *testing.T) {
+	t.Parallel()
+	s := startSystem(t, time.Hour)
+	feed := s.admin.Feed(0)
+	registered, err := feed.RegisterSink(t.Context(), "postgres")
+	require.NoError(t, err)
+	s.submitRequest()
+	_, err = feed.AcknowledgeSink(t.Context(), registered.ClusterId, "postgres", effectsPerRequest)
+	require.NoError(t, err)
+	s.submitRequest()
+	s.startSinkProcess()
+	testwait.Until(t, "the sink has stored the later effects", func() bool { return s.database.countRows("audit WHERE key = '2'") == effectsPerRequest })
+	require.Equal(t, effectsPerRequest, s.database.countRows("audit"), "the cell may delete acknowledged effects while the sink copies them")
+}
