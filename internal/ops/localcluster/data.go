@@ -48,11 +48,10 @@ func findLayout(dataDirectory string) provision.Layout {
 	return provision.Layout(filepath.Join(dataDirectory, "cluster"))
 }
 
-// createLocalStore makes the directory by whose presence the nodes find the local object store. Earlier
-// releases kept that of a restored directory beside it, where it stays so that a rollback finds every object.
+// createLocalStore makes the directory by whose presence the nodes find the local object store. A restore makes
+// its own, except in earlier releases. Their store is beside the directory, where it stays so that a rollback finds every object.
 func createLocalStore(dataDirectory string) error {
-	_, err := os.Stat(filepath.Join(dataDirectory, "..", objectstore.LocalDirectoryName))
-	if err == nil && provision.Layout(dataDirectory).Exists() {
+	if provision.Layout(dataDirectory).Exists() {
 		return nil
 	}
 	return os.MkdirAll(filepath.Join(dataDirectory, objectstore.LocalDirectoryName), 0o700)

@@ -56,7 +56,7 @@ func OpenDirectory(directory, clusterID string, restoreID uint64) (*Store, error
 // CheckStore verifies that a proposed chain's store can be listed.
 func (o *Opener) CheckStore(ctx context.Context, chain *pb.Chain) error {
 	if chain.GetObjectStore().GetUrl() == pb.LocalObjectStoreURL && !hasLocalDirectory(o.roleDirectory) {
-		return fmt.Errorf(`the url %q is only for "vireo up"; name a bucket or a directory that all nodes share`, pb.LocalObjectStoreURL)
+		return fmt.Errorf(`the url %q is only for "vireo up", with objects/ in its data directory; name a bucket or a directory that all nodes share`, pb.LocalObjectStoreURL)
 	}
 	store, err := o.open(ctx, chain, new(atomic.Bool))
 	if err != nil {
