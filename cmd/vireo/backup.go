@@ -14,7 +14,6 @@ import (
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
-	"example.com/vireo/internal/planning/baseline"
 )
 
 const maxBackupMiBPerSecond = 1 << 20
@@ -94,7 +93,7 @@ Those with a remaining stage that has an effect therefore fail with effect_unkno
 	backupDirectory, parameters := addRestoreFlags(command)
 	requireFlags(command, "backup")
 	return attachProvisioning(command, func(file *config.File, layout provision.Layout) error {
-		if _, err := baseline.ParsePolicy(file.Policy); err != nil {
+		if err := checkFileOfNewCluster(file); err != nil {
 			return err
 		}
 		source, err := backup.Open(*backupDirectory)

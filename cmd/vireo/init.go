@@ -37,10 +37,7 @@ cluster file that lists its cells. It never overwrites an existing cluster.`,
 		if len(file.Cells) == 0 {
 			return errors.New(`the key cells is required, with the name and address of each log node; "vireo up" runs a local cluster without it`)
 		}
-		if file.Chain().GetObjectStore().GetUrl() == pb.LocalObjectStoreURL {
-			return errors.New(`object_store.url is local, which only "vireo up" provides; name a bucket or a shared directory`)
-		}
-		if _, err := baseline.ParsePolicy(file.Policy); err != nil {
+		if err := checkFileOfNewCluster(file); err != nil {
 			return err
 		}
 		if err := provision.Create(layout, provision.Options{Chain: file.Chain(), Cells: file.Cells, GatewayHosts: file.Gateways.Hosts}); err != nil {
@@ -49,6 +46,15 @@ cluster file that lists its cells. It never overwrites an existing cluster.`,
 		fmt.Fprintf(command.OutOrStdout(), initSummary, layout)
 		return nil
 	})
+}
+
+// checkFileOfNewCluster takes a file without cells as one for "vireo up".
+func checkFileOfNewCluster(file *config.File) error {
+	if len(file.Cells) > 0 && file.Chain().GetObjectStore().GetUrl() == pb.LocalObjectStoreURL {
+		return errors.New(`object_store.url is local, which only "vireo up" provides; name a bucket or a shared directory`)
+	}
+	_, err := baseline.ParsePolicy(file.Policy)
+	return err
 }
 
 // attachProvisioning makes command turn a cluster file into a new directory.

@@ -37,6 +37,9 @@ func newKubernetesInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := checkFileOfNewCluster(file); err != nil && !*mustExist {
+			return err
+		}
 		api, err := kubernetes.LoadAPI()
 		if err != nil {
 			return err
