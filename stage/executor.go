@@ -67,6 +67,7 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		remaining[index] = index
 	}
 	var replicaError error
+	wasPaused := e.backoff.isActive()
 	for index := 0; index < len(e.members) && len(remaining) > 0; index++ {
 		startTime := time.Now()
 		if index > 0 {
@@ -78,7 +79,11 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		if err != nil {
 			return nil, err
 		}
-		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items)
+		if len(e.missing) > 0 && ctx.Err() == nil {
+			worker.RunTransfer(ctx, func(ctx context.Context) { e.loadObjects(ctx, items, e.missing) })
+			ctx = worker.ExtendTimeout(ctx)
+		}
+		results, err := e.runMemberWithObjects(ctx, e.members[index], items)
 		replicaError = errors.Join(replicaError, cmp.Or(e.observeErrors(items, results), err))
 		if index < len(e.members)-1 {
 			e.failOversizeOutputs(ctx, results)
@@ -96,7 +101,9 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		if replicaError != nil {
 			return nil, replicaError
 		}
-		encoded.IsDeclined = ctx.Err() == nil && e.backoff.endTime.Before(arrivalTime)
+		// A delay excuses the batch only while its items have time left, or one of them could be delayed for ever.
+		isOverBudget := slices.ContainsFunc(batch.BudgetsUs, func(budgetUs int64) bool { return budgetUs <= 0 })
+		encoded.IsDeclined = ctx.Err() == nil && !wasPaused && (isOverBudget || e.backoff.endTime.Before(arrivalTime))
 	}
 	e.encodeOutputs(ctx, batch, encoded)
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {

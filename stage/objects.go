@@ -29,7 +29,9 @@ const (
 // errPostponed takes an item out of its queue, where it would block the small ones behind it.
 var errPostponed = errors.New("the item waits for the object store")
 
-var errTransferTimeout = InDoubt(errors.New("the stage's timeout passed during a transfer from or to the object store"))
+var errTransferTimeout = InDoubt(errors.New("the stage's timeout passed during a transfer to the object store"))
+
+var errObjectLost = errors.New("the payload or the input is missing or damaged in the object store")
 
 // PayloadUser is implemented by a Handler that may not need Item.Payload. If UsesPayload is
 // false, a payload of more than 256 KiB is not downloaded for it, and Item.Payload is empty,
@@ -61,13 +63,12 @@ func (e *executor) noteObjects(item *Item, position, member int, payload *pb.Obj
 	}
 }
 
-// runMemberWithObjects is runMember for items that may lack content.
-func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, member member, items []Item) ([]Result, error) {
+// runMemberWithObjects is runMember for items that may still lack content after loadObjects.
+func (e *executor) runMemberWithObjects(ctx context.Context, member member, items []Item) ([]Result, error) {
 	missing := e.missing
 	if len(missing) == 0 {
 		return e.runMember(ctx, member, items)
 	}
-	e.loadObjects(ctx, batch, items, missing)
 	results := make([]Result, len(items))
 	for _, objects := range missing {
 		results[objects.position].Err = objects.err
@@ -92,7 +93,7 @@ func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, 
 }
 
 // loadObjects completes items, or sets the errors in missing.
-func (e *executor) loadObjects(ctx context.Context, batch *wire.Batch, items []Item, missing []itemObjects) {
+func (e *executor) loadObjects(ctx context.Context, items []Item, missing []itemObjects) {
 	var loads errgroup.Group
 	loads.SetLimit(concurrentTransfers)
 	loadedBytes := int64(0)
@@ -105,34 +106,34 @@ func (e *executor) loadObjects(ctx context.Context, batch *wire.Batch, items []I
 		}
 		loadedBytes += sizeBytes
 		loads.Go(func() error {
-			objects.err = e.classifyStoreError(ctx, e.loadItem(ctx, batch, &items[objects.position], objects))
+			objects.err = e.classifyStoreError(e.loadItem(ctx, &items[objects.position], objects))
 			return nil
 		})
 	}
 	_ = loads.Wait() // the loads return no error
 }
 
-func (e *executor) loadItem(ctx context.Context, batch *wire.Batch, item *Item, objects *itemObjects) (err error) {
-	stallTimeout := wire.FromMicroseconds(batch.TimeoutUs) / 4 // a stall is reported before the batch times out
+func (e *executor) loadItem(ctx context.Context, item *Item, objects *itemObjects) (err error) {
 	if objects.payload != nil {
-		item.Payload, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.payload)
+		item.Payload, err = e.objects.ReadObject(ctx, item.Stream, objects.payload)
 	}
 	if err == nil && objects.input != nil {
-		item.Input, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.input)
+		item.Input, err = e.objects.ReadObject(ctx, item.Stream, objects.input)
 	}
 	return err
 }
 
 // classifyStoreError returns the item's error after a transfer.
-func (e *executor) classifyStoreError(ctx context.Context, err error) error {
+func (e *executor) classifyStoreError(err error) error {
 	switch {
 	case err == nil:
 		return nil
 	case errors.Is(err, objectstore.ErrLost) || errors.Is(err, objectstore.ErrForeign):
 		e.logger.Error("the object store lacks the content of a request", "error", err)
-		return Retryable(errors.New("the payload or the input is missing or damaged in the object store"))
-	case ctx.Err() != nil:
-		return errTransferTimeout
+		if !e.objects.CanRunTwice() {
+			return errObjectLost // a retryable error would end as effect_unknown
+		}
+		return Retryable(errObjectLost)
 	}
 	return errPostponed
 }
@@ -163,18 +164,18 @@ func (e *executor) encodeOutputs(ctx context.Context, batch *wire.Batch, encoded
 		}
 	}
 	if len(largeItems) > 0 {
-		e.storeOutputs(ctx, batch, encoded, largeItems)
+		deadline, _ := ctx.Deadline()
+		worker.RunTransfer(ctx, func(ctx context.Context) { e.storeOutputs(ctx, deadline, batch, encoded, largeItems) })
 	}
 }
 
 // storeOutputs outlasts the stage's timeout while the store makes progress, since the items have finished.
-func (e *executor) storeOutputs(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult, items []int) {
-	defer worker.SuspendTimeout(ctx)()
+func (e *executor) storeOutputs(ctx context.Context, retryDeadline time.Time, batch *wire.Batch, encoded *wire.BatchResult, items []int) {
 	var writes errgroup.Group
 	writes.SetLimit(concurrentTransfers)
 	for _, item := range items {
 		writes.Go(func() error {
-			object, err := e.storeOutput(ctx, batch, item, encoded.Outputs[item])
+			object, err := e.storeOutput(ctx, retryDeadline, batch, item, encoded.Outputs[item])
 			if err == nil {
 				encoded.Outputs[item] = wire.EncodeOutput(nil, object)
 				return nil
@@ -187,18 +188,18 @@ func (e *executor) storeOutputs(ctx context.Context, batch *wire.Batch, encoded 
 	_ = writes.Wait() // the writes return no error
 }
 
-// storeOutput retries until ctx ends if the output cannot be computed again.
-func (e *executor) storeOutput(ctx context.Context, batch *wire.Batch, item int, output []byte) (*pb.Object, error) {
+// storeOutput retries until retryDeadline if the output cannot be computed again.
+func (e *executor) storeOutput(ctx context.Context, retryDeadline time.Time, batch *wire.Batch, item int, output []byte) (*pb.Object, error) {
 	for {
-		object, err := e.writeOutput(context.WithoutCancel(ctx), batch, item, output)
+		object, err := e.writeOutput(ctx, batch, item, output)
 		if errors.Is(err, objectstore.ErrNotConfigured) {
 			return nil, newOversizeError(output)
 		}
-		err = e.classifyStoreError(context.WithoutCancel(ctx), err)
+		err = e.classifyStoreError(err)
 		if !errors.Is(err, errPostponed) || e.objects.CanRunTwice() {
 			return object, err
 		}
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || time.Now().After(retryDeadline) {
 			return nil, errTransferTimeout
 		}
 		time.Sleep(storeRetryDelay)

@@ -2,11 +2,18 @@ package stage_test
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/stage"
 )
@@ -19,4 +26,64 @@ func TestObjectStoreOfTheBatchNeedsNoLogNode(t *testing.T) {
 	f.send(0, message)
 	_, object := wire.DecodeOutput(f.expectResult(0, 1).Outputs[0])
 	require.EqualValues(t, len(output), object.GetSizeBytes())
+}
+
+// startWithPayloadObject returns a replica, and an at_most_once batch whose payload is in an S3 server. serveObject answers its reads.
+func startWithPayloadObject(t *testing.T, handler stage.Handler, serveObject func(http.ResponseWriter, []byte)) (*fixture, *wire.ToWorker) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	content := []byte("payload")
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/bucket/") {
+			serveObject(response, content)
+		} else {
+			_, _ = io.WriteString(response, "<ListBucketResult></ListBucketResult>")
+		}
+	}))
+	t.Cleanup(server.Close)
+	f := startFixture(t, nil, map[string]stage.Handler{"scan": stage.HandlerFunc(func(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+		if clusterID, _, _ := strings.Cut(items[0].IdempotencyKey, ":"); string(items[0].Payload) == "cluster ID" {
+			return []stage.Result{{Output: []byte(clusterID)}}, nil
+		}
+		return handler.HandleBatch(ctx, items)
+	})})
+	f.send(0, newBatch(1, 1, "cluster ID"))
+	name, checksum := objectname.New(objectname.Owner{ClusterID: string(f.expectResult(0, 1).Outputs[0])}, "", ""), xxh3.Hash128(content).Bytes()
+	message := newBatch(1, 2)
+	message.Batch.Store = &wire.StoreSettings{Url: "s3://bucket?region=test&use_path_style=true&endpoint=" + server.URL, IsAtMostOnce: true}
+	object := &pb.Object{Name: name.String(), SizeBytes: int64(len(content)), Checksum: checksum[:]}
+	message.Batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{PayloadObject: object}}), nil, 0, 1)
+	return f, message
+}
+
+func TestDownloadDoesNotCountTowardTheTimeout(t *testing.T) {
+	const timeout = time.Second
+	f, message := startWithPayloadObject(t, stage.HandlerFunc(func(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+		<-ctx.Done()
+		return []stage.Result{{Output: items[0].Payload}, {Err: stage.ErrItemTimeout}}, nil
+	}), func(response http.ResponseWriter, content []byte) {
+		time.Sleep(timeout)
+		_, _ = response.Write(content)
+	})
+	message.Batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{}}), nil, 0, 1)
+	message.Batch.TimeoutUs = timeout.Microseconds()
+	sentAt := time.Now()
+	f.send(0, message)
+	var reportedAt time.Time
+	received := f.receive(0)
+	for ; received.StoringBatch != 0; received = f.receive(0) {
+		reportedAt = time.Now()
+	}
+	require.Equal(t, []wire.ItemStatus{succeeded, wire.ItemStatus_ITEM_STATUS_IN_DOUBT}, received.Result.GetStatuses())
+	require.Equal(t, "payload", string(received.Result.GetOutputs()[0]))
+	require.Greater(t, reportedAt.Sub(sentAt), timeout*5/4, "the dispatcher must wait while the handler runs")
+}
+
+func TestMissingPayloadIsNoDoubtAtAnAtMostOnceStage(t *testing.T) {
+	f, message := startWithPayloadObject(t, nil, func(response http.ResponseWriter, _ []byte) {
+		http.Error(response, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+	})
+	f.send(0, message)
+	require.Equal(t, []wire.ItemStatus{failed}, f.expectResult(0, 2).Statuses)
 }

@@ -148,3 +148,19 @@ func TestResultTellsADeclinedBatchFromABackoff(t *testing.T) {
 		}
 	})
 }
+
+func TestBatchWithoutBudgetIsDeclinedDespiteADelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newTestExecutor(PerItem(1, handleScriptedItem))
+		for _, isHandlerCalled := range []bool{true, false} {
+			batch := wire.NewBatch(1, 1, stageTimeout, 0)
+			batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte("postpone:1m")}}), nil, -time.Second, 1)
+			ctx, cancel := context.WithTimeout(t.Context(), stageTimeout)
+			result, err := e.ExecuteBatch(ctx, batch, time.Now())
+			cancel()
+			require.NoError(t, err)
+			require.Equal(t, isHandlerCalled, result.IsDeclined)
+			require.Positive(t, result.BackoffUs)
+		}
+	})
+}

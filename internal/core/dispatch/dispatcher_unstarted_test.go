@@ -169,3 +169,17 @@ func TestNeighboursOfADeclinedDocumentUseNoAttempt(t *testing.T) {
 	require.Equal(t, []uint64{declinedSequence}, failedSequences, "sizes of the declined batches: %v", declinedSizes)
 	require.Len(t, d.reports, requestCount)
 }
+
+func TestHedgesThatEndWithoutAnAttemptBackOff(t *testing.T) {
+	for _, status := range []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_POSTPONED, wire.ItemStatus_ITEM_STATUS_UNSTARTED} {
+		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+		d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, 50)...)
+		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
+		for answeredCount := 1; d.now < 25*time.Second; d.runWithProbes(10 * time.Millisecond) {
+			for ; answeredCount < len(d.batches); answeredCount++ {
+				d.sendResult(d.batches[answeredCount], status, nil)
+			}
+		}
+		require.InDelta(t, 8, len(d.batches), 4, status)
+	}
+}

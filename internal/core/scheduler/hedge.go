@@ -9,6 +9,8 @@ const (
 	hedgePingTimeout = 50 * time.Millisecond
 	// hedgeRenewalInterval spaces the replacements of hedges that were withheld or have ended without a result.
 	hedgeRenewalInterval = 100 * time.Millisecond
+	// Hedges that end without using an attempt double that interval, up to maxHedgeBackoffShift times.
+	maxHedgeBackoffShift = 6
 	// maxLiveAttempts bounds the workers that one request can occupy while it runs alone.
 	maxLiveAttempts = 3
 	// A document is large above largeSizeFactor times the mean size.
@@ -39,7 +41,7 @@ func queueHedges(now time.Duration, batch *Batch, matches func(*Request) bool) {
 	batch.hedgeAt = now + hedgeRenewalInterval
 	for i := range batch.Items {
 		item, request := &batch.Items[i], batch.Items[i].Request
-		if batch.isReleased || !item.isCurrent() || request.hasQueuedHedge || !stage.canRetry(request) || !matches(request) {
+		if batch.isReleased || !item.isCurrent() || request.hasQueuedHedge || now < request.nextHedgeAt || !stage.canRetry(request) || !matches(request) {
 			continue
 		}
 		request.hedgedBatch, request.hasQueuedHedge = batch, true

@@ -46,6 +46,8 @@ type Request struct {
 	declinedCount int32
 	// hedgedBatch is the overdue batch of the latest hedge.
 	hedgedBatch *Batch
+	// No hedge is queued before nextHedgeAt.
+	nextHedgeAt time.Duration
 	// hasQueuedHedge means that an isolation queue has a hedge that is not stale.
 	hasQueuedHedge bool
 	// isLarge means that the document is far larger than those before it.
@@ -163,7 +165,7 @@ func (s *Stage) beginVisit(request *Request) {
 	s.lastVisit++
 	request.visit = visitID{s, s.lastVisit}
 	request.liveAttempts, request.hedgeCount, request.hasQueuedHedge = 0, 0, false
-	request.lastWorker = nil
+	request.lastWorker, request.nextHedgeAt = nil, -Never
 }
 
 func (s *Stage) pushRequest(now time.Duration, request *Request) {

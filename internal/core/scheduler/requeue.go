@@ -40,5 +40,8 @@ func (s *Stage) requeueWithoutFailure(now time.Duration, request *Request) {
 	// An unfinished batch gives the predictor no sample, so the worker's next ones must be small enough to finish.
 	request.lastWorker.health.rampStep, request.lastWorker.failures.hasRequeuedItem = 0, true
 	s.resumeVisit(now, request)
+	if request.hedgeCount > 1 {
+		request.nextHedgeAt = now + hedgeRenewalInterval<<min(request.hedgeCount-1, maxHedgeBackoffShift)
+	}
 	s.requeueUnlessLive(now, request)
 }

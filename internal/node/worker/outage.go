@@ -29,6 +29,9 @@ const (
 
 var errStoreUnavailable = errors.New("the object store is unavailable")
 
+// probeNonce keeps the probes of different processes apart, since a store may limit the rate of writes to one name.
+var probeNonce = rand.Uint64()
+
 // storeCall is a transfer or a probe.
 type storeCall func(context.Context, *objectstore.Store) error
 
@@ -36,7 +39,7 @@ type storeCall func(context.Context, *objectstore.Store) error
 type outage struct{ atomic.Pointer[storeCall] }
 
 // ReadObject returns the content of object, which must be one of stream's.
-func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duration, stream string, object *pb.Object) (content []byte, err error) {
+func (c *ObjectClient) ReadObject(ctx context.Context, stream string, object *pb.Object) (content []byte, err error) {
 	// The probe outlives the memory of the batch, which these alias.
 	stream, object = strings.Clone(stream), proto.CloneOf(object)
 	object.Name = strings.Clone(object.Name)
@@ -44,7 +47,7 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duratio
 		content, err = store.ReadAll(ctx, stream, object)
 		return err
 	}
-	err = c.runTransfer(ctx, stallTimeout, &c.readOutage, read, func(ctx context.Context, store *objectstore.Store) error {
+	err = c.runTransfer(ctx, &c.readOutage, read, func(ctx context.Context, store *objectstore.Store) error {
 		reader, err := store.Open(ctx, stream, object)
 		if err != nil {
 			return err
@@ -58,19 +61,16 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duratio
 
 // WriteOutput stores an output of the request with id.
 func (c *ObjectClient) WriteOutput(ctx context.Context, id *pb.RequestID, request *pb.Request, output []byte) (object *pb.Object, err error) {
-	template, cell := objectname.New(objectname.Owner{}, request.Stream, request.Key), int(id.Cell)
-	template.Term, template.Sequence = id.Term, id.Sequence
-	writeContent := func(ctx context.Context, store *objectstore.Store, content []byte) (*pb.Object, error) {
-		name := template
-		name.Owner, name.Nonce = store.GetOwner(cell), rand.Uint64()
-		return store.Write(ctx, name, bytes.NewReader(content), nil)
-	}
+	cell := int(id.Cell)
 	write := func(ctx context.Context, store *objectstore.Store) (err error) {
-		object, err = writeContent(ctx, store, output)
+		name := objectname.New(store.GetOwner(cell), request.Stream, request.Key)
+		name.Term, name.Sequence = id.Term, id.Sequence
+		object, err = store.Write(ctx, name, bytes.NewReader(output), nil)
 		return err
 	}
-	err = c.runTransfer(ctx, objectstore.MaxStallTimeout, &c.writeOutage, write, func(ctx context.Context, store *objectstore.Store) error {
-		_, err := writeContent(ctx, store, make([]byte, probeBytes)) // a sweep removes it, like the output of a lost attempt
+	err = c.runTransfer(ctx, &c.writeOutage, write, func(ctx context.Context, store *objectstore.Store) error {
+		// Each probe overwrites the last. No request refers to this name, so a sweep removes it.
+		_, err := store.Write(ctx, objectname.Name{Owner: store.GetOwner(cell), Nonce: probeNonce}, bytes.NewReader(make([]byte, probeBytes)), nil)
 		return err
 	})
 	return object, err
@@ -78,7 +78,7 @@ func (c *ObjectClient) WriteOutput(ctx context.Context, id *pb.RequestID, reques
 
 // runTransfer calls transfer, unless its kind has an outage. The probe of the latest item
 // replaces that of earlier ones, so that one unreadable object does not stop the others.
-func (c *ObjectClient) runTransfer(ctx context.Context, stallTimeout time.Duration, kind *outage, transfer, probe storeCall) error {
+func (c *ObjectClient) runTransfer(ctx context.Context, kind *outage, transfer, probe storeCall) error {
 	if current := kind.Load(); current != nil {
 		kind.CompareAndSwap(current, &probe)
 		return errStoreUnavailable
@@ -87,7 +87,7 @@ func (c *ObjectClient) runTransfer(ctx context.Context, stallTimeout time.Durati
 	if err != nil {
 		return err
 	}
-	if err = c.callStore(ctx, chain, stallTimeout, transfer); isOutage(err) && ctx.Err() == nil {
+	if err = c.callStore(ctx, chain, transfer); isOutage(err) && ctx.Err() == nil {
 		if c.beginOutage(chain, kind, probe) {
 			c.Logger.Warn("the object store failed; large items wait until it answers", "error", err)
 		}
@@ -98,14 +98,14 @@ func (c *ObjectClient) runTransfer(ctx context.Context, stallTimeout time.Durati
 	return err
 }
 
-func (c *ObjectClient) callStore(ctx context.Context, chain *pb.Chain, stallTimeout time.Duration, call storeCall) error {
-	openContext, cancel := context.WithTimeout(ctx, stallTimeout)
+func (c *ObjectClient) callStore(ctx context.Context, chain *pb.Chain, call storeCall) error {
+	openContext, cancel := context.WithTimeout(ctx, objectstore.MaxStallTimeout)
 	defer cancel()
 	store, err := c.Opener.GetStore(openContext, chain)
 	if err != nil {
 		return err
 	}
-	return call(ctx, store.LimitStallTimeout(stallTimeout))
+	return call(ctx, store)
 }
 
 // beginOutage returns false if kind already has one.
@@ -117,7 +117,7 @@ func (c *ObjectClient) beginOutage(chain *pb.Chain, kind *outage, probe storeCal
 		defer kind.Store(nil)
 		for err := errStoreUnavailable; isOutage(err) && c.Lifetime.Err() == nil; {
 			time.Sleep(storeProbeInterval)
-			err = c.callStore(c.Lifetime, chain, objectstore.MaxStallTimeout, *kind.Load())
+			err = c.callStore(c.Lifetime, chain, *kind.Load())
 		}
 	}()
 	return true

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/objectstore"
 	"example.com/vireo/internal/sys/testwait"
@@ -61,7 +61,7 @@ func (s *mockStore) writeObject() (*pb.Object, error) {
 }
 
 func (s *mockStore) readObject(object *pb.Object) error {
-	_, err := s.ReadObject(s.Lifetime, time.Minute, "team", object)
+	_, err := s.ReadObject(s.Lifetime, "team", object)
 	return err
 }
 
@@ -94,4 +94,22 @@ func TestUnreadableObjectDoesNotStopOtherReads(t *testing.T) {
 	s.deniedCalls.Store("GET " + unreadable.Name)
 	require.Error(t, s.readObject(unreadable))
 	testwait.Until(t, "the other object is read", func() bool { return s.readObject(readable) == nil })
+}
+
+func TestProbesLeaveOneObjectThatNoRequestRetains(t *testing.T) {
+	s := startMockStore(t)
+	for range 3 {
+		s.deniedCalls.Store(http.MethodPut)
+		_, err := s.writeObject()
+		require.Error(t, err)
+		s.deniedCalls.Store("none")
+		testwait.Until(t, "a probe has succeeded", func() bool { return s.writeOutage.Load() == nil })
+	}
+	var terms []uint64
+	for key := range s.objects.Range {
+		name, isValid := objectname.Parse(key.(string))
+		require.True(t, isValid, "a sweep skips other names")
+		terms = append(terms, name.Term)
+	}
+	require.Equal(t, []uint64{0}, terms)
 }

@@ -13,6 +13,9 @@ const storingReportInterval = 200 * time.Millisecond
 
 // watchdog ends the worker if an executor does not return after the timeout of its batch.
 type watchdog struct {
+	// ctx is that of the session, and cancel ends the executor's context.
+	ctx                 context.Context
+	cancel              context.CancelFunc
 	batch               queuedBatch
 	pauses              *pauseDetector
 	timer               *time.Timer
@@ -25,7 +28,7 @@ type watchdogKey struct{}
 
 func (s *session) startWatchdog(ctx context.Context, batch queuedBatch) *watchdog {
 	now, timeout := time.Now(), wire.FromMicroseconds(batch.TimeoutUs)
-	w := &watchdog{batch: batch, pauses: &s.pauses, startedAt: now, deadline: now.Add(timeout)}
+	w := &watchdog{ctx: ctx, batch: batch, pauses: &s.pauses, startedAt: now, deadline: now.Add(timeout)}
 	w.timer = time.AfterFunc(timeout+executorGrace, func() { s.stopAfterTimeout(ctx, w) })
 	return w
 }
@@ -45,32 +48,54 @@ func (s *session) stopAfterTimeout(ctx context.Context, w *watchdog) {
 
 // stop returns false if the watchdog has expired.
 func (w *watchdog) stop() bool {
+	w.cancel()
 	w.timer.Stop()
 	return !w.hasEnded.Swap(true)
 }
 
 func (w *watchdog) wasPaused() bool { return w.pauses.getResumeTime().After(w.startedAt) }
 
-// SuspendTimeout keeps the worker and its dispatcher waiting for the batch of ctx until resume is
-// called. It is for an executor that stores outputs, which has a timeout on progress instead.
-func SuspendTimeout(ctx context.Context) (resume func()) {
+// newContext returns the executor's context, which ends at the present deadline.
+func (w *watchdog) newContext() (ctx context.Context) {
+	ctx, w.cancel = context.WithDeadline(context.WithValue(w.ctx, watchdogKey{}, w), w.deadline)
+	return ctx
+}
+
+// RunTransfer calls transfer with a context that outlasts ctx, and keeps the worker and its dispatcher waiting for the batch
+// of ctx meanwhile. It is for the calls of the object store, which have a timeout on progress instead.
+func RunTransfer(ctx context.Context, transfer func(context.Context)) {
 	w, hasWatchdog := ctx.Value(watchdogKey{}).(*watchdog)
 	if !hasWatchdog || !w.timer.Stop() {
-		return func() {}
+		transfer(ctx)
+		return
 	}
-	resumed := make(chan struct{})
-	go func() {
-		for {
-			select {
-			case <-resumed:
-				return
-			case <-time.After(storingReportInterval):
-				_ = w.batch.GetLink().Send(&wire.FromWorker{StoringBatch: w.batch.Id})
-			}
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	go w.sendReports(ctx)
+	startedAt := time.Now()
+	transfer(ctx)
+	w.deadline = w.deadline.Add(time.Since(startedAt))
+	w.timer.Reset(max(time.Until(w.deadline), 0) + executorGrace)
+}
+
+// ExtendTimeout returns the context that replaces ctx after RunTransfer. It has the time that was left before that call.
+func ExtendTimeout(ctx context.Context) context.Context {
+	if w, hasWatchdog := ctx.Value(watchdogKey{}).(*watchdog); hasWatchdog {
+		w.cancel()
+		ctx = w.newContext()
+		go w.sendReports(ctx)
+	}
+	return ctx
+}
+
+// sendReports postpones the dispatcher's timeout until ctx ends.
+func (w *watchdog) sendReports(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(storingReportInterval):
+			_ = w.batch.GetLink().Send(&wire.FromWorker{StoringBatch: w.batch.Id})
 		}
-	}()
-	return func() {
-		close(resumed)
-		w.timer.Reset(max(time.Until(w.deadline), 0) + executorGrace)
 	}
 }

@@ -123,8 +123,8 @@ type FromWorker struct {
 	// The ID of a batch whose handler has not returned after its timeout. The worker exits.
 	TimedOutBatch uint64 `protobuf:"varint,21,opt,name=timed_out_batch,json=timedOutBatch,proto3" json:"timed_out_batch,omitempty"`
 	IsPingAnswer  bool   `protobuf:"varint,22,opt,name=is_ping_answer,json=isPingAnswer,proto3" json:"is_ping_answer,omitempty"`
-	// The ID of a batch whose handler has returned, and whose outputs are still on their way to the
-	// object store. It is repeated until the result, and each one postpones the batch's timeout.
+	// The ID of a batch whose transfers from or to the object store do not count toward
+	// its timeout. It is repeated until the result, and each one postpones the batch's timeout.
 	StoringBatch  uint64 `protobuf:"varint,23,opt,name=storing_batch,json=storingBatch,proto3" json:"storing_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1077,7 +1077,7 @@ type BatchResult struct {
 	ExpiredItems []uint32 `protobuf:"varint,16,rep,packed,name=expired_items,json=expiredItems,proto3" json:"expired_items,omitempty"`
 	// An item is in doubt because the connection to the handler's service broke, as in a crash, or the worker was paused.
 	IsServiceLost bool `protobuf:"varint,17,opt,name=is_service_lost,json=isServiceLost,proto3" json:"is_service_lost,omitempty"`
-	// The handler was called and started no item, although it is ready and asked for no delay.
+	// The handler was called and started no item, although it is ready. It asked for no delay, or some item's budget had passed.
 	IsDeclined bool `protobuf:"varint,18,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	// The time for which the worker will start no item, because its service has asked for a delay.
 	BackoffUs     int64 `protobuf:"varint,19,opt,name=backoff_us,json=backoffUs,proto3" json:"backoff_us,omitempty"`
