@@ -26,3 +26,16 @@ func TestIdleReservedStreamIsOnTimeBehindBulkBatches(t *testing.T) {
 	c.drain()
 	expectOnTime(t, reserved, 0.85)
 }
+
+func TestIdleReservedStreamTakesNoCapacityThatIsInUse(t *testing.T) {
+	for workers, rate := range map[int]float64{1: 150, 2: 450} { // a worker serves 280 requests/s in full batches
+		stage := testStage{workers: workers, setup: 100 * ms, itemCost: 2 * ms, effect: effectNone}
+		chain := newTestChain("", []testStage{stage})
+		chain.Streams = []*pb.Stream{{Name: "bulk", DeadlineUs: 5e6}, {Name: "web", DeadlineUs: 150e3, ReservedRate: 1}}
+		c := newColdCell(t, chain, nil, stage)
+		c.offer(40, 8*time.Second, 5*time.Second)
+		bulk := c.offer(rate, time.Minute, 5*time.Second)
+		c.drain()
+		expectOnTime(t, bulk, 1)
+	}
+}
