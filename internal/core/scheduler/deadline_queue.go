@@ -47,6 +47,8 @@ type deadlineQueue struct {
 	long    longQueue
 	// isOverloaded means that the deferrals in waiting are those of an overload.
 	isOverloaded bool
+	// deferralBases holds, by stream and tier, the last result of assignDeferral plus half of its time.
+	deferralBases [][TierCount]time.Duration
 
 	dispatchedAt time.Duration
 	// Until heldUntil, no candidate is ready unless requests with a total need
@@ -95,7 +97,7 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 	// A request that kept more than a full batch takes would move to the late queue while it can still be on time.
 	fullItemTime := time.Duration(stage.maxBatch-1) * stage.meanItemCost.value()
 	request.keptItemTime = min(scaleDuration(undelayedItemTime, q.tuning.keptItemTime), fullItemTime)
-	request.deferral = q.computeDeferral(request)
+	request.deferral = q.assignDeferral(now, request)
 	if resultBase := now + stage.medianLatency.value(); request.class == plan.UrgentClass && request.infeasibleAt < resultBase {
 		// It gets no planned batch. Without its delay, looser classes would keep no reserve for one as long.
 		stage.delays.addSincePlan(request.Deadline-resultBase, request.History)
@@ -123,7 +125,7 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 		return q.heldUntil
 	}
 	q.heldUntil = 0
-	q.followOverload()
+	q.followOverload(now)
 	q.demoteInfeasible(now, builder.resultBase)
 	q.shedOverload(now)
 	q.candidate.begin(now, q, builder)

@@ -60,12 +60,30 @@ func (q *deadlineQueue) computeDeferral(request *Request) time.Duration {
 	return deferral
 }
 
+// assignDeferral is computeDeferral, except that a stream's deferral falls by at most half of the time that passes.
+// While its backlog shrinks, its new requests would otherwise overtake the accepted ones until those are late.
+func (q *deadlineQueue) assignDeferral(now time.Duration, request *Request) time.Duration {
+	if request.Tier == TierReserved {
+		return 0
+	}
+	if missingCount := request.Stream + 1 - len(q.deferralBases); missingCount > 0 {
+		q.deferralBases = append(q.deferralBases, make([][TierCount]time.Duration, missingCount)...)
+	}
+	base := &q.deferralBases[request.Stream][request.Tier]
+	if q.pool.stage.surplus.getStream(request.Stream)[request.Tier].Count <= 1 { // request is the only one
+		*base = 0
+	}
+	*base = max(*base, now/2+q.computeDeferral(request))
+	return *base - now/2
+}
+
 // followOverload orders the waiting requests anew at the start and the end of an overload.
 // The backlog that caused it would otherwise stay ahead of the reserved requests.
-func (q *deadlineQueue) followOverload() {
+func (q *deadlineQueue) followOverload(now time.Duration) {
 	if q.isOverloaded != q.plan.chain.OverloadedStages.Contains(q.pool.stage.index) {
 		q.isOverloaded = !q.isOverloaded
-		q.waiting.updateDeferrals(q.computeDeferral)
+		clear(q.deferralBases)
+		q.waiting.updateDeferrals(func(request *Request) time.Duration { return q.assignDeferral(now, request) })
 	}
 }
 

@@ -27,3 +27,14 @@ func TestQueuedBurstsWaitForReservedRequestsOnlyInAnOverload(t *testing.T) {
 	require.Greater(t, measureLatency(0), time.Second)
 	require.Less(t, measureLatency(1), 400*ms)
 }
+
+func TestDeferralKeepsTheOrderOfAStreamWhoseBacklogShrinks(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(1))
+	c.tier = TierSurplus
+	c.scheduler.SetOverloadedStages(1)
+	c.advance(100 * ms)
+	c.submitAll(800, 2*time.Second)
+	c.offer(750, 5*time.Second, 2*time.Second)
+	c.drain()
+	expectOnTime(t, c.requests, 1)
+}
