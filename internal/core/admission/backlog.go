@@ -185,6 +185,9 @@ func (b *backlogTable) allocateTables(demand *wire.Demand) {
 func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim claim) int {
 	servedAt, tables := b.servedAt[claim.tier], b.grant.Accounts[claim.tier]
 	for stage := range cost.route.All() {
+		if claim.guaranteedWait > 0 && !cost.likelyStages.Contains(stage) {
+			continue // if reserved requests overload the stage, their reservations shrink
+		}
 		weight := min(cost.visits[stage]/rareProbability, 1)
 		if claim.guaranteedWait > 0 && !route.Set(b.grant.SaturatedStages).Contains(stage) {
 			index := cost.class*b.stageCount + stage
@@ -193,10 +196,13 @@ func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim 
 			}
 			continue
 		}
-		margin, overload := overloadMargin*b.computeExposure(stage, claim), 0.0
+		margin, factor := overloadMargin*b.computeExposure(stage, claim), 1.0
 		for index := cost.class*b.stageCount + stage; index < len(servedAt); index += b.stageCount {
-			overload = max(overload, (float64(tables.Overloads[index])-overloadThreshold)/(1-overloadThreshold))
-			wait := weight * max(servedAt[index]-seconds, 0) * claim.correction * (1 + margin*overload)
+			if level := tables.Overloads[index]; level >= overloadThreshold {
+				// The last term keeps the proportions between floods once the margin has ended.
+				factor = max(factor, 1+margin*(float64(level)-overloadThreshold)/(1-overloadThreshold), (1+margin)/(1+overloadMargin))
+			}
+			wait := weight * max(servedAt[index]-seconds, 0) * claim.correction * factor
 			if wait > float64(tables.BacklogLimits[index])+cost.extraSlack {
 				return index
 			}

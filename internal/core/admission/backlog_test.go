@@ -39,6 +39,20 @@ func TestBacklogOfARarelyVisitedStageCausesRefusals(t *testing.T) {
 	}
 }
 
+func TestStallOfARarelyVisitedStageRefusesNoReservedRequest(t *testing.T) {
+	chain := newTestChain(10, 0)
+	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
+	gate, controller := NewGate(), NewController(chain, 1)
+	state := newTwoStageState(32, scheduler.StageLoad{Workers: 1, Running: 1, Queued: 1})
+	gate.Reset(chain)
+	const end = 10 * time.Second
+	for now := time.Second; now <= end; now += DemandInterval {
+		gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
+	}
+	expectVerdict(t, gate, end, Request{Stream: 0, SizeBytes: 1000, Remaining: time.Second}, "")
+	expectVerdict(t, gate, end, Request{Stream: 1, SizeBytes: 1000, Remaining: time.Second}, pb.CodeOverloaded)
+}
+
 func TestRunningBatchIsABacklogWhileNoWorkerIsFree(t *testing.T) {
 	for runningCount, expected := range []string{"", pb.CodeOverloaded} {
 		chain := newTestChain(0)

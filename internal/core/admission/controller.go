@@ -122,7 +122,9 @@ func (c *Controller) UpdateChain(chain *pb.Chain) {
 
 // Ticket identifies a tracked request to Controller.Release.
 type Ticket struct {
-	addedAt, dueAt       time.Duration
+	addedAt, dueAt time.Duration
+	// queuedTime is the value of sumQueuedTime at addedAt.
+	queuedTime           time.Duration
 	stream, payloadBytes int32
 	payload              *windowTicket
 	addedClass           *addedClass
@@ -156,7 +158,7 @@ func (c *Controller) Track(now time.Duration, streamIndex int, dueAt time.Durati
 		addedAt: now, dueAt: dueAt, stream: int32(streamIndex), payloadBytes: int32(payloadBytes), kind: kind, addedClass: added,
 		payload:     c.payloads.add(max(dueAt-now, wire.FromMicroseconds(deadlineUs)), payloadBytes),
 		sample:      stream.corrections[tier].takeSample(fill),
-		isRecovered: isRecovered, isTrialSample: isTrialSample,
+		isRecovered: isRecovered, isTrialSample: isTrialSample, queuedTime: c.sumQueuedTime(stream.route),
 	}
 }
 
@@ -167,6 +169,7 @@ const UnknownStageTime time.Duration = -1
 func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	stream := &c.streams[ticket.stream]
 	var platformDelay time.Duration
+	var isTooSlow bool                                        // the request would have been late without any queue or unusual delay
 	if !ticket.isRecovered && stageTime != UnknownStageTime { // a part of a recovered request's stageTime lies before addedAt
 		age := now - ticket.addedAt
 		transitTime := max(age-stageTime, 0)
@@ -174,6 +177,8 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 		if age <= maxSampleAge {
 			stream.transit.addSample(now, ticket.addedAt, transitTime)
 		}
+		maxQueueTime := max(c.sumQueuedTime(stream.route)-ticket.queuedTime, 0)
+		isTooSlow = stageTime-maxQueueTime+stream.transit.getValue(now) > wire.FromMicroseconds(c.chain.Streams[ticket.stream].DeadlineUs)
 	}
 	switch {
 	case ticket.kind == wire.AdmissionKind_ADMISSION_KIND_PROBE:
@@ -190,7 +195,7 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 		}
 	}
 	if ticket.isTrialSample {
-		stream.lateness.recordOutcome(ticket.addedAt, now > ticket.dueAt)
+		stream.lateness.recordOutcome(ticket.addedAt, ticket.dueAt-now, isTooSlow)
 	}
 	if ticket.addedClass != nil {
 		ticket.addedClass.unfinishedCount--
@@ -265,7 +270,8 @@ func (c *Controller) recordAdmissions(demand *wire.Demand) {
 
 // advanceQueues brings the queues up to now.
 func (c *Controller) advanceQueues(now time.Duration, state State) {
-	elapsed, cellCount := (now - c.updatedAt).Seconds(), float64(max(state.PoolCellCount, 1))
+	interval := now - c.updatedAt
+	elapsed, cellCount := interval.Seconds(), float64(max(state.PoolCellCount, 1))
 	c.updatedAt, c.model, c.fixedTime = now, state.Model, state.Load.FixedTime
 	c.capacity.update(c.model, c.fixedTime, c.queues)
 	kept := computeDecay(elapsed, rateSeconds)
@@ -276,6 +282,9 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		}
 		if stage < len(state.Load.Stages) {
 			queue.observeLoad(now, state.Load.Stages[stage], cellCount)
+		}
+		if queue.load.Queued > 0 {
+			queue.queuedTime += interval
 		}
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
 		queue.recentSlowCount *= kept
@@ -341,6 +350,13 @@ func (c *Controller) updateStreams(now time.Duration) {
 	c.updateUnfinishedClasses(now)
 }
 
+func (c *Controller) sumQueuedTime(stages route.Set) (sum time.Duration) {
+	for stage := range stages.All() {
+		sum += c.queues[stage].queuedTime
+	}
+	return sum
+}
+
 func (c *Controller) sumWorkers(stages route.Set) (workers float64) {
 	for stage := range stages.All() {
 		workers += c.queues[stage].workers
@@ -357,6 +373,7 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 		tables := &wire.AccountGrant{Backlogs: newTable(), BacklogLimits: newTable(), Workers: newTable(), Overloads: newTable()}
 		grant.Accounts = append(grant.Accounts, tables)
 	}
+	usableShares := make([]float64, len(c.capacity.deadlinesUs))
 	for stage := range (route.NewFullSet(stageCount) &^ route.Set(grant.UnavailableStages)).All() {
 		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
 		for class, work := range costs.setupWork {
@@ -368,13 +385,15 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 		if queue.isSaturated() {
 			grant.SaturatedStages |= 1 << stage
 		}
-		usableShare := limitShare
-		if !c.model.IsWarmOn(1 << stage) { // guessed costs justify no further refusals
-			usableShare = 1
+		for class := range usableShares {
+			usableShares[class] = 1
+			if c.model.IsWarmOn(1 << stage) { // guessed costs justify no further refusals
+				usableShares[class] = queue.computeUsableShare(costs, class)
+			}
 		}
 		stallTime := queue.getStallTime(now, slices.Max(costs.runTimes))
 		for tier, classes := range queue.accounts {
-			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, queue.workers, share, stallTime, usableShare)
+			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, queue.workers, share, stallTime)
 		}
 	}
 }

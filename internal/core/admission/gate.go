@@ -204,7 +204,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	if stream.isRateLimited(settings) {
 		return 0, pb.CodeRateLimited
 	}
-	if stream.isLimitedByLateness(settings) {
+	if stream.isLimitedByLateness(settings, request.IsResend) {
 		g.backlogs.recordRefusedWork(&cost, g.next)
 		return 0, pb.CodeOverloaded
 	}
@@ -219,7 +219,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	if !g.hasByteCredit(&request, claim) || !g.hasPlatformCredit(now, settings.deadline, claim) || !g.backlogs.tryAdd(now, &cost, claim, g.next) {
 		return 0, pb.CodeOverloaded
 	}
-	stream.charge(settings, claim.tier, &cost, amount)
+	stream.charge(settings, claim.tier, &cost, amount, request.IsResend)
 	g.chargeBytes(now, cost.route, int64(request.PayloadBytes))
 	return kind, ""
 }

@@ -11,6 +11,9 @@ const (
 	chanceDeviations   = 2
 	trialDuration      = 250 * time.Millisecond
 	toleratedLateShare = 0.05
+	// Documents that outlast their deadline without any queue are tolerated in addition, while they are under maxTooSlowShare of
+	// the recent outcomes. Refusals would hit the other documents, and leave the late share as it is.
+	maxTooSlowShare = 0.5
 	// A limit starts once lateness has lasted for minLateDuration, with maxExcessLateCount late requests beyond that share.
 	minLateDuration    = time.Second
 	maxExcessLateCount = 10
@@ -21,7 +24,8 @@ const (
 	backoffFactor  = 0.7
 	minOnTimeShare = 0.2
 	// minLatenessRate, per second, keeps the trials going.
-	minLatenessRate = 0.5
+	// However many gateways share it, each admits minGatewayLatenessRate, which is one request within latenessIdleTimeout.
+	minLatenessRate, minGatewayLatenessRate = 0.5, 0.25
 	// Any other trial multiplies it by recoveryFactor, up to a ceiling that grows e-fold in its first growth time, and then ever faster.
 	// That time is growthTimeFactor times the interval between the last two relapses, so a lasting limit is exceeded rarely.
 	recoveryFactor               = 3
@@ -29,6 +33,9 @@ const (
 	minGrowthTime, maxGrowthTime = 10 * time.Second, 30 * time.Second
 	// The ceiling also grows by ceilingIncrement requests/s per growth time, which matters only at the rate of probes.
 	ceilingIncrement = 10
+	// A request is delayed if it uses over delayedSpareShare of the time that the stream's fastest one left.
+	// A trial without delayed requests multiplies the rate by undelayedFactor even above the ceiling. Any other restores the ceiling.
+	delayedSpareShare, undelayedFactor = 0.2, 1.4
 	// A stream that has had no trial for latenessIdleTimeout starts without a limit.
 	latenessIdleTimeout = 5 * time.Second
 )
@@ -46,6 +53,10 @@ type latenessLimit struct {
 	ceiling                          float64
 	relapsedAt, growthTime, judgedAt time.Duration
 	hasLastTrialFailed               bool
+	// outcomeCount and tooSlowCount cover the time since the last verdict. Each verdict moves tooSlowShare halfway to their ratio.
+	outcomeCount, tooSlowCount, tooSlowShare float64
+	// maxSpareTime is the most time that a sample has left unused.
+	maxSpareTime time.Duration
 	// workers is the last value of observeWorkers.
 	workers float64
 	// isStarted means that a gateway has reported the stream in this term.
@@ -57,7 +68,7 @@ type latenessTrial struct {
 	// startedAt identifies the trial. All of its samples are due by dueAt.
 	startedAt, dueAt time.Duration
 	// admittedCount includes the requests that are no samples.
-	admittedCount, sampleCount, onTimeCount, lateCount float64
+	admittedCount, sampleCount, onTimeCount, lateCount, delayedCount float64
 }
 
 // restoreRate continues the limit of an earlier leader, once per term.
@@ -80,14 +91,20 @@ func (l *latenessLimit) recordAdmission(now, dueAt, streamDeadline time.Duration
 	return true
 }
 
-// recordOutcome takes the outcome of a sample that was admitted at addedAt.
-func (l *latenessLimit) recordOutcome(addedAt time.Duration, isLate bool) {
+// recordOutcome takes the outcome of a sample that was admitted at addedAt, and has ended spareTime before it was due.
+func (l *latenessLimit) recordOutcome(addedAt, spareTime time.Duration, isTooSlow bool) {
+	if l.outcomeCount++; isTooSlow {
+		l.tooSlowCount++
+	}
+	l.maxSpareTime = max(l.maxSpareTime, spareTime)
 	switch trial := &l.trial; {
 	case trial.admittedCount == 0 || addedAt < trial.startedAt:
-	case isLate:
+	case spareTime < 0:
 		trial.lateCount++
 	default:
-		trial.onTimeCount++
+		if trial.onTimeCount++; float64(spareTime) < (1-delayedSpareShare)*float64(l.maxSpareTime) {
+			trial.delayedCount++
+		}
 	}
 }
 
@@ -101,7 +118,7 @@ func (l *latenessLimit) update(now time.Duration) {
 		return
 	}
 	lateCount := trial.sampleCount - trial.onTimeCount
-	toleratedCount := toleratedLateShare * trial.sampleCount
+	toleratedCount := l.computeToleratedShare() * trial.sampleCount
 	hasFailed := lateCount > toleratedCount+chanceDeviations*math.Sqrt(toleratedCount)
 	if now-trial.startedAt < trialDuration || hasFailed && now <= trial.dueAt && trial.lateCount < lateCount {
 		return
@@ -120,9 +137,17 @@ func (l *latenessLimit) update(now time.Duration) {
 	case hasFailed && (l.rate > 0 || isPersistent):
 		l.lowerRate(now, admittedRate, trial.onTimeCount/trial.sampleCount)
 	case l.rate > 0:
-		l.raiseRate(now, admittedRate)
+		l.raiseRate(now, admittedRate, trial.delayedCount+trial.lateCount > toleratedCount)
 	}
+	l.tooSlowShare, l.outcomeCount, l.tooSlowCount = (l.tooSlowShare+l.tooSlowCount/max(l.outcomeCount, 1))/2, 0, 0
 	l.trial, l.judgedAt, l.hasLastTrialFailed = latenessTrial{}, now, hasFailed
+}
+
+func (l *latenessLimit) computeToleratedShare() float64 {
+	if l.tooSlowShare >= maxTooSlowShare || l.trial.onTimeCount == 0 {
+		return toleratedLateShare
+	}
+	return toleratedLateShare + l.tooSlowShare
 }
 
 func (l *latenessLimit) lowerRate(now time.Duration, admittedRate, onTimeShare float64) {
@@ -147,7 +172,7 @@ func (l *latenessLimit) observeWorkers(workers float64) {
 }
 
 // raiseRate ends a limit that is far above the stream's traffic.
-func (l *latenessLimit) raiseRate(now time.Duration, admittedRate float64) {
+func (l *latenessLimit) raiseRate(now time.Duration, admittedRate float64, isDelayed bool) {
 	if l.rate > recoveryFactor*admittedRate {
 		l.rate, l.ceiling = 0, 0
 		return
@@ -157,5 +182,8 @@ func (l *latenessLimit) raiseRate(now time.Duration, admittedRate float64) {
 		age := float64(now-l.relapsedAt) / float64(l.growthTime)
 		rate = min(rate, (l.ceiling+age*ceilingIncrement)*math.Exp(age*age))
 	}
-	l.rate = max(l.rate, rate)
+	if !isDelayed {
+		rate = max(rate, undelayedFactor*l.rate)
+	}
+	l.rate = max(rate, minLatenessRate)
 }

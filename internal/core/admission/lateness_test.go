@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // newTightCell has one stream with a deadline of 500 ms, which has sent its reserved rate for two seconds.
@@ -44,6 +46,19 @@ func TestNewLeaderKeepsTheLimitOfALateStream(t *testing.T) {
 	c.resetCounts()
 	c.run(3*time.Second, rates)
 	require.Less(t, c.lateCounts[0], 5)
+}
+
+func TestLimitHoldsOverManyGateways(t *testing.T) {
+	c, rates := newTightCell()
+	for range 6 {
+		c.gates = append(c.gates, NewGate())
+		c.gates[len(c.gates)-1].Reset(c.chain)
+	}
+	c.hiddenDelay = time.Second
+	c.run(5*time.Second, rates)
+	c.resetCounts()
+	c.run(30*time.Second, rates)
+	require.Less(t, c.lateCounts[0], 100, "probes in 30 s")
 }
 
 func TestIdleStreamLosesItsLatenessLimit(t *testing.T) {
@@ -106,4 +121,59 @@ func TestOverdueRequestsCountBeforeTheyFinish(t *testing.T) {
 		limit.update(now)
 	}
 	require.Positive(t, limit.rate)
+}
+
+func TestRefusalsEndSoonAfterRepeatedPeriodsOfLateness(t *testing.T) {
+	c, rates := newTightCell()
+	for _, duration := range []time.Duration{4 * time.Second, 2 * time.Second, 2 * time.Second} {
+		c.hiddenDelay = time.Second
+		c.run(duration, rates)
+		c.hiddenDelay = 0
+		c.run(2*time.Second, rates)
+	}
+	c.run(5*time.Second, rates)
+	c.resetCounts()
+	c.run(10*time.Second, rates)
+	require.Zero(t, c.refusedCounts[0])
+}
+
+func TestNewRequestsDoNotUseUpTheLatenessLimitOfResends(t *testing.T) {
+	c, rates := newTightCell()
+	c.hiddenDelay = time.Second
+	c.run(5*time.Second, rates)
+	c.submit(0, Request{})
+	require.Zero(t, c.submitBurst(10, Request{}))
+	require.Equal(t, 1, c.submitBurst(10, Request{IsResend: true}))
+}
+
+func TestMinorityOfSlowDocumentsCausesNoLimitWithoutAQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		slowOfTen, queuedCount int
+		isLimitExpected        bool
+	}{
+		"minority":       {2, 0, false},
+		"majority":       {7, 0, true},
+		"behind a queue": {2, 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const deadline, slowTime = 500 * time.Millisecond, 600 * time.Millisecond
+			c, _ := newTightCell()
+			c.state.Load.Stages[0].Queued = test.queuedCount
+			ticketsByEnd, isLimited := map[time.Duration][]Ticket{}, false
+			for index := range 1500 {
+				c.now += DemandInterval
+				endsAt := c.now + DemandInterval
+				if index%10 < test.slowOfTen {
+					endsAt = c.now + slowTime
+				}
+				ticketsByEnd[endsAt] = append(ticketsByEnd[endsAt], c.controller.Track(c.now, 0, c.now+deadline, 0, wire.AdmissionKind_ADMISSION_KIND_RESERVED))
+				for _, ticket := range ticketsByEnd[c.now] {
+					c.controller.Release(c.now, c.now-ticket.addedAt, ticket)
+				}
+				c.controller.Grant(c.now, 0, &wire.Demand{}, c.state)
+				isLimited = isLimited || c.controller.streams[0].lateness.rate > 0
+			}
+			require.Equal(t, test.isLimitExpected, isLimited)
+		})
+	}
 }

@@ -18,12 +18,14 @@ func (l *overloadLevel) update(elapsedSlacks, rise, idleShare float64, hasSlowOu
 		l.overloadedSlacks = 0
 	}
 	decayRate := 1/overloadSlacks + math.Pow(idleShare, idleDecayExponent)/idleOverloadSlacks
+	var floor float64
 	switch {
 	case l.overloadedSlacks <= overloadStartSlacks:
 	case hasSlowOutcomes: // a short stall does not restore the whole margin
 		rise = min(rise, elapsedSlacks/neededOverloadSlacks)
 	default:
 		decayRate, rise = decayRate+1/unneededOverloadSlacks, 0
+		floor = min(l.overload, overloadThreshold) // no margin, but floods are still refused by rank
 	}
-	l.overload = min(l.overload*math.Exp(-elapsedSlacks*decayRate)+rise, 1)
+	l.overload = min(max(l.overload*math.Exp(-elapsedSlacks*decayRate)+rise, floor), 1)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestClosedLoopThatFitsStopsBeingRefusedAfterABurst(t *testing.T) {
-	const clientCount = 800 // 0.8 s of work
+	const clientCount = 1000 // a second of work
 	chain := newTestChain(0)
 	chain.Streams[0].DeadlineUs = 2e6
 	c := newTestCell(chain, testWorkers)
@@ -36,4 +36,11 @@ func TestIdleStageAdmitsAFittingBurstAfterAnOverload(t *testing.T) {
 	c.resetCounts()
 	c.run(250*time.Millisecond, []float64{12 * testCapacity})
 	require.Zero(t, c.refusedCounts[0])
+}
+
+func TestIdleStageAdmitsABurstThatNeedsMostOfItsDeadline(t *testing.T) {
+	c := newTestCell(newTestChain(0), testWorkers)
+	c.run(250*time.Millisecond, []float64{17 * testCapacity}) // 85% of the deadline
+	c.run(5*time.Second, nil)
+	require.Equal(t, 4250, c.onTimeCounts[0])
 }

@@ -11,9 +11,10 @@ const (
 	minSlackShare = 0.1
 	// The tighter classes' recent rate is expected to continue. In an overload it lags behind, and counts overloadRateShare times.
 	overloadRateShare = 1.3
-	// A backlog may fill limitShare of the time that a class can wait. The rest covers the errors of the model and the aging of accepted
-	// requests. Queues are ordered by deadline, so a class that runs out of time makes all tighter ones late with it.
-	limitShare = 0.7
+	// A backlog may fill maxLimitShare of the time that a class can wait, less one batch, errorLags times loadLag and the utilization
+	// by other classes, and at least minLimitShare. Queues are ordered by deadline, so a class that runs out of time makes all tighter ones late with it.
+	minLimitShare, maxLimitShare = 0.7, 0.95
+	errorLags                    = 3.0
 	// rateSeconds is the shortest time over which rates are averaged.
 	rateSeconds = 1.0
 
@@ -55,7 +56,7 @@ const (
 	// After its first overloadStartSlacks, it also decays within unneededOverloadSlacks while under targetLateShare of the
 	// outcomes are slow, which means that they have used over slowOutcomeShare of their time.
 	// From staleOutcomeShare on, an outcome tells nothing about the present backlog.
-	slowOutcomeShare, staleOutcomeShare = 0.5, 2.0
+	slowOutcomeShare, staleOutcomeShare = 0.6, 2.0
 	overloadStartSlacks                 = 3.0
 	unneededOverloadSlacks              = 10.0
 	// While more are slow, it takes neededOverloadSlacks to rise from 0 to 1.

@@ -29,6 +29,8 @@ type stageQueue struct {
 	progressedAt time.Duration
 	// completedAt is the last time at which it had completed an item.
 	completedAt time.Duration
+	// queuedTime is the total time for which it has had a queue.
+	queuedTime time.Duration
 
 	// These are means over the admitted requests. itemWork is by class, and has no setup.
 	itemWork  []movingMean
@@ -202,9 +204,20 @@ func (q accountQueue) advance(elapsed, measured, lag float64, costs *stageCosts,
 	}
 }
 
+// computeUsableShare returns the share of a class's slack that its backlog may take. The rest covers the errors of the model.
+func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
+	classes := q.accounts[scheduler.TierSurplus]
+	otherRate := -classes[class].workRate
+	for index := range classes {
+		otherRate += classes[index].workRate
+	}
+	errorTime := errorLags*loadLag.Seconds() + costs.runTimes[class]
+	return max(maxLimitShare-otherRate/q.workers-errorTime/costs.slacks[class], minLimitShare)
+}
+
 // fillColumn sets the column of stage in grant, for a gateway that has share of the cell's requests.
-// A backlog may take usableShare of the time that its class can wait. Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
-func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks []float64, workers, share, stallTime, usableShare float64) {
+// A backlog may take its usableShares of the time that its class can wait. Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
+func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, usableShares []float64, workers, share, stallTime float64) {
 	stageCount, fill := len(grant.Backlogs)/len(q), 0.0
 	for last := len(q) - 1; last >= 0; last-- {
 		class, index := &q[last], last*stageCount+stage
@@ -212,7 +225,7 @@ func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks []f
 		var limit, previousSlack, tighterRate float64
 		for tighter, slack := range slacks[:last+1] {
 			slack = max(min(slack, slacks[last]), previousSlack)
-			limit += usableShare * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers, 0)
+			limit += usableShares[last] * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers, 0)
 			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
 		}
 		wait := class.backlog/class.workers + stallTime

@@ -30,7 +30,8 @@ type streamAccount struct {
 	// limitUsed is a leaky bucket of requests that drains at max_rate.
 	limitUsed float64
 	// latenessUsed is one that drains at this gateway's share of latenessRate, the last that a Grant listed.
-	latenessUsed, latenessRate float64
+	// Resends have their own, so that new requests do not keep them in doubt.
+	latenessUsed, resendLatenessUsed, latenessRate float64
 	// The next fields count multiples of usualWork. reservedUsed drains at the guaranteed rate, and burstUsed at what that leaves.
 	reservedUsed, burstUsed float64
 	// admitted is the recent admitted traffic, and surplus, over a longer time, its part beyond scheduler.TierReserved.
@@ -82,9 +83,10 @@ func (a *streamAccount) forgetIdleLimit(now time.Duration) {
 
 func (a *streamAccount) getSettings(stream *pb.Stream, defaultShare float64) streamSettings {
 	share := cmp.Or(float64(a.grant.GetShare()), defaultShare)
+	latenessRate := min(max(share*a.latenessRate, minGatewayLatenessRate), a.latenessRate)
 	return streamSettings{
 		reservedRate: share * stream.ReservedRate, guaranteedRate: share * stream.ReservedRate * float64(1-a.grant.GetReservationShortfall()),
-		maxRate: share * stream.MaxRate, latenessRate: share * a.latenessRate, deadline: convertToSeconds(max(stream.DeadlineUs, 1)),
+		maxRate: share * stream.MaxRate, latenessRate: latenessRate, deadline: convertToSeconds(max(stream.DeadlineUs, 1)),
 	}
 }
 
@@ -93,7 +95,9 @@ func (a *streamAccount) drain(now time.Duration, settings streamSettings) {
 	used := a.reservedUsed - settings.guaranteedRate*elapsed
 	a.reservedUsed, a.burstUsed = max(used, 0), max(a.burstUsed+min(used, 0)-burstRefill*settings.guaranteedRate*elapsed, 0)
 	a.limitUsed = max(min(a.limitUsed, settings.getMaxRateBucketSize()+1)-settings.maxRate*elapsed, 0)
-	a.latenessUsed = max(min(a.latenessUsed, settings.getLatenessBucketSize()+1)-settings.latenessRate*elapsed, 0)
+	for _, bucket := range [...]*float64{&a.latenessUsed, &a.resendLatenessUsed} {
+		*bucket = max(min(*bucket, settings.getLatenessBucketSize()+1)-settings.latenessRate*elapsed, 0)
+	}
 	a.surplus *= computeDecay(elapsed, settings.getSurplusSeconds())
 	a.admitted *= computeDecay(elapsed, settings.getTimeUnit())
 	a.drainedAt = max(now, a.drainedAt)
@@ -139,8 +143,15 @@ func (a *streamAccount) isRateLimited(settings streamSettings) bool {
 	return settings.maxRate > 0 && a.limitUsed >= settings.getMaxRateBucketSize()
 }
 
-func (a *streamAccount) isLimitedByLateness(settings streamSettings) bool {
-	return settings.latenessRate > 0 && a.latenessUsed > settings.getLatenessBucketSize()
+func (a *streamAccount) getLatenessBucket(isResend bool) *float64 {
+	if isResend {
+		return &a.resendLatenessUsed
+	}
+	return &a.latenessUsed
+}
+
+func (a *streamAccount) isLimitedByLateness(settings streamSettings, isResend bool) bool {
+	return settings.latenessRate > 0 && *a.getLatenessBucket(isResend) > settings.getLatenessBucketSize()
 }
 
 // describeClaim ranks surplus relative to the reservation. Streams that compete for a
@@ -163,7 +174,7 @@ func (a *streamAccount) describeClaim(settings streamSettings, tier scheduler.Ti
 }
 
 // charge counts an admitted request.
-func (a *streamAccount) charge(settings streamSettings, tier scheduler.Tier, cost *prediction, amount float64) {
+func (a *streamAccount) charge(settings streamSettings, tier scheduler.Tier, cost *prediction, amount float64, isResend bool) {
 	if cost.isWarm {
 		a.usualWork.add(cost, settings.reservedRate)
 	}
@@ -171,7 +182,7 @@ func (a *streamAccount) charge(settings streamSettings, tier scheduler.Tier, cos
 		a.limitUsed++
 	}
 	if settings.latenessRate > 0 {
-		a.latenessUsed++
+		*a.getLatenessBucket(isResend)++
 	}
 	a.admitted += amount
 	if tier == scheduler.TierReserved {
