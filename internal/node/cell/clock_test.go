@@ -106,7 +106,7 @@ func TestNewTermOmitsTheWaitForACommitFromTheLogClock(t *testing.T) {
 	delayed := startTerm(60 * second)
 	require.Equal(t, 101*second, delayed.now+delayed.clockOffset, "the clock of the first delayed entry")
 	require.InDelta(t, 59, delayed.clockLags.find(1).Seconds(), 0.1)
-	require.True(t, delayed.proposals.uncommitted[0].entry.ClockLost)
+	require.NotEmpty(t, delayed.proposals.uncommitted[0].entry.ClockLags)
 
 	timely := startTerm(second)
 	require.InDelta(t, 160, (timely.now + timely.clockOffset).Seconds(), 0.1)

@@ -44,7 +44,7 @@ func (l *leader) startClock(anchors *clockAnchors, logged ledger.ClockState) {
 	if !isKnown || isBehind || isRewound {
 		l.clockLags = computeClockLags(logged, clock, l.now, anchors.previous, anchors.current)
 		entry := l.proposals.open(l.now, 0).entry
-		entry.ClockLost, entry.ClockLags = true, l.clockLags
+		entry.ClockLost, entry.ClockLags = !isKnown, l.clockLags
 	}
 }
 

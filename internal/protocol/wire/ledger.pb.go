@@ -100,7 +100,7 @@ type LogEntry struct {
 	SinkChanges []*SinkChange    `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
 	History     []*HistoryRecord `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	// Set in the first entry of a leader that could not tell how much time had passed
-	// since the last one, or that set the clock back. Every request of an earlier term then completes late.
+	// since the last one. Every request of an earlier term then completes late.
 	ClockLost bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
 	// If not 0, the Unix time in microseconds at which the cell lost the end of its log. Each
 	// feed skips at least to this offset, after chain and before the other fields.
@@ -109,7 +109,7 @@ type LogEntry struct {
 	MinUploadIndex uint64 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
 	// Replaces the previous one.
 	MovedKeys *MovedKeys `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
-	// If not empty, these replace the previous ones. The entry also has clock_lost.
+	// If not empty, these replace the previous ones. Every request of an earlier term then completes late too.
 	ClockLags     []*ClockLag `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

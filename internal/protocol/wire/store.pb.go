@@ -57,7 +57,9 @@ type LedgerState struct {
 	// clock_us minus the clock of the last entry that had one.
 	ClockDeficitUs int64 `protobuf:"varint,44,opt,name=clock_deficit_us,json=clockDeficitUs,proto3" json:"clock_deficit_us,omitempty"`
 	// Ordered by stream.
-	OutputSizes   []*OutputSizes `protobuf:"bytes,45,rep,name=output_sizes,json=outputSizes,proto3" json:"output_sizes,omitempty"`
+	OutputSizes []*OutputSizes `protobuf:"bytes,45,rep,name=output_sizes,json=outputSizes,proto3" json:"output_sizes,omitempty"`
+	// The term of the entry with clock_lags.
+	ClockLagTerm  uint64 `protobuf:"varint,46,opt,name=clock_lag_term,json=clockLagTerm,proto3" json:"clock_lag_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (x *LedgerState) GetOutputSizes() []*OutputSizes {
 		return x.OutputSizes
 	}
 	return nil
+}
+
+func (x *LedgerState) GetClockLagTerm() uint64 {
+	if x != nil {
+		return x.ClockLagTerm
+	}
+	return 0
 }
 
 // OutputSizes sums the outputs and effects of a stream's recent requests.
@@ -1318,7 +1327,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xa5\a\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xcb\a\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1346,7 +1355,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"clock_lags\x18+ \x03(\v2\x14.vireo.wire.ClockLagR\tclockLags\x12(\n" +
 	"\x10clock_deficit_us\x18, \x01(\x03R\x0eclockDeficitUs\x12:\n" +
-	"\foutput_sizes\x18- \x03(\v2\x17.vireo.wire.OutputSizesR\voutputSizes\"k\n" +
+	"\foutput_sizes\x18- \x03(\v2\x17.vireo.wire.OutputSizesR\voutputSizes\x12$\n" +
+	"\x0eclock_lag_term\x18. \x01(\x04R\fclockLagTerm\"k\n" +
 	"\vOutputSizes\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
 	"\fsample_bytes\x18\x02 \x01(\x03R\vsampleBytes\x12!\n" +

@@ -52,6 +52,13 @@ func (m *LedgerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockLagTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockLagTerm))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.OutputSizes) > 0 {
 		for iNdEx := len(m.OutputSizes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OutputSizes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1438,6 +1445,9 @@ func (m *LedgerState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ClockLagTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockLagTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2522,6 +2532,25 @@ func (m *LedgerState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockLagTerm", wireType)
+			}
+			m.ClockLagTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockLagTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

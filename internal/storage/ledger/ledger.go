@@ -50,8 +50,8 @@ type position struct {
 	clockUS int64
 	chain   *pb.Chain
 	model   []byte
-	// clockLostTerm is the term of the last entry with ClockLost.
-	clockLostTerm uint64
+	// clockLostTerm is the term of the last entry with ClockLost, and clockLagTerm that of the last with ClockLags.
+	clockLostTerm, clockLagTerm uint64
 	// clockDeficitUS is clockUS minus the clock of the last entry that had one.
 	clockDeficitUS int64
 	// clockLags is immutable.
@@ -71,7 +71,7 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 		p.clockDeficitUS = p.clockUS - entry.ClockUs
 	}
 	if len(entry.ClockLags) > 0 {
-		p.clockLags = entry.ClockLags
+		p.clockLags, p.clockLagTerm = entry.ClockLags, term
 	}
 	p.minUploadIndex = max(p.minUploadIndex, entry.MinUploadIndex)
 	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1 {
@@ -208,7 +208,7 @@ func (l *Ledger) Clock() time.Duration {
 type ClockState struct {
 	// LastClock is that of the last entry. It is below Ledger.Clock until a term that set the clock back has caught up.
 	LastClock time.Duration
-	// LostTerm is the term of the last entry with ClockLost, or 0.
+	// LostTerm is the term of the last entry with ClockLost or ClockLags, or 0.
 	LostTerm uint64
 	// Lags are the last logged ones, which the caller must not modify.
 	Lags []*wire.ClockLag
@@ -216,7 +216,9 @@ type ClockState struct {
 
 // GetClockState returns the state as of the last applied entry.
 func (l *Ledger) GetClockState() ClockState {
-	return ClockState{LastClock: wire.FromMicroseconds(l.head.clockUS - l.head.clockDeficitUS), LostTerm: l.head.clockLostTerm, Lags: l.head.clockLags}
+	return ClockState{
+		LastClock: wire.FromMicroseconds(l.head.clockUS - l.head.clockDeficitUS), LostTerm: max(l.head.clockLostTerm, l.head.clockLagTerm), Lags: l.head.clockLags,
+	}
 }
 
 // Model returns the last logged cost model, or nil.

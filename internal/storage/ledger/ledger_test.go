@@ -212,6 +212,14 @@ func TestClockLossSurvivesARestart(t *testing.T) {
 	require.EqualValues(t, 7, state.Lags[0].LagUs)
 }
 
+func TestClockLagsAloneMakeEarlierTermsLate(t *testing.T) {
+	f := newMemoryFixture(t)
+	f.commit(&wire.LogEntry{ClockLags: []*wire.ClockLag{{MaxTerm: 1, LagUs: 7}}})
+	require.NoError(t, f.Flush())
+	f.restart()
+	require.NotZero(t, f.GetClockState().LostTerm)
+}
+
 func TestFeedIsNeverTrimmedPastASink(t *testing.T) {
 	f := newMemoryFixture(t)
 	expectStart := func(expected uint64) {

@@ -62,7 +62,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 		},
 	}
 	s.minUploadIndex, s.movedKeys = saved.MinUploadIndex, saved.MovedKeys
-	s.clockLags, s.clockDeficitUS = saved.ClockLags, saved.ClockDeficitUs
+	s.clockLags, s.clockLagTerm, s.clockDeficitUS = saved.ClockLags, saved.ClockLagTerm, saved.ClockDeficitUs
 	for _, increase := range saved.RetentionIncreases {
 		increase.Stream = strings.Clone(increase.Stream) // it aliases the whole state file
 	}
@@ -92,7 +92,7 @@ func (s *state) capture() *wire.LedgerState {
 		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired, MinUploadIndex: s.minUploadIndex,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
 		OutcomeFeeds: s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys, RetentionIncreases: s.retentionIncreases,
-		ClockLags: s.clockLags, ClockDeficitUs: s.clockDeficitUS, OutputSizes: s.backlogs.saveSizes(),
+		ClockLags: s.clockLags, ClockLagTerm: s.clockLagTerm, ClockDeficitUs: s.clockDeficitUS, OutputSizes: s.backlogs.saveSizes(),
 	}
 }
 
