@@ -26,6 +26,7 @@ import (
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
@@ -189,6 +190,9 @@ func startCluster(t *testing.T, binary string, layout provision.Layout, stages *
 	address := reserveAddresses(t, 1)[0]
 	c.startNode(pki.RoleGateway, "gateway", "--listen", address)
 	c.connect("http://" + address)
+	for _, cell := range node.Cells {
+		testwait.Until(t, "every log node listens", func() bool { return localcluster.CheckListening(t.Context(), cell) == nil })
+	}
 	return c
 }
 

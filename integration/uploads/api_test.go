@@ -57,25 +57,39 @@ func TestLargeContentThroughEveryInterface(t *testing.T) {
 func checkSizes(t *testing.T, c *testCluster) {
 	const limit = pb.MaxPayloadBytes
 	for _, sizeBytes := range []int{0, limit - len(suffix), limit - len(suffix) + 1, limit, limit + 1, 1<<20 + 1} {
-		key := fmt.Sprint("size-", sizeBytes)
-		document := newDocument(key, sizeBytes)
+		document := newDocument(fmt.Sprint("size-", sizeBytes), sizeBytes)
+		// After a change of leader the gateway resends a call, and a duplicate is always late.
+		repeatUntilNotResent := func(name string, submit func(key string) (isDuplicate, isLate bool)) {
+			testwait.Until(t, "a request is not resent", func() bool {
+				key := fmt.Sprint("size-", sizeBytes, name, "-", rand.Text())
+				isDuplicate, isLate := submit(key)
+				require.True(t, isDuplicate || !isLate, "%s is late", key)
+				return !isDuplicate
+			})
+		}
 		reader := io.NewSectionReader(bytes.NewReader(document), 0, int64(sizeBytes))
 		for name, request := range map[string]client.Request{"bytes": {Payload: document}, "reader": {PayloadReader: reader}} {
-			request.Stream, request.Key = "team", key+name
-			answer := c.submit(request)
-			require.True(t, isResultOf(document, answer.Result), "%s: %v", request.Key, answer.Error)
-			require.False(t, answer.Late, request.Key)
+			repeatUntilNotResent(name, func(key string) (isDuplicate, isLate bool) {
+				request.Stream, request.Key = "team", key
+				answer := c.submit(request)
+				require.True(t, isResultOf(document, answer.Result), "%s: %v", key, answer.Error)
+				if name == "bytes" {
+					require.Equal(t, sizeBytes+len(suffix) > limit, len(c.listObjects("team", key)) > 0, key)
+				}
+				return answer.Duplicate, answer.Late
+			})
 		}
 		for name, newBody := range map[string]func() io.Reader{
 			"declared": func() io.Reader { return bytes.NewReader(document) },
 			"chunked":  func() io.Reader { return io.MultiReader(bytes.NewReader(document)) },
 		} {
-			statusCode, answer := c.postHTTP("team/requests", key+name, newBody)
-			require.Equal(t, http.StatusOK, statusCode, "%s: %v", key+name, answer.Error)
-			require.True(t, isResultOf(document, answer.Result), key+name)
-			require.False(t, answer.Late, key+name)
+			repeatUntilNotResent(name, func(key string) (isDuplicate, isLate bool) {
+				statusCode, answer := c.postHTTP("team/requests", key, newBody)
+				require.Equal(t, http.StatusOK, statusCode, "%s: %v", key, answer.Error)
+				require.True(t, isResultOf(document, answer.Result), key)
+				return *answer.Duplicate, answer.Late
+			})
 		}
-		require.Equal(t, sizeBytes+len(suffix) > limit, len(c.listObjects("team", key+"bytes")) > 0, key)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"gocloud.dev/blob/fileblob"
 
 	"example.com/vireo/client"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestClusterThatRestartsWithoutItsMountWritesNothingToTheMountPoint(t *testing.T) {
@@ -19,7 +20,7 @@ func TestClusterThatRestartsWithoutItsMountWritesNothingToTheMountPoint(t *testi
 	mountPoint := filepath.Join(t.TempDir(), "store")
 	require.NoError(t, os.Mkdir(mountPoint, 0o700))
 	c := startCluster(t, settings{store: "{url: 'file://" + mountPoint + "', sweep_interval: 200ms}", second: "effect: none"})
-	require.Never(t, func() bool { return countEntries(t, mountPoint) > 0 }, time.Second, 100*time.Millisecond, "only a write creates the directory")
+	requireStaysEmpty(t, mountPoint, time.Second) // only a write creates the directory
 	c.submitLarge("brief", "swept")
 	c.submitLarge("team", "before")
 	c.requireResult("team", "before")
@@ -27,7 +28,11 @@ func TestClusterThatRestartsWithoutItsMountWritesNothingToTheMountPoint(t *testi
 	require.NoError(t, err)
 	defer bucket.Close()
 	c.bucket = bucket
-	c.waitForObjectCount("brief", "swept", 1) // only the result remains after a sweep
+	// Only the result remains after a sweep, unless that sweep comes after the retention of 1 s.
+	testwait.Until(t, "a sweep has removed the payload", func() bool {
+		names := c.listObjects("brief", "swept")
+		return len(names) == 0 || len(names) == 1 && !names[0].IsPayload()
+	})
 	c.Stop()
 	require.NoError(t, os.Rename(mountPoint, mountPoint+"-mounted"))
 	require.NoError(t, os.Mkdir(mountPoint, 0o700))
@@ -37,11 +42,19 @@ func TestClusterThatRestartsWithoutItsMountWritesNothingToTheMountPoint(t *testi
 	document := bytes.NewReader(newDocument("during", largeBytes))
 	statusCode, _ := c.sendHTTP(http.MethodPost, "team/requests", "during", document)
 	require.Equal(t, http.StatusServiceUnavailable, statusCode)
-	require.Never(t, func() bool { return countEntries(t, mountPoint) > 0 }, 3*time.Second, 100*time.Millisecond)
+	requireStaysEmpty(t, mountPoint, 3*time.Second)
 
 	require.NoError(t, os.Remove(mountPoint))
 	require.NoError(t, os.Rename(mountPoint+"-mounted", mountPoint))
 	c.requireResult("team", "before")
+}
+
+// requireStaysEmpty does not use require.Never, whose last check can outlast the call.
+func requireStaysEmpty(t *testing.T, directory string, duration time.Duration) {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+		require.Zero(t, countEntries(t, directory))
+	}
 }
 
 func countEntries(t *testing.T, directory string) int {

@@ -11,12 +11,13 @@ import (
 )
 
 // timeout bounds a browser's life, so that a wait for an absent element fails its test.
-const timeout = 2 * time.Minute
+// All scenarios of a page share it, and they take minutes on a busy machine.
+const timeout = 8 * time.Minute
 
 // StartBrowser returns the context of a new browser, which ends with the test.
 // executable is the path of Chromium.
 func StartBrowser(tb testing.TB, executable string) context.Context {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable),
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable), chromedp.WSURLReadTimeout(timeout),
 		chromedp.DisableGPU, chromedp.WindowSize(1400, 900), chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium's sandbox refuses to run as root
