@@ -20,7 +20,6 @@ func TestClusterThatRestartsWithoutItsMountWritesNothingToTheMountPoint(t *testi
 	mountPoint := filepath.Join(t.TempDir(), "store")
 	require.NoError(t, os.Mkdir(mountPoint, 0o700))
 	c := startCluster(t, settings{store: "{url: 'file://" + mountPoint + "', sweep_interval: 200ms}", second: "effect: none"})
-	requireStaysEmpty(t, mountPoint, time.Second) // only a write creates the directory
 	c.submitLarge("brief", "swept")
 	c.submitLarge("team", "before")
 	c.requireResult("team", "before")

@@ -53,6 +53,8 @@ type leader struct {
 
 	// knownAddedCellCount counts the added cells that the chain or the topology had when the term began.
 	knownAddedCellCount int
+	// isStoreNew is set in cell 0 if no object can precede the term: it is the first, or began without an object store.
+	isStoreNew bool
 
 	// The remaining fields belong to the event loop.
 	eventLoop
@@ -111,6 +113,7 @@ func newLeader(node *Node, term uint64) *leader {
 		ClockOffset: l.clockOffset + l.clockLags.find(0),
 	})
 	l.core.IsStoreInUse = l.minUploadIndex > 0
+	l.isStoreNew = node.identity.Cell == 0 && (node.ledger.Clock() == 0 || l.chain.ObjectStore == nil)
 	return l
 }
 

@@ -124,11 +124,14 @@ func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 	}
 }
 
-// recordStoreUse logs that the cluster's directory exists, as a MinUploadIndex above 0. From then
-// on no node creates it, since none could tell a new store from an empty mount point.
+// recordStoreUse creates the cluster's directory in a new store, and logs that it exists, as a MinUploadIndex
+// above 0. From then on no node creates it, since none could tell a new store from an empty mount point.
 func (s *sweeper) recordStoreUse() (isInUse bool, err error) {
 	l := s.leader
 	isInUse, err = call(l.ctx, l, func(finish func(bool, error)) { finish(l.core.IsStoreInUse, nil) })
+	if err == nil && !isInUse && l.isStoreNew {
+		err = s.store.PrepareDirectory(l.ctx)
+	}
 	if err == nil && !isInUse && s.store.CheckAccess(l.ctx) == nil && s.store.IsInUse() {
 		_, err = l.commitMinUploadIndex(1)
 		isInUse = true

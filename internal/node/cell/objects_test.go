@@ -158,3 +158,18 @@ func TestLogFromBeforeAForcedRecoveryRemovesNoObject(t *testing.T) {
 	connectAdmin(t, c)
 	require.Never(t, writeObject(t, store, 0), 2*time.Second, 50*time.Millisecond)
 }
+
+func TestOnlyTheFirstLeaderCreatesTheClusterDirectory(t *testing.T) {
+	c, store := startCell(t, "none"), t.TempDir()
+	directory := filepath.Join(store, c.loadRole(pki.RoleLog).ClusterID)
+	c.addObjectStore(&pb.ObjectStore{Url: "file://" + store, MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
+	testwait.Until(t, "the leader has created the directory", func() bool { _, err := os.Stat(directory); return err == nil })
+	opened, err := objectstore.NewOpener(filepath.Base(directory), "").GetStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + store}})
+	require.NoError(t, err)
+	testwait.Until(t, "the leader has swept", writeObject(t, opened, 0))
+	c.stop()
+	require.NoError(t, os.RemoveAll(directory))
+	c.start()
+	c.updateChainAt(c.address, func(*pb.Chain) error { return nil }) // waits for its election
+	require.Never(t, func() bool { _, err := os.Stat(directory); return err == nil }, time.Second, 50*time.Millisecond)
+}

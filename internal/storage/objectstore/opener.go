@@ -92,3 +92,10 @@ func (o *Opener) open(ctx context.Context, chain *pb.Chain, isInUse *atomic.Bool
 	}
 	return store, nil
 }
+
+// PrepareDirectory is CreateClusterDirectory with the timeout for a silent file system.
+func (s *Store) PrepareDirectory(ctx context.Context) error {
+	w := s.startWatchdog(ctx)
+	defer w.stop()
+	return callFileSystem(w.ctx, s.CreateClusterDirectory)
+}
