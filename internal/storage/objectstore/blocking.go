@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"sync/atomic"
 	"time"
 )
@@ -41,6 +42,33 @@ func callFileSystem(ctx context.Context, call func() error) error {
 		}
 	})
 	return context.Cause(ctx)
+}
+
+// queryFileSystem is callFileSystem for a call with a result.
+func queryFileSystem[T any](ctx context.Context, call func() (T, error)) (zero T, _ error) {
+	var result T
+	err := callFileSystem(ctx, func() (err error) {
+		result, err = call()
+		return err
+	})
+	if err != nil {
+		return zero, err
+	}
+	return result, nil
+}
+
+// cancellableFS passes the calls of fs.WalkDir to callFileSystem.
+type cancellableFS struct {
+	fs.FS
+	ctx context.Context // one walk is the scope of this context
+}
+
+func (c cancellableFS) Stat(name string) (fs.FileInfo, error) {
+	return queryFileSystem(c.ctx, func() (fs.FileInfo, error) { return fs.Stat(c.FS, name) })
+}
+
+func (c cancellableFS) ReadDir(name string) ([]fs.DirEntry, error) {
+	return queryFileSystem(c.ctx, func() ([]fs.DirEntry, error) { return fs.ReadDir(c.FS, name) })
 }
 
 // pipeFile calls open, and returns the file's content through a pipe whose reads end with ctx.

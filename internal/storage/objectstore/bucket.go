@@ -5,7 +5,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -28,6 +30,7 @@ func openBucket(ctx context.Context, address string) (*blob.Bucket, error) {
 			transport.Protocols, transport.TLSClientConfig.NextProtos = new(http.Protocols), nil
 			transport.Protocols.SetHTTP1(true)
 		}).WithDialerOptions(func(dialer *net.Dialer) { dialer.Control = limitUnsentBytes })}
+		options.HTTPClient = errorPageClient{options.HTTPClient}
 		*client = *s3.New(options)
 	}
 	return bucket, err
@@ -45,17 +48,24 @@ type progressClient struct{ s3.HTTPClient }
 
 func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	if w, hasWatchdog := request.Context().Value(watchdogKey{}).(*watchdog); hasWatchdog && request.Body != nil && request.Body != http.NoBody {
-		request.Body = progressBody{request.Body, w}
+		body := &progressBody{ReadCloser: request.Body, watchdog: w}
+		defer func() { w.unconfirmedBytes.Add(-body.sentBytes.Load()) }()
+		request.Body = body
 	}
 	return c.HTTPClient.Do(request)
 }
 
 type progressBody struct {
 	io.ReadCloser
-	watchdog *watchdog
+	watchdog  *watchdog
+	sentBytes atomic.Int64
 }
 
-func (b progressBody) Read(buffer []byte) (int, error) {
+func (b *progressBody) Read(buffer []byte) (int, error) {
 	b.watchdog.recordProgress()
-	return b.ReadCloser.Read(buffer)
+	b.watchdog.lastSentAt.Store(new(time.Now()))
+	count, err := b.ReadCloser.Read(buffer)
+	b.sentBytes.Add(int64(count))
+	b.watchdog.unconfirmedBytes.Add(int64(count))
+	return count, err
 }

@@ -180,21 +180,26 @@ func syncDirectory(directory *os.File, err error) error {
 // walkFiles passes the keys below prefix to visit until that returns false, and removes the partial files of
 // writers that crashed. It continues after an error, and returns the first.
 func (s *Store) walkFiles(ctx context.Context, prefix string, visit func(key string) bool) (firstError error) {
-	err := fs.WalkDir(os.DirFS(s.directory), path.Clean(prefix), func(key string, entry fs.DirEntry, err error) error {
+	err := fs.WalkDir(cancellableFS{os.DirFS(s.directory), ctx}, path.Clean(prefix), func(key string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil || entry.IsDir():
 		case strings.HasSuffix(key, ".tmp"):
-			var info fs.FileInfo
-			if info, err = entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedFileAge {
-				err = os.Remove(filepath.Join(s.directory, key))
-			}
+			err = callFileSystem(ctx, func() error { return removeAbandonedFile(filepath.Join(s.directory, key)) })
 		case !visit(key):
 			return fs.SkipAll
 		}
 		firstError = cmp.Or(firstError, ignoreNotExist(err))
 		return ctx.Err()
 	})
-	return cmp.Or(err, firstError, s.checkDirectory())
+	return cmp.Or(err, firstError, callFileSystem(ctx, s.checkDirectory))
+}
+
+func removeAbandonedFile(partialPath string) error {
+	info, err := os.Lstat(partialPath)
+	if err != nil || time.Since(info.ModTime()) <= abandonedFileAge {
+		return err
+	}
+	return os.Remove(partialPath)
 }
 
 func ignoreNotExist(err error) error {

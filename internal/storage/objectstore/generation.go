@@ -28,7 +28,7 @@ func (s *Store) ClaimGeneration(ctx context.Context, cell int, generation uint64
 	defer cancel()
 	key := prefix + strconv.FormatUint(generation, 10)
 	if s.directory != "" {
-		return s.writeFile(ctx, key, strings.NewReader(""))
+		return callFileSystem(ctx, func() error { return s.writeFile(ctx, key, strings.NewReader("")) })
 	}
 	return s.bucket.WriteAll(ctx, key, nil, nil)
 }

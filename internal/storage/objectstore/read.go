@@ -33,7 +33,7 @@ func (s *Store) Open(ctx context.Context, stream string, object *pb.Object) (io.
 	r := &verifyingReader{object: object, remainingBytes: object.SizeBytes, hasher: xxh3.New(), watchdog: s.startWatchdog(ctx)}
 	defer r.watchdog.pause()
 	sizeBytes := object.SizeBytes
-	open := func() (io.ReadCloser, error) { return s.openWithSize(r.watchdog.ctx, name, sizeBytes) }
+	open := func() (io.ReadCloser, error) { return s.openAnyCopy(r.watchdog.ctx, name, sizeBytes) }
 	var err error
 	if s.directory != "" {
 		r.source, err = pipeFile(r.watchdog.ctx, open)
@@ -47,37 +47,25 @@ func (s *Store) Open(ctx context.Context, stream string, object *pb.Object) (io.
 	return r, nil
 }
 
-func (s *Store) openWithSize(ctx context.Context, name objectname.Name, sizeBytes int64) (io.ReadCloser, error) {
-	reader, err := s.openAnyCopy(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	if reader.Size() != sizeBytes {
-		defer reader.Close()
-		return nil, fmt.Errorf("%w: %s has %d bytes, expected %d", ErrLost, name, reader.Size(), sizeBytes)
-	}
-	return reader, nil
-}
-
 // openAnyCopy returns ErrLost only if every location of name is known to lack it.
-func (s *Store) openAnyCopy(ctx context.Context, name objectname.Name) (*blob.Reader, error) {
+func (s *Store) openAnyCopy(ctx context.Context, name objectname.Name, sizeBytes int64) (io.ReadCloser, error) {
 	isOwn := name.RestoreID == s.restoreID
 	if s.directory != "" && (isOwn || !s.isLocal) && s.previous == nil {
 		s.isClusterDirectoryRequired.Store(true) // the reference proves a write
 	}
-	reader, err := s.openKey(ctx, s.formatKey(name))
+	reader, err := s.openKey(ctx, s.formatKey(name), sizeBytes)
 	if errors.Is(err, ErrLost) && !isOwn {
-		reader, err = s.openEarlierCopy(ctx, name) // the backup may have had no objects
+		reader, err = s.openEarlierCopy(ctx, name, sizeBytes) // the backup may have had no objects
 	}
 	if errors.Is(err, ErrLost) && s.previous != nil {
-		return s.previous.openAnyCopy(ctx, name)
+		return s.previous.openAnyCopy(ctx, name, sizeBytes)
 	}
 	return reader, err
 }
 
 // openEarlierCopy tries the cluster that wrote name, and then each one that a restore may have given a copy.
-func (s *Store) openEarlierCopy(ctx context.Context, name objectname.Name) (*blob.Reader, error) {
-	reader, err := s.openKey(ctx, name.String())
+func (s *Store) openEarlierCopy(ctx context.Context, name objectname.Name, sizeBytes int64) (io.ReadCloser, error) {
+	reader, err := s.openKey(ctx, name.String(), sizeBytes)
 	if !errors.Is(err, ErrLost) {
 		return reader, err
 	}
@@ -90,17 +78,23 @@ func (s *Store) openEarlierCopy(ctx context.Context, name objectname.Name) (*blo
 		}
 		if restoreID, parseError := strconv.ParseUint(path.Base(listed.Key), 10, 64); parseError == nil {
 			earlier := Store{clusterID: s.clusterID, restoreID: restoreID}
-			reader, err = s.openKey(ctx, earlier.formatKey(name))
+			reader, err = s.openKey(ctx, earlier.formatKey(name), sizeBytes)
 		}
 	}
 	return reader, err
 }
 
 // openKey confirms "not found", which is also the answer of a proxy without a route and of an empty mount point.
-func (s *Store) openKey(ctx context.Context, key string) (*blob.Reader, error) {
+func (s *Store) openKey(ctx context.Context, key string, sizeBytes int64) (io.ReadCloser, error) {
 	reader, err := s.bucket.NewReader(ctx, key, nil)
-	if gcerrors.Code(err) != gcerrors.NotFound {
-		return reader, err
+	switch {
+	case err == nil && reader.Size() == sizeBytes:
+		return reader, nil
+	case err == nil:
+		defer reader.Close()
+		return nil, s.explainSizeMismatch(ctx, key, reader.Size(), sizeBytes)
+	case gcerrors.Code(err) != gcerrors.NotFound:
+		return nil, err
 	}
 	if exists, checkError := s.hasKey(ctx, key); exists || checkError != nil {
 		return nil, cmp.Or(checkError, err)
@@ -108,11 +102,22 @@ func (s *Store) openKey(ctx context.Context, key string) (*blob.Reader, error) {
 	return nil, fmt.Errorf("%w: %s does not exist", ErrLost, key)
 }
 
+// explainSizeMismatch returns ErrLost unless the response, of actualBytes, may be the error page of a proxy.
+func (s *Store) explainSizeMismatch(ctx context.Context, key string, actualBytes, expectedBytes int64) error {
+	if s.directory == "" {
+		if listed, err := s.listFirstObject(ctx, key); listed == nil || listed.Size == expectedBytes {
+			return cmp.Or(err, fmt.Errorf("the response for %s has %d bytes, which the listing does not confirm", key, actualBytes))
+		}
+	}
+	return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrLost, key, actualBytes, expectedBytes)
+}
+
 func (s *Store) hasKey(ctx context.Context, key string) (bool, error) {
 	if s.directory != "" {
 		return s.hasFile(key)
 	}
-	return s.hasKeyWithPrefix(ctx, key)
+	listed, err := s.listFirstObject(ctx, key)
+	return listed != nil, err
 }
 
 // ReadAll returns the content of object, which must be one of stream's.

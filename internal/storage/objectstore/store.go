@@ -77,15 +77,19 @@ func (s *Store) CheckAccess(ctx context.Context) error {
 		defer w.stop()
 		return callFileSystem(w.ctx, s.checkDirectory)
 	}
-	_, err := s.hasKeyWithPrefix(ctx, s.clusterID+"/")
+	_, err := s.listFirstObject(ctx, s.clusterID+"/")
 	return err
 }
 
-func (s *Store) hasKeyWithPrefix(ctx context.Context, prefix string) (bool, error) {
+// listFirstObject returns nil if no key has prefix.
+func (s *Store) listFirstObject(ctx context.Context, prefix string) (*blob.ListObject, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.stallTimeout)
 	defer cancel()
 	listed, _, err := s.bucket.ListPage(ctx, blob.FirstPageToken, 1, &blob.ListOptions{Prefix: prefix})
-	return len(listed) > 0, err
+	if len(listed) == 0 {
+		return nil, err
+	}
+	return listed[0], err
 }
 
 // List yields the names of the objects that owner may remove, and stops after an error. On the way it removes
@@ -133,11 +137,18 @@ func (s *Store) Delete(ctx context.Context, name string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.stallTimeout)
 	defer cancel()
-	if err := s.bucket.Delete(ctx, s.formatKey(parsed)); gcerrors.Code(err) != gcerrors.NotFound {
+	if err := s.deleteKey(ctx, s.formatKey(parsed)); gcerrors.Code(err) != gcerrors.NotFound {
 		return err
 	}
 	if s.previous != nil {
 		return s.previous.Delete(ctx, name)
 	}
 	return nil
+}
+
+func (s *Store) deleteKey(ctx context.Context, key string) error {
+	if s.directory == "" {
+		return s.bucket.Delete(ctx, key)
+	}
+	return callFileSystem(ctx, func() error { return s.bucket.Delete(ctx, key) })
 }

@@ -176,6 +176,31 @@ func TestProxyWithoutARouteIsAnOutage(t *testing.T) {
 	require.ErrorIs(t, err, ErrLost)
 }
 
+func TestErrorPageWithStatusOKIsAnOutage(t *testing.T) {
+	const page = "<html><body>Back soon</body></html>"
+	var listing atomic.Value
+	listing.Store(page)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("list-type") {
+			fmt.Fprint(response, listing.Load())
+		} else {
+			fmt.Fprint(response, page)
+		}
+	}))
+	defer server.Close()
+	t.Setenv("AWS_MAX_ATTEMPTS", "1")
+	store := openEndpoint(t, server.URL)
+	object := &pb.Object{Name: objectname.New(store.GetOwner(1), "team", "key").String(), SizeBytes: 1 << 20}
+	requireOutage(t, store, object)
+	for listedBytes, isLost := range map[int64]bool{object.SizeBytes: false, int64(len(page)): true} {
+		listing.Store(fmt.Sprintf("<ListBucketResult><Contents><Key>%s</Key><Size>%d</Size>"+
+			"<LastModified>2026-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>", object.Name, listedBytes))
+		_, err := store.ReadAll(t.Context(), "team", object)
+		require.Error(t, err)
+		require.Equal(t, isLost, errors.Is(err, ErrLost), "%v", err)
+	}
+}
+
 func openEndpoint(t *testing.T, endpoint string) *Store {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")

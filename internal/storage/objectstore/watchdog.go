@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,9 @@ type watchdog struct {
 	timeout time.Duration
 	// stall ends at the timeout only, and not when the caller cancels the transfer.
 	stall context.Context
+	// unconfirmedBytes were sent in requests that have no response yet. lastSentAt is set before it rises.
+	unconfirmedBytes atomic.Int64
+	lastSentAt       atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	timer *time.Timer
@@ -55,6 +59,15 @@ func (w *watchdog) recordProgress() {
 	if w.timer.Stop() {
 		w.timer.Reset(w.timeout)
 	}
+}
+
+// estimateForwardingTime returns how much longer a proxy may need for unconfirmedBytes.
+func (w *watchdog) estimateForwardingTime() time.Duration {
+	byteCount := w.unconfirmedBytes.Load()
+	if byteCount <= 0 {
+		return 0
+	}
+	return time.Duration(byteCount)*time.Second/minProxyBytesPerSecond - time.Since(*w.lastSentAt.Load())
 }
 
 func (w *watchdog) stop() {

@@ -2,17 +2,20 @@ package objectstore
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
@@ -33,6 +36,42 @@ func TestSlowUploadIsNoStall(t *testing.T) {
 	store := openEndpoint(t, server.URL).LimitStallTimeout(stallTimeout)
 	_, err := store.Write(t.Context(), objectname.New(store.GetOwner(0), "team", "key"), bytes.NewReader(make([]byte, chunkCount*chunkBytes)), nil)
 	require.NoError(t, err)
+}
+
+func TestUploadThatAProxyBuffersIsNoStall(t *testing.T) {
+	const stallTimeout = 2 * time.Second
+	for name, test := range map[string]struct {
+		sizeBytes                int
+		isStoreSilent, isStalled bool
+	}{
+		"the store answers":           {sizeBytes: 2 << 20},
+		"the store is silent":         {sizeBytes: 2 << 20, isStoreSilent: true, isStalled: true},
+		"the size explains no delays": {sizeBytes: 1 << 10, isStalled: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+				_, _ = io.Copy(io.Discard, request.Body)
+				switch {
+				case request.Method == http.MethodGet && !test.isStoreSilent:
+					_, _ = io.WriteString(response, "<ListBucketResult/>")
+				case test.isStalled:
+					<-request.Context().Done()
+				default:
+					time.Sleep(stallTimeout * 3 / 2)
+				}
+			}))
+			defer server.Close()
+			store := openEndpoint(t, server.URL).LimitStallTimeout(stallTimeout)
+			ctx, cancel := context.WithTimeout(t.Context(), 6*stallTimeout)
+			defer cancel()
+			_, err := store.Write(ctx, objectname.New(store.GetOwner(0), "team", "key"), bytes.NewReader(make([]byte, test.sizeBytes)), nil)
+			if test.isStalled {
+				require.ErrorContains(t, err, "no progress")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
 }
 
 // replaceWithFIFO makes each open of path block until the test ends, as on a hard mount whose server is down.
@@ -60,6 +99,22 @@ func TestSilentDirectoryFailsAtTheStallTimeout(t *testing.T) {
 	_, err = store.Write(t.Context(), name, strings.NewReader("content"), nil)
 	require.ErrorContains(t, err, "no progress")
 	require.Error(t, store.CheckAccess(t.Context()))
+}
+
+func TestSweepOfASilentDirectoryEndsWithItsContext(t *testing.T) {
+	store, name := openStore(t)
+	replaceWithFIFO(t, filepath.Join(store.directory, store.clusterID))
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	var hasReturned atomic.Bool
+	go func() {
+		defer hasReturned.Store(true)
+		assert.Error(t, store.ClaimGeneration(ctx, 1, 7))
+		for _, err := range store.List(ctx, name.Owner) {
+			assert.Error(t, err)
+		}
+	}()
+	require.Eventually(t, hasReturned.Load, MaxStallTimeout, 10*time.Millisecond)
 }
 
 func TestLocalStoreIsAddedOnlyToALocalCluster(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"gocloud.dev/blob"
@@ -18,6 +19,9 @@ const (
 	// MaxBufferBytes is what one Write holds at most. The S3 driver reads 16 MiB before it
 	// decides to send parts, and fills one part while it sends the others.
 	MaxBufferBytes = 16<<20 + (concurrentParts+1)*partBytes
+	// minProxyBytesPerSecond is the lowest rate at which a proxy is expected to forward what it has buffered.
+	minProxyBytesPerSecond = 128 << 10
+	probesPerStallTimeout  = 4
 )
 
 // Write stores the content of source under name. It returns an error of source unwrapped.
@@ -30,6 +34,7 @@ func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reade
 		// A write that is only cancelled is awaited, so that it creates no file after this call.
 		err = callFileSystem(content.watchdog.stall, func() error { return s.writeFile(content.watchdog.ctx, key, content) })
 	} else {
+		go s.probeDuringUpload(content.watchdog)
 		err = s.bucket.Upload(content.watchdog.ctx, key, content, &blob.WriterOptions{
 			ContentType: "application/octet-stream", BufferSize: partBytes, MaxConcurrency: concurrentParts,
 		})
@@ -44,6 +49,21 @@ func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reade
 	}
 	checksum := content.hasher.Sum128().Bytes()
 	return &pb.Object{Name: name.String(), SizeBytes: content.sizeBytes, Checksum: checksum[:], LogIndex: content.logIndex}, nil
+}
+
+// probeDuringUpload runs until the upload that w guards has ended. A proxy that buffers requests hides their progress.
+// So an answer to a listing counts as progress, for as long as the proxy may need to forward the unconfirmed bytes.
+func (s *Store) probeDuringUpload(w *watchdog) {
+	for {
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-time.After(w.timeout / probesPerStallTimeout):
+		}
+		if w.estimateForwardingTime() > w.timeout && s.CheckAccess(w.ctx) == nil {
+			w.recordProgress()
+		}
+	}
 }
 
 // contentSource observes what a driver reads.
