@@ -83,12 +83,22 @@ func (f Feed) loadResult(ctx context.Context, record *pb.Effect) error {
 		if code := status.Code(err); code == codes.OK {
 			outcome.ResultObject = nil
 		} else if code != codes.Unavailable && code != codes.Canceled {
-			return fmt.Errorf("read the result at offset %d: %w", record.Offset, err)
+			return fmt.Errorf("read the result at offset %d: %w", record.Offset, f.explainDownloadError(ctx, record.Offset, err))
 		} else if err := waitForRetry(ctx, err); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// explainDownloadError replaces DataLoss by OutOfRange if the record at offset has expired since its page was read.
+func (f Feed) explainDownloadError(ctx context.Context, offset uint64, err error) error {
+	if status.Code(err) == codes.DataLoss {
+		if _, readError := f.readRawPage(ctx, offset, 0); status.Code(readError) == codes.OutOfRange {
+			return readError
+		}
+	}
+	return err
 }
 
 // loadResults is loadResult for a page, which it shortens to bound its memory.

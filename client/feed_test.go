@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -68,5 +69,34 @@ func TestReadRangeReportsATrimmedOffset(t *testing.T) {
 	}
 	if len(received) != 1 || received[0] != codes.OutOfRange {
 		t.Fatalf("ReadRange yielded %v, expected one OutOfRange", received)
+	}
+}
+
+// largeResultFeed gives each record a result in the object store.
+type largeResultFeed struct {
+	fakeFeed
+	hasExpired atomic.Bool
+}
+
+func (f *largeResultFeed) ReadFeed(context.Context, *pb.ReadFeedRequest, ...grpc.CallOption) (*pb.ReadFeedResponse, error) {
+	if f.hasExpired.Load() {
+		return nil, status.Error(codes.OutOfRange, "out of range")
+	}
+	record := &pb.Effect{Completion: &pb.Completion{Outcome: &pb.Outcome{ResultObject: &pb.Object{SizeBytes: 1}}}}
+	return &pb.ReadFeedResponse{EndOffset: 1, Effects: []*pb.Effect{record}}, nil
+}
+
+func TestResultThatExpiresBeforeItsDownloadIsNoDataLoss(t *testing.T) {
+	for hasExpired, expected := range map[bool]codes.Code{true: codes.OutOfRange, false: codes.DataLoss} {
+		g, service := startGateway(t, newOutcomeReply), new(largeResultFeed)
+		g.download = func(pb.Objects_DownloadServer) error {
+			service.hasExpired.Store(hasExpired)
+			return status.Error(codes.DataLoss, "missing")
+		}
+		var received []codes.Code
+		for _, err := range (Feed{client: dialGateways(t, 0, g), service: service}).ReadRange(newTimeoutContext(t), 0, 1) {
+			received = append(received, status.Code(err))
+		}
+		require.Equal(t, []codes.Code{expected}, received)
 	}
 }
