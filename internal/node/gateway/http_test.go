@@ -230,6 +230,12 @@ func TestQuotedKeyIsRefusedWithoutARead(t *testing.T) {
 	require.Zero(t, cluster.cell.countSubmissions())
 }
 
+func TestResendBelowTheMinimumDeadlineGetsAnOutcome(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	g.post("deadline_ms=1", "k", "x").expect(t, 429, "refused")
+	g.post("deadline_ms=1&elapsed_ms=5", "k", "x").expect(t, 200, "succeeded")
+}
+
 func TestResendIsNotAcceptedOnceItsFirstAttemptMayHaveExpired(t *testing.T) {
 	const retention = time.Second
 	cluster := startCluster(t, 1)

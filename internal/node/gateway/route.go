@@ -155,22 +155,23 @@ func (r *route) startLocked(c *call, now time.Duration, redirected *callsByCell)
 }
 
 func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
-	if c.isTighterThanAllowed() {
-		c.isRetryFutile = !c.isResend
+	if c.isTighterThanAllowed() && !c.isResend {
+		c.isRetryFutile = true
 		return pb.CodeDeadlineInfeasible
 	}
 	if r.leader == nil {
 		return pb.CodeUnavailable
 	}
 	remaining := c.startedAt + c.deadline - now - c.transit - r.gate.RoundTrip()
+	deadline := c.deadline
 	if c.isResend {
 		// A resend cannot be refused. Accepting it late ends the doubt, whereas
-		// judging it by the time left would answer unknown for ever.
-		remaining = maxDeadline
+		// judging it by the time left, or by min_deadline, would answer unknown for ever.
+		remaining, deadline = maxDeadline, max(deadline, wire.FromMicroseconds(c.stream.MinDeadlineUs))
 	}
 	c.admissionKind, refusalCode = r.gate.Admit(now, admission.Request{
 		Stream: c.stream.index, SizeBytes: c.request.SizeBytes, Type: c.request.Type,
-		PayloadBytes: len(c.request.Payload), Deadline: c.deadline, Remaining: remaining, IsResend: c.isResend,
+		PayloadBytes: len(c.request.Payload), Deadline: deadline, Remaining: remaining, IsResend: c.isResend,
 	})
 	c.isAdmitted = refusalCode == ""
 	return refusalCode
