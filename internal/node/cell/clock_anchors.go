@@ -24,6 +24,8 @@ const (
 // one may be from an earlier process, so a restart of the whole cell has a measured length.
 type clockAnchors struct {
 	current, previous clockAnchor
+	// lastIndex is that of the last committed entry.
+	lastIndex uint64
 	// saved is the last anchor that was sent to saveRequests.
 	saved        clockAnchor
 	saveRequests chan clockAnchor
@@ -54,6 +56,14 @@ func (a *clockAnchors) observe(now time.Duration, term uint64, clock time.Durati
 	}
 }
 
+// observeIndex voids the current anchor after a snapshot, in which a later term may have set the log clock back.
+func (a *clockAnchors) observeIndex(index uint64) {
+	if index != a.lastIndex+1 && a.current.term != 0 {
+		a.current, a.previous = clockAnchor{}, a.current
+	}
+	a.lastIndex = index
+}
+
 func readMachineClock() (bootID string, machineTime time.Duration, err error) {
 	content, err := os.ReadFile(bootIDPath)
 	var reading unix.Timespec
@@ -61,7 +71,7 @@ func readMachineClock() (bootID string, machineTime time.Duration, err error) {
 	return string(content), time.Duration(reading.Nano()), err
 }
 
-// loadAnchor must precede the first entry. Without a file of this boot, the time since the last entry is unknown.
+// loadAnchor must precede the first entry.
 func (n *Node) loadAnchor(dataDirectory string) {
 	n.anchors = clockAnchors{path: filepath.Join(datadir.GetLedgerDirectory(dataDirectory), "CLOCK"), saveRequests: make(chan clockAnchor, 1)}
 	var saved anchorFile
@@ -74,6 +84,8 @@ func (n *Node) loadAnchor(dataDirectory string) {
 		n.logger.Warn("ignoring the saved log clock", "path", n.anchors.path, "error", err)
 	} else if saved.BootID == bootID {
 		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock, anchoredAt: n.getTime() - (machineTime - saved.MachineTime)}
+	} else { // the disk may have moved to this machine, so only the time since the start of the process is proven
+		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock}
 	}
 }
 

@@ -235,8 +235,24 @@ func TestSavedAnchorLastsUntilAReboot(t *testing.T) {
 	require.EqualValues(t, 4, second.anchors.previous.term)
 	require.Greater(t, estimate, time.Hour)
 	require.LessOrEqual(t, estimate, time.Hour+first.getTime())
-	for _, content := range []string{`{"boot_id": "another", "term": 4}`, `{"boot_id`} {
+	for content, expected := range map[string]clockAnchor{
+		`{"boot_id": "another", "term": 4, "clock_ns": 7, "machine_time_ns": 1}`: {term: 4, clock: 7}, // at the start of the process
+		`{"boot_id`: {},
+	} {
 		require.NoError(t, os.WriteFile(first.anchors.path, []byte(content), 0o600))
-		require.Zero(t, openNode().anchors.previous)
+		require.Equal(t, expected, openNode().anchors.previous)
 	}
+}
+
+func TestSnapshotVoidsTheAnchorOfTheLogClock(t *testing.T) {
+	n := &Node{openedAt: time.Now()}
+	n.observeCommit(raftlog.Entry{Index: 1, Term: 1}, 0)
+	n.anchors.observe(0, 1, 100*time.Second, true)
+	n.observeCommit(raftlog.Entry{Index: 2, Term: 2}, 0)
+	require.EqualValues(t, 1, n.anchors.current.term)
+
+	// The snapshot holds term 3, which has omitted an outage of an hour from the log clock.
+	n.observeCommit(raftlog.Entry{Index: 900, Term: 4}, 0)
+	l := startTestTerm(4, time.Hour, &n.anchors, ledger.ClockState{LastClock: 130 * time.Second, LostTerm: 3})
+	require.Equal(t, 130*time.Second, l.now+l.clockOffset)
 }

@@ -106,6 +106,7 @@ func newLeader(node *Node, term uint64) *leader {
 	l.knownAddedCellCount = max(len(l.chain.AddedCells), node.identity.ListedAddedCellCount)
 	l.ctx, l.cancel = context.WithCancel(node.running)
 	l.startClock(&node.anchors, node.ledger.GetClockState())
+	l.proposals.open(l.now, maxEntryBytes) // closes the first entry; see isAwaitingFirstCommit
 	l.core = dispatch.NewLeader(l.now, dispatch.LeaderConfig{
 		Name: node.name, Cell: node.identity.Cell, CellCount: node.identity.countSharingCells(l.chain), Term: term, Chain: l.chain,
 		Model: node.ledger.Model(), ParsePolicy: node.parsePolicy,
@@ -210,5 +211,7 @@ func indexStreams(chain *pb.Chain) map[string]int {
 
 func (l *leader) logModel() {
 	model := l.core.EncodeModel()
-	l.proposals.open(l.now, len(model)).entry.Model, l.modelLoggedAt = model, l.now
+	entry := l.proposals.open(l.now, len(model)).entry
+	// A member lacks the lags that were logged while it ran a release without them.
+	entry.Model, entry.ClockLags, l.modelLoggedAt = model, l.clockLags, l.now
 }

@@ -96,12 +96,15 @@ func (p *proposals) getCommitDelay(now time.Duration) time.Duration {
 	return now - p.uncommitted[0].openedAt
 }
 
+// isAwaitingFirstCommit holds back all records until checkCommitDelay has a delay to compare theirs with.
+func (p *proposals) isAwaitingFirstCommit() bool { return p.committedIndex == 0 && p.proposedCount > 0 }
+
 // propose closes the open entries if they are due, and returns the time at which
 // it must be called again.
 func (l *leader) propose() (wakeAt time.Duration) {
 	p := &l.proposals
 	l.checkCommitDelay()
-	for p.proposedCount < len(p.uncommitted) && !l.isResigning {
+	for p.proposedCount < len(p.uncommitted) && !l.isResigning && !p.isAwaitingFirstCommit() {
 		next := p.uncommitted[p.proposedCount]
 		if next.bytes < maxEntryBytes && l.now < p.proposedAt+proposalInterval {
 			return p.proposedAt + proposalInterval

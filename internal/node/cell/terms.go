@@ -62,6 +62,7 @@ func (n *Node) observeCommit(entry raftlog.Entry, clock time.Duration) {
 			n.recovery = nil // another node leads
 		}
 	}
+	n.anchors.observeIndex(entry.Index)
 	if len(entry.Data) == 0 {
 		return // Raft's own entry, such as a membership change, is no proposal and has no clock
 	}
