@@ -62,7 +62,7 @@ type exchange struct {
 // openExchange waits for the first pong, or the end of the stream. Without the gateway's clock, a call
 // would have no send time, and could be accepted after a delay in which its resend has run and expired.
 func (s *session) openExchange(ctx context.Context) (*exchange, error) {
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, pb.AcceptsObjectsKey, "true"))
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, pb.AcceptsObjectsKey, "true", pb.JudgesLatenessKey, "true"))
 	stream, err := pb.NewRequestsClient(s.conn).Exchange(ctx, grpc.ForceCodecV2(grpccodec.Codec{}))
 	if err != nil {
 		cancel()

@@ -15,6 +15,9 @@ const MaxElapsed = 365 * 24 * time.Hour
 // AcceptsObjectsKey is the metadata of an Exchange whose caller handles Outcome.ResultObject.
 const AcceptsObjectsKey = "vireo-accepts-objects"
 
+// JudgesLatenessKey is the metadata of an Exchange whose caller ignores Reply.Late. Its outcomes then share messages.
+const JudgesLatenessKey = "vireo-judges-lateness"
+
 // Format returns the ID as users see it: "CELL-TERM-SEQUENCE".
 func (id *RequestID) Format() string {
 	return fmt.Sprintf("%d-%d-%d", id.GetCell(), id.GetTerm(), id.GetSequence())

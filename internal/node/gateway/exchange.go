@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
@@ -50,6 +51,8 @@ type exchange struct {
 	ping      atomic.Uint64
 	// isEnding makes the exchange end once its open calls have.
 	isEnding atomic.Bool
+	// isJudgedByClient means that the stream has pb.JudgesLatenessKey.
+	isJudgedByClient bool
 
 	mutex sync.Mutex
 	// joinedCalls holds, by the client's tag, the open calls that the client can abandon.
@@ -73,6 +76,7 @@ func (s requestsService) Exchange(stream pb.Requests_ExchangeServer) error {
 	defer cancel(nil)
 	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[queuedReply](g.getWriteInterval())}
 	e.refusals, e.joinedCalls = coalesce.NewQueue[queuedReply](0), map[uint64]*call{}
+	e.isJudgedByClient = len(metadata.ValueFromIncomingContext(ctx, pb.JudgesLatenessKey)) > 0
 	go func() { cancel(g.catalogs.watchToken(ctx, token)) }()
 	go func() { cancel(e.sendReplies(ctx)) }()
 	go e.serveCalls(ctx)
@@ -227,7 +231,7 @@ func (e *exchange) sendReplies(ctx context.Context) error {
 			batch.LeaderlessCells = e.gateway.listLeaderlessCells()
 		}
 		if len(replies) > 0 || batch.Pong != 0 {
-			err, sentNameCount, sentCellCount = e.stream.Send(batch), len(stageNames), cellCount
+			err, sentNameCount, sentCellCount = e.sendBatch(batch, replies), len(stageNames), cellCount
 		}
 		e.releaseReplies(replies)
 		if err != nil {

@@ -29,8 +29,11 @@ type unmarshaler interface {
 // Name returns the content subtype.
 func (Codec) Name() string { return proto.Name }
 
-// Marshal encodes value into a pooled buffer.
+// Marshal encodes value into a pooled buffer. A mem.BufferSlice is taken as already encoded.
 func (Codec) Marshal(value any) (mem.BufferSlice, error) {
+	if encoded, isEncoded := value.(mem.BufferSlice); isEncoded {
+		return encoded, nil
+	}
 	message, ok := value.(marshaler)
 	if !ok {
 		return standardCodec.Marshal(value)
