@@ -58,6 +58,15 @@ func (c *cluster) installTopology(sourceDirectory string, roles ...pki.Role) {
 	}
 }
 
+// startPreparedCell takes the output of "vireo cell init".
+func (c *cluster) startPreparedCell(output provision.Layout) {
+	c.installTopology(string(output), pki.RoleLog, pki.RoleWorker) // the gateway's stays outdated
+	for _, name := range []string{"log-1-1", "log-1-2", "log-1-3"} {
+		require.NoError(c.t, os.Rename(output.GetDataDirectory(name), c.layout.GetDataDirectory(name)))
+		c.startNode(pki.RoleLog, name, "--data-dir", c.layout.GetDataDirectory(name))
+	}
+}
+
 // addCell follows the operations guide.
 func (c *cluster) addCell(grownFile string) {
 	output, add := provision.Layout(c.t.TempDir()), c.addAdminFlags("cell", "add", "--config", grownFile)
@@ -67,11 +76,7 @@ func (c *cluster) addCell(grownFile string) {
 		require.Error(c.t, err)
 		return strings.Contains(string(text), "must be running")
 	})
-	c.installTopology(string(output), pki.RoleLog, pki.RoleWorker) // the gateway's stays outdated
-	for _, name := range []string{"log-1-1", "log-1-2", "log-1-3"} {
-		require.NoError(c.t, os.Rename(output.GetDataDirectory(name), c.layout.GetDataDirectory(name)))
-		c.startNode(pki.RoleLog, name, "--data-dir", c.layout.GetDataDirectory(name))
-	}
+	c.startPreparedCell(output)
 	testwait.Until(c.t, "the cell is added", func() bool { return exec.CommandContext(c.t.Context(), c.binary, add...).Run() == nil })
 	require.Contains(c.t, runCommand(c.t, c.binary, add...), "Cell 1 is active")
 	expectFailure(c.t, "one new cell", c.binary, c.addAdminFlags("cell", "init", "--config", grownFile, "--output-dir", c.t.TempDir())...)

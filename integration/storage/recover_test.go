@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/storage/datadir"
@@ -96,6 +98,34 @@ func TestRecoveredCellDeniesNoKeyOfACellWhoseAdditionItHasLost(t *testing.T) {
 	c = startCluster(t, c.binary, c.layout, c.stages)
 	runCommand(t, c.binary, c.addAdminFlags("cell", "add", "--config", grownFile)...)
 	require.Equal(t, expected, c.submit(key, true))
+}
+
+func TestNoKeyMovesUntilEveryMemberHasConfirmedTheRegistration(t *testing.T) {
+	t.Parallel()
+	c, grownFile := startGrowingCluster(t, "24h")
+	output := provision.Layout(t.TempDir())
+	runCommand(t, c.binary, c.addAdminFlags("cell", "init", "--config", grownFile, "--output-dir", string(output))...)
+	c.startPreparedCell(output)
+	topology, err := config.LoadNode(c.layout.GetRoleDirectory(pki.RoleLog))
+	require.NoError(t, err)
+	testwait.Until(t, "the cell is registered", func() bool {
+		_, err := control.UpdateChain(c.newContext(), c.admin.Admin(), false, func(chain *pb.Chain) error {
+			chain.AddedCells = []*pb.AddedCell{{Addresses: topology.Cells[1].ListAddresses()}}
+			return nil
+		})
+		return err == nil
+	})
+	c.stop(survivorName)
+	testwait.Until(t, "the addition waits for the stopped member", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		err := control.AddCell(ctx, c.admin.Conn(), topology.Cells, func(string) {})
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "wait for the log nodes")
+	})
+	require.Zero(t, c.fetchChain(0).CountActiveAddedCells())
+	c.startNode(pki.RoleLog, survivorName, "--data-dir", c.layout.GetDataDirectory(survivorName))
+	require.NoError(t, control.AddCell(c.newContext(), c.admin.Conn(), topology.Cells, func(string) {}))
 }
 
 func TestCellInitChecksTheMembersAndCanFollowARegistrationOfEmptyNodes(t *testing.T) {

@@ -93,12 +93,13 @@ func newCellCountError(listedCount, activeCount int) error {
 // repeated, so calling it again completes an interrupted addition. report gets each step before it begins.
 func AddCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config.Cell, report func(step string)) error {
 	conn = staleGatewayConn{conn}
-	a := cellAddition{admin: pb.NewAdminClient(conn), feeds: pb.NewFeedClient(conn), cells: cells, cell: uint32(len(cells) - 1)}
+	a := cellAddition{admin: pb.NewAdminClient(conn), feeds: pb.NewFeedClient(conn), members: pb.NewMembersClient(conn), cells: cells, cell: uint32(len(cells) - 1)}
 	for _, step := range []struct {
 		description string
 		run         func(context.Context) error
 	}{
 		{"register the cell", a.registerCell},
+		{"wait for the log nodes", a.checkRegistration},
 		{"copy the settings", a.copyChain},
 		{"wait for gateways and workers", a.checkReadiness},
 		{"register the sinks", a.copySinks},
@@ -125,12 +126,15 @@ func (c staleGatewayConn) Invoke(ctx context.Context, method string, request, re
 }
 
 type cellAddition struct {
-	admin pb.AdminClient
-	feeds pb.FeedClient
-	cell  uint32
-	cells []config.Cell
+	admin   pb.AdminClient
+	feeds   pb.FeedClient
+	members pb.MembersClient
+	cell    uint32
+	cells   []config.Cell
 	// addedIndex is the cell's index in Chain.AddedCells. registerCell sets it.
 	addedIndex int
+	// registrationIndexes holds, by cell, a log index at or after the registration.
+	registrationIndexes []uint64
 }
 
 // registerCell makes the gateways and the dispatchers connect to the cell.
@@ -153,6 +157,33 @@ func (a *cellAddition) registerCell(ctx context.Context) error {
 		return nil
 	})
 	return err
+}
+
+// checkRegistration fails with codes.Unavailable until every member of the earlier cells has the registration. A forced
+// recovery from any of them then knows that it may have lost a fence, whatever its topology lists.
+func (a *cellAddition) checkRegistration(ctx context.Context) error {
+	chain, err := a.admin.GetChain(ctx, &pb.GetChainRequest{})
+	if err != nil || chain.CountActiveAddedCells() > a.addedIndex {
+		return err
+	}
+	for cell := range a.cell {
+		states, err := a.members.GetMemberStates(ctx, &pb.GetMemberStatesRequest{Cell: cell, ConfirmLeadership: true})
+		if err != nil {
+			return err
+		}
+		leader := slices.IndexFunc(states.Members, func(member *pb.MemberState) bool { return member.State == "leader" })
+		if leader < 0 {
+			return status.Errorf(codes.Unavailable, "cell %d has no leader", cell)
+		} else if int(cell) == len(a.registrationIndexes) {
+			a.registrationIndexes = append(a.registrationIndexes, states.Members[leader].CommitIndex)
+		}
+		for _, member := range states.Members {
+			if member.CommitIndex < a.registrationIndexes[cell] {
+				return status.Errorf(codes.Unavailable, "the log node of cell %d at %s is down or has not caught up", cell, member.Address)
+			}
+		}
+	}
+	return nil
 }
 
 // copyChain gives the cell the chain of cell 0, which UpdateChain does only once the cell is active.
